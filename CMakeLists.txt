@@ -1,0 +1,67 @@
+cmake_minimum_required(VERSION 3.22)
+project(freezeframe VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+option(FREEZEFRAME_TESTS "Build the tests and the simulator" ON)
+set(FREEZEFRAME_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror=unused-result
+                    -fno-semantic-interposition)
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  add_compile_options(-fvect-cost-model=dynamic)
+endif()
+if(FREEZEFRAME_SANITIZE)
+  add_compile_options(-fsanitize=${FREEZEFRAME_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${FREEZEFRAME_SANITIZE})
+endif()
+
+include(cmake/dependencies.cmake)
+
+# A folder of src/ may include only those before it; scripts/check-layers enforces that. The core
+# is deterministic, and is all that the simulator links.
+set(core_parts base wire stream gateway log snapshot group reader directory node)
+set(outer_parts text formats runtime client bench)
+
+function(add_parts library)
+  add_library(${library} STATIC)
+  target_include_directories(${library} PUBLIC include src)
+  target_link_libraries(${library} PUBLIC dependencies)
+  foreach(part IN LISTS ARGN)
+    file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${part}/*.cpp)
+    if(sources)
+      add_library(part-${part} OBJECT ${sources})
+      target_include_directories(part-${part} PRIVATE include src ${PROJECT_BINARY_DIR}/generated)
+      target_link_libraries(part-${part} PRIVATE dependencies)
+      target_sources(${library} PRIVATE $<TARGET_OBJECTS:part-${part}>)
+      include(src/${part}/part.cmake OPTIONAL)
+    endif()
+  endforeach()
+endfunction()
+
+add_parts(core ${core_parts})
+add_parts(outer ${outer_parts})
+target_link_libraries(outer PUBLIC core)
+target_sources(outer PRIVATE src/base/check.cpp)
+
+file(GLOB command_sources CONFIGURE_DEPENDS cmd/*.cpp)
+add_executable(freezeframe ${command_sources})
+target_link_libraries(freezeframe PRIVATE outer)
+target_precompile_headers(freezeframe PRIVATE <CLI/CLI.hpp> <fmt/format.h> <nlohmann/json.hpp>)
+
+if(FREEZEFRAME_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()
+foreach(extra sim python packaging)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${extra}/CMakeLists.txt)
+    add_subdirectory(${extra})
+  endif()
+endforeach()

@@ -1,0 +1,92 @@
+#include <algorithm>
+#include <array>
+#include <cstdio>
+
+#include "command.h"
+#include "freezeframe/ids.h"
+
+namespace freezeframe {
+namespace {
+
+int exit_code(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::usage:
+      return 2;
+    case ErrorCode::unstable:
+      return 3;
+    case ErrorCode::expired:
+    case ErrorCode::lost:
+      return 4;
+    case ErrorCode::unavailable:
+      return 5;
+    case ErrorCode::denied:
+      return 6;
+    case ErrorCode::mismatch:
+      return 7;
+    case ErrorCode::unsafe:
+      return 8;
+    case ErrorCode::rejected:
+      return 9;
+    default:
+      return 1;
+  }
+}
+
+int report(const Error& error) {
+  const bool plain = error.code == ErrorCode::failed;
+  fmt::print(stderr, "freezeframe: {}{}{}\n", plain ? "" : name_of(error.code), plain ? "" : ": ",
+             error.message);
+  return exit_code(error.code);
+}
+
+using Actions = std::vector<std::pair<const CLI::App*, Action>>;
+
+Actions define_commands(CLI::App& app) {
+  constexpr std::array headings{"Start", "Write", "Read", "Operate", "Test", ""};
+  std::vector<const Command*> commands = Command::all();
+  std::ranges::sort(commands, {}, [](const Command* command) {
+    return std::pair(command->section, std::string_view(command->name));
+  });
+  Actions actions;
+  for (const Command* command : commands) {
+    CLI::App* sub = app.add_subcommand(command->name, command->summary);
+    sub->footer(fmt::format("Example:\n  {}", command->example));
+    actions.emplace_back(sub, command->define(*sub));
+    sub->group(headings.at(static_cast<std::size_t>(command->section)));
+  }
+  return actions;
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("An exact, never-changing picture of every sensor at any instant.", "freezeframe");
+  app.set_version_flag("--version", FREEZEFRAME_VERSION);
+  app.require_subcommand(0, 1);
+  const Actions actions = define_commands(app);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : exit_code(ErrorCode::usage);
+  }
+  for (const auto& [sub, action] : actions) {
+    if (!sub->parsed()) continue;
+    const Result<> result = action();
+    if (!result) return report(result.error());
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+      return report({ErrorCode::failed, "the output could not be written in full"});
+    }
+    return 0;
+  }
+  fmt::print(stderr, "{}", app.help());
+  return exit_code(ErrorCode::usage);
+}
+
+}  // namespace
+}  // namespace freezeframe
+
+int main(int argc, char** argv) {
+  try {
+    return freezeframe::run(argc, argv);
+  } catch (const std::exception& error) {
+    return freezeframe::report({freezeframe::ErrorCode::failed, error.what()});
+  }
+}

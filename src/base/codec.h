@@ -1,0 +1,203 @@
+// The encoding of messages and of metadata on disk, derived from the structs themselves.
+//
+//   number, enum, time   little-endian, in its own width
+//   string, list         u32 count, then the items
+//   optional, variant    u8 (present or not, or which alternative), then the value
+//   struct               u32 length, then its fields in order
+//
+// A decoder skips fields past those it knows and leaves missing ones at their defaults. So a
+// struct may gain fields, and a variant alternatives, at the end and nowhere else.
+#pragma once
+
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+#include <optional>
+#include <variant>
+
+#include "base/bytes.h"
+#include "base/fail.h"
+
+namespace freezeframe {
+namespace codec {
+
+template <class T, template <class...> class Template>
+constexpr bool is_a = false;
+template <template <class...> class Template, class... Args>
+constexpr bool is_a<Template<Args...>, Template> = true;
+
+template <class T>
+concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || is_a<T, std::chrono::duration> ||
+    is_a<T, std::chrono::time_point>;
+
+template <class T>
+concept List = requires(T list) {
+  list.resize(0);
+  list.data();
+};
+
+class Writer {
+ public:
+  explicit Writer(Bytes& out) : out_(out) {}
+
+  template <class T>
+  void put(const T& value) {
+    if constexpr (Scalar<T>) {
+      put_raw(&value, sizeof value);
+    } else if constexpr (std::is_same_v<T, SharedBytes>) {
+      put_list(value.span());
+    } else if constexpr (List<T>) {
+      put_list(std::span(value.data(), value.size()));
+    } else if constexpr (is_a<T, std::optional>) {
+      put(value.has_value());
+      if (value) put(*value);
+    } else if constexpr (is_a<T, std::variant>) {
+      put(static_cast<std::uint8_t>(value.index()));
+      std::visit([this](const auto& alternative) { this->put(alternative); }, value);
+    } else {
+      const std::size_t start = out_.size();
+      put(std::uint32_t{0});
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
+      store(&out_[start], static_cast<std::uint32_t>(out_.size() - start - sizeof(std::uint32_t)));
+    }
+  }
+
+ private:
+  template <class T>
+  void put_list(std::span<const T> items) {
+    put(static_cast<std::uint32_t>(items.size()));
+    if constexpr (Scalar<T>) {
+      put_raw(items.data(), items.size_bytes());
+    } else {
+      for (const T& item : items) put(item);
+    }
+  }
+
+  void put_raw(const void* data, std::size_t size) {
+    const auto* bytes = static_cast<const std::uint8_t*>(data);
+    out_.insert(out_.end(), bytes, bytes + size);
+  }
+
+  Bytes& out_;
+};
+
+// Safe on any bytes. After the first fault it reads zeros, and `ok` is false.
+class Reader {
+ public:
+  explicit Reader(ByteSpan in) : in_(in) {}
+
+  bool ok() const { return ok_; }
+  bool at_end() const { return in_.empty(); }
+
+  template <class T>
+  T next() {
+    T value{};
+    get(value);
+    return value;
+  }
+
+  ByteSpan take(std::size_t size) {
+    if (size > in_.size()) return refuse();
+    const ByteSpan taken = in_.first(size);
+    in_ = in_.subspan(size);
+    return taken;
+  }
+
+  template <class T>
+  void get(T& value) {
+    if constexpr (std::is_same_v<T, bool>) {
+      value = next<std::uint8_t>() != 0;
+    } else if constexpr (Scalar<T>) {
+      if (const ByteSpan bytes = take(sizeof value); !bytes.empty()) value = load<T>(bytes.data());
+    } else if constexpr (std::is_same_v<T, SharedBytes>) {
+      const ByteSpan bytes = take(next<std::uint32_t>());
+      value = bytes.empty() ? SharedBytes() : SharedBytes(bytes);
+    } else if constexpr (List<T>) {
+      get_list(value);
+    } else if constexpr (is_a<T, std::optional>) {
+      value.reset();
+      if (next<bool>()) value = next<typename T::value_type>();
+    } else if constexpr (is_a<T, std::variant>) {
+      get_variant(value);
+    } else {
+      get_struct(value);
+    }
+  }
+
+ private:
+  // An empty struct takes four bytes but may fill hundreds in memory. This bounds what forged
+  // bytes can make a decoder allocate, far above anything that real ones need.
+  static constexpr std::size_t memory_per_byte_max = 16;
+  static constexpr std::size_t memory_allowance = 1 << 20;
+
+  template <class T>
+  void get_list(T& list) {
+    using Item = typename T::value_type;
+    const std::size_t count = next<std::uint32_t>();
+    if (count > in_.size() || count * sizeof(Item) > memory_left_) {
+      refuse();
+      return;
+    }
+    memory_left_ -= count * sizeof(Item);
+    list.resize(count);
+    if constexpr (Scalar<Item>) {
+      const ByteSpan bytes = take(count * sizeof(Item));
+      if (!bytes.empty()) std::memcpy(static_cast<void*>(list.data()), bytes.data(), bytes.size());
+    } else {
+      for (Item& item : list) get(item);
+    }
+  }
+
+  template <class T>
+  void get_variant(T& value) {
+    const auto which = next<std::uint8_t>();
+    if (which >= std::variant_size_v<T>) {
+      refuse();
+      return;
+    }
+    boost::mp11::mp_with_index<std::variant_size_v<T>>(
+        which, [&](auto index) { this->get(value.template emplace<decltype(index)::value>()); });
+  }
+
+  template <class T>
+  void get_struct(T& value) {
+    const ByteSpan fields = take(next<std::uint32_t>());
+    const ByteSpan rest = std::exchange(in_, fields);
+    boost::pfr::for_each_field(value, [this](auto& field) {
+      if (!at_end()) this->get(field);
+    });
+    in_ = ok_ ? rest : ByteSpan();
+  }
+
+  ByteSpan refuse() {
+    ok_ = false;
+    in_ = {};
+    return {};
+  }
+
+  ByteSpan in_;
+  std::size_t memory_left_ = memory_allowance + memory_per_byte_max * in_.size();
+  bool ok_ = true;
+};
+
+}  // namespace codec
+
+template <class T>
+Bytes serialize(const T& value) {
+  Bytes out;
+  codec::Writer(out).put(value);
+  return out;
+}
+
+// Checks the form alone: an enum may come back with any number.
+template <class T>
+Result<T> deserialize(ByteSpan bytes) {
+  codec::Reader reader(bytes);
+  Result<T> value{tl::in_place};
+  reader.get(*value);
+  if (!reader.ok() || !reader.at_end()) {
+    return fail(ErrorCode::invalid, "{} bytes are cut short or malformed", bytes.size());
+  }
+  return value;
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,117 @@
+// All that deterministic code may ask of the world. The runtime provides the real thing, and the
+// simulator a seeded one.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "freezeframe/error.h"
+#include "freezeframe/ids.h"
+#include "freezeframe/records.h"
+#include "freezeframe/time.h"
+
+namespace freezeframe {
+
+using namespace std::chrono_literals;
+
+// For timers. It never steps, and means nothing to another process.
+using Uptime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+constexpr Uptime never{end_of_time.time_since_epoch()};
+constexpr Uptime long_ago{beginning_of_time.time_since_epoch()};
+
+struct Now {
+  Instant wall;  // May be wrong, and may step either way.
+  Uptime steady;
+};
+
+// A node, or one connection of a client. A client that reconnects is a new peer.
+enum class Peer : std::uint64_t {};
+
+constexpr Peer peer_of(NodeId node) { return Peer{raw(node)}; }
+constexpr Peer client_peer(std::uint64_t serial) { return Peer{(std::uint64_t{1} << 32) + serial}; }
+constexpr bool is_node(Peer peer) { return peer < client_peer(0); }
+constexpr NodeId node_of(Peer peer) { return static_cast<NodeId>(peer); }
+
+struct Message;
+
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Never blocks and never calls back. The message may be lost, repeated, delayed or reordered.
+  // A node may send to itself. Sending to a node dials it if need be.
+  virtual void send(Peer to, const Message& message) = 0;
+};
+
+// A state machine. One thread makes all calls, and runs the `done` of its jobs.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+
+  virtual void on_message(Peer from, Message&& message, Now now) = 0;
+
+  // A hint, which may never come: messages to or from `peer` have probably been lost.
+  virtual void on_disconnect(Peer peer, Now now) = 0;
+
+  // Ends each turn: it follows all the messages and finished jobs that were waiting, and may come
+  // at any other time too. Returns when the next turn is due at the latest.
+  virtual Uptime on_turn(Now now) = 0;
+};
+
+// Jobs of one lane run one at a time, in order. Lanes run side by side.
+enum class Lane {
+  log,      // Writes and syncs of live groups. Nothing else may delay these.
+  archive,  // The same for archives and the directory.
+  query,    // Reads of history, which someone is waiting for.
+  upkeep,   // Checkpoints, rewriting, scrubbing and copying.
+};
+
+class Workers {
+ public:
+  virtual ~Workers() = default;
+
+  // Runs `job` off the machine's thread, then `done` on it, followed by a turn. Neither runs
+  // inside this call.
+  virtual void run(Lane lane, std::function<void()> job, std::function<void()> done) = 0;
+};
+
+// Calls block, so they belong in jobs or at start-up. Any thread may make them. A power loss may
+// drop or tear whatever was not synced.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns how many bytes were read, which falls short only at the end of the file.
+  virtual Result<std::size_t> read(std::uint64_t offset, std::span<std::uint8_t> into) = 0;
+  virtual Result<> write(std::uint64_t offset, ByteSpan bytes) = 0;
+  virtual Result<> sync() = 0;
+  virtual Result<std::uint64_t> size() = 0;
+
+  // Cuts the file short, or extends it with zeros for which space is reserved.
+  virtual Result<> resize(std::uint64_t size) = 0;
+};
+
+// A node's data directory. Paths are relative, with '/' after a folder's name. A file that is
+// removed stays readable while it is open.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual Result<std::shared_ptr<File>> open(const std::string& path) = 0;  // Or `not_found`.
+
+  // Makes an empty file, in place of any other, and its folder if need be.
+  virtual Result<std::shared_ptr<File>> create(const std::string& path) = 0;
+  virtual Result<> rename(const std::string& from, const std::string& to) = 0;
+  virtual Result<> remove(const std::string& path) = 0;
+
+  // Makes the folder, and the creates, renames and removes in it, durable.
+  virtual Result<> sync_folder(const std::string& folder) = 0;
+
+  // Sorted names of the files and folders in `folder` ("" is the top); none if it is missing.
+  virtual Result<std::vector<std::string>> list(const std::string& folder) = 0;
+  virtual Result<std::uint64_t> free_bytes() = 0;
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,36 @@
+// What the services beside a replica may ask of it.
+#pragma once
+
+#include "wire/epoch.h"
+
+namespace freezeframe {
+
+class Standing {
+ public:
+  virtual ~Standing() = default;
+
+  // Whether it has caught up since it started. Until then it answers nothing (D7).
+  virtual bool verified() const = 0;
+
+  // The highest committed config whose cuts it holds. Never null once it is verified.
+  virtual const Config* current() const = 0;
+
+  // Everything up to here is delivered and held (D6).
+  virtual Instant frontier() const = 0;
+
+  // How many of the stream's batches are both delivered and held.
+  virtual std::uint64_t delivered(StreamId stream) const = 0;
+
+  // Its row, if it is verified, active in its current term, and holds everything up to `at`. An
+  // answer built now is final as soon as that term is stable at `at` (RowTable::stable).
+  virtual std::optional<Row> provisional_row(Instant at) const = 0;
+
+  // Someone waits here for the frontier to reach `at`, so trade rows with the peers as soon as
+  // that helps, and keep an idle group's clock stream moving. Call it again on each turn.
+  virtual void hurry(Instant at) = 0;
+
+  // A provisional read waits for `at`. Like `hurry`, but the reader will combine the rows.
+  virtual void expect(Instant at) = 0;
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,99 @@
+// What the group protocol needs of a replica's storage.
+#pragma once
+
+#include <functional>
+
+#include "base/host.h"
+#include "wire/epoch.h"
+
+namespace freezeframe {
+
+// One thread makes all calls, and none blocks. Changes reach the disk in the order of the calls,
+// starting at the next `on_turn`. After `open`, everything that the store reports is synced (S1).
+class Store {
+ public:
+  // Called on the owner's thread, from the `done` of a job, and never inside a call to the store.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // `held`, `vote`, `base` or `copying` may have changed.
+    virtual void on_synced() = 0;
+
+    // A write or a sync failed, or held batches turned out to be damaged. The store does nothing
+    // more. Its owner destroys it, waits for its jobs, and opens it again (S2).
+    virtual void on_failed(const Error& error) = 0;
+  };
+
+  virtual ~Store() = default;
+
+  // ---- The vote: a replica's promise and accepted config, opaque here ----
+
+  // The latest that is synced. Empty on an empty disk, or if it was damaged.
+  virtual const Bytes& vote() const = 0;
+  virtual void save_vote(Bytes vote) = 0;
+
+  // Whether synced data was found damaged or missing (a torn tail is not that). It stays true
+  // across restarts, until `mark_repaired`.
+  virtual bool damaged() const = 0;
+  virtual void mark_repaired() = 0;
+
+  // ---- Streams ----
+
+  // The gapless prefix that is synced, and that which has been appended. Zero if unknown.
+  virtual Prefix held(StreamId stream) const = 0;
+  virtual Prefix appended(StreamId stream) const = 0;
+
+  // Whether every call so far has reached the disk.
+  virtual bool synced() const = 0;
+
+  // Appended but not yet synced. The caller bounds this.
+  virtual std::size_t unsynced_bytes() const = 0;
+
+  // The batch is the next after `appended`, and its checksum and seal have been checked. Fails,
+  // and stores nothing, if the body does not decode.
+  virtual Result<> append(const Batch& batch) = 0;
+
+  // Raises a clock stream, whose batches are all empty, in one step.
+  virtual void skip_to(StreamId stream, Prefix prefix) = 0;
+
+  // The stream is closed. Batches past `end` are dropped: `held`, `appended` and queries lose them
+  // at once, and a later sync makes that durable. Does nothing if there are none.
+  virtual void discard_after(StreamId stream, Prefix end) = 0;
+
+  // Held batches from `first` on, about `bytes_max` of them but at least one. Gives `expired` if
+  // the first is beneath the base, and none if it is not held. `done` may run inside the call.
+  virtual void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
+                            std::function<void(Result<std::vector<Batch>>)> done) = 0;
+
+  // ---- What is final ----
+
+  // The replica's config changed. Gives the settings, and the streams: those that it leaves out,
+  // below `streams_opened`, need no longer be tracked once they are beneath the base.
+  virtual void configure(const Config& current) = 0;
+
+  // The first `count` batches of the stream are held and delivered, so their verdicts are final.
+  virtual void deliver(StreamId stream, std::uint64_t count) = 0;
+
+  // Every record stamped at or before `frontier` is held, and no batch that may yet be discarded
+  // has one. Checkpoints, rewriting and retention work at or below it.
+  virtual void settle(Instant frontier) = 0;
+
+  // The highest such instant. After a restart or a copy it is at least `base`.
+  virtual Instant settled() const = 0;
+
+  // ---- The base: beneath it, batches are no longer kept one by one ----
+
+  // Every batch beneath the base has its seal and all its stamps at or before this instant.
+  virtual Instant base() const = 0;
+
+  // How many of the stream's batches are beneath the base.
+  virtual std::uint64_t beneath_base(StreamId stream) const = 0;
+
+  // Copies a peer's base and the history beneath it, by CopyMessages, then raises `held` to that
+  // base. It gives up if the peer falls silent. It never lowers `held`, `base` or `settled`.
+  virtual void copy_base(NodeId from) = 0;
+  virtual bool copying() const = 0;
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,43 @@
+// A storage node: the replicas that one process hosts, and the routing of messages to them.
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "base/host.h"
+#include "wire/message.h"
+
+namespace freezeframe {
+
+class HostedGroup;
+
+class Node final : public Machine {
+ public:
+  // Opens the groups on the disk, which blocks. `seed` must differ at each start.
+  static Result<std::unique_ptr<Node>> open(NodeId id, Network& network, Disk& disk,
+                                            Workers& workers, std::uint64_t seed, Now now);
+  ~Node() override;
+
+  void on_message(Peer from, Message&& message, Now now) override;
+  void on_disconnect(Peer peer, Now now) override;
+  Uptime on_turn(Now now) override;
+
+  // For metrics and logs.
+  std::map<GroupId, ReplicaStatus> status(Now now) const;
+
+  // For the simulator's checks. Null if the group is not hosted here.
+  HostedGroup* find(GroupId group);
+
+ private:
+  Node(NodeId id, Network& network, Disk& disk, Workers& workers, std::uint64_t seed);
+  HostedGroup& host(GroupId group, Now now);
+
+  NodeId id_;
+  Network& network_;
+  Disk& disk_;
+  Workers& workers_;
+  std::mt19937_64 random_;
+  std::map<GroupId, std::unique_ptr<HostedGroup>> groups_;
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,43 @@
+// The shared table of counters, from which anyone can tell what a group has delivered: a replica,
+// a writer waiting for an ack, or a reader waiting for an instant.
+#pragma once
+
+#include <vector>
+
+#include "wire/epoch.h"
+
+namespace freezeframe {
+
+// Keeps each replica's latest row of each recent epoch of one group. Rows may come in any order
+// and by any route. Rows of different epochs are never combined (D5).
+class RowTable {
+ public:
+  void add(const Row& row);
+
+  // How many batches of the stream are delivered, as far as these rows show.
+  std::uint64_t delivered(StreamId stream) const;
+
+  // The instant up to which all members of an epoch of `term` hold everything.
+  Instant stable(const Term& term) const;
+
+  // Whether an epoch of `term` is in force (D4), which means that the term is committed.
+  bool in_force(const Term& term) const;
+
+  // The highest epoch heard of, and a replica's row in its highest. Null if there is none.
+  const Epoch* latest_epoch() const;
+  const Row* latest_row(NodeId node) const;
+
+ private:
+  struct Page {
+    Epoch epoch;
+    std::vector<Row> rows;
+    bool in_force = false;
+
+    const Row* find(NodeId node) const;
+    bool members_cover_marks() const;
+  };
+
+  std::vector<Page> pages_;  // By epoch.
+};
+
+}  // namespace freezeframe

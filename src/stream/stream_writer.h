@@ -1,0 +1,124 @@
+// The writer's side of the group protocol (G1 to G3): one stream, from its opening to its end.
+#pragma once
+
+#include <deque>
+
+#include "base/host.h"
+#include "stream/row_table.h"
+#include "wire/group_messages.h"
+
+namespace freezeframe {
+
+// It has no callbacks: the owner looks at `state`, `holds` and `take_acked` after passing it an
+// event. A stream is never continued. After `closed`, the owner judges what was not acked again,
+// and sends it through a new writer.
+class StreamWriter {
+ public:
+  enum class State {
+    opening,  // A standby stays here until it takes over.
+    open,
+    closed,   // Batches up to the end are acked, and the others never will be.
+    refused,  // It never opened; see `trouble`.
+  };
+
+  struct Options {
+    GroupId group{};
+    Nodes roster;  // It may be out of date, if one of them still knows the group.
+    Slot slot{};
+    Nonce nonce{};  // Fresh for each writer.
+    std::string owner;
+    Duration grace = 500ms;
+    std::vector<SensorId> claims;
+    // If the slot has an open stream: replace it at once, or after it has been silent this long.
+    std::optional<Duration> after_silence;
+  };
+
+  StreamWriter(Network& network, Options options);
+
+  void on_message(NodeId from, const GroupMessage& message, Now now);
+  Uptime on_turn(Now now);
+
+  State state() const { return state_; }
+
+  // The latest committed config heard of, or null. Never null while open or closed.
+  const Config* config() const { return config_ ? &*config_ : nullptr; }
+  const Nodes& replicas() const { return replicas_; }
+
+  // The latest reason why the stream or a claim was refused, or why a replica refuses batches.
+  const std::optional<Error>& trouble() const { return trouble_; }
+
+  // Whether another writer has an open stream in this slot.
+  bool taken_over() const;
+
+  // ---- While open ----
+
+  StreamId stream() const { return stream_; }
+
+  // The last batch sent. At first its seal is the floor. Every new stamp must be above that seal.
+  Prefix sent() const { return sent_; }
+
+  // Encodes the next batch, sends it to the whole roster, and keeps it until it is acked. The
+  // owner bounds `unacked_bytes`, and keeps the body within `batch_size_max`.
+  void send(Instant seal, const BatchContent& content, Now now);
+
+  // The oldest batch that is acked and not yet taken.
+  std::optional<Batch> take_acked();
+
+  // Sent and not yet taken, oldest first.
+  const std::deque<Batch>& unacked() const { return unacked_; }
+  std::size_t unacked_bytes() const { return unacked_bytes_; }
+
+  // Asks for more sensors. Each comes to be held, or `rival` names the stream that has it, and
+  // it is asked for no more. Before writing one, read its last key from a replica whose current
+  // term is at least `config()->term` (G1).
+  void claim(std::span<const SensorId> sensors);
+  bool holds(SensorId sensor) const;
+  const Stream* rival(SensorId sensor) const;
+
+  // Closes the stream once every batch is acked. Send nothing more.
+  void finish() { finishing_ = true; }
+
+  // False if the stream closed so long ago that the group has forgotten where. Then some of
+  // `unacked` may be delivered, and only their keys can tell.
+  bool end_known() const { return end_known_; }
+
+ private:
+  // What this writer knows of one replica.
+  struct Follower {
+    NodeId node{};
+    std::uint64_t held = 0;
+    Uptime heard_at = long_ago;
+    Uptime resend_at = never;
+    std::optional<Row> row_to_relay;
+  };
+
+  void on_row(const Row& row, Now now);
+  void on_committed(const Config& config);
+  void follow(const Nodes& replicas);
+  void judge_opening();
+  void resend_to(Follower& follower, Now now);
+  bool wants_a_term() const;
+  void ask(Now now);
+  void broadcast(GroupMessage message);
+
+  Network& network_;
+  GroupId group_;
+  Open open_;
+  State state_ = State::opening;
+  std::optional<Config> config_;
+  std::optional<Error> trouble_;
+  Nodes replicas_;
+  std::vector<Follower> followers_;
+  RowTable rows_;
+
+  StreamId stream_{};
+  Prefix sent_;
+  std::uint64_t acked_ = 0;
+  std::deque<Batch> unacked_;
+  std::size_t unacked_bytes_ = 0;
+  Uptime ask_at_ = long_ago;
+  bool finishing_ = false;
+  bool end_known_ = true;
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,70 @@
+// A batch: the unit that a gateway encodes once, and that replicas store, deliver and ack.
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "freezeframe/error.h"
+
+namespace freezeframe {
+
+// Given out by a group's configs, from 1 upwards, and never twice.
+enum class StreamId : std::uint64_t {};
+
+// A prefix of a stream: its first `count` batches, of which the last has this seal.
+struct Prefix {
+  std::uint64_t count = 0;
+  Instant seal = beginning_of_time;
+  auto operator<=>(const Prefix&) const = default;
+};
+
+// The largest body of a batch. A writer with more to send cuts several batches.
+constexpr std::size_t batch_size_max = 4 << 20;
+
+struct Batch {
+  StreamId stream{};
+  std::uint64_t number = 0;     // From 1.
+  Instant seal;                 // No later batch of the stream holds a stamp at or before this.
+  Instant least = end_of_time;  // The span of the saved records' stamps, which may reach
+  Instant greatest = beginning_of_time;  // past the seal. Upside down if there are none.
+  std::uint64_t checksum = 0;            // Of all the other fields.
+  SharedBytes body;                      // An encoded BatchContent; empty if that is.
+
+  Prefix prefix() const { return {number, seal}; }
+};
+
+// A fact about a sensor, kept in its stream so that the sensor's next writer inherits it. A later
+// note replaces an earlier one.
+struct SensorNote {
+  // Records stamped after `after` are in `group`.
+  struct Move {
+    GroupId group{};
+    Instant after;
+  };
+
+  SensorId sensor{};
+  std::optional<Move> move;
+  std::optional<Bytes> clock;  // The correction in force, in the gateway's own encoding.
+};
+
+struct BatchContent {
+  Records saved;
+  Records rejected;              // The late log. The stamp of each is its base time.
+  std::vector<Verdict> reasons;  // One for each rejected record.
+  std::vector<SensorNote> notes;
+  Bytes edits;  // Only in the directory's group.
+
+  bool empty() const { return saved.empty() && rejected.empty() && notes.empty() && edits.empty(); }
+  void clear();
+};
+
+Batch encode_batch(StreamId stream, std::uint64_t number, Instant seal,
+                   const BatchContent& content);
+
+bool checksum_matches(const Batch& batch);
+
+// Replaces `content`, reusing its memory. Safe on any bytes. Fails if a stamp lies outside the
+// batch's span. Does not look at the checksum.
+Result<> decode_batch(const Batch& batch, BatchContent& content);
+
+}  // namespace freezeframe

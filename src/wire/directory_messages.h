@@ -1,0 +1,10 @@
+#pragma once
+
+#include <variant>
+
+namespace freezeframe {
+
+struct NoDirectoryMessage {};
+using DirectoryMessage = std::variant<NoDirectoryMessage>;
+
+}  // namespace freezeframe

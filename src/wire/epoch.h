@@ -1,0 +1,134 @@
+// What a group agrees on (its config), and what each replica says of itself (its row).
+// docs/protocol.md defines the rules that the comments cite, such as D4.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <optional>
+#include <string>
+
+#include "wire/batch.h"
+
+namespace freezeframe {
+
+// Drawn at random each time a replica starts. Zero names nobody.
+enum class Incarnation : std::uint64_t {};
+
+// Drawn at random for each opening of a stream.
+enum class Nonce : std::uint64_t {};
+
+// A writer's place in a group, usually a hash of its name. It has at most one open stream.
+enum class Slot : std::uint64_t {};
+constexpr Slot clock_slot{0};
+
+// A roster, or the members of an epoch. A roster is in position order.
+using Nodes = boost::container::small_vector<NodeId, 4>;
+
+bool contains(const Nodes& nodes, NodeId node);
+
+struct Term {
+  std::uint64_t counter = 0;
+  NodeId proposer{};
+  Incarnation incarnation{};
+  auto operator<=>(const Term&) const = default;
+};
+
+struct View {
+  std::uint64_t number = 0;
+  Nodes members;  // Sorted.
+  bool operator==(const View&) const = default;
+  bool operator<(const View& other) const {
+    return std::tie(number, members) < std::tie(other.number, other.members);
+  }
+};
+
+struct Epoch {
+  Term term;
+  View view;
+  bool operator==(const Epoch&) const = default;
+  bool operator<(const Epoch& other) const {
+    return std::tie(term, view) < std::tie(other.term, other.view);
+  }
+};
+
+// Keeps the instants in [from, to] past retention.
+struct Hold {
+  Instant from;
+  Instant to;
+  bool operator==(const Hold&) const = default;
+};
+
+enum class DatasetKind : std::uint8_t { live, archive };  // The directory is an open archive.
+
+// A dataset's settings, as each of its groups holds them.
+struct Settings {
+  std::uint64_t version = 0;  // A group takes only settings newer than its own.
+  DatasetKind kind = DatasetKind::live;
+  Duration lateness = std::chrono::milliseconds(2);
+  Duration max_skew = std::chrono::milliseconds(100);
+  std::optional<Duration> retention;  // For ever if empty.
+  std::vector<Hold> holds;
+  std::vector<GroupId> groups;  // In the anchor: all the dataset's groups. It only grows.
+};
+
+struct Stream {
+  StreamId id{};
+  Slot slot{};
+  Nonce nonce{};
+  Instant floor;  // The seal of batch 0.
+  Prefix cut;     // All of this is delivered. Once the stream is closed, it is the end.
+  bool closed = false;
+  Duration grace{};
+  std::string owner;             // The writer's name, for messages.
+  std::vector<SensorId> claims;  // Sorted. No other open stream has any of these.
+};
+
+struct Name {
+  NodeId node{};
+  Incarnation incarnation{};
+};
+using Names = std::vector<Name>;
+
+bool has_name(const Names& names, NodeId node, Incarnation incarnation);
+
+struct Config {
+  Term term;
+  Nodes roster;
+  Nodes next_roster;  // Empty except during a replacement (R1).
+  Names names;
+  Nodes first_members;
+  Instant bound = beginning_of_time;  // Everything up to here is within the cuts.
+  std::vector<Stream> streams;        // By id.
+  std::uint64_t streams_opened = 0;
+  // Closed streams that lie wholly before this instant may have been dropped from `streams`.
+  Instant forgotten = beginning_of_time;
+  Settings settings;
+
+  Nodes replicas() const;  // Of both rosters.
+  bool is_majority(const Nodes& nodes) const;
+  bool finished() const { return bound == end_of_time; }
+  const Stream* find(StreamId id) const;
+  const Stream* find(Nonce nonce) const;
+  const Stream* latest_in(Slot slot) const;
+};
+
+// What a new group starts from. It names nobody, so the first term needs the whole roster.
+Config first_config(const Nodes& roster, const Settings& settings,
+                    Instant bound = beginning_of_time);
+
+struct Row {
+  struct Entry {
+    StreamId stream{};
+    std::uint64_t mark = 0;  // What the sender held when it entered the epoch.
+    std::uint64_t held = 0;
+  };
+
+  NodeId from{};
+  Epoch epoch;
+  boost::container::small_vector<Entry, 2> entries;  // One for each open stream, by id.
+  Instant sealed;  // The sender holds everything up to here, though it may not be delivered.
+  Instant clock;   // The sender's wall clock.
+
+  std::uint64_t held(StreamId stream) const;  // Zero if that stream has no entry.
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,175 @@
+// The messages of the group protocol. Any may be lost, repeated, delayed or reordered.
+#pragma once
+
+#include <variant>
+
+#include "wire/epoch.h"
+
+namespace freezeframe {
+
+// ---- From a writer ----
+
+// Opens a stream or, repeated with the same nonce, claims more sensors for it. The answer is a
+// Committed, from which the writer works out what happened (see `obstacle_to`).
+struct Open {
+  Slot slot{};
+  Nonce nonce{};
+  StreamId replaces{};  // The slot's latest stream, or zero if it has none.
+  Duration grace{};
+  std::string owner;
+  std::vector<SensorId> claims;  // Sorted.
+  // Set by a standby: replace an open stream only once it has been silent for this long.
+  std::optional<Duration> after_silence;
+};
+
+// A batch, with the rows that the writer has heard since its last, for replicas to share.
+struct Append {
+  Batch batch;
+  std::vector<Row> rows;
+};
+
+// Asks for the replica's row, or for a Committed if it has a later term or the stream is closed.
+struct Poll {
+  StreamId stream{};
+  Term term;
+};
+
+// Closes a stream whose batches are all acked.
+struct Finish {
+  StreamId stream{};
+};
+
+// ---- To a writer ----
+
+struct Refused {
+  StreamId stream{};
+  Error error;
+};
+
+// ---- Between replicas ----
+
+struct Hello {
+  Incarnation incarnation{};
+  Term committed;  // The latest term that the sender knows to be committed.
+  bool verified = false;
+  bool answer_wanted = false;
+};
+
+// Also a replica's ack to a writer.
+struct RowUpdate {
+  Row row;
+  bool answer_wanted = false;
+};
+
+struct Fetch {
+  StreamId stream{};
+  std::uint64_t first = 0;
+};
+
+struct Fetched {
+  StreamId stream{};
+  std::uint64_t first = 0;
+  std::vector<Batch> batches;  // None if the sender lacks the first.
+  bool beneath_base = false;   // The sender no longer keeps it as a batch: copy its base.
+};
+
+struct Wedge {
+  Term term;
+  Names names;
+};
+
+struct Nack {
+  Term promised;
+};
+
+struct Report {
+  struct Entry {
+    StreamId stream{};
+    Prefix held;
+    bool silent = false;
+    bool beneath_base = false;
+  };
+
+  Term term;
+  bool verified = false;
+  bool intact = false;  // The disk has been verified before, and no damage was found since.
+  std::optional<Config> accepted;
+  bool accepted_is_committed = false;
+  std::vector<Entry> entries;  // For the streams of `accepted`.
+  Instant base = beginning_of_time;
+};
+
+struct Install {
+  Config config;
+};
+
+// Also a replica's answer to a writer.
+struct Committed {
+  Config config;
+};
+
+// ---- From an operator ----
+
+// Makes a replica of a new group. Harmless if repeated. The answer is a ReplicaStatus.
+struct Create {
+  Config config;  // From `first_config`.
+};
+
+// Asks for a change, which takes a term. The answer is a ReplicaStatus: repeat the request, to
+// the whole roster, until a config shows the change.
+struct Amend {
+  struct Replace {
+    NodeId leaving{};
+    NodeId joining{};
+  };
+
+  std::optional<Settings> settings;
+  std::optional<Replace> replace;        // Ignored while another replacement is under way.
+  std::optional<NodeId> cancel_joining;  // Gives up the replacement that brings this node in.
+  bool finish = false;                   // Of an archive. Closes its streams.
+  bool trust_disks = false;              // Counts undamaged disks as verified, for a few seconds.
+};
+
+struct AskStatus {};
+
+struct ReplicaStatus {
+  enum class Role : std::uint8_t {
+    absent,      // The node has no replica of this group.
+    failed,      // Its disk fails; see `trouble`.
+    recovering,  // Restarted, and not yet verified.
+    learner,
+    member,
+    retired,  // Replaced. `config` says by whom.
+  };
+
+  struct Progress {
+    StreamId stream{};
+    Prefix held;
+    std::uint64_t delivered = 0;
+    Duration silent_for{};
+  };
+
+  Role role = Role::absent;
+  std::optional<Config> config;  // The latest known to be committed, or else the one accepted.
+  View view;
+  Instant frontier = beginning_of_time;
+  Instant clock;
+  std::vector<Progress> streams;  // The open ones.
+  Nodes waiting_for;              // Replicas without which this one cannot go on.
+  bool intact = false;            // As in a Report.
+  std::string trouble;
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t free_bytes = 0;
+  // Since this replica started:
+  std::uint64_t written_bytes = 0;
+  Duration uptime{};
+  std::uint64_t epoch_changes = 0;
+  std::uint64_t evictions = 0;  // Of this replica.
+  Duration time_as_learner{};
+};
+
+using GroupMessage =
+    std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch, Fetched, Wedge, Nack,
+                 Report, Install, Committed, Create, Amend, AskStatus, ReplicaStatus>;
+
+}  // namespace freezeframe

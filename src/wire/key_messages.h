@@ -1,0 +1,10 @@
+#pragma once
+
+#include <variant>
+
+namespace freezeframe {
+
+struct NoKeyMessage {};
+using KeyMessage = std::variant<NoKeyMessage>;
+
+}  // namespace freezeframe

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <variant>
+
+namespace freezeframe {
+
+struct NoReadMessage {};
+using ReadMessage = std::variant<NoReadMessage>;
+
+}  // namespace freezeframe

@@ -1,0 +1,20 @@
+// The one encoding of a table of records, on the wire and on disk. docs/formats.md has the bytes.
+//
+// It is canonical: equal records in equal order give equal bytes, however the table was built.
+#pragma once
+
+#include "freezeframe/error.h"
+#include "freezeframe/records.h"
+
+namespace freezeframe {
+
+// The most records in one encoded table.
+constexpr std::size_t table_records_max = 1 << 22;
+
+// Appends the encoding to `out`.
+void encode_records(const Records& records, Bytes& out);
+
+// Replaces the contents of `records`, reusing its memory. Safe on any bytes.
+Result<> decode_records(ByteSpan bytes, Records& records);
+
+}  // namespace freezeframe

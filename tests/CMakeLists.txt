@@ -1,0 +1,18 @@
+# One GoogleTest program for each folder of unit/.
+find_package(GTest REQUIRED)
+
+file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
+file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+add_custom_target(unit-tests)
+foreach(folder IN LISTS folders)
+  file(GLOB sources CONFIGURE_DEPENDS unit/${folder}/*.cpp)
+  if(NOT sources)
+    continue()
+  endif()
+  add_executable(unit-${folder} EXCLUDE_FROM_ALL ${sources} ${support_sources})
+  target_include_directories(unit-${folder} PRIVATE .)
+  target_link_libraries(unit-${folder} PRIVATE $<IF:$<IN_LIST:${folder},${core_parts}>,core,outer>
+                        GTest::gmock_main)
+  add_test(NAME unit-${folder} COMMAND unit-${folder} --gtest_brief=1)
+  add_dependencies(unit-tests unit-${folder})
+endforeach()
