@@ -14,6 +14,8 @@ commits it, and any majority of rows delivers. That allows everything that any s
 do, and spends no state on choosing members. With the data left out too, and a check that each committed
 config descends from all earlier ones, three terms and a crash take 0.8 million states on three replicas.
 The third term is what mattered: both holes below need it.
+With the data in, that size ran out of 8 GB at 89 million states. Clearing variables that no later step
+reads brought it to 75 million, and it finishes.
 
 ## A lost promise behind a counted report
 

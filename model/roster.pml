@@ -118,6 +118,15 @@ inline deliver() {                                                      /* D3 to
   lost = (replaced -> lost & ~BIT(LEAVER) : lost)
 }
 
+/* Clears what can no longer affect any step or check, so that like states merge. */
+inline forget() {
+  for (t : 0 .. TERMS) {
+    covering[t] = (acked || IN(t, cut) -> 0 : covering[t]);
+    acceptors[t] = (IN(t, committed) && rosters[t] != JOINT -> ALL : acceptors[t])
+  }
+  cut = cut & ~given_up
+}
+
 inline check_promises() {
   for (t : 0 .. TERMS) {
     if
@@ -179,7 +188,7 @@ end:
 #endif
        :: MAY_WIPE && !wiped -> op = Wipe; who = LEAVER; set = BIT(LEAVER); arg = OLDEST_DISK
        fi;
-       d_step { begin_step(); apply(); deliver(); verify(); check_promises(); end_step() }
+       d_step { begin_step(); apply(); deliver(); verify(); check_promises(); forget(); end_step() }
      }
   od
 }
