@@ -1,0 +1,119 @@
+#include "text/cells.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "base/bytes.h"
+
+namespace freezeframe {
+namespace {
+
+template <class Number>
+void append_digits(std::string& out, Number number) {
+  std::array<char, 32> digits;
+  out.append(digits.data(), std::to_chars(digits.begin(), digits.end(), number).ptr);
+}
+
+template <class Float>
+void append_float(std::string& out, Float number, Notation notation) {
+  if (!std::isfinite(number)) {
+    const char* quote = notation == Notation::json ? "\"" : "";
+    const char* infinity = number > 0 ? "Infinity" : "-Infinity";
+    out.append(quote).append(std::isnan(number) ? "NaN" : infinity).append(quote);
+  } else if (number == 0 && std::signbit(number)) {
+    out += "-0.0";  // Most parsers would take "-0" for an integer and drop its sign.
+  } else {
+    append_digits(out, number);
+  }
+}
+
+void append_blob(std::string& out, ByteSpan bytes, Notation notation) {
+  const char* quote = notation == Notation::json ? "\"" : "";
+  fmt::format_to(std::back_inserter(out), "{0}0x{1:02x}{0}", quote, fmt::join(bytes, ""));
+}
+
+void append_csv_text(std::string& out, std::string_view text) {
+  const std::size_t first = text.find_first_not_of(' ');
+  const bool formula = first != std::string_view::npos && first == text.find_first_of("=+-@\t\r\n");
+  // Some spreadsheets split at semicolons and tabs too.
+  const bool quoted = text.find_first_of(",;\t\"\r\n") != std::string_view::npos;
+  if (quoted) out += '"';
+  if (formula) out += '\'';
+  for (const char c : text) out.append(c == '"' ? 2 : 1, c);
+  if (quoted) out += '"';
+}
+
+void append_printable(std::string& out, std::string_view text) {
+  for (const char c : text) {
+    if (std::iscntrl(static_cast<unsigned char>(c)) != 0) {
+      out += fmt::format("\\x{:02x}", c);
+    } else {
+      out += c;
+    }
+  }
+}
+
+}  // namespace
+
+void append_number(std::string& out, float number, Notation notation) {
+  append_float(out, number, notation);
+}
+
+void append_number(std::string& out, double number, Notation notation) {
+  append_float(out, number, notation);
+}
+
+void append_value(std::string& out, Field field, ByteSpan bytes, Notation notation) {
+  switch (field.type) {
+    case ChannelType::float32:
+      return append_float(out, load<float>(bytes.data()), notation);
+    case ChannelType::float64:
+      return append_float(out, load<double>(bytes.data()), notation);
+    case ChannelType::int64:
+      return append_digits(out, load<std::int64_t>(bytes.data()));
+    case ChannelType::uint16:
+      return append_digits(out, load<std::uint16_t>(bytes.data()));
+    case ChannelType::boolean:
+      out += bytes[0] != 0 ? "true" : "false";
+      return;
+    case ChannelType::blob:
+      return append_blob(out, bytes.first(field.size), notation);
+  }
+}
+
+void append_text(std::string& out, std::string_view text, Notation notation) {
+  switch (notation) {
+    case Notation::table:
+      return append_printable(out, text);
+    case Notation::csv:
+      return append_csv_text(out, text);
+    case Notation::json:
+      out += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+}
+
+std::vector<std::string> flag_names(std::uint32_t flags) {
+  static constexpr std::array<std::pair<std::uint32_t, const char*>, 7> known{{
+      {flag::corrected, "corrected"},
+      {flag::lifted, "lifted"},
+      {flag::unlocked, "unlocked"},
+      {flag::leap_second, "leap_second"},
+      {flag::bad_data, "bad_data"},
+      {flag::trigger, "trigger"},
+      {flag::untimed, "untimed"},
+  }};
+  std::vector<std::string> names;
+  for (const auto& [bit, name] : known) {
+    if ((flags & bit) != 0) names.emplace_back(name);
+  }
+  if (const std::uint32_t word = flags >> flag::device_shift; word != 0) {
+    names.push_back(fmt::format("device=0x{:04x}", word));
+  }
+  return names;
+}
+
+}  // namespace freezeframe

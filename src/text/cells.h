@@ -1,0 +1,29 @@
+// Single values and names, as they are printed in a table, in CSV and in JSON.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "freezeframe/records.h"
+
+namespace freezeframe {
+
+enum class Notation { table, csv, json };
+
+// The fewest digits that read back as the same number. JSON has no NaN or infinity, so there they
+// are the strings "NaN", "Infinity" and "-Infinity".
+void append_number(std::string& out, float number, Notation notation);
+void append_number(std::string& out, double number, Notation notation);
+
+// One channel's value, from the start of `bytes`. A blob is "0x" and hexadecimal digits.
+void append_value(std::string& out, Field field, ByteSpan bytes, Notation notation);
+
+// A user's text, made safe for its place. JSON is quoted. In CSV, text that a spreadsheet would
+// run as a formula gets a leading apostrophe. In a table, control characters are spelled out.
+void append_text(std::string& out, std::string_view text, Notation notation);
+
+// The names of the store's flags that are set, then the device's own word, as "device=0x2000".
+std::vector<std::string> flag_names(std::uint32_t flags);
+
+}  // namespace freezeframe
