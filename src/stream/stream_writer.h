@@ -76,7 +76,7 @@ class StreamWriter {
   const Stream* rival(SensorId sensor) const;
 
   // Closes the stream once every batch is acked. Send nothing more.
-  void finish() { finishing_ = true; }
+  void finish();
 
   // False if the stream closed so long ago that the group has forgotten where. Then some of
   // `unacked` may be delivered, and only their keys can tell.
@@ -87,8 +87,8 @@ class StreamWriter {
   struct Follower {
     NodeId node{};
     std::uint64_t held = 0;
-    Uptime heard_at = long_ago;
-    Uptime resend_at = never;
+    bool answered = false;     // Since batches were last sent to it again.
+    Uptime resend_at = never;  // Put off whenever `held` rises.
     std::optional<Row> row_to_relay;
   };
 
@@ -96,9 +96,9 @@ class StreamWriter {
   void on_committed(const Config& config);
   void follow(const Nodes& replicas);
   void judge_opening();
+  void judge_stream();
   void resend_to(Follower& follower, Now now);
-  bool wants_a_term() const;
-  void ask(Now now);
+  std::optional<GroupMessage> request() const;
   void broadcast(GroupMessage message);
 
   Network& network_;
@@ -117,6 +117,7 @@ class StreamWriter {
   std::deque<Batch> unacked_;
   std::size_t unacked_bytes_ = 0;
   Uptime ask_at_ = long_ago;
+  std::vector<SensorId> wanted_;  // Sorted, and not yet held.
   bool finishing_ = false;
   bool end_known_ = true;
 };

@@ -1,0 +1,124 @@
+#include "freezeframe/records.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace freezeframe {
+namespace {
+
+// The columns that are copied as they are, unlike `layout` and `offset`.
+template <class Visit>
+void for_each_plain_column(Visit visit) {
+  visit(&Records::sensor);
+  visit(&Records::session);
+  visit(&Records::seq);
+  visit(&Records::stamp);
+  visit(&Records::logical);
+  visit(&Records::time);
+  visit(&Records::flags);
+}
+
+// Extends `column` by `count` entries, the i-th of which is `make(i)`.
+template <class T, class Make>
+void extend(std::vector<T>& column, std::size_t count, Make make) {
+  column.resize(column.size() + count);
+  T* added = column.data() + column.size() - count;
+  for (std::size_t i = 0; i < count; ++i) added[i] = make(i);
+}
+
+std::vector<std::uint32_t> intern_all(Records& into, const Records& from) {
+  std::vector<std::uint32_t> indexes;
+  indexes.reserve(from.layouts.size());
+  for (const Layout& layout : from.layouts) indexes.push_back(into.intern(layout));
+  return indexes;
+}
+
+}  // namespace
+
+Field field_of(ChannelType type, std::uint32_t blob_size) {
+  switch (type) {
+    case ChannelType::boolean:
+      return {type, 1};
+    case ChannelType::uint16:
+      return {type, 2};
+    case ChannelType::float32:
+      return {type, 4};
+    case ChannelType::float64:
+    case ChannelType::int64:
+      return {type, 8};
+    case ChannelType::blob:
+      break;
+  }
+  return {ChannelType::blob, blob_size};
+}
+
+std::size_t size_of(const Layout& layout) {
+  std::size_t size = 0;
+  for (const Field& field : layout) size += field.size;
+  return size;
+}
+
+std::uint32_t Records::intern(const Layout& wanted) {
+  const auto index = std::ranges::find(layouts, wanted) - layouts.begin();
+  if (index == std::ssize(layouts)) layouts.push_back(wanted);
+  return static_cast<std::uint32_t>(index);
+}
+
+void Records::push_back(const Record& record) {
+  sensor.push_back(record.key.sensor);
+  session.push_back(record.key.session);
+  seq.push_back(record.key.seq);
+  stamp.push_back(record.stamp.instant);
+  logical.push_back(record.stamp.logical);
+  time.push_back(record.time);
+  flags.push_back(record.flags);
+  layout.push_back(intern(*record.layout));
+  offset.push_back(values.size());
+  values.insert(values.end(), record.values.begin(), record.values.end());
+}
+
+void Records::append(const Records& from, std::size_t first, std::size_t last) {
+  if (first == last) return;
+  for_each_plain_column([&](auto column) {
+    const auto* source = (from.*column).data();
+    (this->*column).insert((this->*column).end(), source + first, source + last);
+  });
+  const std::vector<std::uint32_t> indexes = intern_all(*this, from);
+  extend(layout, last - first, [&](std::size_t i) { return indexes[from.layout[first + i]]; });
+  const std::size_t shift = values.size() - from.offset[first];
+  extend(offset, last - first, [&](std::size_t i) { return from.offset[first + i] + shift; });
+  const ByteSpan tail = from.values_of(last - 1);
+  values.insert(values.end(), from.values.data() + from.offset[first], tail.data() + tail.size());
+}
+
+void Records::append(const Records& from, std::span<const std::uint32_t> rows) {
+  if (rows.empty()) return;
+  for_each_plain_column([&](auto column) {
+    const auto* source = (from.*column).data();
+    extend(this->*column, rows.size(), [&](std::size_t i) { return source[rows[i]]; });
+  });
+  const std::vector<std::uint32_t> indexes = intern_all(*this, from);
+  extend(layout, rows.size(), [&](std::size_t i) { return indexes[from.layout[rows[i]]]; });
+  std::size_t at = values.size();
+  std::size_t end = at;
+  extend(offset, rows.size(), [&](std::size_t i) {
+    const std::size_t start = end;
+    end += from.values_of(rows[i]).size();
+    return start;
+  });
+  values.resize(end);
+  for (const std::uint32_t row : rows) {
+    const ByteSpan bytes = from.values_of(row);
+    std::ranges::copy(bytes, values.data() + at);
+    at += bytes.size();
+  }
+}
+
+void Records::clear() {
+  for_each_plain_column([&](auto column) { (this->*column).clear(); });
+  layout.clear();
+  offset.clear();
+  values.clear();
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,18 @@
+// The rules for opening a stream. Replicas apply them to build a config, and a writer applies them
+// to a committed config to learn why it did not get what it asked for.
+#pragma once
+
+#include "wire/group_messages.h"
+
+namespace freezeframe {
+
+// Bounds the size of a row. Past it, a writer is refused as `overloaded`.
+constexpr std::size_t open_streams_max = 256;
+
+// The open stream that has claimed the sensor, or null.
+const Stream* claimant_of(const Config& config, SensorId sensor);
+
+// Why the config cannot open a new stream for this request, if there is a reason.
+std::optional<Error> obstacle_to(const Open& open, const Config& config);
+
+}  // namespace freezeframe

@@ -1,0 +1,106 @@
+#include "stream/row_table.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace freezeframe {
+namespace {
+
+// An epoch's last rows may arrive after the next has begun. Losing them costs time, never safety.
+constexpr std::size_t pages_max = 4;
+constexpr std::size_t rows_per_page_max = 8;
+
+bool same_streams(const Row& a, const Row& b) {
+  return std::ranges::equal(a.entries, b.entries, {}, &Row::Entry::stream, &Row::Entry::stream);
+}
+
+// Within an epoch a replica's counters only rise, so the order of arrival does not matter.
+void merge(Row& into, const Row& row) {
+  for (std::size_t i = 0; i < row.entries.size(); ++i) {
+    into.entries[i].held = std::max(into.entries[i].held, row.entries[i].held);
+  }
+  into.sealed = std::max(into.sealed, row.sealed);
+  into.clock = row.clock;
+}
+
+}  // namespace
+
+const Row* RowTable::Page::find(NodeId node) const {
+  const auto found = std::ranges::find(rows, node, &Row::from);
+  return found != rows.end() ? &*found : nullptr;
+}
+
+bool RowTable::Page::members_cover_marks() const {
+  const auto covers = [this](NodeId holder, NodeId marker) {
+    const Row* held = find(holder);
+    const Row* marked = find(marker);
+    return held != nullptr && marked != nullptr &&
+           std::ranges::equal(held->entries, marked->entries, std::greater_equal(),
+                              &Row::Entry::held, &Row::Entry::mark);
+  };
+  for (const NodeId holder : epoch.view.members) {
+    for (const NodeId marker : epoch.view.members) {
+      if (!covers(holder, marker)) return false;
+    }
+  }
+  return !epoch.view.members.empty();
+}
+
+void RowTable::add(const Row& row) {
+  auto page = std::ranges::lower_bound(pages_, row.epoch, std::less(), &Page::epoch);
+  if (page == pages_.end() || page->epoch != row.epoch) page = pages_.insert(page, {row.epoch});
+  if (!page->rows.empty() && !same_streams(page->rows.front(), row)) return;
+
+  const auto known = std::ranges::find(page->rows, row.from, &Row::from);
+  if (known != page->rows.end()) {
+    merge(*known, row);
+  } else if (page->rows.size() < rows_per_page_max) {
+    page->rows.push_back(row);
+  }
+  page->in_force = page->in_force || page->members_cover_marks();
+  if (pages_.size() > pages_max) pages_.erase(pages_.begin());
+}
+
+std::uint64_t RowTable::delivered(StreamId stream) const {
+  std::uint64_t delivered = 0;
+  for (const Page& page : pages_) {
+    if (!page.in_force) continue;
+    std::uint64_t least = std::numeric_limits<std::uint64_t>::max();
+    for (const NodeId member : page.epoch.view.members) {
+      least = std::min(least, page.find(member)->held(stream));
+    }
+    delivered = std::max(delivered, least);
+  }
+  return delivered;
+}
+
+Instant RowTable::stable(const Term& term) const {
+  Instant stable = beginning_of_time;
+  for (const Page& page : pages_) {
+    if (!page.in_force || page.epoch.term != term) continue;
+    Instant least = end_of_time;
+    for (const NodeId member : page.epoch.view.members) {
+      least = std::min(least, page.find(member)->sealed);
+    }
+    stable = std::max(stable, least);
+  }
+  return stable;
+}
+
+bool RowTable::in_force(const Term& term) const {
+  return std::ranges::any_of(
+      pages_, [&](const Page& page) { return page.in_force && page.epoch.term == term; });
+}
+
+const Epoch* RowTable::latest_epoch() const {
+  return pages_.empty() ? nullptr : &pages_.back().epoch;
+}
+
+const Row* RowTable::latest_row(NodeId node) const {
+  for (auto page = pages_.rbegin(); page != pages_.rend(); ++page) {
+    if (const Row* row = page->find(node)) return row;
+  }
+  return nullptr;
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,221 @@
+#include "stream/stream_writer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "stream/opening.h"
+#include "wire/message.h"
+
+namespace freezeframe {
+namespace {
+
+// Requests and batches are repeated only if something was lost or a replica is down, so these
+// need not be tight. They must stay well under the shortest grace.
+constexpr Duration ask_every = 20ms;
+constexpr Duration resend_after = 15ms;
+
+// A resend that fills the replica's queue would only be dropped again.
+constexpr std::size_t resend_bytes_max = 2 << 20;
+
+void sort_unique(std::vector<SensorId>& sensors) {
+  std::ranges::sort(sensors);
+  sensors.erase(std::unique(sensors.begin(), sensors.end()), sensors.end());
+}
+
+}  // namespace
+
+StreamWriter::StreamWriter(Network& network, Options options)
+    : network_(network),
+      group_(options.group),
+      open_{options.slot, options.nonce,        {}, options.grace, std::move(options.owner),
+            {},           options.after_silence},
+      wanted_(std::move(options.claims)) {
+  sort_unique(wanted_);
+  follow(options.roster);
+}
+
+void StreamWriter::on_message(NodeId /*from*/, const GroupMessage& message, Now now) {
+  if (const auto* update = std::get_if<RowUpdate>(&message)) {
+    on_row(update->row, now);
+  } else if (const auto* committed = std::get_if<Committed>(&message)) {
+    on_committed(committed->config);
+  } else if (const auto* refused = std::get_if<Refused>(&message)) {
+    if (refused->stream == stream_) trouble_ = refused->error;
+  }
+}
+
+Uptime StreamWriter::on_turn(Now now) {
+  if (state_ == State::closed || state_ == State::refused) return never;
+  Uptime next = never;
+  if (std::optional<GroupMessage> message = request()) {
+    if (now.steady >= ask_at_) {
+      broadcast(std::move(*message));
+      ask_at_ = now.steady + ask_every;
+    }
+    next = ask_at_;
+  }
+  for (Follower& follower : followers_) {
+    if (acked_ == sent_.count) follower.resend_at = never;
+    if (now.steady >= follower.resend_at) resend_to(follower, now);
+    next = std::min(next, follower.resend_at);
+  }
+  return next;
+}
+
+std::optional<GroupMessage> StreamWriter::request() const {
+  if (state_ == State::opening || !wanted_.empty()) {
+    Open open = open_;
+    open.claims = wanted_;
+    return open;
+  }
+  if (finishing_ && acked_ == sent_.count) return Finish{stream_};
+  return std::nullopt;
+}
+
+void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
+  CHECK(state_ == State::open && !finishing_, "a batch needs an open stream");
+  Append append{encode_batch(stream_, sent_.count + 1, seal, content)};
+  CHECK(seal >= sent_.seal, "a seal fell");
+  CHECK(append.batch.least > sent_.seal, "P7: a record is stamped beneath its stream's seal");
+  sent_ = append.batch.prefix();
+  unacked_.push_back(append.batch);
+  unacked_bytes_ += append.batch.body.size();
+  append.rows.reserve(followers_.size());
+  for (Follower& follower : followers_) {
+    if (follower.row_to_relay) append.rows.push_back(std::move(*follower.row_to_relay));
+    follower.row_to_relay.reset();
+    follower.resend_at = std::min(follower.resend_at, now.steady + resend_after);
+  }
+  broadcast(std::move(append));
+}
+
+// Acked batches that a replica lacks are its own business: it fetches them from a peer (D2).
+void StreamWriter::resend_to(Follower& follower, Now now) {
+  follower.resend_at = now.steady + resend_after;
+  // A replica that has not answered the last poll is down or paused, and needs no more bytes.
+  if (std::exchange(follower.answered, false)) {
+    std::size_t bytes = 0;
+    for (const Batch& batch : unacked_) {
+      if (batch.number <= std::max(follower.held, acked_)) continue;
+      if (bytes > resend_bytes_max) break;
+      RARE_PATH("writer: batch sent again");
+      bytes += batch.body.size() + sizeof batch;
+      network_.send(peer_of(follower.node), {group_, Append{batch}});
+    }
+  }
+  network_.send(peer_of(follower.node), {group_, Poll{stream_, config_->term}});
+}
+
+void StreamWriter::on_row(const Row& row, Now now) {
+  if (state_ != State::open) return;
+  rows_.add(row);
+  const std::uint64_t delivered = std::min(rows_.delivered(stream_), sent_.count);
+  if (delivered > acked_) {
+    acked_ = delivered;
+    trouble_.reset();
+  }
+  const auto follower = std::ranges::find(followers_, row.from, &Follower::node);
+  if (follower == followers_.end()) return;
+  const std::uint64_t held = row.held(stream_);
+  if (held > follower->held) follower->resend_at = now.steady + resend_after;
+  follower->held = held;  // It falls if the replica lost its disk.
+  follower->answered = true;
+  follower->row_to_relay = row;
+}
+
+void StreamWriter::on_committed(const Config& config) {
+  if (config_ && config.term < config_->term) return;
+  if (config_ && config.term == config_->term) {
+    // The answer of a replica that is between terms. It has no row to send, but it can store.
+    for (Follower& follower : followers_) follower.answered = true;
+    return;
+  }
+  config_ = config;
+  follow(config.replicas());
+  if (state_ == State::opening) judge_opening();
+  if (state_ == State::open) judge_stream();
+}
+
+void StreamWriter::judge_opening() {
+  if (const Stream* mine = config_->find(open_.nonce)) {
+    state_ = State::open;
+    stream_ = mine->id;
+    sent_ = {0, mine->floor};
+    trouble_.reset();
+    return;
+  }
+  const Stream* latest = config_->latest_in(open_.slot);
+  const StreamId replaces = latest != nullptr ? latest->id : StreamId{};
+  if (std::exchange(open_.replaces, replaces) != replaces) ask_at_ = long_ago;
+  Open open = open_;
+  open.claims = wanted_;
+  trouble_ = obstacle_to(open, *config_);
+}
+
+void StreamWriter::judge_stream() {
+  const Stream* mine = config_->find(stream_);
+  if (mine == nullptr) {
+    RARE_PATH("writer: its stream is forgotten");
+    end_known_ = false;
+    state_ = State::closed;
+    return;
+  }
+  CHECK(mine->cut.count <= sent_.count, "a cut is past the last batch sent");
+  CHECK(!mine->closed || mine->cut.count >= acked_, "P2: a stream ended before an acked batch");
+  acked_ = std::max(acked_, mine->cut.count);
+  if (mine->closed) state_ = State::closed;
+  std::erase_if(wanted_, [&](SensorId sensor) { return claimant_of(*config_, sensor) != nullptr; });
+}
+
+void StreamWriter::follow(const Nodes& replicas) {
+  replicas_ = replicas;
+  std::erase_if(followers_, [&](const Follower& each) { return !contains(replicas, each.node); });
+  for (const NodeId node : replicas) {
+    if (std::ranges::find(followers_, node, &Follower::node) == followers_.end()) {
+      followers_.push_back({.node = node, .resend_at = long_ago});
+    }
+  }
+}
+
+std::optional<Batch> StreamWriter::take_acked() {
+  if (unacked_.empty() || unacked_.front().number > acked_) return std::nullopt;
+  Batch batch = std::move(unacked_.front());
+  unacked_.pop_front();
+  unacked_bytes_ -= batch.body.size();
+  return batch;
+}
+
+void StreamWriter::claim(std::span<const SensorId> sensors) {
+  for (const SensorId sensor : sensors) {
+    if (!holds(sensor)) wanted_.push_back(sensor);
+  }
+  sort_unique(wanted_);
+  ask_at_ = long_ago;
+}
+
+bool StreamWriter::holds(SensorId sensor) const {
+  const Stream* claimant = state_ == State::open ? claimant_of(*config_, sensor) : nullptr;
+  return claimant != nullptr && claimant->id == stream_;
+}
+
+const Stream* StreamWriter::rival(SensorId sensor) const {
+  if (!config_ || std::ranges::binary_search(wanted_, sensor)) return nullptr;
+  const Stream* claimant = claimant_of(*config_, sensor);
+  return claimant != nullptr && claimant->slot != open_.slot ? claimant : nullptr;
+}
+
+void StreamWriter::finish() {
+  if (!std::exchange(finishing_, true)) ask_at_ = long_ago;
+}
+
+bool StreamWriter::taken_over() const {
+  const Stream* latest = config_ ? config_->latest_in(open_.slot) : nullptr;
+  return latest != nullptr && !latest->closed && latest->nonce != open_.nonce;
+}
+
+void StreamWriter::broadcast(GroupMessage message) {
+  const Message wrapped{group_, std::move(message)};
+  for (const NodeId node : replicas_) network_.send(peer_of(node), wrapped);
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,215 @@
+#include "wire/records_encoding.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/vectorised.h"
+
+// A column is stored as its least value and each entry's distance from that, in the fewest of 0, 1,
+// 2, 4 or 8 bytes. Sensors that report together share their time, count and flags, so most columns
+// of a live batch take no bytes at all.
+
+namespace freezeframe {
+namespace {
+
+// The unsigned integer with the bits of T.
+template <class T>
+using Bits = std::conditional_t<sizeof(T) == 4, std::uint32_t, std::uint64_t>;
+
+template <class T>
+Bits<T> bits_of(T value) {
+  if constexpr (codec::is_a<T, std::chrono::time_point>) {
+    return value.time_since_epoch().count();
+  } else {
+    return static_cast<Bits<T>>(value);
+  }
+}
+
+template <class T>
+T from_bits(std::uint64_t bits) {
+  if constexpr (codec::is_a<T, std::chrono::time_point>) {
+    return T{Duration{static_cast<std::int64_t>(bits)}};
+  } else {
+    return static_cast<T>(bits);
+  }
+}
+
+// Calls `use` with a value of the unsigned type that is `width` bytes wide, if there is one.
+template <class Use>
+void with_width(std::uint8_t width, Use use) {
+  if (width == 1) use(std::uint8_t{});
+  if (width == 2) use(std::uint16_t{});
+  if (width == 4) use(std::uint32_t{});
+  if (width == 8) use(std::uint64_t{});
+}
+
+template <class Entry>
+void put_column(Bytes& out, std::size_t count, std::uint8_t width_min, Entry entry) {
+  using Unsigned = decltype(entry(0));
+  using Signed = std::make_signed_t<Unsigned>;
+  Signed least = std::numeric_limits<Signed>::max();
+  Signed greatest = std::numeric_limits<Signed>::min();
+  for (std::size_t i = 0; i < count; ++i) {
+    least = std::min(least, static_cast<Signed>(entry(i)));
+    greatest = std::max(greatest, static_cast<Signed>(entry(i)));
+  }
+  const auto base = static_cast<Unsigned>(least);
+  const unsigned bytes = (std::bit_width(static_cast<Unsigned>(greatest) - base) + 7U) / 8;
+  const auto width = static_cast<std::uint8_t>(bytes == 0 ? width_min : std::bit_ceil(bytes));
+  codec::Writer writer(out);
+  writer.put(width);
+  writer.put(std::uint64_t{base});
+  out.resize(out.size() + count * width);
+  std::uint8_t* __restrict to = out.data() + out.size() - count * width;
+  with_width(width, [&]<class Packed>(Packed) {
+    for (std::size_t i = 0; i < count; ++i) {
+      store(to + i * sizeof(Packed), static_cast<Packed>(entry(i) - base));
+    }
+  });
+}
+
+template <class T>
+void put_column(Bytes& out, const std::vector<T>& column, std::uint8_t width_min = 0) {
+  put_column(out, column.size(), width_min,
+             [entries = column.data()](std::size_t i) { return bits_of(entries[i]); });
+}
+
+// False if the column is malformed.
+template <class T>
+bool get_column(codec::Reader& in, std::size_t count, std::vector<T>& column) {
+  const auto width = in.next<std::uint8_t>();
+  const auto base = in.next<std::uint64_t>();
+  const std::uint8_t* __restrict from = in.take(count * width).data();
+  if (!in.ok() || width > sizeof(T) || std::popcount(width) > 1) return false;
+  column.resize(count);
+  T* __restrict to = column.data();
+  if (width == 0) std::fill_n(to, count, from_bits<T>(base));
+  with_width(width, [&]<class Packed>(Packed) {
+    for (std::size_t i = 0; i < count; ++i) {
+      to[i] = from_bits<T>(base + load<Packed>(from + i * sizeof(Packed)));
+    }
+  });
+  return true;
+}
+
+// Numbers the layouts in order of first use and leaves out the unused, to be canonical.
+void put_layouts(Bytes& out, const Records& records) {
+  constexpr std::uint32_t unused = std::numeric_limits<std::uint32_t>::max();
+  std::vector<std::uint32_t> numbers(records.layouts.size(), unused);
+  std::vector<std::uint32_t> used;
+  for (std::size_t i = 0; i < records.size() && used.size() < numbers.size(); ++i) {
+    if (numbers[records.layout[i]] != unused) continue;
+    numbers[records.layout[i]] = static_cast<std::uint32_t>(used.size());
+    used.push_back(records.layout[i]);
+  }
+  codec::Writer writer(out);
+  writer.put(static_cast<std::uint32_t>(used.size()));
+  for (const std::uint32_t index : used) {
+    writer.put(static_cast<std::uint32_t>(records.layouts[index].size()));
+    for (const Field& field : records.layouts[index]) {
+      writer.put(field.type);
+      if (field.type == ChannelType::blob) writer.put(field.size);
+    }
+  }
+  put_column(out, used.size() == 1 ? 1 : records.size(), 0,
+             [&](std::size_t i) { return numbers[records.layout[i]]; });
+}
+
+bool get_layout(codec::Reader& in, Layout& layout) {
+  const auto fields = in.next<std::uint32_t>();
+  if (fields > fields_max) return false;
+  layout.clear();
+  while (layout.size() < fields && in.ok()) {
+    const auto type = in.next<ChannelType>();
+    if (type > ChannelType::blob) return false;
+    layout.push_back(field_of(type, type == ChannelType::blob ? in.next<std::uint32_t>() : 0));
+  }
+  return in.ok() && size_of(layout) <= values_size_max;
+}
+
+bool get_layouts(codec::Reader& in, std::size_t count, Records& records) {
+  const auto layouts = in.next<std::uint32_t>();
+  if (layouts == 0 || layouts > count) return false;
+  records.layouts.resize(layouts);
+  for (Layout& layout : records.layouts) {
+    if (!get_layout(in, layout)) return false;
+  }
+  if (!get_column(in, count, records.layout)) return false;
+  std::uint32_t greatest = 0;
+  for (const std::uint32_t index : records.layout) greatest = std::max(greatest, index);
+  return greatest < layouts;
+}
+
+bool get_values(codec::Reader& in, Records& records) {
+  const std::size_t count = records.size();
+  records.offset.resize(count);
+  std::size_t* __restrict offsets = records.offset.data();
+  std::size_t end = 0;
+  if (records.layouts.size() == 1) {
+    const std::size_t size = size_of(records.layouts[0]);
+    for (std::size_t i = 0; i < count; ++i, end += size) offsets[i] = end;
+  } else {
+    std::vector<std::size_t> sizes;
+    for (const Layout& layout : records.layouts) sizes.push_back(size_of(layout));
+    for (std::size_t i = 0; i < count; end += sizes[records.layout[i++]]) offsets[i] = end;
+  }
+  const ByteSpan values = in.take(end);
+  records.values.assign(values.begin(), values.end());
+  return in.ok();
+}
+
+VECTORISED void put_table(Bytes& out, const Records& records) {
+  // A byte for each record at least, so that a few bytes cannot claim to be a huge table.
+  put_column(out, records.sensor, 1);
+  put_column(out, records.session);
+  put_column(out, records.seq);
+  put_column(out, records.stamp);
+  put_column(out, records.logical);
+  put_column(out, records.size(), 0,
+             [time = records.time.data(), stamp = records.stamp.data()](std::size_t i) {
+               return bits_of(time[i]) - bits_of(stamp[i]);
+             });
+  put_column(out, records.flags);
+  put_layouts(out, records);
+  out.insert(out.end(), records.values.begin(), records.values.end());
+}
+
+VECTORISED bool get_table(codec::Reader& in, std::size_t count, Records& records) {
+  if (!get_column(in, count, records.sensor) || !get_column(in, count, records.session) ||
+      !get_column(in, count, records.seq) || !get_column(in, count, records.stamp) ||
+      !get_column(in, count, records.logical) || !get_column(in, count, records.time) ||
+      !get_column(in, count, records.flags)) {
+    return false;
+  }
+  SensorTime* __restrict time = records.time.data();
+  const Instant* __restrict stamp = records.stamp.data();
+  for (std::size_t i = 0; i < count; ++i) {
+    time[i] = from_bits<SensorTime>(bits_of(time[i]) + bits_of(stamp[i]));
+  }
+  return get_layouts(in, count, records) && get_values(in, records);
+}
+
+}  // namespace
+
+void encode_records(const Records& records, Bytes& out) {
+  CHECK(records.size() <= table_records_max, "a table is too long to encode");
+  codec::Writer(out).put(static_cast<std::uint32_t>(records.size()));
+  if (!records.empty()) put_table(out, records);
+}
+
+Result<> decode_records(ByteSpan bytes, Records& records) {
+  codec::Reader in(bytes);
+  const std::size_t count = in.next<std::uint32_t>();
+  if (count == 0) records.clear();
+  const bool plausible = count <= std::min(table_records_max, bytes.size());
+  if (plausible && (count == 0 || get_table(in, count, records)) && in.ok() && in.at_end()) {
+    return {};
+  }
+  records.clear();
+  return fail(ErrorCode::invalid, "a table of {} records in {} bytes is cut short or malformed",
+              count, bytes.size());
+}
+
+}  // namespace freezeframe
