@@ -1,0 +1,39 @@
+// The cluster file: which nodes there are, and how to reach them. docs/deploy.md has its format.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "freezeframe/ids.h"
+#include "runtime/address.h"
+
+namespace freezeframe {
+
+struct NodeEntry {
+  NodeId id{};
+  Address address;
+  std::string rack;
+};
+
+struct ClusterFile {
+  std::filesystem::path path;    // Absolute.
+  std::string id;                // Processes of different clusters refuse each other.
+  std::vector<NodeEntry> nodes;  // By id.
+  std::string certificates;      // A folder, relative to the file's. If set, mutual TLS is on.
+  bool insecure = false;         // Allows listening beyond loopback without TLS.
+
+  const NodeEntry* find(NodeId node) const;
+  bool uses_tls() const { return !certificates.empty(); }
+  std::filesystem::path folder() const { return path.parent_path(); }
+};
+
+// An error names the file, the line and the cause.
+Result<ClusterFile> read_cluster_file(const std::filesystem::path& path);
+Result<ClusterFile> parse_cluster_file(std::string_view text, const std::filesystem::path& path);
+
+// Replaces the file at `cluster.path` in one step, so running processes never see half of it.
+Result<> write_cluster_file(const ClusterFile& cluster);
+
+std::string new_cluster_id();
+
+}  // namespace freezeframe

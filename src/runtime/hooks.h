@@ -1,0 +1,22 @@
+// Where `bench` injects faults into the processes that it starts. No other command sets any.
+#pragma once
+
+#include "base/host.h"
+
+namespace freezeframe {
+
+// Stands between a loop and its machine: the loop's Machine, and the machine's Network. It may
+// drop messages, or keep them until a later turn.
+class Interposer : public Machine, public Network {
+ public:
+  Network* network = nullptr;  // Set before the first call.
+  Machine* machine = nullptr;  // Set before the first message or turn.
+};
+
+struct Hooks {
+  std::function<std::unique_ptr<Disk>(std::unique_ptr<Disk>)> disk;  // Nodes only.
+  std::function<std::unique_ptr<Interposer>()> network;              // Called once for each loop.
+  std::function<Instant(Instant)> wall_clock;  // From true time. Any thread may call it.
+};
+
+}  // namespace freezeframe

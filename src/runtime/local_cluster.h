@@ -1,0 +1,40 @@
+// A cluster on this machine, in one folder: cluster.toml, and node-N/ and node-N.log for each node.
+#pragma once
+
+#include "runtime/cluster_file.h"
+#include "runtime/process.h"
+
+namespace freezeframe {
+
+struct LocalPlan {
+  std::uint32_t nodes = 0;
+  std::uint16_t port = 7400;  // Node N listens at port + N, and is in rack N % 3.
+  std::string host = "127.0.0.1";
+  bool tls = false;
+};
+
+// A random address in 127.0.0.0/8. All of its ports are free, and stay so while a node is down,
+// however many clusters run at once.
+std::string private_loopback_host();
+
+// Writes `folder`/cluster.toml, and starts nothing. If the file is there, its id and nodes are
+// kept, and nodes are added up to `plan.nodes`.
+Result<ClusterFile> plan_local_cluster(const std::filesystem::path& folder, const LocalPlan& plan);
+
+std::filesystem::path data_folder_of(const ClusterFile& cluster, NodeId node);
+std::filesystem::path log_file_of(const ClusterFile& cluster, NodeId node);
+
+// The id of the node's process, be it running or paused.
+std::optional<int> local_process_of(const ClusterFile& cluster, NodeId node);
+
+// Runs `freezeframe node` for each node that has no process, and waits until those listen. If one
+// cannot start, ends the others that it started and returns that node's last words.
+Result<std::vector<NodeId>> start_local_nodes(const ClusterFile& cluster, Lifetime lifetime);
+
+// For callers that start the processes themselves.
+Result<> wait_until_listening(const ClusterFile& cluster, Duration patience);
+
+// Returns how many were running. The data stays.
+std::size_t stop_local_nodes(const ClusterFile& cluster);
+
+}  // namespace freezeframe

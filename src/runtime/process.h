@@ -1,0 +1,27 @@
+// Starting and ending other processes.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "freezeframe/error.h"
+#include "freezeframe/time.h"
+
+namespace freezeframe {
+
+enum class Lifetime {
+  detached,     // In a session of its own, so that it outlives this process and its terminal.
+  with_parent,  // Killed when the *thread* that started it ends, however that happens.
+};
+
+// Runs this same program with `arguments`, appending its output to `log`. Returns its process id.
+Result<int> spawn_self(const std::vector<std::string>& arguments, const std::filesystem::path& log,
+                       Lifetime lifetime);
+
+// Whether a child has ended. If so, it is reaped, and its id must not be used again.
+bool child_has_ended(int process);
+
+// Asks them all to end, paused or not; kills those that remain after `patience`; and waits.
+void end_processes(const std::vector<int>& processes, Duration patience);
+
+}  // namespace freezeframe
