@@ -1,10 +1,201 @@
+// What clients ask of the directory, and what its replicas tell each other.
 #pragma once
 
 #include <variant>
 
+#include "freezeframe/catalog.h"
+#include "wire/epoch.h"
+
 namespace freezeframe {
 
-struct NoDirectoryMessage {};
-using DirectoryMessage = std::variant<NoDirectoryMessage>;
+// ---- Changes that a client may ask for ----
+
+// Adds nodes, or changes their racks.
+struct PutNodes {
+  std::vector<NodeEntry> nodes;
+};
+
+// What is left empty stays as it is, or takes its default.
+struct DatasetOptions {
+  std::optional<Duration> lateness;
+  std::optional<Duration> max_skew;
+  std::optional<std::optional<Duration>> retention;  // An empty inner value is "for ever".
+};
+
+struct CreateDataset {
+  std::string name;
+  bool archive = false;
+  DatasetOptions options;
+  std::vector<Nodes> rosters;  // One for each group.
+};
+
+struct SetDataset {
+  std::string name;
+  DatasetOptions options;
+};
+
+// A gateway's request. It never lowers `lateness`, and is refused if an operator chose less.
+struct RaiseLateness {
+  std::string dataset;
+  Duration lateness{};
+};
+
+struct FinishDataset {
+  std::string name;
+};
+
+// A sensor that exists keeps its id and group, and must have the same channels. It takes the
+// timing and the tags given here, if any are.
+struct RegisterSensors {
+  std::string dataset;
+  std::vector<SensorSpec> sensors;
+  // If known: the summed rate that all the dataset's sensors will have. It spreads them evenly
+  // over all groups. Without it, a writer's sensors share as few groups as their load allows.
+  double dataset_rate = 0;
+  std::vector<GroupId> beside;  // Groups that this writer uses already.
+};
+
+struct RenameSensor {
+  std::string dataset;
+  SensorId sensor{};
+  std::string name;
+};
+
+struct RetireSensors {
+  std::string dataset;
+  std::vector<SensorId> sensors;
+  bool retired = true;
+};
+
+struct MoveSensors {
+  struct Move {
+    SensorId sensor{};
+    GroupId to{};
+  };
+
+  std::string dataset;
+  std::vector<Move> moves;
+};
+
+struct AddGroup {
+  std::string dataset;
+  Nodes roster;
+};
+
+// Replaces any replacement under way in that group that brings in a node now silent.
+struct ReplaceReplica {
+  GroupId group{};
+  NodeId leaving{};
+  NodeId joining{};
+};
+
+struct AddHold {
+  std::string dataset;
+  Instant from;
+  Instant to;
+  std::string why;
+};
+
+struct DropHold {
+  std::string dataset;
+  std::uint32_t id = 0;
+};
+
+using Change = std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset,
+                            RegisterSensors, RenameSensor, RetireSensors, MoveSensors, AddGroup,
+                            ReplaceReplica, AddHold, DropHold>;
+
+// ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
+
+struct ClockReport {
+  SensorId sensor{};
+  bool tracked = false;  // Its records are being corrected.
+  Duration offset{};     // The sensor's clock minus true time.
+  double drift_ppm = 0;
+  Duration uncertainty{};
+};
+
+struct RejectionReport {
+  SensorId sensor{};
+  Verdict verdict = Verdict::late;  // Of the latest.
+  std::uint64_t count = 0;          // Since the gateway started.
+  Instant latest;                   // By the gateway's clock.
+  std::string message;              // Of the latest, with its remedy.
+};
+
+// A sensor that keeps a stream's seal back.
+struct LaggardReport {
+  GroupId group{};
+  SensorId sensor{};
+  std::string why;  // Such as "has not reported" or "waits for a cause".
+};
+
+struct GatewayReport {
+  std::string dataset;
+  std::string gateway;              // The owner of its streams.
+  std::vector<ClockReport> clocks;  // Those that have an estimate.
+  std::vector<RejectionReport> rejections;
+  std::vector<LaggardReport> laggards;
+  std::vector<std::string> alarms;  // Such as a step of the gateway's own clock.
+};
+
+// ---- Messages ----
+
+// Drawn at random by the client. A repeated request takes effect once.
+enum class RequestId : std::uint64_t {};
+
+struct AskChange {
+  Change change;
+};
+
+// Comes once the change is saved. Entries up to `version` include it.
+struct Changed {
+  std::optional<Error> error;
+  std::uint64_t version = 0;
+};
+
+// The catalogue is a log of entries, and its version is their count. Any replica serves them.
+struct AskEntries {
+  std::uint64_t after = 0;
+};
+
+struct Entries {
+  std::uint64_t after = 0;
+  std::vector<SharedBytes> entries;
+  std::uint64_t version = 0;  // Of the sender, which may have more than fit here.
+  bool from_writer = false;   // Otherwise there may be newer ones.
+};
+
+// The answer is a Changed.
+struct PutReport {
+  std::string dataset;
+  std::string gateway;
+  SharedBytes report;  // A GatewayReport, which the directory has no need to decode.
+};
+
+struct AskReports {};
+
+struct Reports {
+  struct Item {
+    Duration age{};
+    SharedBytes report;
+  };
+
+  std::vector<Item> items;
+};
+
+// The sender is not the writer. `DirectoryMessage::writer` says who is.
+struct AskAnother {};
+
+// From the writer to the other replicas, so that they do not take its place.
+struct StillWriting {};
+
+struct DirectoryMessage {
+  RequestId id{};  // An answer repeats its request's.
+  std::variant<AskChange, Changed, AskEntries, Entries, PutReport, AskReports, Reports, AskAnother,
+               StillWriting>
+      body;
+  std::optional<NodeId> writer;  // In an answer: the writer, if the sender knows of one.
+};
 
 }  // namespace freezeframe

@@ -1,0 +1,163 @@
+// The catalogue: a cluster's nodes, groups, datasets and sensors. It is plain data, handed out as
+// an immutable snapshot that any thread may read. An old snapshot may lack things, but ids are
+// never reused and channels never change.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "freezeframe/error.h"
+#include "freezeframe/records.h"
+
+namespace freezeframe {
+
+struct Channel {
+  std::string name;
+  Field field;
+  std::string unit;
+  auto operator<=>(const Channel&) const = default;
+};
+
+Layout layout_of(const std::vector<Channel>& channels);
+
+struct Tag {
+  std::string key;
+  std::string value;
+  auto operator<=>(const Tag&) const = default;
+};
+
+enum class ClockKind : std::uint8_t {
+  trusted,  // Taken at its word, except while it says that it is unlocked.
+  tracked,  // Free-running, so always corrected.
+};
+
+// When a sensor reports, and how far its clock can be believed.
+struct Timing {
+  double rate = 0;  // Records a second; zero if it reports only when something happens.
+  ClockKind clock = ClockKind::trusted;
+  bool rising = false;                 // Its times and sequence numbers only ever rise.
+  std::optional<Duration> path_delay;  // From the sensor to its gateway, if known.
+  bool operator==(const Timing&) const = default;
+};
+
+// What a writer says of a sensor in order to register it.
+struct SensorSpec {
+  std::string name;
+  std::vector<Channel> channels;
+  std::vector<Tag> tags;
+  Timing timing;
+};
+
+// Shared by all of a dataset's sensors that have the same channels.
+struct Schema {
+  std::vector<Channel> channels;
+  Layout layout;
+};
+
+struct Sensor {
+  SensorId id{};
+  std::string name;
+  std::shared_ptr<const Schema> schema;
+  std::vector<Tag> tags;
+  Timing timing;
+  bool retired = false;  // It keeps its history, and takes no new writer.
+  // Where its gateway should write. After a move, the logs say when the gateway really did.
+  GroupId group{};
+  std::vector<GroupId> former_groups;  // Oldest first.
+
+  GroupId home() const { return former_groups.empty() ? group : former_groups.front(); }
+};
+
+// The sensors whose name matches any of the globs (or all, with no glob) and that have every tag.
+struct SensorFilter {
+  std::vector<std::string> globs;
+  std::vector<Tag> tags;
+
+  bool takes_all() const { return globs.empty() && tags.empty(); }
+};
+
+// Keeps the instants in [from, to] past retention.
+struct EventHold {
+  std::uint32_t id = 0;
+  Instant from;
+  Instant to;
+  std::string why;
+};
+
+struct Dataset {
+  enum class State : std::uint8_t {
+    forming,  // Its groups are being made.
+    open,
+    finishing,  // An archive whose finish has begun, and can only be completed.
+    finished,
+  };
+
+  std::string name;
+  bool archive = false;
+  State state = State::forming;
+  Duration lateness = std::chrono::milliseconds(2);
+  bool lateness_pinned = false;  // An operator chose it, so a gateway may not raise it.
+  Duration max_skew = std::chrono::milliseconds(100);
+  std::optional<Duration> retention;  // For ever if empty.
+  std::vector<EventHold> holds;
+  std::uint32_t holds_made = 0;
+  std::uint64_t settings_version = 0;  // Rises with each change to what its groups must know.
+  std::vector<GroupId> groups;         // The anchor first.
+  std::vector<Sensor> sensors;         // By id, from zero, with no gaps.
+  std::unordered_map<std::string, SensorId> ids_by_name;
+
+  // Null if there is none.
+  const Sensor* find(SensorId id) const;
+  const Sensor* find(const std::string& sensor_name) const;
+
+  // By id. A glob that is exactly a sensor's name means that sensor, whatever it contains.
+  std::vector<SensorId> select(const SensorFilter& filter) const;
+};
+
+struct Group {
+  enum class State : std::uint8_t {
+    forming,  // Its replicas are being made.
+    joining,  // It exists, but takes no sensors until the anchor lists it.
+    ready,
+  };
+
+  struct Replacement {
+    NodeId leaving{};
+    NodeId joining{};
+    bool operator==(const Replacement&) const = default;
+  };
+
+  GroupId id{};
+  std::string dataset;  // Empty for the directory's own group.
+  State state = State::forming;
+  std::vector<NodeId> roster;  // In position order.
+  std::optional<Replacement> replacement;
+};
+
+struct NodeEntry {
+  NodeId id{};
+  std::string rack;  // Empty if unknown.
+  bool operator==(const NodeEntry&) const = default;
+};
+
+struct Catalog {
+  std::uint64_t version = 0;  // A later snapshot has a higher one.
+  std::map<NodeId, NodeEntry> nodes;
+  std::map<GroupId, Group> groups;  // The directory's own is among them.
+  std::map<std::string, Dataset> datasets;
+
+  // Null if there is none.
+  const Group* find(GroupId id) const;
+  const Dataset* find(const std::string& dataset) const;
+
+  // As `find`, but fails with `not_found` and a message that lists the datasets.
+  Result<const Dataset*> dataset(const std::string& name) const;
+};
+
+using CatalogPtr = std::shared_ptr<const Catalog>;
+
+}  // namespace freezeframe

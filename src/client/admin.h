@@ -1,0 +1,100 @@
+// A blocking client of the directory, and of the replicas' status.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/host.h"
+#include "freezeframe/catalog.h"
+#include "wire/message.h"
+
+namespace freezeframe {
+
+// What each replica of a group says of itself. One that did not answer in time is left out.
+using GroupStatus = std::map<NodeId, ReplicaStatus>;
+using ClusterStatus = std::map<GroupId, GroupStatus>;
+
+// Thread-safe. Calls take turns, except that `cached` never waits. A call that cannot reach the
+// directory within `patience` fails with `unavailable`; its change may still take effect.
+class Admin {
+ public:
+  static constexpr Duration default_patience = 10s;
+
+  // Reads the cluster file. Reaches nobody yet.
+  static Result<std::unique_ptr<Admin>> connect(const std::string& cluster_file);
+  ~Admin();
+
+  void set_patience(Duration patience);
+
+  // Makes the directory on the first three nodes, and `live` with `groups` groups on the first
+  // 3 x `groups` nodes: group g has nodes 3g, 3g+1 and 3g+2 if racks allow. The rest are spares.
+  // On a cluster that has them already it changes nothing. Returns once `live` is open.
+  Result<> bootstrap(std::size_t groups, const DatasetOptions& live = {});
+
+  // ---- The catalogue ----
+
+  // Brings the catalogue up to date; one round trip if nothing changed. If the directory's writer
+  // cannot be reached within `wait`, gives the newest that any one replica has, or had earlier.
+  Result<CatalogPtr> catalog(Duration wait = 1s);
+
+  // The latest fetched, which includes every change made through this object. Never null.
+  CatalogPtr cached() const;
+
+  // Whether the last `catalog` had to do without the writer.
+  bool stale() const;
+
+  // ---- Changes. Each returns once the groups concerned show it ----
+
+  // Gives the ids, in order; `cached` has the rest. A sensor that exists keeps its id.
+  // `dataset_rate` is as in RegisterSensors: give it if you know it.
+  Result<std::vector<SensorId>> register_sensors(const std::string& dataset,
+                                                 const std::vector<SensorSpec>& sensors,
+                                                 double dataset_rate = 0);
+
+  // Fails with `invalid` if the name is taken.
+  Result<> create_dataset(const std::string& name, bool archive, const DatasetOptions& options = {},
+                          std::size_t groups = 1);
+  Result<> set_dataset(const std::string& name, const DatasetOptions& options);
+
+  // For gateways. Fails with `unsafe`, and says why, if an operator chose less.
+  Result<> raise_lateness(const std::string& dataset, Duration lateness);
+
+  // Makes an archive final and readable. Harmless if repeated.
+  Result<> finish_dataset(const std::string& name);
+
+  // Forms a group from three spares. It takes new sensors; `rebalance` moves old ones to it.
+  Result<GroupId> add_group(const std::string& dataset);
+
+  // Evens out the groups' loads, and gives the moves. Gateways carry them out when they next
+  // fetch the catalogue, which they do about once a second.
+  Result<std::vector<MoveSensors::Move>> rebalance(const std::string& dataset);
+
+  // Starts to replace each replica of `leaving`, by `joining` or else by spares. Fails with
+  // `unsafe` if a group could not do without it. Done when no group has a `replacement`.
+  Result<> replace(NodeId leaving, std::optional<NodeId> joining = {});
+
+  // Any other change. Returns once it is saved, and `cached` shows it.
+  Result<> change(Change change);
+
+  // ---- Health ----
+
+  // Asks every replica of every group in the cached catalogue, and waits up to `wait` for them.
+  ClusterStatus status(Duration wait = 500ms);
+
+  // Sends `request`, whose answer is a ReplicaStatus, to the nodes listed for each group.
+  ClusterStatus ask_replicas(const std::map<GroupId, Nodes>& replicas, const GroupMessage& request,
+                             Duration wait);
+
+  // For gateways, about once a second while there is something to say. Waits up to `wait`.
+  Result<> report(const GatewayReport& report, Duration wait = 200ms);
+
+  // The latest report of each gateway that made one in the last minute.
+  Result<std::vector<GatewayReport>> reports(Duration wait = 500ms);
+
+ private:
+  class Impl;
+  explicit Admin(std::unique_ptr<Impl> impl);
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace freezeframe

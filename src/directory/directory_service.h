@@ -1,0 +1,35 @@
+// The directory, as a node hosts it beside its replica of `directory_group`.
+#pragma once
+
+#include <memory>
+
+#include "base/host.h"
+#include "group/standing.h"
+#include "log/store.h"
+#include "wire/message.h"
+
+namespace freezeframe {
+
+// Every replica serves the entries that it has delivered. One of them is also the writer: it owns
+// the group's one slot, orders changes, and keeps the other groups as the catalogue says.
+class DirectoryService {
+ public:
+  DirectoryService(NodeId node, Network& network, Standing& replica, Store& store,
+                   std::uint64_t seed);
+  ~DirectoryService();
+
+  void on_message(Peer from, DirectoryMessage&& message, Now now);
+
+  // Give it, as well as the replica, each group message that a node sends to `directory_group`,
+  // and each ReplicaStatus, whatever its group and whether or not that group is hosted here.
+  void on_group_message(NodeId from, GroupId group, const GroupMessage& message, Now now);
+
+  void on_disconnect(Peer peer, Now now);
+  Uptime on_turn(Now now);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace freezeframe
