@@ -42,6 +42,9 @@ struct Timing {
   bool rising = false;                 // Its times and sequence numbers only ever rise.
   std::optional<Duration> path_delay;  // From the sensor to its gateway, if known.
   bool operator==(const Timing&) const = default;
+
+  // What placement evens out: the rate in whole records a second, and at least one.
+  std::uint64_t load() const;
 };
 
 // What a writer says of a sensor in order to register it.
@@ -52,7 +55,7 @@ struct SensorSpec {
   Timing timing;
 };
 
-// Shared by all of a dataset's sensors that have the same channels.
+// Shared by sensors that were registered together with the same channels.
 struct Schema {
   std::vector<Channel> channels;
   Layout layout;
@@ -88,7 +91,8 @@ struct EventHold {
   std::string why;
 };
 
-struct Dataset {
+// All of a dataset but its sensors.
+struct DatasetHead {
   enum class State : std::uint8_t {
     forming,  // Its groups are being made.
     open,
@@ -107,8 +111,12 @@ struct Dataset {
   std::uint32_t holds_made = 0;
   std::uint64_t settings_version = 0;  // Rises with each change to what its groups must know.
   std::vector<GroupId> groups;         // The anchor first.
-  std::vector<Sensor> sensors;         // By id, from zero, with no gaps.
+};
+
+struct Dataset : DatasetHead {
+  std::vector<Sensor> sensors;  // By id, from zero, with no gaps.
   std::unordered_map<std::string, SensorId> ids_by_name;
+  std::map<GroupId, std::uint64_t> loads;  // The summed `Timing::load` of each group's sensors.
 
   // Null if there is none.
   const Sensor* find(SensorId id) const;
@@ -134,20 +142,17 @@ struct Group {
   GroupId id{};
   std::string dataset;  // Empty for the directory's own group.
   State state = State::forming;
-  std::vector<NodeId> roster;  // In position order.
+  std::vector<NodeId> roster;     // In position order.
+  std::uint64_t roster_term = 0;  // The group's term from which `roster` was taken.
   std::optional<Replacement> replacement;
-};
-
-struct NodeEntry {
-  NodeId id{};
-  std::string rack;  // Empty if unknown.
-  bool operator==(const NodeEntry&) const = default;
 };
 
 struct Catalog {
   std::uint64_t version = 0;  // A later snapshot has a higher one.
-  std::map<NodeId, NodeEntry> nodes;
-  std::map<GroupId, Group> groups;  // The directory's own is among them.
+  // A replica that stays dead this long is replaced by a spare. Never, if empty.
+  std::optional<Duration> replace_after = std::chrono::seconds(30);
+  std::map<NodeId, std::string> racks;  // Of every node. Empty where it is unknown.
+  std::map<GroupId, Group> groups;      // The directory's own is among them.
   std::map<std::string, Dataset> datasets;
 
   // Null if there is none.

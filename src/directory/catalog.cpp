@@ -4,6 +4,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/fail.h"
 
@@ -23,6 +24,10 @@ Layout layout_of(const std::vector<Channel>& channels) {
   layout.reserve(channels.size());
   for (const Channel& channel : channels) layout.push_back(channel.field);
   return layout;
+}
+
+std::uint64_t Timing::load() const {
+  return rate > 1 ? static_cast<std::uint64_t>(std::llround(rate)) : 1;
 }
 
 const Sensor* Dataset::find(SensorId id) const {

@@ -12,7 +12,16 @@ namespace freezeframe {
 
 // Adds nodes, or changes their racks.
 struct PutNodes {
-  std::vector<NodeEntry> nodes;
+  struct Node {
+    NodeId id{};
+    std::string rack;
+  };
+
+  std::vector<Node> nodes;
+};
+
+struct SetReplaceAfter {
+  std::optional<Duration> after;  // Never, if empty.
 };
 
 // What is left empty stays as it is, or takes its default.
@@ -82,7 +91,7 @@ struct AddGroup {
   Nodes roster;
 };
 
-// Replaces any replacement under way in that group that brings in a node now silent.
+// Takes the place of any replacement under way in that group. The caller has judged it safe.
 struct ReplaceReplica {
   GroupId group{};
   NodeId leaving{};
@@ -103,7 +112,7 @@ struct DropHold {
 
 using Change = std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset,
                             RegisterSensors, RenameSensor, RetireSensors, MoveSensors, AddGroup,
-                            ReplaceReplica, AddHold, DropHold>;
+                            ReplaceReplica, AddHold, DropHold, SetReplaceAfter>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 
@@ -156,7 +165,7 @@ struct Changed {
 
 // The catalogue is a log of entries, and its version is their count. Any replica serves them.
 struct AskEntries {
-  std::uint64_t after = 0;
+  std::optional<std::uint64_t> after;  // If empty, only the version is wanted.
 };
 
 struct Entries {
@@ -184,18 +193,17 @@ struct Reports {
   std::vector<Item> items;
 };
 
-// The sender is not the writer. `DirectoryMessage::writer` says who is.
-struct AskAnother {};
-
-// From the writer to the other replicas, so that they do not take its place.
+// From the writer to the other replicas, so that they do not take its place, and their answer.
 struct StillWriting {};
+struct Following {};
 
+// Only the writer answers a request other than AskEntries.
 struct DirectoryMessage {
+  using Body = std::variant<AskChange, Changed, AskEntries, Entries, PutReport, AskReports, Reports,
+                            StillWriting, Following>;
+
   RequestId id{};  // An answer repeats its request's.
-  std::variant<AskChange, Changed, AskEntries, Entries, PutReport, AskReports, Reports, AskAnother,
-               StillWriting>
-      body;
-  std::optional<NodeId> writer;  // In an answer: the writer, if the sender knows of one.
+  Body body;
 };
 
 }  // namespace freezeframe
