@@ -1,0 +1,32 @@
+// Count, minimum, mean and maximum of some values, the same whatever their order or grouping.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+#include <limits>
+
+#include "freezeframe/records.h"
+
+namespace freezeframe {
+
+// NaN counts as missing. A blob channel is only counted. Integers beyond 2^53 are summed exactly,
+// but rounded in `min` and `max`.
+struct Aggregate {
+  // Doubles whose true sum is the exact total, rising in size, with no bits in common (Shewchuk).
+  using Partials = boost::container::small_vector<double, 2>;
+
+  std::uint64_t count = 0;
+  double min = std::numeric_limits<double>::infinity();
+  double max = -std::numeric_limits<double>::infinity();
+  Partials sum;
+  std::vector<double> huge_sum;  // Of values that could overflow `sum`, scaled down.
+
+  // Adds `values` of one channel, which lie `stride` bytes apart.
+  void add(ChannelType type, const std::uint8_t* first, std::size_t stride, std::size_t values);
+  void merge(const Aggregate& other);
+
+  // The exact sum, rounded once, over the count. NaN if there is no number.
+  double mean() const;
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,30 @@
+#include "wire/query.h"
+
+#include <boost/hof/match.hpp>
+
+namespace freezeframe {
+namespace {
+
+__extension__ using Wide = __int128;
+
+}  // namespace
+
+Instant SummaryQuery::edge(std::uint32_t window) const {
+  return from + Duration(static_cast<std::int64_t>(Wide{(to - from).count()} * window / points));
+}
+
+std::uint32_t SummaryQuery::window_of(Instant stamp) const {
+  return static_cast<std::uint32_t>((Wide{(stamp - from).count()} * points - 1) /
+                                    (to - from).count());
+}
+
+Instant instant_needed(const Query& query) {
+  return std::visit(boost::hof::match([](const PictureQuery& picture) { return picture.at; },
+                                      [](const DigestQuery& digest) { return digest.at; },
+                                      [](const RangeQuery& range) { return range.to; },
+                                      [](const SummaryQuery& summary) { return summary.to; },
+                                      [](const LateQuery&) { return beginning_of_time; }),
+                    query);
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,163 @@
+// What can be asked of one group's history, and what it answers. Tables of records travel in
+// their canonical encoding (wire/records_encoding.h).
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "wire/aggregate.h"
+#include "wire/batch.h"
+
+namespace freezeframe {
+
+// Sorted, distinct ids; or nothing, for every sensor.
+using SensorFilter = std::optional<std::vector<SensorId>>;
+
+// A record's place in a range, or in the late log. Both are in this order.
+struct RangePosition {
+  Stamp stamp;
+  Key key;
+  auto operator<=>(const RangePosition&) const = default;
+};
+
+inline RangePosition position_of(const Records& records, std::size_t row) {
+  return {{records.stamp[row], records.logical[row]},
+          {records.sensor[row], records.session[row], records.seq[row]}};
+}
+
+// A page holds at most this many records, and stops at the record that passes this many bytes of
+// values.
+constexpr std::uint32_t page_records_max = 1 << 17;
+constexpr std::size_t page_values_max = 4 << 20;
+
+// ---- Queries ----
+
+struct PictureQuery {
+  Instant at;
+  SensorFilter sensors;
+};
+
+// One page of the saved records stamped in (from, to].
+struct RangeQuery {
+  Instant from;
+  Instant to;
+  SensorFilter sensors;
+  std::optional<RangePosition> after;  // The previous page's `next`, from any replica.
+  std::uint32_t records_max = 1 << 14;
+};
+
+struct DigestQuery {
+  Instant at;
+};
+
+// One page of the rejected records whose base time is in (from, to], among delivered batches.
+// The late log is part of no snapshot: any span may be asked for, and it may gain records later.
+struct LateQuery {
+  RangeQuery range;
+};
+
+// Aggregates of (from, to], cut into `points` windows.
+struct SummaryQuery {
+  Instant from;
+  Instant to;
+  std::uint32_t points = 1;
+  SensorFilter sensors;
+  std::optional<SensorId> after;  // The previous page's `next`.
+
+  // Window i is (edge(i), edge(i + 1)]. Lengths differ by a nanosecond at most.
+  Instant edge(std::uint32_t window) const;
+  std::uint32_t window_of(Instant stamp) const;
+};
+
+// The most windows times channels for one sensor. More is refused as `usage`.
+constexpr std::size_t summary_cells_max = 1 << 18;
+
+using Query = std::variant<PictureQuery, RangeQuery, DigestQuery, LateQuery, SummaryQuery>;
+
+// The instant that must be stable for the answer to be final. For the late log, minus infinity.
+Instant instant_needed(const Query& query);
+
+// ---- Answers ----
+
+struct PictureAnswer {
+  SharedBytes records;  // By sensor.
+};
+
+// A page may be short, or even empty, and yet not the last.
+struct RangeAnswer {
+  SharedBytes records;
+  std::optional<RangePosition> next;  // All up to here has been given. Empty on the last page.
+  std::vector<Verdict> reasons;       // In the late log, one for each record.
+};
+
+// The sum of a 128-bit hash of each record, so that order and grouping do not matter. A dataset's
+// is the sum of its groups'.
+struct DigestSum {
+  std::uint64_t records = 0;
+  std::uint64_t low = 0;
+  std::uint64_t high = 0;
+
+  DigestSum& operator+=(const DigestSum& other) {
+    records += other.records;
+    low += other.low;
+    high += other.high + (low < other.low ? 1 : 0);
+    return *this;
+  }
+  bool operator==(const DigestSum&) const = default;
+};
+
+struct SensorSummary {
+  SensorId sensor{};
+  Layout layout;
+  std::vector<std::uint32_t> windows;  // Those that hold a record, rising.
+  std::vector<Aggregate> cells;        // For each of those windows, one for each channel.
+};
+
+struct SummaryAnswer {
+  std::vector<SensorSummary> sensors;  // By id. Only those with a record in the span.
+  std::optional<SensorId> next;        // All up to here have been given. Empty on the last page.
+};
+
+// Some of the sensor's records stamped after `after` may be in `group`.
+struct MovedSensor {
+  SensorId sensor{};
+  GroupId group{};
+  Instant after;
+  auto operator<=>(const MovedSensor&) const = default;
+};
+
+struct QueryAnswer {
+  std::variant<PictureAnswer, RangeAnswer, DigestSum, SummaryAnswer> body;
+
+  // Every move away from this group, of a sensor asked for, before the query's last instant. One
+  // that the sensor has since come back from stays listed, and replicas may differ by moves that
+  // never took effect: asking one group too many changes no answer.
+  std::vector<MovedSensor> moves;
+};
+
+// ---- For a sensor's next writer. These cover every delivered batch, stable or not ----
+
+struct SensorTail {
+  struct Saved {
+    Key key;
+    Stamp stamp;
+    SensorTime time;
+    std::uint32_t flags = 0;
+  };
+
+  SensorId sensor{};
+  std::optional<Key> last_key;  // The greatest, whether saved or rejected.
+  std::optional<Saved> latest;
+  std::optional<SensorNote::Move> move;
+  std::optional<Bytes> clock;
+};
+
+// A key that is in none of these has no verdict in this group.
+struct FoundKeys {
+  Records saved;
+  Records rejected;  // Only of keys that are not in `saved`, each once.
+  std::vector<Verdict> reasons;
+  std::vector<Key> expired;  // Not found, but they may have had a verdict past retention.
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,50 @@
+// A Disk in memory that knows what was synced. For one thread.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/host.h"
+
+namespace freezeframe {
+
+class MemoryDisk : public Disk {
+ public:
+  Result<std::shared_ptr<File>> open(const std::string& path) override;
+  Result<std::shared_ptr<File>> create(const std::string& path) override;
+  Result<> rename(const std::string& from, const std::string& to) override;
+  Result<> remove(const std::string& path) override;
+  Result<> sync_folder(const std::string& folder) override;
+  Result<std::vector<std::string>> list(const std::string& folder) override;
+  Result<std::uint64_t> free_bytes() override;
+
+  // Undoes what was not synced. With a seed, a random half of those writes survive, in pieces.
+  void lose_power(std::optional<std::uint64_t> tearing_seed = {});
+
+  // Lets this many more writes, syncs and other changes succeed; all later ones fail with `code`.
+  void fail_after(std::uint64_t changes, ErrorCode code = ErrorCode::failed);
+  void heal() { changes_left_.reset(); }
+  void set_capacity(std::uint64_t bytes) { capacity_ = bytes; }
+
+  // For tests that damage, compare or carry over files. What `put` stores is durable.
+  std::map<std::string, Bytes> files() const;
+  void put(const std::string& path, Bytes bytes);
+
+  std::uint64_t used_bytes() const;
+  std::uint64_t bytes_read() const { return bytes_read_; }
+
+ private:
+  class MemoryFile;
+  using Files = std::map<std::string, std::shared_ptr<MemoryFile>>;
+
+  Result<> allow_change(std::uint64_t growth = 0);
+
+  Files files_;
+  Files durable_;
+  std::optional<std::uint64_t> changes_left_;
+  ErrorCode failure_ = ErrorCode::failed;
+  std::uint64_t capacity_ = std::uint64_t{1} << 40;
+  std::uint64_t bytes_read_ = 0;
+};
+
+}  // namespace freezeframe
