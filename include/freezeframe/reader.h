@@ -1,0 +1,153 @@
+// Reads one dataset: pictures, ranges, digests and summaries. Every answer is whole and final.
+//
+//   auto reader = Reader::connect("cluster.toml").value();
+//   Picture picture = reader->at(instant, {.wait = 10ms}).value();
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "freezeframe/catalog.h"
+#include "freezeframe/error.h"
+#include "freezeframe/records.h"
+
+namespace freezeframe {
+
+struct ReadOptions {
+  // Sensors by id, in any order; or else by name and tag. With neither, all of them. A read of
+  // some sensors waits only for their groups.
+  std::optional<std::vector<SensorId>> sensors;
+  SensorFilter filter;
+
+  // How long to wait for the instant to become stable, from the call. It may lie in the future.
+  Duration wait = std::chrono::seconds(1);
+
+  // Ask only this roster position of each group. `wait` then also covers its restart and repair.
+  std::optional<unsigned> replica;
+};
+
+// The latest record of each sensor that has one stamped at or before `at`.
+struct Picture {
+  Instant at;
+  std::shared_ptr<const Records> records;  // By sensor. Once dropped, its memory serves another.
+  Instant gathered;                        // When the last group's part came, by this clock.
+};
+
+// A hash of every record in a snapshot.
+struct Digest {
+  std::uint64_t records = 0;
+  std::string hash;  // 32 hexadecimal digits.
+  bool operator==(const Digest&) const = default;
+};
+
+// One roster position's digest, and the share of each group in it.
+struct ReplicaDigest {
+  struct Share {
+    GroupId group{};
+    NodeId node{};
+    Digest digest;
+  };
+
+  Digest digest;
+  std::vector<Share> shares;
+};
+
+// One sensor's part of a summary. It lists only the windows that hold a record.
+struct Summary {
+  struct Window {
+    Instant from;  // Left out of the window.
+    Instant to;
+  };
+
+  // NaN counts as missing. With no number at all, the last three are NaN.
+  struct Cell {
+    std::uint64_t count = 0;
+    double min = 0;
+    double mean = 0;
+    double max = 0;
+  };
+
+  SensorId sensor{};
+  std::vector<Window> windows;
+  std::vector<Cell> cells;  // For each window, one for each channel.
+};
+
+// Thread-safe, and any number of reads may be in flight. A read fails with:
+//
+//   unstable      the instant was not stable within `wait`
+//   expired       it is past the dataset's retention
+//   lost          no replica of some group has the data
+//   unavailable   no replica of some group answered, for `wait` and for at least a second
+//   overloaded    too many reads are in flight
+//   not_found     the filter matches no sensor
+class Reader {
+ public:
+  // Fetches the catalogue. `threads` is chosen from the number of groups unless given.
+  static Result<std::unique_ptr<Reader>> connect(const std::string& cluster_file,
+                                                 const std::string& dataset = "live",
+                                                 unsigned threads = 0);
+
+  // Reads still in flight fail with `unavailable`.
+  ~Reader();
+
+  // ---- Blocking ----
+
+  Result<Picture> at(Instant at, const ReadOptions& options = {});
+
+  // Gives `each` the records stamped in (from, to], ordered by stamp and then by key, a page at a
+  // time, on this thread and in bounded memory. No page comes until `to` is stable. An error from
+  // `each` ends the read, and is returned.
+  Result<> range(Instant from, Instant to, const ReadOptions& options,
+                 const std::function<Result<>(const Records&)>& each);
+
+  // The same for rejected records, with the reason for each. They are part of no snapshot, so
+  // nothing is waited for, and a span may gain records later.
+  Result<> rejected(
+      Instant from, Instant to, const ReadOptions& options,
+      const std::function<Result<>(const Records&, std::span<const Verdict>)>& each);
+
+  // Cuts (from, to] into `points` windows, and gives `each` one sensor at a time, by id.
+  Result<> summary(Instant from, Instant to, std::uint32_t points, const ReadOptions& options,
+                   const std::function<Result<>(const Summary&)>& each);
+
+  // Always of all sensors.
+  Result<Digest> digest(Instant at, const ReadOptions& options = {});
+
+  // The digest from each roster position.
+  std::vector<Result<ReplicaDigest>> verify(Instant at, Duration wait = std::chrono::seconds(1));
+
+  // An instant that is stable now: the least frontier of the groups concerned.
+  Result<Instant> stable(const ReadOptions& options = {});
+
+  // ---- Asynchronous ----
+  //
+  // `done` runs once, on one of the reader's threads or inside the call. It holds up other reads,
+  // so it should be quick, and it must not make a blocking call or destroy the reader. A filter
+  // is matched against the catalogue as last fetched.
+
+  template <class T>
+  using Done = std::function<void(Result<T>)>;
+
+  void async_at(Instant at, const ReadOptions& options, Done<Picture> done);
+  void async_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done);
+  void async_digest(Instant at, const ReadOptions& options, Done<Digest> done);
+
+  // ---- Names ----
+
+  // The dataset's catalogue as last fetched. Never blocks.
+  std::shared_ptr<const Dataset> dataset() const;
+
+  // The same, but fetched again if it does not have this sensor. Ids have no gaps, so ask for the
+  // greatest.
+  Result<std::shared_ptr<const Dataset>> dataset_with(SensorId sensor);
+
+ private:
+  class Impl;
+  explicit Reader(std::unique_ptr<Impl> impl);
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace freezeframe
