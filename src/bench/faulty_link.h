@@ -1,0 +1,12 @@
+// A process's network, cut or slowed as its switches say.
+#pragma once
+
+#include "bench/switchboard.h"
+#include "runtime/hooks.h"
+
+namespace freezeframe::bench {
+
+// `self` is set for a node, whose messages to itself cross no link.
+std::unique_ptr<Interposer> make_faulty_link(const Switches& switches, std::optional<NodeId> self);
+
+}  // namespace freezeframe::bench

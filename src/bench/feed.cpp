@@ -1,0 +1,101 @@
+#include "bench/feed.h"
+
+#include <algorithm>
+
+namespace freezeframe::bench {
+namespace {
+
+constexpr Duration slot_length = 250us;
+constexpr Duration step_length = 1ms;
+
+// Bounds a step when records that were held for seconds arrive at once.
+constexpr std::size_t step_records_max = 1 << 14;
+
+}  // namespace
+
+Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed from, Elapsed until)
+    : fleet_(fleet), from_(from), until_(until) {
+  for (const SensorIndex index : sensors) {
+    const SimulatedSensor& sensor = fleet[index];
+    Cursor& cursor = cursors_.emplace_back(Cursor{index, 0, {}});
+    due_.push_back(move_to(cursor, sensor.count_before(from - sensor.latest_arrival(0s))));
+    next_due_ = std::min(next_due_, due_.back());
+  }
+}
+
+// Returns when the record is due.
+Elapsed Feed::move_to(Cursor& cursor, Number number) const {
+  const SimulatedSensor& sensor = fleet_[cursor.sensor];
+  cursor.number = number;
+  cursor.taken = sensor.taken(number);
+  if (cursor.taken >= until_) return forever;
+  const Elapsed due = sensor.earliest_arrival(cursor.taken);
+  const bool held_past_the_end = due > sensor.latest_arrival(until_);
+  return held_past_the_end ? cursor.taken + sensor.delay() : due;
+}
+
+void Feed::step(Elapsed now, std::vector<Arrival>& arrived, std::vector<Arrival>& lost) {
+  if (next() > now) return;
+  const Elapsed horizon = std::min(now, next() + step_length - 1ns);
+  if (next_in_flight_ <= horizon) land(horizon, arrived);
+  if (next_due_ > horizon) return;
+
+  const std::size_t each_max = std::max<std::size_t>(step_records_max / cursors_.size(), 1);
+  Elapsed next_due = forever;
+  for (std::size_t index = 0; index < due_.size(); ++index) {
+    Cursor& cursor = cursors_[index];
+    for (std::size_t given = 0; due_[index] <= horizon && given < each_max; ++given) {
+      dispatch(cursor, horizon, arrived, lost);
+      due_[index] = move_to(cursor, cursor.number + 1);
+    }
+    next_due = std::min(next_due, due_[index]);
+  }
+  next_due_ = next_due;
+}
+
+void Feed::dispatch(const Cursor& cursor, Elapsed horizon, std::vector<Arrival>& arrived,
+                    std::vector<Arrival>& lost) {
+  const SimulatedSensor& sensor = fleet_[cursor.sensor];
+  Arrival record{cursor.sensor, cursor.number, cursor.taken,
+                 sensor.arrival(cursor.number, cursor.taken)};
+  const bool held_past_the_end = record.arrival > sensor.latest_arrival(until_);
+  if (held_past_the_end || sensor.lost(cursor.number)) return lost.push_back(record);
+  if (record.arrival < from_) return;
+
+  if (record.arrival <= horizon) {
+    arrived.push_back(record);
+  } else {
+    fly(record);
+  }
+  if (const std::optional<Duration> echo = sensor.echo(cursor.number)) {
+    record.arrival += *echo;
+    fly(record);
+  }
+}
+
+void Feed::fly(const Arrival& record) {
+  const std::int64_t slot = record.arrival / slot_length;
+  if (in_flight_.empty()) first_slot_ = slot;
+  for (; first_slot_ > slot; --first_slot_) in_flight_.emplace_front();
+  const auto place = static_cast<std::size_t>(slot - first_slot_);
+  if (place >= in_flight_.size()) in_flight_.resize(place + 1);
+  in_flight_[place].push_back(record);
+  next_in_flight_ = std::min(next_in_flight_, record.arrival);
+}
+
+void Feed::land(Elapsed horizon, std::vector<Arrival>& arrived) {
+  next_in_flight_ = forever;
+  for (; !in_flight_.empty(); in_flight_.pop_front(), ++first_slot_) {
+    std::erase_if(in_flight_.front(), [&](const Arrival& record) {
+      if (record.arrival <= horizon) {
+        arrived.push_back(record);
+      } else {
+        next_in_flight_ = std::min(next_in_flight_, record.arrival);
+      }
+      return record.arrival <= horizon;
+    });
+    if (!in_flight_.front().empty()) return;
+  }
+}
+
+}  // namespace freezeframe::bench

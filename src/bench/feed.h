@@ -1,0 +1,56 @@
+// The records that reach one gateway, as they arrive.
+#pragma once
+
+#include <deque>
+
+#include "bench/fleet.h"
+
+namespace freezeframe::bench {
+
+struct Arrival {
+  SensorIndex sensor = 0;
+  Number number = 0;
+  Elapsed taken{};
+  Elapsed arrival{};
+};
+
+class Feed {
+ public:
+  // Gives the records that arrive from `from` on, of those taken before `until`.
+  Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed from, Elapsed until);
+
+  // When the next record arrives at the earliest, or `forever` after the last. All that arrive
+  // before then have been given.
+  Elapsed next() const { return std::min(next_due_, next_in_flight_); }
+
+  // Appends some of what has arrived by `now`: after a pause, about a millisecond's worth. `lost`
+  // gets those that never will arrive.
+  void step(Elapsed now, std::vector<Arrival>& arrived, std::vector<Arrival>& lost);
+
+ private:
+  struct Cursor {
+    SensorIndex sensor;
+    Number number;
+    Elapsed taken;
+  };
+
+  Elapsed move_to(Cursor& cursor, Number number) const;
+  void dispatch(const Cursor& cursor, Elapsed horizon, std::vector<Arrival>& arrived,
+                std::vector<Arrival>& lost);
+  void fly(const Arrival& record);
+  void land(Elapsed horizon, std::vector<Arrival>& arrived);
+
+  const Fleet& fleet_;
+  Elapsed from_;
+  Elapsed until_;
+  std::vector<Cursor> cursors_;
+  std::vector<Elapsed> due_;  // For each cursor, the earliest that its record can arrive.
+  Elapsed next_due_ = forever;
+
+  // Records delayed by jitter, and duplicates, in slots of time.
+  std::deque<std::vector<Arrival>> in_flight_;
+  std::int64_t first_slot_ = 0;
+  Elapsed next_in_flight_ = forever;
+};
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,273 @@
+#include "bench/judge.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "text/time_text.h"
+
+namespace freezeframe::bench {
+namespace {
+
+constexpr std::uint32_t not_mine = 0xFFFF'FFFF;
+constexpr Number stamp_error_sampling = 16;
+
+// Clocks of different machines are matched only so well.
+constexpr Duration clock_tolerance = 5ms;
+
+std::string_view describe(Objection::Kind kind) {
+  switch (kind) {
+    case Objection::missing:
+      return "is stored but left out";
+    case Objection::restamped:
+      return "has had two stamps";
+    case Objection::two_fates:
+      return "is stored, though it was rejected or never sent";
+    case Objection::inserted_late:
+      return "was left out of an answer that covers its stamp";
+    case Objection::out_of_order:
+      return "is stamped out of order with its sensor's other records";
+  }
+  return {};
+}
+
+}  // namespace
+
+Judge::Judge(const Fleet& fleet, const Roll& roll, Links& links, std::uint32_t share,
+             std::uint32_t shares)
+    : fleet_(fleet),
+      roll_(roll),
+      links_(links),
+      judges_strangers_(share == 0),
+      entry_index_(fleet.size(), not_mine),
+      outages_(fleet.gateways()),
+      wrong_clock_(fleet.gateways()) {
+  for (SensorIndex index = 0; index < fleet.size(); ++index) {
+    const SimulatedSensor& sensor = fleet[index];
+    if (sensor.gateway() % shares != share) continue;
+    entry_index_[index] = static_cast<std::uint32_t>(entries_.size());
+    entries_.push_back({Ledger(sensor), index, sensor.count_before(fleet.scenario().warmup),
+                        sensor.count_before(fleet.scenario().end())});
+    findings_.taken += entries_.back().measured_end - entries_.back().measured_first;
+    expected_values_.resize(std::max(expected_values_.size(), sensor.kind().values_size()));
+  }
+}
+
+Judge::Entry* Judge::entry_of(SensorIndex sensor) {
+  const bool mine = sensor < entry_index_.size() && entry_index_[sensor] != not_mine;
+  return mine ? &entries_[entry_index_[sensor]] : nullptr;
+}
+
+void Judge::on_outage(const Outage& outage) { outages_[outage.gateway].push_back(outage); }
+
+void Judge::on_verdicts(const Verdicts& verdicts) {
+  std::size_t lifts_used = 0;
+  for (std::size_t run = 0; run < verdicts.fate.size(); ++run) {
+    const Fate fate = verdicts.fate[run];
+    const Number number = verdicts.number[run];
+    for (std::uint32_t offset = 0; offset < verdicts.sensor_count[run]; ++offset) {
+      const Lift lift{fate == Fate::saved_and_lifted ? verdicts.lifts[lifts_used++] : 0};
+      Entry* entry = entry_of(verdicts.first_sensor[run] + offset);
+      if (entry == nullptr) continue;
+      if (fate == fate_of(Verdict::saved) || fate == Fate::saved_and_lifted) {
+        on_saved(*entry, number, lift);
+      } else {
+        on_not_stored(*entry, number, fate);
+      }
+    }
+  }
+}
+
+void Judge::on_saved(Entry& entry, Number number, Lift lift) {
+  const SimulatedSensor& sensor = fleet_[entry.sensor];
+  bool is_news = false;
+  if (const Fit objection = entry.ledger.on_saved(number, lift, is_news)) {
+    blame_verdict(entry, number, describe(objection->kind));
+  }
+  if (lift.span() != 0ns && sensor.always_locked() && sensor.hops().empty()) {
+    blame_verdict(entry, number, "was moved from its sensor time, with no cause to follow");
+  }
+  if (!is_news || !entry.measures(number)) return;
+  ++findings_.verdicts[raw(Verdict::saved)];
+  findings_.saved_bytes += sensor.kind().record_size();
+  if ((number + entry.sensor) % stamp_error_sampling == 0) {
+    const Elapsed taken = sensor.taken(number);
+    findings_.stamp_error.add(std::chrono::abs(sensor.clock_at(taken) + lift.span() - taken));
+  }
+}
+
+void Judge::on_not_stored(Entry& entry, Number number, Fate fate) {
+  // Being overloaded is not final: a second copy of the record may yet be saved.
+  bool is_news = true;
+  if (fate != fate_of(Verdict::overloaded)) {
+    if (const Fit objection = entry.ledger.on_not_stored(number, is_news)) {
+      blame_verdict(entry, number, describe(objection->kind));
+    }
+  }
+  if (!is_news || !entry.measures(number)) return;
+  if (fate == Fate::lost_on_the_way) {
+    ++findings_.lost_on_the_way;
+  } else {
+    ++findings_.verdicts.at(raw(fate));
+    judge_timeliness(entry, number, Verdict{raw(fate)});
+  }
+}
+
+void Judge::judge_timeliness(const Entry& entry, Number number, Verdict verdict) {
+  if (verdict == Verdict::cause_rejected || verdict == Verdict::overloaded) return;
+  const SimulatedSensor& sensor = fleet_[entry.sensor];
+  const Elapsed taken = sensor.taken(number);
+  const Elapsed arrival = sensor.arrival(number, taken);
+  const bool locked = sensor.locked_at(taken);
+  const Duration delay = arrival - (locked ? sensor.clock_at(taken) : taken);
+  const Duration lateness = fleet_.scenario().cluster.lateness;
+  if (delay > lateness || (verdict == Verdict::future && delay < -lateness)) return;
+
+  if (std::ranges::any_of(outages_[sensor.gateway()], [arrival](const Outage& outage) {
+        return outage.from <= arrival && arrival < outage.until;
+      })) {
+    ++findings_.rejected_in_outage;
+    return;
+  }
+  ++findings_.on_time_rejected;
+  if (wrong_clock_[sensor.gateway()] || !locked || sensor.clock_steps()) {
+    ++findings_.on_time_rejected_by_wrong_clock;
+  } else if (findings_.on_time_rejected - findings_.on_time_rejected_by_wrong_clock == 1) {
+    findings_.note(fmt::format("record {} of {}, taken at {}, was on time but rejected as {}",
+                               number, fleet_.name(entry.sensor),
+                               format_instant(roll_.origin() + taken), name_of(verdict)));
+  }
+}
+
+void Judge::blame_verdict(const Entry& entry, Number number, std::string_view why) {
+  if (++findings_.wrong_verdicts > Findings::examples_max) return;
+  findings_.note(fmt::format("record {} of {} {}", number, fleet_.name(entry.sensor), why));
+}
+
+bool Judge::check(const Answer& answer) {
+  ++answers_;
+  for (const SensorIndex sensor : *answer.sensors) {
+    Entry* entry = entry_of(sensor);
+    if (entry == nullptr) continue;
+    entry->asked_in = answers_;
+    entry->shown_end = 0;
+  }
+  bool right = true;
+  for (const Records& page : answer.pages) {
+    for (std::size_t row = 0; row < page.size(); ++row) {
+      const SensorIndex sensor = roll_.index_of(page.sensor[row]);
+      if (Entry* entry = entry_of(sensor)) {
+        right &= check_row(answer, page, row, *entry);
+      } else if (sensor == Roll::stranger && judges_strangers_) {
+        right &= blame(answer, sensor, page.seq[row], "was never sent");
+      }
+    }
+  }
+  for (const SensorIndex sensor : *answer.sensors) {
+    if (Entry* entry = entry_of(sensor)) right &= check_gap(answer, *entry, Gap::open_end);
+  }
+  return right;
+}
+
+bool Judge::check_row(const Answer& answer, const Records& page, std::size_t row, Entry& entry) {
+  const auto wrong = [&](std::string_view why) {
+    return blame(answer, entry.sensor, page.seq[row], why);
+  };
+  const SimulatedSensor& sensor = fleet_[entry.sensor];
+  const auto number = static_cast<Number>(page.seq[row]);
+  const Elapsed stamp = page.stamp[row] - roll_.origin();
+  ++findings_.records_checked;
+  if (entry.asked_in != answers_) return wrong("was not asked for");
+  if (page.seq[row] >= Gap::open_end || page.session[row] != roll_.session()) {
+    return wrong("was never sent");
+  }
+  if (answer.from ? number < entry.shown_end : entry.shown_end != 0) {
+    return wrong("is repeated or out of order");
+  }
+  const bool nothing_skipped = !answer.from || check_gap(answer, entry, number);
+  entry.shown_end = number + 1;
+
+  if (stamp > answer.through || stamp <= answer.from) return wrong("is stamped outside the read");
+  if (const char* flaw = flaw_in(page, row, sensor)) return wrong(flaw);
+  if (sensor.arrival(number, sensor.taken(number)) > answer.received + clock_tolerance) {
+    return wrong("had not been sent yet");
+  }
+  const Lift lift(page.stamp[row].time_since_epoch() - page.time[row].time_since_epoch(),
+                  page.logical[row]);
+  if (const Fit objection = entry.ledger.on_shown(number, lift)) {
+    return blame(answer, entry.sensor, objection->number, describe(objection->kind));
+  }
+  if (answer.read_back && entry.measures(number)) ++findings_.records_read_back;
+  return nothing_skipped;
+}
+
+// How the row differs from the record that was sent, or null.
+const char* Judge::flaw_in(const Records& page, std::size_t row, const SimulatedSensor& sensor) {
+  const auto number = static_cast<Number>(page.seq[row]);
+  const Elapsed taken = sensor.taken(number);
+  if (page.time[row] != roll_.sensor_time(sensor.clock_at(taken))) return "has a changed time";
+
+  constexpr std::uint32_t stamping_flags = flag::corrected | flag::lifted;
+  const bool moved = page.stamp[row].time_since_epoch() != page.time[row].time_since_epoch();
+  if ((page.flags[row] & ~stamping_flags) != (sensor.locked_at(taken) ? 0 : flag::unlocked) ||
+      (moved && (page.flags[row] & stamping_flags) == 0)) {
+    return "has wrong flags";
+  }
+  sensor.values(number, expected_values_.data());
+  const ByteSpan expected(expected_values_.data(), sensor.kind().values_size());
+  return std::ranges::equal(page.values_of(row), expected) ? nullptr : "has a changed value";
+}
+
+// The answer shows none of the sensor's records from its last row so far up to number `end`.
+bool Judge::check_gap(const Answer& answer, Entry& entry, Number end) {
+  const Fit objection =
+      entry.ledger.on_gap({entry.shown_end, end, answer.from.value_or(-forever), answer.through});
+  if (!objection) return true;
+  if (answer.read_back) ++findings_.lost_saved;
+  return blame(answer, entry.sensor, objection->number, describe(objection->kind));
+}
+
+bool Judge::blame(const Answer& answer, SensorIndex sensor, std::uint64_t number,
+                  std::string_view why) {
+  if (findings_.examples.size() >= Findings::examples_max) return false;
+  findings_.note(
+      fmt::format("the {} {}: record {} of {} {}", answer.from ? "range up to" : "picture at",
+                  format_instant(roll_.origin() + answer.through), number,
+                  sensor == Roll::stranger ? "an unknown sensor" : fleet_.name(sensor), why));
+  return false;
+}
+
+void Judge::retire_hops(Entry& entry, Elapsed time) {
+  const std::span<const Hop> hops = fleet_[entry.sensor].hops();
+  for (; entry.hops_retired < hops.size(); ++entry.hops_retired) {
+    const Hop& hop = hops[entry.hops_retired];
+    const Links::End end{entry.ledger.stamp_of(hop.number),
+                         entry.ledger.known_not_stored(hop.number)};
+    if ((end.stamp ? std::min(end.stamp->time, hop.taken) : hop.taken) >= time) return;
+    if (hop.has_effect) links_.post(fleet_, entry.sensor, hop.number, true, end, findings_);
+    if (hop.has_cause) {
+      links_.post(fleet_, hop.cause_sensor, hop.cause_number, false, end, findings_);
+    }
+  }
+}
+
+void Judge::retire_before(Elapsed time) {
+  for (Entry& entry : entries_) {
+    retire_hops(entry, time);
+    entry.ledger.forget_before(time);
+  }
+  // Verdicts on an outage's records come soon after it ends.
+  for (std::vector<Outage>& outages : outages_) {
+    std::erase_if(outages, [time](const Outage& outage) { return outage.until < time - 1min; });
+  }
+}
+
+Findings Judge::finish() {
+  for (Entry& entry : entries_) {
+    retire_hops(entry, forever);
+    findings_.stored_unacked += std::ranges::count_if(
+        entry.ledger.unacked(), [&](Number number) { return entry.measures(number); });
+  }
+  return findings_;
+}
+
+}  // namespace freezeframe::bench

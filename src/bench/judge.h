@@ -1,0 +1,142 @@
+// Judges answers against what was sent and what the gateways were told. It uses nothing of the
+// store's read path: only the fleet's pure functions and a Ledger for each sensor.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "bench/histogram.h"
+#include "bench/ledger.h"
+#include "bench/roll.h"
+
+namespace freezeframe::bench {
+
+using Selection = std::shared_ptr<const std::vector<SensorIndex>>;  // Ascending.
+
+// A picture at `through`, or the range (`from`, `through`].
+struct Answer {
+  Selection sensors;
+  std::optional<Elapsed> from;
+  Elapsed through{};
+  Elapsed received{};
+  std::vector<Records> pages;
+  bool read_back = false;  // It asked one replica for what had been saved.
+};
+
+// A time in which a gateway was not running or could not be heard. "On time" protects no record
+// that reaches it then.
+struct Outage {
+  std::uint32_t gateway = 0;
+  Elapsed from{};
+  Elapsed until{};
+};
+
+// Counts of records are of those taken after the warm-up, each once. Faults count at any time.
+struct Findings {
+  static constexpr std::size_t verdict_count = raw(Verdict::invalid) + 1;
+  static constexpr std::size_t examples_max = 10;
+
+  std::uint64_t taken = 0;
+  std::uint64_t lost_on_the_way = 0;
+  std::array<std::uint64_t, verdict_count> verdicts{};
+  std::uint64_t stored_unacked = 0;
+  std::uint64_t saved_bytes = 0;
+  std::uint64_t on_time_rejected = 0;
+  std::uint64_t on_time_rejected_by_wrong_clock = 0;  // Among those.
+  std::uint64_t rejected_in_outage = 0;
+
+  std::uint64_t records_checked = 0;
+  std::uint64_t records_read_back = 0;
+  std::uint64_t lost_saved = 0;
+  std::uint64_t wrong_verdicts = 0;  // Those that contradict an answer or each other.
+  std::uint64_t links_checked = 0;
+  std::uint64_t effects_without_cause = 0;
+  Histogram stamp_error;  // Against true time, for one saved record in sixteen.
+  std::vector<std::string> examples;
+
+  std::uint64_t saved() const { return verdicts[raw(Verdict::saved)]; }
+  std::uint64_t rejected() const;
+  void merge(const Findings& other);
+  void note(std::string example);
+};
+
+// P5 for each link of each chain. An effect that is stored needs a stored cause with a lower stamp;
+// then no snapshot at any instant holds the one without the other. Shared by all judges.
+class Links {
+ public:
+  struct End {
+    std::optional<Moment> stamp;
+    bool not_stored = false;  // If it has neither, its fate is unknown.
+  };
+
+  // Each link is posted twice, by its cause and by its effect, and judged the second time.
+  void post(const Fleet& fleet, SensorIndex cause_sensor, Number cause_number, bool by_cause,
+            End end, Findings& findings);
+
+ private:
+  std::mutex mutex_;
+  std::map<std::pair<SensorIndex, Number>, End> halves_;
+};
+
+// Has the sensors of every `shares`th gateway, from gateway `share`. One thread may use it.
+class Judge {
+ public:
+  Judge(const Fleet& fleet, const Roll& roll, Links& links, std::uint32_t share = 0,
+        std::uint32_t shares = 1);
+
+  void on_outage(const Outage& outage);
+
+  // The gateway's own clock is wrong, so it cannot tell which records are on time.
+  void on_wrong_clock(std::uint32_t gateway) { wrong_clock_[gateway] = true; }
+
+  void on_verdicts(const Verdicts& verdicts);
+
+  // Whether the answer is right, as far as this judge's sensors go.
+  bool check(const Answer& answer);
+
+  // No answer about anything earlier will follow.
+  void retire_before(Elapsed time);
+
+  Findings finish();
+
+ private:
+  struct Entry {
+    Ledger ledger;
+    SensorIndex sensor;
+    Number measured_first;
+    Number measured_end;
+    std::uint32_t hops_retired = 0;
+    // Valid while `asked_in` is the serial number of the answer being checked.
+    std::uint64_t asked_in = 0;
+    Number shown_end = 0;
+
+    bool measures(Number number) const { return number >= measured_first && number < measured_end; }
+  };
+
+  Entry* entry_of(SensorIndex sensor);
+  void on_saved(Entry& entry, Number number, Lift lift);
+  void on_not_stored(Entry& entry, Number number, Fate fate);
+  void judge_timeliness(const Entry& entry, Number number, Verdict verdict);
+  void blame_verdict(const Entry& entry, Number number, std::string_view why);
+  bool check_row(const Answer& answer, const Records& page, std::size_t row, Entry& entry);
+  const char* flaw_in(const Records& page, std::size_t row, const SimulatedSensor& sensor);
+  bool check_gap(const Answer& answer, Entry& entry, Number end);
+  bool blame(const Answer& answer, SensorIndex sensor, std::uint64_t number, std::string_view why);
+  void retire_hops(Entry& entry, Elapsed time);
+
+  const Fleet& fleet_;
+  const Roll& roll_;
+  Links& links_;
+  bool judges_strangers_;
+  std::vector<Entry> entries_;
+  std::vector<std::uint32_t> entry_index_;  // By sensor.
+  std::vector<std::vector<Outage>> outages_;
+  std::vector<bool> wrong_clock_;
+  std::uint64_t answers_ = 0;
+  Bytes expected_values_;
+  Findings findings_;
+};
+
+}  // namespace freezeframe::bench

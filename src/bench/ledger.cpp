@@ -1,0 +1,187 @@
+#include "bench/ledger.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace freezeframe::bench {
+
+using NumberRun = std::pair<Number, Number>;
+
+bool Ledger::NumberSet::covers(Number first, Number end) const {
+  if (runs_.empty() || runs_.back().second <= first) return false;
+  const auto run = std::ranges::upper_bound(runs_, first, {}, &NumberRun::second);
+  return run->first <= first && end <= run->second;
+}
+
+void Ledger::NumberSet::add(Number number) {
+  auto run = std::ranges::lower_bound(runs_, number, {}, &NumberRun::second);
+  if (run == runs_.end() || run->second != number) run = runs_.emplace(run, number, number);
+  ++run->second;
+  if (const auto next = run + 1; next != runs_.end() && next->first == run->second) {
+    run->second = next->second;
+    runs_.erase(next);
+  }
+}
+
+void Ledger::NumberSet::forget_before(Number number) {
+  runs_.erase(runs_.begin(), std::ranges::upper_bound(runs_, number, {}, &NumberRun::second));
+}
+
+Ledger::RunIterator Ledger::run_at_or_after(Number number) const {
+  if (stored_.empty() || stored_.back().end <= number) return stored_.end();
+  return std::ranges::upper_bound(stored_, number, {}, &Run::end);
+}
+
+std::optional<Moment> Ledger::stamp_of(Number number) const {
+  const auto run = run_at_or_after(number);
+  if (run == stored_.end() || run->first > number) return {};
+  return stamp(number, run->lift);
+}
+
+Fit Ledger::on_saved(Number number, Lift lift, bool& is_news) {
+  const auto run = run_at_or_after(number);
+  if (run != stored_.end() && run->first <= number) {
+    is_news = unacked_.erase(number) > 0;
+    return run->lift == lift ? Fit{} : Objection{Objection::restamped, number};
+  }
+  is_news = true;
+  if (number >= forgotten_end_) return store(number, lift);
+  unacked_.erase(number);
+  return {};
+}
+
+Fit Ledger::on_not_stored(Number number, bool& is_news) {
+  is_news = !known_not_stored(number);
+  if (is_news) refused_.add(number);
+  return stamp_of(number) ? Objection{Objection::two_fates, number} : Fit{};
+}
+
+Fit Ledger::on_shown(Number number, Lift lift) {
+  const auto run = run_at_or_after(number);
+  if (run != stored_.end() && run->first <= number) {
+    return run->lift == lift ? Fit{} : Objection{Objection::restamped, number};
+  }
+  // What is forgotten lies beneath a stored record that the answer should have shown instead.
+  if (number < forgotten_end_) return Objection{Objection::missing, stored_.front().first};
+  const Fit objection = store(number, lift);
+  if (!objection) unacked_.insert(number);
+  return objection;
+}
+
+Fit Ledger::store(Number number, Lift lift) {
+  if (known_not_stored(number)) return Objection{Objection::two_fates, number};
+  const Moment moment = stamp(number, lift);
+  const Fit late = number < doubts_end_ ? test_doubts(number, moment.time) : Fit{};
+  if (!stored_.empty() && number < stored_.back().end) {
+    const Fit disorder = store_among_others(number, lift, moment);
+    return late ? late : disorder;
+  }
+  if (!stored_.empty() && stored_.back().end == number && stored_.back().lift == lift) {
+    ++stored_.back().end;
+  } else {
+    stored_.push_back({number, number + 1, lift});
+  }
+  const bool in_order = std::exchange(latest_, moment) < moment;
+  return late || in_order ? late : Objection{Objection::out_of_order, number};
+}
+
+Fit Ledger::store_among_others(Number number, Lift lift, Moment moment) {
+  auto run = stored_.insert(run_at_or_after(number), {number, number + 1, lift});
+  const auto next = run + 1;
+  bool in_order = moment < stamp(next->first, next->lift);
+  if (next->first == run->end && next->lift == lift) {
+    run->end = next->end;
+    stored_.erase(next);
+  }
+  if (run != stored_.begin()) {
+    const auto previous = run - 1;
+    in_order &= stamp(previous->end - 1, previous->lift) < moment;
+    if (previous->end == number && previous->lift == lift) {
+      previous->end = run->end;
+      stored_.erase(run);
+    }
+  }
+  return in_order ? Fit{} : Objection{Objection::out_of_order, number};
+}
+
+// Stamps rise with numbers, so a record outside a gap's span of time also narrows the gap.
+Fit Ledger::test_doubts(Number number, Elapsed time) {
+  Fit objection;
+  doubts_end_ = 0;
+  for (Gap& gap : doubts_) {
+    if (gap.first <= number && number < gap.end) {
+      if (time > gap.through) {
+        gap.end = number;
+      } else if (time <= gap.from) {
+        gap.first = number + 1;
+      } else {
+        objection = Objection{Objection::inserted_late, number};
+      }
+    }
+    doubts_end_ = std::max(doubts_end_, gap.end);
+  }
+  std::erase_if(doubts_, [](const Gap& gap) { return gap.first >= gap.end; });
+  return objection;
+}
+
+// The number of the first stored record that is stamped after `time`, or `open_end`.
+Number Ledger::first_stamped_after(Elapsed time) const {
+  const auto run = std::ranges::partition_point(
+      stored_, [&](const Run& each) { return stamp(each.end - 1, each.lift).time <= time; });
+  if (run == stored_.end()) return Gap::open_end;
+  return *std::ranges::partition_point(std::views::iota(run->first, run->end), [&](Number number) {
+    return stamp(number, run->lift).time <= time;
+  });
+}
+
+Fit Ledger::on_gap(const Gap& gap) {
+  if (gap.first >= gap.end) return {};
+
+  // Find the first stored record that could belong in the gap, and the last one before it.
+  Number start = gap.first;
+  if (gap.first == 0 && gap.from != -forever) {
+    const auto before = gap.end != Gap::open_end ? stamp_of(gap.end - 1) : std::nullopt;
+    if (before && before->time <= gap.from) return {};
+    start = first_stamped_after(gap.from);
+  }
+  const auto run = run_at_or_after(start);
+  Gap unknown = gap;
+  if (run != stored_.end()) {
+    const Number next = std::max(start, run->first);
+    if (next < gap.end && stamp(next, run->lift).time <= gap.through) {
+      return Objection{Objection::missing, next};
+    }
+    if (next > run->first) return {};
+    unknown.end = std::min(gap.end, next);
+  }
+  if (run != stored_.begin()) unknown.first = std::max(gap.first, (run - 1)->end);
+  if (unknown.first < unknown.end && !refused_.covers(unknown.first, unknown.end)) doubt(unknown);
+  return {};
+}
+
+void Ledger::doubt(const Gap& gap) {
+  doubts_end_ = std::max(doubts_end_, gap.end);
+  for (Gap& known : doubts_) {
+    const bool same_records = known.first == gap.first && known.end == gap.end;
+    if (same_records && gap.from <= known.through && known.from <= gap.through) {
+      known.from = std::min(known.from, gap.from);
+      known.through = std::max(known.through, gap.through);
+      return;
+    }
+  }
+  doubts_.push_back(gap);
+}
+
+void Ledger::forget_before(Elapsed time) {
+  std::erase_if(doubts_, [time](const Gap& gap) { return gap.through < time; });
+
+  // The last run that starts before `time` stays: a picture may still have to show it.
+  const auto later = std::ranges::partition_point(
+      stored_, [&](const Run& run) { return stamp(run.first, run.lift).time < time; });
+  if (later - stored_.begin() < 2) return;
+  stored_.erase(stored_.begin(), later - 1);
+  forgotten_end_ = stored_.front().first;
+  refused_.forget_before(forgotten_end_);
+}
+
+}  // namespace freezeframe::bench

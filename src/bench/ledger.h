@@ -1,0 +1,105 @@
+// What is known of one sensor's records, and whether a new fact fits that.
+//
+// Facts come from two sides and in any order: verdicts from gateways, and what answers showed or
+// left out. A record with no verdict, such as one in flight when its gateway died, may be stored
+// or not; but the first answer settles it, and every later fact must agree.
+#pragma once
+
+#include <set>
+
+#include "bench/verdicts.h"
+
+namespace freezeframe::bench {
+
+// Why a fact does not fit.
+struct Objection {
+  enum Kind : std::uint8_t {
+    missing,        // An answer left out a stored record.
+    restamped,      // One record has two stamps.
+    two_fates,      // One record is both stored and rejected.
+    inserted_late,  // A record was stored beneath an answer that had left it out.
+    out_of_order,   // A later record of the sensor has an earlier stamp.
+  };
+  Kind kind;
+  Number number;
+};
+
+using Fit = std::optional<Objection>;
+
+// A stamp, counted from the start of the run.
+struct Moment {
+  Elapsed time{};
+  std::uint32_t logical = 0;
+  auto operator<=>(const Moment&) const = default;
+};
+
+// An answer has no record numbered in [first, end) that is stamped in (from, through].
+struct Gap {
+  static constexpr Number open_end = 0xFFFF'FFFF;
+  Number first = 0;
+  Number end = open_end;
+  Elapsed from = -forever;
+  Elapsed through{};
+};
+
+class Ledger {
+ public:
+  explicit Ledger(const SimulatedSensor& sensor) : sensor_(&sensor) {}
+
+  // `is_news` is false for a verdict that repeats an earlier one.
+  Fit on_saved(Number number, Lift lift, bool& is_news);
+  Fit on_not_stored(Number number, bool& is_news);
+
+  Fit on_shown(Number number, Lift lift);
+  Fit on_gap(const Gap& gap);
+
+  std::optional<Moment> stamp_of(Number number) const;
+  bool known_not_stored(Number number) const { return refused_.covers(number, number + 1); }
+
+  // Records that answers showed, and of which no gateway has reported an ack.
+  const std::set<Number>& unacked() const { return unacked_; }
+
+  // Keeps memory level. Facts about earlier stamps can no longer be judged.
+  void forget_before(Elapsed time);
+
+ private:
+  // Stored records with consecutive numbers and one lift. With good clocks, one is all it takes.
+  struct Run {
+    Number first;
+    Number end;
+    Lift lift;
+  };
+
+  class NumberSet {
+   public:
+    bool covers(Number first, Number end) const;
+    void add(Number number);
+    void forget_before(Number number);
+
+   private:
+    std::vector<std::pair<Number, Number>> runs_;
+  };
+
+  using RunIterator = std::vector<Run>::const_iterator;
+
+  Moment stamp(Number number, Lift lift) const {
+    return {sensor_->clock_at(sensor_->taken(number)) + lift.span(), lift.logical()};
+  }
+  RunIterator run_at_or_after(Number number) const;
+  Number first_stamped_after(Elapsed time) const;
+  Fit store(Number number, Lift lift);
+  Fit store_among_others(Number number, Lift lift, Moment moment);
+  Fit test_doubts(Number number, Elapsed time);
+  void doubt(const Gap& gap);
+
+  const SimulatedSensor* sensor_;
+  std::vector<Run> stored_;
+  Moment latest_{-forever};
+  Number forgotten_end_ = 0;
+  Number doubts_end_ = 0;
+  std::vector<Gap> doubts_;  // Gaps over records whose fate was unknown at the time.
+  NumberSet refused_;
+  std::set<Number> unacked_;
+};
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,54 @@
+// Switches in shared memory, with which a run turns faults on and off inside its own processes.
+#pragma once
+
+#include <semaphore.h>
+
+#include <atomic>
+#include <filesystem>
+
+#include "bench/scenario.h"
+
+namespace freezeframe::bench {
+
+// Nodes first, by id; then gateways; then their standbys.
+using ProcessIndex = std::uint32_t;
+
+enum class Party : std::uint8_t { replica, gateway, other };
+constexpr std::size_t party_count = 3;
+
+// Those of one process. They count or add up, so that faults may overlap.
+struct Switches {
+  std::atomic<std::int64_t> clock_offset_ns;
+  std::atomic<std::int64_t> sync_delay_ns;
+  std::atomic<std::int64_t> link_delay_ns;
+  std::array<std::atomic<int>, party_count> deaf_to;
+  std::array<std::atomic<int>, party_count> mute_to;
+  std::atomic<int> disk_full;
+  sem_t power_fails;
+};
+
+class Switchboard {
+ public:
+  // Which hooks the processes need. The rest are left out, and cost nothing.
+  struct Needs {
+    bool disk = false;
+    bool power = false;
+    bool network = false;
+    bool clock = false;
+  };
+
+  static Result<Switchboard> create(const std::filesystem::path& file, ProcessIndex processes,
+                                    Needs needs);
+  static Result<Switchboard> open(const std::filesystem::path& file);
+
+  const Needs& needs() const;
+  Switches& operator[](ProcessIndex process) const;
+
+ private:
+  static Result<Switchboard> map(int descriptor, const std::filesystem::path& file);
+
+  std::shared_ptr<std::byte> memory_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace freezeframe::bench
