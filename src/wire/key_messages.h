@@ -1,10 +1,82 @@
+// What a gateway asks a replica about keys. Each request is repeated until it is answered.
 #pragma once
 
 #include <variant>
 
+#include "wire/epoch.h"
+#include "wire/query.h"
+
 namespace freezeframe {
 
-struct NoKeyMessage {};
-using KeyMessage = std::variant<NoKeyMessage>;
+// G1: where these sensors' earlier writers left off. Answered once `term` is current.
+struct AskTails {
+  std::uint64_t request = 0;
+  Term term;
+  std::vector<SensorId> sensors;  // Sorted.
+  std::optional<Instant> recent_after;
+};
+
+struct Tails {
+  std::uint64_t request = 0;
+  std::vector<SensorTail> tails;  // Of the sensors that the group has heard of.
+  // Their saved records stamped after `recent_after`, and the latest of each before. A record that
+  // was overtaken on its way may still have to fit between two of these.
+  std::vector<SharedBytes> recent;
+};
+
+// The verdicts of keys that may be retries. Answered once `term` is current and the first `count`
+// batches of the asker's stream are delivered, so that "not found" means "never judged".
+struct AskVerdicts {
+  std::uint64_t request = 0;
+  Term term;
+  StreamId stream{};
+  std::uint64_t count = 0;
+  std::vector<Key> keys;
+};
+
+struct FoundVerdicts {
+  std::uint64_t request = 0;
+  SharedBytes saved;  // Encoded tables.
+  SharedBytes rejected;
+  std::vector<Verdict> reasons;
+  std::vector<Key> expired;  // They may have had a verdict that is now past retention.
+};
+
+// Asks to be told when these records are delivered.
+struct AwaitCauses {
+  struct Cause {
+    Key key;
+    Instant not_before;
+  };
+  std::vector<Cause> causes;
+};
+
+struct CauseNews {
+  struct Delivered {
+    Key key;
+    Verdict verdict = Verdict::saved;
+    Stamp stamp;
+  };
+
+  // Sent only in answer to a repeated request.
+  struct Missing {
+    Key key;
+    std::uint64_t progress = 0;  // It changes while the sensor's writer, if any, gets acks.
+    std::optional<GroupId> moved_to;
+  };
+
+  std::vector<Delivered> delivered;
+  std::vector<Missing> missing;
+};
+
+// A standby keeps only the records past the frontier.
+struct AskFrontier {};
+
+struct Frontier {
+  Instant frontier;
+};
+
+using KeyMessage = std::variant<AskTails, Tails, AskVerdicts, FoundVerdicts, AwaitCauses, CauseNews,
+                                AskFrontier, Frontier>;
 
 }  // namespace freezeframe

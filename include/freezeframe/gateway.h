@@ -1,0 +1,129 @@
+// Writes records to a dataset. docs/writing.md is the guide.
+//
+//   auto gateway = Gateway::open("cluster.toml", {.on_verdicts = tally}).value();
+//   const SensorId relay = gateway->declare({spec}).value().front();
+//   const Token trip = gateway->append({gateway->next_key(relay), time, 0, values}).value();
+//   gateway->finish().value();
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "freezeframe/catalog.h"
+#include "freezeframe/offer.h"
+
+namespace freezeframe {
+
+struct Hooks;
+
+struct GatewayOptions {
+  std::string dataset = "live";
+
+  // A gateway that restarts under the same name takes over from its former self at once. Leave it
+  // empty in a script: that gets a slot of its own and a short grace, and lets go when it is idle.
+  std::string slot;
+
+  // How long the frontier waits for this gateway if it falls silent: 500 ms, or 100 for a script.
+  std::optional<Duration> grace;
+
+  // Set it on BOTH gateways of a pair that share a slot and hear the same records, with the same
+  // keys. Whichever is not writing takes over once the other has been silent for `takeover_after`.
+  // It drops, with no verdict, the records that the other has dealt with.
+  bool standby = false;
+  Duration takeover_after = std::chrono::milliseconds(8);
+
+  Duration batch_period = std::chrono::milliseconds(1);
+
+  // The largest error that is corrected in a tracked clock. By default, the dataset's `max_skew`.
+  std::optional<Duration> correction_max;
+
+  // Records without a verdict may take this much memory: 4 s of 2,000 sensors at 1,000 a second.
+  // Beyond it sources are not polled, and `append` waits.
+  std::size_t buffer_bytes = std::size_t{1} << 30;
+
+  // How long any call waits for a cluster that makes no progress before it fails.
+  Duration patience = std::chrono::seconds(10);
+
+  // Called on the gateway's thread, so it must be quick. Of the gateway's methods it may call only
+  // `catalog`, `next_key`, `token` and `explain`.
+  std::function<void(const Verdicts&)> on_verdicts;
+
+  std::string metrics_address;   // If not empty, serves /metrics and /healthz at this HOST:PORT.
+  const Hooks* hooks = nullptr;  // For `freezeframe bench`.
+};
+
+struct GatewayStatus {
+  std::size_t groups = 0;          // That its sensors belong to.
+  std::size_t groups_writing = 0;  // Where its stream is open, and takes all its sensors.
+  std::size_t groups_standing_by = 0;
+  std::uint64_t offered = 0;
+  std::uint64_t saved = 0;  // Not counting retries.
+  std::uint64_t rejected = 0;
+  std::uint64_t pending = 0;  // Offered, with no verdict yet.
+  std::uint64_t batches = 0;
+  std::uint64_t streams_opened = 0;
+  std::size_t buffered_bytes = 0;
+  std::optional<Error> trouble;  // What is keeping records from their verdicts, if known.
+  bool stopped = false;          // Another gateway took the slot, or the archive was finished.
+};
+
+// Thread-safe. It owns two threads: one stamps and sends, and one talks to the directory.
+class Gateway {
+ public:
+  // Waits for the catalogue. Fails with `not_found` if there is no such dataset, and with `unsafe`
+  // if it is a finished archive.
+  static Result<std::unique_ptr<Gateway>> open(const std::string& cluster_file,
+                                               GatewayOptions options = {});
+
+  // Does not wait for verdicts: call `finish` first.
+  ~Gateway();
+
+  // Registers those sensors that are new, takes them all on, and gives their ids in order. If
+  // several gateways share the dataset, `dataset_rate` is their total of records a second.
+  Result<std::vector<SensorId>> declare(const std::vector<SensorSpec>& sensors,
+                                        double dataset_rate = 0);
+
+  // Takes on sensors that are registered already. Records may be appended at once.
+  Result<> adopt(std::span<const SensorId> sensors);
+
+  // Waits until each group is writing or standing by. Only from then on can an on-time record not
+  // be late. Fails with `denied`, naming the other writer, if a sensor has one.
+  Result<> wait_until_ready();
+
+  // The latest fetched, with every sensor taken on. Never waits.
+  CatalogPtr catalog() const;
+
+  // A key that no record has had. Never waits.
+  Key next_key(SensorId sensor);
+
+  // The token of a record of this dataset, whichever gateway takes it. Never waits.
+  Token token(Key key) const;
+
+  // Copies and queues records; each gets a verdict later. Waits while the buffer is full, and fails
+  // with `overloaded` if it stays so. On failure none of the records was taken.
+  Result<Token> append(const Offer& offer);
+  Result<> append(std::span<const Offer> offers);
+
+  // The source must outlive the gateway, or its removal. Both wait for the gateway's thread.
+  Result<> add_source(Source& source);
+  void remove_source(Source& source);
+
+  // Waits until every record offered before this call has its verdict.
+  Result<> flush();
+
+  // Stops polling sources, flushes and closes the streams, so that the frontier does not wait out
+  // the grace. Nothing may be appended afterwards. It does not finish an archive.
+  Result<> finish();
+
+  GatewayStatus status() const;
+
+  // A sentence on why a record was rejected, with its sensor's name and the remedy.
+  std::string explain(const Verdicts& verdicts, std::size_t row) const;
+
+ private:
+  class Impl;
+  explicit Gateway(std::unique_ptr<Impl> impl);
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,73 @@
+// What goes into a gateway, and what comes back.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "freezeframe/records.h"
+#include "freezeframe/token.h"
+
+namespace freezeframe {
+
+// A record on its way in. It borrows its values and causes until the call that takes it returns.
+struct Offer {
+  // A sensor counts up by one within a session, and a new session should have a higher number. A
+  // writer with no count of its own takes keys from `Gateway::next_key`.
+  Key key;
+  SensorTime time;
+  std::uint32_t flags = 0;  // With `flag::untimed`, it takes the gateway's clock and is never late.
+  ByteSpan values;          // In the sensor's layout.
+  std::span<const Token> causes;
+  std::uint64_t ticket = 0;  // Any number; it comes back with the verdict.
+  Duration waited{};  // How long before this poll it arrived, if known. Sharpens corrections.
+};
+
+// The final verdicts of some records, one for each offer. It lasts as long as the call that it is
+// passed to. A retry gets the verdict and the stamp of the first attempt.
+struct Verdicts {
+  const Records& records;  // A rejected record's stamp is its instant before any lift.
+  std::span<const Verdict> verdicts;
+  std::span<const std::uint64_t> tickets;
+  GroupId group{};
+  Instant seal;          // The seal that they were judged against.
+  bool repeats = false;  // They are retries, or conflicts, so nothing new was stored.
+  std::string_view why;  // For `invalid` and `overloaded`, whose records have no values here.
+
+  std::size_t size() const { return records.size(); }
+  Token token(std::size_t row) const {
+    return Token::of_record(records[row].key, group, records.stamp[row]);
+  }
+};
+
+// Takes a source's records. Spans of a few hundred cost least.
+class Intake {
+ public:
+  virtual ~Intake() = default;
+
+  virtual void offer(std::span<const Offer> offers) = 0;
+  void offer(const Offer& one) { offer(std::span(&one, 1)); }
+
+  // Stop offering, and report a backlog. Records offered well past this point are `overloaded`.
+  virtual bool full() const = 0;
+};
+
+// Records that a gateway fetches on its own thread. It reads its clock and only then polls, so a
+// pause of the whole process makes no record late.
+class Source {
+ public:
+  struct Progress {
+    Instant due = end_of_time;  // Poll again by then.
+    bool backlog = false;       // Some records that had arrived by `now` are still to be offered.
+  };
+
+  virtual ~Source() = default;
+
+  // Offers what has arrived, without blocking. It is called in every turn of the gateway, some
+  // thousands of times a second, unless the gateway is full. `now` is the gateway's clock.
+  virtual Progress poll(Instant now, Intake& intake) = 0;
+
+  // The gateway also polls when this is readable. It never changes; for many, use an epoll's.
+  virtual int descriptor() const { return -1; }
+};
+
+}  // namespace freezeframe

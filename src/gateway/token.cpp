@@ -1,0 +1,53 @@
+#include "freezeframe/token.h"
+
+#include <charconv>
+
+#include "base/bytes.h"
+#include "base/fail.h"
+
+namespace freezeframe {
+namespace {
+
+std::string with_checksum(const std::string& body) {
+  const Bytes bytes(body.begin(), body.end());
+  return fmt::format("{}-{:04x}", body, checksum(bytes) & 0xFFFF);
+}
+
+// Takes a hyphen and a hexadecimal number off the front. Zero if they are not there.
+template <class Number>
+Number take_field(std::string_view& text) {
+  Number number = 0;
+  if (text.empty()) return number;
+  const char* end = std::from_chars(text.begin() + 1, text.end(), number, 16).ptr;
+  text.remove_prefix(static_cast<std::size_t>(end - text.begin()));
+  return number;
+}
+
+}  // namespace
+
+std::string format_token(const Token& token) {
+  const auto instant = static_cast<std::uint64_t>(token.instant.time_since_epoch().count());
+  if (!token.key) return with_checksum(fmt::format("r-{:x}", instant));
+  return with_checksum(fmt::format("k-{:x}-{:x}-{:x}-{:x}-{:x}", instant, raw(token.group),
+                                   raw(token.key->sensor), token.key->session, token.key->seq));
+}
+
+// Any text is read as some token. It is that token only if printing it gives the text back.
+Result<Token> parse_token(std::string_view text) {
+  std::string_view rest = text.substr(std::min<std::size_t>(1, text.size()));
+  Token token;
+  token.instant = Instant{Duration{static_cast<std::int64_t>(take_field<std::uint64_t>(rest))}};
+  if (text.starts_with('k')) {
+    token.group = GroupId{take_field<std::uint32_t>(rest)};
+    token.key = Key{SensorId{take_field<std::uint32_t>(rest)}, take_field<std::uint32_t>(rest),
+                    take_field<std::uint64_t>(rest)};
+  }
+  if (format_token(token) != text || token.instant < beginning_of_time ||
+      token.instant > end_of_time) {
+    return fail(ErrorCode::invalid, "\"{}\" is not a token; copy one whole from a write or a read",
+                text.substr(0, 80));
+  }
+  return token;
+}
+
+}  // namespace freezeframe
