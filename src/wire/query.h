@@ -11,7 +11,7 @@
 namespace freezeframe {
 
 // Sorted, distinct ids; or nothing, for every sensor.
-using SensorFilter = std::optional<std::vector<SensorId>>;
+using Selection = std::optional<std::vector<SensorId>>;
 
 // A record's place in a range, or in the late log. Both are in this order.
 struct RangePosition {
@@ -34,14 +34,14 @@ constexpr std::size_t page_values_max = 4 << 20;
 
 struct PictureQuery {
   Instant at;
-  SensorFilter sensors;
+  Selection sensors;
 };
 
 // One page of the saved records stamped in (from, to].
 struct RangeQuery {
   Instant from;
   Instant to;
-  SensorFilter sensors;
+  Selection sensors;
   std::optional<RangePosition> after;  // The previous page's `next`, from any replica.
   std::uint32_t records_max = 1 << 14;
 };
@@ -61,7 +61,7 @@ struct SummaryQuery {
   Instant from;
   Instant to;
   std::uint32_t points = 1;
-  SensorFilter sensors;
+  Selection sensors;
   std::optional<SensorId> after;  // The previous page's `next`.
 
   // Window i is (edge(i), edge(i + 1)]. Lengths differ by a nanosecond at most.
