@@ -63,11 +63,12 @@ it, and say so. What neither peer does is answer within 10 ms through a pause.
 
 These are single short trials.
 
-**Both peers first looked worse than they are, and the fault was ours.** We let their data grow, so they kept touching
-new tmpfs pages. Derecho ran 1.7 to 2.9 s behind at 40 M, and ClickHouse's lag grew by 1.5 to 1.8 s in each of three full
-runs. Then we gave both a short retention: a trimmed ring of 600 ms for Derecho, and one-second partitions dropped
-after two for ClickHouse, which also bounds its merges. Both then held the rate. freezeframe's own benchmark keeps 2 s,
-so this is like for like.
+**Both peers first looked worse than they are, and the fault was ours.** We kept too much, so they spent their time
+touching new tmpfs pages; at least that is our reading, for we did not profile. Derecho, with a ring of 2 s, was 1.7 to 2.9 s
+behind at 40 M. ClickHouse kept everything, and its lag grew by 1.5 to 1.8 s in each of three full runs. We cut Derecho's ring
+to 600 ms, and gave ClickHouse one-second partitions dropped after two, which also bounds its merges. Both then held the rate.
+freezeframe's own benchmark keeps 2 s,
+so a short retention is fair.
 
 **Derecho then hung at random.** We trimmed its log from the delivery thread. `trim` takes the log's lock and then the
 persistence lock, and `persist` takes them the other way round. We moved the trim to the persistence thread and saw no more hangs.
@@ -75,9 +76,9 @@ persistence lock, and `persist` takes them the other way round. We moved the tri
 | Derecho option | Seen |
 |---|---|
 | RDMC, the protocol its README advises for large messages | kept |
-| SMC, with slots far above the advised 10 KB | no faster (p99 3.9 and 7.9 ms). A paused node was evicted, once with a stall of 209 ms, but in four other trials a surviving node crashed. This was before we moved the trim, so the crashes may be ours |
+| SMC, with slots far above the advised 10 KB | no faster (p99 3.9 and 7.9 ms). A paused node was evicted, twice, with longest lags of 209 and 2,221 ms, but in four other trials a surviving node crashed. This was before we moved the trim, so the crashes may be ours |
 | One group for each shard, or one for both | separate groups, kept: p99 13 against 23 ms with 5 ms batches |
-| Three shards | nine nodes want more than 32 cores, and no picture arrived |
+| Three shards | nine nodes want more than 32 cores, and no picture arrived (also before we moved the trim) |
 | Batches of 1, 2 and 5 ms | p50 of 0.9, 2.8 and 7.9 ms at 40 M |
 
 It ran on libfabric 1.12.1 with the `tcp` provider, the version it asks for, with partition safety on, as its
