@@ -1,6 +1,8 @@
 // Assertions, which stay in release builds, and marks on rare paths.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <map>
@@ -16,7 +18,7 @@ class RarePath {
   explicit RarePath(const char* name);
   void reach() { count_.fetch_add(1, std::memory_order_relaxed); }
 
-  // The paths reached so far, by name.
+  // Every path in the program, reached or not, by name.
   static std::map<std::string, std::uint64_t> counts();
 
  private:
@@ -25,6 +27,15 @@ class RarePath {
   RarePath* next_;
 };
 
+template <std::size_t Size>
+struct PathName {
+  constexpr PathName(const char (&name)[Size]) { std::copy_n(name, Size, text.data()); }  // NOLINT
+  std::array<char, Size> text{};
+};
+
+template <PathName Name>
+inline RarePath rare_path{Name.text.data()};
+
 }  // namespace freezeframe
 
 // For bugs only; bad input gets an Error. A stopped replica is survivable, a wrong picture is not.
@@ -32,8 +43,4 @@ class RarePath {
   ((condition) ? void() : ::freezeframe::check_failed(#condition, why, __FILE__, __LINE__))
 
 // Marks a path that ordinary running seldom takes. The simulator reports how often it got there.
-#define RARE_PATH(name)                             \
-  do {                                              \
-    static ::freezeframe::RarePath rare_path{name}; \
-    rare_path.reach();                              \
-  } while (false)
+#define RARE_PATH(name) ::freezeframe::rare_path<name>.reach()

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/host.h"
+#include "snapshot/history.h"
 #include "wire/message.h"
 
 namespace freezeframe {
@@ -13,9 +14,21 @@ class HostedGroup;
 
 class Node final : public Machine {
  public:
+  // What the groups on a node share.
+  struct Host {
+    NodeId id;
+    Network& network;
+    Disk& disk;
+    Workers& workers;
+    HistoryShape shape;
+    std::mt19937_64 random;
+  };
+
   // Opens the groups on the disk, which blocks. `seed` must differ at each start.
   static Result<std::unique_ptr<Node>> open(NodeId id, Network& network, Disk& disk,
-                                            Workers& workers, std::uint64_t seed, Now now);
+                                            Workers& workers, std::uint64_t seed, Now now,
+                                            const HistoryShape& shape = {});
+  explicit Node(Host host);
   ~Node() override;
 
   void on_message(Peer from, Message&& message, Now now) override;
@@ -25,18 +38,14 @@ class Node final : public Machine {
   // For metrics and logs.
   std::map<GroupId, ReplicaStatus> status(Now now) const;
 
-  // For the simulator's checks. Null if the group is not hosted here.
+  // Null if the group is not hosted here.
   HostedGroup* find(GroupId group);
 
  private:
-  Node(NodeId id, Network& network, Disk& disk, Workers& workers, std::uint64_t seed);
-  HostedGroup& host(GroupId group, Now now);
+  void on_group_message(Peer from, GroupId group, GroupMessage&& message, Now now);
+  void host(GroupId group, Now now);
 
-  NodeId id_;
-  Network& network_;
-  Disk& disk_;
-  Workers& workers_;
-  std::mt19937_64 random_;
+  Host host_;
   std::map<GroupId, std::unique_ptr<HostedGroup>> groups_;
 };
 

@@ -34,11 +34,11 @@ StreamWriter::StreamWriter(Network& network, Options options)
   follow(options.roster);
 }
 
-void StreamWriter::on_message(NodeId /*from*/, const GroupMessage& message, Now now) {
+void StreamWriter::on_message(NodeId from, const GroupMessage& message, Now now) {
   if (const auto* update = std::get_if<RowUpdate>(&message)) {
     on_row(update->row, now);
   } else if (const auto* committed = std::get_if<Committed>(&message)) {
-    on_committed(committed->config);
+    on_committed(from, committed->config);
   } else if (const auto* refused = std::get_if<Refused>(&message)) {
     if (refused->stream == stream_) trouble_ = refused->error;
   }
@@ -63,13 +63,18 @@ Uptime StreamWriter::on_turn(Now now) {
 }
 
 std::optional<GroupMessage> StreamWriter::request() const {
-  if (state_ == State::opening || !wanted_.empty()) {
-    Open open = open_;
-    open.claims = wanted_;
-    return open;
-  }
+  if (state_ == State::opening || !wanted_.empty()) return opening();
   if (finishing_ && acked_ == sent_.count) return Finish{stream_};
+  const Epoch* epoch = rows_.latest_epoch();
+  if (epoch != nullptr && epoch->term > config_->term) return Poll{stream_, config_->term};
   return std::nullopt;
+}
+
+Open StreamWriter::opening() const {
+  Open open = open_;
+  open.claims = wanted_;
+  if (config_ && state_ == State::opening) open.known = config_->term;
+  return open;
 }
 
 void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
@@ -123,15 +128,16 @@ void StreamWriter::on_row(const Row& row, Now now) {
   follower->row_to_relay = row;
 }
 
-void StreamWriter::on_committed(const Config& config) {
+void StreamWriter::on_committed(NodeId from, const Config& config) {
   if (config_ && config.term < config_->term) return;
-  if (config_ && config.term == config_->term) {
-    // The answer of a replica that is between terms. It has no row to send, but it can store.
-    for (Follower& follower : followers_) follower.answered = true;
-    return;
+  if (!config_ || config.term > config_->term) {
+    config_ = config;
+    witnesses_.clear();
+    follow(config.replicas());
   }
-  config_ = config;
-  follow(config.replicas());
+  if (!contains(witnesses_, from)) witnesses_.push_back(from);
+  // A replica that is between terms has no row to answer with, but it can store batches.
+  for (Follower& follower : followers_) follower.answered |= follower.node == from;
   if (state_ == State::opening) judge_opening();
   if (state_ == State::open) judge_stream();
 }
@@ -147,9 +153,9 @@ void StreamWriter::judge_opening() {
   const Stream* latest = config_->latest_in(open_.slot);
   const StreamId replaces = latest != nullptr ? latest->id : StreamId{};
   if (std::exchange(open_.replaces, replaces) != replaces) ask_at_ = long_ago;
-  Open open = open_;
-  open.claims = wanted_;
-  trouble_ = obstacle_to(open, *config_);
+  trouble_ = obstacle_to(opening(), *config_);
+  // One replica alone may be behind, and show an obstacle that is gone.
+  if (trouble_ && !open_.after_silence && config_->is_majority(witnesses_)) state_ = State::refused;
 }
 
 void StreamWriter::judge_stream() {
@@ -164,7 +170,11 @@ void StreamWriter::judge_stream() {
   CHECK(!mine->closed || mine->cut.count >= acked_, "P2: a stream ended before an acked batch");
   acked_ = std::max(acked_, mine->cut.count);
   if (mine->closed) state_ = State::closed;
-  std::erase_if(wanted_, [&](SensorId sensor) { return claimant_of(*config_, sensor) != nullptr; });
+  const bool confirmed = config_->is_majority(witnesses_);
+  std::erase_if(wanted_, [&](SensorId sensor) {
+    const Stream* claimant = claimant_of(*config_, sensor);
+    return claimant == mine || (claimant != nullptr && confirmed);
+  });
 }
 
 void StreamWriter::follow(const Nodes& replicas) {
@@ -190,6 +200,7 @@ void StreamWriter::claim(std::span<const SensorId> sensors) {
     if (!holds(sensor)) wanted_.push_back(sensor);
   }
   sort_unique(wanted_);
+  witnesses_.clear();
   ask_at_ = long_ago;
 }
 

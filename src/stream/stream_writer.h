@@ -93,12 +93,13 @@ class StreamWriter {
   };
 
   void on_row(const Row& row, Now now);
-  void on_committed(const Config& config);
+  void on_committed(NodeId from, const Config& config);
   void follow(const Nodes& replicas);
   void judge_opening();
   void judge_stream();
   void resend_to(Follower& follower, Now now);
   std::optional<GroupMessage> request() const;
+  Open opening() const;
   void broadcast(GroupMessage message);
 
   Network& network_;
@@ -118,6 +119,7 @@ class StreamWriter {
   std::size_t unacked_bytes_ = 0;
   Uptime ask_at_ = long_ago;
   std::vector<SensorId> wanted_;  // Sorted, and not yet held.
+  Nodes witnesses_;               // Have shown `config_` since the last claim.
   bool finishing_ = false;
   bool end_known_ = true;
 };

@@ -20,6 +20,7 @@ struct Open {
   std::vector<SensorId> claims;  // Sorted.
   // Set by a standby: replace an open stream only once it has been silent for this long.
   std::optional<Duration> after_silence;
+  Term known;  // A standby is answered only when there is a later config than this.
 };
 
 // A batch, with the rows that the writer has heard since its last, for replicas to share.
@@ -52,6 +53,7 @@ struct Hello {
   Incarnation incarnation{};
   Term committed;  // The latest term that the sender knows to be committed.
   bool verified = false;
+  bool intact = false;  // As in a Report.
   bool answer_wanted = false;
 };
 
@@ -64,6 +66,7 @@ struct RowUpdate {
 struct Fetch {
   StreamId stream{};
   std::uint64_t first = 0;
+  bool operator==(const Fetch&) const = default;
 };
 
 struct Fetched {
@@ -86,15 +89,14 @@ struct Report {
   struct Entry {
     StreamId stream{};
     Prefix held;
-    bool silent = false;
-    bool beneath_base = false;
+    Duration silent_for{};
+    bool beneath_base = false;  // It is closed, and wholly beneath the sender's base.
   };
 
   Term term;
   bool verified = false;
-  bool intact = false;  // The disk has been verified before, and no damage was found since.
+  bool intact = false;  // It has an accepted config, holds that config's cuts, and found no damage.
   std::optional<Config> accepted;
-  bool accepted_is_committed = false;
   std::vector<Entry> entries;  // For the streams of `accepted`.
   Instant base = beginning_of_time;
 };

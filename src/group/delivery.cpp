@@ -1,0 +1,127 @@
+#include "group/delivery.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace freezeframe::protocol {
+
+void Delivery::on_row(const Row& row) {
+  if (row.from != state_.self) state_.rows.add(row);
+}
+
+const Row* Delivery::row() const {
+  return state_.active() && row_.epoch.term == state_.vote.promised ? &row_ : nullptr;
+}
+
+void Delivery::update_row(Now now) {
+  if (!state_.active()) return;
+  const Config& config = *state_.vote.accepted;
+  row_.clock = now.wall;
+  const bool entering = row_.epoch.term != config.term;
+  if (entering) enter_term(config);
+  bool changed = false;
+  for (Row::Entry& entry : row_.entries) {
+    // It falls only when a later term has closed the stream. What was said in this one stands.
+    const std::uint64_t held = state_.store.held(entry.stream).count;
+    changed |= held > entry.held;
+    entry.held = std::max(entry.held, held);
+  }
+  if (!changed && !entering) return;
+  row_.sealed = std::max(row_.sealed, sealed_in(config));
+  state_.rows.add(row_);
+  ++row_changes_;
+}
+
+void Delivery::enter_term(const Config& config) {
+  row_ = {state_.self, {config.term, {0, config.first_members}}, {}, config.bound, row_.clock};
+  for (const Stream& stream : config.streams) {
+    if (!stream.closed) row_.entries.push_back({stream.id, stream.cut.count, 0});
+  }
+  ++epoch_changes_;
+}
+
+// V3. The marks make the new members catch up with all that an earlier view may have delivered.
+void Delivery::adopt(const View& view) {
+  for (const NodeId node : row_.epoch.view.members) {
+    if (contains(view.members, node)) continue;
+    RARE_PATH("view: member evicted");
+    pace_.on_evicted(node);
+    if (node == state_.self) ++evictions_;
+  }
+  row_.epoch.view = view;
+  for (Row::Entry& entry : row_.entries) entry.mark = entry.held;
+  state_.rows.add(row_);
+  ++row_changes_;
+  ++epoch_changes_;
+}
+
+Pace::Advice Delivery::advance() {
+  const Duration elapsed = state_.running - std::exchange(counted_to_, state_.running);
+  Pace::Advice advice;
+  if (row() != nullptr) {
+    const Epoch latest = *state_.rows.latest_epoch();
+    if (latest.term == row_.epoch.term && row_.epoch.view < latest.view &&
+        state_.vote.accepted->is_majority(latest.view.members)) {
+      adopt(latest.view);  // V2
+    }
+    if (state_.working()) advice = pace_.review(row_);
+    if (advice.members) adopt({row_.epoch.view.number + 1, *advice.members});  // V1
+    if (!contains(row_.epoch.view.members, state_.self)) time_as_learner_ += elapsed;
+  }
+  if (state_.current) raise_frontier();
+  return advice;
+}
+
+void Delivery::raise_frontier() {
+  const Config& config = *state_.current;
+  const bool new_term = std::exchange(delivered_term_, config.term) != config.term;
+  if (new_term)
+    std::erase_if(delivered_, [&](const auto& each) { return !config.find(each.first); });
+  holds_undelivered_ = false;
+  for (const Stream& stream : config.streams) {
+    if (stream.closed && !new_term) continue;
+    const std::uint64_t held = state_.store.held(stream.id).count;
+    const std::uint64_t shown = stream.closed ? 0 : state_.rows.delivered(stream.id);
+    const std::uint64_t count = std::min(held, std::max(stream.cut.count, shown));
+    std::uint64_t& delivered = delivered_[stream.id];
+    if (count > delivered) {
+      delivered = count;
+      state_.store.deliver(stream.id, count);
+      ++deliveries_;
+    }
+    holds_undelivered_ |= !stream.closed && held > delivered;
+  }
+  // D6. The members' rows are not enough: a learner may not hold the data yet.
+  const Instant stable = std::min(state_.rows.stable(config.term), sealed_in(config));
+  const Instant frontier = std::max(config.bound, stable);
+  if (frontier <= frontier_) return;
+  frontier_ = frontier;
+  state_.store.settle(frontier_);
+}
+
+// The instant up to which this replica holds every open stream. It holds the cuts, so the bound
+// counts too. An archive's seals count for nothing: another file may bring any instant.
+Instant Delivery::sealed_in(const Config& config) const {
+  if (config.settings.kind != DatasetKind::live) return config.bound;
+  std::optional<Instant> least;
+  for (const Stream& stream : config.streams) {
+    if (!stream.closed) least = std::min(least.value_or(end_of_time), state_.held(stream).seal);
+  }
+  return std::max(config.bound, least.value_or(config.bound));
+}
+
+std::uint64_t Delivery::delivered(StreamId stream) const {
+  const auto found = delivered_.find(stream);
+  return found != delivered_.end() ? found->second : 0;
+}
+
+void Delivery::describe(ReplicaStatus& status) const {
+  status.view = row_.epoch.view;
+  status.frontier = frontier_;
+  status.epoch_changes = epoch_changes_;
+  status.evictions = evictions_;
+  status.time_as_learner = time_as_learner_;
+}
+
+}  // namespace freezeframe::protocol

@@ -1,0 +1,59 @@
+// D3 to D6 and V1 to V3: this replica's row and view, and what the rows show to be delivered.
+#pragma once
+
+#include <map>
+
+#include "group/pace.h"
+
+namespace freezeframe::protocol {
+
+class Delivery {
+ public:
+  explicit Delivery(ReplicaState& state) : state_(state), pace_(state) {}
+
+  void on_row(const Row& row);
+
+  // Brings this replica's row up to date with the store, and its epoch with the vote.
+  void update_row(Now now);
+
+  // Follows or makes a change of view, and raises `delivered` and the frontier.
+  Pace::Advice advance();
+
+  // Null unless the replica is active: no row may leave it otherwise (D3).
+  const Row* row() const;
+
+  Instant frontier() const { return frontier_; }
+  std::uint64_t delivered(StreamId stream) const;
+
+  // Whether this replica holds batches that it does not yet know to be delivered.
+  bool holds_undelivered() const { return holds_undelivered_; }
+
+  // Rise each time that the row changes, and that something is delivered.
+  std::uint64_t row_changes() const { return row_changes_; }
+  std::uint64_t deliveries() const { return deliveries_; }
+
+  void describe(ReplicaStatus& status) const;
+
+ private:
+  void enter_term(const Config& config);
+  void adopt(const View& view);
+  void raise_frontier();
+  Instant sealed_in(const Config& config) const;
+
+  ReplicaState& state_;
+  Pace pace_;
+  Row row_;
+  std::map<StreamId, std::uint64_t> delivered_;  // Of the streams in `delivered_term_`.
+  Term delivered_term_;
+  Instant frontier_ = beginning_of_time;
+  bool holds_undelivered_ = false;
+
+  std::uint64_t row_changes_ = 0;
+  std::uint64_t deliveries_ = 0;
+  std::uint64_t epoch_changes_ = 0;
+  std::uint64_t evictions_ = 0;
+  Duration time_as_learner_{};
+  Duration counted_to_{};
+};
+
+}  // namespace freezeframe::protocol

@@ -1,0 +1,129 @@
+#include "group/fetcher.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace freezeframe::protocol {
+namespace {
+
+// Sending this much keeps a peer's network thread for about 0.1 ms.
+constexpr std::size_t fetch_bytes = 256 << 10;
+
+}  // namespace
+
+void Fetcher::on_fetch(NodeId from, Fetch fetch) {
+  state_.store.read_batches(fetch.stream, fetch.first, fetch_bytes,
+                            [&state = state_, from, fetch](Result<std::vector<Batch>> batches) {
+                              Fetched fetched{fetch.stream, fetch.first};
+                              if (batches) fetched.batches = std::move(*batches);
+                              fetched.beneath_base =
+                                  !batches && batches.error().code == ErrorCode::expired;
+                              state.send(peer_of(from), std::move(fetched));
+                            });
+}
+
+void Fetcher::on_fetched(NodeId from, const Fetched& fetched, Now now) {
+  // An answer that comes after its timeout is as good as any.
+  bool stored = !fetched.batches.empty();
+  for (const Batch& batch : fetched.batches) stored = stored && intake_.take_fetched(batch);
+  if (!request_ || request_->source != from ||
+      request_->fetch != Fetch{fetched.stream, fetched.first}) {
+    return;
+  }
+  request_.reset();
+  on_a_run_ = fetched.batches.size() > 4;
+  if (stored) {
+    RARE_PATH("fetch: batches stored");
+    failed_sources_.clear();
+    timeout_ = std::max(timeout_ * 3 / 4, timing::fetch_timeout_min);
+    return;
+  }
+  give_up_on(from, now);
+  if (fetched.beneath_base && state_.store.appended(fetched.stream).count < fetched.first) {
+    RARE_PATH("fetch: beneath the peer's base");
+    state_.store.copy_base(from);
+  }
+}
+
+Uptime Fetcher::on_turn(Now now) {
+  if (request_ && now.steady < request_->until) return request_->until;
+  if (request_) {
+    RARE_PATH("fetch: timed out");
+    timeout_ = std::min(2 * timeout_, timing::fetch_timeout_max);
+    give_up_on(std::exchange(request_, std::nullopt)->source, now);
+  }
+  const Config* config = goal();
+  if (config == nullptr || state_.store.copying() || !intake_.has_room()) return never;
+  if (now.steady < resting_until_) return resting_until_;
+
+  if (state_.store.settled() < config->forgotten) {
+    RARE_PATH("fetch: behind forgotten streams");
+    const NodeId source = pick_source(*config, {});
+    give_up_on(source, now);  // If this copy does not do it, try the next peer.
+    state_.store.copy_base(source);
+    return resting_until_;
+  }
+  const std::optional<Gap> gap = earliest_gap(*config);
+  if (!gap) {
+    awaited_ = {};
+    on_a_run_ = false;
+    return never;
+  }
+  if (std::exchange(awaited_, gap->fetch) != gap->fetch) awaited_since_ = now.steady;
+  const Uptime due = awaited_since_ + timing::fetch_after;
+  if (!gap->urgent && !on_a_run_ && now.steady < due) return due;
+
+  request_ = {pick_source(*config, gap->fetch), gap->fetch, now.steady + timeout_};
+  state_.send(peer_of(request_->source), gap->fetch);
+  return request_->until;
+}
+
+const Config* Fetcher::goal() const {
+  if (state_.offered) return &*state_.offered;
+  return state_.committed && state_.in_roster() ? &*state_.committed : nullptr;
+}
+
+// The earliest first, so that all streams catch up together and the store can settle as it goes.
+std::optional<Fetcher::Gap> Fetcher::earliest_gap(const Config& config) {
+  std::optional<Gap> earliest;
+  for (const Stream& stream : config.streams) {
+    const Prefix have = state_.store.appended(stream.id);
+    const Gap gap{{stream.id, have.count + 1}, have.seal, have.count < stream.cut.count};
+    if (stream.slot == clock_slot) {
+      if (gap.urgent) state_.store.skip_to(stream.id, stream.cut);
+      continue;
+    }
+    const auto shown = [&](NodeId node) { return shows(node, gap.fetch); };
+    if (!gap.urgent && (stream.closed || std::ranges::none_of(config.replicas(), shown))) continue;
+    if (!earliest ||
+        std::pair(!gap.urgent, gap.seal) < std::pair(!earliest->urgent, earliest->seal)) {
+      earliest = gap;
+    }
+  }
+  return earliest;
+}
+
+bool Fetcher::shows(NodeId node, Fetch fetch) const {
+  const Row* row = node != state_.self ? state_.rows.latest_row(node) : nullptr;
+  return row != nullptr && row->held(fetch.stream) >= fetch.first;
+}
+
+NodeId Fetcher::pick_source(const Config& config, Fetch fetch) {
+  Nodes peers = config.replicas();
+  peers.erase(std::remove(peers.begin(), peers.end(), state_.self), peers.end());
+  if (std::ranges::all_of(peers, [this](NodeId node) { return contains(failed_sources_, node); })) {
+    failed_sources_.clear();
+  }
+  return *std::ranges::max_element(peers, {}, [&](NodeId node) {
+    return std::tuple(!contains(failed_sources_, node), shows(node, fetch), roll_.heard_at(node));
+  });
+}
+
+// The first failure costs no wait, since the other peer probably has it.
+void Fetcher::give_up_on(NodeId source, Now now) {
+  resting_until_ = now.steady + (failed_sources_.empty() ? 0ms : timing::urgent_heartbeat);
+  if (!contains(failed_sources_, source)) failed_sources_.push_back(source);
+}
+
+}  // namespace freezeframe::protocol

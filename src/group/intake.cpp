@@ -1,0 +1,108 @@
+#include "group/intake.h"
+
+#include "base/check.h"
+#include "base/fail.h"
+#include "group/timing.h"
+
+namespace freezeframe::protocol {
+namespace {
+
+// Two of the largest batches, or 0.8 s of a group at 10 MB/s. When full, the oldest go: the writer
+// or a peer still has them.
+constexpr std::size_t early_bytes_max = 2 * batch_size_max + (64 << 10);
+
+// What may wait for a slow disk. Past it, batches count as early.
+constexpr std::size_t unsynced_bytes_max = 16 << 20;
+
+std::size_t memory_of(const Batch& batch) { return batch.body.size() + 2 * sizeof batch; }
+
+Result<> check_alone(const Batch& batch) {
+  const bool in_range = batch.seal >= beginning_of_time && batch.seal < end_of_time &&
+                        batch.greatest < end_of_time && batch.body.size() <= batch_size_max;
+  if (in_range && checksum_matches(batch)) return {};
+  return fail(ErrorCode::invalid, "batch {} of stream {} {}", batch.number, raw(batch.stream),
+              in_range ? "fails its checksum" : "is too large, or has an impossible instant");
+}
+
+}  // namespace
+
+Result<> Intake::offer(Batch batch, Now now) {
+  const Readiness readiness = readiness_of(batch, now);
+  if (readiness == Readiness::useless) return {};
+  TRY(check_alone(batch));
+  if (readiness == Readiness::ready) return append(batch);
+  keep(std::move(batch));
+  return {};
+}
+
+Result<> Intake::take_fetched(const Batch& batch) {
+  if (batch.number != state_.store.appended(batch.stream).count + 1 || is_past_end(batch))
+    return {};
+  TRY(check_alone(batch));
+  return append(batch);
+}
+
+Intake::Readiness Intake::readiness_of(const Batch& batch, Now now) const {
+  const std::uint64_t next = state_.store.appended(batch.stream).count + 1;
+  if (batch.number < next || is_past_end(batch)) return Readiness::useless;
+  const Stream* stream = state_.committed ? state_.committed->find(batch.stream) : nullptr;
+  if (stream == nullptr || batch.number > next || !has_room()) return Readiness::early;
+  if (stream->slot == clock_slot || !state_.in_roster()) return Readiness::useless;
+  const Settings& settings = state_.committed->settings;
+  if (settings.kind == DatasetKind::live && batch.seal > now.wall + settings.max_skew) {
+    RARE_PATH("intake: a seal waits for the clock");
+    return Readiness::early;
+  }
+  return Readiness::ready;
+}
+
+bool Intake::is_past_end(const Batch& batch) const {
+  if (!state_.committed || raw(batch.stream) > state_.committed->streams_opened) return false;
+  const Stream* stream = state_.committed->find(batch.stream);
+  return stream == nullptr || (stream->closed && batch.number > stream->cut.count);
+}
+
+bool Intake::has_room() const { return state_.store.unsynced_bytes() < unsynced_bytes_max; }
+
+Result<> Intake::append(const Batch& batch) {
+  Instant sealed = state_.store.appended(batch.stream).seal;
+  if (const Stream* stream = state_.committed ? state_.committed->find(batch.stream) : nullptr) {
+    sealed = std::max(sealed, stream->floor);
+  }
+  if (batch.seal < sealed || batch.least <= sealed) {
+    return fail(ErrorCode::invalid, "batch {} of stream {} goes back behind the stream's seal",
+                batch.number, raw(batch.stream));
+  }
+  return state_.store.append(batch);
+}
+
+void Intake::keep(Batch batch) {
+  const std::size_t memory = memory_of(batch);
+  const std::pair key(batch.stream, batch.number);
+  if (early_.try_emplace(key, std::move(batch)).second) early_bytes_ += memory;
+  while (early_bytes_ > early_bytes_max) {
+    RARE_PATH("intake: an early batch dropped");
+    early_bytes_ -= memory_of(early_.begin()->second);
+    early_.erase(early_.begin());
+  }
+}
+
+Uptime Intake::on_turn(Now now) {
+  Uptime next = never;
+  for (auto kept = early_.begin(); kept != early_.end();) {
+    const Batch& batch = kept->second;
+    const Readiness readiness = readiness_of(batch, now);
+    if (readiness == Readiness::early) {
+      if (batch.seal > now.wall) next = now.steady + timing::clock_step;
+      kept = early_.upper_bound({batch.stream, std::numeric_limits<std::uint64_t>::max()});
+      continue;
+    }
+    // The writer sends a refused batch again, and is told why then.
+    if (readiness == Readiness::ready) std::ignore = append(batch);
+    early_bytes_ -= memory_of(batch);
+    kept = early_.erase(kept);
+  }
+  return next;
+}
+
+}  // namespace freezeframe::protocol

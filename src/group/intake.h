@@ -1,0 +1,41 @@
+// D1: the way into the log. Batches are checked, and stored strictly in order.
+#pragma once
+
+#include <map>
+
+#include "group/state.h"
+
+namespace freezeframe::protocol {
+
+class Intake {
+ public:
+  explicit Intake(const ReplicaState& state) : state_(state) {}
+
+  // From a writer. Stores the batch, or keeps it until it can be stored. An error means that the
+  // batch is invalid or that the disk is full.
+  Result<> offer(Batch batch, Now now);
+
+  // From a peer, which has already held its seal against the clock (D2).
+  Result<> take_fetched(const Batch& batch);
+
+  // Stores the kept batches whose turn has come.
+  Uptime on_turn(Now now);
+
+  bool has_room() const;
+
+ private:
+  enum class Readiness { ready, early, useless };
+
+  Readiness readiness_of(const Batch& batch, Now now) const;
+  bool is_past_end(const Batch& batch) const;
+  Result<> append(const Batch& batch);
+  void keep(Batch batch);
+
+  const ReplicaState& state_;
+  // Without these, a replica that fetches to close a gap would drop the live batches meanwhile,
+  // and so open the next gap.
+  std::map<std::pair<StreamId, std::uint64_t>, Batch> early_;
+  std::size_t early_bytes_ = 0;
+};
+
+}  // namespace freezeframe::protocol

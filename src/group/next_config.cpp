@@ -1,0 +1,140 @@
+#include "group/next_config.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace freezeframe::protocol {
+namespace {
+
+// Closed streams that a config keeps in any case, so that a slow writer can still learn its end.
+constexpr std::size_t closed_streams_kept = 16;
+
+const Report::Entry* entry_for(const Report& report, StreamId stream) {
+  const auto found = std::ranges::find(report.entries, stream, &Report::Entry::stream);
+  return found != report.entries.end() ? &*found : nullptr;
+}
+
+// Whether two configs mean the same stream by an id. A config that never committed may have given
+// the id to another.
+bool means_same(const Report& report, const Stream& stream) {
+  const Stream* theirs = report.accepted ? report.accepted->find(stream.id) : nullptr;
+  return theirs != nullptr && theirs->nonce == stream.nonce && theirs->floor == stream.floor;
+}
+
+// Cuts the ragged edge at the most that anyone holds. A delivered batch is on a majority, so it is
+// within the cut. The bound comes from what is held, not from anyone's frontier, because a replica
+// that did not report may have served further than any that did.
+void trim(Config& config, const Reports& reports) {
+  std::optional<Instant> least_seal;
+  for (Stream& stream : config.streams) {
+    if (stream.closed) continue;
+    for (const auto& [node, report] : reports) {
+      const Report::Entry* entry = entry_for(report, stream.id);
+      if (entry != nullptr && means_same(report, stream))
+        stream.cut = std::max(stream.cut, entry->held);
+    }
+    least_seal = std::min(least_seal.value_or(end_of_time), stream.cut.seal);
+  }
+  if (least_seal && config.settings.kind == DatasetKind::live) {
+    config.bound = std::max(config.bound, *least_seal);
+  }
+}
+
+// Drops old closed streams that every reporter has folded into its base, so that a config does
+// not grow with each run of a script. A replica that lacks one of them must copy a base instead.
+void forget_old_streams(Config& config, const Reports& reports) {
+  Instant base = end_of_time;
+  for (const auto& [node, report] : reports) base = std::min(base, report.base);
+  std::size_t closed = std::ranges::count(config.streams, true, &Stream::closed);
+  std::erase_if(config.streams, [&](const Stream& stream) {
+    if (!stream.closed || closed <= closed_streams_kept || stream.cut.seal >= base) return false;
+    for (const auto& [node, report] : reports) {
+      const Report::Entry* entry = entry_for(report, stream.id);
+      if (entry == nullptr || !entry->beneath_base || entry->held.count != stream.cut.count)
+        return false;
+    }
+    RARE_PATH("term: closed stream forgotten");
+    config.forgotten = std::max(config.forgotten, base);
+    --closed;
+    return true;
+  });
+}
+
+// The proposer's own count, unless another reporter has heard from the stream much more lately.
+Duration agreed_silence(const Reports& reports, NodeId proposer, StreamId stream) {
+  Duration silence = Duration::max();
+  for (const auto& [node, report] : reports) {
+    const Report::Entry* entry = entry_for(report, stream);
+    const Duration reported = entry != nullptr ? entry->silent_for : Duration{};
+    silence = std::min(silence, node == proposer ? reported : 2 * reported);
+  }
+  return silence;
+}
+
+std::uint64_t batches_lacking(const Report& report, const Config& config) {
+  std::uint64_t lacking = report.intact ? 0 : 1;
+  for (const Stream& stream : config.streams) {
+    if (stream.slot == clock_slot) continue;
+    const Report::Entry* entry = entry_for(report, stream.id);
+    lacking +=
+        stream.cut.count - std::min(stream.cut.count, entry != nullptr ? entry->held.count : 0);
+  }
+  return lacking;
+}
+
+// All that lack nothing, and as few others as make a majority: the term waits for each of them.
+Nodes first_members(const Config& config, const Reports& reports) {
+  std::vector<std::pair<std::uint64_t, NodeId>> candidates;
+  for (const NodeId node : config.replicas()) {
+    if (const auto report = reports.find(node); report != reports.end()) {
+      candidates.emplace_back(batches_lacking(report->second, config), node);
+    }
+  }
+  std::ranges::sort(candidates);
+  Nodes members;
+  for (const auto& [lacking, node] : candidates) {
+    if (lacking == 0 || !config.is_majority(members)) members.push_back(node);
+  }
+  std::ranges::sort(members);
+  return members;
+}
+
+}  // namespace
+
+const Config* base_of(const Reports& reports) {
+  const Config* base = nullptr;
+  for (const auto& [node, report] : reports) {
+    if (!report.intact || !report.accepted) continue;
+    if (base == nullptr || report.accepted->term > base->term) base = &*report.accepted;
+  }
+  return base;
+}
+
+std::optional<Config> next_config(const Wedge& wedge, const Reports& reports,
+                                  const Requests& requests, Circumstances circumstances,
+                                  bool trust_disks) {
+  const NodeId proposer = wedge.term.proposer;
+  const Config* base = base_of(reports);
+  if (base == nullptr || !reports.contains(proposer) || !may_propose(*base, proposer)) return {};
+  Voters voters;
+  for (const auto& [node, report] : reports)
+    voters.push_back({node, report.verified, report.intact});
+  if (!is_quorum(*base, voters, trust_disks)) return {};
+
+  Config config = *base;
+  config.term = wedge.term;
+  config.names = wedge.names;
+  trim(config, reports);
+  forget_old_streams(config, reports);
+  circumstances.silent_for = [&](StreamId stream) {
+    return agreed_silence(reports, proposer, stream);
+  };
+  requests.apply(config, circumstances);
+  if (!is_quorum(config, voters, trust_disks)) return {};  // Of a roster that this term adds.
+  config.first_members = first_members(config, reports);
+  CHECK(config.is_majority(config.first_members), "first members must be a majority");
+  return config;
+}
+
+}  // namespace freezeframe::protocol

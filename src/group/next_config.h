@@ -1,0 +1,21 @@
+// T3 and T4: from the reports of a wedged epoch to the config of the next term.
+#pragma once
+
+#include <map>
+
+#include "group/requests.h"
+
+namespace freezeframe::protocol {
+
+using Reports = std::map<NodeId, Report>;
+
+// The highest config that an intact disk reports, or null. A damaged disk counts as an empty one:
+// its config may have cuts that nobody holds any more.
+const Config* base_of(const Reports& reports);
+
+// The config for the term of `wedge`, or nothing while the reports are not enough.
+std::optional<Config> next_config(const Wedge& wedge, const Reports& reports,
+                                  const Requests& requests, Circumstances circumstances,
+                                  bool trust_disks);
+
+}  // namespace freezeframe::protocol

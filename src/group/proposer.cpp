@@ -1,0 +1,132 @@
+#include "group/proposer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace freezeframe::protocol {
+
+void Proposer::on_promised(Now now) {
+  if (proposal_ && proposal_->term < state_.vote.promised) proposal_.reset();
+  ++promises_since_commit_;
+  promised_at_ = now.steady;
+  propose_at_ = never;
+  review_soon();
+}
+
+void Proposer::on_committed(Now now) {
+  roll_.hear_of({});
+  if (state_.committed_term() >= state_.vote.promised) {
+    if (std::exchange(promises_since_commit_, 0) > 0) {
+      usual_timeout_ = std::clamp<Duration>(2 * (now.steady - promised_at_),
+                                            timing::term_timeout_min, timing::heartbeat);
+    }
+    proposal_.reset();
+    propose_at_ = never;
+  }
+  review_soon();
+}
+
+void Proposer::on_nack(const Nack& nack) {
+  counter_seen_ = std::max(counter_seen_, nack.promised.counter);
+}
+
+std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
+  if (!proposal_ || report.term != proposal_->term) return std::nullopt;
+  reports_[from] = std::move(report);
+  if (const Config* base = base_of(reports_)) roll_.hear_of(base->replicas());
+
+  // Trust stands in for replicas that are gone, never for one that is only slower to report.
+  const Circumstances known = circumstances(now);
+  const bool trust =
+      requests_.trusts_disks(now) && std::ranges::all_of(known.present, [&](const Voter& voter) {
+        return reports_.contains(voter.node) || !contains(roll_.replicas(), voter.node);
+      });
+  std::optional<Config> config = next_config(*proposal_, reports_, requests_, known, trust);
+  if (config) proposal_.reset();  // T4: never a second config for a term.
+  return config;
+}
+
+std::optional<Wedge> Proposer::on_turn(Now now) {
+  if (now.steady >= next_turn()) review(now);
+  if (now.steady < propose_at_) return std::nullopt;
+  if (promises_since_commit_ > 0) RARE_PATH("term: retried after a timeout");
+  counter_seen_ =
+      1 + std::max({counter_seen_, state_.vote.promised.counter, state_.committed_term().counter});
+  proposal_ = Wedge{{counter_seen_, state_.self, state_.incarnation}, roll_.names()};
+  reports_.clear();
+  return proposal_;
+}
+
+void Proposer::review(Now now) {
+  requests_.expire(now);
+  review_at_ = now.steady + timing::heartbeat;
+  // A replica that cannot gather a quorum keeps quiet: its Wedge would only stop the others.
+  if (!has_quorum(now) || !may_propose(*state_.latest(), state_.self) || !needs_a_term(now)) {
+    propose_at_ = never;
+  } else if (propose_at_ == never) {
+    const Uptime free_at = promises_since_commit_ > 0 ? promised_at_ + timeout() : long_ago;
+    propose_at_ = std::max(now.steady, free_at) + stagger(now);
+  }
+  if (!state_.committed) return;
+  if (!state_.committed->next_roster.empty()) review_at_ = now.steady + timing::urgent_heartbeat;
+  for (const Stream& stream : state_.committed->streams) {
+    if (stream.closed || stream.slot == clock_slot) continue;
+    const Duration left = requests_.patience_with(stream) - silence_.of(stream.id);
+    if (left <= 0ns) continue;
+    review_at_ =
+        std::min(review_at_, now.steady + std::clamp<Duration>(left, 500us, timing::heartbeat));
+  }
+}
+
+bool Proposer::has_quorum(Now now) const {
+  return state_.latest() != nullptr &&
+         is_quorum(*state_.latest(), roll_.present(now), requests_.trusts_disks(now));
+}
+
+bool Proposer::needs_a_term(Now now) const {
+  if (!state_.committed || state_.vote.promised > state_.committed->term) return true;
+  if (roll_.has_stranger(*state_.committed, now)) return true;
+  if (!state_.working()) return false;  // It is catching up, and the others see the same requests.
+  Config changed = *state_.committed;
+  return requests_.apply(changed, circumstances(now));
+}
+
+Circumstances Proposer::circumstances(Now now) const {
+  Circumstances known{state_.self, roll_.present(now),
+                      [this](StreamId stream) { return silence_.of(stream); }};
+  if (state_.committed && std::ranges::all_of(state_.committed->next_roster, [this](NodeId node) {
+        const Row* row = state_.rows.latest_row(node);
+        return row != nullptr && row->epoch.term == state_.committed->term;
+      })) {
+    known.ready_roster = state_.committed->next_roster;
+  }
+  return known;
+}
+
+Duration Proposer::timeout() const {
+  const unsigned doublings = std::min(std::max(promises_since_commit_, 1U) - 1, 10U);
+  return std::min(usual_timeout_ * (1 << doublings), timing::term_timeout_max);
+}
+
+// The first member goes at once, and the others only if it does not. A learner is likely to be
+// slow, and would keep the group wedged for long, so it goes last.
+Duration Proposer::stagger(Now now) {
+  const Epoch* epoch = state_.rows.latest_epoch();
+  const auto place = [&](const Voter& voter) {
+    const bool member = epoch != nullptr && contains(epoch->view.members, voter.node);
+    return std::pair(!(member && voter.verified), voter.node);
+  };
+  const Voters present = roll_.present(now);
+  const auto mine = place(present.front());
+  std::int64_t rank = 0;
+  for (const Voter& voter : present) {
+    if (place(voter) >= mine || !may_propose(*state_.latest(), voter.node)) continue;
+    rank += place(voter).first == mine.first ? 1 : 6;
+  }
+  const Duration step = timeout() / 3;
+  const bool contested = promises_since_commit_ > 1;
+  return rank * step + (contested ? Duration(random_() % (2 * step.count())) : 0ns);
+}
+
+}  // namespace freezeframe::protocol

@@ -1,0 +1,65 @@
+// T1 and T8: when to start a term, and the gathering of its reports.
+#pragma once
+
+#include <random>
+
+#include "group/next_config.h"
+#include "group/roll.h"
+#include "group/silence.h"
+#include "group/timing.h"
+
+namespace freezeframe::protocol {
+
+class Proposer {
+ public:
+  Proposer(const ReplicaState& state, Roll& roll, const Silence& silence, std::uint64_t seed)
+      : state_(state), roll_(roll), silence_(silence), random_(seed) {}
+
+  template <class Request>
+  void on_request(Request&& request, Now now) {
+    requests_.add(std::forward<Request>(request), now);
+    review_soon();
+  }
+
+  // Something happened that may call for a term.
+  void review_soon() { review_at_ = long_ago; }
+
+  // This replica has promised a term, its own or another's; or has learnt that one committed.
+  void on_promised(Now now);
+  void on_committed(Now now);
+
+  void on_nack(const Nack& nack);
+
+  // Gives the config to install, once for each term.
+  std::optional<Config> on_report(NodeId from, Report report, Now now);
+
+  // Gives a term to begin. This replica must promise it before sending it to the others.
+  std::optional<Wedge> on_turn(Now now);
+  Uptime next_turn() const { return std::min(review_at_, propose_at_); }
+
+  bool has_quorum(Now now) const;
+
+ private:
+  void review(Now now);
+  bool needs_a_term(Now now) const;
+  Circumstances circumstances(Now now) const;
+  Duration timeout() const;
+  Duration stagger(Now now);
+
+  const ReplicaState& state_;
+  Roll& roll_;
+  const Silence& silence_;
+  std::mt19937_64 random_;
+  Requests requests_;
+
+  std::optional<Wedge> proposal_;
+  Reports reports_;
+  std::uint64_t counter_seen_ = 0;
+  unsigned promises_since_commit_ = 0;
+  Uptime promised_at_ = long_ago;
+  Duration usual_timeout_ = timing::term_timeout_min;
+  Uptime review_at_ = long_ago;
+  Uptime propose_at_ = never;
+};
+
+}  // namespace freezeframe::protocol

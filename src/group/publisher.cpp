@@ -1,0 +1,115 @@
+#include "group/publisher.h"
+
+#include <algorithm>
+
+#include "group/timing.h"
+#include "stream/opening.h"
+
+namespace freezeframe::protocol {
+namespace {
+
+constexpr std::size_t writers_max = 4 * open_streams_max;
+constexpr Duration writer_lifetime = 10s;
+
+}  // namespace
+
+void Publisher::follow(Peer writer, StreamId stream, Now now) {
+  const auto known = std::ranges::find(writers_, writer, &Writer::peer);
+  if (known == writers_.end()) {
+    if (writers_.size() < writers_max) writers_.push_back({writer, stream, 0, now.steady});
+    return;
+  }
+  if (stream > known->stream) *known = {writer, stream};
+  known->heard_at = now.steady;
+}
+
+void Publisher::forget(Peer writer) {
+  std::erase_if(writers_, [&](const Writer& each) { return each.peer == writer; });
+}
+
+void Publisher::on_poll(Peer from, const Poll& poll) {
+  const Row* row = delivery_.row();
+  if (row != nullptr) state_.send(from, RowUpdate{*row});
+  if (state_.committed && (row == nullptr || state_.committed->term > poll.term)) {
+    state_.send(from, Committed{*state_.committed});
+  }
+}
+
+// The asker may be waiting for a batch that is still being synced here, so the next change goes
+// to it too.
+void Publisher::on_row_wanted(NodeId from, Now now) {
+  if (!contains(owed_an_answer_, from)) owed_an_answer_.push_back(from);
+  direct_until_ = now.steady + timing::relay_overdue;
+}
+
+void Publisher::tell_config(Peer to) const {
+  if (state_.committed && state_.committed->term >= state_.vote.promised) {
+    state_.send(to, Committed{*state_.committed});
+  }
+}
+
+Uptime Publisher::on_turn(bool ask, Instant wanted, Now now) {
+  const Row* row = delivery_.row();
+  const bool new_epoch = row != nullptr && row->epoch != epoch_told_;
+  if (new_epoch) {
+    epoch_told_ = row->epoch;
+    waiting_since_ = now.steady;
+  }
+  tell_writers(row, new_epoch, now);
+  return row != nullptr ? tell_peers(*row, ask || new_epoch, wanted, now) : never;
+}
+
+void Publisher::tell_writers(const Row* row, bool new_epoch, Now now) {
+  std::erase_if(writers_,
+                [&](const Writer& each) { return now.steady > each.heard_at + writer_lifetime; });
+  const bool new_config = config_told_ != state_.committed_term();
+  config_told_ = state_.committed_term();
+  for (Writer& writer : writers_) {
+    if (new_config) state_.send(writer.peer, Committed{*state_.committed});
+    if (row == nullptr || writer.stream == StreamId{}) continue;
+    const std::uint64_t held = row->held(writer.stream);
+    if (std::exchange(writer.told, held) != held || new_epoch)
+      state_.send(writer.peer, RowUpdate{*row});
+  }
+}
+
+Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) {
+  const bool waiting = delivery_.holds_undelivered() || !state_.working();
+  const bool progressed = deliveries_seen_ != delivery_.deliveries();
+  deliveries_seen_ = delivery_.deliveries();
+  if (!waiting) waiting_since_ = never;
+  if (waiting && (progressed || waiting_since_ == never)) waiting_since_ = now.steady;
+
+  // The longer a wait has lasted, the less another question is likely to end it.
+  const auto ask_at = [&] {
+    if (row.sealed >= wanted) return asked_at_ + timing::clock_step;
+    if (!waiting) return never;
+    const Duration pause = std::clamp<Duration>((asked_at_ - waiting_since_) / 4,
+                                                timing::relay_overdue, timing::urgent_heartbeat);
+    return std::max(waiting_since_, asked_at_) + pause;
+  };
+  ask = ask || now.steady >= ask_at();
+  if (ask) {
+    asked_at_ = now.steady;
+    direct_until_ = now.steady + timing::relay_overdue;
+  }
+  const bool untold = row_changes_told_ != delivery_.row_changes();
+  if (ask || now.steady >= told_peers_at_ + timing::heartbeat ||
+      (untold && (now.steady < direct_until_ || !has_relay()))) {
+    state_.send_to_others(state_.vote.accepted->replicas(), RowUpdate{row, ask});
+    row_changes_told_ = delivery_.row_changes();
+    told_peers_at_ = now.steady;
+  } else if (!owed_an_answer_.empty()) {
+    state_.send_to_others(owed_an_answer_, RowUpdate{row});
+  }
+  owed_an_answer_.clear();
+  return std::min(ask_at(), told_peers_at_ + timing::heartbeat);
+}
+
+// Only a live gateway can be counted on to send another batch soon.
+bool Publisher::has_relay() const {
+  const Config& config = *state_.vote.accepted;
+  return config.settings.kind == DatasetKind::live && config.latest_in(clock_slot) == nullptr;
+}
+
+}  // namespace freezeframe::protocol

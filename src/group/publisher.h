@@ -1,0 +1,57 @@
+// Where this replica's row goes, and when.
+//
+// Sending each row to both peers would triple the messages of the whole system. So a row goes only
+// to the writer, as its ack, and reaches the peers inside that writer's next batch. Peers trade
+// rows directly when that is too slow: in a new epoch, under suspicion, or for a waiting reader.
+#pragma once
+
+#include "group/delivery.h"
+
+namespace freezeframe::protocol {
+
+class Publisher {
+ public:
+  Publisher(const ReplicaState& state, const Delivery& delivery)
+      : state_(state), delivery_(delivery) {}
+
+  // A writer gets rows, and each new config, until it falls silent or disconnects.
+  void follow(Peer writer, StreamId stream, Now now);
+  void forget(Peer writer);
+
+  void on_poll(Peer from, const Poll& poll);
+  void on_row_wanted(NodeId from, Now now);
+
+  // Sends the committed config, unless a later term is under way and will bring another.
+  void tell_config(Peer to) const;
+
+  // `ask` calls for a trade of rows at once. `wanted` is the least instant that a reader waits for.
+  Uptime on_turn(bool ask, Instant wanted, Now now);
+
+ private:
+  struct Writer {
+    Peer peer{};
+    StreamId stream{};
+    std::uint64_t told = 0;
+    Uptime heard_at;
+  };
+
+  void tell_writers(const Row* row, bool new_epoch, Now now);
+  Uptime tell_peers(const Row& row, bool ask, Instant wanted, Now now);
+  bool has_relay() const;
+
+  const ReplicaState& state_;
+  const Delivery& delivery_;
+  std::vector<Writer> writers_;
+  Term config_told_;
+  Epoch epoch_told_;
+
+  std::uint64_t row_changes_told_ = 0;  // To the peers.
+  std::uint64_t deliveries_seen_ = 0;
+  Nodes owed_an_answer_;
+  Uptime told_peers_at_ = long_ago;
+  Uptime asked_at_ = long_ago;
+  Uptime direct_until_ = long_ago;  // Until then, each change goes straight to the peers.
+  Uptime waiting_since_ = never;    // For a delivery, or for the epoch to come into force.
+};
+
+}  // namespace freezeframe::protocol

@@ -1,0 +1,182 @@
+#include "group/replica.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "group/clock_stream.h"
+
+namespace freezeframe::protocol {
+
+Replica::Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
+                 Now now)
+    : state_{self, group, Incarnation{seed | 1}, network, store},
+      proposer_(state_, roll_, silence_, seed),
+      started_at_(now.steady),
+      last_turn_(now.steady),
+      next_turn_(now.steady) {}
+
+void Replica::on_message(Peer from, GroupMessage&& message, Now now) {
+  if (stopped_) return on_message_while_stopped(from, message);
+  // A node can be a writer too: the directory's is.
+  on_client_message(from, message, now);
+  if (is_node(from) && node_of(from) != state_.self) on_peer_message(node_of(from), message, now);
+}
+
+void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
+  std::visit(Overloaded{
+                 [&](Append& append) { on_append(from, append, now); },
+                 [&](Open& open) {
+                   publisher_.follow(from, StreamId{}, now);
+                   const bool up_to_date = open.known == state_.committed_term();
+                   if (!open.after_silence || !up_to_date) publisher_.tell_config(from);
+                   proposer_.on_request(std::move(open), now);
+                 },
+                 [&](Poll& poll) {
+                   publisher_.follow(from, poll.stream, now);
+                   publisher_.on_poll(from, poll);
+                 },
+                 [&](Finish& finish) {
+                   publisher_.follow(from, finish.stream, now);
+                   publisher_.tell_config(from);
+                   proposer_.on_request(finish, now);
+                 },
+                 [&](Create& create) { terms_.on_create(create.config); },
+                 [&](Amend& amend) { proposer_.on_request(amend, now); },
+                 [](auto& /*other*/) {},
+             },
+             message);
+}
+
+void Replica::on_append(Peer from, Append& append, Now now) {
+  for (const Row& row : append.rows) delivery_.on_row(row);
+  const StreamId stream = append.batch.stream;
+  publisher_.follow(from, stream, now);
+  if (const Result<> taken = intake_.offer(std::move(append.batch), now); !taken) {
+    state_.send(from, Refused{stream, taken.error()});
+  }
+}
+
+void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
+  roll_.on_any_message(from, now);
+  std::visit(Overloaded{
+                 [&](RowUpdate& update) {
+                   delivery_.on_row(update.row);
+                   roll_.on_clock(from, update.row.clock, now);
+                   if (update.answer_wanted) publisher_.on_row_wanted(from, now);
+                 },
+                 [&](Hello& hello) {
+                   roll_.on_hello(from, hello, now);
+                   proposer_.review_soon();
+                 },
+                 [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
+                 [&](Fetched& fetched) { fetcher_.on_fetched(from, fetched, now); },
+                 [&](Wedge& wedge) { terms_.on_wedge(wedge, now); },
+                 [&](Nack& nack) { proposer_.on_nack(nack); },
+                 [&](Report& report) { terms_.on_report(from, std::move(report), now); },
+                 [&](Install& install) { terms_.on_install(install.config); },
+                 [&](Committed& committed) { terms_.on_committed(committed.config, now); },
+                 [](auto& /*other*/) {},
+             },
+             message);
+}
+
+void Replica::on_message_while_stopped(Peer from, const GroupMessage& message) {
+  if (const auto* poll = std::get_if<Poll>(&message))
+    state_.send(from, Refused{poll->stream, *stopped_});
+  if (std::holds_alternative<Open>(message)) state_.send(from, Refused{StreamId{}, *stopped_});
+  const auto* fetch = std::get_if<Fetch>(&message);
+  if (fetch != nullptr && is_node(from)) fetcher_.on_fetch(node_of(from), *fetch);
+}
+
+void Replica::on_disconnect(Peer peer) { publisher_.forget(peer); }
+
+void Replica::advance(Now now) {
+  if (stopped_) return;
+  const Uptime awake_until = std::clamp(now.steady, last_turn_, next_turn_ + timing::turn_slack);
+  state_.running += awake_until - std::exchange(last_turn_, now.steady);
+
+  // A synced vote lets the row enter a term, and that row may be the one which commits it.
+  terms_.advance(now);
+  delivery_.update_row(now);
+  terms_.advance(now);
+  advice_ = delivery_.advance();
+  silence_.count(state_.verified && roll_.hears_majority(now));
+}
+
+Uptime Replica::on_turn(Now now) {
+  if (stopped_) return never;
+  const Instant hurried = std::exchange(hurried_, end_of_time);
+  const Instant expected = std::exchange(expected_, end_of_time);
+  const Uptime next = std::min({
+      publisher_.on_turn(advice_.ask, hurried, now),
+      intake_.on_turn(now),
+      fetcher_.on_turn(now),
+      raise_clock_stream(state_, roll_, expected, now),
+      terms_.on_turn(now),
+      roll_.on_turn(now),
+      now.steady + advice_.review_in,
+  });
+  next_turn_ = std::max(next, now.steady);
+  return next;
+}
+
+std::optional<Row> Replica::provisional_row(Instant at) const {
+  const Row* row = delivery_.row();
+  if (stopped_ || !state_.verified || !state_.working() || row == nullptr || row->sealed < at)
+    return {};
+  // A later term may have cut a stream short, and this replica dropped what lay past the cut.
+  if (state_.committed_term() != row->epoch.term) return {};
+  return *row;
+}
+
+void Replica::hurry(Instant at) {
+  if (at > frontier()) hurried_ = std::min(hurried_, at);
+  expect(at);
+}
+
+void Replica::expect(Instant at) {
+  const Row* row = delivery_.row();
+  if (row != nullptr && at > row->sealed) expected_ = std::min(expected_, at);
+}
+
+ReplicaStatus Replica::status(Now now) const {
+  ReplicaStatus status{.role = role(),
+                       .config = state_.committed ? state_.committed : state_.vote.accepted};
+  delivery_.describe(status);
+  status.clock = now.wall;
+  status.intact = state_.intact();
+  status.uptime = now.steady - started_at_;
+  if (stopped_) status.trouble = stopped_->message;
+  if (!status.config) return status;
+  for (const Stream& stream : status.config->streams) {
+    if (stream.closed) continue;
+    status.streams.push_back(
+        {stream.id, state_.held(stream), delivered(stream.id), silence_.of(stream.id)});
+  }
+  if (!stopped_ && state_.in_roster()) describe_wait(status, now);
+  return status;
+}
+
+ReplicaStatus::Role Replica::role() const {
+  using enum ReplicaStatus::Role;
+  if (stopped_) return failed;
+  if (state_.latest() == nullptr) return state_.vote.promised == Term{} ? absent : recovering;
+  if (!state_.in_roster()) return retired;
+  if (!state_.verified) return recovering;
+  const Epoch* epoch = state_.rows.latest_epoch();
+  return epoch != nullptr && contains(epoch->view.members, state_.self) ? member : learner;
+}
+
+void Replica::describe_wait(ReplicaStatus& status, Now now) const {
+  if (proposer_.has_quorum(now)) return;
+  const Voters present = roll_.present(now);
+  for (const NodeId node : state_.latest()->replicas()) {
+    if (std::ranges::find(present, node, &Voter::node) == present.end())
+      status.waiting_for.push_back(node);
+  }
+  if (status.waiting_for.empty()) {
+    status.trouble = "most of the group's disks are empty or damaged, so saved records may be lost";
+  }
+}
+
+}  // namespace freezeframe::protocol

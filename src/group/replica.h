@@ -1,0 +1,75 @@
+// One replica of one group: the whole protocol, as a deterministic state machine.
+//
+//   Intake     stores batches in order                  Terms      promises, accepts and commits
+//   Fetcher    gets the ones that were missed           Proposer   starts a term when one is needed
+//   Delivery   keeps the row, the view and the frontier Roll       knows which peers are up
+//   Publisher  sends the row to writers and peers       Silence    times each writer's grace
+#pragma once
+
+#include "group/fetcher.h"
+#include "group/publisher.h"
+#include "group/standing.h"
+#include "group/terms.h"
+
+namespace freezeframe::protocol {
+
+// A turn has two halves: `advance` draws the conclusions from the messages and syncs so far, and
+// `on_turn` acts on them. Between the two, services answer reads and say what they still wait for.
+class Replica final : public Standing {
+ public:
+  // `seed` must differ at each start: the incarnation comes from it.
+  Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed, Now now);
+
+  void on_message(Peer from, GroupMessage&& message, Now now);
+  void on_disconnect(Peer peer);
+  void advance(Now now);
+  Uptime on_turn(Now now);
+
+  // The store can take no more writes. From here on the replica sends no row and casts no vote,
+  // but still answers for all that is beneath its frontier.
+  void stop(const Error& why) { stopped_ = why; }
+
+  // As if a peer had sent a Committed.
+  void learn(const Config& committed, Now now) { terms_.on_committed(committed, now); }
+
+  // It has been replaced, and its data may go. `committed` says by whom.
+  bool retired() const { return terms_.retired(); }
+  const ReplicaState& state() const { return state_; }
+  ReplicaStatus status(Now now) const;
+
+  bool verified() const override { return state_.verified; }
+  const Config* current() const override { return state_.current ? &*state_.current : nullptr; }
+  Instant frontier() const override { return delivery_.frontier(); }
+  std::uint64_t delivered(StreamId stream) const override { return delivery_.delivered(stream); }
+  std::optional<Row> provisional_row(Instant at) const override;
+  void hurry(Instant at) override;
+  void expect(Instant at) override;
+
+ private:
+  void on_client_message(Peer from, GroupMessage& message, Now now);
+  void on_peer_message(NodeId from, GroupMessage& message, Now now);
+  void on_message_while_stopped(Peer from, const GroupMessage& message);
+  void on_append(Peer from, Append& append, Now now);
+  ReplicaStatus::Role role() const;
+  void describe_wait(ReplicaStatus& status, Now now) const;
+
+  ReplicaState state_;
+  Roll roll_{state_};
+  Silence silence_{state_};
+  Proposer proposer_;
+  Terms terms_{state_, roll_, silence_, proposer_};
+  Intake intake_{state_};
+  Fetcher fetcher_{state_, roll_, intake_};
+  Delivery delivery_{state_};
+  Publisher publisher_{state_, delivery_};
+
+  std::optional<Error> stopped_;
+  Pace::Advice advice_;
+  Instant hurried_ = end_of_time;
+  Instant expected_ = end_of_time;
+  Uptime started_at_;
+  Uptime last_turn_;
+  Uptime next_turn_;
+};
+
+}  // namespace freezeframe::protocol

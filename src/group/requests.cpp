@@ -1,0 +1,185 @@
+#include "group/requests.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "group/timing.h"
+#include "stream/opening.h"
+
+namespace freezeframe::protocol {
+namespace {
+
+// Past these, new requests are dropped, and their senders repeat them.
+constexpr std::size_t opens_max = 2 * open_streams_max;
+constexpr std::size_t amends_max = 32;
+
+void close(Stream& stream) {
+  stream.closed = true;
+  stream.claims = {};
+}
+
+Stream& open_stream(Config& config, Slot slot, Instant floor) {
+  const StreamId id{++config.streams_opened};
+  return config.streams.emplace_back(
+      Stream{.id = id, .slot = slot, .floor = floor, .cut = {0, floor}});
+}
+
+// A sensor that another stream has is left out; the writer sees that in the config.
+bool extend_claims(Config& config, Stream& stream, const std::vector<SensorId>& wanted) {
+  std::vector<SensorId> free;
+  std::ranges::copy_if(wanted, std::back_inserter(free),
+                       [&](SensorId sensor) { return claimant_of(config, sensor) == nullptr; });
+  const auto added = stream.claims.insert(stream.claims.end(), free.begin(), free.end());
+  std::inplace_merge(stream.claims.begin(), added, stream.claims.end());
+  return !free.empty();
+}
+
+bool apply_open(Config& config, const Open& open, const Circumstances& circumstances) {
+  if (const auto mine = std::ranges::find(config.streams, open.nonce, &Stream::nonce);
+      mine != config.streams.end()) {
+    return !mine->closed && extend_claims(config, *mine, open.claims);
+  }
+  const Stream* latest = config.latest_in(open.slot);
+  if (open.replaces != (latest != nullptr ? latest->id : StreamId{})) return false;
+  if (obstacle_to(open, config)) return false;
+
+  Instant floor = config.bound;
+  if (latest != nullptr && !latest->closed) {
+    if (open.after_silence && circumstances.silent_for(latest->id) < *open.after_silence)
+      return false;
+    RARE_PATH("term: takeover");
+    if (config.settings.kind == DatasetKind::live) floor = std::max(floor, latest->cut.seal);
+    close(*std::ranges::find(config.streams, latest->id, &Stream::id));
+  }
+  Stream& stream = open_stream(config, open.slot, floor);
+  stream.nonce = open.nonce;
+  stream.grace = open.grace;
+  stream.owner = open.owner;
+  stream.claims = open.claims;
+  return true;
+}
+
+bool begin_replacement(Config& config, Amend::Replace replace, const Circumstances& circumstances) {
+  if (!config.next_roster.empty() || !contains(config.roster, replace.leaving) ||
+      contains(config.roster, replace.joining) || circumstances.proposer == replace.leaving) {
+    return false;
+  }
+  Config joint{.roster = config.roster, .next_roster = config.roster};
+  std::ranges::replace(joint.next_roster, replace.leaving, replace.joining);
+  if (!is_quorum(joint, circumstances.present, false)) return false;
+  config.next_roster = joint.next_roster;
+  return true;
+}
+
+// R1. Waiting for the whole new roster means that no replica which stays can be left on the old
+// config, from where it could revive the old roster together with the wiped one that left.
+bool end_replacement(Config& config, const Circumstances& circumstances) {
+  if (config.next_roster.empty() || config.next_roster != circumstances.ready_roster) return false;
+  config.roster = std::exchange(config.next_roster, {});
+  return true;
+}
+
+bool amend_roster(Config& config, const Amend& amend, const Circumstances& circumstances) {
+  if (amend.cancel_joining && contains(config.next_roster, *amend.cancel_joining) &&
+      !contains(config.roster, *amend.cancel_joining)) {
+    config.next_roster.clear();
+    return true;
+  }
+  return amend.replace && begin_replacement(config, *amend.replace, circumstances);
+}
+
+bool amend_dataset(Config& config, const Amend& amend) {
+  bool changed = false;
+  if (amend.settings && amend.settings->version > config.settings.version &&
+      amend.settings->kind == config.settings.kind) {
+    config.settings = *amend.settings;
+    changed = true;
+  }
+  if (amend.finish && config.settings.kind == DatasetKind::archive && !config.finished()) {
+    std::ranges::for_each(config.streams, close);
+    config.bound = end_of_time;
+    changed = true;
+  }
+  return changed;
+}
+
+// A closed clock stream holds no record, and the bound has what it sealed, so it is dropped.
+bool tend_clock_stream(Config& config) {
+  if (config.settings.kind != DatasetKind::live) return false;
+  const auto is_clock = [](const Stream& stream) { return stream.slot == clock_slot; };
+  const bool has_writer = std::ranges::any_of(
+      config.streams, [&](const Stream& stream) { return !stream.closed && !is_clock(stream); });
+  if (has_writer) return std::erase_if(config.streams, is_clock) > 0;
+  if (config.latest_in(clock_slot) != nullptr) return false;
+  open_stream(config, clock_slot, config.bound).owner = "the clock";
+  return true;
+}
+
+}  // namespace
+
+void Requests::add(Open open, Now now) {
+  if (open.slot == clock_slot || open.nonce == Nonce{}) return;
+  if (opens_.size() >= opens_max && !opens_.contains(open.nonce)) return;
+  if (std::ranges::adjacent_find(open.claims, std::greater_equal()) != open.claims.end()) return;
+  const Nonce nonce = open.nonce;
+  opens_[nonce] = {std::move(open), now.steady + timing::request_lifetime};
+}
+
+void Requests::add(Finish finish, Now now) {
+  if (finishes_.size() < opens_max) {
+    finishes_[finish.stream] = {finish, now.steady + timing::request_lifetime};
+  }
+}
+
+void Requests::add(const Amend& amend, Now now) {
+  if (amend.trust_disks) trust_until_ = now.steady + timing::trust_lifetime;
+  if (amends_.size() == amends_max) amends_.erase(amends_.begin());
+  amends_.push_back({amend, now.steady + timing::request_lifetime});
+}
+
+void Requests::expire(Now now) {
+  std::erase_if(opens_, [&](const auto& entry) { return entry.second.until <= now.steady; });
+  std::erase_if(finishes_, [&](const auto& entry) { return entry.second.until <= now.steady; });
+  std::erase_if(amends_, [&](const auto& pending) { return pending.until <= now.steady; });
+}
+
+bool Requests::apply(Config& config, const Circumstances& circumstances) const {
+  bool changed = close_streams(config, circumstances);
+  for (const auto& [nonce, open] : opens_)
+    changed |= apply_open(config, open.request, circumstances);
+  // One step of a replacement at a time: each must be built on a majority of the last.
+  bool roster_changed = end_replacement(config, circumstances);
+  for (const auto& amend : amends_) {
+    changed |= amend_dataset(config, amend.request);
+    roster_changed = roster_changed || amend_roster(config, amend.request, circumstances);
+  }
+  changed |= tend_clock_stream(config);
+  return changed || roster_changed;
+}
+
+bool Requests::close_streams(Config& config, const Circumstances& circumstances) const {
+  bool changed = false;
+  for (Stream& stream : config.streams) {
+    if (stream.closed || stream.slot == clock_slot) continue;
+    const bool silent = config.settings.kind == DatasetKind::live &&
+                        circumstances.silent_for(stream.id) >= stream.grace;
+    if (silent) RARE_PATH("term: silent stream closed");
+    if (silent || finishes_.contains(stream.id)) {
+      close(stream);
+      changed = true;
+    }
+  }
+  return changed;
+}
+
+Duration Requests::patience_with(const Stream& stream) const {
+  Duration patience = stream.grace;
+  for (const auto& [nonce, open] : opens_) {
+    if (open.request.replaces == stream.id && open.request.after_silence) {
+      patience = std::min(patience, *open.request.after_silence);
+    }
+  }
+  return patience;
+}
+
+}  // namespace freezeframe::protocol

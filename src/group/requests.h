@@ -1,0 +1,54 @@
+// The changes that writers and operators have asked for, and how each alters a config.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/host.h"
+#include "group/quorum.h"
+#include "wire/group_messages.h"
+
+namespace freezeframe::protocol {
+
+// What is known besides the config when requests are judged.
+struct Circumstances {
+  NodeId proposer{};
+  Voters present;  // The replicas that are up.
+  std::function<Duration(StreamId)> silent_for;
+  // The roster that a committed config is moving to, once all of it has accepted that config.
+  Nodes ready_roster;
+};
+
+// A request is kept only while its sender repeats it, so nothing here needs to be durable.
+class Requests {
+ public:
+  void add(Open open, Now now);
+  void add(Finish finish, Now now);
+  void add(const Amend& amend, Now now);
+  void expire(Now now);
+
+  // Makes the changes that are due, and says whether there were any. The config's cuts and bound
+  // are already those of the new term.
+  bool apply(Config& config, const Circumstances& circumstances) const;
+
+  // For how long the stream may be silent before it is closed or taken over.
+  Duration patience_with(const Stream& stream) const;
+
+  bool trusts_disks(Now now) const { return now.steady < trust_until_; }
+
+ private:
+  template <class Request>
+  struct Pending {
+    Request request;
+    Uptime until;
+  };
+
+  bool close_streams(Config& config, const Circumstances& circumstances) const;
+
+  std::map<Nonce, Pending<Open>> opens_;
+  std::map<StreamId, Pending<Finish>> finishes_;
+  std::vector<Pending<Amend>> amends_;
+  Uptime trust_until_ = long_ago;
+};
+
+}  // namespace freezeframe::protocol

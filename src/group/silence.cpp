@@ -1,0 +1,37 @@
+#include "group/silence.h"
+
+#include "group/timing.h"
+
+namespace freezeframe::protocol {
+
+void Silence::count(bool reachable) {
+  const Duration elapsed = state_.running - std::exchange(counted_to_, state_.running);
+  if (!state_.current) return;
+  const bool working = reachable && state_.working() && state_.rows.in_force(state_.current->term);
+  if (working) worked_at_ = state_.running;
+  if (state_.running - worked_at_ > timing::outage) streams_.clear();
+
+  std::erase_if(streams_, [this](const auto& entry) {
+    const Stream* stream = state_.current->find(entry.first);
+    return stream == nullptr || stream->closed;
+  });
+  for (const Stream& stream : state_.current->streams) {
+    if (stream.closed) continue;
+    const std::uint64_t batches = state_.store.appended(stream.id).count;
+    const auto [found, added] = streams_.try_emplace(stream.id, Entry{batches});
+    Entry& entry = found->second;
+    if (added || batches != entry.batches) {
+      entry = {batches};
+    } else if (working && state_.rows.delivered(stream.id) == batches) {
+      // Otherwise the group is behind, not the writer, whose buffer may be full because of it.
+      entry.silent_for += elapsed;
+    }
+  }
+}
+
+Duration Silence::of(StreamId stream) const {
+  const auto found = streams_.find(stream);
+  return found != streams_.end() ? found->second.silent_for : Duration{};
+}
+
+}  // namespace freezeframe::protocol

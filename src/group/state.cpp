@@ -1,0 +1,53 @@
+#include "group/state.h"
+
+#include <algorithm>
+
+#include "wire/message.h"
+
+namespace freezeframe::protocol {
+
+bool ReplicaState::active() const {
+  return vote_synced && vote.accepted && vote.promised == vote.accepted->term &&
+         has_name(vote.accepted->names, self, incarnation);
+}
+
+bool ReplicaState::working() const { return active() && current && current->term == vote.promised; }
+
+bool ReplicaState::intact() const {
+  return vote.accepted && !store.damaged() && holds_cuts(*vote.accepted);
+}
+
+bool ReplicaState::holds_cuts(const Config& config) const {
+  return std::ranges::all_of(config.streams, [this](const Stream& stream) {
+    return store.held(stream.id).count >= stream.cut.count;
+  });
+}
+
+const Config* ReplicaState::latest() const {
+  if (committed && (!vote.accepted || committed->term >= vote.accepted->term)) return &*committed;
+  return vote.accepted ? &*vote.accepted : nullptr;
+}
+
+bool ReplicaState::in_roster() const {
+  const Config* config = latest();
+  return config != nullptr &&
+         (contains(config->roster, self) || contains(config->next_roster, self));
+}
+
+Prefix ReplicaState::held(const Stream& stream) const {
+  const Prefix prefix = store.held(stream.id);
+  return prefix.count == 0 ? Prefix{0, stream.floor} : prefix;
+}
+
+void ReplicaState::send(Peer to, GroupMessage message) const {
+  network.send(to, {group, std::move(message)});
+}
+
+void ReplicaState::send_to_others(const Nodes& nodes, GroupMessage message) const {
+  const Message wrapped{group, std::move(message)};
+  for (const NodeId node : nodes) {
+    if (node != self) network.send(peer_of(node), wrapped);
+  }
+}
+
+}  // namespace freezeframe::protocol

@@ -1,0 +1,60 @@
+// The state that a replica's parts share.
+#pragma once
+
+#include "base/host.h"
+#include "log/store.h"
+#include "stream/row_table.h"
+#include "wire/group_messages.h"
+
+namespace freezeframe::protocol {
+
+// What a replica keeps on disk of the terms that it has taken part in.
+struct Vote {
+  Term promised;
+  std::optional<Config> accepted;
+};
+
+// Only `Terms` changes the vote, the configs and `verified`. Only `Delivery` adds rows.
+struct ReplicaState {
+  NodeId self;
+  GroupId group;
+  Incarnation incarnation;
+  Network& network;
+  Store& store;
+
+  Vote vote;
+  bool vote_synced = true;
+  bool verified = false;
+  std::optional<Config> offered;    // Names this replica, and waits until its cuts are held (T5).
+  std::optional<Config> committed;  // The highest known to be committed.
+  std::optional<Config> current;    // The highest committed one whose cuts are held.
+  RowTable rows;
+
+  // Time for which this process has been running. Its own pauses are left out, so that it never
+  // blames another for them.
+  Duration running{};
+
+  // Only an active replica sends rows (D3).
+  bool active() const;
+
+  // Active, in a term that is committed and current: the ordinary state.
+  bool working() const;
+
+  // The disk has a config, holds that config's cuts and shows no damage. It may still be old.
+  bool intact() const;
+
+  bool holds_cuts(const Config& config) const;
+
+  // The latest config heard of, accepted or committed. Null on an empty disk.
+  const Config* latest() const;
+  bool in_roster() const;
+  Term committed_term() const { return committed ? committed->term : Term{}; }
+
+  // What is synced of the stream. With no batch, the seal is the floor.
+  Prefix held(const Stream& stream) const;
+
+  void send(Peer to, GroupMessage message) const;
+  void send_to_others(const Nodes& nodes, GroupMessage message) const;
+};
+
+}  // namespace freezeframe::protocol

@@ -1,0 +1,159 @@
+#include "group/terms.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace freezeframe::protocol {
+
+Terms::Terms(ReplicaState& state, Roll& roll, const Silence& silence, Proposer& proposer)
+    : state_(state), roll_(roll), silence_(silence), proposer_(proposer) {
+  // A vote that cannot be read is an empty disk, which has promised nothing (S2).
+  state_.vote = deserialize<Vote>(state_.store.vote()).value_or(Vote{});
+}
+
+void Terms::on_create(const Config& config) {
+  const bool blank = state_.latest() == nullptr && state_.vote.promised == Term{};
+  if (!blank || config.term != Term{} || !contains(config.roster, state_.self)) return;
+  state_.vote.accepted = config;
+  save_vote();
+}
+
+void Terms::on_wedge(const Wedge& wedge, Now now) {
+  if (!has_name(wedge.names, state_.self, state_.incarnation)) {
+    RARE_PATH("wedge: for an earlier incarnation");
+    roll_.greet(wedge.term.proposer);
+  } else if (wedge.term > state_.vote.promised) {
+    state_.vote.promised = wedge.term;
+    save_vote();
+    report_owed_ = true;
+    proposer_.on_promised(now);
+  } else if (wedge.term < state_.vote.promised) {
+    RARE_PATH("wedge: refused");
+    state_.send(peer_of(wedge.term.proposer), Nack{state_.vote.promised});
+  }
+}
+
+// Rows stopped when the promise was made, so `held` is now at least what any of them said.
+void Terms::report(Now now) {
+  Report report{state_.vote.promised, state_.verified, state_.intact(), state_.vote.accepted};
+  report.base = state_.store.base();
+  if (report.accepted) {
+    for (const Stream& stream : report.accepted->streams) {
+      const bool folded = stream.closed && state_.store.beneath_base(stream.id) >= stream.cut.count;
+      report.entries.push_back({stream.id, state_.held(stream), silence_.of(stream.id), folded});
+    }
+  }
+  const NodeId proposer = report.term.proposer;
+  if (proposer == state_.self) {
+    on_report(proposer, std::move(report), now);
+  } else {
+    state_.send(peer_of(proposer), std::move(report));
+  }
+}
+
+void Terms::on_report(NodeId from, Report report, Now now) {
+  const std::optional<Config> config = proposer_.on_report(from, std::move(report), now);
+  if (!config) return;
+  state_.send_to_others(config->replicas(), Install{*config});
+  on_install(*config);
+}
+
+void Terms::on_install(const Config& config) {
+  if (!has_name(config.names, state_.self, state_.incarnation)) return;
+  if (!contains(config.replicas(), state_.self)) return;
+  if (!state_.offered || config.term > state_.offered->term) state_.offered = config;
+}
+
+void Terms::on_committed(const Config& config, Now now) {
+  if (config.term <= state_.committed_term()) return;
+  const bool was_in_roster = state_.in_roster();
+  state_.committed = config;
+  if (was_in_roster && !state_.in_roster()) {
+    RARE_PATH("replica: retired");
+    retired_ = true;
+  }
+  for (const Stream& stream : config.streams) {
+    if (!stream.closed || state_.store.appended(stream.id).count <= stream.cut.count) continue;
+    RARE_PATH("commit: batches past an end discarded");
+    state_.store.discard_after(stream.id, stream.cut);
+  }
+  on_install(config);
+  proposer_.on_committed(now);
+}
+
+void Terms::advance(Now now) {
+  if (!state_.vote_synced) state_.vote_synced = state_.store.vote() == vote_bytes_;
+  if (state_.vote_synced && std::exchange(report_owed_, false)) report(now);
+  notice_commit(state_.vote.accepted, now);
+  notice_commit(state_.offered, now);
+  if (state_.offered) accept_offered();
+  if (state_.committed) make_current();
+}
+
+void Terms::accept_offered() {
+  const Config& config = *state_.offered;
+  const Vote& vote = state_.vote;
+  if (config.term < std::max(vote.promised, state_.committed_term()) ||
+      (vote.accepted && config.term <= vote.accepted->term)) {
+    state_.offered.reset();
+    return;
+  }
+  const bool may_accept =
+      contains(config.first_members, state_.self) || config.term == state_.committed_term();
+  // Fetch first. Whoever reports this config later vouches for its cuts.
+  if (!may_accept || !holds_all_of(config)) return;
+  if (state_.store.damaged()) state_.store.mark_repaired();
+  if (config.term > vote.promised) report_owed_ = false;
+  state_.vote = {config.term, std::exchange(state_.offered, std::nullopt)};
+  save_vote();
+}
+
+// T6. A later view proves a commit too, since only a committed term has any (V1).
+void Terms::notice_commit(const std::optional<Config>& config, Now now) {
+  if (!config || config->term <= state_.committed_term()) return;
+  const Epoch* epoch = state_.rows.latest_epoch();
+  const bool moved_on = epoch != nullptr && epoch->term == config->term && epoch->view.number > 0;
+  if (!moved_on && !state_.rows.in_force(config->term)) return;
+  const Config committed = *config;
+  on_committed(committed, now);
+  for (const Name& name : committed.names) {
+    if (name.node != state_.self && !contains(committed.first_members, name.node)) {
+      state_.send(peer_of(name.node), Committed{committed});
+    }
+  }
+  roll_.greet_all_now();  // A newcomer has no name yet, and learns of the group from a Hello.
+}
+
+void Terms::make_current() {
+  const Config& committed = *state_.committed;
+  if (!state_.current || state_.current->term < committed.term) {
+    if (!state_.in_roster() || !holds_all_of(committed)) return;
+    state_.current = committed;
+    state_.store.configure(committed);
+    proposer_.review_soon();
+  }
+  if (!state_.verified && state_.working()) {
+    state_.verified = true;
+    roll_.greet_all_now();
+  }
+}
+
+bool Terms::holds_all_of(const Config& config) const {
+  return state_.store.settled() >= config.forgotten && state_.holds_cuts(config);
+}
+
+Uptime Terms::on_turn(Now now) {
+  if (const std::optional<Wedge> wedge = proposer_.on_turn(now)) {
+    on_wedge(*wedge, now);
+    state_.send_to_others(roll_.replicas(), *wedge);
+  }
+  return proposer_.next_turn();
+}
+
+void Terms::save_vote() {
+  vote_bytes_ = serialize(state_.vote);
+  state_.vote_synced = false;
+  state_.store.save_vote(vote_bytes_);
+}
+
+}  // namespace freezeframe::protocol

@@ -1,0 +1,45 @@
+// A replica's part in each term: promising (T2), accepting (T5) and committing (T6, T7).
+#pragma once
+
+#include "group/proposer.h"
+
+namespace freezeframe::protocol {
+
+class Terms {
+ public:
+  // Loads the vote from the store.
+  Terms(ReplicaState& state, Roll& roll, const Silence& silence, Proposer& proposer);
+
+  void on_create(const Config& config);
+  void on_wedge(const Wedge& wedge, Now now);
+  void on_report(NodeId from, Report report, Now now);
+  void on_install(const Config& config);
+  void on_committed(const Config& config, Now now);
+
+  // Takes the steps that were waiting for a sync, a fetch or a row.
+  void advance(Now now);
+
+  // Begins a term if one is due.
+  Uptime on_turn(Now now);
+
+  // A committed config has dropped this replica from the roster, so its data may go.
+  bool retired() const { return retired_; }
+
+ private:
+  void save_vote();
+  void report(Now now);
+  void accept_offered();
+  void notice_commit(const std::optional<Config>& config, Now now);
+  void make_current();
+  bool holds_all_of(const Config& config) const;
+
+  ReplicaState& state_;
+  Roll& roll_;
+  const Silence& silence_;
+  Proposer& proposer_;
+  Bytes vote_bytes_;
+  bool report_owed_ = false;
+  bool retired_ = false;
+};
+
+}  // namespace freezeframe::protocol
