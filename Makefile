@@ -1,19 +1,39 @@
 # The front door. CMake and Ninja do the building.
 BUILD ?= build
 CMAKE_FLAGS ?=
+PYTHON ?= /usr/bin/python3
+CORES := $(shell nproc)
+NINJA := ninja -C $(BUILD) -j $(CORES)
 
-.PHONY: all
+.PHONY: all demo test lint clean
 all: $(BUILD)/build.ninja
-	@ninja -C $(BUILD) freezeframe
+	@$(NINJA) freezeframe
+
+demo: all
+	@$(BUILD)/freezeframe demo
+
+test: $(BUILD)/build.ninja
+	@scripts/install-packages test
+	@$(NINJA) all unit-tests
+	ctest --test-dir $(BUILD) --output-on-failure -j $(CORES)
+	$(PYTHON) -m pytest -q -n $$(( ($(CORES) + 3) / 4 )) tests/system
+
+lint: all
+	@scripts/install-packages lint
+	scripts/lint $(BUILD)
+
+clean:
+	rm -rf $(BUILD)
 
 $(BUILD)/build.ninja:
+	@scripts/install-packages build
 	cmake -S . -B $(BUILD) -G Ninja -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold \
 	  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache $(CMAKE_FLAGS)
 
 # `make part-log` compiles src/log; `make unit-log` builds and runs tests/unit/log.
 part-%: $(BUILD)/build.ninja
-	@ninja -C $(BUILD) $@
+	@$(NINJA) $@
 
 unit-%: $(BUILD)/build.ninja
-	@ninja -C $(BUILD) $@
+	@$(NINJA) $@
 	$(BUILD)/tests/$@ --gtest_brief=1

@@ -21,9 +21,9 @@ namespace freezeframe {
 namespace codec {
 
 template <class T, template <class...> class Template>
-constexpr bool is_a = false;
+inline constexpr bool is_a = false;
 template <template <class...> class Template, class... Args>
-constexpr bool is_a<Template<Args...>, Template> = true;
+inline constexpr bool is_a<Template<Args...>, Template> = true;
 
 template <class T>
 concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || is_a<T, std::chrono::duration> ||
