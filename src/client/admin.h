@@ -3,25 +3,26 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
 
-#include "base/host.h"
-#include "freezeframe/catalog.h"
+#include "directory/health.h"
+#include "runtime/event_loop.h"
 #include "wire/message.h"
 
 namespace freezeframe {
 
-// What each replica of a group says of itself. One that did not answer in time is left out.
-using GroupStatus = std::map<NodeId, ReplicaStatus>;
-using ClusterStatus = std::map<GroupId, GroupStatus>;
+class DirectoryLink;
 
-// Thread-safe. Calls take turns, except that `cached` never waits. A call that cannot reach the
+// Thread-safe. Round trips take turns, but `cached` never waits. A call that cannot reach the
 // directory within `patience` fails with `unavailable`; its change may still take effect.
 class Admin {
  public:
   static constexpr Duration default_patience = 10s;
 
-  // Reads the cluster file. Reaches nobody yet.
-  static Result<std::unique_ptr<Admin>> connect(const std::string& cluster_file);
+  // Reaches nobody yet. `role` is the least that the calls to come will need.
+  static Result<std::unique_ptr<Admin>> connect(const std::string& cluster_file,
+                                                Role role = Role::admin);
+  static Result<std::unique_ptr<Admin>> connect(const ClusterFile& cluster, LoopOptions options);
   ~Admin();
 
   void set_patience(Duration patience);
@@ -73,6 +74,8 @@ class Admin {
   // `unsafe` if a group could not do without it. Done when no group has a `replacement`.
   Result<> replace(NodeId leaving, std::optional<NodeId> joining = {});
 
+  Result<std::uint32_t> add_hold(const AddHold& hold);
+
   // Any other change. Returns once it is saved, and `cached` shows it.
   Result<> change(Change change);
 
@@ -85,6 +88,14 @@ class Admin {
   ClusterStatus ask_replicas(const std::map<GroupId, Nodes>& replicas, const GroupMessage& request,
                              Duration wait);
 
+  // Those of `nodes` that answer within `wait`.
+  std::set<NodeId> running(const std::set<NodeId>& nodes, Duration wait = 500ms);
+
+  // As the node last gave it to this client.
+  std::optional<int> process_of(NodeId node);
+
+  const ClusterFile& cluster() const;
+
   // For gateways, about once a second while there is something to say. Waits up to `wait`.
   Result<> report(const GatewayReport& report, Duration wait = 200ms);
 
@@ -92,9 +103,20 @@ class Admin {
   Result<std::vector<GatewayReport>> reports(Duration wait = 500ms);
 
  private:
-  class Impl;
-  explicit Admin(std::unique_ptr<Impl> impl);
-  std::unique_ptr<Impl> impl_;
+  explicit Admin(std::unique_ptr<DirectoryLink> link);
+
+  Result<> make_directory();
+  Result<> learn_nodes();
+  Result<std::vector<Nodes>> pick_rosters(std::set<NodeId> candidates, std::size_t count);
+  Result<> await_catalog(const std::string& what, const std::function<bool(const Catalog&)>& done);
+  Result<> await_state(const std::string& dataset, Dataset::State state);
+  Result<> await_settings(const std::string& dataset);
+  void await_replicas();
+
+  std::unique_ptr<DirectoryLink> link_;
+  std::atomic<Duration> patience_ = default_patience;
+  std::mutex registering_;
+  std::map<std::string, std::vector<GroupId>> groups_used_;  // By this writer, in each dataset.
 };
 
 }  // namespace freezeframe

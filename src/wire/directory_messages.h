@@ -146,6 +146,7 @@ struct GatewayReport {
   std::vector<RejectionReport> rejections;
   std::vector<LaggardReport> laggards;
   std::vector<std::string> alarms;  // Such as a step of the gateway's own clock.
+  Duration age{};                   // Filled in for whoever fetches the report.
 };
 
 // ---- Messages ----

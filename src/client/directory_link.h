@@ -1,0 +1,67 @@
+// Single blocking round trips to the directory and to replicas, on an event loop of their own.
+#pragma once
+
+#include <mutex>
+
+#include "directory/directory_client.h"
+#include "directory/health.h"
+#include "runtime/event_loop.h"
+
+namespace freezeframe {
+
+// Thread-safe. Round trips take turns.
+class DirectoryLink final : private Machine {
+ public:
+  DirectoryLink(ClusterFile cluster, std::unique_ptr<EventLoop> loop);
+  ~DirectoryLink() override;
+
+  const ClusterFile& cluster() const { return cluster_; }
+  Now now() const { return loop_->now(); }
+
+  // `unavailable` unless the writer was reached. The catalogue may have grown all the same.
+  Result<> refresh(Duration wait);
+  Result<DirectoryMessage::Body> ask(DirectoryMessage::Body request, Duration wait);
+  ClusterStatus poll(const std::map<GroupId, Nodes>& replicas, const GroupMessage& request,
+                     Duration wait);
+  std::optional<int> process_of(NodeId node);
+
+  // By what has been fetched, published or not.
+  std::optional<GroupId> group_of(const std::string& dataset, const std::string& sensor);
+
+  // Lets `cached` see what has been fetched. It costs the next change a copy of the catalogue.
+  CatalogPtr publish();
+  CatalogPtr cached() const;
+  bool stale() const { return stale_; }
+
+  // The refusal behind a silence, if there was one, or else `error`.
+  Error explain(Error error) const { return loop_->explain(std::move(error)); }
+
+ private:
+  // What the loop is doing for the thread that waits.
+  struct Errand {
+    Machine* machine = nullptr;
+    std::function<bool()> done;
+    Uptime deadline;
+    std::promise<bool> outcome;
+  };
+
+  bool run(Machine& machine, const std::function<void(Now)>& start, std::function<bool()> done,
+           Duration wait);
+  Result<> run_client(const std::function<void(Now)>& start, Duration wait);
+
+  void on_message(Peer from, Message&& message, Now now) override;
+  void on_disconnect(Peer peer, Now now) override;
+  Uptime on_turn(Now now) override;
+
+  ClusterFile cluster_;
+  std::unique_ptr<EventLoop> loop_;
+  std::mutex turn_;
+  directory::DirectoryClient
+      client_;  // The loop's during an errand, and otherwise the holder's of `turn_`.
+  std::optional<Errand> errand_;
+  std::atomic<bool> stale_ = false;
+  mutable std::mutex cached_mutex_;
+  CatalogPtr cached_ = std::make_shared<Catalog>();
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,266 @@
+#include "directory/decide.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "directory/names.h"
+#include "directory/placement.h"
+#include "directory/registration.h"
+
+namespace freezeframe::directory {
+namespace {
+
+// Each hold travels in every config of the dataset's groups.
+constexpr std::size_t holds_max = 1000;
+constexpr std::size_t groups_max = 10'000;
+constexpr Duration lateness_max = std::chrono::hours(1);
+
+double in_milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+Result<const Dataset*> open_dataset(const Catalog& catalog, const std::string& name) {
+  const Dataset* dataset = TRY(catalog.dataset(name));
+  if (dataset->state == Dataset::State::forming) {
+    return fail(ErrorCode::unavailable, "dataset '{}' is still being made; see `status`", name);
+  }
+  if (dataset->state != Dataset::State::open) {
+    return fail(ErrorCode::unsafe, "archive '{}' is finished, so it can never change", name);
+  }
+  return dataset;
+}
+
+Result<const Dataset*> live_dataset(const Catalog& catalog, const std::string& name) {
+  if (TRY(catalog.dataset(name))->archive) {
+    return fail(ErrorCode::invalid, "'{}' is an archive, and this applies only to live datasets",
+                name);
+  }
+  return open_dataset(catalog, name);
+}
+
+Result<const Sensor*> sensor_in(const Dataset& dataset, SensorId id) {
+  if (const Sensor* sensor = dataset.find(id)) return sensor;
+  return fail(ErrorCode::not_found, "dataset '{}' has no sensor {}", dataset.name, raw(id));
+}
+
+Edits with_new_settings(DatasetHead head) {
+  ++head.settings_version;
+  return {PutDataset{std::move(head)}};
+}
+
+Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
+  if (head.archive && (options.lateness || options.max_skew || options.retention)) {
+    return fail(ErrorCode::usage, "an archive has no lateness, skew or retention");
+  }
+  head.lateness = options.lateness.value_or(head.lateness);
+  head.lateness_pinned = head.lateness_pinned || options.lateness;
+  head.max_skew = options.max_skew.value_or(head.max_skew);
+  head.retention = options.retention.value_or(head.retention);
+  if (head.lateness < Duration::zero() || head.lateness > lateness_max) {
+    return fail(ErrorCode::usage, "lateness must be from 0 to 1h");
+  }
+  if (head.max_skew <= Duration::zero() || head.max_skew > lateness_max) {
+    return fail(ErrorCode::usage, "the maximum skew must be above 0, and at most 1h");
+  }
+  if (head.retention &&
+      (*head.retention <= Duration::zero() || *head.retention > end_of_time.time_since_epoch())) {
+    return fail(ErrorCode::usage, "retention must be above 0 and under 146 years, or `forever`");
+  }
+  return {};
+}
+
+Result<> check_node(const Catalog& catalog, NodeId node) {
+  if (catalog.racks.contains(node)) return {};
+  return fail(ErrorCode::not_found, "the cluster has no node {}", raw(node));
+}
+
+// The `index`th new group of one change.
+Result<Group> new_group(const Catalog& catalog, const std::string& dataset, const Nodes& roster,
+                        std::size_t index) {
+  if (roster.size() != roster_size ||
+      std::set(roster.begin(), roster.end()).size() != roster_size) {
+    return fail(ErrorCode::invalid, "a group needs three different nodes");
+  }
+  for (const NodeId node : roster) TRY(check_node(catalog, node));
+  const std::size_t id = catalog.groups.size() - catalog.groups.count(directory_group) + index;
+  if (id >= groups_max) {
+    return fail(ErrorCode::invalid, "a cluster has at most {} groups", groups_max);
+  }
+  return Group{
+      .id = static_cast<GroupId>(id), .dataset = dataset, .roster{roster.begin(), roster.end()}};
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const PutNodes& change) {
+  PutNodes news;
+  for (const PutNodes::Node& node : change.nodes) {
+    if (!node.rack.empty()) TRY(check_text("a rack's name", node.rack));
+    const auto known = catalog.racks.find(node.id);
+    if (known == catalog.racks.end() || known->second != node.rack) news.nodes.push_back(node);
+  }
+  return news.nodes.empty() ? Edits() : Edits{news};
+}
+
+Result<Edits> edits_for(const Catalog& /*catalog*/, const SetReplaceAfter& change) {
+  if (change.after &&
+      (*change.after < std::chrono::seconds(1) || *change.after > end_of_time.time_since_epoch())) {
+    return fail(ErrorCode::usage, "the wait before a replacement must be at least 1s, or `never`");
+  }
+  return Edits{change};
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const CreateDataset& change) {
+  TRY(check_text("a dataset's name", change.name));
+  if (catalog.find(change.name) != nullptr) {
+    return fail(ErrorCode::invalid, "dataset '{}' exists already", change.name);
+  }
+  if (change.rosters.empty()) return fail(ErrorCode::usage, "a dataset needs at least one group");
+  DatasetHead head{.name = change.name, .archive = change.archive, .settings_version = 1};
+  TRY(take_options(change.options, head));
+  Edits edits;
+  for (const Nodes& roster : change.rosters) {
+    Group group = TRY(new_group(catalog, change.name, roster, edits.size()));
+    head.groups.push_back(group.id);
+    edits.emplace_back(PutGroup{std::move(group)});
+  }
+  edits.emplace_back(PutDataset{std::move(head)});
+  return edits;
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const SetDataset& change) {
+  DatasetHead head = *TRY(live_dataset(catalog, change.name));
+  TRY(take_options(change.options, head));
+  return with_new_settings(std::move(head));
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const RaiseLateness& change) {
+  DatasetHead head = *TRY(live_dataset(catalog, change.dataset));
+  if (change.lateness <= head.lateness) return Edits();
+  if (head.lateness_pinned) {
+    return fail(ErrorCode::unsafe,
+                "an operator set the lateness of '{0}' to {1} ms, but {2} ms is needed; run "
+                "`freezeframe dataset set {0} --lateness {2}ms`",
+                head.name, in_milliseconds(head.lateness), in_milliseconds(change.lateness));
+  }
+  TRY(take_options({.lateness = change.lateness}, head));
+  head.lateness_pinned = false;
+  return with_new_settings(std::move(head));
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const FinishDataset& change) {
+  DatasetHead head = *TRY(catalog.dataset(change.name));
+  if (!head.archive) {
+    return fail(ErrorCode::unsafe, "'{}' is live, and only an archive can be finished", head.name);
+  }
+  if (head.state > Dataset::State::open) return Edits();
+  TRY(open_dataset(catalog, change.name));
+  head.state = Dataset::State::finishing;
+  return Edits{PutDataset{std::move(head)}};
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const RegisterSensors& change) {
+  return decide_registration(catalog, *TRY(open_dataset(catalog, change.dataset)), change);
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const RenameSensor& change) {
+  const Dataset& dataset = *TRY(catalog.dataset(change.dataset));
+  SensorFacts facts = facts_of(*TRY(sensor_in(dataset, change.sensor)));
+  TRY(check_text("a sensor's name", change.name));
+  if (facts.name == change.name) return Edits();
+  if (dataset.find(change.name) != nullptr) {
+    return fail(ErrorCode::invalid, "another sensor is named '{}'", change.name);
+  }
+  facts.name = change.name;
+  return Edits{PutSensor{dataset.name, change.sensor, std::move(facts)}};
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const RetireSensors& change) {
+  const Dataset& dataset = *TRY(live_dataset(catalog, change.dataset));
+  Edits edits;
+  for (const SensorId id : change.sensors) {
+    SensorFacts facts = facts_of(*TRY(sensor_in(dataset, id)));
+    if (std::exchange(facts.retired, change.retired) == change.retired) continue;
+    edits.emplace_back(PutSensor{dataset.name, id, std::move(facts)});
+  }
+  return edits;
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const MoveSensors& change) {
+  const Dataset& dataset = *TRY(live_dataset(catalog, change.dataset));
+  Edits edits;
+  for (const auto& [id, to] : change.moves) {
+    const Group* group = catalog.find(to);
+    if (group == nullptr || group->dataset != dataset.name || group->state != Group::State::ready) {
+      return fail(ErrorCode::invalid, "'{}' has no group {} that is ready", dataset.name, raw(to));
+    }
+    SensorFacts facts = facts_of(*TRY(sensor_in(dataset, id)));
+    if (std::exchange(facts.group, to) == to) continue;
+    edits.emplace_back(PutSensor{dataset.name, id, std::move(facts)});
+  }
+  return edits;
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const AddGroup& change) {
+  TRY(live_dataset(catalog, change.dataset));
+  return Edits{PutGroup{TRY(new_group(catalog, change.dataset, change.roster, 0))}};
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const ReplaceReplica& change) {
+  const Group* found = catalog.find(change.group);
+  if (found == nullptr || std::ranges::count(found->roster, change.leaving) == 0) {
+    return fail(ErrorCode::not_found, "node {} has no replica of group {}", raw(change.leaving),
+                raw(change.group));
+  }
+  TRY(check_node(catalog, change.joining));
+  if (std::ranges::count(found->roster, change.joining) != 0) {
+    return fail(ErrorCode::unsafe, "node {} has a replica of group {} already", raw(change.joining),
+                raw(change.group));
+  }
+  Group group = *found;
+  group.replacement = {change.leaving, change.joining};
+  return Edits{PutGroup{std::move(group)}};
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const AddHold& change) {
+  DatasetHead head = *TRY(live_dataset(catalog, change.dataset));
+  TRY(check_text("the reason for a hold", change.why));
+  if (change.to < change.from) return fail(ErrorCode::usage, "the hold ends before it begins");
+  if (head.holds.size() >= holds_max) {
+    return fail(ErrorCode::invalid, "'{}' has {} holds, which is the limit", head.name, holds_max);
+  }
+  head.holds.push_back({++head.holds_made, change.from, change.to, change.why});
+  return with_new_settings(std::move(head));
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const DropHold& change) {
+  DatasetHead head = *TRY(live_dataset(catalog, change.dataset));
+  if (std::erase_if(head.holds, [&](const EventHold& hold) { return hold.id == change.id; }) == 0) {
+    return fail(ErrorCode::not_found, "'{}' has no hold {}; see `hold list`", head.name, change.id);
+  }
+  return with_new_settings(std::move(head));
+}
+
+}  // namespace
+
+Result<Edits> decide(const Catalog& catalog, const Change& change) {
+  return std::visit([&](const auto& each) { return edits_for(catalog, each); }, change);
+}
+
+Settings settings_for(const DatasetHead& dataset, GroupId group) {
+  Settings settings{.version = dataset.settings_version,
+                    .kind = dataset.archive ? DatasetKind::archive : DatasetKind::live,
+                    .lateness = dataset.lateness,
+                    .max_skew = dataset.max_skew,
+                    .retention = dataset.retention};
+  for (const EventHold& hold : dataset.holds) settings.holds.push_back({hold.from, hold.to});
+  if (group == dataset.groups.front()) settings.groups = dataset.groups;
+  return settings;
+}
+
+bool settings_agree(const Settings& held, const Settings& wanted) {
+  const auto content = [](const Settings& each) {
+    return std::tie(each.lateness, each.max_skew, each.retention, each.holds, each.groups);
+  };
+  return held.version >= wanted.version || content(held) == content(wanted);
+}
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,18 @@
+// The rules of the catalogue: which changes are allowed, and what each comes to.
+#pragma once
+
+#include "directory/edit.h"
+
+namespace freezeframe::directory {
+
+// The edits that make `change`, none if it has been made already; or why it is refused.
+Result<Edits> decide(const Catalog& catalog, const Change& change);
+
+// The settings that one of the dataset's groups should hold.
+Settings settings_for(const DatasetHead& dataset, GroupId group);
+
+// Whether a group that holds `held` needs no term to learn `wanted`. Versions do not count, so
+// adding a group, which concerns the anchor alone, makes no work for the others.
+bool settings_agree(const Settings& held, const Settings& wanted);
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,160 @@
+#include "directory/directory_client.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "directory/edit.h"
+#include "directory/health.h"
+#include "directory/placement.h"
+
+namespace freezeframe::directory {
+namespace {
+
+// Surveys are tiny, so they begin soon. Requests and pages may be large, and are seldom lost.
+constexpr Duration survey_interval_min = 5ms;
+constexpr Duration survey_interval_max = 50ms;
+constexpr Duration resend_after = 250ms;
+
+// A sweep dials every node. It waits longer than a new writer takes to step in.
+constexpr Duration sweep_after = 750ms;
+constexpr Duration sweep_every = 2s;
+
+}  // namespace
+
+DirectoryClient::DirectoryClient(Network& network, std::vector<NodeId> nodes, std::uint64_t seed)
+    : network_(network), nodes_(std::move(nodes)), random_(seed) {}
+
+void DirectoryClient::begin(Now now) {
+  cancel();
+  id_ = RequestId{random_() | 1U};
+  pull_at_ = long_ago;
+  survey_interval_ = survey_interval_min;
+  survey_at_ = now.steady + (writer_ ? survey_interval_max : 0ms);
+  sweep_at_ = now.steady + sweep_after;
+  unreachable_.clear();
+  swept_ = false;
+}
+
+void DirectoryClient::refresh(Now now) {
+  begin(now);
+  refreshing_ = true;
+  if (writer_) send(*writer_, AskEntries{catalog_->version});
+}
+
+void DirectoryClient::ask(DirectoryMessage::Body request, Now now) {
+  begin(now);
+  request_ = std::move(request);
+  answer_.reset();
+  send_at_ = now.steady;
+}
+
+void DirectoryClient::cancel() {
+  refreshing_ = false;
+  request_.reset();
+}
+
+CatalogPtr DirectoryClient::snapshot() {
+  shared_ = true;
+  return catalog_;
+}
+
+void DirectoryClient::on_message(Peer from, Message&& message, Now now) {
+  auto* directory = std::get_if<DirectoryMessage>(&message.body);
+  if (directory == nullptr || directory->id != id_ || !busy() || !is_node(from)) return;
+  if (const auto* entries = std::get_if<Entries>(&directory->body)) {
+    on_entries(node_of(from), *entries, now);
+  } else if (request_) {
+    const bool changed = std::holds_alternative<AskChange>(*request_);
+    answer_ = std::move(directory->body);
+    writer_ = node_of(from);
+    cancel();
+    if (changed) refresh(now);
+  }
+}
+
+void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
+  if (entries.from_writer) {
+    if (writer_ != from) send_at_ = now.steady;
+    writer_ = from;
+    sweep_at_ = now.steady + sweep_after;
+  } else if (writer_ == from) {
+    writer_.reset();
+  }
+  if (!refreshing_) return;
+  if (entries.after == catalog_->version && !entries.entries.empty()) {
+    for (const SharedBytes& entry : entries.entries) {
+      if (const Result<> taken = take(entry.span()); !taken) {
+        trouble_ = taken.error();
+        return cancel();
+      }
+    }
+    pull_at_ = long_ago;
+  }
+  if (entries.version <= catalog_->version) {
+    // A writer that lacks what another replica gave us has been replaced.
+    if (entries.from_writer && entries.version == catalog_->version) refreshing_ = false;
+  } else if (now.steady >= pull_at_) {
+    send(from, AskEntries{catalog_->version});
+    pull_at_ = now.steady + resend_after;
+  }
+}
+
+Result<> DirectoryClient::take(ByteSpan encoded) {
+  const Result<Entry> entry = deserialize<Entry>(encoded);
+  if (!entry) {
+    return fail(
+        ErrorCode::invalid,
+        "entry {} of the catalogue cannot be read; this program may be older than the nodes",
+        catalog_->version + 1);
+  }
+  if (std::exchange(shared_, false)) catalog_ = std::make_shared<Catalog>(*catalog_);
+  return apply_entry(*entry, *catalog_);
+}
+
+void DirectoryClient::on_disconnect(Peer peer, Now now) {
+  if (!is_node(peer)) return;
+  if (writer_ == node_of(peer)) {
+    writer_.reset();
+    survey_at_ = pull_at_ = now.steady;
+  }
+  unreachable_.insert(node_of(peer));
+  const auto is_unreachable = [&](NodeId node) { return unreachable_.contains(node); };
+  if (!swept_ && std::ranges::all_of(known_replicas(), is_unreachable)) sweep_at_ = now.steady;
+}
+
+Uptime DirectoryClient::on_turn(Now now) {
+  if (!busy()) return never;
+  if (now.steady >= survey_at_) survey(now);
+  if (!request_ || !writer_) return survey_at_;
+  if (now.steady >= send_at_) {
+    send(*writer_, *request_);
+    send_at_ = now.steady + resend_after;
+  }
+  return std::min(survey_at_, send_at_);
+}
+
+Nodes DirectoryClient::known_replicas() const {
+  if (const Group* group = catalog_->find(directory_group)) return replicas_of(*group);
+  return {nodes_.begin(), nodes_.begin() + std::ptrdiff_t(std::min(nodes_.size(), roster_size))};
+}
+
+void DirectoryClient::survey(Now now) {
+  survey_at_ = now.steady + survey_interval_;
+  survey_interval_ = std::min(2 * survey_interval_, survey_interval_max);
+  Nodes asked = known_replicas();
+  if (writer_ && !contains(asked, *writer_)) asked.push_back(*writer_);
+  if (now.steady >= sweep_at_) {
+    RARE_PATH("directory client: asks every node");
+    asked.assign(nodes_.begin(), nodes_.end());
+    sweep_at_ = now.steady + sweep_every;
+    swept_ = true;
+  }
+  for (const NodeId node : asked) send(node, AskEntries{});
+}
+
+void DirectoryClient::send(NodeId to, DirectoryMessage::Body body) {
+  network_.send(peer_of(to), {directory_group, DirectoryMessage{id_, std::move(body)}});
+}
+
+}  // namespace freezeframe::directory

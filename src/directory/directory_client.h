@@ -1,0 +1,72 @@
+// The client's side of the directory: it finds the writer, repeats requests, and keeps a catalogue.
+#pragma once
+
+#include <random>
+#include <set>
+
+#include "base/host.h"
+#include "wire/message.h"
+
+namespace freezeframe::directory {
+
+// It does one thing at a time, and never gives up: the owner calls `cancel`.
+class DirectoryClient final : public Machine {
+ public:
+  // `nodes` are all of the cluster's, by id. The directory begins on the first three.
+  DirectoryClient(Network& network, std::vector<NodeId> nodes, std::uint64_t seed);
+
+  // Fetches entries from whichever replica has them, until the writer has no more.
+  void refresh(Now now);
+
+  // Sends the writer a request. After a change, it refreshes too.
+  void ask(DirectoryMessage::Body request, Now now);
+
+  void cancel();
+  bool busy() const { return refreshing_ || request_.has_value(); }
+
+  // Of the last request, if it came.
+  const std::optional<DirectoryMessage::Body>& answer() const { return answer_; }
+
+  // Set once an entry could not be read, as when a newer version wrote it.
+  const std::optional<Error>& trouble() const { return trouble_; }
+
+  // It changes only while `busy`.
+  const Catalog& catalog() const { return *catalog_; }
+
+  // One that never changes. The next entry then costs a copy.
+  CatalogPtr snapshot();
+
+  void on_message(Peer from, Message&& message, Now now) override;
+  void on_disconnect(Peer peer, Now now) override;
+  Uptime on_turn(Now now) override;
+
+ private:
+  void begin(Now now);
+  void on_entries(NodeId from, const Entries& entries, Now now);
+  Result<> take(ByteSpan encoded);
+  Nodes known_replicas() const;
+  void survey(Now now);
+  void send(NodeId to, DirectoryMessage::Body body);
+
+  Network& network_;
+  std::vector<NodeId> nodes_;
+  std::mt19937_64 random_;
+  std::shared_ptr<Catalog> catalog_ = std::make_shared<Catalog>();
+  bool shared_ = false;
+  std::optional<Error> trouble_;
+  std::optional<NodeId> writer_;
+
+  RequestId id_{};
+  bool refreshing_ = false;
+  std::optional<DirectoryMessage::Body> request_;
+  std::optional<DirectoryMessage::Body> answer_;
+  Uptime send_at_ = never;     // The request, to the writer.
+  Uptime pull_at_ = long_ago;  // Until then, a page is on its way.
+  Uptime survey_at_ = never;   // Asks the known replicas who writes, and how much each has.
+  Uptime sweep_at_ = never;    // Asks every node, in case those have all been replaced.
+  Duration survey_interval_{};
+  std::set<NodeId> unreachable_;
+  bool swept_ = false;
+};
+
+}  // namespace freezeframe::directory

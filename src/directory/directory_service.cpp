@@ -1,0 +1,168 @@
+#include "directory/directory_service.h"
+
+#include <algorithm>
+#include <random>
+
+#include "base/check.h"
+#include "directory/editor.h"
+#include "directory/report_board.h"
+
+namespace freezeframe {
+namespace {
+
+// These decide only who writes. The group's one slot keeps two writers from both succeeding.
+constexpr Duration heartbeat_every = 100ms;
+constexpr Duration writer_lost_after = 500ms;
+constexpr Duration stagger = 150ms;
+
+// A writer that no other replica answers for this long gives way to one that they can reach.
+constexpr Duration give_way_after = 2s;
+
+}  // namespace
+
+class DirectoryService::Impl {
+ public:
+  Impl(NodeId node, Network& network, Standing& replica, Store& store, std::uint64_t seed)
+      : node_(node), network_(network), replica_(replica), log_(replica, store), random_(seed) {}
+
+  void on_message(Peer from, DirectoryMessage&& message, Now now) {
+    std::visit([&](auto& body) { this->on(from, message.id, body, now); }, message.body);
+  }
+
+  void on_group_message(NodeId from, GroupId group, const GroupMessage& message, Now now) {
+    if (editor_) editor_->on_group_message(from, group, message, now);
+  }
+
+  void on_disconnect(Peer peer, Now now) {
+    if (writer_ && peer == peer_of(*writer_)) vacant_at_ = std::min(vacant_at_, now.steady);
+  }
+
+  Uptime on_turn(Now now) {
+    const Uptime next = log_.follow(now);
+    const Config* config = replica_.current();
+    if (config == nullptr || !contains(config->replicas(), node_)) {
+      editor_.reset();
+      return next;
+    }
+    if (editor_ && (editor_->deposed() || now.steady >= followed_at_ + give_way_after)) {
+      RARE_PATH("directory: the writer steps down");
+      editor_.reset();
+      vacant_at_ = now.steady + writer_lost_after;
+    }
+    if (!editor_) {
+      if (!replica_.verified()) return next;
+      if (const Uptime turn = turn_to_write(*config, now); now.steady < turn) {
+        return std::min(next, turn);
+      }
+      editor_.emplace(node_, network_, log_, config->replicas(), random_());
+      writer_.reset();
+      followed_at_ = now.steady;
+    }
+    return std::min({next, editor_->on_turn(now), send_heartbeat(*config, now)});
+  }
+
+ private:
+  Uptime turn_to_write(const Config& config, Now now) {
+    if (vacant_at_ == never) {
+      // A replica that has just started first listens for a writer, unless there never was one.
+      vacant_at_ = now.steady + (config.streams.empty() ? 0ms : stagger);
+    }
+    Uptime turn = vacant_at_;
+    for (const NodeId node : config.replicas()) {
+      if (node == node_) break;
+      if (node != writer_) turn += stagger;
+    }
+    return turn;
+  }
+
+  Uptime send_heartbeat(const Config& config, Now now) {
+    if (now.steady < heartbeat_at_) return heartbeat_at_;
+    for (const NodeId node : config.replicas()) {
+      if (node != node_) send(peer_of(node), {}, StillWriting{});
+    }
+    return heartbeat_at_ = now.steady + heartbeat_every;
+  }
+
+  // A writer that was paused may have been replaced, and must not call its entries the newest.
+  bool is_writer(Now now) const {
+    return editor_ && editor_->in_charge() && now.steady < followed_at_ + writer_lost_after;
+  }
+
+  void on(Peer from, RequestId id, AskChange& request, Now /*now*/) {
+    if (editor_) editor_->submit(from, id, std::move(request.change));
+  }
+
+  void on(Peer from, RequestId id, const AskEntries& request, Now now) {
+    Entries answer{.version = log_.entries().size(), .from_writer = is_writer(now)};
+    if (request.after) {
+      answer.after = *request.after;
+      answer.entries = log_.page(answer.after);
+    }
+    send(from, id, std::move(answer));
+  }
+
+  void on(Peer from, RequestId id, PutReport& request, Now now) {
+    if (!is_writer(now)) return;
+    board_.put(std::move(request), now);
+    send(from, id, Changed{});
+  }
+
+  void on(Peer from, RequestId id, const AskReports& /*request*/, Now now) {
+    if (is_writer(now)) send(from, id, board_.list(now));
+  }
+
+  void on(Peer from, RequestId /*id*/, const StillWriting& /*notice*/, Now now) {
+    if (!is_node(from)) return;
+    writer_ = node_of(from);
+    vacant_at_ = now.steady + writer_lost_after;
+    send(from, {}, Following{});
+  }
+
+  void on(Peer from, RequestId /*id*/, const Following& /*notice*/, Now now) {
+    if (is_node(from)) followed_at_ = now.steady;
+  }
+
+  // These are for clients.
+  void on(Peer /*from*/, RequestId /*id*/, const Changed& /*answer*/, Now /*now*/) {}
+  void on(Peer /*from*/, RequestId /*id*/, const Entries& /*answer*/, Now /*now*/) {}
+  void on(Peer /*from*/, RequestId /*id*/, const Reports& /*answer*/, Now /*now*/) {}
+
+  void send(Peer to, RequestId id, DirectoryMessage::Body body) {
+    network_.send(to, {directory_group, DirectoryMessage{id, std::move(body)}});
+  }
+
+  NodeId node_;
+  Network& network_;
+  Standing& replica_;
+  directory::EntryLog log_;
+  std::mt19937_64 random_;
+  directory::ReportBoard board_;
+
+  std::optional<NodeId> writer_;  // The other replica that last claimed to be.
+  Uptime vacant_at_ = never;      // When that claim runs out.
+
+  std::optional<directory::Editor> editor_;
+  Uptime heartbeat_at_ = long_ago;
+  Uptime followed_at_ = long_ago;
+};
+
+DirectoryService::DirectoryService(NodeId node, Network& network, Standing& replica, Store& store,
+                                   std::uint64_t seed)
+    : impl_(std::make_unique<Impl>(node, network, replica, store, seed)) {}
+
+DirectoryService::~DirectoryService() = default;
+
+void DirectoryService::on_message(Peer from, DirectoryMessage&& message, Now now) {
+  impl_->on_message(from, std::move(message), now);
+}
+
+void DirectoryService::on_group_message(NodeId from, GroupId group, const GroupMessage& message,
+                                        Now now) {
+  impl_->on_group_message(from, group, message, now);
+}
+
+void DirectoryService::on_disconnect(Peer peer, Now now) { impl_->on_disconnect(peer, now); }
+
+Uptime DirectoryService::on_turn(Now now) { return impl_->on_turn(now); }
+
+}  // namespace freezeframe

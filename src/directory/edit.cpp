@@ -1,0 +1,84 @@
+#include "directory/edit.h"
+
+#include "base/fail.h"
+
+namespace freezeframe::directory {
+namespace {
+
+Result<Dataset*> dataset_to_edit(Catalog& catalog, const std::string& name) {
+  const auto found = catalog.datasets.find(name);
+  if (found == catalog.datasets.end()) {
+    return fail(ErrorCode::damaged, "an edit names the unknown dataset '{}'", name);
+  }
+  return &found->second;
+}
+
+void set_facts(Dataset& dataset, Sensor& sensor, const SensorFacts& facts) {
+  sensor.name = facts.name;
+  sensor.tags = facts.tags;
+  sensor.timing = facts.timing;
+  sensor.group = facts.group;
+  sensor.retired = facts.retired;
+  dataset.ids_by_name[sensor.name] = sensor.id;
+  if (!sensor.retired) dataset.loads[sensor.group] += sensor.timing.load();
+}
+
+Result<> apply_edit(const PutNodes& edit, Catalog& catalog) {
+  for (const PutNodes::Node& node : edit.nodes) catalog.racks[node.id] = node.rack;
+  return {};
+}
+
+Result<> apply_edit(const SetReplaceAfter& edit, Catalog& catalog) {
+  catalog.replace_after = edit.after;
+  return {};
+}
+
+Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
+  static_cast<DatasetHead&>(catalog.datasets[edit.head.name]) = edit.head;
+  return {};
+}
+
+Result<> apply_edit(const PutGroup& edit, Catalog& catalog) {
+  catalog.groups[edit.group.id] = edit.group;
+  return {};
+}
+
+Result<> apply_edit(const AddSensors& edit, Catalog& catalog) {
+  Dataset& dataset = *TRY(dataset_to_edit(catalog, edit.dataset));
+  const auto schema =
+      std::make_shared<const Schema>(Schema{edit.channels, layout_of(edit.channels)});
+  for (const SensorFacts& facts : edit.sensors) {
+    const auto id = static_cast<SensorId>(dataset.sensors.size());
+    set_facts(dataset, dataset.sensors.emplace_back(Sensor{.id = id, .schema = schema}), facts);
+  }
+  return {};
+}
+
+Result<> apply_edit(const PutSensor& edit, Catalog& catalog) {
+  Dataset& dataset = *TRY(dataset_to_edit(catalog, edit.dataset));
+  if (dataset.find(edit.id) == nullptr) {
+    return fail(ErrorCode::damaged, "an edit names the unknown sensor {}", raw(edit.id));
+  }
+  Sensor& sensor = dataset.sensors[raw(edit.id)];
+  dataset.ids_by_name.erase(sensor.name);
+  if (!sensor.retired) dataset.loads[sensor.group] -= sensor.timing.load();
+  if (sensor.group != edit.facts.group) sensor.former_groups.push_back(sensor.group);
+  set_facts(dataset, sensor, edit.facts);
+  return {};
+}
+
+}  // namespace
+
+SensorFacts facts_of(const Sensor& sensor) {
+  return {sensor.name, sensor.tags, sensor.timing, sensor.group, sensor.retired};
+}
+
+Result<> apply_entry(const Entry& entry, Catalog& catalog) {
+  for (const Edit& edit : entry.edits) {
+    TRY(std::visit([&](const auto& each) { return apply_edit(each, catalog); }, edit));
+  }
+  ++catalog.version;
+  return {};
+}
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,55 @@
+// The directory's log. A client asks for a Change; the writer decides, and logs Edits that state
+// the outcome. So replaying needs no judgement, and placement may change between versions.
+#pragma once
+
+#include "wire/directory_messages.h"
+
+namespace freezeframe::directory {
+
+struct PutDataset {
+  DatasetHead head;
+};
+
+struct PutGroup {
+  Group group;
+};
+
+// What can change about a sensor.
+struct SensorFacts {
+  std::string name;
+  std::vector<Tag> tags;
+  Timing timing;
+  GroupId group{};
+  bool retired = false;
+  bool operator==(const SensorFacts&) const = default;
+};
+
+SensorFacts facts_of(const Sensor& sensor);
+
+// They take the dataset's next ids.
+struct AddSensors {
+  std::string dataset;
+  std::vector<Channel> channels;
+  std::vector<SensorFacts> sensors;
+};
+
+struct PutSensor {
+  std::string dataset;
+  SensorId id{};
+  SensorFacts facts;
+};
+
+// These are stored, so new edits go at the end.
+using Edit = std::variant<PutNodes, SetReplaceAfter, PutDataset, PutGroup, AddSensors, PutSensor>;
+using Edits = std::vector<Edit>;
+
+// One batch of the directory's group. Its edits take effect together.
+struct Entry {
+  RequestId request{};  // Zero for the writer's own.
+  Edits edits;
+};
+
+// Safe on any entry. One that the writer did not make may fail part-way.
+Result<> apply_entry(const Entry& entry, Catalog& catalog);
+
+}  // namespace freezeframe::directory

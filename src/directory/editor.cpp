@@ -1,0 +1,145 @@
+#include "directory/editor.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "directory/decide.h"
+#include "wire/message.h"
+
+namespace freezeframe::directory {
+namespace {
+
+constexpr Slot directory_slot{1};
+
+// One request is served each turn, so these few wait only during a takeover or a burst.
+constexpr std::size_t requests_max = 256;
+constexpr std::size_t unacked_batches_max = 256;
+constexpr std::size_t unacked_bytes_max = 4 << 20;
+
+constexpr std::size_t entry_size_max = batch_size_max - 1024;
+
+// About a millisecond of work, after which the node's live replicas get a turn.
+constexpr std::size_t replay_bytes_per_turn = 128 << 10;
+
+}  // namespace
+
+Editor::Editor(NodeId node, Network& network, EntryLog& log, const Nodes& roster,
+               std::uint64_t seed)
+    : node_(node),
+      network_(network),
+      log_(log),
+      writer_(network, {.group = directory_group,
+                        .roster = roster,
+                        .slot = directory_slot,
+                        .nonce = Nonce{seed},
+                        .owner = fmt::format("node {}", raw(node))}),
+      steward_(network) {}
+
+bool Editor::in_charge() const {
+  return writer_.state() == StreamWriter::State::open && log_.stream() == writer_.stream();
+}
+
+bool Editor::deposed() const {
+  if (!contains(writer_.replicas(), node_)) return true;
+  if (writer_.state() == StreamWriter::State::open) return log_.stream() > writer_.stream();
+  return writer_.state() != StreamWriter::State::opening;
+}
+
+void Editor::submit(Peer from, RequestId id, Change change) {
+  const auto waiting = std::ranges::find(requests_, id, &Request::id);
+  if (waiting != requests_.end()) {
+    waiting->from = from;
+  } else if (requests_.size() < requests_max) {
+    requests_.push_back({from, id, std::move(change)});
+  }
+}
+
+void Editor::on_group_message(NodeId from, GroupId group, const GroupMessage& message, Now now) {
+  if (const auto* status = std::get_if<ReplicaStatus>(&message)) {
+    steward_.on_status(from, group, *status, now);
+  } else if (group == directory_group) {
+    writer_.on_message(from, message, now);
+    answer_acked();
+  }
+}
+
+Uptime Editor::on_turn(Now now) {
+  if (!in_charge()) return writer_.on_turn(now);
+  Uptime next = never;
+  if (catalog_.version < log_.entries().size()) {
+    replay_some();
+    next = now.steady;
+  } else if (writer_.unacked().empty() && steward_.due() <= now.steady) {
+    // The steward acts on other groups, so it must see nothing that may yet be undone.
+    Edits edits = steward_.tend(catalog_, *writer_.config(), now);
+    if (!edits.empty()) CHECK(write({.edits = std::move(edits)}, now), "the steward's edits fit");
+    next = now.steady;
+  } else if (!requests_.empty() && writer_.unacked().size() < unacked_batches_max &&
+             writer_.unacked_bytes() < unacked_bytes_max) {
+    serve(requests_.front(), now);
+    requests_.pop_front();
+    next = now.steady;
+  } else if (writer_.unacked().empty()) {
+    next = steward_.due();
+  }
+  return std::min(next, writer_.on_turn(now));
+}
+
+void Editor::replay_some() {
+  const std::vector<SharedBytes>& entries = log_.entries();
+  for (std::size_t bytes = 0; catalog_.version < entries.size() && bytes < replay_bytes_per_turn;) {
+    const ByteSpan encoded = entries[catalog_.version].span();
+    const Result<Entry> entry = deserialize<Entry>(encoded);
+    CHECK(entry && apply_entry(*entry, catalog_), "the directory's own log replays");
+    served_.insert(entry->request);
+    bytes += encoded.size();
+  }
+}
+
+void Editor::serve(const Request& request, Now now) {
+  const std::uint64_t batch = writer_.sent().count + 1;
+  Result<Edits> edits = Edits();
+  if (served_.contains(request.id)) {
+    RARE_PATH("directory: a change is asked for again");
+  } else {
+    edits = decide(catalog_, request.change);
+  }
+  Result<> outcome;
+  if (!edits) {
+    outcome = fail(edits.error());
+  } else if (!edits->empty()) {
+    outcome = write({request.id, std::move(*edits)}, now);
+  }
+  if (writer_.sent().count < batch) writer_.send(writer_.sent().seal, {}, now);
+  replies_.push_back(
+      {batch, request.from, request.id, outcome ? std::nullopt : std::optional(outcome.error())});
+}
+
+// The seal never moves, so the store never rewrites these batches and the group never forgets
+// their streams.
+Result<> Editor::write(const Entry& entry, Now now) {
+  const BatchContent content{.edits = serialize(entry)};
+  if (content.edits.size() > entry_size_max) {
+    return fail(ErrorCode::invalid, "the change takes {} bytes, and the limit is {}; split it",
+                content.edits.size(), entry_size_max);
+  }
+  CHECK(apply_entry(entry, catalog_), "a decided edit applies");
+  served_.insert(entry.request);
+  writer_.send(writer_.sent().seal, content, now);
+  steward_.notice(entry, catalog_);
+  return {};
+}
+
+void Editor::answer_acked() {
+  while (const std::optional<Batch> batch = writer_.take_acked()) {
+    log_.take(*batch);
+    if (replies_.empty() || replies_.front().batch != batch->number) continue;
+    const Reply& reply = replies_.front();
+    const Changed changed{reply.error, log_.entries().size()};
+    network_.send(reply.to, {directory_group, DirectoryMessage{reply.id, changed}});
+    replies_.pop_front();
+  }
+}
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,59 @@
+// The directory's writer, from its takeover of the slot until it loses it.
+#pragma once
+
+#include <deque>
+
+#include "directory/entry_log.h"
+#include "directory/steward.h"
+#include "stream/stream_writer.h"
+
+namespace freezeframe::directory {
+
+// It decides each change against a catalogue that includes its own unacked entries, and answers
+// only after a batch is acked. That holds for refusals too, since a writer that has been replaced
+// cannot tell otherwise.
+class Editor {
+ public:
+  Editor(NodeId node, Network& network, EntryLog& log, const Nodes& roster, std::uint64_t seed);
+
+  // Dropped if too many wait; the client repeats it.
+  void submit(Peer from, RequestId id, Change change);
+
+  void on_group_message(NodeId from, GroupId group, const GroupMessage& message, Now now);
+  Uptime on_turn(Now now);
+
+  // It has the slot, and the log has every entry of the writers before it.
+  bool in_charge() const;
+  bool deposed() const;
+
+ private:
+  struct Request {
+    Peer from{};
+    RequestId id{};
+    Change change;
+  };
+
+  struct Reply {
+    std::uint64_t batch = 0;  // Sent once this is acked.
+    Peer to{};
+    RequestId id{};
+    std::optional<Error> error;
+  };
+
+  void replay_some();
+  void serve(const Request& request, Now now);
+  Result<> write(const Entry& entry, Now now);
+  void answer_acked();
+
+  NodeId node_;
+  Network& network_;
+  EntryLog& log_;
+  StreamWriter writer_;
+  Steward steward_;
+  Catalog catalog_;
+  std::set<RequestId> served_;
+  std::deque<Request> requests_;
+  std::deque<Reply> replies_;
+};
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,61 @@
+#include "directory/entry_log.h"
+
+#include "base/check.h"
+
+namespace freezeframe::directory {
+namespace {
+
+// The node's thread serves live replicas too, so work comes in pieces of well under a millisecond.
+constexpr std::size_t page_size = 512 << 10;
+constexpr Duration retry_after = 100ms;
+
+}  // namespace
+
+Uptime EntryLog::follow(Now now) {
+  const Config* config = replica_.current();
+  if (config == nullptr || reading_) return never;
+  const Stream* stream = config->find(stream_);
+  while (stream != nullptr && stream->closed && taken_ >= stream->cut.count) {
+    stream_ = StreamId{raw(stream_) + 1};
+    taken_ = 0;
+    stream = config->find(stream_);
+  }
+  if (stream == nullptr) return never;
+  const std::uint64_t delivered = stream->closed ? stream->cut.count : replica_.delivered(stream_);
+  if (taken_ >= delivered) return never;
+  if (now.steady < read_at_) return read_at_;
+
+  reading_ = true;
+  read_at_ = now.steady + retry_after;
+  store_.read_batches(stream_, taken_ + 1, page_size,
+                      [this, delivered, alive = std::weak_ptr(alive_)](const auto& batches) {
+                        if (alive.expired()) return;
+                        reading_ = false;
+                        if (!batches || batches->empty()) return;
+                        read_at_ = long_ago;
+                        for (const Batch& batch : *batches) {
+                          if (batch.number <= delivered) take(batch);
+                        }
+                      });
+  return now.steady;
+}
+
+void EntryLog::take(const Batch& batch) {
+  if (batch.stream != stream_ || batch.number != taken_ + 1) return;
+  BatchContent content;
+  CHECK(decode_batch(batch, content), "a delivered batch decodes");
+  ++taken_;
+  if (!content.edits.empty()) entries_.emplace_back(std::move(content.edits));
+}
+
+std::vector<SharedBytes> EntryLog::page(std::uint64_t after) const {
+  std::vector<SharedBytes> page;
+  std::size_t size = 0;
+  for (std::uint64_t next = after; next < entries_.size() && size < page_size; ++next) {
+    page.push_back(entries_[next]);
+    size += page.back().size();
+  }
+  return page;
+}
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,84 @@
+#include "directory/health.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "directory/placement.h"
+
+namespace freezeframe {
+
+bool is_verified(const ReplicaStatus& replica) {
+  using Role = ReplicaStatus::Role;
+  return replica.config && (replica.role == Role::member || replica.role == Role::learner);
+}
+
+const ReplicaStatus* best_informed(const GroupStatus& status) {
+  const auto epoch = [](const ReplicaStatus& each) { return Epoch{each.config->term, each.view}; };
+  const ReplicaStatus* best = nullptr;
+  for (const auto& [node, replica] : status) {
+    if (is_verified(replica) && (best == nullptr || epoch(*best) < epoch(replica))) best = &replica;
+  }
+  return best;
+}
+
+Instant frontier_of(const GroupStatus& status) {
+  Instant frontier = beginning_of_time;
+  for (const auto& [node, replica] : status) {
+    if (is_verified(replica)) frontier = std::max(frontier, replica.frontier);
+  }
+  return frontier;
+}
+
+Nodes replicas_of(const Group& group) {
+  Nodes replicas(group.roster.begin(), group.roster.end());
+  if (group.replacement) replicas.push_back(group.replacement->joining);
+  return replicas;
+}
+
+std::string describe_group(GroupId group) {
+  return group == directory_group ? "the directory" : fmt::format("group {}", raw(group));
+}
+
+Result<> check_can_replace(const Group& group, const GroupStatus& status, NodeId leaving) {
+  if (group.replacement && group.replacement->leaving != leaving) {
+    return fail(ErrorCode::unsafe,
+                "{} is still replacing node {}; wait until `status` shows it done",
+                describe_group(group.id), raw(group.replacement->leaving));
+  }
+  for (const NodeId node : group.roster) {
+    if (node == leaving) continue;
+    const auto found = status.find(node);
+    if (found != status.end() && is_verified(found->second)) continue;
+    return fail(ErrorCode::unsafe,
+                "without node {}, {} would have no majority, because node {} {}; bring that node "
+                "back, or replace it first",
+                raw(leaving), describe_group(group.id), raw(node),
+                found == status.end() ? "does not answer" : "has not caught up");
+  }
+  return {};
+}
+
+Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, NodeId leaving,
+                                  const std::set<NodeId>& running) {
+  const auto usable = [&](NodeId node) {
+    return running.contains(node) && std::ranges::count(group.roster, node) == 0;
+  };
+  for (const auto& [id, other] : catalog.groups) {
+    const auto& under_way = other.replacement;
+    if (under_way && under_way->leaving == leaving && usable(under_way->joining)) {
+      return under_way->joining;
+    }
+  }
+  std::set<NodeId> spares = directory::spares_of(catalog);
+  std::erase_if(spares, std::not_fn(usable));
+  Nodes staying;
+  std::ranges::remove_copy(group.roster, std::back_inserter(staying), leaving);
+  if (const std::optional<NodeId> spare = directory::choose_node(catalog, spares, staying))
+    return *spare;
+  return fail(ErrorCode::unsafe,
+              "no spare node is running, so {} would be left with two copies; add a node to the "
+              "cluster file and start it",
+              describe_group(group.id));
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,38 @@
+// What the replicas say of themselves, and what may safely be done about it.
+#pragma once
+
+#include <set>
+
+#include "wire/directory_messages.h"
+#include "wire/group_messages.h"
+
+namespace freezeframe {
+
+// A replica that did not answer in time is left out.
+using GroupStatus = std::map<NodeId, ReplicaStatus>;
+using ClusterStatus = std::map<GroupId, GroupStatus>;
+
+// Whether it has caught up since it started, so that its config is a committed one.
+bool is_verified(const ReplicaStatus& replica);
+
+// The verified replica with the latest epoch. Null if there is none.
+const ReplicaStatus* best_informed(const GroupStatus& status);
+
+// The highest that any verified replica gives. A frontier is final, whoever knows it.
+Instant frontier_of(const GroupStatus& status);
+
+// The roster, and any node that is joining it.
+Nodes replicas_of(const Group& group);
+
+// "group 7", or "the directory".
+std::string describe_group(GroupId group);
+
+// Fails with `unsafe` unless the group can do without `leaving` while a newcomer copies.
+Result<> check_can_replace(const Group& group, const GroupStatus& status, NodeId leaving);
+
+// A node to take the place of `leaving`, from those that are `running`: the one that takes its
+// other replicas, or else a spare, in a rack apart from the rest of the roster if there is one.
+Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, NodeId leaving,
+                                  const std::set<NodeId>& running);
+
+}  // namespace freezeframe

@@ -1,0 +1,167 @@
+#include "directory/placement.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/check.h"
+
+namespace freezeframe::directory {
+namespace {
+
+using Loads = std::map<GroupId, std::uint64_t>;
+using ReplicaCounts = std::map<NodeId, std::size_t>;
+
+// Of the groups that may take sensors.
+Loads loads_of(const Catalog& catalog, const Dataset& dataset) {
+  Loads loads;
+  for (const GroupId id : dataset.groups) {
+    const Group* group = catalog.find(id);
+    if (group == nullptr || group->state != Group::State::ready) continue;
+    const auto load = dataset.loads.find(id);
+    loads[id] = load == dataset.loads.end() ? 0 : load->second;
+  }
+  CHECK(!loads.empty(), "an open dataset has a ready group");
+  return loads;
+}
+
+std::uint64_t total_of(const Loads& loads) {
+  std::uint64_t total = 0;
+  for (const auto& [group, load] : loads) total += load;
+  return total;
+}
+
+GroupId lightest_of(const Loads& loads) {
+  return std::ranges::min_element(loads, {}, &Loads::value_type::second)->first;
+}
+
+// How far a group is filled before the next is begun. It rises in steps, since a level that
+// crept up with each writer would spread each writer over every group.
+std::uint64_t fill_level(std::uint64_t total, std::size_t groups, double dataset_rate) {
+  const auto even_share = [&](std::uint64_t load) { return (load + groups - 1) / groups; };
+  std::uint64_t level =
+      dataset_rate >= 1 ? even_share(static_cast<std::uint64_t>(dataset_rate)) : group_load_default;
+  // The slack lets sensors without a rate in, which `dataset_rate` does not count.
+  while (level + level / 32 < even_share(total)) level += level / 4 + 1;
+  return std::max(level, even_share(total));
+}
+
+ReplicaCounts count_replicas(const Catalog& catalog) {
+  ReplicaCounts counts;
+  for (const auto& [id, group] : catalog.groups) {
+    // The directory is too light to count. So `live` begins on the first nodes, beside it.
+    if (id == directory_group) continue;
+    for (const NodeId node : group.roster) ++counts[node];
+    if (group.replacement) ++counts[group.replacement->joining];
+  }
+  return counts;
+}
+
+std::string_view rack_of(const Catalog& catalog, NodeId node) {
+  const auto found = catalog.racks.find(node);
+  return found == catalog.racks.end() ? std::string_view() : found->second;
+}
+
+std::optional<NodeId> best_to_join(const Catalog& catalog, const std::set<NodeId>& candidates,
+                                   const Nodes& others, ReplicaCounts& counts) {
+  std::optional<std::tuple<std::ptrdiff_t, std::size_t, NodeId>> best;
+  for (const NodeId node : candidates) {
+    if (contains(others, node)) continue;
+    const std::string_view rack = rack_of(catalog, node);
+    const auto neighbours = std::ranges::count_if(
+        others, [&](NodeId other) { return !rack.empty() && rack_of(catalog, other) == rack; });
+    const std::tuple cost(neighbours, counts[node], node);
+    if (!best || cost < *best) best = cost;
+  }
+  return best ? std::optional(std::get<NodeId>(*best)) : std::nullopt;
+}
+
+}  // namespace
+
+std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& dataset,
+                                   std::span<const std::uint64_t> loads, double dataset_rate,
+                                   const std::vector<GroupId>& beside) {
+  Loads filled = loads_of(catalog, dataset);
+  const std::uint64_t total = std::accumulate(loads.begin(), loads.end(), total_of(filled));
+  const std::uint64_t level = fill_level(total, filled.size(), dataset_rate);
+  std::vector<GroupId> placed;
+  placed.reserve(loads.size());
+  for (const std::uint64_t load : loads) {
+    const auto has_room = [&](GroupId group) {
+      const auto found = filled.find(group);
+      return found != filled.end() && found->second + (load + 1) / 2 <= level;
+    };
+    if (!placed.empty() && has_room(placed.back())) {
+      placed.push_back(placed.back());
+    } else {
+      const auto used = std::ranges::find_if(beside, has_room);
+      placed.push_back(used != beside.end() ? *used : lightest_of(filled));
+    }
+    filled[placed.back()] += load;
+  }
+  return placed;
+}
+
+std::vector<MoveSensors::Move> plan_rebalance(const Catalog& catalog, const Dataset& dataset) {
+  Loads loads = loads_of(catalog, dataset);
+  const std::uint64_t mean = total_of(loads) / loads.size();
+  // Each move may cost a gateway one more stream, so a group that is nearly even gives nothing.
+  std::set<GroupId> givers;
+  const bool one_is_starved = loads[lightest_of(loads)] < mean - mean / 10;
+  for (const auto& [group, load] : loads) {
+    if (load > (one_is_starved ? mean : mean + mean / 10)) givers.insert(group);
+  }
+  std::vector<const Sensor*> movable;
+  for (const Sensor& sensor : dataset.sensors) {
+    if (!sensor.retired && givers.contains(sensor.group)) movable.push_back(&sensor);
+  }
+  // The busiest first, for the fewest moves. Equals stay in id order, so neighbours stay together.
+  std::ranges::stable_sort(movable, std::greater(),
+                           [](const Sensor* sensor) { return sensor->timing.load(); });
+  std::vector<MoveSensors::Move> moves;
+  GroupId taker = lightest_of(loads);
+  for (const Sensor* sensor : movable) {
+    const std::uint64_t load = sensor->timing.load();
+    std::uint64_t& from = loads[sensor->group];
+    if (from < mean + load / 2 + 1) continue;
+    if (loads[taker] + load / 2 >= mean) taker = lightest_of(loads);
+    if (loads[taker] + load >= from) continue;
+    from -= load;
+    loads[taker] += load;
+    moves.push_back({sensor->id, taker});
+  }
+  return moves;
+}
+
+std::set<NodeId> spares_of(const Catalog& catalog) {
+  std::set<NodeId> spares;
+  for (const auto& [node, rack] : catalog.racks) spares.insert(node);
+  for (const auto& [id, group] : catalog.groups) {
+    const Dataset* dataset = catalog.find(group.dataset);
+    if (dataset == nullptr || dataset->archive) continue;
+    for (const NodeId node : group.roster) spares.erase(node);
+    if (group.replacement) spares.erase(group.replacement->joining);
+  }
+  return spares;
+}
+
+std::vector<Nodes> choose_rosters(const Catalog& catalog, const std::set<NodeId>& candidates,
+                                  std::size_t count) {
+  CHECK(candidates.size() >= roster_size, "too few nodes for a roster");
+  ReplicaCounts counts = count_replicas(catalog);
+  std::vector<Nodes> rosters(count);
+  for (Nodes& roster : rosters) {
+    while (roster.size() < roster_size) {
+      roster.push_back(*best_to_join(catalog, candidates, roster, counts));
+      ++counts[roster.back()];
+    }
+  }
+  return rosters;
+}
+
+std::optional<NodeId> choose_node(const Catalog& catalog, const std::set<NodeId>& candidates,
+                                  const Nodes& others) {
+  ReplicaCounts counts = count_replicas(catalog);
+  return best_to_join(catalog, candidates, others, counts);
+}
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,38 @@
+// Which group takes a sensor, and which nodes take a group.
+#pragma once
+
+#include <set>
+
+#include "wire/directory_messages.h"
+
+namespace freezeframe::directory {
+
+constexpr std::size_t roster_size = 3;
+
+// Records a second that one group takes before another is used, when nobody says how many the
+// whole dataset will have.
+constexpr std::uint64_t group_load_default = 400'000;
+
+// A group for each of one writer's new sensors, given their loads. Each group is filled before the
+// next is begun, so ids are contiguous, and streams number about groups plus writers.
+// `dataset_rate` and `beside` are as in RegisterSensors. The dataset must be open.
+std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& dataset,
+                                   std::span<const std::uint64_t> loads, double dataset_rate,
+                                   const std::vector<GroupId>& beside);
+
+// Few moves that bring the groups' loads as close to even as whole sensors allow.
+std::vector<MoveSensors::Move> plan_rebalance(const Catalog& catalog, const Dataset& dataset);
+
+// The nodes that have no replica of a live dataset, and are not about to get one.
+std::set<NodeId> spares_of(const Catalog& catalog);
+
+// Rosters for `count` new groups from `candidates`: the nodes with the fewest replicas first, and
+// in three racks where there are three. There must be at least three candidates.
+std::vector<Nodes> choose_rosters(const Catalog& catalog, const std::set<NodeId>& candidates,
+                                  std::size_t count);
+
+// The candidate that best joins `others`: in a rack of its own, then with the fewest replicas.
+std::optional<NodeId> choose_node(const Catalog& catalog, const std::set<NodeId>& candidates,
+                                  const Nodes& others);
+
+}  // namespace freezeframe::directory

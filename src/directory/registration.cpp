@@ -1,0 +1,93 @@
+#include "directory/registration.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "base/fail.h"
+#include "directory/names.h"
+#include "directory/placement.h"
+
+namespace freezeframe::directory {
+namespace {
+
+// Every process keeps the whole catalogue in memory, at about 250 bytes a sensor.
+constexpr std::size_t sensors_max = 4'000'000;
+constexpr double dataset_rate_max = 1e15;
+
+// A writer that knows nothing of units may still write the sensor.
+bool same_channel(const Channel& stored, const Channel& given) {
+  return stored.name == given.name && stored.field == given.field &&
+         (stored.unit == given.unit || stored.unit.empty() || given.unit.empty());
+}
+
+// Neighbours with the same channels share one edit, and then one Schema.
+Result<> add_sensors(const std::string& dataset, const std::vector<const SensorSpec*>& specs,
+                     const std::vector<GroupId>& groups, Edits& edits) {
+  AddSensors* run = nullptr;
+  for (std::size_t i = 0; i < specs.size(); ++i) {
+    const SensorSpec& spec = *specs[i];
+    if (run == nullptr || run->channels != spec.channels) {
+      TRY(check_channels(spec.name, spec.channels));
+      run = &std::get<AddSensors>(edits.emplace_back(AddSensors{dataset, spec.channels}));
+    }
+    run->sensors.push_back({spec.name, spec.tags, spec.timing, groups[i]});
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSpec& spec) {
+  if (sensor.retired) {
+    return fail(ErrorCode::invalid,
+                "sensor '{}' is retired; use `sensors --restore`, or rename it to free the name",
+                sensor.name);
+  }
+  if (!std::ranges::equal(sensor.schema->channels, spec.channels, same_channel)) {
+    return fail(ErrorCode::invalid,
+                "sensor '{}' has the channels ({}), not ({}). Channels and their units never "
+                "change: use a new name, or rename the old sensor",
+                sensor.name, describe_channels(sensor.schema->channels),
+                describe_channels(spec.channels));
+  }
+  SensorFacts facts = facts_of(sensor);
+  if (!spec.tags.empty()) facts.tags = spec.tags;
+  if (spec.timing != Timing{}) facts.timing = spec.timing;
+  return facts;
+}
+
+Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset,
+                                  const RegisterSensors& change) {
+  if (const bool sane = change.dataset_rate >= 0 && change.dataset_rate <= dataset_rate_max;
+      !sane) {
+    return fail(ErrorCode::invalid, "the dataset's rate cannot be {}", change.dataset_rate);
+  }
+  Edits edits;
+  std::unordered_set<std::string_view> seen;
+  std::vector<const SensorSpec*> fresh;
+  std::vector<std::uint64_t> loads;
+  for (const SensorSpec& spec : change.sensors) {
+    TRY(check_sensor(spec));
+    if (!seen.insert(spec.name).second) {
+      return fail(ErrorCode::invalid, "sensor '{}' is listed twice", spec.name);
+    }
+    if (const Sensor* sensor = dataset.find(spec.name)) {
+      const SensorFacts facts = TRY(facts_after_registering(*sensor, spec));
+      if (facts != facts_of(*sensor))
+        edits.emplace_back(PutSensor{dataset.name, sensor->id, facts});
+    } else {
+      fresh.push_back(&spec);
+      loads.push_back(spec.timing.load());
+    }
+  }
+  if (dataset.sensors.size() + fresh.size() > sensors_max) {
+    return fail(ErrorCode::invalid, "dataset '{}' would pass the limit of {} sensors", dataset.name,
+                sensors_max);
+  }
+  const std::vector<GroupId> groups =
+      place_sensors(catalog, dataset, loads, change.dataset_rate, change.beside);
+  TRY(add_sensors(dataset.name, fresh, groups, edits));
+  return edits;
+}
+
+}  // namespace freezeframe::directory
