@@ -1,10 +1,59 @@
+// Between a reader and a replica. docs/reading.md tells how they are used.
 #pragma once
 
 #include <variant>
 
+#include "wire/epoch.h"
+#include "wire/query.h"
+
 namespace freezeframe {
 
-struct NoReadMessage {};
-using ReadMessage = std::variant<NoReadMessage>;
+// Unique among one reader's reads, and among those of its earlier runs.
+enum class ReadId : std::uint64_t {};
+
+// A replica parks this until it can answer, or for `wait`. Repeating it is harmless.
+struct Read {
+  ReadId id{};
+  Query query;
+  Duration wait{};
+  bool provisional = false;  // Answer as soon as the instant is held here, with your row.
+  bool notice_only = false;  // Say when you could answer, and leave out the answer.
+  bool repeated = false;     // The reader has not heard for a while, and wants a sign of life.
+  std::uint32_t groups_known = 0;  // How much of the anchor's list the reader has seen.
+};
+
+struct ReadReply {
+  enum class Outcome : std::uint8_t {
+    parked,       // The instant is not stable here yet. Another reply will follow.
+    working,      // It is, and the answer is being read from disk. Another reply will follow.
+    provisional,  // Final if the term of `row` turns out to be stable at the instant.
+    final,
+    refused,
+  };
+
+  ReadId id{};
+  Outcome outcome = Outcome::refused;
+  Instant frontier = beginning_of_time;
+  // From the replica's current config, so that a reader follows replacements.
+  Term term;
+  Nodes roster;
+  Nodes next_roster;
+  std::vector<GroupId> groups;  // With the anchor's answer, if it lists more than `groups_known`.
+  std::optional<Row> row;
+  std::optional<QueryAnswer> answer;
+  std::optional<Error> error;
+};
+
+// The sensors that a query asks for. Null for a digest, which covers them all.
+template <class MaybeConstQuery>
+auto selection_of(MaybeConstQuery& query) -> decltype(&std::get<PictureQuery>(query).sensors) {
+  if (auto* picture = std::get_if<PictureQuery>(&query)) return &picture->sensors;
+  if (auto* range = std::get_if<RangeQuery>(&query)) return &range->sensors;
+  if (auto* late = std::get_if<LateQuery>(&query)) return &late->range.sensors;
+  if (auto* summary = std::get_if<SummaryQuery>(&query)) return &summary->sensors;
+  return nullptr;
+}
+
+using ReadMessage = std::variant<Read, ReadReply>;
 
 }  // namespace freezeframe

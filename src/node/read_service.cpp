@@ -1,0 +1,176 @@
+#include "node/read_service.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "snapshot/history.h"
+#include "wire/message.h"
+
+namespace freezeframe {
+namespace {
+
+using Outcome = ReadReply::Outcome;
+
+// A reader that waits for longer repeats its read, so one that vanished is soon forgotten.
+constexpr Duration wait_max = 10s;
+
+}  // namespace
+
+void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
+  Read* read = std::get_if<Read>(&message);
+  if (read == nullptr) return;
+  const Ticket ticket{instant_needed(read->query), from, read->id};
+  if (!context_.replica.verified()) {
+    return refuse(ticket, ErrorCode::unavailable, "it is catching up after a restart");
+  }
+  for (Queue* queue : {&plain_, &provisional_}) {
+    const auto earlier = queue->find(ticket);
+    if (earlier == queue->end()) continue;
+    // Messages may be reordered, so the request for more is the one that stands.
+    read->provisional = read->provisional && earlier->second.read.provisional;
+    if (read->notice_only && !earlier->second.read.notice_only) {
+      read->notice_only = false;
+      read->query = std::move(earlier->second.read.query);
+    }
+    unpark(*queue, earlier);
+  }
+  if (!answer_if_ready(ticket, *read)) park(ticket, std::move(*read), now);
+}
+
+void ReadService::on_disconnect(Peer peer, Now /*now*/) {
+  if (!parked_bytes_of_.contains(peer)) return;
+  for (Queue* queue : {&plain_, &provisional_}) {
+    for (auto parked = queue->begin(); parked != queue->end();) {
+      parked = parked->first.peer == peer ? unpark(*queue, parked) : std::next(parked);
+    }
+  }
+}
+
+Uptime ReadService::on_turn(Now now) {
+  const bool more_provisional = release(provisional_);
+  if (release(plain_) || more_provisional) return now.steady;
+  if (now.steady >= next_expiry_) {
+    next_expiry_ = never;
+    expire(plain_, now);
+    expire(provisional_, now);
+  }
+  if (!plain_.empty()) context_.replica.hurry(plain_.begin()->first.at);
+  if (!provisional_.empty()) context_.replica.expect(provisional_.begin()->first.at);
+  return parked_bytes_ == 0 ? never : next_expiry_;
+}
+
+bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
+  const Standing& replica = context_.replica;
+  if (!replica.verified()) return false;
+  const bool final = ticket.at <= replica.frontier();
+  if (!final && !read.provisional) return false;
+  std::optional<Row> row = replica.provisional_row(ticket.at);
+  if (!final && !row) return false;
+
+  ReadReply reply = reply_to(ticket, final ? Outcome::final : Outcome::provisional);
+  reply.row = std::move(row);
+  const std::vector<GroupId>& groups = replica.current()->settings.groups;
+  if (groups.size() > read.groups_known && groups.front() == context_.group) reply.groups = groups;
+  if (read.notice_only) {
+    send(ticket.peer, std::move(reply));
+  } else {
+    run_query(ticket, read, std::move(reply));
+  }
+  return true;
+}
+
+void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
+  const std::pair job(ticket, reply.outcome);
+  if (running_.insert(job).second) {
+    auto done = [this, job, reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
+      running_.erase(job);
+      if (!answer) {
+        const ErrorCode code = answer.error().code;
+        return refuse(job.first, code == ErrorCode::unavailable ? ErrorCode::damaged : code,
+                      std::move(answer.error().message));
+      }
+      reply.answer = std::move(*answer);
+      send(job.first.peer, std::move(reply));
+    };
+    context_.history.query(std::move(read.query), std::move(done));
+  }
+  if (running_.contains(job)) send(ticket.peer, reply_to(ticket, Outcome::working));
+}
+
+void ReadService::park(const Ticket& ticket, Read&& read, Now now) {
+  const Selection* sensors = selection_of(read.query);
+  const std::size_t bytes =
+      sizeof(Queue::value_type) + (sensors && *sensors ? (*sensors)->size() * sizeof(SensorId) : 0);
+  const auto of_peer = parked_bytes_of_.find(ticket.peer);
+  if (parked_bytes_ + bytes > parked_bytes_max ||
+      (of_peer != parked_bytes_of_.end() && of_peer->second + bytes > parked_bytes_per_peer_max)) {
+    RARE_PATH("read: too many parked");
+    return refuse(ticket, ErrorCode::overloaded, "too many reads are waiting");
+  }
+  parked_bytes_ += bytes;
+  parked_bytes_of_[ticket.peer] += bytes;
+
+  // The fast path costs one message each way, so it gets no receipt.
+  const Uptime until = now.steady + std::clamp(read.wait, Duration{}, wait_max);
+  if (until > now.steady && (!read.provisional || read.repeated)) {
+    send(ticket.peer, reply_to(ticket, Outcome::parked));
+  }
+  next_expiry_ = std::min(next_expiry_, until);
+  Queue& queue = read.provisional ? provisional_ : plain_;
+  queue.emplace(ticket, Parked{std::move(read), until, bytes});
+}
+
+ReadService::Queue::iterator ReadService::unpark(Queue& queue, Queue::iterator parked) {
+  const auto of_peer = parked_bytes_of_.find(parked->first.peer);
+  parked_bytes_ -= parked->second.bytes;
+  of_peer->second -= parked->second.bytes;
+  if (of_peer->second == 0) parked_bytes_of_.erase(of_peer);
+  return queue.erase(parked);
+}
+
+// Returns whether more may be due.
+bool ReadService::release(Queue& queue) {
+  for (std::size_t released = 0; released < releases_per_turn_max; ++released) {
+    if (queue.empty() || !answer_if_ready(queue.begin()->first, queue.begin()->second.read)) {
+      return false;
+    }
+    unpark(queue, queue.begin());
+  }
+  return true;
+}
+
+void ReadService::expire(Queue& queue, Now now) {
+  for (auto parked = queue.begin(); parked != queue.end();) {
+    if (parked->second.until > now.steady) {
+      next_expiry_ = std::min(next_expiry_, parked->second.until);
+      ++parked;
+    } else {
+      refuse(parked->first, ErrorCode::unstable, "");
+      parked = unpark(queue, parked);
+    }
+  }
+}
+
+ReadReply ReadService::reply_to(const Ticket& ticket, Outcome outcome) const {
+  ReadReply reply{ticket.id, outcome};
+  if (context_.replica.verified()) {
+    const Config& config = *context_.replica.current();
+    reply.frontier = context_.replica.frontier();
+    reply.term = config.term;
+    reply.roster = config.roster;
+    reply.next_roster = config.next_roster;
+  }
+  return reply;
+}
+
+void ReadService::refuse(const Ticket& ticket, ErrorCode code, std::string why) {
+  ReadReply reply = reply_to(ticket, Outcome::refused);
+  reply.error = Error{code, std::move(why)};
+  send(ticket.peer, std::move(reply));
+}
+
+void ReadService::send(Peer to, ReadReply&& reply) {
+  context_.network.send(to, {context_.group, ReadMessage(std::move(reply))});
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,62 @@
+// Answers reads for one replica (D7), and parks those whose instant it has not reached (P6).
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "node/service.h"
+#include "wire/read_messages.h"
+
+namespace freezeframe {
+
+class ReadService {
+ public:
+  // A reader at 1,000 reads a second fills its share after a stall of 16 s; a selection of 40,000
+  // sensors counts as 160 kB. Past either bound a read is refused as `overloaded`.
+  static constexpr std::size_t parked_bytes_per_peer_max = 4 << 20;
+  static constexpr std::size_t parked_bytes_max = 32 << 20;
+
+  // A stall ends with many reads due at once. Batches get a turn after each this many.
+  static constexpr std::size_t releases_per_turn_max = 16;
+
+  explicit ReadService(const ServiceContext& context) : context_(context) {}
+
+  void on_message(Peer from, ReadMessage&& message, Now now);
+  void on_disconnect(Peer peer, Now now);
+  Uptime on_turn(Now now);
+
+ private:
+  struct Ticket {
+    Instant at;
+    Peer peer{};
+    ReadId id{};
+    auto operator<=>(const Ticket&) const = default;
+  };
+  struct Parked {
+    Read read;
+    Uptime until;
+    std::size_t bytes = 0;
+  };
+  using Queue = std::map<Ticket, Parked>;
+
+  bool answer_if_ready(const Ticket& ticket, Read& read);
+  void run_query(const Ticket& ticket, Read& read, ReadReply reply);
+  void park(const Ticket& ticket, Read&& read, Now now);
+  Queue::iterator unpark(Queue& queue, Queue::iterator parked);
+  bool release(Queue& queue);
+  void expire(Queue& queue, Now now);
+
+  ReadReply reply_to(const Ticket& ticket, ReadReply::Outcome outcome) const;
+  void refuse(const Ticket& ticket, ErrorCode code, std::string why);
+  void send(Peer to, ReadReply&& reply);
+
+  ServiceContext context_;
+  Queue plain_;
+  Queue provisional_;
+  Uptime next_expiry_ = never;
+  std::size_t parked_bytes_ = 0;
+  std::map<Peer, std::size_t> parked_bytes_of_;
+  std::set<std::pair<Ticket, ReadReply::Outcome>> running_;  // The History bounds these.
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,74 @@
+#include "reader/asker.h"
+
+#include "base/fail.h"
+#include "wire/message.h"
+
+namespace freezeframe {
+
+void Asker::abandon(const Error& error) {
+  while (!reads_.empty() || !waiting_.empty()) {
+    for (auto& [id, running] : std::exchange(reads_, {})) running.done(fail(error));
+    for (Task& task : std::exchange(waiting_, {})) task.done(fail(error));
+  }
+}
+
+void Asker::on_message(Peer from, Message&& message, Now now) {
+  auto* reply = std::get_if<ReadReply>(std::get_if<ReadMessage>(&message.body));
+  const auto link = links_.find(message.group);
+  if (reply == nullptr || link == links_.end() || !is_node(from)) return;
+  link->second.learn(*reply);
+  const auto running = reads_.find(reply->id);
+  if (running == reads_.end()) return;
+  running->second.read.on_reply(node_of(from), std::move(*reply), now);
+  advance(running, now);
+}
+
+void Asker::on_disconnect(Peer peer, Now now) {
+  if (!is_node(peer)) return;
+  for (auto running = reads_.begin(); running != reads_.end();) {
+    const bool concerned = running->second.read.on_disconnect(node_of(peer));
+    running = concerned ? advance(running, now) : std::next(running);
+  }
+}
+
+Uptime Asker::on_turn(Now now) {
+  for (Task& task : std::exchange(waiting_, {})) start(std::move(task), now);
+  while (!alarms_.empty()) {
+    const auto [when, id] = alarms_.top();
+    const auto running = reads_.find(id);
+    const bool current = running != reads_.end() && running->second.alarm == when;
+    if (current && when > now.steady) break;
+    alarms_.pop();
+    if (!current) continue;
+    running->second.alarm = never;
+    advance(running, now);
+  }
+  if (!waiting_.empty()) return now.steady;
+  return alarms_.empty() ? never : alarms_.top().first;
+}
+
+void Asker::start(Task task, Now now) {
+  const GroupId group = task.question.group;
+  const ReadId id{next_id_++};
+  GroupLink& link = links_.try_emplace(group, next_id_).first->second;
+  link.hint(task.question.roster);
+  Running running{GroupRead(id, std::move(task.question), task.terms, link, network_, now),
+                  std::move(task.done)};
+  advance(reads_.emplace_hint(reads_.end(), id, std::move(running)), now);
+}
+
+// Gives the next read, since this one may be gone.
+Asker::Reads::iterator Asker::advance(Reads::iterator running, Now now) {
+  auto& [read, done, alarm] = running->second;
+  if (auto outcome = read.advance(now)) {
+    done(std::move(*outcome));
+    return reads_.erase(running);
+  }
+  if (read.due() != alarm) {
+    alarm = read.due();
+    alarms_.emplace(alarm, running->first);
+  }
+  return std::next(running);
+}
+
+}  // namespace freezeframe

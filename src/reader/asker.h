@@ -1,0 +1,56 @@
+// Carries any number of questions to their groups. A reader may have several, each with its own
+// thread and its own share of the groups.
+#pragma once
+
+#include <map>
+#include <queue>
+
+#include "reader/group_read.h"
+
+namespace freezeframe {
+
+class Asker final : public Machine {
+ public:
+  using Done = std::function<void(Result<Answer>)>;
+
+  struct Task {
+    Question question;
+    ReadTerms terms;
+    Done done;  // Runs once, in a later call to this machine. It may ask again.
+  };
+
+  // `seed` must differ between runs.
+  Asker(Network& network, std::uint64_t seed) : network_(network), next_id_(seed) {}
+
+  // The task starts in the next turn.
+  void ask(Task task) { waiting_.push_back(std::move(task)); }
+
+  // Fails every task.
+  void abandon(const Error& error);
+
+  void on_message(Peer from, Message&& message, Now now) override;
+  void on_disconnect(Peer peer, Now now) override;
+  Uptime on_turn(Now now) override;
+
+ private:
+  struct Running {
+    GroupRead read;
+    Done done;
+    Uptime alarm = never;
+  };
+  using Reads = std::map<ReadId, Running>;
+  using Alarm = std::pair<Uptime, ReadId>;
+
+  void start(Task task, Now now);
+  Reads::iterator advance(Reads::iterator running, Now now);
+
+  Network& network_;
+  std::uint64_t next_id_;
+  std::map<GroupId, GroupLink> links_;
+  std::vector<Task> waiting_;
+  Reads reads_;
+  // Those that no longer match a read's `alarm` are skipped when they come up.
+  std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,80 @@
+// Puts a query to every group that matters, and gathers the answers: all of them, or none.
+#pragma once
+
+#include <mutex>
+
+#include "reader/asker.h"
+#include "reader/placement.h"
+
+namespace freezeframe {
+
+// How a reader reaches its Askers and the catalogue.
+class Courier {
+ public:
+  virtual ~Courier() = default;
+
+  // Hands each task to the Asker of its group.
+  virtual void dispatch(std::vector<Asker::Task> tasks) = 0;
+
+  // Fetches the catalogue, and gives it to `Gatherer::update`. Then, or if that fails, calls
+  // `done`.
+  virtual void refresh(std::function<void()> done) = 0;
+};
+
+// Receives one read's answers.
+class Collector {
+ public:
+  virtual ~Collector() = default;
+
+  // Starts an attempt. There is another if the answers show that the placement was out of date.
+  virtual void begin(const Parts& /*parts*/) {}
+
+  // For work that need not wait for the last answer. Askers may call it side by side, for
+  // different parts, and even after `finish` has been given an error.
+  virtual Result<> take(std::size_t /*part*/, const Answer& /*answer*/) { return {}; }
+
+  // Called once.
+  virtual void finish(Result<Parts> parts) = 0;
+};
+
+// Any thread may call it. It must outlive the reads.
+class Gatherer {
+ public:
+  explicit Gatherer(Courier& courier) : courier_(courier) {}
+
+  // Gives `change` the placement, and returns what it returns.
+  template <class Change>
+  auto update(Change change) {
+    const std::lock_guard lock(mutex_);
+    return change(placement_);
+  }
+
+  void gather(Query query, const ReadTerms& terms, std::shared_ptr<Collector> collector);
+  void gather(Query query, const ReadTerms& terms, std::function<void(Result<Parts>)> done);
+
+  Courier& courier() { return courier_; }
+
+ private:
+  struct Request {
+    Query query;
+    ReadTerms terms;
+    std::shared_ptr<Collector> collector;
+    unsigned attempts = 0;
+    std::uint64_t version = 0;  // Of the placement, at the latest attempt.
+  };
+  struct Attempt;
+
+  void attempt(Request request);
+  void on_answer(Attempt& attempt, std::size_t part, Result<Answer> answer);
+  void conclude(Attempt& last);
+  void refresh_and_retry(Request request, Error error);
+
+  Courier& courier_;
+  std::mutex mutex_;
+  Placement placement_;
+};
+
+// The error for an answer of the wrong kind or shape, which only a faulty node could send.
+tl::unexpected<Error> malformed(const Answer& answer);
+
+}  // namespace freezeframe

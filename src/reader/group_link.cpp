@@ -1,0 +1,60 @@
+#include "reader/group_link.h"
+
+#include <algorithm>
+
+namespace freezeframe {
+namespace {
+
+constexpr Duration hedge_delay_min = 1500us;
+constexpr Duration hedge_delay_max = 100ms;
+
+}  // namespace
+
+void GroupLink::hint(const Nodes& roster) {
+  if (roster == hinted_) return;
+  hinted_ = roster;
+  term_ = {};
+  set_rosters(roster, {});
+}
+
+void GroupLink::learn(const ReadReply& reply) {
+  if (reply.term > term_ && !reply.roster.empty()) {
+    term_ = reply.term;
+    set_rosters(reply.roster, reply.next_roster);
+  }
+  if (reply.row) rows_.add(*reply.row);
+  frontier_ = std::max(frontier_, reply.frontier);
+}
+
+void GroupLink::set_rosters(const Nodes& roster, const Nodes& next_roster) {
+  roster_ = replicas_ = roster;
+  for (const NodeId node : next_roster) {
+    if (!contains(replicas_, node)) replicas_.push_back(node);
+  }
+}
+
+bool GroupLink::is_member(NodeId node) const {
+  const Epoch* epoch = rows_.latest_epoch();
+  return epoch == nullptr || epoch->term < term_ || contains(epoch->view.members, node);
+}
+
+NodeId GroupLink::favourite() const {
+  if (favourite_ && contains(replicas_, *favourite_) && is_member(*favourite_)) return *favourite_;
+  for (std::size_t i = 0; i < roster_.size(); ++i) {
+    const NodeId node = roster_[(spread_ + i) % roster_.size()];
+    if (is_member(node)) return node;
+  }
+  return roster_.front();
+}
+
+Duration GroupLink::hedge_delay() const {
+  return std::clamp(3 * round_trip_, hedge_delay_min, hedge_delay_max);
+}
+
+// One reply that was held up must not slow the hedges that follow, so a sample counts for no more
+// than twice the present delay.
+void GroupLink::note_round_trip(Duration taken) {
+  round_trip_ += (std::min(taken, 2 * hedge_delay()) - round_trip_) / 8;
+}
+
+}  // namespace freezeframe

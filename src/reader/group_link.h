@@ -1,0 +1,50 @@
+// What a reader has learned about one group, and keeps from one read to the next.
+#pragma once
+
+#include "reader/question.h"
+#include "stream/row_table.h"
+
+namespace freezeframe {
+
+class GroupLink {
+ public:
+  // `spread` picks the first favourite, so that readers share the replicas out.
+  explicit GroupLink(std::uint64_t spread) : spread_(spread) {}
+
+  // Takes the catalogue's roster if that has changed since it was last given.
+  void hint(const Nodes& roster);
+  void learn(const ReadReply& reply);
+
+  const Nodes& roster() const { return roster_; }
+  const Nodes& replicas() const { return replicas_; }  // Also a newcomer, during a replacement.
+  const RowTable& rows() const { return rows_; }
+
+  // Some replica's frontier has been here.
+  Instant frontier() const { return frontier_; }
+
+  // Whether the latest epoch that was heard of waits for this replica's row.
+  bool is_member(NodeId node) const;
+
+  // The replica to ask first: the last that gave an answer, as long as it is a member.
+  NodeId favourite() const;
+  void favour(NodeId node) { favourite_ = node; }
+
+  // How long a replica may take over a first reply before another is asked as well.
+  Duration hedge_delay() const;
+  void note_round_trip(Duration taken);
+
+ private:
+  void set_rosters(const Nodes& roster, const Nodes& next_roster);
+
+  std::uint64_t spread_;
+  Nodes hinted_;
+  Term term_;  // That the rosters are from.
+  Nodes roster_;
+  Nodes replicas_;
+  RowTable rows_;
+  Instant frontier_ = beginning_of_time;
+  std::optional<NodeId> favourite_;
+  Duration round_trip_{};
+};
+
+}  // namespace freezeframe

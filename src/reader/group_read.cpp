@@ -1,0 +1,302 @@
+#include "reader/group_read.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/fail.h"
+#include "wire/message.h"
+
+namespace freezeframe {
+namespace {
+
+using Outcome = ReadReply::Outcome;
+
+// An instant older than this is almost surely stable, so one replica is enough to ask.
+constexpr Duration live_age_max = 50ms;
+
+// Members hold an instant at about the same time, so one that trails by this much may be paused.
+constexpr Duration straggle_max = 1ms;
+
+// Any message may be lost, so a request is repeated, at intervals that double.
+constexpr Duration backoff_min = 20ms;
+constexpr Duration backoff_max = 250ms;
+
+// How long silent replicas get to do better, once a majority has had its say, or a minority.
+constexpr Duration last_word = 25ms;
+constexpr Duration last_word_of_two = 100ms;
+
+// However short the caller's wait, silence alone fails no read before this.
+constexpr Duration patience = 1s;
+
+// A replica that is about to answer is enough. One that is waiting could pause, so it takes two.
+constexpr int promise_needed = 2;
+
+bool is_permanent(ErrorCode code) { return code == ErrorCode::expired || code == ErrorCode::lost; }
+
+}  // namespace
+
+GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link,
+                     Network& network, Now now)
+    : id_(id),
+      question_(std::move(question)),
+      terms_(terms),
+      at_(terms.frontier_only ? beginning_of_time : instant_needed(question_.query)),
+      link_(link),
+      network_(network),
+      fast_(!terms.replica && terms.deadline > now.steady && at_ > link.frontier() &&
+            at_ > now.wall - live_age_max),
+      data_source_(link.favourite()),
+      last_progress_(now.steady) {}
+
+void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
+  const auto found = std::ranges::find(legs_, from, &Leg::node);
+  if (found == legs_.end() || found->state == Leg::State::idle) return;
+  Leg& leg = *found;
+  if (!leg.provisional && leg.silent_since != never) {
+    link_.note_round_trip(now.steady - leg.silent_since);
+  }
+  leg.silent_since = never;
+  leg.refusal.reset();
+
+  if (reply.outcome == Outcome::parked || reply.outcome == Outcome::working) {
+    if (leg.state == Leg::State::replied) return;
+    leg.state = reply.outcome == Outcome::parked ? Leg::State::parked : Leg::State::working;
+    if (leg.state == Leg::State::working) last_progress_ = now.steady;
+  } else if (reply.outcome == Outcome::provisional || reply.outcome == Outcome::final) {
+    first_reply_ = std::min(first_reply_, now.steady);
+    const bool final = reply.outcome == Outcome::final;
+    if (leg.provisional || (final && leg.notice_only)) leg.state = Leg::State::replied;
+    if (!reply.answer) return;
+    Answer answer{from, std::move(*reply.answer), reply.frontier, std::move(reply.groups)};
+    if (final) {
+      outcome_ = std::move(answer);
+    } else if (reply.row && reply.row->sealed >= at_) {
+      unconfirmed_ = {reply.row->epoch.term, std::move(answer)};
+    }
+  } else {
+    leg.state = Leg::State::refused;
+    leg.refusal = std::move(reply.error).value_or(Error{ErrorCode::unavailable, "it refused"});
+    if (leg.refusal->code == ErrorCode::usage) outcome_ = fail(*leg.refusal);
+    if (is_permanent(leg.refusal->code)) leg.repeat_at = never;
+  }
+}
+
+bool GroupRead::on_disconnect(NodeId node) {
+  const auto leg = std::ranges::find(legs_, node, &Leg::node);
+  if (leg == legs_.end() || leg->state == Leg::State::idle || leg->state == Leg::State::replied ||
+      leg->state == Leg::State::refused) {
+    return false;
+  }
+  leg->state = Leg::State::cut_off;
+  leg->silent_since = never;
+  leg->refusal = Error{ErrorCode::unavailable, "there is no connection"};
+  return true;
+}
+
+std::optional<Result<Answer>> GroupRead::advance(Now now) {
+  if (!outcome_ && unconfirmed_ && link_.rows().stable(unconfirmed_->term) >= at_) {
+    outcome_ = std::move(unconfirmed_->answer);
+  }
+  if (outcome_) {
+    if (*outcome_ && !terms_.replica) link_.favour((*outcome_)->from);
+    return std::move(outcome_);
+  }
+
+  due_ = never;
+  if (terms_.replica) {
+    if (*terms_.replica >= link_.roster().size()) {
+      return fail(ErrorCode::usage, "there is no replica {}: a roster has positions 0 to {}",
+                  *terms_.replica, link_.roster().size() - 1);
+    }
+    advance_each({link_.roster()[*terms_.replica]}, now);
+  } else if (terms_.frontier_only) {
+    advance_each(link_.roster(), now);
+  } else if (fast_ && !fast_path_failed(now)) {
+    advance_fast(now);
+    return std::nullopt;
+  } else {
+    if (std::exchange(fast_, false)) RARE_PATH("read: left the fast path");
+    advance_plain(now);
+  }
+  if (terms_.frontier_only && enough_frontiers(now)) return Answer{.frontier = link_.frontier()};
+  if (hopeless(now)) return fail(failure());
+  return std::nullopt;
+}
+
+GroupRead::Leg& GroupRead::leg_of(NodeId node) {
+  const auto found = std::ranges::find(legs_, node, &Leg::node);
+  return found != legs_.end() ? *found : legs_.emplace_back(Leg{node});
+}
+
+// Whether `when` has come. If not, this read is advanced again by then.
+bool GroupRead::reached(Uptime when, Now now) {
+  if (now.steady >= when) return true;
+  due_ = std::min(due_, when);
+  return false;
+}
+
+// Does nothing if the same request was made too recently to repeat it.
+void GroupRead::ask(Leg& leg, bool provisional, bool notice_only, Now now) {
+  const bool repeated = leg.state != Leg::State::idle && leg.provisional == provisional &&
+                        leg.notice_only == notice_only;
+  if (repeated && (leg.state == Leg::State::replied || !reached(leg.repeat_at, now))) return;
+
+  leg.backoff = repeated ? std::min(2 * leg.backoff, backoff_max) : backoff_min;
+  // A read sent ahead of its instant expects no reply before then.
+  const Duration early = provisional ? std::clamp(at_ - now.wall, Duration{}, backoff_max) : 0s;
+  leg.repeat_at = now.steady + early + leg.backoff;
+  due_ = std::min(due_, leg.repeat_at);
+  leg.silent_since = repeated ? std::min(leg.silent_since, now.steady) : now.steady;
+  leg.state = Leg::State::asked;
+  leg.provisional = provisional;
+  leg.notice_only = notice_only;
+
+  Read read{.id = id_,
+            .query = notice_only ? Query(PictureQuery{at_}) : question_.query,
+            .wait = std::max(terms_.deadline, now.steady) - now.steady,
+            .provisional = provisional,
+            .notice_only = notice_only,
+            .repeated = repeated,
+            .groups_known = notice_only ? UINT32_MAX : question_.groups_known};
+  network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read))});
+}
+
+bool GroupRead::fast_path_failed(Now now) {
+  if (legs_.empty()) return false;
+  if (!unconfirmed_ && !link_.is_member(data_source_)) return true;
+  const bool blocked = std::ranges::any_of(
+      legs_, [this](const Leg& leg) { return leg.refusal && link_.is_member(leg.node); });
+  return blocked || reached(terms_.deadline, now) ||
+         (first_reply_ != never && reached(first_reply_ + straggle_max, now));
+}
+
+void GroupRead::advance_fast(Now now) {
+  ask(leg_of(data_source_), true, false, now);
+  for (const NodeId node : link_.replicas()) {
+    if (node != data_source_ && link_.is_member(node)) ask(leg_of(node), true, true, now);
+  }
+  due_ = std::min(due_, terms_.deadline);
+}
+
+void GroupRead::advance_plain(Now now) {
+  int promise = 0;
+  for (const NodeId node : link_.replicas()) {
+    Leg& leg = leg_of(node);
+    if (leg.state == Leg::State::idle || leg.provisional) continue;
+    ask(leg, false, false, now);
+    promise += promise_of(leg, now);
+  }
+  while (promise < promise_needed) {
+    Leg* next = best_unasked();
+    if (next == nullptr) break;
+    ask(*next, false, false, now);
+    promise += promise_of(*next, now);
+  }
+}
+
+void GroupRead::advance_each(const Nodes& nodes, Now now) {
+  for (const NodeId node : nodes) ask(leg_of(node), false, terms_.frontier_only, now);
+}
+
+// How much a replica that was asked for a final answer can be counted on.
+int GroupRead::promise_of(const Leg& leg, Now now) {
+  if (leg.refusal) return 0;
+  if (leg.state == Leg::State::parked) return promise_needed / 2;
+  if (leg.state == Leg::State::working) return promise_needed;
+  return leg.silent_since == never || reached(leg.silent_since + link_.hedge_delay(), now)
+             ? 0
+             : promise_needed;
+}
+
+// A replica that has just replied is known to be running. One that was asked and has not is the
+// likely straggler.
+GroupRead::Leg* GroupRead::best_unasked() {
+  const NodeId favourite = link_.favourite();
+  const auto merit = [&](const Leg& leg) {
+    return std::tuple(leg.state == Leg::State::replied, !leg.refusal, leg.silent_since == never,
+                      link_.is_member(leg.node), leg.node == favourite);
+  };
+  Leg* best = nullptr;
+  for (Leg& leg : legs_) {
+    if ((leg.state == Leg::State::idle || leg.provisional) &&
+        contains(link_.replicas(), leg.node) && (best == nullptr || merit(leg) > merit(*best))) {
+      best = &leg;
+    }
+  }
+  return best;
+}
+
+// One replica alone may be far behind, so a second gets a moment to speak.
+bool GroupRead::enough_frontiers(Now now) {
+  const auto replies = std::ranges::count(legs_, Leg::State::replied, &Leg::state);
+  return replies > 1 ||
+         (replies == 1 && (terms_.replica || reached(first_reply_ + last_word, now)));
+}
+
+bool GroupRead::hopeless(Now now) {
+  std::size_t asked = 0;
+  std::size_t refusals = 0;
+  std::size_t permanent = 0;
+  Uptime last_silence = long_ago;
+  for (const Leg& leg : legs_) {
+    if (leg.state == Leg::State::idle) continue;
+    ++asked;
+    if (leg.refusal) {
+      ++refusals;
+      permanent += is_permanent(leg.refusal->code) ? 1 : 0;
+    } else {
+      last_silence = std::max(last_silence, leg.silent_since);  // `never` if it is responsive.
+    }
+  }
+  const bool all_asked = terms_.replica || asked >= link_.roster().size();
+  if (all_asked && refusals > 0 && (2 * permanent > asked || reached(terms_.deadline, now))) {
+    if (refusals == asked) return true;
+    // Dead replicas say nothing against the others, which may only be slow.
+    const Duration word = 2 * refusals > asked ? last_word : last_word_of_two;
+    if (failure().code != ErrorCode::unavailable && last_silence != never &&
+        reached(last_silence + word, now)) {
+      return true;
+    }
+  }
+  // A replica's refusal leaves at the deadline, and needs time to get here.
+  return reached(std::max(terms_.deadline + last_word_of_two, last_progress_ + patience), now);
+}
+
+Error GroupRead::failure() const {
+  const auto refusal = [this](ErrorCode code) {
+    return std::ranges::find_if(
+        legs_, [code](const Leg& leg) { return leg.refusal && leg.refusal->code == code; });
+  };
+  const std::uint32_t group = raw(question_.group);
+  for (const ErrorCode code : {ErrorCode::expired, ErrorCode::lost}) {
+    if (const auto leg = refusal(code); leg != legs_.end()) {
+      return {code, fmt::format("group {}: {}", group, leg->refusal->message)};
+    }
+  }
+  if (refusal(ErrorCode::unstable) != legs_.end()) {
+    const Instant frontier = link_.frontier();
+    const std::chrono::duration<double, std::milli> gap = at_ - frontier;
+    if (frontier == beginning_of_time) {
+      return {ErrorCode::unstable, fmt::format("nothing is stable in group {}", group)};
+    }
+    if (frontier >= at_) {
+      return {ErrorCode::unstable, fmt::format("the replica asked in group {} is behind", group)};
+    }
+    return {ErrorCode::unstable,
+            fmt::format("the frontier of group {} is {:.3f} ms short of it", group, gap.count())};
+  }
+
+  std::string message = fmt::format("no replica of group {} could answer", group);
+  std::size_t damaged = 0;
+  for (const Leg& leg : legs_) {
+    if (leg.state == Leg::State::idle) continue;
+    message += fmt::format("; node {}: {}", raw(leg.node),
+                           leg.refusal ? leg.refusal->message : "it is silent");
+    damaged += leg.refusal && leg.refusal->code == ErrorCode::damaged ? 1 : 0;
+  }
+  if (damaged >= link_.replicas().size()) return {ErrorCode::lost, message};
+  const bool overloaded = refusal(ErrorCode::overloaded) != legs_.end();
+  return {overloaded ? ErrorCode::overloaded : ErrorCode::unavailable, message};
+}
+
+}  // namespace freezeframe

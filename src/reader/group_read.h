@@ -1,0 +1,83 @@
+// Gets one question answered by one group, whichever of its replicas are slow, behind or gone.
+//
+// A read of a live instant starts on the fast path. Each member is asked to reply with its row as
+// soon as it holds the instant, and one of them with the data too. That data is accepted once the
+// rows show that the term it was built in is stable at the instant (D4, D5).
+//
+// Every other read, and a fast one that is held up, takes the plain path. One replica is asked for
+// a final answer. If it has to wait, so does a second; and if it is silent, another is asked.
+#pragma once
+
+#include "reader/group_link.h"
+
+namespace freezeframe {
+
+class GroupRead {
+ public:
+  GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link, Network& network,
+            Now now);
+
+  // The link has already learned from the reply.
+  void on_reply(NodeId from, ReadReply&& reply, Now now);
+
+  // Returns whether this read was waiting for the node.
+  bool on_disconnect(NodeId node);
+
+  // Sends what is due. Call it at the start, after each event, and at `due`, until it gives the
+  // outcome.
+  std::optional<Result<Answer>> advance(Now now);
+  Uptime due() const { return due_; }
+
+ private:
+  // This read's dealings with one replica.
+  struct Leg {
+    enum class State : std::uint8_t { idle, asked, parked, working, replied, refused, cut_off };
+
+    NodeId node{};
+    State state = State::idle;
+    bool provisional = false;
+    bool notice_only = false;
+    Uptime silent_since = never;  // The first request that it has not replied to.
+    Uptime repeat_at = never;
+    Duration backoff{};
+    std::optional<Error> refusal;  // Stands until it replies otherwise.
+  };
+
+  struct Unconfirmed {
+    Term term;
+    Answer answer;
+  };
+
+  Leg& leg_of(NodeId node);
+  void ask(Leg& leg, bool provisional, bool notice_only, Now now);
+  bool reached(Uptime when, Now now);
+
+  bool fast_path_failed(Now now);
+  void advance_fast(Now now);
+  void advance_plain(Now now);
+  void advance_each(const Nodes& nodes, Now now);
+  int promise_of(const Leg& leg, Now now);
+  Leg* best_unasked();
+
+  bool enough_frontiers(Now now);
+  bool hopeless(Now now);
+  Error failure() const;
+
+  ReadId id_;
+  Question question_;
+  ReadTerms terms_;
+  Instant at_;
+  GroupLink& link_;
+  Network& network_;
+
+  bool fast_;
+  NodeId data_source_;  // On the fast path.
+  boost::container::small_vector<Leg, 4> legs_;
+  Uptime first_reply_ = never;
+  Uptime last_progress_;
+  Uptime due_ = never;
+  std::optional<Unconfirmed> unconfirmed_;
+  std::optional<Result<Answer>> outcome_;
+};
+
+}  // namespace freezeframe

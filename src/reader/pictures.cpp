@@ -1,0 +1,182 @@
+#include "reader/pictures.h"
+
+#include <atomic>
+
+#include "base/check.h"
+#include "base/fail.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe {
+namespace {
+
+// Tables kept for reuse, and tables being filled at once: 3 MB each for 40,000 sensors. When a
+// stall leaves more reads than that in flight, the rest keep their parts encoded until the end.
+constexpr std::size_t spare_frames_max = 16;
+constexpr std::size_t early_frames_max = 16;
+
+using ShapePtr = std::shared_ptr<const PictureShape>;
+
+Result<> decode_part(const Answer& answer, Records& records) {
+  const auto* picture = std::get_if<PictureAnswer>(&answer.content.body);
+  if (picture == nullptr || !decode_records(picture->records.span(), records)) {
+    return malformed(answer);
+  }
+  return {};
+}
+
+}  // namespace
+
+// The shape of the last full picture, and tables that are prepared for it.
+class Pictures::Frames : public std::enable_shared_from_this<Frames> {
+ public:
+  ShapePtr shape() {
+    const std::lock_guard lock(mutex_);
+    return shape_;
+  }
+
+  void set_shape(ShapePtr shape) {
+    const std::lock_guard lock(mutex_);
+    shape_ = std::move(shape);
+  }
+
+  std::shared_ptr<Records> borrow(const ShapePtr& shape) {
+    Frame frame = take_spare();
+    if (frame.shape != shape) shape->prepare(*frame.records);
+    const auto give_back = [owner = weak_from_this(), shape](Records* records) {
+      Frame returned{shape, std::unique_ptr<Records>(records)};
+      if (const auto frames = owner.lock()) frames->keep(returned);
+    };
+    return {frame.records.release(), give_back};
+  }
+
+  std::atomic<std::size_t> filling_early = 0;
+
+ private:
+  struct Frame {
+    ShapePtr shape;
+    std::unique_ptr<Records> records;
+  };
+
+  Frame take_spare() {
+    const std::lock_guard lock(mutex_);
+    if (spare_.empty()) return {nullptr, std::make_unique<Records>()};
+    Frame frame = std::move(spare_.back());
+    spare_.pop_back();
+    return frame;
+  }
+
+  void keep(Frame& frame) {
+    const std::lock_guard lock(mutex_);
+    if (spare_.size() < spare_frames_max) spare_.push_back(std::move(frame));
+  }
+
+  std::mutex mutex_;
+  ShapePtr shape_;
+  std::vector<Frame> spare_;
+};
+
+class Pictures::Assembly final : public Collector {
+ public:
+  Assembly(std::shared_ptr<Frames> frames, bool full, Done done, std::function<void()> gathered)
+      : frames_(std::move(frames)),
+        full_(full),
+        done_(std::move(done)),
+        gathered_(std::move(gathered)) {}
+
+  ~Assembly() override { frames_->filling_early -= early_ ? 1 : 0; }
+
+  void begin(const Parts& parts) override {
+    const ShapePtr last = full_ ? frames_->shape() : nullptr;
+    guess_ = last && last->parts() == parts.size() ? last : nullptr;
+    placed_.assign(parts.size(), 0);
+    picture_.reset();
+    first_part_ = std::make_unique<std::once_flag>();
+  }
+
+  Result<> take(std::size_t part, const Answer& answer) override {
+    if (!guess_) return {};
+    std::call_once(*first_part_, [this] {
+      if (!early_ && frames_->filling_early >= early_frames_max) return;
+      frames_->filling_early += std::exchange(early_, true) ? 0 : 1;
+      picture_ = frames_->borrow(guess_);
+    });
+    return picture_ ? place(part, answer) : Result<>();
+  }
+
+  void finish(Result<Parts> parts) override {
+    if (!parts) return done_(fail(std::move(parts.error())));
+    if (gathered_) gathered_();
+    done_(assemble(*parts));
+  }
+
+ private:
+  Result<> place(std::size_t part, const Answer& answer) {
+    thread_local Records decoded;
+    TRY(decode_part(answer, decoded));
+    if (guess_->fits(part, decoded)) {
+      guess_->place(part, decoded, *picture_);
+      placed_[part] = 1;
+    }
+    return {};
+  }
+
+  Result<std::shared_ptr<const Records>> assemble(const Parts& parts) {
+    if (guess_ && TRY(guessed_right(parts))) return std::move(picture_);
+    if (guess_) RARE_PATH("read: a picture of a new shape");
+
+    std::vector<Records> decoded(parts.size());
+    for (std::size_t part = 0; part < parts.size(); ++part) {
+      TRY(decode_part(parts[part].answer, decoded[part]));
+    }
+    const auto shape = std::make_shared<const PictureShape>(decoded);
+    picture_.reset();
+    if (full_) {
+      frames_->set_shape(shape);
+      picture_ = frames_->borrow(shape);
+    } else {
+      picture_ = std::make_shared<Records>();
+      shape->prepare(*picture_);
+    }
+    for (std::size_t part = 0; part < parts.size(); ++part) {
+      shape->place(part, decoded[part], *picture_);
+    }
+    return std::move(picture_);
+  }
+
+  Result<bool> guessed_right(const Parts& parts) {
+    if (!picture_) {
+      picture_ = frames_->borrow(guess_);
+      for (std::size_t part = 0; part < parts.size(); ++part) TRY(place(part, parts[part].answer));
+    }
+    if (std::ranges::count(placed_, 0) > 0) return false;
+    thread_local Records decoded;
+    for (std::size_t part = 0; part < parts.size(); ++part) {
+      if (!guess_->has_outdated(part)) continue;
+      TRY(decode_part(parts[part].answer, decoded));
+      if (!guess_->still_outdated(part, decoded, *picture_)) return false;
+    }
+    return true;
+  }
+
+  std::shared_ptr<Frames> frames_;
+  bool full_;  // Selections differ from read to read, so they have no shape to guess.
+  Done done_;
+  std::function<void()> gathered_;
+
+  ShapePtr guess_;
+  std::unique_ptr<std::once_flag> first_part_;
+  bool early_ = false;
+  std::shared_ptr<Records> picture_;
+  std::vector<std::uint8_t> placed_;  // Not bits, since parts arrive side by side.
+};
+
+Pictures::Pictures(Gatherer& gatherer) : gatherer_(gatherer), frames_(std::make_shared<Frames>()) {}
+
+void Pictures::read(PictureQuery query, const ReadTerms& terms, Done done,
+                    std::function<void()> gathered) {
+  auto assembly =
+      std::make_shared<Assembly>(frames_, !query.sensors, std::move(done), std::move(gathered));
+  gatherer_.gather(std::move(query), terms, std::move(assembly));
+}
+
+}  // namespace freezeframe

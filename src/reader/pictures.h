@@ -1,0 +1,28 @@
+// Reads pictures, and assembles each while its parts arrive.
+#pragma once
+
+#include "reader/gatherer.h"
+#include "reader/picture_shape.h"
+
+namespace freezeframe {
+
+// Any thread may call it. A picture may outlive it.
+class Pictures {
+ public:
+  using Done = std::function<void(Result<std::shared_ptr<const Records>>)>;
+
+  explicit Pictures(Gatherer& gatherer);
+
+  // `gathered`, if given, is called when the last part is in and only assembly remains.
+  void read(PictureQuery query, const ReadTerms& terms, Done done,
+            std::function<void()> gathered = {});
+
+ private:
+  class Frames;
+  class Assembly;
+
+  Gatherer& gatherer_;
+  std::shared_ptr<Frames> frames_;
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,101 @@
+#include "reader/placement.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+
+namespace freezeframe {
+namespace {
+
+// Parts are in the order of their groups.
+const Part* find_part(const Parts& parts, GroupId group) {
+  const auto group_of = [](const Part& part) { return part.question.group; };
+  const auto found = std::ranges::lower_bound(parts, group, {}, group_of);
+  return found != parts.end() && group_of(*found) == group ? &*found : nullptr;
+}
+
+bool asks_for(const Part* part, SensorId sensor) {
+  if (part == nullptr) return false;
+  const Selection* selection = selection_of(part->question.query);
+  return selection == nullptr || !*selection || std::ranges::binary_search(**selection, sensor);
+}
+
+}  // namespace
+
+void Placement::add_group(GroupId group, const Nodes& roster) {
+  if (std::exchange(rosters_[group], roster) != roster) ++version_;
+}
+
+void Placement::place(SensorId sensor, GroupId group) {
+  if (raw(sensor) >= groups_by_sensor_.size()) groups_by_sensor_.resize(raw(sensor) + 1UL);
+  Groups& groups = groups_by_sensor_[raw(sensor)];
+  if (std::ranges::find(groups, group) == groups.end()) groups.push_back(group);
+  rosters_.try_emplace(group);
+}
+
+void Placement::absorb(const Catalog& catalog, const Dataset& dataset) {
+  for (const Sensor& sensor : dataset.sensors) {
+    for (const GroupId group : sensor.former_groups) place(sensor.id, group);
+    place(sensor.id, sensor.group);
+  }
+  for (const GroupId id : dataset.groups) {
+    // A group that is still being formed could not answer. The anchor will tell when it counts.
+    const Group* group = catalog.find(id);
+    if (group != nullptr && (group->state == Group::State::ready || id == dataset.groups.front() ||
+                             rosters_.contains(id))) {
+      add_group(id, Nodes(group->roster.begin(), group->roster.end()));
+    }
+  }
+}
+
+const Placement::Groups* Placement::groups_of(SensorId sensor) const {
+  const bool placed =
+      raw(sensor) < groups_by_sensor_.size() && !groups_by_sensor_[raw(sensor)].empty();
+  return placed ? &groups_by_sensor_[raw(sensor)] : nullptr;
+}
+
+Result<Parts> Placement::plan(Query query) const {
+  Selection* selection = selection_of(query);
+  const Selection wanted = selection != nullptr ? std::exchange(*selection, {}) : Selection();
+
+  std::map<GroupId, std::vector<SensorId>> shares;
+  bool everywhere = !wanted;
+  for (const SensorId sensor : wanted ? std::span(*wanted) : std::span<const SensorId>()) {
+    if (const Groups* groups = groups_of(sensor)) {
+      for (const GroupId group : *groups) shares[group].push_back(sensor);
+    } else {
+      for (const auto& [group, roster] : rosters_) shares[group].push_back(sensor);
+      everywhere = true;
+    }
+  }
+
+  Parts parts;
+  parts.reserve(wanted ? shares.size() : rosters_.size());
+  for (const auto& [group, roster] : rosters_) {
+    if (wanted && !shares.contains(group)) continue;
+    if (roster.empty()) return fail(ErrorCode::not_found, "group {} is new", raw(group));
+    if (wanted) *selection = std::move(shares[group]);
+    parts.push_back({{group, roster, query, everywhere ? listed_by_anchor_ : UINT32_MAX}});
+  }
+  return parts;
+}
+
+bool Placement::confirm(const Parts& parts) {
+  bool whole = true;
+  for (const Part& part : parts) {
+    for (const GroupId group : part.answer.groups) {
+      rosters_.try_emplace(group);
+      whole = whole && find_part(parts, group) != nullptr;
+    }
+    listed_by_anchor_ = std::max<std::uint32_t>(listed_by_anchor_, part.answer.groups.size());
+    for (const MovedSensor& move : part.answer.content.moves) {
+      if (asks_for(find_part(parts, move.group), move.sensor)) continue;
+      whole = false;
+      rosters_.try_emplace(move.group);
+      if (groups_of(move.sensor) != nullptr) place(move.sensor, move.group);
+    }
+  }
+  return whole;
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,50 @@
+// Which groups a read must ask. It may be out of date, so every set of answers is checked against
+// it: the anchor lists any group that was added, and a group lists any sensor that left.
+#pragma once
+
+#include <map>
+
+#include "freezeframe/catalog.h"
+#include "reader/question.h"
+
+namespace freezeframe {
+
+// A question, and in time its answer.
+struct Part {
+  Question question;
+  Answer answer;
+};
+using Parts = std::vector<Part>;
+
+// It only ever grows: asking one group too many changes no answer.
+class Placement {
+ public:
+  // For a known group, this replaces the roster.
+  void add_group(GroupId group, const Nodes& roster);
+
+  // The sensor has, or may have, records in the group. One that was never placed may be anywhere.
+  void place(SensorId sensor, GroupId group);
+
+  void absorb(const Catalog& catalog, const Dataset& dataset);
+
+  // Rises whenever a roster changes.
+  std::uint64_t version() const { return version_; }
+
+  // The query's selection is sorted. Fails with `not_found` if a group's roster is not known.
+  Result<Parts> plan(Query query) const;
+
+  // Learns from the answers, and returns whether every group that matters was asked.
+  bool confirm(const Parts& parts);
+
+ private:
+  using Groups = boost::container::small_vector<GroupId, 2>;
+
+  const Groups* groups_of(SensorId sensor) const;
+
+  std::map<GroupId, Nodes> rosters_;  // Empty for a group that is known only by hearsay.
+  std::uint64_t version_ = 0;
+  std::uint32_t listed_by_anchor_ = 0;
+  std::vector<Groups> groups_by_sensor_;
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,43 @@
+// Copying consecutive rows into their place in a larger table, a column at a time.
+#pragma once
+
+#include <algorithm>
+
+#include "freezeframe/records.h"
+
+namespace freezeframe {
+
+// `count` rows, from `first` in their own table to `target` in the larger one.
+struct Run {
+  std::uint32_t first = 0;
+  std::uint32_t count = 0;
+  std::size_t target = 0;
+};
+
+inline ByteSpan values_of(const Records& records, const Run& run) {
+  const ByteSpan last = records.values_of(run.first + run.count - 1);
+  return {records.values.data() + records.offset[run.first], last.data() + last.size()};
+}
+
+// The columns that differ between one record of a sensor and the next, apart from the values.
+template <class Visit>
+void for_each_changing_column(Visit visit) {
+  visit(&Records::session);
+  visit(&Records::seq);
+  visit(&Records::stamp);
+  visit(&Records::logical);
+  visit(&Records::time);
+  visit(&Records::flags);
+}
+
+template <class T>
+void copy_run(const std::vector<T>& from, const Run& run, std::vector<T>& to) {
+  if (run.count == 1) {
+    to[run.target] =
+        from[run.first];  // Sensors that take turns must not cost a call for each cell.
+  } else {
+    std::copy_n(from.data() + run.first, run.count, to.data() + run.target);
+  }
+}
+
+}  // namespace freezeframe

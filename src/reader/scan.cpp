@@ -1,0 +1,255 @@
+#include "reader/scan.h"
+
+#include <numeric>
+
+#include "base/fail.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe {
+namespace {
+
+// Each group has one page being merged and up to two ahead. With 500,000 records in one page of
+// every group, at 76 bytes a Tidewater record, that is 115 MB.
+constexpr std::size_t pages_ahead = 2;
+constexpr std::size_t records_in_all_pages = 1 << 19;
+constexpr std::size_t page_records_min = 1 << 10;
+constexpr std::size_t page_records_most = 1 << 16;
+
+// A merged page fits the second-level cache.
+constexpr std::size_t merged_records_max = 1 << 12;
+constexpr std::size_t merged_values_max = 1 << 20;
+
+// What `collect` may hold: 1.3 GB of Tidewater's records.
+constexpr std::size_t collected_records_max = 1 << 24;
+constexpr std::size_t collected_values_max = 1 << 30;
+
+RangeQuery& range_of(Query& query) {
+  auto* late = std::get_if<LateQuery>(&query);
+  return late != nullptr ? late->range : std::get<RangeQuery>(query);
+}
+
+// The end of the rows from `first` on, before `last`, that come before `limit`. The first does.
+std::uint32_t run_end(const Records& records, std::uint32_t first, std::uint32_t last,
+                      const RangePosition& limit) {
+  std::uint32_t step = 1;
+  while (first + step < last && position_of(records, first + step) < limit) {
+    first += std::exchange(step, 2 * step);
+  }
+  for (last = std::min(last, first + step); first + 1 < last;) {
+    const std::uint32_t middle = std::midpoint(first, last);
+    (position_of(records, middle) < limit ? first : last) = middle;
+  }
+  return last;
+}
+
+}  // namespace
+
+std::shared_ptr<Scan> Scan::start(Gatherer& gatherer, Query query,
+                                  std::function<ReadTerms()> renew) {
+  const ReadTerms terms = renew();
+  auto scan = std::make_shared<Scan>(gatherer.courier(), std::move(renew));
+  // The first pages are small, since every one of them must come before any record is given.
+  range_of(query).records_max = 4 * page_records_min;
+  gatherer.gather(std::move(query), terms, scan);
+  return scan;
+}
+
+void Scan::begin(const Parts& parts) {
+  const std::lock_guard lock(mutex_);
+  feeds_.clear();
+  for (const Part& part : parts) {
+    feeds_.push_back({part.question});
+    range_of(feeds_.back().question.query).records_max =
+        std::clamp(records_in_all_pages / parts.size(), page_records_min, page_records_most);
+  }
+}
+
+Result<> Scan::take(std::size_t part, const Answer& answer) {
+  std::unique_lock lock(mutex_);
+  Feed& feed = feeds_[part];
+  const bool late = std::holds_alternative<LateQuery>(feed.question.query);
+  Page page;
+  if (!feed.spare.empty()) {
+    page = std::move(feed.spare.back());
+    feed.spare.pop_back();
+  }
+  lock.unlock();
+  const auto* range = std::get_if<RangeAnswer>(&answer.content.body);
+  if (range == nullptr || !decode_records(range->records.span(), page.records) ||
+      range->reasons.size() != (late ? page.records.size() : 0)) {
+    return malformed(answer);
+  }
+  page.reasons = range->reasons;
+  lock.lock();
+  if (!page.records.empty()) feed.ready.push_back(std::move(page));
+  range_of(feed.question.query).after = range->next;
+  feed.more = range->next.has_value();
+  feed.asking = false;
+  return {};
+}
+
+void Scan::finish(Result<Parts> parts) {
+  std::unique_lock lock(mutex_);
+  std::vector<Asker::Task> tasks;
+  if (parts) {
+    started_ = true;
+    for (std::size_t feed = 0; feed < feeds_.size(); ++feed) top_up(feed, tasks);
+  } else {
+    error_ = std::move(parts.error());
+  }
+  proceed(lock, std::move(tasks));
+}
+
+void Scan::on_page(std::size_t feed, const Result<Answer>& answer) {
+  const Result<> taken = answer ? take(feed, *answer) : fail(answer.error());
+  std::unique_lock lock(mutex_);
+  std::vector<Asker::Task> tasks;
+  if (taken) {
+    top_up(feed, tasks);
+  } else if (!error_) {
+    error_ = taken.error();
+  }
+  proceed(lock, std::move(tasks));
+}
+
+void Scan::top_up(std::size_t feed, std::vector<Asker::Task>& tasks) {
+  Feed& from = feeds_[feed];
+  if (error_ || !from.more || from.asking || from.ready.size() >= pages_ahead) return;
+  from.asking = true;
+  // A scan that nobody holds any more stops asking.
+  const auto done = [weak = weak_from_this(), feed](const Result<Answer>& answer) {
+    if (const auto scan = weak.lock()) scan->on_page(feed, answer);
+  };
+  tasks.push_back({from.question, renew_(), done});
+}
+
+void Scan::proceed(std::unique_lock<std::mutex>& lock, std::vector<Asker::Task> tasks) {
+  const std::function<void()> wake = std::exchange(wake_, {});
+  lock.unlock();
+  if (!tasks.empty()) courier_.dispatch(std::move(tasks));
+  if (wake) wake();
+}
+
+Result<Scan::Step> Scan::next(Page& out, std::function<void()> wake) {
+  if ((cursors_.empty() || !drained_.empty()) && !TRY(refill(wake))) return Step::waiting;
+  if (heads_.empty()) return Step::done;
+  merge(out);
+  return Step::page;
+}
+
+// Gives every drained cursor its next page. Returns false if one has not come yet.
+Result<bool> Scan::refill(std::function<void()>& wake) {
+  std::unique_lock lock(mutex_);
+  if (error_) return fail(*error_);
+  if (started_ && cursors_.empty()) {
+    cursors_.resize(feeds_.size());
+    drained_.resize(feeds_.size());
+    std::iota(drained_.begin(), drained_.end(), 0);
+  }
+  std::vector<Asker::Task> tasks;
+  std::erase_if(drained_, [&](std::uint32_t feed) {
+    if (feeds_[feed].ready.empty()) return !feeds_[feed].more;
+    open_page(feed);
+    top_up(feed, tasks);
+    return true;
+  });
+  const bool ready = started_ && drained_.empty();
+  if (!ready) wake_ = std::move(wake);
+  Courier& courier = courier_;  // Once unlocked, `wake` may run and finish the scan.
+  lock.unlock();
+  if (!tasks.empty()) courier.dispatch(std::move(tasks));
+  return ready;
+}
+
+void Scan::open_page(std::uint32_t feed) {
+  Cursor& cursor = cursors_[feed];
+  Feed& from = feeds_[feed];
+  from.spare.push_back(std::exchange(cursor.page, std::move(from.ready.front())));
+  from.ready.pop_front();
+  cursor.row = 0;
+  cursor.layouts.clear();
+  for (const Layout& layout : cursor.page.records.layouts) {
+    cursor.layouts.push_back(layouts_.intern(layout));
+  }
+  heads_.push_back({position_of(cursor.page.records, 0), feed});
+  std::push_heap(heads_.begin(), heads_.end());
+}
+
+// Merges until `out` is full, or some group's page is used up.
+void Scan::merge(Page& out) {
+  runs_.clear();
+  std::size_t rows = 0;
+  std::size_t bytes = 0;
+  while (drained_.empty() && rows < merged_records_max && bytes < merged_values_max) {
+    std::pop_heap(heads_.begin(), heads_.end());
+    Head& head = heads_.back();
+    Cursor& cursor = cursors_[head.feed];
+    const Records& records = cursor.page.records;
+    auto end = static_cast<std::uint32_t>(records.size());
+    if (heads_.size() > 1) end = run_end(records, cursor.row, end, heads_.front().position);
+
+    const Run run{cursor.row, end - cursor.row, rows};
+    runs_.emplace_back(head.feed, run);
+    rows += run.count;
+    bytes += values_of(records, run).size();
+    cursor.row = end;
+    if (end < records.size()) {
+      head.position = position_of(records, end);
+      std::push_heap(heads_.begin(), heads_.end());
+    } else {
+      drained_.push_back(head.feed);
+      heads_.pop_back();
+    }
+  }
+  copy_runs(out, rows, bytes);
+}
+
+void Scan::copy_runs(Page& out, std::size_t rows, std::size_t bytes) const {
+  Records& to = out.records;
+  const auto copy_column = [&](auto column) {
+    (to.*column).resize(rows);
+    for (const auto& [feed, run] : runs_)
+      copy_run(cursors_[feed].page.records.*column, run, to.*column);
+  };
+  copy_column(&Records::sensor);
+  for_each_changing_column(copy_column);
+  to.layouts = layouts_.layouts;
+  to.layout.resize(rows);
+  to.offset.resize(rows);
+  to.values.resize(bytes);
+  out.reasons.clear();
+  std::size_t written = 0;
+  for (const auto& [feed, run] : runs_) {
+    const Cursor& cursor = cursors_[feed];
+    const Records& from = cursor.page.records;
+    const std::size_t shift = written - from.offset[run.first];
+    for (std::size_t i = 0; i < run.count; ++i) {
+      to.layout[run.target + i] = cursor.layouts[from.layout[run.first + i]];
+      to.offset[run.target + i] = from.offset[run.first + i] + shift;
+    }
+    const ByteSpan values = values_of(from, run);
+    std::ranges::copy(values, to.values.data() + written);
+    written += values.size();
+    if (!cursor.page.reasons.empty()) {
+      const auto first = cursor.page.reasons.begin() + run.first;
+      out.reasons.insert(out.reasons.end(), first, first + run.count);
+    }
+  }
+}
+
+void Scan::collect(std::function<void(Result<Records>)> done) {
+  for (;;) {
+    const Result<Step> step =
+        next(collected_page_, [scan = shared_from_this(), done] { scan->collect(done); });
+    if (!step) return done(fail(step.error()));
+    if (*step == Step::waiting) return;
+    if (*step == Step::done) return done(std::move(collected_));
+    collected_.append(collected_page_.records, 0, collected_page_.records.size());
+    if (collected_.size() > collected_records_max ||
+        collected_.values.size() > collected_values_max) {
+      return done(fail(ErrorCode::usage, "the range is too large to hold at once: stream it"));
+    }
+  }
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,89 @@
+// Streams a range, or the late log: fetches each group's pages a little ahead, and merges them.
+// A group is asked for more only as its pages are used, so a slow consumer costs nobody memory.
+#pragma once
+
+#include <deque>
+
+#include "reader/gatherer.h"
+#include "reader/run.h"
+
+namespace freezeframe {
+
+class Scan final : public Collector, public std::enable_shared_from_this<Scan> {
+ public:
+  struct Page {
+    Records records;
+    std::vector<Verdict> reasons;  // In the late log, one for each record.
+  };
+
+  enum class Step { page, waiting, done };
+
+  // `query` is a RangeQuery or a LateQuery. `renew` gives the terms of each request.
+  static std::shared_ptr<Scan> start(Gatherer& gatherer, Query query,
+                                     std::function<ReadTerms()> renew);
+
+  // Never blocks, and takes one caller at a time. On `page`, `out` has the next records. On
+  // `waiting`, `wake` is called once, from any thread, when it is worth calling again.
+  Result<Step> next(Page& out, std::function<void()> wake);
+
+  // Takes all of a scan, and gives it to `done` as one table.
+  void collect(std::function<void(Result<Records>)> done);
+
+  Scan(Courier& courier, std::function<ReadTerms()> renew)
+      : courier_(courier), renew_(std::move(renew)) {}
+
+ private:
+  // One group's pages. Once the scan has started, `mutex_` guards them.
+  struct Feed {
+    Question question;  // For its next page.
+    bool more = true;
+    bool asking = false;
+    std::deque<Page> ready;
+    std::vector<Page> spare;
+  };
+
+  // The consumer's place in one group's records.
+  struct Cursor {
+    Page page;
+    std::uint32_t row = 0;
+    std::vector<std::uint32_t> layouts;  // From the page's indexes to those of `layouts_`.
+  };
+
+  struct Head {
+    RangePosition position;
+    std::uint32_t feed = 0;
+    bool operator<(const Head& other) const { return other.position < position; }
+  };
+
+  void begin(const Parts& parts) override;
+  Result<> take(std::size_t part, const Answer& answer) override;
+  void finish(Result<Parts> parts) override;
+
+  void on_page(std::size_t feed, const Result<Answer>& answer);
+  void top_up(std::size_t feed, std::vector<Asker::Task>& tasks);
+  void proceed(std::unique_lock<std::mutex>& lock, std::vector<Asker::Task> tasks);
+  Result<bool> refill(std::function<void()>& wake);
+  void open_page(std::uint32_t feed);
+  void merge(Page& out);
+  void copy_runs(Page& out, std::size_t rows, std::size_t bytes) const;
+
+  Courier& courier_;
+  std::function<ReadTerms()> renew_;
+
+  std::mutex mutex_;
+  std::vector<Feed> feeds_;
+  bool started_ = false;
+  std::optional<Error> error_;
+  std::function<void()> wake_;
+
+  // The consumer's own.
+  std::vector<Cursor> cursors_;
+  std::vector<std::uint32_t> drained_;  // Feeds whose next page the merge cannot do without.
+  std::vector<Head> heads_;             // A heap, least position first.
+  std::vector<std::pair<std::uint32_t, Run>> runs_;
+  Records layouts_;  // Only its layouts.
+  Page collected_page_;
+  Records collected_;
+};
+
+}  // namespace freezeframe
