@@ -1,0 +1,218 @@
+#include "node/hosted_group.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/fail.h"
+#include "base/overloaded.h"
+#include "directory/directory_service.h"
+#include "node/key_service.h"
+#include "node/read_service.h"
+
+namespace freezeframe {
+namespace {
+
+// A replica that comes back costs its group a term, so a disk that keeps failing is left to rest.
+constexpr Duration probe_every = 250ms;
+constexpr std::size_t probe_bytes = 64 << 10;
+
+Result<> try_writing(Disk& disk, const std::string& path) {
+  const std::shared_ptr<File> file = TRY(disk.create(path));
+  Result<> written = file->write(0, Bytes(probe_bytes));
+  if (written) written = file->sync();
+  TRY(disk.remove(path));
+  return written;
+}
+
+Result<> wipe(Disk& disk, const std::string& folder) {
+  const std::vector<std::string> names = TRY(disk.list(folder));
+  for (const std::string& name : names) TRY(disk.remove(fmt::format("{}/{}", folder, name)));
+  return disk.sync_folder(folder);
+}
+
+}  // namespace
+
+std::string folder_of(GroupId group) {
+  return group == directory_group ? "directory" : fmt::format("group-{}", raw(group));
+}
+
+void refuse_if_read(const Node::Host& host, Peer from, const Message& message,
+                    const ReplicaStatus& status) {
+  const auto* body = std::get_if<ReadMessage>(&message.body);
+  const auto* read = body != nullptr ? std::get_if<Read>(body) : nullptr;
+  if (read == nullptr) return;
+  const std::string why =
+      status.trouble.empty() ? "it has no replica of that group" : status.trouble;
+  ReadReply reply{.id = read->id, .outcome = ReadReply::Outcome::refused};
+  reply.error = {ErrorCode::unavailable, fmt::format("node {}: {}", raw(host.id), why)};
+  if (status.config) {
+    reply.term = status.config->term;
+    reply.roster = status.config->roster;
+  }
+  host.network.send(from, {message.group, std::move(reply)});
+}
+
+// In order of dependence, so that each is destroyed before what it uses.
+struct HostedGroup::Parts {
+  Parts(Node::Host& host, GroupId group, std::unique_ptr<History> opened, Now now)
+      : history(std::move(opened)),
+        replica(host.id, group, host.network, *history, host.random(), now),
+        reads({host.id, group, host.network, replica, *history, host.random()}),
+        keys({host.id, group, host.network, replica, *history, host.random()}) {
+    if (group == directory_group)
+      directory.emplace(host.id, host.network, replica, *history, host.random());
+  }
+
+  std::unique_ptr<History> history;
+  protocol::Replica replica;
+  ReadService reads;
+  KeyService keys;
+  std::optional<DirectoryService> directory;
+};
+
+HostedGroup::HostedGroup(Node::Host& host, GroupId group, Now now) : host_(host), group_(group) {
+  open(now);
+}
+
+HostedGroup::~HostedGroup() = default;
+
+protocol::Replica* HostedGroup::replica() { return parts_ ? &parts_->replica : nullptr; }
+History* HostedGroup::history() { return parts_ ? parts_->history.get() : nullptr; }
+
+void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
+  if (parts_) parts_->replica.on_message(from, std::move(message), now);
+}
+
+void HostedGroup::overhear(NodeId from, GroupId group, const GroupMessage& message, Now now) {
+  if (parts_ && parts_->directory) parts_->directory->on_group_message(from, group, message, now);
+}
+
+void HostedGroup::on_message(Peer from, Message&& message, Now now) {
+  if (!parts_ || (parts_->replica.state().committed && !parts_->replica.state().in_roster())) {
+    refuse_if_read(host_, from, message, status(now));
+    if (!parts_ || std::holds_alternative<ReadMessage>(message.body)) return;
+  }
+  std::visit(
+      Overloaded{
+          [&](ReadMessage& body) { parts_->reads.on_message(from, std::move(body), now); },
+          [&](KeyMessage& body) { parts_->keys.on_message(from, std::move(body), now); },
+          [&](CopyMessage& body) { parts_->history->on_message(from, std::move(body), now); },
+          [&](DirectoryMessage& body) {
+            if (parts_->directory) parts_->directory->on_message(from, std::move(body), now);
+          },
+          [&](GroupMessage& body) { on_group_message(from, std::move(body), now); },
+      },
+      message.body);
+}
+
+void HostedGroup::on_disconnect(Peer peer, Now now) {
+  if (!parts_) return;
+  parts_->replica.on_disconnect(peer);
+  parts_->reads.on_disconnect(peer, now);
+  parts_->keys.on_disconnect(peer, now);
+  if (parts_->directory) parts_->directory->on_disconnect(peer, now);
+}
+
+Uptime HostedGroup::on_turn(Now now) {
+  if (phase_ == Phase::running && parts_->replica.retired()) {
+    retired_by_ = parts_->replica.state().committed;
+    close();
+  }
+  if (phase_ == Phase::failed && failure_.code != ErrorCode::no_space) parts_.reset();
+  if (phase_ == Phase::failed && now.steady >= probe_at_) probe(now);
+  if (phase_ == Phase::writable) close();
+  if (phase_ == Phase::closed) open(now);
+  return std::min(parts_ ? run_parts(now) : never, phase_ == Phase::failed ? probe_at_ : never);
+}
+
+Uptime HostedGroup::run_parts(Now now) {
+  parts_->replica.advance(now);
+  return std::min({
+      parts_->reads.on_turn(now),
+      parts_->keys.on_turn(now),
+      parts_->directory ? parts_->directory->on_turn(now) : never,
+      parts_->replica.on_turn(now),
+      parts_->history->on_turn(now),
+  });
+}
+
+void HostedGroup::on_failed(const Error& error) {
+  RARE_PATH("node: store failed");
+  phase_ = Phase::failed;
+  failure_ = error;
+  if (parts_) parts_->replica.stop(error);
+}
+
+void HostedGroup::probe(Now now) {
+  phase_ = Phase::probing;
+  probe_at_ = now.steady + probe_every;
+  const auto result = std::make_shared<Result<>>();
+  after(
+      Lane::upkeep,
+      [&disk = host_.disk, path = folder_of(group_) + ".probe", result] {
+        *result = try_writing(disk, path);
+      },
+      [this, result] { phase_ = *result ? Phase::writable : Phase::failed; });
+}
+
+// Lanes run their jobs in order, so an empty job behind each shows when the store's are over.
+void HostedGroup::close() {
+  parts_.reset();
+  phase_ = Phase::closing;
+  constexpr std::array lanes{Lane::log, Lane::archive, Lane::query, Lane::upkeep};
+  const auto busy = std::make_shared<std::size_t>(lanes.size());
+  const auto finish = [this] {
+    if (!retired_by_) {
+      phase_ = Phase::closed;
+      return;
+    }
+    // What a failed wipe leaves behind is an old or damaged disk, which is retired again.
+    after(
+        Lane::upkeep,
+        [&disk = host_.disk, folder = folder_of(group_)] { std::ignore = wipe(disk, folder); },
+        [this] { phase_ = Phase::closed; });
+  };
+  for (const Lane lane : lanes) {
+    after(
+        lane, [] {},
+        [busy, finish] {
+          if (--*busy == 0) finish();
+        });
+  }
+}
+
+void HostedGroup::open(Now now) {
+  Result<std::unique_ptr<History>> history = History::open(
+      host_.disk, host_.workers, host_.network, group_, folder_of(group_), *this, host_.shape);
+  if (!history) {
+    on_failed(history.error());
+    probe_at_ = now.steady + probe_every;
+    return;
+  }
+  parts_ = std::make_unique<Parts>(host_, group_, std::move(*history), now);
+  phase_ = Phase::running;
+  // A retired replica stays on, empty, to tell stray writers and readers where the group went.
+  if (retired_by_) parts_->replica.learn(*std::exchange(retired_by_, std::nullopt), now);
+}
+
+void HostedGroup::after(Lane lane, std::function<void()> job, std::function<void()> done) {
+  host_.workers.run(lane, std::move(job), [alive = std::weak_ptr(alive_), done = std::move(done)] {
+    if (!alive.expired()) done();
+  });
+}
+
+ReplicaStatus HostedGroup::status(Now now) const {
+  if (!parts_) {
+    if (retired_by_) return {.role = ReplicaStatus::Role::retired, .config = retired_by_};
+    return {.role = ReplicaStatus::Role::failed, .clock = now.wall, .trouble = failure_.message};
+  }
+  ReplicaStatus status = parts_->replica.status(now);
+  History::Usage usage = parts_->history->usage();
+  status.stored_bytes = usage.stored_bytes;
+  status.free_bytes = usage.free_bytes;
+  status.written_bytes = usage.written_bytes;
+  if (status.trouble.empty()) status.trouble = std::move(usage.trouble);
+  return status;
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,96 @@
+#include "node/node.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/fail.h"
+#include "node/hosted_group.h"
+
+namespace freezeframe {
+namespace {
+
+// Each costs some memory and a few files even when idle. Past this, a Create goes unanswered.
+constexpr std::size_t groups_max = 1024;
+
+template <class... Kinds>
+bool is_one_of(const GroupMessage& message) {
+  return (std::holds_alternative<Kinds>(message) || ...);
+}
+
+std::optional<GroupId> group_in(const std::string& folder) {
+  if (folder == folder_of(directory_group)) return directory_group;
+  std::uint32_t number = 0;
+  std::from_chars(folder.data() + folder.find('-') + 1, folder.data() + folder.size(), number);
+  return folder == folder_of(GroupId{number}) ? std::optional(GroupId{number}) : std::nullopt;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk, Workers& workers,
+                                         std::uint64_t seed, Now now, const HistoryShape& shape) {
+  auto node =
+      std::make_unique<Node>(Host{id, network, disk, workers, shape, std::mt19937_64(seed)});
+  const std::vector<std::string> folders = TRY(disk.list(""));
+  for (const std::string& folder : folders) {
+    if (const std::optional<GroupId> group = group_in(folder)) node->host(*group, now);
+  }
+  return node;
+}
+
+Node::Node(Host host) : host_(host) {}
+Node::~Node() = default;
+
+void Node::host(GroupId group, Now now) {
+  if (groups_.contains(group) || groups_.size() >= groups_max) return;
+  groups_.emplace(group, std::make_unique<HostedGroup>(host_, group, now));
+}
+
+HostedGroup* Node::find(GroupId group) {
+  const auto found = groups_.find(group);
+  return found != groups_.end() ? found->second.get() : nullptr;
+}
+
+void Node::on_message(Peer from, Message&& message, Now now) {
+  if (auto* body = std::get_if<GroupMessage>(&message.body)) {
+    on_group_message(from, message.group, std::move(*body), now);
+  } else if (HostedGroup* group = find(message.group)) {
+    group->on_message(from, std::move(message), now);
+  } else {
+    refuse_if_read(host_, from, message, ReplicaStatus{});
+  }
+}
+
+void Node::on_group_message(Peer from, GroupId group, GroupMessage&& message, Now now) {
+  // A node that has lost its disk, or is a newcomer, learns of its groups from their Hellos.
+  if (is_one_of<Create>(message) || (is_node(from) && is_one_of<Hello>(message))) host(group, now);
+
+  if (is_node(from) && (group == directory_group || is_one_of<ReplicaStatus>(message))) {
+    if (HostedGroup* directory = find(directory_group)) {
+      directory->overhear(node_of(from), group, message, now);
+    }
+  }
+  const bool wants_status = is_one_of<Create, Amend, AskStatus>(message);
+  HostedGroup* hosted = find(group);
+  if (hosted != nullptr) hosted->on_group_message(from, std::move(message), now);
+  if (wants_status) {
+    host_.network.send(from, {group, hosted != nullptr ? hosted->status(now) : ReplicaStatus{}});
+  }
+}
+
+void Node::on_disconnect(Peer peer, Now now) {
+  for (const auto& [id, group] : groups_) group->on_disconnect(peer, now);
+}
+
+Uptime Node::on_turn(Now now) {
+  Uptime next = never;
+  for (const auto& [id, group] : groups_) next = std::min(next, group->on_turn(now));
+  return next;
+}
+
+std::map<GroupId, ReplicaStatus> Node::status(Now now) const {
+  std::map<GroupId, ReplicaStatus> statuses;
+  for (const auto& [id, group] : groups_) statuses[id] = group->status(now);
+  return statuses;
+}
+
+}  // namespace freezeframe
