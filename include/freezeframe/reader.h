@@ -17,8 +17,8 @@
 namespace freezeframe {
 
 struct ReadOptions {
-  // Sensors by id, in any order; or else by name and tag. With neither, all of them. A read of
-  // some sensors waits only for their groups.
+  // Sensors by id, in any order; or else by name and tag, as the catalogue stands when the read
+  // begins. With neither, all of them. A read of some sensors waits only for their groups.
   std::optional<std::vector<SensorId>> sensors;
   SensorFilter filter;
 
@@ -140,7 +140,10 @@ class Reader {
   // The dataset's catalogue as last fetched. Never blocks.
   std::shared_ptr<const Dataset> dataset() const;
 
-  // The same, but fetched again if it does not have this sensor. Ids have no gaps, so ask for the
+  // The same, but fetched again first, if the directory answers promptly.
+  std::shared_ptr<const Dataset> fetch_dataset();
+
+  // The same, but fetched again only if it does not have this sensor. Ids have no gaps, so ask for the
   // greatest.
   Result<std::shared_ptr<const Dataset>> dataset_with(SensorId sensor);
 

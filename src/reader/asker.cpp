@@ -3,7 +3,7 @@
 #include "base/fail.h"
 #include "wire/message.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 void Asker::abandon(const Error& error) {
   while (!reads_.empty() || !waiting_.empty()) {
@@ -71,4 +71,4 @@ Asker::Reads::iterator Asker::advance(Reads::iterator running, Now now) {
   return std::next(running);
 }
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

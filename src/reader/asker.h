@@ -7,7 +7,7 @@
 
 #include "reader/group_read.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 class Asker final : public Machine {
  public:
@@ -53,4 +53,4 @@ class Asker final : public Machine {
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
 };
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

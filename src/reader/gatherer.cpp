@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "base/fail.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 namespace {
 
 // Each attempt learns of at least one more group, or one more move of a sensor.
@@ -109,4 +109,4 @@ tl::unexpected<Error> malformed(const Answer& answer) {
   return fail(ErrorCode::failed, "node {} sent a malformed answer", raw(answer.from));
 }
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

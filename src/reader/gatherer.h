@@ -6,7 +6,7 @@
 #include "reader/asker.h"
 #include "reader/placement.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 // How a reader reaches its Askers and the catalogue.
 class Courier {
@@ -77,4 +77,4 @@ class Gatherer {
 // The error for an answer of the wrong kind or shape, which only a faulty node could send.
 tl::unexpected<Error> malformed(const Answer& answer);
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

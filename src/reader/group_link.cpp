@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace freezeframe {
+namespace freezeframe::reads {
 namespace {
 
 constexpr Duration hedge_delay_min = 1500us;
@@ -57,4 +57,4 @@ void GroupLink::note_round_trip(Duration taken) {
   round_trip_ += (std::min(taken, 2 * hedge_delay()) - round_trip_) / 8;
 }
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

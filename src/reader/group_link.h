@@ -4,7 +4,7 @@
 #include "reader/question.h"
 #include "stream/row_table.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 class GroupLink {
  public:
@@ -47,4 +47,4 @@ class GroupLink {
   Duration round_trip_{};
 };
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

@@ -6,7 +6,7 @@
 #include "base/fail.h"
 #include "wire/message.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 namespace {
 
 using Outcome = ReadReply::Outcome;
@@ -299,4 +299,4 @@ Error GroupRead::failure() const {
   return {overloaded ? ErrorCode::overloaded : ErrorCode::unavailable, message};
 }
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

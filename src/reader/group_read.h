@@ -10,7 +10,7 @@
 
 #include "reader/group_link.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 class GroupRead {
  public:
@@ -80,4 +80,4 @@ class GroupRead {
   std::optional<Result<Answer>> outcome_;
 };
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-namespace freezeframe {
+namespace freezeframe::reads {
 namespace {
 
 struct Source {
@@ -92,4 +92,4 @@ bool PictureShape::still_outdated(std::size_t part, const Records& records,
   });
 }
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

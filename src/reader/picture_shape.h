@@ -6,7 +6,7 @@
 
 #include "reader/run.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 class PictureShape {
  public:
@@ -43,4 +43,4 @@ class PictureShape {
   std::size_t value_bytes_ = 0;
 };
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

@@ -6,7 +6,7 @@
 #include "base/fail.h"
 #include "wire/records_encoding.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 namespace {
 
 // Tables kept for reuse, and tables being filled at once: 3 MB each for 40,000 sensors. When a
@@ -179,4 +179,4 @@ void Pictures::read(PictureQuery query, const ReadTerms& terms, Done done,
   gatherer_.gather(std::move(query), terms, std::move(assembly));
 }
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

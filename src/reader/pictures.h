@@ -4,7 +4,7 @@
 #include "reader/gatherer.h"
 #include "reader/picture_shape.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 // Any thread may call it. A picture may outlive it.
 class Pictures {
@@ -25,4 +25,4 @@ class Pictures {
   std::shared_ptr<Frames> frames_;
 };
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

@@ -4,7 +4,7 @@
 
 #include "base/fail.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 namespace {
 
 // Parts are in the order of their groups.
@@ -98,4 +98,4 @@ bool Placement::confirm(const Parts& parts) {
   return whole;
 }
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

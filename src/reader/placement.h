@@ -7,7 +7,7 @@
 #include "freezeframe/catalog.h"
 #include "reader/question.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 // A question, and in time its answer.
 struct Part {
@@ -47,4 +47,4 @@ class Placement {
   std::vector<Groups> groups_by_sensor_;
 };
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

@@ -4,7 +4,7 @@
 #include "base/host.h"
 #include "wire/read_messages.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 // What a caller asks of a read, whatever its query.
 struct ReadTerms {
@@ -28,4 +28,4 @@ struct Answer {
   std::vector<GroupId> groups;  // As in a ReadReply.
 };
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

@@ -14,7 +14,7 @@
 #include "reader/scan.h"
 #include "reader/totals.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 class ReaderCore final : public Machine, private Courier {
  public:
@@ -59,4 +59,4 @@ class ReaderCore final : public Machine, private Courier {
   Pictures pictures_{gatherer_};
 };
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

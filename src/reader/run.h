@@ -5,7 +5,7 @@
 
 #include "freezeframe/records.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 // `count` rows, from `first` in their own table to `target` in the larger one.
 struct Run {
@@ -40,4 +40,4 @@ void copy_run(const std::vector<T>& from, const Run& run, std::vector<T>& to) {
   }
 }
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

@@ -5,7 +5,7 @@
 #include "base/fail.h"
 #include "wire/records_encoding.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 namespace {
 
 // Each group has one page being merged and up to two ahead. With 500,000 records in one page of
@@ -252,4 +252,4 @@ void Scan::collect(std::function<void(Result<Records>)> done) {
   }
 }
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

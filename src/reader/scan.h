@@ -7,7 +7,7 @@
 #include "reader/gatherer.h"
 #include "reader/run.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 class Scan final : public Collector, public std::enable_shared_from_this<Scan> {
  public:
@@ -86,4 +86,4 @@ class Scan final : public Collector, public std::enable_shared_from_this<Scan> {
   Records collected_;
 };
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

@@ -3,7 +3,7 @@
 #include "base/fail.h"
 #include "reader/gatherer.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 Digest digest_of(const DigestSum& sum) {
   return {sum.records, fmt::format("{:016x}{:016x}", sum.high, sum.low)};
@@ -33,4 +33,4 @@ Result<Instant> least_frontier(const Parts& parts) {
   return least;
 }
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

@@ -4,7 +4,7 @@
 #include "freezeframe/reader.h"
 #include "reader/placement.h"
 
-namespace freezeframe {
+namespace freezeframe::reads {
 
 Digest digest_of(const DigestSum& sum);
 
@@ -14,4 +14,4 @@ Result<ReplicaDigest> add_digests(const Parts& parts);
 // From the answers to a read whose terms were `frontier_only`.
 Result<Instant> least_frontier(const Parts& parts);
 
-}  // namespace freezeframe
+}  // namespace freezeframe::reads

@@ -1,0 +1,36 @@
+#include "reading.h"
+
+namespace freezeframe {
+namespace {
+
+Result<> print_rejected(Reading& reading, bool every_reason) {
+  std::vector<Instant> span = TRY(reading.open());
+  if (span.empty()) span = {beginning_of_time, end_of_time - Duration(1)};
+  StreamOutput output(reading, RecordPrinter::Kind::rejected);
+  const auto print = [&](const Records& records, std::span<const Verdict> reasons) {
+    if (every_reason) return output.add(records, reasons);
+    std::vector<std::uint32_t> rows;
+    for (std::uint32_t row = 0; row < records.size(); ++row) {
+      if (reasons[row] == Verdict::late) rows.push_back(row);
+    }
+    Records late;
+    late.append(records, rows);
+    return output.add(late, std::vector(rows.size(), Verdict::late));
+  };
+  TRY(reading.reader().rejected(span[0], span[1], reading.options(), print));
+  return output.finish();
+}
+
+Action define(CLI::App& app) {
+  const auto reading = Reading::define(app);
+  CLI::Option* from = reading->add_instant(app, "T0", "The start, which is left out [all time]");
+  from->needs(reading->add_instant(app, "T1", "The end, which is included"));
+  const CLI::Option* all = app.add_flag("--all")->description("Also records rejected for any other reason");
+  return [reading, all] { return print_rejected(*reading, !all->empty()); };
+}
+
+const Command command(Section::read, "late", "List the records that were rejected as late",
+                      "freezeframe late now-1h now", define);
+
+}  // namespace
+}  // namespace freezeframe

@@ -1,0 +1,162 @@
+#include "reading.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "base/bytes.h"
+#include "runtime/clock.h"
+#include "text/time_text.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe {
+namespace {
+
+constexpr std::size_t raw_table_records = 1 << 12;
+constexpr std::size_t raw_table_values = 4 << 20;
+
+template <class T>
+Result<T> as_usage(Result<T> parsed) {
+  if (!parsed) parsed.error().code = ErrorCode::usage;
+  return parsed;
+}
+
+}  // namespace
+
+std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
+  auto reading = std::make_shared<Reading>();
+  add_cluster_option(app, reading->cluster_);
+  add_dataset_option(app, reading->dataset_);
+  std::vector<std::string> formats{"table", "csv", "json"};
+  if (scope == Scope::records) {
+    formats.emplace_back("raw");
+    app.add_option("--sensors", reading->options_.filter.globs,
+                   "Only sensors whose name matches; may be repeated")
+        ->type_name("GLOB")
+        ->allow_extra_args(false);
+    app.add_option("--tag", reading->tags_, "Only sensors that have this tag; may be repeated")
+        ->type_name("KEY=VALUE")
+        ->allow_extra_args(false);
+  }
+  app.add_option("--wait", reading->wait_, "How long to wait for stability; 0 refuses at once")
+      ->type_name("DURATION")
+      ->capture_default_str();
+  if (scope != Scope::every_replica) {
+    app.add_option("--replica", reading->options_.replica,
+                   "Ask only this roster position of each group")
+        ->type_name("POSITION")
+        ->check(CLI::IsMember({0, 1, 2}));
+  }
+  app.add_option("--tz", reading->zone_, "The zone of a time that names none [the local zone]")
+      ->type_name("ZONE");
+  app.add_option("--format", reading->format_, "How to print the answer")
+      ->type_name("FORMAT")
+      ->check(CLI::IsMember(formats))
+      ->capture_default_str();
+  app.add_flag("--json", reading->json_, "The same as --format json");
+  return reading;
+}
+
+CLI::Option* Reading::add_instant(CLI::App& app, const std::string& name,
+                                  const std::string& meaning) {
+  CLI::Option* option = app.add_option(name)->description(meaning)->type_name("INSTANT");
+  instants_.push_back(option);
+  return option;
+}
+
+Result<> Reading::parse_options() {
+  if (json_ && format_ != "table" && format_ != "json") {
+    return fail(ErrorCode::usage, "--json and --format {} exclude each other", format_);
+  }
+  if (json_) format_ = "json";
+  options_.wait = TRY(as_usage(parse_duration(wait_)));
+  if (options_.wait < Duration{}) return fail(ErrorCode::usage, "--wait cannot be negative");
+  for (const std::string& tag : tags_) {
+    const std::size_t equals = tag.find('=');
+    if (equals == std::string::npos) return fail(ErrorCode::usage, "--tag {} is not KEY=VALUE", tag);
+    options_.filter.tags.push_back({tag.substr(0, equals), tag.substr(equals + 1)});
+  }
+  return {};
+}
+
+Result<std::vector<Instant>> Reading::open() {
+  TRY(parse_options());
+  const Zone zone = TRY(as_usage(parse_zone(zone_)));
+  const Instant now = wall_now();
+  std::vector<std::optional<Instant>> parsed;  // Empty for "stable".
+  for (const CLI::Option* option : instants_) {
+    if (option->empty()) continue;
+    const auto text = option->as<std::string>();
+    parsed.emplace_back();
+    if (text != "stable") parsed.back() = TRY(as_usage(parse_instant(text, zone, now)));
+  }
+
+  reader_ = TRY(Reader::connect(cluster_, dataset_));
+  const bool frontier_needed = std::ranges::count(parsed, std::optional<Instant>()) > 0;
+  const Instant stable = frontier_needed ? TRY(reader_->stable(options_)) : Instant();
+  std::vector<Instant> instants;
+  for (const auto& instant : parsed) instants.push_back(instant.value_or(stable));
+  return instants;
+}
+
+Notation Reading::notation() const {
+  if (format_ == "json") return Notation::json;
+  return format_ == "csv" ? Notation::csv : Notation::table;
+}
+
+Result<RecordPrinter> Reading::printer_for(const Records& picture) {
+  auto dataset =
+      picture.empty() ? reader_->dataset() : TRY(reader_->dataset_with(picture.sensor.back()));
+  return RecordPrinter(RecordPrinter::Kind::picture, notation(), std::move(dataset), picture.sensor);
+}
+
+RecordPrinter Reading::printer_for_selection(RecordPrinter::Kind kind) {
+  const auto dataset = reader_->fetch_dataset();
+  return {kind, notation(), dataset, dataset->select(options_.filter)};
+}
+
+Result<> emit(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) {
+    return {};
+  }
+  if (errno == EPIPE) {  // As after `| head`: end quietly, like any filter.
+    std::signal(SIGPIPE, SIG_DFL);
+    std::raise(SIGPIPE);
+  }
+  return fail(ErrorCode::failed, "cannot write the output: {}", std::strerror(errno));
+}
+
+Result<> emit_raw(const Records& records, bool in_stream) {
+  Bytes bytes(in_stream ? sizeof(std::uint64_t) : 0);
+  encode_records(records, bytes);
+  if (in_stream) store<std::uint64_t>(bytes.data(), bytes.size() - sizeof(std::uint64_t));
+  return emit({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+Result<> StreamOutput::add(const Records& records, std::span<const Verdict> reasons) {
+  if (!reading_.raw()) {
+    // Made at the first page, when the span is stable, and so all its sensors are registered.
+    if (!printer_) printer_.emplace(reading_.printer_for_selection(kind_));
+    text_.clear();
+    TRY(printer_->print_rows(text_, records, reasons));
+    return emit(text_);
+  }
+  for (std::size_t first = 0; first < records.size();) {
+    std::size_t last = first;
+    std::size_t values = table_.values.size();
+    const std::size_t end = std::min(records.size(), first + raw_table_records - table_.size());
+    while (last < end && values < raw_table_values) values += records.values_of(last++).size();
+    table_.append(records, std::exchange(first, last), last);
+    if (table_.size() == raw_table_records || values >= raw_table_values) TRY(finish());
+  }
+  return {};
+}
+
+Result<> StreamOutput::finish() {
+  if (!reading_.raw()) return printer_ ? Result<>() : add({});
+  if (!table_.empty()) TRY(emit_raw(table_, true));
+  table_.clear();
+  return {};
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,73 @@
+// What the commands that read have in common: their options, and where their output goes.
+#pragma once
+
+#include "command.h"
+#include "freezeframe/reader.h"
+#include "text/record_printer.h"
+
+namespace freezeframe {
+
+class Reading {
+ public:
+  // A digest is of all sensors, and `verify` asks every replica.
+  enum class Scope { records, snapshot, every_replica };
+
+  // Adds the options. An action keeps the result alive.
+  static std::shared_ptr<Reading> define(CLI::App& app, Scope scope = Scope::records);
+
+  // Adds a positional argument for an instant. `open` reads them in the order added.
+  CLI::Option* add_instant(CLI::App& app, const std::string& name, const std::string& meaning);
+
+  // Checks the arguments, and connects. Gives those instants that were supplied.
+  Result<std::vector<Instant>> open();
+
+  Reader& reader() { return *reader_; }
+  const ReadOptions& options() const { return options_; }
+  bool raw() const { return format_ == "raw"; }
+  Notation notation() const;
+
+  // With columns for the sensors in a picture; or for all that the options select, from a
+  // catalogue fetched now.
+  Result<RecordPrinter> printer_for(const Records& picture);
+  RecordPrinter printer_for_selection(RecordPrinter::Kind kind);
+
+ private:
+  Result<> parse_options();
+
+  std::string cluster_;
+  std::string dataset_;
+  std::vector<std::string> tags_;
+  std::string wait_ = "1s";
+  std::string zone_;
+  std::string format_ = "table";
+  bool json_ = false;
+  std::vector<const CLI::Option*> instants_;
+
+  ReadOptions options_;
+  std::unique_ptr<Reader> reader_;
+};
+
+// Writes to standard output, and fails if that is full or closed.
+Result<> emit(std::string_view text);
+
+// The canonical encoding. In a stream of tables, each follows its length in 64 bits.
+Result<> emit_raw(const Records& records, bool in_stream);
+
+// Prints a stream of records. Raw tables are cut at fixed places, whatever pages they came in, so
+// that every replica gives the same bytes.
+class StreamOutput {
+ public:
+  StreamOutput(Reading& reading, RecordPrinter::Kind kind) : reading_(reading), kind_(kind) {}
+
+  Result<> add(const Records& records, std::span<const Verdict> reasons = {});
+  Result<> finish();
+
+ private:
+  Reading& reading_;
+  RecordPrinter::Kind kind_;
+  std::optional<RecordPrinter> printer_;
+  std::string text_;
+  Records table_;
+};
+
+}  // namespace freezeframe

@@ -1,0 +1,305 @@
+#include "freezeframe/reader.h"
+
+#include <future>
+
+#include "base/fail.h"
+#include "client/admin.h"
+#include "client/reader_loops.h"
+#include "reader/pictures.h"
+#include "reader/scan.h"
+#include "reader/summaries.h"
+#include "reader/totals.h"
+#include "runtime/clock.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+
+using namespace reads;
+
+namespace {
+
+// Two seconds of stall at 1,000 pictures a second. Each holds up to 1 MB of parts meanwhile.
+constexpr std::size_t reads_in_flight_max = 2048;
+
+// Reads go on while the directory is down, so they wait only briefly for it.
+constexpr Duration catalog_wait = 200ms;
+
+constexpr std::size_t groups_per_thread = 16;
+constexpr std::size_t threads_max = 8;
+
+// Runs an asynchronous call, and waits for what it gives its callback.
+template <class T, class Start>
+std::future<Result<T>> launch(Start start) {
+  auto promise = std::make_shared<std::promise<Result<T>>>();
+  auto future = promise->get_future();
+  start([promise](Result<T> result) { promise->set_value(std::move(result)); });
+  return future;
+}
+
+ReadTerms terms_of(Duration wait, std::optional<unsigned> replica) {
+  constexpr Duration for_ever = 24h * 365 * 100;
+  return {steady_now() + std::clamp(wait, Duration{}, for_ever), replica};
+}
+
+ReadTerms terms_of(const ReadOptions& options) { return terms_of(options.wait, options.replica); }
+
+Result<> check_instant(Instant at) {
+  if (at > beginning_of_time && at < end_of_time) return {};
+  return fail(ErrorCode::usage, "instants must lie between the years 1823 and 2116");
+}
+
+Result<> check_span(Instant from, Instant to) {
+  if (from < beginning_of_time) return check_instant(from);
+  TRY(check_instant(to));
+  if (from <= to) return {};
+  return fail(ErrorCode::usage, "the span starts at {}, after its end at {}", format_instant(from),
+              format_instant(to));
+}
+
+}  // namespace
+
+class Reader::Impl {
+ public:
+  Impl(std::unique_ptr<Admin> admin, std::string name)
+      : admin_(std::move(admin)), name_(std::move(name)) {}
+  ~Impl() { loops.close(); }
+
+  Result<> fetch(Duration wait) {
+    const CatalogPtr catalog = TRY(admin_->catalog(wait));
+    const Dataset* found = TRY(catalog->dataset(name_));
+    const std::lock_guard lock(mutex_);
+    if (dataset_ && catalog->version <= version_) return {};
+    gatherer.update([&](Placement& placement) { placement.absorb(*catalog, *found); });
+    version_ = catalog->version;
+    dataset_ = {catalog, found};
+    return {};
+  }
+
+  // If this fails, the catalogue as last fetched has to do.
+  void refresh() { std::ignore = fetch(catalog_wait); }
+
+  void refresh_for(const ReadOptions& options) {
+    if (!options.sensors && !options.filter.takes_all()) refresh();
+  }
+
+  std::shared_ptr<const Dataset> dataset() const {
+    const std::lock_guard lock(mutex_);
+    return dataset_;
+  }
+
+  Result<Selection> select(const ReadOptions& options) const {
+    if (Selection ids = options.sensors) {
+      std::ranges::sort(*ids);
+      ids->erase(std::unique(ids->begin(), ids->end()), ids->end());
+      return ids;
+    }
+    if (options.filter.takes_all()) return Selection();
+    std::vector<SensorId> ids = dataset()->select(options.filter);
+    if (ids.empty()) {
+      return fail(ErrorCode::not_found, "no sensor of dataset {} matches; `sensors` lists them",
+                  name_);
+    }
+    return Selection(std::move(ids));
+  }
+
+  // Says which instant failed, and what the caller can do about it.
+  Error explain(Error error, Instant at) const {
+    if (error.code == ErrorCode::expired || error.code == ErrorCode::lost) {
+      error.message = fmt::format("{} cannot be read: {}", format_instant(at), error.message);
+    } else if (error.code == ErrorCode::unstable) {
+      const auto known = dataset();
+      const std::string remedy =
+          known->archive && known->state != Dataset::State::finished
+              ? fmt::format("an archive is readable after `dataset finish {}`", name_)
+              : "wait longer, or see what holds it back with `status`";
+      error.message =
+          fmt::format("{} is not stable yet: {}; {}", format_instant(at), error.message, remedy);
+    }
+    return loops.explain(std::move(error));
+  }
+
+  // Counts a read as in flight until it is done. If there are too many, fails it and gives null.
+  template <class T>
+  Done<T> admit(Instant at, Done<T> done) {
+    if (++in_flight_ > reads_in_flight_max) {
+      --in_flight_;
+      done(fail(ErrorCode::overloaded, "{} reads are in flight already", reads_in_flight_max));
+      return {};
+    }
+    return [this, at, done = std::move(done)](Result<T> result) {
+      --in_flight_;
+      done(result ? std::move(result) : fail(explain(std::move(result.error()), at)));
+    };
+  }
+
+  void gather(Query query, const ReadTerms& terms, Done<Parts> done) {
+    done = admit(instant_needed(query), std::move(done));
+    if (done) gatherer.gather(std::move(query), terms, std::move(done));
+  }
+
+  std::future<Result<Parts>> gather(Query query, const ReadTerms& terms) {
+    return launch<Parts>([&](auto done) { gather(std::move(query), terms, done); });
+  }
+
+  Result<RangeQuery> range_query(Instant from, Instant to, const ReadOptions& options) const {
+    TRY(check_span(from, to));
+    return RangeQuery{from, to, TRY(select(options))};
+  }
+
+  std::shared_ptr<Scan> scan(Query query, const ReadOptions& options) {
+    return Scan::start(gatherer, std::move(query), [wait = options.wait, replica = options.replica] {
+      return terms_of(wait, replica);
+    });
+  }
+
+  Result<> stream(Scan& scan, Instant at, const std::function<Result<>(const Scan::Page&)>& each) {
+    Scan::Page page;
+    for (;;) {
+      const auto woken = std::make_shared<std::promise<void>>();
+      Result<Scan::Step> step = scan.next(page, [woken] { woken->set_value(); });
+      if (!step) return fail(explain(std::move(step.error()), at));
+      if (*step == Scan::Step::done) return {};
+      if (*step == Scan::Step::page) TRY(each(page));
+      if (*step == Scan::Step::waiting) woken->get_future().wait();
+    }
+  }
+
+  ReaderLoops loops{[this] { refresh(); }};
+  Gatherer gatherer{loops};
+  Pictures pictures{gatherer};
+
+ private:
+  std::unique_ptr<Admin> admin_;
+  std::string name_;
+  std::atomic<std::size_t> in_flight_ = 0;
+
+  mutable std::mutex mutex_;
+  std::uint64_t version_ = 0;
+  std::shared_ptr<const Dataset> dataset_;
+};
+
+Reader::Reader(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+Reader::~Reader() = default;
+
+Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
+                                                const std::string& dataset, unsigned threads) {
+  auto impl = std::make_unique<Impl>(TRY(Admin::connect(cluster_file)), dataset);
+  TRY(impl->fetch(1s));
+  const std::size_t cores = std::max(1U, std::thread::hardware_concurrency());
+  const std::size_t wanted = impl->dataset()->groups.size() / groups_per_thread + 1;
+  TRY(impl->loops.start(TRY(read_cluster_file(cluster_file)),
+                        threads > 0 ? threads : std::min({wanted, cores, threads_max})));
+  return std::unique_ptr<Reader>(new Reader(std::move(impl)));
+}
+
+void Reader::async_at(Instant at, const ReadOptions& options, Done<Picture> done) {
+  const Result<> valid = check_instant(at);
+  Result<Selection> sensors = valid ? impl_->select(options) : fail(valid.error());
+  if (!sensors) return done(fail(std::move(sensors.error())));
+  done = impl_->admit(at, std::move(done));
+  if (!done) return;
+  const auto gathered = std::make_shared<Instant>();
+  auto finish = [at, gathered, done = std::move(done)](auto records) {
+    if (!records) return done(fail(std::move(records.error())));
+    done(Picture{at, std::move(*records), *gathered});
+  };
+  impl_->pictures.read({at, std::move(*sensors)}, terms_of(options), std::move(finish),
+                       [gathered] { *gathered = wall_now(); });
+}
+
+void Reader::async_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done) {
+  Result<RangeQuery> query = impl_->range_query(from, to, options);
+  if (!query) return done(fail(std::move(query.error())));
+  done = impl_->admit(to, std::move(done));
+  if (done) impl_->scan(std::move(*query), options)->collect(std::move(done));
+}
+
+void Reader::async_digest(Instant at, const ReadOptions& options, Done<Digest> done) {
+  if (const Result<> valid = check_instant(at); !valid) return done(fail(valid.error()));
+  if (options.sensors || !options.filter.takes_all()) {
+    return done(fail(ErrorCode::usage, "a digest covers every sensor, so it takes no selection"));
+  }
+  impl_->gather(DigestQuery{at}, terms_of(options), [done = std::move(done)](Result<Parts> parts) {
+    done([&]() -> Result<Digest> { return TRY(add_digests(TRY(std::move(parts)))).digest; }());
+  });
+}
+
+Result<Picture> Reader::at(Instant at, const ReadOptions& options) {
+  impl_->refresh_for(options);
+  return launch<Picture>([&](auto done) { async_at(at, options, done); }).get();
+}
+
+Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
+                       const std::function<Result<>(const Records&)>& each) {
+  impl_->refresh_for(options);
+  const auto scan = impl_->scan(TRY(impl_->range_query(from, to, options)), options);
+  return impl_->stream(*scan, to, [&](const Scan::Page& page) { return each(page.records); });
+}
+
+Result<> Reader::rejected(
+    Instant from, Instant to, const ReadOptions& options,
+    const std::function<Result<>(const Records&, std::span<const Verdict>)>& each) {
+  impl_->refresh_for(options);
+  const auto scan = impl_->scan(LateQuery{TRY(impl_->range_query(from, to, options))}, options);
+  return impl_->stream(*scan, to,
+                       [&](const Scan::Page& page) { return each(page.records, page.reasons); });
+}
+
+Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const ReadOptions& options,
+                         const std::function<Result<>(const Summary&)>& each) {
+  TRY(check_span(from, to));
+  if (points == 0) return fail(ErrorCode::usage, "a summary needs at least one point");
+  impl_->refresh_for(options);
+  const SummaryQuery query{from, to, points, TRY(impl_->select(options))};
+  const auto ask = [&](const Question& question) -> Result<Answer> {
+    const auto start = [&](auto done) {
+      impl_->loops.dispatch({{question, terms_of(options), done}});
+    };
+    Result<Answer> answer = launch<Answer>(start).get();
+    return answer ? std::move(answer) : fail(impl_->explain(std::move(answer.error()), to));
+  };
+  return merge_summaries(TRY(impl_->gather(query, terms_of(options)).get()), ask, each);
+}
+
+Result<Digest> Reader::digest(Instant at, const ReadOptions& options) {
+  return launch<Digest>([&](auto done) { async_digest(at, options, done); }).get();
+}
+
+std::vector<Result<ReplicaDigest>> Reader::verify(Instant at, Duration wait) {
+  constexpr unsigned roster_size = 3;
+  if (const Result<> valid = check_instant(at); !valid) return {roster_size, fail(valid.error())};
+  std::vector<std::future<Result<Parts>>> reads;
+  for (unsigned position = 0; position < roster_size; ++position) {
+    reads.push_back(impl_->gather(DigestQuery{at}, terms_of(wait, position)));
+  }
+  std::vector<Result<ReplicaDigest>> digests;
+  for (auto& read : reads) {
+    const Result<Parts> parts = read.get();
+    digests.push_back(parts ? add_digests(*parts) : fail(parts.error()));
+  }
+  return digests;
+}
+
+Result<Instant> Reader::stable(const ReadOptions& options) {
+  impl_->refresh_for(options);
+  ReadTerms terms = terms_of(options);
+  terms.frontier_only = true;
+  const PictureQuery query{beginning_of_time, TRY(impl_->select(options))};
+  return least_frontier(TRY(impl_->gather(query, terms).get()));
+}
+
+std::shared_ptr<const Dataset> Reader::dataset() const { return impl_->dataset(); }
+
+std::shared_ptr<const Dataset> Reader::fetch_dataset() {
+  impl_->refresh();
+  return dataset();
+}
+
+Result<std::shared_ptr<const Dataset>> Reader::dataset_with(SensorId sensor) {
+  if (dataset()->find(sensor) == nullptr) TRY(impl_->fetch(1s));
+  if (auto known = dataset(); known->find(sensor) != nullptr) return known;
+  return fail(ErrorCode::unavailable, "the directory could not give the name of sensor {}",
+              raw(sensor));
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,129 @@
+#include "client/reader_loops.h"
+
+#include "base/fail.h"
+#include "runtime/clock.h"
+#include "wire/message.h"
+
+namespace freezeframe::reads {
+
+// One loop and its Asker, with an inbox that other threads fill.
+class ReaderLoops::Shard final : public Machine {
+ public:
+  explicit Shard(std::unique_ptr<EventLoop> loop)
+      : loop_(std::move(loop)), asker_(loop_->network(), random_seed()) {
+    loop_->start(*this);
+  }
+
+  EventLoop& loop() { return *loop_; }
+
+  void give(std::vector<Asker::Task> tasks) {
+    {
+      const std::lock_guard lock(mutex_);
+      inbox_.insert(inbox_.end(), std::move_iterator(tasks.begin()),
+                    std::move_iterator(tasks.end()));
+    }
+    loop_->wake();
+  }
+
+  // Once the loop has stopped. Returns whether the inbox held anything.
+  bool abandon() {
+    const bool any = empty_inbox();
+    asker_.abandon({ErrorCode::unavailable, "the reader was closed"});
+    return any;
+  }
+
+  void on_message(Peer from, Message&& message, Now now) override {
+    asker_.on_message(from, std::move(message), now);
+  }
+  void on_disconnect(Peer peer, Now now) override { asker_.on_disconnect(peer, now); }
+  Uptime on_turn(Now now) override {
+    empty_inbox();
+    return asker_.on_turn(now);
+  }
+
+ private:
+  bool empty_inbox() {
+    const std::lock_guard lock(mutex_);
+    const bool any = !inbox_.empty();
+    for (Asker::Task& task : inbox_) asker_.ask(std::move(task));
+    inbox_.clear();
+    return any;
+  }
+
+  std::unique_ptr<EventLoop> loop_;
+  Asker asker_;
+  std::mutex mutex_;
+  std::vector<Asker::Task> inbox_;
+};
+
+ReaderLoops::ReaderLoops(std::function<void()> fetch) : fetch_(std::move(fetch)) {}
+
+ReaderLoops::~ReaderLoops() { close(); }
+
+Result<> ReaderLoops::start(const ClusterFile& cluster, std::size_t count) {
+  while (shards_.size() < count) {
+    auto loop = TRY(EventLoop::create(cluster, {.role = Role::reader}));
+    shards_.push_back(std::make_unique<Shard>(std::move(loop)));
+  }
+  refresher_ = std::thread([this] { serve_refreshes(); });
+  return {};
+}
+
+void ReaderLoops::close() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(closing_, true)) return;
+  }
+  changed_.notify_one();
+  if (refresher_.joinable()) refresher_.join();
+  for (const auto& shard : shards_) shard->loop().stop();
+  // A read that fails may start another, in any shard.
+  for (int quiet_rounds = 0; quiet_rounds < 2;) {
+    bool any = false;
+    for (const auto& shard : shards_) any = shard->abandon() || any;
+    quiet_rounds = any ? 0 : quiet_rounds + 1;
+  }
+}
+
+void ReaderLoops::dispatch(std::vector<Asker::Task> tasks) {
+  std::vector<std::vector<Asker::Task>> shares(shards_.size());
+  for (Asker::Task& task : tasks) {
+    auto& share = shares[raw(task.question.group) % shares.size()];
+    share.reserve(tasks.size() / shares.size() + 1);
+    share.push_back(std::move(task));
+  }
+  for (std::size_t shard = 0; shard < shares.size(); ++shard) {
+    if (!shares[shard].empty()) shards_[shard]->give(std::move(shares[shard]));
+  }
+}
+
+void ReaderLoops::refresh(std::function<void()> done) {
+  std::unique_lock lock(mutex_);
+  if (closing_) {
+    lock.unlock();
+    return done();
+  }
+  refreshes_.push_back(std::move(done));
+  changed_.notify_one();
+}
+
+void ReaderLoops::serve_refreshes() {
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return closing_ || !refreshes_.empty(); });
+    if (refreshes_.empty()) return;
+    const auto waiting = std::exchange(refreshes_, {});
+    lock.unlock();
+    fetch_();
+    for (const auto& done : waiting) done();
+  }
+}
+
+Error ReaderLoops::explain(Error error) const {
+  for (const auto& shard : shards_) {
+    if (error.code == ErrorCode::unavailable) error = shard->loop().explain(std::move(error));
+  }
+  return error;
+}
+
+}  // namespace freezeframe::reads

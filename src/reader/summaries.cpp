@@ -1,0 +1,104 @@
+#include "reader/summaries.h"
+
+#include <cmath>
+
+#include "base/fail.h"
+#include "reader/gatherer.h"
+
+namespace freezeframe::reads {
+namespace {
+
+using Ask = std::function<Result<Answer>(const Question&)>;
+
+// One group's sensors, in order.
+class Feed {
+ public:
+  explicit Feed(Part part) : part_(std::move(part)) {}
+
+  // Null at the end.
+  Result<SensorSummary*> peek(const Ask& ask) {
+    for (;;) {
+      auto* page = std::get_if<SummaryAnswer>(&part_.answer.content.body);
+      if (page == nullptr) return malformed(part_.answer);
+      if (next_ < page->sensors.size()) {
+        SensorSummary& summary = page->sensors[next_];
+        if (summary.cells.size() != summary.windows.size() * summary.layout.size()) {
+          return malformed(part_.answer);
+        }
+        return &summary;
+      }
+      if (!page->next) return nullptr;
+      std::get<SummaryQuery>(part_.question.query).after = page->next;
+      part_.answer = TRY(ask(part_.question));
+      next_ = 0;
+    }
+  }
+
+  void pop() { ++next_; }
+
+ private:
+  Part part_;
+  std::size_t next_ = 0;
+};
+
+// Of a sensor that moved, so that two groups each have some of its windows.
+SensorSummary join(const SensorSummary& a, const SensorSummary& b) {
+  SensorSummary both{a.sensor, a.layout};
+  std::ranges::set_union(a.windows, b.windows, std::back_inserter(both.windows));
+  const std::size_t channels = a.layout.size();
+  both.cells.resize(both.windows.size() * channels);
+  for (const SensorSummary* share : {&a, &b}) {
+    for (std::size_t cell = 0; cell < share->cells.size(); ++cell) {
+      const std::size_t window =
+          std::ranges::lower_bound(both.windows, share->windows[cell / channels]) -
+          both.windows.begin();
+      both.cells.at(window * channels + cell % channels).merge(share->cells[cell]);
+    }
+  }
+  return both;
+}
+
+Summary present(const SensorSummary& summary, const SummaryQuery& query) {
+  Summary result{summary.sensor};
+  for (const std::uint32_t window : summary.windows) {
+    result.windows.push_back({query.edge(window), query.edge(window + 1)});
+  }
+  for (const Aggregate& cell : summary.cells) {
+    const bool any = cell.min <= cell.max;
+    result.cells.push_back({cell.count, any ? cell.min : NAN, cell.mean(), any ? cell.max : NAN});
+  }
+  return result;
+}
+
+}  // namespace
+
+Result<> merge_summaries(Parts parts, const Ask& ask,
+                         const std::function<Result<>(const Summary&)>& each) {
+  if (parts.empty()) return {};
+  const SummaryQuery query = std::get<SummaryQuery>(parts.front().question.query);
+  std::vector<Feed> feeds;
+  for (Part& part : parts) feeds.emplace_back(std::move(part));
+
+  for (;;) {
+    std::optional<SensorId> least;
+    for (Feed& feed : feeds) {
+      const SensorSummary* head = TRY(feed.peek(ask));
+      if (head != nullptr && (!least || head->sensor < *least)) least = head->sensor;
+    }
+    if (!least) return {};
+
+    std::optional<SensorSummary> whole;
+    for (Feed& feed : feeds) {
+      SensorSummary* head = TRY(feed.peek(ask));
+      if (head == nullptr || head->sensor != *least) continue;
+      if (whole && whole->layout != head->layout) {
+        return fail(ErrorCode::failed, "sensor {} has two sets of channels", raw(*least));
+      }
+      whole = whole ? join(*whole, *head) : std::move(*head);
+      feed.pop();
+    }
+    TRY(each(present(*whole, query)));
+  }
+}
+
+}  // namespace freezeframe::reads

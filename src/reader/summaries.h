@@ -1,0 +1,14 @@
+// Merges the groups' pages of a summary, one sensor at a time.
+#pragma once
+
+#include "freezeframe/reader.h"
+#include "reader/placement.h"
+
+namespace freezeframe::reads {
+
+// `parts` has each group's first page, and `ask` gets a further one. Only a page of each group is
+// held at once.
+Result<> merge_summaries(Parts parts, const std::function<Result<Answer>(const Question&)>& ask,
+                         const std::function<Result<>(const Summary&)>& each);
+
+}  // namespace freezeframe::reads

@@ -1,0 +1,192 @@
+#include "text/record_printer.h"
+
+#include <fmt/format.h>
+
+#include "base/fail.h"
+#include "freezeframe/token.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+// Past this many channels in all, a table lists each record's own in one cell.
+constexpr std::size_t table_channels_max = 32;
+
+Instant as_instant(SensorTime time) { return Instant(time.time_since_epoch()); }
+
+}  // namespace
+
+bool is_stale(const Sensor& sensor, Instant stamp, Instant at) {
+  return std::chrono::duration<double>(at - stamp).count() * sensor.timing.rate > 1.5;
+}
+
+RecordPrinter::RecordPrinter(Kind kind, Notation notation, std::shared_ptr<const Dataset> dataset,
+                             std::span<const SensorId> sensors)
+    : kind_(kind),
+      notation_(notation),
+      dataset_(std::move(dataset)),
+      columns_({"at", "sensor", "stamp", "time", "state", "reason", "flags"}),
+      quoted_names_(dataset_->sensors.size()) {
+  for (const SensorId sensor : sensors) columns_.add(dataset_->find(sensor)->schema);
+}
+
+bool RecordPrinter::covers(const Records& records) const {
+  return std::ranges::all_of(records.sensor, [this](SensorId id) {
+    const Sensor* sensor = dataset_->find(id);
+    return sensor != nullptr && columns_.sources(sensor->schema) != nullptr;
+  });
+}
+
+std::vector<std::string> RecordPrinter::headings() const {
+  const bool table = notation_ == Notation::table;
+  std::vector<std::string> names;
+  if (kind_ == Kind::picture && !table) names = {"at"};
+  names.insert(names.end(), {"sensor", "stamp"});
+  if (kind_ == Kind::picture && table) names.emplace_back("age");
+  if (!table) names.emplace_back("time");
+  if (kind_ != Kind::range) names.emplace_back(kind_ == Kind::picture ? "state" : "reason");
+  if (!table) names.emplace_back("flags");
+  if (table && columns_.headings().size() > table_channels_max) {
+    names.emplace_back("values");
+  } else {
+    names.insert(names.end(), columns_.headings().begin(), columns_.headings().end());
+  }
+  if (table) names.emplace_back("flags");
+  return names;
+}
+
+Result<> RecordPrinter::print_picture(std::string& out, Instant at, const Records& records) {
+  at_ = at;
+  if (notation_ == Notation::json) {
+    out += fmt::format(R"({{"at":"{}","token":"{}","records":[)", format_instant(at),
+                       format_token(Token::of_read(at)));
+  } else if (notation_ == Notation::table) {
+    out += fmt::format("at {}: {} sensor{}\n", format_instant(at), records.size(),
+                       records.size() == 1 ? "" : "s");
+    if (records.empty()) return {};
+    table_.reset();
+  }
+  TRY(print_rows(out, records));
+  if (notation_ == Notation::json) out += "]}\n";
+  return {};
+}
+
+Result<> RecordPrinter::print_rows(std::string& out, const Records& records,
+                                   std::span<const Verdict> reasons) {
+  if (notation_ == Notation::table && !table_) table_.emplace(headings());
+  if (notation_ == Notation::csv && !std::exchange(headed_, true)) {
+    for (const std::string& heading : headings()) {
+      append_text(out, heading, notation_);
+      out += ',';
+    }
+    out.back() = '\n';
+  }
+  for (std::size_t i = 0; i < records.size(); ++i) {
+    const Record record = records[i];
+    const Sensor* sensor = dataset_->find(record.key.sensor);
+    if (sensor == nullptr || sensor->schema->layout != *record.layout ||
+        columns_.sources(sensor->schema) == nullptr) {
+      return fail(ErrorCode::unavailable, "the catalogue does not have sensor {} as it is stored",
+                  raw(record.key.sensor));
+    }
+    const bool stale = kind_ == Kind::picture && is_stale(*sensor, record.stamp.instant, at_);
+    const std::string_view state = stale ? "stale" : "ok";
+    const Row row{*sensor, record, kind_ == Kind::rejected ? name_of(reasons[i]) : state};
+    if (notation_ == Notation::table) {
+      add_to_table(row);
+    } else if (notation_ == Notation::csv) {
+      print_csv(out, row);
+    } else {
+      if (kind_ == Kind::picture && i > 0) out += ',';
+      print_json(out, row);
+      if (kind_ != Kind::picture) out += '\n';
+    }
+  }
+  if (table_) out += table_->take();
+  return {};
+}
+
+const std::string& RecordPrinter::quoted(const Sensor& sensor) {
+  std::string& name = quoted_names_[raw(sensor.id)];
+  if (name.empty()) append_text(name, sensor.name, notation_);
+  return name;
+}
+
+const std::vector<std::string>& RecordPrinter::json_keys(const Schema& schema) {
+  std::vector<std::string>& keys = json_keys_[&schema];
+  while (keys.size() < schema.channels.size()) {
+    std::string key = keys.empty() ? "" : ",";
+    append_text(key, schema.channels[keys.size()].name, Notation::json);
+    keys.push_back(key + ':');
+  }
+  return keys;
+}
+
+void RecordPrinter::print_json(std::string& out, const Row& row) {
+  out.append(R"({"sensor":)").append(quoted(row.sensor)).append(R"(,"stamp":")");
+  append_instant(out, row.record.stamp.instant);
+  out += R"(","time":")";
+  append_instant(out, as_instant(row.record.time));
+  out.append(kind_ == Kind::rejected ? R"(","reason":")" : R"(","state":")").append(row.state);
+  out += R"(","flags":[)";
+  if (row.record.flags != 0) {
+    const auto names = flag_names(row.record.flags);
+    if (!names.empty()) out += fmt::format(R"("{}")", fmt::join(names, R"(",")"));
+  }
+  out += R"(],"values":{)";
+  ByteSpan values = row.record.values;
+  const Field* field = row.record.layout->data();
+  for (const std::string& key : json_keys(*row.sensor.schema)) {
+    out += key;
+    append_value(out, *field, values, notation_);
+    values = values.subspan(field++->size);
+  }
+  out += "}}";
+}
+
+void RecordPrinter::print_csv(std::string& out, const Row& row) {
+  if (kind_ == Kind::picture) {
+    append_instant(out, at_);
+    out += ',';
+  }
+  out.append(quoted(row.sensor)) += ',';
+  append_instant(out, row.record.stamp.instant);
+  out += ',';
+  append_instant(out, as_instant(row.record.time));
+  out += ',';
+  if (kind_ != Kind::range) out.append(row.state) += ',';
+  if (row.record.flags != 0) out += fmt::format("{}", fmt::join(flag_names(row.record.flags), " "));
+  const auto& sources = *columns_.sources(row.sensor.schema);
+  for (const auto& source : sources) {
+    out += ',';
+    if (source) append_value(out, source->field, row.record.values.subspan(source->offset), notation_);
+  }
+  out.append(columns_.headings().size() - sources.size(), ',') += '\n';
+}
+
+void RecordPrinter::add_to_table(const Row& row) {
+  const Instant stamp = row.record.stamp.instant;
+  std::vector<std::string> cells{row.sensor.name, format_instant(stamp)};
+  if (kind_ == Kind::picture) cells.push_back(describe_duration(at_ - stamp));
+  if (kind_ != Kind::range) cells.emplace_back(row.state);
+
+  const bool listed = columns_.headings().size() > table_channels_max;
+  const std::size_t first = cells.size();
+  cells.resize(first + (listed ? 1 : columns_.headings().size()));
+  const auto& sources = *columns_.sources(row.sensor.schema);
+  for (std::size_t column = 0; column < sources.size(); ++column) {
+    if (!sources[column]) continue;
+    std::string& cell = cells[first + (listed ? 0 : column)];
+    if (listed) cell.append(cell.empty() ? "" : " ").append(columns_.headings()[column]) += '=';
+    append_value(cell, sources[column]->field, row.record.values.subspan(sources[column]->offset),
+                 notation_);
+  }
+
+  std::vector<std::string> notes = flag_names(row.record.flags);
+  const Instant time = as_instant(row.record.time);
+  if (time != stamp) notes.push_back("time=" + format_instant(time));
+  cells.push_back(fmt::format("{}", fmt::join(notes, " ")));
+  table_->add(std::move(cells));
+}
+
+}  // namespace freezeframe

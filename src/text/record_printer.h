@@ -1,0 +1,56 @@
+// Prints pictures, ranges and the late log, as a table, CSV or JSON. docs/reading.md has examples.
+#pragma once
+
+#include "freezeframe/catalog.h"
+#include "text/cells.h"
+#include "text/channel_columns.h"
+#include "text/table.h"
+
+namespace freezeframe {
+
+// Whether the sensor's next report is overdue at `at`: by half a period, which allows for jitter.
+bool is_stale(const Sensor& sensor, Instant stamp, Instant at);
+
+class RecordPrinter {
+ public:
+  enum class Kind { picture, range, rejected };
+
+  // The columns of a table or CSV are the channels of `sensors`, which `dataset` must have.
+  RecordPrinter(Kind kind, Notation notation, std::shared_ptr<const Dataset> dataset,
+                std::span<const SensorId> sensors);
+
+  // Whether it knows every one of these sensors, and has columns for them.
+  bool covers(const Records& records) const;
+
+  // Each of these appends to `out`, with the headings first if they are not printed yet. They fail
+  // if the records are not covered, or do not have the catalogue's channels.
+  Result<> print_picture(std::string& out, Instant at, const Records& records);
+  Result<> print_rows(std::string& out, const Records& records,
+                      std::span<const Verdict> reasons = {});
+
+ private:
+  struct Row {
+    const Sensor& sensor;
+    Record record;
+    std::string_view state;  // Or the reason, for a rejected record.
+  };
+
+  std::vector<std::string> headings() const;
+  void print_json(std::string& out, const Row& row);
+  void print_csv(std::string& out, const Row& row);
+  void add_to_table(const Row& row);
+  const std::string& quoted(const Sensor& sensor);
+  const std::vector<std::string>& json_keys(const Schema& schema);
+
+  Kind kind_;
+  Notation notation_;
+  std::shared_ptr<const Dataset> dataset_;
+  ChannelColumns columns_;
+  std::optional<Table> table_;
+  bool headed_ = false;
+  Instant at_;  // Of the picture being printed.
+  std::vector<std::string> quoted_names_;
+  std::map<const Schema*, std::vector<std::string>> json_keys_;
+};
+
+}  // namespace freezeframe
