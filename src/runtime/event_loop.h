@@ -13,7 +13,7 @@ namespace freezeframe {
 
 struct LoopOptions {
   Role role = Role::reader;    // The least that this process needs. Under TLS, picks a certificate.
-  std::optional<NodeId> node;  // Set for a node, which listens at its address in the cluster file.
+  std::optional<NodeId> node;  // Set for a node.
   bool log_lane_inline = false;  // Runs Lane::log between turns, for disks that never block.
   Hooks hooks;
 };
@@ -53,7 +53,8 @@ class EventLoop {
   // Calls `due` once, in the first turn at or after `when`.
   void at(Uptime when, std::function<void()> due);
 
-  // Serves /metrics and /healthz: a node at its own address, any other process at `address`.
+  // Any process serves /metrics and /healthz at the address where it listens. A node also takes
+  // messages there. Beyond loopback it is `unsafe`, unless the cluster has TLS or says `insecure`.
   void monitor(Monitoring monitoring);
   Result<> listen(const Address& address);
 

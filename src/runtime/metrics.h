@@ -32,6 +32,9 @@ class Metrics {
   std::map<std::string, std::string, std::less<>> families_;
 };
 
+// The release, CPU time and memory. A loop adds these to its page itself.
+void add_process_metrics(Metrics& metrics);
+
 // Both are optional, and run on the thread of the loop that serves them.
 struct Monitoring {
   std::function<void(Metrics&)> metrics;

@@ -21,6 +21,9 @@ Result<int> spawn_self(const std::vector<std::string>& arguments, const std::fil
 // Whether a child has ended. If so, it is reaped, and its id must not be used again.
 bool child_has_ended(int process);
 
+// A process that has just been sent a fatal signal still holds its locks and ports for a moment.
+void wait_if_ending(int process, Duration patience);
+
 // Asks them all to end, paused or not; kills those that remain after `patience`; and waits.
 void end_processes(const std::vector<int>& processes, Duration patience);
 

@@ -1,0 +1,209 @@
+#include "runtime/certificates.h"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <array>
+
+#include "runtime/clock.h"
+#include "runtime/whole_file.h"
+
+namespace freezeframe {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::chrono::days authority_lifetime{30 * 365};
+constexpr std::array client_roles{Role::reader, Role::writer, Role::admin};
+
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+fs::path authority_key_of(const ClusterFile& cluster) {
+  return cluster.folder() / cluster.certificates / "ca.key";
+}
+
+bool is_present(const fs::path& file) {
+  std::error_code ignored;
+  return fs::exists(file, ignored);
+}
+
+std::string subject_entry(const X509& certificate, int nid) {
+  std::array<char, ub_common_name + 1> text{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), nid, text.data(), text.size());
+  return text.data();
+}
+
+bool add_subject_entry(X509& certificate, int nid, std::string_view text) {
+  return X509_NAME_add_entry_by_NID(X509_get_subject_name(&certificate), nid, MBSTRING_UTF8,
+                                    reinterpret_cast<const unsigned char*>(text.data()),
+                                    static_cast<int>(text.size()), -1, 0) == 1;
+}
+
+bool add_extensions(X509& certificate, X509& issuer, const Extensions& extensions) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, &issuer, &certificate, nullptr, nullptr, 0);
+  return std::ranges::all_of(extensions, [&](const auto& wanted) {
+    X509_EXTENSION* made =
+        X509V3_EXT_conf_nid(nullptr, &context, wanted.first, wanted.second.c_str());
+    const bool added = made != nullptr && X509_add_ext(&certificate, made, -1) == 1;
+    X509_EXTENSION_free(made);
+    return added;
+  });
+}
+
+// With no issuer, it signs itself.
+Result<Credential> make_credential(std::string_view unit, std::string_view name,
+                                   std::chrono::days lifetime, Extensions extensions,
+                                   const Credential* issuer) {
+  Credential made{Owned<X509>(X509_new()),
+                  Owned<EVP_PKEY>(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"))};
+  if (issuer == nullptr) issuer = &made;
+  extensions.emplace_back(NID_subject_key_identifier, "hash");
+  extensions.emplace_back(NID_authority_key_identifier, "keyid");
+  X509* certificate = made.certificate.get();
+  const int days = static_cast<int>(lifetime.count());
+  const bool done =
+      certificate != nullptr && made.key && X509_set_version(certificate, X509_VERSION_3) == 1 &&
+      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), random_seed()) == 1 &&
+      // Valid since yesterday, since the holder's clock may be behind ours.
+      X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) != nullptr &&
+      X509_time_adj_ex(X509_getm_notAfter(certificate), days, 0, nullptr) != nullptr &&
+      X509_set_pubkey(certificate, made.key.get()) == 1 &&
+      add_subject_entry(*certificate, NID_organizationalUnitName, unit) &&
+      add_subject_entry(*certificate, NID_commonName, name) &&
+      X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get())) == 1 &&
+      add_extensions(*certificate, *issuer->certificate, extensions) &&
+      X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0;
+  if (!done) return fail_openssl(ErrorCode::failed, fmt::format("cannot certify \"{}\"", name));
+  return made;
+}
+
+Result<> save(const fs::path& file, const X509& certificate, const EVP_PKEY* key) {
+  const Owned<BIO> pem(BIO_new(BIO_s_mem()));
+  if (!pem || PEM_write_bio_X509(pem.get(), &certificate) != 1 ||
+      (key != nullptr &&
+       PEM_write_bio_PrivateKey(pem.get(), key, nullptr, nullptr, 0, nullptr, nullptr) != 1)) {
+    return fail_openssl(ErrorCode::failed, file.native());
+  }
+  char* text = nullptr;
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(pem.get(), &text));
+  return replace_whole_file(file, {text, size},
+                            key != nullptr ? Secrecy::owner_only : Secrecy::shared);
+}
+
+Result<Credential> load_credential(const fs::path& file) {
+  const Result<std::string> text = read_whole_file(file);
+  if (!text) return fail(ErrorCode::denied, "{}", text.error().message);
+  const auto pem = [&] {
+    return Owned<BIO>(BIO_new_mem_buf(text->data(), static_cast<int>(text->size())));
+  };
+  const auto no_passphrase = [](char*, int, int, void*) { return -1; };
+  Credential loaded{
+      Owned<X509>(PEM_read_bio_X509(pem().get(), nullptr, no_passphrase, nullptr)),
+      Owned<EVP_PKEY>(PEM_read_bio_PrivateKey(pem().get(), nullptr, no_passphrase, nullptr))};
+  if (loaded.certificate && loaded.key) return loaded;
+  return fail_openssl(ErrorCode::denied,
+                      file.native() + " must hold a certificate and its unencrypted key, as PEM");
+}
+
+fs::path choose_credential_file(const ClusterFile& cluster, const Identity& needed) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing here changes the environment.
+  const char* chosen = std::getenv("FREEZEFRAME_CERT");
+  if (chosen != nullptr && *chosen != '\0') return chosen;
+  if (needed.role == Role::node) return credential_file_of(cluster, needed.name);
+  for (const Role role : client_roles) {
+    fs::path file = credential_file_of(cluster, name_of(role));
+    if (role >= needed.role && ::access(file.c_str(), R_OK) == 0) return file;
+  }
+  return credential_file_of(cluster, name_of(needed.role));
+}
+
+Result<> create_authority(const ClusterFile& cluster) {
+  const Credential authority = TRY(
+      make_credential("authority", "freezeframe " + cluster.id.substr(0, 32), authority_lifetime,
+                      {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                       {NID_key_usage, "critical,keyCertSign,cRLSign"}},
+                      nullptr));
+  TRY(make_folders(authority_key_of(cluster).parent_path()));
+  TRY(save(authority_key_of(cluster), *authority.certificate, authority.key.get()));
+  return save(authority_file_of(cluster), *authority.certificate, nullptr);
+}
+
+}  // namespace
+
+Result<Identity> identity_in(const X509& certificate) {
+  const std::string unit = subject_entry(certificate, NID_organizationalUnitName);
+  const std::optional<Role> role = parse_role(unit);
+  if (!role) return fail(ErrorCode::denied, "the certificate's OU, \"{}\", is not a role", unit);
+  return Identity{*role, subject_entry(certificate, NID_commonName)};
+}
+
+Instant expiry_of(const X509& certificate) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time);
+  const auto latest = std::chrono::floor<std::chrono::seconds>(end_of_time);
+  return std::min(std::chrono::sys_seconds(std::chrono::seconds(timegm(&time))), latest);
+}
+
+fs::path authority_file_of(const ClusterFile& cluster) { return credential_file_of(cluster, "ca"); }
+
+fs::path credential_file_of(const ClusterFile& cluster, std::string_view name) {
+  return cluster.folder() / cluster.certificates / fmt::format("{}.pem", name);
+}
+
+Result<Credential> find_credential(const ClusterFile& cluster, const Identity& needed) {
+  const fs::path file = choose_credential_file(cluster, needed);
+  if (!is_present(file)) {
+    return fail(ErrorCode::denied,
+                "this needs the role {}, but there is no {}; `freezeframe cert` issues a "
+                "credential, and FREEZEFRAME_CERT may name its file",
+                name_of(needed.role), file.native());
+  }
+  Credential credential = TRY(load_credential(file));
+  const Identity held = TRY(identity_in(*credential.certificate));
+  if (needed.role == Role::node ? held != needed : held.role < needed.role) {
+    return fail(ErrorCode::denied, "{} is for \"{}\" in the role {}, and this needs {}",
+                file.native(), held.name, name_of(held.role),
+                needed.role == Role::node ? needed.name : name_of(needed.role));
+  }
+  if (expiry_of(*credential.certificate) < wall_now()) {
+    return fail(ErrorCode::denied, "{} has expired; `freezeframe cert` renews it", file.native());
+  }
+  return credential;
+}
+
+Result<> issue_credential(const ClusterFile& cluster, const Identity& identity,
+                          const std::vector<std::string>& hosts, std::chrono::days lifetime,
+                          const fs::path& file) {
+  const Credential authority = TRY(load_credential(authority_key_of(cluster)));
+  Extensions extensions{{NID_basic_constraints, "critical,CA:FALSE"},
+                        {NID_key_usage, "critical,digitalSignature"},
+                        {NID_ext_key_usage, "clientAuth,serverAuth"}};
+  std::string names;
+  for (const std::string& host : hosts) {
+    names += fmt::format("{}{}:{}", names.empty() ? "" : ",",
+                         resolve_numeric({host}) ? "IP" : "DNS", host);
+  }
+  if (!names.empty()) extensions.emplace_back(NID_subject_alt_name, names);
+  const Credential made =
+      TRY(make_credential(name_of(identity.role), identity.name, lifetime, extensions, &authority));
+  return save(file, *made.certificate, made.key.get());
+}
+
+Result<> issue_missing_credentials(const ClusterFile& cluster) {
+  if (!is_present(authority_file_of(cluster))) TRY(create_authority(cluster));
+  const auto issue = [&](const Identity& identity, const std::vector<std::string>& hosts) {
+    const fs::path file = credential_file_of(cluster, identity.name);
+    if (is_present(file)) return Result<>();
+    return issue_credential(cluster, identity, hosts, default_credential_lifetime, file);
+  };
+  for (const NodeEntry& node : cluster.nodes)
+    TRY(issue(Identity::of(node.id), {node.address.host}));
+  for (const Role role : client_roles) {
+    TRY(issue({role, std::string(name_of(role))}, {"localhost", "127.0.0.1"}));
+  }
+  return {};
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,44 @@
+// Makes a TCP connection to one node, as soon as it can be reached.
+#pragma once
+
+#include "runtime/endpoint.h"
+
+namespace freezeframe::runtime {
+
+// Under a tenth of a stream's default grace, so that an outage ends well before a stream does.
+constexpr Duration redial_every = 40ms;
+
+// The kernel repeats a lost SYN only after a second, yet a short timeout would never reach a
+// distant node. So the first attempt is kept, and a fresh one runs beside it every `redial_every`.
+class Dialler {
+ public:
+  using Done = std::function<void(Result<Descriptor>)>;
+
+  // It must last as long as the endpoint's poller and workers are in use.
+  Dialler(Endpoint& endpoint, NodeId node, Done done)
+      : endpoint_(endpoint), node_(node), done_(std::move(done)) {}
+
+  // Calls `done` once, in a later turn, unless cancelled. Does nothing if already under way.
+  void start();
+  void cancel();
+
+ private:
+  void attempt_at(Uptime when);
+  void attempt();
+  std::optional<SocketAddress> find_address();
+  void finish(Result<Descriptor> result);
+
+  Endpoint& endpoint_;
+  NodeId node_;
+  Done done_;
+  bool under_way_ = false;
+  std::uint64_t round_ = 0;  // Timers of earlier rounds do nothing.
+  Uptime deadline_;
+  Uptime last_attempt_ = long_ago;
+  Descriptor first_;
+  Descriptor latest_;
+  std::optional<SocketAddress> looked_up_;
+  Uptime next_look_up_ = long_ago;
+};
+
+}  // namespace freezeframe::runtime

@@ -1,0 +1,97 @@
+#include "runtime/endpoint.h"
+
+#include "base/codec.h"
+#include "runtime/clock.h"
+#include "runtime/log.h"
+
+namespace freezeframe::runtime {
+namespace {
+
+constexpr std::size_t read_size = 256 << 10;
+constexpr std::size_t tls_record_size = 16 << 10;
+constexpr Duration cluster_check_every = 50ms;
+
+std::string describe(std::optional<NodeId> node) {
+  return node ? fmt::format("node {}", raw(*node)) : "a client";
+}
+
+}  // namespace
+
+void Refusals::note(NodeId node, const Error& refusal) {
+  const std::lock_guard lock(mutex_);
+  by_node_[node] = refusal;
+}
+
+void Refusals::forget(NodeId node) {
+  const std::lock_guard lock(mutex_);
+  by_node_.erase(node);
+}
+
+Error Refusals::explain(Error error) const {
+  const std::lock_guard lock(mutex_);
+  if (by_node_.empty()) return error;
+  const Error& refusal = by_node_.begin()->second;
+  if (error.code == ErrorCode::unavailable) return refusal;
+  if (error.code == ErrorCode::unstable) error.message += "; " + refusal.message;
+  return error;
+}
+
+Endpoint::Endpoint(ClusterFile cluster, std::optional<NodeId> self, std::unique_ptr<TlsContext> tls,
+                   Poller& poller, Workers& workers, Deliver deliver)
+    : self(self),
+      tls(std::move(tls)),
+      poller(poller),
+      workers(workers),
+      deliver(std::move(deliver)),
+      now(steady_now()),
+      received(read_size),
+      decrypted(this->tls ? tls_record_size : 0),
+      cluster_(std::move(cluster)) {}
+
+void Endpoint::refresh_cluster() {
+  if (now - cluster_checked_ < cluster_check_every) return;
+  cluster_checked_ = now;
+  std::error_code error;
+  const auto written = std::filesystem::last_write_time(cluster_.path, error);
+  if (error || std::exchange(cluster_written_, written) == written) return;
+  Result<ClusterFile> fresh = read_cluster_file(cluster_.path);
+  if (fresh && fresh->id == cluster_.id) {
+    cluster_.nodes = std::move(fresh->nodes);
+    return;
+  }
+  log_event(Level::warning, "cluster_file_ignored",
+            {{"cause", fresh ? "it now names another cluster" : fresh.error().message}});
+}
+
+Greeting Endpoint::greeting_to(std::optional<NodeId> peer) const {
+  return {wire_version, cluster_.id, self, peer, ::getpid()};
+}
+
+Result<Greeting> Endpoint::read_greeting(ByteSpan payload) const {
+  Greeting greeting = TRY(deserialize<Greeting>(payload));
+  if (greeting.version != wire_version) {
+    return fail(ErrorCode::invalid, "wire version {} cannot talk to version {}", greeting.version,
+                wire_version);
+  }
+  if (greeting.cluster != cluster_.id) {
+    return fail(ErrorCode::unavailable, "this is cluster {}, not {}; check the cluster file",
+                cluster_.id, greeting.cluster);
+  }
+  if (greeting.to != self) {
+    return fail(ErrorCode::unavailable, "this is {}, not {}; check the cluster file",
+                describe(self), describe(greeting.to));
+  }
+  return greeting;
+}
+
+std::optional<Message> Endpoint::read_message(ByteSpan payload) {
+  Result<Message> message = decode_message(payload);
+  if (!message) {
+    log_event(Level::warning, "message_ignored", {{"cause", message.error().message}});
+    return std::nullopt;
+  }
+  ++counts.messages_received;
+  return std::move(*message);
+}
+
+}  // namespace freezeframe::runtime

@@ -1,0 +1,74 @@
+// What all the connections of one loop share: who we are, and where their news goes.
+#pragma once
+
+#include <mutex>
+
+#include "runtime/poller.h"
+#include "runtime/tls.h"
+
+namespace freezeframe::runtime {
+
+struct TrafficCounts {
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t bytes_received = 0;
+  std::uint64_t messages_sent = 0;
+  std::uint64_t messages_received = 0;
+  std::uint64_t messages_dropped = 0;
+  std::uint64_t dials = 0;
+  std::uint64_t refusals = 0;
+  std::uint64_t connections = 0;  // Open now.
+};
+
+// The latest refusal by each node, until it accepts us. Any thread may use it.
+class Refusals {
+ public:
+  void note(NodeId node, const Error& refusal);
+  void forget(NodeId node);
+  Error explain(Error error) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<NodeId, Error> by_node_;
+};
+
+class Endpoint {
+ public:
+  using Deliver = std::function<void(Peer, Message&&)>;
+
+  Endpoint(ClusterFile cluster, std::optional<NodeId> self, std::unique_ptr<TlsContext> tls,
+           Poller& poller, Workers& workers, Deliver deliver);
+
+  const ClusterFile& cluster() const { return cluster_; }
+
+  // Takes up the nodes of the cluster file if that has changed. Cheap enough to call often.
+  void refresh_cluster();
+
+  Greeting greeting_to(std::optional<NodeId> peer) const;
+
+  // Accepts only a greeting in our version, from our cluster and meant for us.
+  Result<Greeting> read_greeting(ByteSpan payload) const;
+
+  // Empty if it is malformed, or of a kind that only a later release knows.
+  std::optional<Message> read_message(ByteSpan payload);
+
+  const std::optional<NodeId> self;
+  const std::unique_ptr<TlsContext> tls;  // Null without TLS.
+  Poller& poller;
+  Workers& workers;
+  const Deliver deliver;
+  std::vector<Peer> lost;  // Since the machine was last told.
+  Refusals refusals;
+  TrafficCounts counts;
+  Uptime now;  // As of this turn.
+
+  // Each read of any connection lands here, so an idle connection holds no buffer.
+  Bytes received;
+  Bytes decrypted;
+
+ private:
+  ClusterFile cluster_;
+  std::filesystem::file_time_type cluster_written_;
+  Uptime cluster_checked_ = long_ago;
+};
+
+}  // namespace freezeframe::runtime

@@ -1,0 +1,200 @@
+#include "runtime/event_loop.h"
+
+#include <thread>
+
+#include "runtime/clock.h"
+#include "runtime/monitoring_pages.h"
+#include "runtime/scheduling.h"
+#include "runtime/socket.h"
+#include "runtime/transport.h"
+#include "runtime/worker_threads.h"
+
+namespace freezeframe {
+
+using namespace runtime;
+
+namespace {
+
+// If this much time goes missing in a turn we were probably paused, and more input may be waiting.
+constexpr Duration pause_suspected = 1ms;
+
+// Turns in a row, for inline jobs and messages to ourselves, before the sockets get theirs.
+constexpr int local_rounds_max = 3;
+
+}  // namespace
+
+class EventLoop::State {
+ public:
+  State(const ClusterFile& cluster, LoopOptions options, std::unique_ptr<Poller> new_poller,
+        std::unique_ptr<TlsContext> tls)
+      : hooks(std::move(options.hooks)),
+        poller(std::move(new_poller)),
+        workers(mailbox, options.log_lane_inline),
+        endpoint(cluster, options.node, std::move(tls), *poller, workers,
+                 [this](Peer from, Message&& message) {
+                   machine_->on_message(from, std::move(message), now_);
+                 }),
+        transport(endpoint,
+                  [this](std::string_view request) {
+                    return answer_monitoring_request(request, monitoring, endpoint);
+                  }),
+        interposer(hooks.network ? hooks.network() : nullptr) {
+    if (interposer) interposer->network = &transport;
+  }
+
+  Now now() const {
+    const Now real = real_now();
+    return hooks.wall_clock ? Now{hooks.wall_clock(real.wall), real.steady} : real;
+  }
+
+  void run(Machine& machine) {
+    schedule_as_loop();
+    if (interposer) interposer->machine = &machine;
+    machine_ = interposer ? interposer.get() : &machine;
+    Uptime due = long_ago;
+    while (!stopping) {
+      take_input(due);
+      due = take_turns();
+      transport.flush();
+    }
+    workers.stop();
+  }
+
+  Hooks hooks;
+  Monitoring monitoring;
+  Mailbox mailbox;
+  std::unique_ptr<Poller> poller;
+  WorkerThreads workers;
+  Endpoint endpoint;
+  Transport transport;
+  std::unique_ptr<Interposer> interposer;
+  std::thread thread;
+  bool stopping = false;
+
+ private:
+  void read_clock() {
+    now_ = now();
+    endpoint.now = now_.steady;
+  }
+
+  bool has_local_work() const {
+    return workers.has_inline_jobs() || transport.has_messages_to_self() || !endpoint.lost.empty();
+  }
+
+  // Returns when the wait ended.
+  Uptime wait_and_dispatch(Uptime until) {
+    poller->wait(mailbox.fall_asleep() ? until : long_ago);
+    mailbox.wake_up();
+    read_clock();
+    const Uptime woke = now_.steady;
+    poller->dispatch(woke);
+    mailbox.run_tasks();
+    read_clock();
+    return woke;
+  }
+
+  // A machine judges its peers by the clock, so it must first see all that came before that time.
+  void take_input(Uptime due) {
+    const Uptime began = now_.steady;
+    const Uptime woke = wait_and_dispatch(has_local_work() ? long_ago : due);
+    if (now_.steady - std::min(woke, std::max(due, began)) > pause_suspected) {
+      wait_and_dispatch(long_ago);
+    }
+  }
+
+  void do_local_work() {
+    transport.deliver_messages_to_self();
+    if (!endpoint.lost.empty()) {
+      for (const Peer peer : std::exchange(endpoint.lost, {})) machine_->on_disconnect(peer, now_);
+    }
+    workers.run_inline_jobs();
+  }
+
+  Uptime take_turns() {
+    for (int round = 1;; ++round) {
+      do_local_work();
+      const Uptime due = machine_->on_turn(now_);
+      if (!has_local_work() || round == local_rounds_max) return due;
+    }
+  }
+
+  Machine* machine_ = nullptr;
+  Now now_ = now();
+};
+
+Result<std::unique_ptr<EventLoop>> EventLoop::create(const ClusterFile& cluster,
+                                                     LoopOptions options) {
+  allow_many_descriptors();
+  std::unique_ptr<TlsContext> tls;
+  if (cluster.uses_tls()) {
+    const Identity needed = options.node ? Identity::of(*options.node) : Identity{options.role};
+    tls = TRY(TlsContext::create(cluster, needed));
+  }
+  std::unique_ptr<Poller> poller = TRY(Poller::create());
+  auto state =
+      std::make_unique<State>(cluster, std::move(options), std::move(poller), std::move(tls));
+  const Descriptor& bell = state->mailbox.bell();
+  if (!bell) return fail_errno("create", "an event descriptor");
+  TRY(state->poller->watch(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {}));
+  return std::unique_ptr<EventLoop>(new EventLoop(std::move(state)));
+}
+
+EventLoop::EventLoop(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+EventLoop::~EventLoop() { stop(); }
+
+void EventLoop::run(Machine& machine) { state_->run(machine); }
+
+void EventLoop::start(Machine& machine) {
+  // The loop waits until `thread` is set, since `stop` may read that on the new thread.
+  std::promise<void> started;
+  state_->thread = std::thread([this, &machine, ready = started.get_future()] {
+    ready.wait();
+    run(machine);
+  });
+  started.set_value();
+}
+
+void EventLoop::stop() {
+  post([this] { state_->stopping = true; });
+  std::thread& thread = state_->thread;
+  if (thread.joinable() && thread.get_id() != std::this_thread::get_id()) thread.join();
+}
+
+Network& EventLoop::network() {
+  if (state_->interposer) return *state_->interposer;
+  return state_->transport;
+}
+
+Workers& EventLoop::workers() { return state_->workers; }
+
+Result<> EventLoop::watch(int fd, Interest interest, std::function<void()> ready) {
+  return state_->poller->watch(fd, interest == Interest::readable ? EPOLLIN : EPOLLOUT,
+                               [ready = std::move(ready)](std::uint32_t) { ready(); });
+}
+
+void EventLoop::unwatch(int fd) { state_->poller->unwatch(fd); }
+
+void EventLoop::at(Uptime when, std::function<void()> due) {
+  state_->poller->at(when, std::move(due));
+}
+
+void EventLoop::monitor(Monitoring monitoring) { state_->monitoring = std::move(monitoring); }
+
+Result<> EventLoop::listen(const Address& address) { return state_->transport.listen(address); }
+
+std::optional<int> EventLoop::process_of(NodeId node) const {
+  return state_->transport.process_of(node);
+}
+
+Now EventLoop::now() const { return state_->now(); }
+
+void EventLoop::post(std::function<void()> task) { state_->mailbox.post(std::move(task)); }
+
+void EventLoop::wake() { state_->mailbox.wake(); }
+
+Error EventLoop::explain(Error error) const {
+  return state_->endpoint.refusals.explain(std::move(error));
+}
+
+}  // namespace freezeframe

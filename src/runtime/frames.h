@@ -1,0 +1,80 @@
+// What travels on a connection: frames of one byte of kind, a u32 length and a payload. The dialler
+// sends a greeting, and waits for a greeting or a refusal before it sends messages.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "base/bytes.h"
+#include "wire/message.h"
+
+namespace freezeframe::runtime {
+
+// None is the first byte of an HTTP request or a TLS handshake, so one port can serve all three.
+enum class FrameKind : std::uint8_t { greeting = 0xF1, refusal = 0xF2, message = 0xF3 };
+
+constexpr std::size_t frame_header_size = 5;
+constexpr std::size_t greeting_size_max = 1024;
+
+// Like any struct on the wire, it may gain fields at the end.
+struct Greeting {
+  std::uint16_t version = 0;
+  std::string cluster;
+  std::optional<NodeId> from;  // Empty from a client.
+  std::optional<NodeId> to;
+  std::int32_t process = 0;
+};
+
+// Cuts a stream of bytes into frames. It copies only a frame that arrives in pieces, and holds
+// memory only for the bytes that have really arrived, whatever length the frame claims.
+class FrameReader {
+ public:
+  using Handler = std::function<Result<>(FrameKind, ByteSpan payload)>;
+
+  // Stops at the first error, the handler's included. The stream is then of no further use.
+  Result<> feed(ByteSpan bytes, const Handler& handler);
+
+  // Until this is called, no frame may be larger than a greeting.
+  void allow_messages();
+
+  std::size_t memory() const { return partial_.capacity(); }
+
+ private:
+  Result<std::size_t> frame_size(ByteSpan start) const;
+  Result<> complete_partial(ByteSpan& bytes, const Handler& handler);
+
+  std::size_t payload_size_max_ = greeting_size_max;
+  Bytes partial_;
+};
+
+// Bytes waiting to be sent. They lie in chunks, so that a long queue is never moved.
+class Outbox {
+ public:
+  // At Tidewater's load, well over a second of one stream. Past it, messages are dropped.
+  static constexpr std::size_t size_max = 16 << 20;
+
+  // False if the message was dropped.
+  bool add(const Message& message);
+  void add(const Greeting& greeting);
+  void add(const Error& refusal);
+  void add_raw(ByteSpan bytes);
+
+  bool empty() const { return size_ == 0; }
+  std::size_t size() const { return size_; }
+
+  // The oldest bytes that lie together. Not to be called when empty.
+  ByteSpan front() const { return ByteSpan(chunks_.front()).subspan(sent_); }
+  void consume(std::size_t size);
+
+ private:
+  template <class Encode>
+  bool add_frame(FrameKind kind, const Encode& encode);
+  Bytes& open_chunk();
+
+  std::deque<Bytes> chunks_;
+  std::size_t sent_ = 0;  // Of the first chunk.
+  std::size_t size_ = 0;
+};
+
+}  // namespace freezeframe::runtime

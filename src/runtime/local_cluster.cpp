@@ -1,0 +1,171 @@
+#include "runtime/local_cluster.h"
+
+#include <poll.h>
+
+#include <fstream>
+#include <thread>
+
+#include "runtime/certificates.h"
+#include "runtime/clock.h"
+#include "runtime/data_folder.h"
+#include "runtime/socket.h"
+#include "runtime/whole_file.h"
+
+namespace freezeframe {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint32_t racks = 3;
+constexpr Duration start_patience = 120s;  // A node checks its log before it listens.
+constexpr Duration stop_patience = 5s;
+constexpr Duration poll_every = 2ms;
+
+struct Child {
+  const NodeEntry* node;
+  int process;
+};
+
+bool is_listening(const Address& address) {
+  const Result<SocketAddress> target = resolve(address);
+  if (!target) return false;
+  const Result<Descriptor> socket = begin_connect(*target);
+  if (!socket) return false;
+  pollfd connected{socket->get(), POLLOUT};
+  return ::poll(&connected, 1, 1000) == 1 && finish_connect(*socket, *target);
+}
+
+std::string last_line_of(const fs::path& file) {
+  std::ifstream in(file);
+  std::string last;
+  for (std::string line; std::getline(in, line);) last = line;
+  return last;
+}
+
+// `process` is the node's, if it is our child.
+Result<> wait_for(const ClusterFile& cluster, const NodeEntry& node, std::optional<int> process,
+                  Uptime deadline) {
+  const fs::path log = log_file_of(cluster, node.id);
+  while (!is_listening(node.address)) {
+    // A `local up` that runs beside this one may have been first to start it.
+    if (process && child_has_ended(*process) && !local_process_of(cluster, node.id)) {
+      return fail(ErrorCode::failed, "node {} could not start; {} ends with: {}", raw(node.id),
+                  log.native(), last_line_of(log));
+    }
+    if (steady_now() > deadline) {
+      return fail(ErrorCode::unavailable, "node {} does not listen at {}; see {}", raw(node.id),
+                  node.address.text(), log.native());
+    }
+    std::this_thread::sleep_for(poll_every);
+  }
+  return {};
+}
+
+bool needs_starting(const ClusterFile& cluster, NodeId node) {
+  if (const std::optional<int> process = local_process_of(cluster, node)) {
+    wait_if_ending(*process, stop_patience);
+  }
+  return !local_process_of(cluster, node);
+}
+
+Result<> start_and_wait(const ClusterFile& cluster, Lifetime lifetime,
+                        std::vector<Child>& children) {
+  for (const NodeEntry& node : cluster.nodes) {
+    if (!needs_starting(cluster, node.id)) continue;
+    if (is_listening(node.address)) {
+      if (local_process_of(cluster, node.id)) continue;
+      return fail(ErrorCode::failed,
+                  "{} is taken, perhaps by another local cluster; stop that, or start a new "
+                  "folder with another --port",
+                  node.address.text());
+    }
+    const std::vector<std::string> arguments{"node",
+                                             "--cluster",
+                                             cluster.path,
+                                             "--id",
+                                             std::to_string(raw(node.id)),
+                                             "--dir",
+                                             data_folder_of(cluster, node.id)};
+    children.push_back(
+        {&node, TRY(spawn_self(arguments, log_file_of(cluster, node.id), lifetime))});
+  }
+  const Uptime deadline = steady_now() + start_patience;
+  for (const Child& child : children) TRY(wait_for(cluster, *child.node, child.process, deadline));
+  return {};
+}
+
+}  // namespace
+
+std::string private_loopback_host() {
+  const std::uint64_t bits = random_seed();
+  return fmt::format("127.{}.{}.{}", 1 + bits % 254, (bits >> 16) % 256, 1 + (bits >> 32) % 254);
+}
+
+Result<ClusterFile> plan_local_cluster(const fs::path& folder, const LocalPlan& plan) {
+  const fs::path path = fs::absolute(folder / "cluster.toml").lexically_normal();
+  Result<ClusterFile> found = read_cluster_file(path);
+  if (!found && found.error().code != ErrorCode::not_found) return found;
+  ClusterFile cluster = found.value_or(
+      ClusterFile{.path = path, .id = new_cluster_id(), .certificates = plan.tls ? "certs" : ""});
+  if (found && cluster.nodes.size() >= plan.nodes) return cluster;
+  while (cluster.nodes.size() < plan.nodes) {
+    NodeEntry next{.address = {plan.host, plan.port}};
+    if (!cluster.nodes.empty()) {
+      next = cluster.nodes.back();
+      next.id = NodeId{raw(next.id) + 1};
+      if (++next.address.port == 0) {
+        return fail(ErrorCode::usage, "{} nodes need ports past 65535", plan.nodes);
+      }
+    }
+    next.rack = fmt::format("rack-{}", raw(next.id) % racks);
+    cluster.nodes.push_back(next);
+  }
+  TRY(make_folders(cluster.folder()));
+  if (cluster.uses_tls()) TRY(issue_missing_credentials(cluster));
+  TRY(write_cluster_file(cluster));
+  return cluster;
+}
+
+fs::path data_folder_of(const ClusterFile& cluster, NodeId node) {
+  return cluster.folder() / fmt::format("node-{}", raw(node));
+}
+
+fs::path log_file_of(const ClusterFile& cluster, NodeId node) {
+  return data_folder_of(cluster, node) += ".log";
+}
+
+std::optional<int> local_process_of(const ClusterFile& cluster, NodeId node) {
+  return process_using(data_folder_of(cluster, node));
+}
+
+Result<std::vector<NodeId>> start_local_nodes(const ClusterFile& cluster, Lifetime lifetime) {
+  std::vector<Child> children;
+  const Result<> result = start_and_wait(cluster, lifetime, children);
+  std::vector<NodeId> started;
+  std::vector<int> running;
+  for (const Child& child : children) {
+    started.push_back(child.node->id);
+    if (!result && !child_has_ended(child.process)) running.push_back(child.process);
+  }
+  if (result) return started;
+  end_processes(running, stop_patience);
+  return fail(result.error());
+}
+
+Result<> wait_until_listening(const ClusterFile& cluster, Duration patience) {
+  const Uptime deadline = steady_now() + patience;
+  for (const NodeEntry& node : cluster.nodes) TRY(wait_for(cluster, node, std::nullopt, deadline));
+  return {};
+}
+
+std::size_t stop_local_nodes(const ClusterFile& cluster) {
+  std::vector<int> processes;
+  for (const NodeEntry& node : cluster.nodes) {
+    if (const auto process = local_process_of(cluster, node.id)) processes.push_back(*process);
+  }
+  allow_many_descriptors();
+  end_processes(processes, stop_patience);
+  return processes.size();
+}
+
+}  // namespace freezeframe

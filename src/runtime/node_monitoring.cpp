@@ -1,0 +1,97 @@
+#include "runtime/node_monitoring.h"
+
+#include <array>
+
+#include "base/fail.h"
+#include "runtime/log.h"
+
+namespace freezeframe {
+namespace {
+
+using Standing = ReplicaStatus::Role;
+
+constexpr std::array<std::string_view, 6> standing_names{"absent",  "failed", "recovering",
+                                                         "learner", "member", "retired"};
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+std::string group_label(GroupId group) {
+  return group == directory_group ? "directory" : std::to_string(raw(group));
+}
+
+std::string list_of(const Nodes& nodes) {
+  std::string text;
+  for (const NodeId node : nodes) text += fmt::format("{}{}", text.empty() ? "" : ",", raw(node));
+  return text;
+}
+
+bool follows_the_clock(const ReplicaStatus& replica) {
+  return replica.config && replica.config->settings.kind == DatasetKind::live &&
+         replica.frontier != beginning_of_time && replica.role != Standing::retired;
+}
+
+void add_replica_metrics(Metrics& metrics, GroupId group, const ReplicaStatus& replica) {
+  const Metrics::Labels labels{{"group", group_label(group)}};
+  const auto gauge = [&](std::string_view name, std::string_view help, auto value) {
+    metrics.gauge(name, help, static_cast<double>(value), labels);
+  };
+  const auto counter = [&](std::string_view name, std::string_view help, auto value) {
+    metrics.counter(name, help, static_cast<double>(value), labels);
+  };
+  for (std::size_t i = raw(Standing::failed); i < standing_names.size(); ++i) {
+    metrics.gauge("replica_state", "1 for the state that the replica is in.",
+                  i == raw(replica.role) ? 1 : 0,
+                  {labels.front(), {"state", std::string(standing_names.at(i))}});
+  }
+  if (follows_the_clock(replica)) {
+    gauge("frontier_lag_seconds", "This node's clock minus the replica's frontier.",
+          seconds(replica.clock - replica.frontier));
+  }
+  gauge("group_members", "Members of the replica's epoch.", replica.view.members.size());
+  gauge("open_streams", "Open streams, the clock stream included.", replica.streams.size());
+  gauge("stored_bytes", "Size of the replica's files.", replica.stored_bytes);
+  gauge("disk_free_bytes", "Free space where the replica's files are.", replica.free_bytes);
+  counter("written_bytes_total", "Bytes written to the log.", replica.written_bytes);
+  counter("epoch_changes_total", "Views and terms entered.", replica.epoch_changes);
+  counter("evictions_total", "Times that this replica was evicted.", replica.evictions);
+  counter("learner_seconds_total", "Time spent as a learner.", seconds(replica.time_as_learner));
+}
+
+}  // namespace
+
+void add_node_metrics(Metrics& metrics, const NodeStatus& status) {
+  for (const auto& [group, replica] : status) add_replica_metrics(metrics, group, replica);
+}
+
+Result<> node_health(const NodeStatus& status) {
+  for (const auto& [group, replica] : status) {
+    if (replica.role == Standing::failed) {
+      return fail(ErrorCode::failed, "group {} has failed: {}", group_label(group),
+                  replica.trouble);
+    }
+    if (replica.role == Standing::recovering) {
+      return fail(ErrorCode::unavailable, "group {} is recovering{}{}", group_label(group),
+                  replica.waiting_for.empty() ? "" : ", and waits for nodes ",
+                  list_of(replica.waiting_for));
+    }
+  }
+  return {};
+}
+
+void log_changes(const NodeStatus& before, const NodeStatus& after) {
+  for (const auto& [group, replica] : after) {
+    const auto old = before.find(group);
+    if (old != before.end() && old->second.role == replica.role &&
+        old->second.trouble == replica.trouble &&
+        old->second.view.members == replica.view.members) {
+      continue;
+    }
+    log_event(replica.trouble.empty() ? Level::info : Level::error, "replica_changed",
+              {{"group", group_label(group)},
+               {"state", std::string(standing_names.at(raw(replica.role)))},
+               {"members", list_of(replica.view.members)},
+               {"trouble", replica.trouble}});
+  }
+}
+
+}  // namespace freezeframe

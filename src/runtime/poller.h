@@ -1,0 +1,52 @@
+// Waits for descriptors and timers. One thread makes all calls.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <map>
+
+#include "base/host.h"
+#include "runtime/descriptor.h"
+
+namespace freezeframe::runtime {
+
+class Poller {
+ public:
+  using Handler = std::function<void(std::uint32_t events)>;
+
+  static Result<std::unique_ptr<Poller>> create();
+
+  // Replaces any earlier watch of `fd`. A handler may watch or unwatch anything, itself included.
+  Result<> watch(int fd, std::uint32_t events, Handler handler);
+  void change(int fd, std::uint32_t events);
+  void unwatch(int fd);
+
+  void at(Uptime when, std::function<void()> due) { timers_.emplace(when, std::move(due)); }
+
+  // Blocks until a descriptor is ready, a timer is due or it is `until`. It may return earlier.
+  void wait(Uptime until);
+
+  // Calls the handlers and timers that the last `wait` found ready.
+  void dispatch(Uptime now);
+
+ private:
+  struct Watch {
+    std::shared_ptr<Handler> handler;
+    std::uint32_t serial = 0;  // Tells events of this watch from those of a closed descriptor.
+  };
+
+  Poller(Descriptor epoll, Descriptor alarm) : epoll_(std::move(epoll)), alarm_(std::move(alarm)) {}
+  int control(int operation, int fd, std::uint32_t events);
+  void set_alarm(Uptime until, Uptime now);
+
+  Descriptor epoll_;
+  Descriptor alarm_;
+  Uptime alarm_time_ = never;
+  std::vector<Watch> watches_;  // By descriptor.
+  std::multimap<Uptime, std::function<void()>> timers_;
+  std::array<epoll_event, 1024> events_{};
+  std::size_t ready_ = 0;
+};
+
+}  // namespace freezeframe::runtime

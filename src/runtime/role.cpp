@@ -1,0 +1,59 @@
+#include "runtime/role.h"
+
+#include <algorithm>
+#include <array>
+
+#include "wire/message.h"
+
+namespace freezeframe {
+namespace {
+
+constexpr std::array<std::string_view, 4> role_names{"reader", "writer", "admin", "node"};
+
+template <class... Kinds, class Variant>
+bool is_one_of(const Variant& message) {
+  return (std::holds_alternative<Kinds>(message) || ...);
+}
+
+// Whatever is not listed needs the highest role, so a new message is closed until it is opened.
+Role role_for(GroupId group, const GroupMessage& message) {
+  if (is_one_of<AskStatus>(message)) return Role::reader;
+  if (is_one_of<Create, Amend>(message)) return Role::admin;
+  // A stream of the directory's group holds the catalogue, which only nodes may write.
+  const bool writes = is_one_of<Open, Append, Poll, Finish>(message);
+  return writes && group != directory_group ? Role::writer : Role::node;
+}
+
+// An import creates and finishes its own archive, so a writer may do both.
+Role role_for(const Change& change) {
+  const auto* create = std::get_if<CreateDataset>(&change);
+  if (create != nullptr && create->archive) return Role::writer;
+  return is_one_of<RegisterSensors, RaiseLateness, FinishDataset>(change) ? Role::writer
+                                                                          : Role::admin;
+}
+
+Role role_for(GroupId /*group*/, const DirectoryMessage& message) {
+  if (const auto* ask = std::get_if<AskChange>(&message.body)) return role_for(ask->change);
+  if (is_one_of<AskEntries, AskReports>(message.body)) return Role::reader;
+  return is_one_of<PutReport>(message.body) ? Role::writer : Role::node;
+}
+
+Role role_for(GroupId /*group*/, const CopyMessage& /*message*/) { return Role::node; }
+Role role_for(GroupId /*group*/, const KeyMessage& /*message*/) { return Role::writer; }
+Role role_for(GroupId /*group*/, const ReadMessage& /*message*/) { return Role::reader; }
+
+}  // namespace
+
+std::string_view name_of(Role role) { return role_names.at(raw(role)); }
+
+std::optional<Role> parse_role(std::string_view name) {
+  const auto* found = std::ranges::find(role_names, name);
+  if (found == role_names.end()) return std::nullopt;
+  return static_cast<Role>(found - role_names.begin());
+}
+
+Role role_needed_for(const Message& message) {
+  return std::visit([&](const auto& body) { return role_for(message.group, body); }, message.body);
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,89 @@
+#include "runtime/run_node.h"
+
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "node/node.h"
+#include "runtime/clock.h"
+#include "runtime/data_folder.h"
+#include "runtime/event_loop.h"
+#include "runtime/log.h"
+#include "runtime/node_monitoring.h"
+
+namespace freezeframe {
+namespace {
+
+// The protocol itself writes no log, so changes are found by looking. The metrics count those that
+// come and go in between.
+constexpr Duration log_changes_every = 500ms;
+
+// Becomes readable on SIGTERM or SIGINT. Left unread, the signal stays pending, from which others
+// can tell that this process is on its way out.
+Result<Descriptor> catch_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // A closed log pipe, or a limit on file size, must fail one call and not end the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  Descriptor caught(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  if (!caught) return fail_errno("catch", "signals");
+  return caught;
+}
+
+void keep_logging_changes(EventLoop& loop, const Node& node, const NodeStatus& before) {
+  loop.at(steady_now() + log_changes_every, [&loop, &node, before] {
+    const NodeStatus after = node.status(loop.now());
+    log_changes(before, after);
+    keep_logging_changes(loop, node, after);
+  });
+}
+
+void monitor(EventLoop& loop, const Node& node) {
+  loop.monitor(
+      {.metrics = [&](Metrics& metrics) { add_node_metrics(metrics, node.status(loop.now())); },
+       .health = [&] { return node_health(node.status(loop.now())); }});
+  keep_logging_changes(loop, node, {});
+}
+
+}  // namespace
+
+Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::path& folder,
+                  const Hooks& hooks) {
+  const NodeEntry* self = cluster.find(id);
+  if (self == nullptr) {
+    return fail(ErrorCode::usage, "{} lists no node {}", cluster.path.native(), raw(id));
+  }
+  const Descriptor stop_signals = TRY(catch_stop_signals());
+  start_logging();
+  const Descriptor lock = TRY(lock_data_folder(folder, cluster.id, id));
+  std::unique_ptr<Disk> disk = TRY(open_disk(folder));
+  if (hooks.disk) disk = hooks.disk(std::move(disk));
+  const bool in_memory = is_memory_backed(folder);
+  const std::unique_ptr<EventLoop> loop = TRY(EventLoop::create(
+      cluster, {.role = Role::node, .node = id, .log_lane_inline = in_memory, .hooks = hooks}));
+  TRY(loop->watch(stop_signals.get(), EventLoop::Interest::readable, [&] { loop->stop(); }));
+  const std::unique_ptr<Node> node =
+      TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(), loop->now()));
+
+  // Only now, so that peers are refused at once while the log is being checked.
+  Result<> listening = loop->listen(self->address);
+  if (listening) {
+    monitor(*loop, *node);
+    log_event(Level::info, "node_started",
+              {{"node", std::to_string(raw(id))},
+               {"address", self->address.text()},
+               {"storage", in_memory ? "memory, which survives no power loss" : "disk"},
+               {"version", FREEZEFRAME_VERSION}});
+  } else {
+    loop->stop();  // It runs all the same, to end any jobs before the node is destroyed.
+  }
+  loop->run(*node);
+  if (listening) log_event(Level::info, "node_stopped");
+  return listening;
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,123 @@
+#include "runtime/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "base/check.h"
+
+namespace freezeframe::runtime {
+
+// Lets OpenSSL read straight from the bytes just received, and write straight into the outbox.
+const BIO_METHOD* TlsSession::buffer_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "buffers");
+    BIO_meth_set_read_ex(made, [](BIO* bio, char* into, std::size_t size, std::size_t* got) {
+      ByteSpan& unread = static_cast<TlsSession*>(BIO_get_data(bio))->unread_;
+      *got = std::min(size, unread.size());
+      std::copy_n(unread.begin(), *got, reinterpret_cast<std::uint8_t*>(into));
+      unread = unread.subspan(*got);
+      BIO_clear_retry_flags(bio);
+      if (*got == 0) BIO_set_retry_read(bio);
+      return *got > 0 ? 1 : 0;
+    });
+    BIO_meth_set_write_ex(made, [](BIO* bio, const char* from, std::size_t size, std::size_t* put) {
+      Outbox& sealed = static_cast<TlsSession*>(BIO_get_data(bio))->sealed_;
+      // Only a peer that keeps asking for new keys, and never reads, could fill it.
+      if (sealed.size() > 4 * Outbox::size_max) return 0;
+      sealed.add_raw({reinterpret_cast<const std::uint8_t*>(from), size});
+      *put = size;
+      return 1;
+    });
+    BIO_meth_set_ctrl(
+        made, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return made;
+  }();
+  return method;
+}
+
+TlsSession::TlsSession(SSL_CTX* context, Side side) : ssl_(SSL_new(context)) {
+  BIO* buffers = BIO_new(buffer_method());
+  CHECK(ssl_ && buffers != nullptr, "out of memory");
+  BIO_set_data(buffers, this);
+  SSL_set_bio(ssl_.get(), buffers, buffers);
+  if (side == Side::listener) {
+    SSL_set_accept_state(ssl_.get());
+  } else {
+    SSL_connect(ssl_.get());  // Writes the first flight, and then wants to read.
+  }
+}
+
+Result<> TlsSession::check(int status) const {
+  const int error = SSL_get_error(ssl_.get(), status);
+  if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return {};
+  if (error == SSL_ERROR_ZERO_RETURN) return fail(ErrorCode::failed, "the peer has closed");
+  const long verdict = SSL_get_verify_result(ssl_.get());
+  if (verdict == X509_V_OK) return fail_openssl(ErrorCode::denied, "TLS failed");
+  ERR_clear_error();
+  return fail(ErrorCode::denied, "the peer's certificate is not trusted: {}",
+              X509_verify_cert_error_string(verdict));
+}
+
+Result<> TlsSession::open(ByteSpan ciphertext, std::span<std::uint8_t> scratch,
+                          const Plaintext& handler) {
+  unread_ = ciphertext;
+  while (!unread_.empty() || SSL_pending(ssl_.get()) > 0) {
+    std::size_t size = 0;
+    ERR_clear_error();
+    TRY(check(SSL_read_ex(ssl_.get(), scratch.data(), scratch.size(), &size)));
+    if (size > 0) TRY(handler(scratch.first(size)));
+  }
+  return {};
+}
+
+Result<> TlsSession::seal(Outbox& plaintext) {
+  if (plaintext.empty() || SSL_is_init_finished(ssl_.get()) == 0) return {};
+  const ByteSpan chunk = plaintext.front();
+  std::size_t size = 0;
+  TRY(check(SSL_write_ex(ssl_.get(), chunk.data(), chunk.size(), &size)));
+  plaintext.consume(size);
+  return {};
+}
+
+Result<Identity> TlsSession::peer() const {
+  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  if (certificate == nullptr) return fail(ErrorCode::denied, "the peer showed no certificate");
+  return identity_in(*certificate);
+}
+
+Result<std::unique_ptr<TlsContext>> TlsContext::create(const ClusterFile& cluster,
+                                                       const Identity& needed) {
+  const Credential own = TRY(find_credential(cluster, needed));
+  Owned<SSL_CTX> context(SSL_CTX_new(TLS_method()));
+  SSL_CTX* raw_context = context.get();
+  if (!context || SSL_CTX_set_min_proto_version(raw_context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(raw_context, "TLS_AES_128_GCM_SHA256") != 1 ||
+      SSL_CTX_use_cert_and_key(raw_context, own.certificate.get(), own.key.get(), nullptr, 1) !=
+          1) {
+    return fail_openssl(ErrorCode::denied, "cannot use the credential");
+  }
+  const std::string authority = authority_file_of(cluster);
+  if (SSL_CTX_load_verify_file(raw_context, authority.c_str()) != 1) {
+    return fail_openssl(ErrorCode::denied, "cannot read the authority's certificate " + authority);
+  }
+  SSL_CTX_set_verify(raw_context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // The peer has the authority's certificate already, and parsing one is a third of a handshake.
+  SSL_CTX_set_mode(raw_context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_num_tickets(raw_context, 0);
+  SSL_CTX_set_session_cache_mode(raw_context, SSL_SESS_CACHE_OFF);
+  return std::unique_ptr<TlsContext>(new TlsContext(std::move(context)));
+}
+
+std::unique_ptr<TlsSession> TlsContext::dial() const {
+  return std::unique_ptr<TlsSession>(new TlsSession(context_.get(), TlsSession::Side::dialler));
+}
+
+std::unique_ptr<TlsSession> TlsContext::accept() const {
+  return std::unique_ptr<TlsSession>(new TlsSession(context_.get(), TlsSession::Side::listener));
+}
+
+Instant TlsContext::certificate_expiry() const {
+  return expiry_of(*SSL_CTX_get0_certificate(context_.get()));
+}
+
+}  // namespace freezeframe::runtime

@@ -1,0 +1,23 @@
+// Small files that are read or replaced in one piece.
+#pragma once
+
+#include <filesystem>
+
+#include "freezeframe/error.h"
+
+namespace freezeframe {
+
+Result<std::string> read_whole_file(const std::filesystem::path& path);
+
+enum class Secrecy { shared, owner_only };
+
+// Durable, and in one step: a reader finds either the old content or the new.
+Result<> replace_whole_file(const std::filesystem::path& path, std::string_view content,
+                            Secrecy secrecy = Secrecy::shared);
+
+Result<> make_folders(const std::filesystem::path& folder);
+
+// Makes the names in a folder durable.
+Result<> sync_names_in(const std::filesystem::path& folder);
+
+}  // namespace freezeframe
