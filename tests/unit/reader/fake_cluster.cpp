@@ -1,0 +1,179 @@
+#include "fake_cluster.h"
+
+#include <numeric>
+
+#include "wire/records_encoding.h"
+
+namespace freezeframe::reads {
+namespace {
+
+bool selected(const Selection& sensors, SensorId sensor) {
+  return !sensors || std::ranges::binary_search(*sensors, sensor);
+}
+
+Records picture_of(const Records& all, const PictureQuery& query) {
+  std::map<SensorId, std::size_t> latest;
+  for (std::size_t row = 0; row < all.size(); ++row) {
+    if (all.stamp[row] > query.at || !selected(query.sensors, all.sensor[row])) continue;
+    std::size_t& best = latest.try_emplace(all.sensor[row], row).first->second;
+    if (all.rank(row) > all.rank(best)) best = row;
+  }
+  Records picture;
+  for (const auto& [sensor, row] : latest) picture.push_back(all[row]);
+  return picture;
+}
+
+Records range_of(const Records& all, const RangeQuery& query) {
+  std::map<RangePosition, std::size_t> ordered;
+  for (std::size_t row = 0; row < all.size(); ++row) {
+    if (all.stamp[row] > query.from && all.stamp[row] <= query.to &&
+        selected(query.sensors, all.sensor[row]) && query.after < position_of(all, row)) {
+      ordered[position_of(all, row)] = row;
+    }
+  }
+  Records range;
+  for (const auto& [position, row] : ordered) {
+    if (range.size() < query.records_max) range.push_back(all[row]);
+  }
+  return range;
+}
+
+}  // namespace
+
+Bytes encoded(const Records& records) {
+  Bytes bytes;
+  encode_records(records, bytes);
+  return bytes;
+}
+
+FakeCluster::FakeCluster(std::uint32_t groups)
+    : reader_(*this, 0, [this](Placement& placement) {
+        for (std::uint32_t id = 0; id < groups_.size(); ++id) {
+          placement.add_group(GroupId{id}, groups_[id].roster);
+        }
+      }) {
+  for (std::uint32_t id = 0; id < groups; ++id) {
+    add_group();
+    reader_.add_group(GroupId{id}, groups_[id].roster);
+  }
+}
+
+GroupId FakeCluster::add_group() {
+  const auto first = static_cast<std::uint32_t>(nodes_.size());
+  const Nodes roster{NodeId{first}, NodeId{first + 1}, NodeId{first + 2}};
+  nodes_.resize(first + 3, {.epoch = {Term{1}, {0, roster}}});
+  groups_.push_back({roster});
+  groups_[0].listed.push_back(GroupId{first / 3});
+  return groups_[0].listed.back();
+}
+
+void FakeCluster::add(std::uint32_t group, std::uint32_t sensor, std::uint64_t seq, Instant stamp,
+                      std::size_t channels) {
+  const Layout layout(channels, field_of(ChannelType::int64));
+  Bytes values(size_of(layout));
+  for (std::size_t at = 0; at < values.size(); at += sizeof seq) store(&values[at], seq);
+  groups_.at(group).records.push_back(
+      {{SensorId{sensor}, 1, seq}, {stamp}, {}, 0, &layout, values});
+}
+
+void FakeCluster::send(Peer to, const Message& message) {
+  Replica& replica = node(raw(node_of(to)));
+  ++replica.requests;
+  if (replica.drop_next > 0) {
+    --replica.drop_next;
+    return;
+  }
+  const Read& read = std::get<Read>(std::get<ReadMessage>(message.body));
+  std::erase_if(replica.parked, [&](const auto& parked) { return parked.first.id == read.id; });
+  replica.parked.emplace_back(read, now_.steady + read.wait);
+  if (!replica.paused && !replica.refusal && instant_needed(read.query) > replica.frontier &&
+      read.wait > 0s && !read.provisional) {
+    const ReadReply parked{read.id, ReadReply::Outcome::parked};
+    replies_.emplace_back(node_of(to), Message{message.group, ReadMessage(parked)});
+  }
+}
+
+void FakeCluster::run(Duration duration) {
+  for (const Instant end = now_.wall + duration; now_.wall < end;) {
+    now_ = {now_.wall + 50us, now_.steady + 50us};
+    for (auto& [from, reply] : std::exchange(replies_, {})) {
+      reader_.on_message(peer_of(from), std::move(reply), now_);
+    }
+    for (std::uint32_t id = 0; id < nodes_.size(); ++id) {
+      if (nodes_[id].paused) continue;
+      std::erase_if(nodes_[id].parked, [&](const auto& parked) {
+        return serve(NodeId{id}, parked.first, parked.second);
+      });
+    }
+    reader_.on_turn(now_);
+  }
+}
+
+GroupId FakeCluster::group_of(NodeId id) const {
+  const auto found =
+      std::ranges::find_if(groups_, [&](const Shard& shard) { return contains(shard.roster, id); });
+  return GroupId(found == groups_.end() ? raw(id) / 3 : found - groups_.begin());
+}
+
+bool FakeCluster::serve(NodeId id, const Read& read, Uptime until) {
+  Replica& replica = node(raw(id));
+  const Shard& shard = group(raw(group_of(id)));
+  const Instant at = instant_needed(read.query);
+  ReadReply reply{read.id, ReadReply::Outcome::refused, replica.frontier, replica.epoch.term,
+                  shard.roster};
+  if (replica.refusal) {
+    reply.error = {*replica.refusal, "planted"};
+  } else if (at <= replica.frontier || (read.provisional && at <= replica.held)) {
+    reply.outcome =
+        at <= replica.frontier ? ReadReply::Outcome::final : ReadReply::Outcome::provisional;
+    reply.row = Row{id, replica.epoch, {}, replica.held};
+    if (shard.listed.size() > read.groups_known) reply.groups = shard.listed;
+    if (!read.notice_only) reply.answer = answer(shard, read.query);
+    replica.answers += read.notice_only ? 0 : 1;
+  } else if (now_.steady >= until) {
+    reply.error = {ErrorCode::unstable};
+  } else {
+    return false;
+  }
+  replies_.emplace_back(id, Message{group_of(id), ReadMessage(std::move(reply))});
+  return true;
+}
+
+QueryAnswer FakeCluster::answer(const Shard& shard, const Query& query) {
+  QueryAnswer answer;
+  for (const MovedSensor& move : shard.moves) {
+    if (move.after < instant_needed(query) && selected(*selection_of(query), move.sensor)) {
+      answer.moves.push_back(move);
+    }
+  }
+  if (const auto* picture = std::get_if<PictureQuery>(&query)) {
+    answer.body = PictureAnswer{SharedBytes(encoded(picture_of(shard.records, *picture)))};
+    return answer;
+  }
+  RangeQuery range = std::get<RangeQuery>(query);
+  range.records_max = 7 + shard.records.size() % 50;  // Pages end in different places.
+  const Records page = range_of(shard.records, range);
+  RangeAnswer body{SharedBytes(encoded(page))};
+  if (page.size() == range.records_max) body.next = position_of(page, page.size() - 1);
+  answer.body = body;
+  return answer;
+}
+
+Result<std::shared_ptr<const Records>> FakeCluster::picture(PictureQuery query,
+                                                            const ReadTerms& terms) {
+  std::optional<Result<std::shared_ptr<const Records>>> result;
+  reader_.pictures().read(std::move(query), terms, [&](auto picture) { result = picture; });
+  return await(result);
+}
+
+Bytes FakeCluster::expected_picture(const PictureQuery& query) const {
+  return encoded(picture_of(expected_range(beginning_of_time, end_of_time), query));
+}
+
+Records FakeCluster::expected_range(Instant from, Instant to) const {
+  Records all;
+  for (const Shard& shard : groups_) all.append(shard.records, 0, shard.records.size());
+  return range_of(all, {from, to, {}, {}, UINT32_MAX});
+}
+
+}  // namespace freezeframe::reads

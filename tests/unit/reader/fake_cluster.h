@@ -1,0 +1,80 @@
+// Replicas that a test sets by hand, around a real reader. Group g is nodes 3g, 3g+1 and 3g+2.
+#pragma once
+
+#include <deque>
+
+#include "reader/reader_core.h"
+#include "wire/message.h"
+
+namespace freezeframe::reads {
+
+class FakeCluster final : public Network {
+ public:
+  static constexpr Instant start{1'800'000'000s};
+
+  struct Replica {
+    Instant held = start;
+    Instant frontier = start;
+    Epoch epoch;
+    bool paused = false;
+    std::optional<ErrorCode> refusal;
+    std::size_t drop_next = 0;  // Requests that are lost on the way.
+    std::size_t requests = 0;
+    std::size_t answers = 0;
+    std::vector<std::pair<Read, Uptime>> parked;
+  };
+
+  struct Shard {
+    Nodes roster;
+    Records records;
+    std::vector<MovedSensor> moves;
+    std::vector<GroupId> listed;
+  };
+
+  // The reader starts out knowing of these groups, and can look up any that are added later.
+  explicit FakeCluster(std::uint32_t groups);
+
+  GroupId add_group();
+  Replica& node(std::uint32_t id) { return nodes_.at(id); }
+  Shard& group(std::uint32_t id) { return groups_.at(id); }
+
+  // A record whose channels all hold `seq`.
+  void add(std::uint32_t group, std::uint32_t sensor, std::uint64_t seq, Instant stamp,
+           std::size_t channels = 1);
+
+  ReaderCore& reader() { return reader_; }
+  ReadTerms within(Duration wait) const { return {now_.steady + wait}; }
+  Duration elapsed() const { return now_.wall - start; }
+
+  // Each hop takes one step of 50 us.
+  void run(Duration duration);
+
+  template <class T>
+  Result<T>& await(std::optional<Result<T>>& result) {
+    for (const Duration began = elapsed(); !result && elapsed() < began + 30s;) run(50us);
+    return result.value();
+  }
+
+  Result<std::shared_ptr<const Records>> picture(PictureQuery query, const ReadTerms& terms);
+
+  // What the picture must be, worked out the slow way.
+  Bytes expected_picture(const PictureQuery& query) const;
+  Records expected_range(Instant from, Instant to) const;
+
+  void send(Peer to, const Message& message) override;
+
+ private:
+  bool serve(NodeId id, const Read& read, Uptime until);
+  static QueryAnswer answer(const Shard& shard, const Query& query);
+  GroupId group_of(NodeId id) const;
+
+  Now now_{start, Uptime(1h)};
+  std::deque<Replica> nodes_;
+  std::deque<Shard> groups_;
+  std::vector<std::pair<NodeId, Message>> replies_;
+  ReaderCore reader_;
+};
+
+Bytes encoded(const Records& records);
+
+}  // namespace freezeframe::reads

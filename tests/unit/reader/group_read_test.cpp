@@ -1,0 +1,195 @@
+// Which replicas a read asks, and when it believes them.
+#include <gmock/gmock.h>
+
+#include "fake_cluster.h"
+
+namespace freezeframe::reads {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Instant past = FakeCluster::start - 1s;
+constexpr Instant live = FakeCluster::start + 1ms;
+
+class OneGroup : public testing::Test {
+ protected:
+  OneGroup() { cluster.add(0, 0, 1, past); }
+
+  void start_live_read() {
+    cluster.reader().pictures().read({live}, cluster.within(1s),
+                                     [this](auto picture) { result = picture; });
+  }
+
+  void for_nodes(std::initializer_list<std::uint32_t> ids, auto change) {
+    for (const std::uint32_t id : ids) change(cluster.node(id));
+  }
+
+  std::size_t total(std::size_t FakeCluster::Replica::*counter) {
+    return cluster.node(0).*counter + cluster.node(1).*counter + cluster.node(2).*counter;
+  }
+
+  ErrorCode failure(Instant at, const ReadTerms& terms) {
+    const auto picture = cluster.picture({at}, terms);
+    EXPECT_FALSE(picture);
+    return picture ? ErrorCode::failed : picture.error().code;
+  }
+
+  FakeCluster cluster{1};
+  std::optional<Result<std::shared_ptr<const Records>>> result;
+};
+
+TEST_F(OneGroup, ALiveReadTakesOneMessageEachWayAndOneCopyOfTheData) {
+  start_live_read();
+  cluster.run(3ms);
+  for_nodes({0, 1, 2}, [](auto& replica) { replica.held = live; });
+  cluster.run(100us);
+  ASSERT_TRUE(result);
+  EXPECT_EQ(encoded(*result->value()), cluster.expected_picture({live}));
+  EXPECT_EQ(total(&FakeCluster::Replica::requests), 3);
+  EXPECT_EQ(total(&FakeCluster::Replica::answers), 1);
+}
+
+TEST_F(OneGroup, ProvisionalDataIsNotBelievedWithoutEveryMembersRow) {
+  for_nodes({0, 1}, [](auto& replica) { replica.held = live; });
+  start_live_read();
+  EXPECT_EQ(cluster.await(result).error().code, ErrorCode::unstable);
+}
+
+TEST_F(OneGroup, RowsOfDifferentEpochsAreNotCombined) {
+  for_nodes({0, 1, 2}, [](auto& replica) { replica.held = live; });
+  cluster.node(2).epoch.view.number = 1;
+  start_live_read();
+  EXPECT_EQ(cluster.await(result).error().code, ErrorCode::unstable);
+}
+
+// Node 1 holds a batch that the next term cut off.
+TEST_F(OneGroup, DataBuiltInATermThatNeverBecameStableIsDropped) {
+  cluster.add(0, 0, 2, live);
+  cluster.node(1).held = live;
+  start_live_read();
+  cluster.run(200us);
+  ASSERT_EQ(cluster.node(1).answers, 1);
+  cluster.group(0).records.clear();
+  cluster.add(0, 0, 1, past);
+  for_nodes({0, 2}, [](auto& replica) {
+    replica.epoch = {Term{2}, {0, {NodeId{0}, NodeId{2}}}};
+    replica.held = replica.frontier = live;
+  });
+  EXPECT_EQ(cluster.await(result).value()->seq, std::vector<std::uint64_t>{1});
+}
+
+TEST_F(OneGroup, APausedReplicaCostsNothingBeyondItsEviction) {
+  for (std::uint32_t paused = 0; paused < 3; ++paused) {
+    FakeCluster fresh(1);
+    fresh.node(paused).paused = true;
+    const std::uint32_t a = std::min((paused + 1) % 3, (paused + 2) % 3);
+    const std::uint32_t b = 3 - paused - a;
+    fresh.node(a).held = fresh.node(b).held = live;
+    bool answered = false;
+    fresh.reader().pictures().read({live}, fresh.within(1s),
+                                   [&](auto picture) { answered = picture.has_value(); });
+    fresh.run(2ms);
+    for (const std::uint32_t id : {a, b}) {
+      fresh.node(id).epoch.view = {1, {NodeId{a}, NodeId{b}}};
+      fresh.node(id).frontier = live;
+      fresh.node(id).held = live + 10ms;
+    }
+    fresh.run(100us);
+    EXPECT_TRUE(answered) << paused;
+
+    const std::size_t requests = fresh.node(paused).requests;
+    const Duration began = fresh.elapsed();
+    EXPECT_TRUE(fresh.picture({live + 10ms}, fresh.within(1s)));
+    EXPECT_LE(fresh.elapsed() - began, 200us);
+    EXPECT_EQ(fresh.node(paused).requests, requests);
+  }
+}
+
+TEST_F(OneGroup, AReadOfThePastAsksOneReplicaAndHedgesIfItIsSilent) {
+  EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
+  EXPECT_EQ(total(&FakeCluster::Replica::requests), 1);
+  for_nodes({0, 1, 2}, [](auto& replica) { replica.paused = replica.requests > 0; });
+  EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
+  EXPECT_LE(cluster.elapsed(), 2500us);
+  EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
+  EXPECT_EQ(total(&FakeCluster::Replica::requests), 4);
+}
+
+TEST_F(OneGroup, ReplicasThatAreBehindDoNotMakeAStableInstantUnstable) {
+  for_nodes({0, 1}, [](auto& replica) { replica.held = replica.frontier = past - 1s; });
+  EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
+}
+
+TEST_F(OneGroup, AnUnstableReadWaitsForItsBoundAndNoLonger) {
+  const auto picture = cluster.picture({live}, cluster.within(40ms));
+  EXPECT_THAT(picture.error().message, HasSubstr("group 0 is 1.000 ms short"));
+  EXPECT_GE(cluster.elapsed(), 40ms);
+  EXPECT_LE(cluster.elapsed(), 41ms);
+
+  for_nodes({0, 1}, [](auto& replica) { replica.paused = true; });
+  EXPECT_EQ(failure(live + 1s, cluster.within(10ms)), ErrorCode::unstable);
+  EXPECT_LE(cluster.elapsed(), 160ms);
+}
+
+TEST_F(OneGroup, LostRequestsAreRepeated) {
+  for_nodes({0, 1, 2}, [](auto& replica) { replica.drop_next = 3; });
+  EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
+}
+
+TEST_F(OneGroup, SilenceEndsInUnavailable) {
+  for_nodes({0, 1, 2}, [](auto& replica) { replica.paused = true; });
+  EXPECT_EQ(failure(past, cluster.within(0s)), ErrorCode::unavailable);
+  EXPECT_EQ(failure(live + 2s, cluster.within(3s)), ErrorCode::unavailable);
+  EXPECT_LE(cluster.elapsed(), 4200ms);
+}
+
+TEST_F(OneGroup, OneReplicasRefusalSendsTheReadToAnother) {
+  for (const ErrorCode code : {ErrorCode::expired, ErrorCode::damaged, ErrorCode::overloaded}) {
+    for_nodes({0, 1}, [&](auto& replica) { replica.refusal = code; });
+    EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
+  }
+  for_nodes({0, 1, 2}, [](auto& replica) { replica.refusal = ErrorCode::expired; });
+  EXPECT_EQ(failure(past, cluster.within(1s)), ErrorCode::expired);
+  EXPECT_LE(cluster.elapsed(), 5ms);
+  for_nodes({0, 1, 2}, [](auto& replica) { replica.refusal = ErrorCode::damaged; });
+  EXPECT_EQ(failure(past, cluster.within(10ms)), ErrorCode::lost);
+}
+
+TEST_F(OneGroup, AChosenReplicaIsWaitedForAndNoOtherIsAsked) {
+  cluster.node(2).refusal = ErrorCode::unavailable;
+  ReadTerms terms = cluster.within(5ms);
+  terms.replica = 2;
+  EXPECT_EQ(failure(past, terms), ErrorCode::unavailable);
+
+  terms.deadline += 2s;
+  cluster.reader().pictures().read({past}, terms, [this](auto picture) { result = picture; });
+  cluster.run(1500ms);
+  cluster.node(2).refusal.reset();
+  EXPECT_TRUE(cluster.await(result));
+  EXPECT_EQ(cluster.node(0).requests + cluster.node(1).requests, 0);
+}
+
+TEST_F(OneGroup, AReplacementIsLearnedFromTheReplicas) {
+  cluster.add_group();
+  cluster.group(0).listed.pop_back();
+  cluster.group(0).roster[2] = NodeId{3};
+  for_nodes({0, 1, 3}, [](auto& replica) { replica.epoch.term = Term{2}; });
+  EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
+  ReadTerms terms = cluster.within(0s);
+  terms.replica = 2;
+  EXPECT_TRUE(cluster.picture({past}, terms));
+  EXPECT_EQ(cluster.node(3).answers, 1);
+}
+
+TEST_F(OneGroup, TheFrontierIsNotTakenFromOneLaggingReplica) {
+  cluster.node(0).frontier = past;
+  ReadTerms terms = cluster.within(0s);
+  terms.frontier_only = true;
+  std::optional<Result<Parts>> parts;
+  cluster.reader().gatherer().gather(PictureQuery{}, terms,
+                                     [&](Result<Parts> all) { parts = all; });
+  EXPECT_EQ(least_frontier(cluster.await(parts).value()).value(), FakeCluster::start);
+}
+
+}  // namespace
+}  // namespace freezeframe::reads
