@@ -109,7 +109,7 @@ Result<ClusterFile> plan_local_cluster(const fs::path& folder, const LocalPlan& 
       ClusterFile{.path = path, .id = new_cluster_id(), .certificates = plan.tls ? "certs" : ""});
   if (found && cluster.nodes.size() >= plan.nodes) return cluster;
   while (cluster.nodes.size() < plan.nodes) {
-    NodeEntry next{.address = {plan.host, plan.port}};
+    NodeEntry next{.address = TRY(parse_address(Address{plan.host, plan.port}.text()))};
     if (!cluster.nodes.empty()) {
       next = cluster.nodes.back();
       next.id = NodeId{raw(next.id) + 1};

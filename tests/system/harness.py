@@ -1,0 +1,166 @@
+"""Runs the program, and clusters of real node processes, for the system tests."""
+
+import contextlib
+import fcntl
+import json
+import os
+import random
+import select
+import shutil
+import signal
+import struct
+import subprocess
+import time
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import Any, TypeVar
+
+ROOT = Path(__file__).resolve().parents[2]
+PROGRAM = Path(os.environ.get("FREEZEFRAME_PROGRAM", ROOT / "build" / "freezeframe"))
+
+# Far beyond what anything needs: it is there so that a hang fails instead of lasting.
+PATIENCE_S = 120.0
+
+FLOCK = struct.Struct("hhqqi4x")  # type, whence, start, length, pid
+
+T = TypeVar("T")
+
+
+def eventually(check: Callable[[], T], timeout: float = 60.0) -> T:
+    """Repeats `check` until it returns something true and raises no AssertionError."""
+    deadline = time.monotonic() + timeout
+    while True:
+        try:
+            result = check()
+            assert result, f"still {result!r} after {timeout} s"
+            return result
+        except AssertionError:
+            if time.monotonic() > deadline:
+                raise
+        time.sleep(0.02)
+
+
+def private_host() -> str:
+    """A random loopback address. Its ports are free however many tests run at once."""
+    draw = random.SystemRandom().randint
+    return f"127.{draw(1, 254)}.{draw(0, 255)}.{draw(1, 254)}"
+
+
+class Program:
+    """The `freezeframe` command, with no cluster unless the arguments name one."""
+
+    def __init__(self) -> None:
+        self.env = {k: v for k, v in os.environ.items() if not k.startswith("FREEZEFRAME_")}
+        self._spawned: list[subprocess.Popen[Any]] = []
+
+    def run(self, *args: object, input: str | bytes | None = None, expect: int | None = 0,
+            text: bool = True, env: Mapping[str, str] | None = None,
+            timeout: float = PATIENCE_S) -> subprocess.CompletedProcess[Any]:
+        """Runs a command to its end, and checks its exit code unless `expect` is None."""
+        done = subprocess.run(
+            [PROGRAM, *map(str, args)], input=input or ("" if text else b""), text=text,
+            capture_output=True, env={**self.env, **(env or {})}, timeout=timeout)
+        assert expect in (None, done.returncode), (
+            f"{args} exited {done.returncode}, not {expect}\n{done.stdout[-2000:]}\n{done.stderr}")
+        return done
+
+    __call__ = run
+
+    def json(self, *args: object, **options: Any) -> Any:
+        """Runs a command and parses its output. The arguments must ask for JSON."""
+        return json.loads(self.run(*args, **options).stdout)
+
+    def spawn(self, *args: object, **options: Any) -> subprocess.Popen[Any]:
+        """Starts a command with text pipes. It is killed when the test ends."""
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        process = subprocess.Popen([PROGRAM, *map(str, args)],
+                                   **{**pipes, "text": True, "env": self.env, **options})
+        self._spawned.append(process)
+        return process
+
+    def close(self) -> None:
+        for process in self._spawned:
+            process.kill()
+            with contextlib.suppress(BrokenPipeError), process:
+                pass
+
+
+class Cluster(Program):
+    """A local cluster. Commands run through it talk to that cluster."""
+
+    PORT = 7400
+
+    def __init__(self, folder: Path, groups: int = 2, spares: int = 0, tls: bool = False) -> None:
+        super().__init__()
+        self.dir = folder
+        self.file = folder / "cluster.toml"
+        self.host = private_host()
+        self.groups = groups
+        self.spares = spares
+        self.tls = tls
+        self.env["FREEZEFRAME_CLUSTER"] = str(self.file)
+
+    @property
+    def nodes(self) -> range:
+        return range(3 * self.groups + self.spares)
+
+    def up(self, expect: int | None = 0) -> subprocess.CompletedProcess[Any]:
+        """Starts whichever nodes are not running."""
+        return self.run("local", "up", "--dir", self.dir, "--groups", self.groups, "--spares",
+                        self.spares, "--host", self.host, "--port", self.PORT,
+                        *(["--tls"] if self.tls else []), expect=expect)
+
+    def down(self) -> None:
+        self.run("local", "down", "--dir", self.dir)
+
+    def address(self, node: int) -> tuple[str, int]:
+        return self.host, self.PORT + node
+
+    def data_dir(self, node: int) -> Path:
+        return self.dir / f"node-{node}"
+
+    def log(self, node: int) -> str:
+        return (self.dir / f"node-{node}.log").read_text()
+
+    def pid(self, node: int) -> int:
+        """The node's process, running or paused: the one that holds its folder's lock."""
+        with open(self.data_dir(node) / ".lock") as lock:
+            answer = fcntl.fcntl(lock, fcntl.F_GETLK, FLOCK.pack(fcntl.F_WRLCK, 0, 0, 0, 0))
+        kind, _, _, _, pid = FLOCK.unpack(answer)
+        assert kind != fcntl.F_UNLCK, f"node {node} is not running"
+        return int(pid)
+
+    def pause(self, node: int) -> None:
+        os.kill(self.pid(node), signal.SIGSTOP)
+
+    def resume(self, node: int) -> None:
+        os.kill(self.pid(node), signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def paused(self, node: int) -> Iterator[None]:
+        self.pause(node)
+        try:
+            yield
+        finally:
+            self.resume(node)
+
+    def kill(self, node: int, how: signal.Signals = signal.SIGKILL) -> None:
+        """Returns once the process is gone. `up` starts it again."""
+        handle = os.pidfd_open(self.pid(node))
+        signal.pidfd_send_signal(handle, how)
+        ended, _, _ = select.select([handle], [], [], PATIENCE_S)
+        os.close(handle)
+        assert ended, f"node {node} outlived {how.name}"
+
+    def wipe(self, node: int) -> None:
+        """Kills the node if it is running, and empties its disk."""
+        with contextlib.suppress(AssertionError):
+            self.kill(node)
+        shutil.rmtree(self.data_dir(node))
+
+    def close(self) -> None:
+        super().close()
+        if self.file.exists():
+            self.down()
+        for log in sorted(self.dir.glob("node-*.log")):
+            print(f"---- {log.name}\n{log.read_text()[-3000:]}")
