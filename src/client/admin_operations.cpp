@@ -187,12 +187,10 @@ Result<GroupId> Admin::add_group(const std::string& dataset) {
 }
 
 Result<std::vector<MoveSensors::Move>> Admin::rebalance(const std::string& dataset) {
-  const CatalogPtr known = TRY(catalog(patience_));
-  const Dataset& found = *TRY(known->dataset(dataset));
-  if (found.archive || found.state != Dataset::State::open) {
-    return fail(ErrorCode::invalid, "'{}' is not an open live dataset", dataset);
-  }
-  const std::vector<MoveSensors::Move> moves = directory::plan_rebalance(*known, found);
+  TRY(learn_nodes());
+  const CatalogPtr known = cached();
+  const std::vector<MoveSensors::Move> moves =
+      TRY(directory::plan_rebalance(*known, *TRY(known->dataset(dataset))));
   for (std::size_t first = 0; first < moves.size(); first += moves_per_request) {
     const auto some =
         std::span(moves).subspan(first, std::min(moves_per_request, moves.size() - first));

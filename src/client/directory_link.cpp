@@ -2,6 +2,7 @@
 
 #include "base/fail.h"
 #include "directory/status_poll.h"
+#include "runtime/clock.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -13,17 +14,12 @@ std::vector<NodeId> ids_in(const ClusterFile& cluster) {
   return ids;
 }
 
-std::uint64_t fresh_seed() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>()(device);
-}
-
 }  // namespace
 
 DirectoryLink::DirectoryLink(ClusterFile cluster, std::unique_ptr<EventLoop> loop)
     : cluster_(std::move(cluster)),
       loop_(std::move(loop)),
-      client_(loop_->network(), ids_in(cluster_), fresh_seed()) {
+      client_(loop_->network(), ids_in(cluster_), random_seed()) {
   loop_->start(*this);
 }
 

@@ -81,6 +81,7 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
   } else if (writer_ == from) {
     writer_.reset();
   }
+  if (!entries.from_writer && entries.version == 0) give_up_on(from, now);
   if (!refreshing_) return;
   if (entries.after == catalog_->version && !entries.entries.empty()) {
     for (const SharedBytes& entry : entries.entries) {
@@ -118,7 +119,12 @@ void DirectoryClient::on_disconnect(Peer peer, Now now) {
     writer_.reset();
     survey_at_ = pull_at_ = now.steady;
   }
-  unreachable_.insert(node_of(peer));
+  give_up_on(node_of(peer), now);
+}
+
+// A replica that was replaced is dead, or has wiped its entries.
+void DirectoryClient::give_up_on(NodeId replica, Now now) {
+  unreachable_.insert(replica);
   const auto is_unreachable = [&](NodeId node) { return unreachable_.contains(node); };
   if (!swept_ && std::ranges::all_of(known_replicas(), is_unreachable)) sweep_at_ = now.steady;
 }

@@ -44,6 +44,7 @@ class DirectoryClient final : public Machine {
   void begin(Now now);
   void on_entries(NodeId from, const Entries& entries, Now now);
   Result<> take(ByteSpan encoded);
+  void give_up_on(NodeId replica, Now now);
   Nodes known_replicas() const;
   void survey(Now now);
   void send(NodeId to, DirectoryMessage::Body body);

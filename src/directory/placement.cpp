@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "base/fail.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -101,7 +102,11 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
   return placed;
 }
 
-std::vector<MoveSensors::Move> plan_rebalance(const Catalog& catalog, const Dataset& dataset) {
+Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
+                                                      const Dataset& dataset) {
+  if (dataset.archive || dataset.state != Dataset::State::open) {
+    return fail(ErrorCode::invalid, "'{}' is not an open live dataset", dataset.name);
+  }
   Loads loads = loads_of(catalog, dataset);
   const std::uint64_t mean = total_of(loads) / loads.size();
   // Each move may cost a gateway one more stream, so a group that is nearly even gives nothing.

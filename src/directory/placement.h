@@ -21,7 +21,8 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
                                    const std::vector<GroupId>& beside);
 
 // Few moves that bring the groups' loads as close to even as whole sensors allow.
-std::vector<MoveSensors::Move> plan_rebalance(const Catalog& catalog, const Dataset& dataset);
+Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
+                                                      const Dataset& dataset);
 
 // The nodes that have no replica of a live dataset, and are not about to get one.
 std::set<NodeId> spares_of(const Catalog& catalog);

@@ -1,0 +1,147 @@
+#include "operator.h"
+#include "text/table.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct Options {
+  OperatorOptions common;
+  std::string name;
+  std::optional<std::string> lateness;
+  std::optional<std::string> max_skew;
+  std::optional<std::string> retention;
+  bool archive = false;
+  std::size_t groups = 1;
+};
+
+Result<DatasetOptions> settings_in(const Options& options) {
+  DatasetOptions settings;
+  if (options.lateness) settings.lateness = TRY(parse_limit("--lateness", *options.lateness));
+  if (options.max_skew) settings.max_skew = TRY(parse_limit("--max-skew", *options.max_skew));
+  if (options.retention) {
+    settings.retention.emplace(TRY(parse_limit("--retention", *options.retention, "forever")));
+  }
+  return settings;
+}
+
+const char* state_of(const Dataset& dataset) {
+  constexpr std::array names{"forming", "open", "finishing", "finished"};
+  return names.at(static_cast<std::size_t>(dataset.state));
+}
+
+std::string retention_of(const Dataset& dataset) {
+  return dataset.retention ? format_duration(*dataset.retention) : "forever";
+}
+
+Json json_of(const Dataset& dataset) {
+  return {{"name", dataset.name},
+          {"kind", dataset.archive ? "archive" : "live"},
+          {"state", state_of(dataset)},
+          {"lateness", dataset.archive ? Json() : Json(format_duration(dataset.lateness))},
+          {"max_skew", dataset.archive ? Json() : Json(format_duration(dataset.max_skew))},
+          {"retention", retention_of(dataset)},
+          {"groups", dataset.groups},
+          {"sensors", dataset.sensors.size()},
+          {"holds", dataset.holds.size()}};
+}
+
+std::string table_of(const std::vector<const Dataset*>& datasets) {
+  Table table({"DATASET", "KIND", "STATE", "LATENESS", "RETENTION", "GROUPS", "SENSORS"});
+  for (const Dataset* dataset : datasets) {
+    table.add({printable(dataset->name), dataset->archive ? "archive" : "live", state_of(*dataset),
+               dataset->archive ? "-" : format_duration(dataset->lateness), retention_of(*dataset),
+               std::to_string(dataset->groups.size()), std::to_string(dataset->sensors.size())});
+  }
+  return table.take();
+}
+
+Result<> show(const Options& options, const Admin& admin) {
+  const CatalogPtr catalog = admin.cached();
+  const Dataset* dataset = TRY(catalog->dataset(options.name));
+  options.common.print(json_of(*dataset), table_of({dataset}));
+  return {};
+}
+
+Result<> create(const Options& options) {
+  const DatasetOptions settings = TRY(settings_in(options));
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::writer));
+  TRY(admin->create_dataset(options.name, options.archive, settings, options.groups));
+  return show(options, *admin);
+}
+
+Result<> set(const Options& options) {
+  if (!options.lateness && !options.max_skew && !options.retention) {
+    return fail(ErrorCode::usage, "give --lateness, --max-skew or --retention");
+  }
+  const DatasetOptions settings = TRY(settings_in(options));
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  TRY(admin->set_dataset(options.name, settings));
+  return show(options, *admin);
+}
+
+Result<> finish(const Options& options) {
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::writer));
+  TRY(admin->finish_dataset(options.name));
+  return show(options, *admin);
+}
+
+Result<> list(const Options& options) {
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
+  const CatalogPtr catalog = TRY(fetch_catalog(*admin));
+  std::vector<const Dataset*> datasets;
+  Json listed = Json::array();
+  for (const auto& [name, dataset] : catalog->datasets) {
+    datasets.push_back(&dataset);
+    listed.push_back(json_of(dataset));
+  }
+  options.common.print({{"datasets", listed}}, table_of(datasets));
+  return {};
+}
+
+void add_name(CLI::App& app, Options& options) {
+  app.add_option("NAME", options.name, "The dataset")->required();
+}
+
+void add_settings(CLI::App& app, Options& options) {
+  add_name(app, options);
+  app.add_option("--lateness", options.lateness,
+                 "How long after its instant a record is still on time; 2ms at first")
+      ->type_name("D");
+  app.add_option("--max-skew", options.max_skew,
+                 "How far ahead of the clock a record may be; 100ms at first")
+      ->type_name("D");
+  app.add_option("--retention", options.retention,
+                 "How long history is kept, or `forever`, as it is at first")
+      ->type_name("D");
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  Verbs verbs(app, options->common);
+  CLI::App& creating = verbs.add("create", "Make a dataset",
+                                 "freezeframe dataset create west --lateness 30ms --retention 90d",
+                                 [options] { return create(*options); });
+  add_settings(creating, *options);
+  creating.add_flag("--archive", options->archive, "For files: it can be read once it is finished");
+  creating.add_option("--groups", options->groups, "How many groups store it")
+      ->capture_default_str();
+  add_settings(verbs.add("set", "Change a live dataset's settings",
+                         "freezeframe dataset set live --lateness 30ms",
+                         [options] { return set(*options); }),
+               *options);
+  add_name(verbs.add("finish", "Make an archive final and readable",
+                     "freezeframe dataset finish event", [options] { return finish(*options); }),
+           *options);
+  verbs.add("list", "List the datasets", "freezeframe dataset list",
+            [options] { return list(*options); });
+  return verbs;
+}
+
+const Command command(Section::operate, "dataset", "Create, change, finish and list datasets",
+                      "freezeframe dataset set live --retention 30d", define);
+
+}  // namespace
+}  // namespace freezeframe

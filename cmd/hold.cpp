@@ -1,0 +1,114 @@
+#include "freezeframe/reader.h"
+#include "operator.h"
+#include "runtime/clock.h"
+#include "text/table.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct Options {
+  OperatorOptions common;
+  std::string dataset;
+  std::string from;
+  std::string to;
+  std::string zone;
+  std::string why;
+  std::uint32_t id = 0;
+};
+
+Json json_of(const EventHold& hold) {
+  return {{"id", hold.id},
+          {"from", format_instant(hold.from)},
+          {"to", format_instant(hold.to)},
+          {"why", hold.why}};
+}
+
+std::string table_of(const std::vector<EventHold>& holds) {
+  Table table({"HOLD", "FROM", "TO", "WHY"});
+  for (const EventHold& hold : holds) {
+    table.add({std::to_string(hold.id), format_instant(hold.from), format_instant(hold.to),
+               printable(hold.why)});
+  }
+  return table.take();
+}
+
+Result<Instant> instant_in(const std::string& text, const Options& options, Instant now) {
+  if (text == "stable") {
+    return TRY(Reader::connect(options.common.cluster, options.dataset))->stable();
+  }
+  const Result<Zone> zone = parse_zone(options.zone);
+  Result<Instant> instant = zone ? parse_instant(text, *zone, now) : fail(zone.error());
+  if (!instant) instant.error().code = ErrorCode::usage;
+  return instant;
+}
+
+// Only once every group knows of the hold can a read show that the event is safe.
+Result<> check_kept(const Options& options, Instant from) {
+  const std::unique_ptr<Reader> reader =
+      TRY(Reader::connect(options.common.cluster, options.dataset));
+  const Result<Digest> digest = reader->digest(from, {.wait = 0s});
+  if (digest || digest.error().code != ErrorCode::expired) return {};
+  return fail(ErrorCode::expired, "no hold was added, because its start is gone: {}",
+              digest.error().message);
+}
+
+Result<> add(const Options& options) {
+  const Instant now = wall_now();
+  EventHold hold{.from = TRY(instant_in(options.from, options, now)),
+                 .to = TRY(instant_in(options.to, options, now)),
+                 .why = options.why};
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  hold.id = TRY(admin->add_hold({options.dataset, hold.from, hold.to, hold.why}));
+  if (Result<> kept = check_kept(options, hold.from); !kept) {
+    if (kept.error().code == ErrorCode::expired)
+      TRY(admin->change(DropHold{options.dataset, hold.id}));
+    return kept;
+  }
+  options.common.print(json_of(hold), table_of({hold}));
+  return {};
+}
+
+Result<> list(const Options& options) {
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
+  const CatalogPtr catalog = TRY(fetch_catalog(*admin));
+  const std::vector<EventHold>& holds = TRY(catalog->dataset(options.dataset))->holds;
+  Json listed = Json::array();
+  for (const EventHold& hold : holds) listed.push_back(json_of(hold));
+  options.common.print({{"holds", listed}}, table_of(holds));
+  return {};
+}
+
+Result<> drop(const Options& options) {
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  TRY(admin->change(DropHold{options.dataset, options.id}));
+  options.common.print({{"dropped", options.id}}, fmt::format("Dropped hold {}.\n", options.id));
+  return {};
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  Verbs verbs(app, options->common);
+  CLI::App& adding = verbs.add("add", "Keep the instants from T0 to T1",
+                               "freezeframe hold add 14:02:00 14:03:00 --why 'line 7 fault'",
+                               [options] { return add(*options); });
+  adding.add_option("T0", options->from, "The first instant to keep")->required();
+  adding.add_option("T1", options->to, "The last instant to keep")->required();
+  adding.add_option("--why", options->why, "What the event was")->required();
+  adding.add_option("--tz", options->zone, "The zone of a time that names none; local by default");
+  CLI::App& listing = verbs.add("list", "List the holds", "freezeframe hold list",
+                                [options] { return list(*options); });
+  CLI::App& dropping = verbs.add("drop", "Let retention take an event after all",
+                                 "freezeframe hold drop 3", [options] { return drop(*options); });
+  dropping.add_option("ID", options->id, "As `hold list` shows it")->required();
+  for (CLI::App* verb : {&adding, &listing, &dropping}) add_dataset_option(*verb, options->dataset);
+  return verbs;
+}
+
+const Command command(Section::operate, "hold", "Keep an event past retention",
+                      "freezeframe hold add 14:02:00 14:03:00 --why 'line 7 fault'", define);
+
+}  // namespace
+}  // namespace freezeframe

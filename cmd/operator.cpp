@@ -1,0 +1,55 @@
+#include "operator.h"
+
+#include "text/cells.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+
+void OperatorOptions::add_to(CLI::App& app) {
+  add_cluster_option(app, cluster);
+  app.add_flag("--json", json, "Print one JSON object");
+}
+
+void OperatorOptions::print(const nlohmann::ordered_json& as_json, std::string_view as_text) const {
+  if (json) {
+    fmt::print("{}\n", as_json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  } else {
+    fmt::print("{}", as_text);
+  }
+}
+
+CLI::App& Verbs::add(const char* name, const char* summary, const char* example, Action action) {
+  CLI::App& verb = *app_->add_subcommand(name, summary);
+  verb.footer(fmt::format("Example:\n  {}", example));
+  options_->add_to(verb);
+  actions_[name] = std::move(action);
+  return verb;
+}
+
+Result<> Verbs::operator()() const {
+  return actions_.at(app_->get_subcommands().front()->get_name())();
+}
+
+Result<CatalogPtr> fetch_catalog(Admin& admin) {
+  Result<CatalogPtr> catalog = admin.catalog(2s);
+  if (catalog && admin.stale()) {
+    fmt::print(stderr, "The directory has no writer now, so this may be out of date.\n");
+  }
+  return catalog;
+}
+
+Result<std::optional<Duration>> parse_limit(std::string_view option, const std::string& text,
+                                            std::string_view endless) {
+  if (!endless.empty() && text == endless) return std::optional<Duration>();
+  const Result<Duration> duration = parse_duration(text);
+  if (!duration) return fail(ErrorCode::usage, "{}: {}", option, duration.error().message);
+  return std::optional(*duration);
+}
+
+std::string printable(std::string_view text) {
+  std::string out;
+  append_text(out, text, Notation::table);
+  return out;
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,49 @@
+// What the commands for the catalogue and for operations have in common.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "client/admin.h"
+#include "command.h"
+
+namespace freezeframe {
+
+struct OperatorOptions {
+  std::string cluster;
+  bool json = false;
+
+  // --cluster and --json.
+  void add_to(CLI::App& app);
+
+  Result<std::unique_ptr<Admin>> connect(Role role) const { return Admin::connect(cluster, role); }
+
+  // Prints whichever form was asked for.
+  void print(const nlohmann::ordered_json& as_json, std::string_view as_text) const;
+};
+
+// The subcommands of one command, such as `hold add`. As an Action, it runs the one that was given.
+class Verbs {
+ public:
+  Verbs(CLI::App& app, OperatorOptions& options)
+      : app_(app.require_subcommand(1)), options_(&options) {}
+
+  CLI::App& add(const char* name, const char* summary, const char* example, Action action);
+  Result<> operator()() const;
+
+ private:
+  CLI::App* app_;
+  OperatorOptions* options_;
+  std::map<std::string, Action> actions_;
+};
+
+// The catalogue, with a warning on standard error if it may be out of date.
+Result<CatalogPtr> fetch_catalog(Admin& admin);
+
+// A duration given for `option`, or nothing if it is the word `endless`.
+Result<std::optional<Duration>> parse_limit(std::string_view option, const std::string& text,
+                                            std::string_view endless = {});
+
+// A user's text, safe to print on a terminal.
+std::string printable(std::string_view text);
+
+}  // namespace freezeframe

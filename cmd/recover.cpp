@@ -1,0 +1,118 @@
+#include <unistd.h>
+
+#include <iostream>
+#include <thread>
+
+#include "client/holdup.h"
+#include "operator.h"
+
+namespace freezeframe {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration ask_every = 100ms;
+constexpr int rounds_max = 300;
+
+// A group that has just restarted looks stuck for a moment, and must not be forced.
+constexpr Duration settle_time = 1s;
+
+constexpr const char* risk =
+    "Going on without the missing replicas trusts the disks that are here to be up to date.\n"
+    "If one of them was restored from a backup, is empty, or had fallen behind when the others\n"
+    "stopped, saved records may be lost, and pictures already given out may change.\n"
+    "Bringing the missing replicas back risks nothing.\n";
+
+struct Options {
+  OperatorOptions common;
+  bool trust_disks = false;
+  bool yes = false;
+};
+
+struct Waits {
+  std::map<GroupId, Nodes> helped;  // With the replicas that answer.
+  std::vector<Holdup> all;
+};
+
+Result<Waits> find_waits(Admin& admin) {
+  const Survey survey = TRY(take_survey(admin));
+  Waits waits;
+  for (const auto& [id, group] : survey.catalog->groups) {
+    const GroupStatus& status = survey.status.at(id);
+    if (!lacks_majority(group, status)) continue;
+    if (std::optional<Holdup> holdup = holdup_of(survey, group)) waits.all.push_back(*holdup);
+    if (!trusting_disks_would_help(group, status)) continue;
+    for (const auto& [node, replica] : status) waits.helped[id].push_back(node);
+  }
+  return waits;
+}
+
+Result<> get_consent(const Options& options, const Waits& waits) {
+  for (const Holdup& holdup : waits.all) fmt::print(stderr, "{}.\n", printable(holdup.why));
+  fmt::print(stderr, "\n{}\n", risk);
+  if (!options.trust_disks) return fail(ErrorCode::unsafe, "give --trust-disks to take that risk");
+  if (options.yes || isatty(STDIN_FILENO) == 0) return {};
+  fmt::print(stderr, "Take that risk? [y/N] ");
+  std::string answer;
+  std::getline(std::cin, answer);
+  if (answer == "y" || answer == "yes") return {};
+  return fail(ErrorCode::unsafe, "nothing was done");
+}
+
+Result<> trust(Admin& admin, std::map<GroupId, Nodes> waiting) {
+  for (int round = 0; round < rounds_max; ++round) {
+    for (const auto& [id, status] :
+         admin.ask_replicas(waiting, Amend{.trust_disks = true}, 500ms)) {
+      const auto verified = [](const auto& each) { return is_verified(each.second); };
+      if (std::ranges::count_if(status, verified) >= 2) waiting.erase(id);
+    }
+    if (waiting.empty()) return {};
+    std::this_thread::sleep_for(ask_every);
+  }
+  return fail(ErrorCode::unavailable, "{} has not recovered yet; see `freezeframe status`",
+              describe_group(waiting.begin()->first));
+}
+
+Result<> run(const Options& options) {
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  Json recovered = Json::array();
+  std::string text;
+  Waits waits = TRY(find_waits(*admin));
+  if (!waits.all.empty()) {
+    std::this_thread::sleep_for(settle_time);
+    waits = TRY(find_waits(*admin));
+  }
+  // While the directory itself waits, the other groups are unknown, so they take a second pass.
+  for (int pass = 0; pass < 2 && !waits.helped.empty(); ++pass) {
+    TRY(get_consent(options, waits));
+    TRY(trust(*admin, waits.helped));
+    for (const auto& [id, nodes] : waits.helped) {
+      recovered.push_back(id == directory_group ? Json("directory") : Json(id));
+      text += fmt::format("Recovered {} on {}.\n", describe_group(id), describe_nodes(nodes));
+    }
+    std::ignore = admin->catalog(Admin::default_patience);
+    waits = TRY(find_waits(*admin));
+  }
+  if (text.empty() && waits.all.empty()) text = "No group is waiting, so nothing was done.\n";
+  options.common.print({{"recovered", recovered}}, text);
+  if (waits.all.empty()) return {};
+  const Holdup& first = waits.all.front();
+  return fail(first.kind == Holdup::Kind::lost ? ErrorCode::lost : ErrorCode::unavailable,
+              "trusting disks cannot help here: {}", first.why);
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  options->common.add_to(app);
+  app.add_flag("--trust-disks", options->trust_disks,
+               "Take undamaged disks to be up to date. Without it, only say what that risks");
+  app.add_flag("--yes", options->yes, "Do not ask first, even on a terminal");
+  return [options] { return run(*options); };
+}
+
+const Command command(Section::operate, "recover",
+                      "Restart groups that wait for a replica which will not come back",
+                      "freezeframe recover --trust-disks", define);
+
+}  // namespace
+}  // namespace freezeframe

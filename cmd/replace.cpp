@@ -1,0 +1,103 @@
+#include <thread>
+
+#include "operator.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration check_every = 50ms;
+constexpr int checks_per_message = 100;
+
+struct Options {
+  OperatorOptions common;
+  std::optional<std::uint32_t> node;
+  std::optional<std::uint32_t> with;
+  std::optional<std::string> after;
+  bool no_wait = false;
+};
+
+Result<> set_wait(const Options& options, Admin& admin) {
+  const std::optional<Duration> after = TRY(parse_limit("--after", *options.after, "never"));
+  TRY(admin.change(SetReplaceAfter{after}));
+  const std::string when = after ? "after " + format_duration(*after) : "only by `replace`";
+  options.common.print({{"after", after ? format_duration(*after) : "never"}},
+                       fmt::format("A dead replica is replaced {}.\n", when));
+  return {};
+}
+
+void tell_progress(Admin& admin, const Group& group) {
+  GroupStatus status =
+      admin.ask_replicas({{group.id, replicas_of(group)}}, AskStatus{}, 500ms)[group.id];
+  const ReplicaStatus* best = best_informed(status);
+  fmt::print(stderr, "{}: node {} has copied {} of about {} MB\n", describe_group(group.id),
+             raw(group.replacement->joining),
+             status[group.replacement->joining].stored_bytes / 1'000'000,
+             best == nullptr ? 0 : best->stored_bytes / 1'000'000);
+}
+
+Result<> await_copy(Admin& admin, GroupId id, NodeId leaving) {
+  for (int checks = 1;; ++checks) {
+    const CatalogPtr catalog = TRY(admin.catalog());
+    const Group& group = catalog->groups.at(id);
+    if (std::ranges::count(group.roster, leaving) == 0) return {};
+    if (!group.replacement) {
+      return fail(ErrorCode::unavailable, "{} still has node {}, because the newcomer died",
+                  describe_group(id), raw(leaving));
+    }
+    if (checks % checks_per_message == 0) tell_progress(admin, group);
+    std::this_thread::sleep_for(check_every);
+  }
+}
+
+Result<> run(const Options& options) {
+  if (options.node.has_value() == options.after.has_value()) {
+    return fail(ErrorCode::usage, "give either the node to replace, or --after");
+  }
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  if (options.after) return set_wait(options, *admin);
+  const NodeId leaving{*options.node};
+  const CatalogPtr before = TRY(admin->catalog());
+  TRY(admin->replace(leaving, options.with ? std::optional(NodeId{*options.with}) : std::nullopt));
+  Json listed = Json::array();
+  std::string text;
+  for (const auto& [id, group] : before->groups) {
+    const auto position = std::ranges::find(group.roster, leaving);
+    if (position == group.roster.end()) continue;
+    if (!options.no_wait) TRY(await_copy(*admin, id, leaving));
+    const Group after = admin->cached()->groups.at(id);
+    const NodeId node = after.replacement && after.replacement->leaving == leaving
+                            ? after.replacement->joining
+                            : after.roster.at(std::size_t(position - group.roster.begin()));
+    listed.push_back(
+        {{"group", id == directory_group ? Json("directory") : Json(id)}, {"by", node}});
+    text += fmt::format("Node {} {} node {} in {}.\n", raw(node),
+                        options.no_wait ? "is replacing" : "has replaced", raw(leaving),
+                        describe_group(id));
+  }
+  options.common.print({{"node", leaving}, {"done", !options.no_wait}, {"replaced", listed}}, text);
+  return {};
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  options->common.add_to(app);
+  CLI::Option* node = app.add_option("NODE", options->node, "The node whose replicas are to move");
+  app.add_option("--with", options->with, "The node to take them; by default, a spare")
+      ->type_name("NODE")
+      ->needs(node);
+  app.add_flag("--no-wait", options->no_wait, "Return once the copy has begun")->needs(node);
+  app.add_option("--after", options->after,
+                 "Set how long a replica stays dead before a spare replaces it unasked, or "
+                 "`never`; 30s at first")
+      ->type_name("D");
+  return [options] { return run(*options); };
+}
+
+const Command command(Section::operate, "replace", "Move a node's replicas to a spare",
+                      "freezeframe replace 4", define);
+
+}  // namespace
+}  // namespace freezeframe

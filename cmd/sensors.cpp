@@ -1,0 +1,135 @@
+#include "client/sensor_listing.h"
+#include "operator.h"
+
+namespace freezeframe {
+namespace {
+
+constexpr std::size_t sensors_per_request = 2000;
+
+struct Options {
+  OperatorOptions common;
+  std::string dataset;
+  std::vector<std::string> globs;
+  std::vector<std::string> tags;
+  std::vector<std::string> add;
+  double rate = 0;
+  bool free_running = false;
+  std::optional<std::string> rename;
+  bool retire = false;
+  bool restore = false;
+  std::optional<std::uint32_t> move_to;
+
+  bool changes_some() const { return rename || retire || restore || move_to; }
+};
+
+Result<std::vector<Tag>> parse_tags(const std::vector<std::string>& texts) {
+  std::vector<Tag> tags;
+  for (const std::string& text : texts) {
+    const std::size_t equals = text.find('=');
+    if (equals == std::string::npos)
+      return fail(ErrorCode::usage, "--tag {}: give KEY=VALUE", text);
+    tags.push_back({text.substr(0, equals), text.substr(equals + 1)});
+  }
+  return tags;
+}
+
+Result<Channel> parse_channel(const std::string& text) {
+  using enum ChannelType;
+  const std::size_t colon = text.rfind(':');
+  if (colon == std::string::npos) return Channel{text, field_of(float64)};
+  for (const ChannelType type : {float32, float64, int64, uint16, boolean}) {
+    if (name_of(type) == text.substr(colon + 1))
+      return Channel{text.substr(0, colon), field_of(type)};
+  }
+  return fail(ErrorCode::usage,
+              "--add {}: the types are float32, float64, int64, uint16 and boolean", text);
+}
+
+Result<std::vector<SensorId>> add(const Options& options, Admin& admin) {
+  SensorSpec spec{.tags = TRY(parse_tags(options.tags)),
+                  .timing{.rate = options.rate,
+                          .clock = options.free_running ? ClockKind::tracked : ClockKind::trusted}};
+  for (const std::string& text : options.add) spec.channels.push_back(TRY(parse_channel(text)));
+  std::vector<SensorSpec> specs;
+  for (const std::string& name : options.globs) {
+    spec.name = name;
+    specs.push_back(spec);
+  }
+  return admin.register_sensors(options.dataset, specs);
+}
+
+Change change_of(const Options& options, std::span<const SensorId> ids) {
+  if (options.rename) return RenameSensor{options.dataset, ids.front(), *options.rename};
+  if (!options.move_to)
+    return RetireSensors{options.dataset, {ids.begin(), ids.end()}, options.retire};
+  MoveSensors change{options.dataset};
+  for (const SensorId id : ids) change.moves.push_back({id, GroupId{*options.move_to}});
+  return change;
+}
+
+Result<std::vector<SensorId>> select_and_change(const Options& options, Admin& admin) {
+  const SensorFilter filter{options.globs, TRY(parse_tags(options.tags))};
+  const CatalogPtr catalog = TRY(fetch_catalog(admin));
+  const std::vector<SensorId> ids = TRY(catalog->dataset(options.dataset))->select(filter);
+  if (!options.changes_some()) return ids;
+  if (ids.empty()) return fail(ErrorCode::not_found, "no sensor of '{}' matches", options.dataset);
+  if (options.rename && ids.size() > 1) {
+    return fail(ErrorCode::usage, "--rename takes one sensor, and {} match", ids.size());
+  }
+  for (std::span<const SensorId> rest = ids; !rest.empty();) {
+    const std::size_t count = std::min(rest.size(), sensors_per_request);
+    TRY(admin.change(change_of(options, rest.first(count))));
+    rest = rest.subspan(count);
+  }
+  return ids;
+}
+
+Result<> run(const Options& options) {
+  const bool adding = !options.add.empty();
+  if (options.globs.empty() && (adding || (options.changes_some() && options.tags.empty()))) {
+    return fail(ErrorCode::usage, "name the sensors to add or change");
+  }
+  const Role role = options.changes_some() ? Role::admin : adding ? Role::writer : Role::reader;
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(role));
+  const std::vector<SensorId> ids =
+      TRY(adding ? add(options, *admin) : select_and_change(options, *admin));
+  const CatalogPtr catalog = admin->cached();
+  const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
+  const SensorListing listing(
+      dataset, admin->stale() ? std::vector<GatewayReport>()
+                              : admin->reports().value_or(std::vector<GatewayReport>()));
+  fmt::print("{}", options.common.json ? listing.json(ids) : listing.table(ids));
+  return {};
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  options->common.add_to(app);
+  add_dataset_option(app, options->dataset);
+  app.add_option("GLOB", options->globs, "The sensors; all, by default");
+  app.add_option("--tag", options->tags, "Only those with this tag; with --add, a tag to give them")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  CLI::App* change = app.add_option_group("Changes")->require_option(0, 1);
+  CLI::Option* add = change->add_option("--add", options->add, "Register them, with these channels")
+                         ->type_name("NAME[:TYPE],...")
+                         ->delimiter(',')
+                         ->allow_extra_args(false);
+  change->add_option("--rename", options->rename, "Give one sensor a new name")->type_name("NAME");
+  change->add_flag("--retire", options->retire, "Let no new writer take them. Their history stays");
+  change->add_flag("--restore", options->restore, "Undo --retire");
+  change->add_option("--move-to", options->move_to, "Have their new records go to this group")
+      ->type_name("GROUP");
+  app.add_option("--rate", options->rate, "With --add: records a second")->needs(add);
+  app.add_flag("--free-running", options->free_running, "With --add: always correct their clocks")
+      ->needs(add);
+  return [options] { return run(*options); };
+}
+
+const Command command(Section::read, "sensors", "The catalogue, with each clock's state",
+                      "freezeframe sensors 'north/*'\n"
+                      "  freezeframe sensors relay-7 --add tripped:boolean,amps --tag site=north",
+                      define);
+
+}  // namespace
+}  // namespace freezeframe

@@ -1,0 +1,133 @@
+#include "client/diagnosis.h"
+#include "operator.h"
+#include "text/table.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+// Longer lists show only what is out of the ordinary, unless --all is given.
+constexpr std::size_t rows_max = 24;
+
+struct Options {
+  OperatorOptions common;
+  std::string dataset;
+  bool all = false;
+};
+
+std::string list_of(const Nodes& nodes) {
+  std::string text;
+  for (const NodeId node : nodes) text += (text.empty() ? "" : " ") + std::to_string(raw(node));
+  return text.empty() ? "-" : text;
+}
+
+std::string describe_bytes(std::uint64_t bytes) {
+  constexpr std::array units{"B", "kB", "MB", "GB", "TB", "PB", "EB"};
+  auto amount = static_cast<double>(bytes);
+  std::size_t unit = 0;
+  for (; amount >= 999.5; ++unit) amount /= 1000;
+  return fmt::format("{:.3g} {}", amount, units.at(unit));
+}
+
+std::string describe_frontier(const Diagnosis& diagnosis) {
+  const std::string name = printable(diagnosis.dataset);
+  std::string text = fmt::format("No instant of '{}' is known to be stable.\n", name);
+  if (diagnosis.frontier == end_of_time) {
+    text = fmt::format("Archive '{}' is finished, so every instant is stable.\n", name);
+  } else if (diagnosis.lag && diagnosis.lateness) {
+    text = fmt::format("'{}' is stable up to {}, {} ago. Its lateness is {}.\n", name,
+                       format_instant(diagnosis.frontier), describe_duration(*diagnosis.lag),
+                       format_duration(*diagnosis.lateness));
+  }
+  if (!diagnosis.held_by) return text + "Nothing holds the frontier back.\n";
+  return text + fmt::format("Held back: {}.\n", printable(diagnosis.held_by->why));
+}
+
+std::vector<std::string> row_of(const GroupDiagnosis& group) {
+  const bool directory = group.id == directory_group;
+  return {
+      directory ? "directory" : std::to_string(raw(group.id)),
+      group.epoch ? fmt::format("{}.{}", group.epoch->term.counter, group.epoch->view.number) : "-",
+      list_of(group.members),
+      list_of(group.learners),
+      directory ? "-" : std::to_string(group.sensors),
+      group.lag ? describe_duration(*group.lag) : "-"};
+}
+
+std::vector<std::string> row_of(const NodeDiagnosis& node) {
+  return {std::to_string(raw(node.id)),
+          node.machine.address,
+          printable(node.machine.rack),
+          node.machine.pid ? std::to_string(*node.machine.pid) : "-",
+          std::string(node.state),
+          node.free_bytes ? describe_bytes(node.stored_bytes) : "-",
+          node.free_bytes ? describe_bytes(*node.free_bytes) : "-",
+          node.full_in ? describe_duration(*node.full_in) : "-"};
+}
+
+bool is_ordinary(const GroupDiagnosis& group) { return group.learners.empty() && !group.holdup; }
+bool is_ordinary(const NodeDiagnosis& node) { return node.state == "member"; }
+
+template <class T>
+std::string tabulate(Table table, const std::vector<T>& items, const char* what, bool all) {
+  std::size_t hidden = 0;
+  for (const T& item : items) {
+    if (all || items.size() <= rows_max || !is_ordinary(item)) {
+      table.add(row_of(item));
+    } else {
+      ++hidden;
+    }
+  }
+  const std::string rows = hidden < items.size() ? table.take() : "";
+  if (hidden == 0) return "\n" + rows;
+  return fmt::format("\n{}{} {} are well; --all lists them.\n", rows, hidden, what);
+}
+
+std::string describe_rejections(const std::vector<Rejections>& all, bool in_full) {
+  if (all.empty()) return {};
+  std::string text = "\nRecords rejected in the last minute:\n";
+  const std::size_t shown = in_full ? all.size() : std::min<std::size_t>(all.size(), 10);
+  for (const Rejections& each : std::span(all).first(shown)) {
+    text += fmt::format("  {} ({} in all, by gateway '{}'): {}\n", printable(each.sensor),
+                        each.report.count, printable(each.gateway), printable(each.report.message));
+  }
+  if (shown < all.size()) text += fmt::format("  and {} more sensors\n", all.size() - shown);
+  return text;
+}
+
+std::string describe(const Diagnosis& diagnosis, bool all) {
+  std::string text = describe_frontier(diagnosis);
+  for (const std::string& warning : diagnosis.warnings) {
+    text += fmt::format("Warning: {}.\n", printable(warning));
+  }
+  text += describe_rejections(diagnosis.rejections, all);
+  std::vector<GroupDiagnosis> groups = diagnosis.groups;
+  groups.push_back(diagnosis.directory);
+  text += tabulate(Table({"GROUP", "EPOCH", "MEMBERS", "LEARNERS", "SENSORS", "LAG"}), groups,
+                   "groups", all);
+  text += tabulate(Table({"NODE", "ADDRESS", "RACK", "PID", "STATE", "STORED", "FREE", "FULL IN"}),
+                   diagnosis.nodes, "nodes", all);
+  return text;
+}
+
+Result<> run(const Options& options) {
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
+  const Diagnosis diagnosis = TRY(diagnose(TRY(take_survey(*admin)), options.dataset));
+  options.common.print(to_json(diagnosis), describe(diagnosis, options.all));
+  return {};
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  options->common.add_to(app);
+  add_dataset_option(app, options->dataset);
+  app.add_flag("--all", options->all, "List every group and node, however many there are");
+  return [options] { return run(*options); };
+}
+
+const Command command(Section::operate, "status",
+                      "Health, and who is holding the frontier back and why",
+                      "freezeframe status --json", define);
+
+}  // namespace
+}  // namespace freezeframe
