@@ -13,18 +13,20 @@ namespace freezeframe {
 struct HistoryShape {
   // A segment of the log. At 10 MB/s one fills in 0.4 s. A long log gets larger ones.
   std::size_t segment_bytes = 4 << 20;
-  // Decoded batches kept in memory once they are final: about 30 ms, for reads just behind live.
-  std::size_t recent_bytes = 1 << 20;
-  // The same for those that are not final yet: 300 ms. Past that they are read back from the log.
+  // Batches kept in memory once they are final: 50 ms, for reads just behind live.
+  std::size_t recent_bytes = 512 << 10;
+  // The same for those that are not final yet: 0.8 s. Past that they are read back from the log.
   std::size_t pending_bytes = 8 << 20;
-  // Records between checkpoints, at least. It bounds the scan for a quiet sensor or a digest.
-  std::size_t checkpoint_records = 1 << 15;
+  // The log between checkpoints, which bounds the scan for a quiet sensor or a digest: this much,
+  // and this many times the size of a checkpoint.
+  std::size_t checkpoint_bytes = 512 << 10;
+  std::size_t checkpoint_spacing = 32;
   // The log is rewritten into blocks beyond this size. A replica 3 s behind still finds batches.
-  std::size_t log_bytes = 32 << 20;
-  // The same when retention is under a minute, and rewriting would mostly be wasted.
+  std::size_t log_bytes = 40 << 20;
+  // The same when retention is a minute or less, and rewriting would mostly be wasted.
   std::size_t brief_log_bytes = 512 << 20;
-  // A block: 1,000 records of each of 400 sensors, about 7 MB.
-  std::size_t block_records = 400'000;
+  // The log that makes one block: 1,000 records of each of 400 sensors.
+  std::size_t block_bytes = 10 << 20;
   // A picture decodes one slice of a block: this many records for each sensor, or in all.
   std::size_t slice_records_per_sensor = 64;
   std::size_t slice_records = 4096;
@@ -36,6 +38,8 @@ struct HistoryShape {
   std::size_t chunk_bytes = 512 << 10;
   // Batches are refused when less than this is free, so that votes, and so reads, still work.
   std::uint64_t reserve_bytes = 64 << 20;
+  // Between two passes of the scrubber.
+  Duration scrub_rest = 10min;
 
   // A few records fill a segment, a block and an index.
   static HistoryShape tiny();
@@ -46,7 +50,7 @@ struct HistoryShape {
 // is destroyed or has failed. The errors are:
 //
 //   expired       past retention, and not kept by a hold
-//   unavailable   damaged or missing here, so ask another replica; a repair has been started
+//   damaged       or missing here, so ask another replica; a repair has been started
 //   overloaded    too many queries are waiting for the disk
 //   usage         the query makes no sense, or its answer would be too large
 class History : public Store {

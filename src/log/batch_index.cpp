@@ -1,0 +1,262 @@
+#include "log/batch_index.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace freezeframe::storage {
+namespace {
+
+using Batches = std::deque<BatchRef>;
+
+Batches::const_iterator first_past(const Batches& batches, Instant instant) {
+  // The live path asks about the last batch or two, and a search would touch cold memory.
+  auto first = batches.end();
+  for (int steps = 0; steps < 4; ++steps, --first) {
+    if (first == batches.begin() || std::prev(first)->reach <= instant) return first;
+  }
+  return std::ranges::upper_bound(batches.begin(), first, instant, {}, &BatchRef::reach);
+}
+
+}  // namespace
+
+BatchIndex::BatchIndex(const std::vector<StreamPrefix>& bases,
+                       const std::vector<StreamPrefix>& clocks,
+                       const std::vector<RecoveredEntry>& entries) {
+  raise_base(bases);
+  for (const auto& [stream, prefix] : clocks) streams_[stream].appended = prefix;
+
+  // A batch fetched to mend a hole lies after its successors, so the order of the log won't do.
+  std::map<std::pair<StreamId, std::uint64_t>, const RecoveredEntry*> batches;
+  for (const RecoveredEntry& recovered : entries) {
+    if (const auto* entry = std::get_if<BatchEntry>(&recovered.entry)) {
+      batches[{entry->batch.stream, entry->batch.number}] = &recovered;
+    } else if (const auto* skip = std::get_if<SkipEntry>(&recovered.entry)) {
+      Prefix& appended = streams_[skip->stream].appended;
+      appended = std::max(appended, skip->prefix);
+    }
+  }
+  for (const auto& [name, recovered] : batches) {
+    if (name.second == (*this)[name.first].appended.count + 1) {
+      push(std::get<BatchEntry>(recovered->entry), recovered->place);
+    }
+  }
+  for (const RecoveredEntry& recovered : entries) {
+    if (const auto* end = std::get_if<EndEntry>(&recovered.entry)) discard(*end);
+  }
+  for (auto& [stream, state] : streams_) state.held = state.appended;
+}
+
+const BatchIndex::StreamState& BatchIndex::operator[](StreamId stream) const {
+  static const StreamState unknown;
+  const auto found = streams_.find(stream);
+  return found == streams_.end() ? unknown : found->second;
+}
+
+BatchRef& BatchIndex::push(const BatchEntry& entry, const EntryPlace& place) {
+  const Batch& batch = entry.batch;
+  StreamState& state = streams_[batch.stream];
+  CHECK(batch.number == state.base.count + state.batches.size() + 1, "a stream has a gap");
+  const Instant reached = state.batches.empty() ? state.base.seal : state.batches.back().reach;
+  state.batches.push_back({batch.stream,
+                           batch.number,
+                           batch.seal,
+                           {batch.least, batch.greatest},
+                           entry.rejected,
+                           std::max({reached, batch.seal, batch.greatest}),
+                           entry.saved,
+                           place,
+                           {}});
+  state.appended = batch.prefix();
+  weight_ += state.batches.back().weight();
+  return state.batches.back();
+}
+
+BatchRef* BatchIndex::find(StreamId stream, std::uint64_t number) {
+  const auto found = streams_.find(stream);
+  if (found == streams_.end()) return nullptr;
+  StreamState& state = found->second;
+  if (number <= state.base.count || number > state.base.count + state.batches.size())
+    return nullptr;
+  return &state.batches[number - state.base.count - 1];
+}
+
+void BatchIndex::add(const BatchEntry& entry, const EntryPlace& place) {
+  BatchRef& added = push(entry, place);
+  added.recent = entry.batch;
+  unsynced_.push_back({place.ordinal, {added.stream, entry.batch.prefix()}});
+  recent_.push_back({added.stream, added.number, added.weight()});
+  recent_bytes_ += added.weight();
+}
+
+void BatchIndex::skip(const SkipEntry& entry, const EntryPlace& place) {
+  StreamState& state = streams_[entry.stream];
+  CHECK(state.batches.empty(), "only a clock stream can skip");
+  state.appended = entry.prefix;
+  unsynced_.push_back({place.ordinal, {entry.stream, entry.prefix}});
+}
+
+void BatchIndex::discard(const EndEntry& entry) {
+  if ((*this)[entry.stream].appended.count <= entry.end.count) return;
+  StreamState& state = streams_[entry.stream];
+  CHECK(entry.end.count >= std::max(state.base.count, state.delivered),
+        "P2: a delivered batch is being discarded");
+  for (; !state.batches.empty() && state.batches.back().number > entry.end.count;
+       state.batches.pop_back()) {
+    weight_ -= state.batches.back().weight();
+  }
+  state.appended = entry.end;
+  state.held = std::min(state.held, entry.end);
+}
+
+void BatchIndex::mark_synced(std::uint64_t synced_ordinal) {
+  for (; !unsynced_.empty() && unsynced_.front().ordinal < synced_ordinal; unsynced_.pop_front()) {
+    const auto& [stream, prefix] = unsynced_.front().reached;
+    if (const auto found = streams_.find(stream); found != streams_.end()) {
+      StreamState& state = found->second;
+      state.held = std::max(state.held, std::min(prefix, state.appended));
+    }
+  }
+}
+
+void BatchIndex::deliver(StreamId stream, std::uint64_t count) {
+  if (const auto found = streams_.find(stream); found != streams_.end()) {
+    StreamState& state = found->second;
+    state.delivered = std::max(state.delivered, std::min(count, state.held.count));
+  }
+}
+
+void BatchIndex::deliver_through(Instant instant) {
+  for (const auto& [stream, prefix] : prefixes_through(instant)) deliver(stream, prefix.count);
+}
+
+void BatchIndex::evict(Instant final_through, std::size_t final_bytes, std::size_t bytes_max) {
+  for (; recent_bytes_ > final_bytes; recent_.pop_front()) {
+    const Recent& oldest = recent_.front();
+    if (BatchRef* batch = find(oldest.stream, oldest.number)) {
+      if (batch->number > streams_[batch->stream].held.count) return;
+      if (batch->stamps.greatest > final_through && recent_bytes_ <= bytes_max) return;
+      batch->recent.reset();
+    }
+    recent_bytes_ -= oldest.bytes;
+  }
+}
+
+std::vector<BatchRef> BatchIndex::overlapping(Instant after, Instant through) const {
+  std::vector<BatchRef> found;
+  for (const auto& [stream, state] : streams_) {
+    for (auto batch = first_past(state.batches, after); batch != state.batches.end(); ++batch) {
+      if (batch->stamps.meets(after, through)) found.push_back(*batch);
+      if (batch->seal >= through) break;
+    }
+  }
+  return found;
+}
+
+template <class Wanted>
+std::vector<BatchRef> BatchIndex::delivered_if(Wanted wanted) const {
+  std::vector<BatchRef> found;
+  for (const auto& [stream, state] : streams_) {
+    for (const BatchRef& batch : state.batches) {
+      if (batch.number > state.delivered) break;
+      if (wanted(batch)) found.push_back(batch);
+    }
+  }
+  return found;
+}
+
+std::vector<BatchRef> BatchIndex::with_rejections(Instant after, Instant through) const {
+  return delivered_if([&](const BatchRef& batch) { return batch.rejected.meets(after, through); });
+}
+
+std::vector<BatchRef> BatchIndex::delivered_since(Instant since) const {
+  return delivered_if([&](const BatchRef& batch) {
+    return std::max(batch.stamps.greatest, batch.rejected.greatest) >= since;
+  });
+}
+
+std::vector<BatchRef> BatchIndex::slice(StreamId stream, std::uint64_t first, std::uint64_t last,
+                                        std::size_t bytes_max) const {
+  const StreamState& state = (*this)[stream];
+  last = std::min(last, state.base.count + state.batches.size());
+  std::vector<BatchRef> found;
+  std::size_t bytes = 0;
+  for (std::uint64_t number = std::max(first, state.base.count + 1); number <= last; ++number) {
+    found.push_back(state.batches[number - state.base.count - 1]);
+    bytes += found.back().place.size;
+    if (bytes >= bytes_max) break;
+  }
+  return found;
+}
+
+std::optional<Instant> BatchIndex::cut(Instant after, std::size_t weight) const {
+  std::vector<std::pair<Instant, std::size_t>> steps;
+  for (const auto& [stream, state] : streams_) {
+    std::size_t taken = 0;
+    for (auto batch = first_past(state.batches, after);
+         batch != state.batches.end() && taken < weight; ++batch) {
+      steps.emplace_back(batch->reach, batch->weight());
+      taken += batch->weight();
+    }
+  }
+  std::ranges::sort(steps);
+  for (const auto& [reach, step] : steps) {
+    if (step >= weight) return reach;
+    weight -= step;
+  }
+  return {};
+}
+
+std::vector<StreamPrefix> BatchIndex::prefixes_through(Instant instant) const {
+  std::vector<StreamPrefix> prefixes;
+  for (const auto& [stream, state] : streams_) {
+    const auto past = first_past(state.batches, instant);
+    const Prefix prefix = past == state.batches.begin()
+                              ? state.base
+                              : Prefix{std::prev(past)->number, std::prev(past)->seal};
+    if (prefix.count > 0) prefixes.push_back({stream, prefix});
+  }
+  return prefixes;
+}
+
+std::vector<StreamPrefix> BatchIndex::clocks() const {
+  std::vector<StreamPrefix> prefixes;
+  for (const auto& [stream, state] : streams_) {
+    if (state.is_clock()) prefixes.push_back({stream, state.held});
+  }
+  return prefixes;
+}
+
+void BatchIndex::raise_base(const std::vector<StreamPrefix>& bases) {
+  for (const auto& [stream, prefix] : bases) {
+    StreamState& state = streams_[stream];
+    for (; !state.batches.empty() && state.batches.front().number <= prefix.count;
+         state.batches.pop_front()) {
+      weight_ -= state.batches.front().weight();
+    }
+    state.base = std::max(state.base, prefix);
+    state.held = std::max(state.held, prefix);
+    state.appended = std::max(state.appended, prefix);
+    state.delivered = std::max(state.delivered, prefix.count);
+  }
+}
+
+void BatchIndex::forget(StreamId stream) {
+  for (const BatchRef& batch : (*this)[stream].batches) weight_ -= batch.weight();
+  streams_.erase(stream);
+}
+
+std::optional<std::uint64_t> BatchIndex::first_ordinal(
+    const std::vector<StreamPrefix>& bases) const {
+  std::optional<std::uint64_t> least;
+  for (const auto& [stream, state] : streams_) {
+    const auto base = std::ranges::find(bases, stream, &StreamPrefix::stream);
+    const std::uint64_t beneath = base == bases.end() ? 0 : base->prefix.count;
+    for (const BatchRef& batch : state.batches) {
+      if (batch.number > beneath) least = std::min(least.value_or(UINT64_MAX), batch.place.ordinal);
+    }
+  }
+  return least;
+}
+
+}  // namespace freezeframe::storage

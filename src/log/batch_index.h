@@ -1,0 +1,111 @@
+// Where each batch above the base is, what instants it covers, and how much of each stream is held.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "log/recovery.h"
+
+namespace freezeframe::storage {
+
+struct BatchRef {
+  StreamId stream{};
+  std::uint64_t number = 0;
+  Instant seal;
+  TimeSpan stamps;
+  TimeSpan rejected;
+  Instant reach;  // The greatest seal or stamp of the stream up to here, so it never falls.
+  std::uint32_t saved = 0;
+  EntryPlace place;
+  std::optional<Batch> recent;  // Kept at least until it is synced.
+
+  // Its size; but even an empty batch costs memory here, and time at a start.
+  std::size_t weight() const { return std::max<std::size_t>(place.size, weight_min); }
+  static constexpr std::size_t weight_min = 1024;
+};
+
+struct StreamPrefix {
+  StreamId stream{};
+  Prefix prefix;
+};
+
+class BatchIndex {
+ public:
+  struct StreamState {
+    Prefix base;
+    Prefix held;
+    Prefix appended;
+    std::uint64_t delivered = 0;
+    std::deque<BatchRef> batches;  // From base.count + 1 on. A clock stream has none.
+
+    bool is_clock() const { return appended.count > base.count + batches.size(); }
+  };
+
+  // Takes, of each stream, the entries that follow its base with no gap.
+  BatchIndex(const std::vector<StreamPrefix>& bases, const std::vector<StreamPrefix>& clocks,
+             const std::vector<RecoveredEntry>& entries);
+
+  const std::map<StreamId, StreamState>& streams() const { return streams_; }
+  const StreamState& operator[](StreamId stream) const;
+  std::size_t weight() const { return weight_; }
+
+  void add(const BatchEntry& entry, const EntryPlace& place);
+  void skip(const SkipEntry& entry, const EntryPlace& place);
+  void discard(const EndEntry& entry);
+  void mark_synced(std::uint64_t synced_ordinal);
+
+  void deliver(StreamId stream, std::uint64_t count);
+  // A seal beneath the frontier proves delivery, even in a stream that the config has forgotten.
+  void deliver_through(Instant instant);
+
+  // Lets go of the oldest bodies that are synced: final ones while more than `final_bytes` are in
+  // memory, and any while more than `bytes_max` are.
+  void evict(Instant final_through, std::size_t final_bytes, std::size_t bytes_max);
+
+  // Those with a saved record in (after, through].
+  std::vector<BatchRef> overlapping(Instant after, Instant through) const;
+  // Those that are delivered and have a rejected record in (after, through].
+  std::vector<BatchRef> with_rejections(Instant after, Instant through) const;
+  // Those that are delivered and have a record, saved or rejected, at or after this instant.
+  std::vector<BatchRef> delivered_since(Instant since) const;
+  // Those of a stream from number `first` to `last`, but none after `bytes_max` is reached.
+  std::vector<BatchRef> slice(StreamId stream, std::uint64_t first, std::uint64_t last,
+                              std::size_t bytes_max = SIZE_MAX) const;
+
+  // The first instant by which batches reaching past `after` weigh this much. If that instant is
+  // final, every replica finds the same one.
+  std::optional<Instant> cut(Instant after, std::size_t weight) const;
+
+  // What would be beneath a base at this instant.
+  std::vector<StreamPrefix> prefixes_through(Instant instant) const;
+  std::vector<StreamPrefix> clocks() const;
+  void raise_base(const std::vector<StreamPrefix>& bases);
+  void forget(StreamId stream);
+
+  // The least ordinal of a batch above these bases.
+  std::optional<std::uint64_t> first_ordinal(const std::vector<StreamPrefix>& bases) const;
+
+ private:
+  struct Unsynced {
+    std::uint64_t ordinal = 0;
+    StreamPrefix reached;
+  };
+  struct Recent {
+    StreamId stream{};
+    std::uint64_t number = 0;
+    std::size_t bytes = 0;
+  };
+
+  BatchRef& push(const BatchEntry& entry, const EntryPlace& place);
+  template <class Wanted>
+  std::vector<BatchRef> delivered_if(Wanted wanted) const;
+  BatchRef* find(StreamId stream, std::uint64_t number);
+
+  std::map<StreamId, StreamState> streams_;
+  std::size_t weight_ = 0;
+  std::deque<Unsynced> unsynced_;
+  std::deque<Recent> recent_;
+  std::size_t recent_bytes_ = 0;
+};
+
+}  // namespace freezeframe::storage

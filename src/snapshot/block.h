@@ -1,0 +1,47 @@
+// Reading a block: a span of history, rewritten into compressed columns.
+//
+// It is a grid of tiles: slices of time by bands of sensors. A picture reads one tile of each band,
+// and one sensor's records lie in one band, whose tiles are adjacent. The last part is the late
+// log.
+#pragma once
+
+#include "snapshot/checkpoint.h"
+#include "snapshot/run.h"
+#include "snapshot/tree_file.h"
+
+namespace freezeframe::storage {
+
+struct LatePart {
+  Bytes records;
+  std::vector<Verdict> reasons;
+};
+
+// Every call blocks.
+class Block {
+ public:
+  explicit Block(TreeFile& file) : file_(file), contents_(file.contents()) {}
+
+  Result<Records> picture(Instant at, const Selection& selection);
+  Result<DigestSum> digest(Instant at);
+
+  // Gives the selected records stamped in (after, through], some slices at a time and by sensor
+  // within those, for as long as `take` returns true. Returns whether it got to the end.
+  using Take = std::function<Result<bool>(const Records&)>;
+  Result<bool> scan(Instant after, Instant through, const Selection& selection, const Take& take);
+
+  Result<> late(Records& records, std::vector<Verdict>& reasons);
+
+ private:
+  std::size_t slice_at(Instant at) const;
+  Records empty_table() const;
+
+  template <class Visit>
+  Result<> for_each_run(const std::vector<std::size_t>& bands, std::size_t first_slice,
+                        std::size_t last_slice, const Selection& selection, Visit visit);
+
+  TreeFile& file_;
+  const FileContents& contents_;
+  RunCodec codec_;
+};
+
+}  // namespace freezeframe::storage

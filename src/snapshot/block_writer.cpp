@@ -1,0 +1,150 @@
+#include "snapshot/block_writer.h"
+
+#include <numeric>
+
+#include "base/check.h"
+#include "snapshot/page.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// An archive's batches may each span all of its time, and every page then reads them all. Such
+// pages are made large, so that there are few: up to about 60 MB of columns and 32 MB of values.
+constexpr std::size_t overlap_records_max = 1 << 20;
+constexpr std::size_t overlap_values_max = 32 << 20;
+
+std::size_t records_straddling(const std::vector<BatchRef>& batches, Instant instant) {
+  std::size_t records = 0;
+  for (const BatchRef& batch : batches) {
+    if (batch.stamps.meets(instant, instant)) records += batch.saved;
+  }
+  return records;
+}
+
+}  // namespace
+
+BlockWriter::BlockWriter(const HistoryShape& shape, Checkpoint& checkpoint)
+    : shape_(shape), checkpoint_(checkpoint) {
+  file_.contents.from = checkpoint.at;
+}
+
+// A slice repeats the picture before it, so it grows with the number of sensors.
+std::size_t BlockWriter::slice_size() const {
+  return std::max(shape_.slice_records,
+                  shape_.slice_records_per_sensor * checkpoint_.latest.rows().size());
+}
+
+Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches,
+                                BatchReader& reader) {
+  RangeQuery query{checkpoint_.at, to};
+  for (bool more = true; more;) {
+    const std::size_t overlap =
+        std::min(records_straddling(batches, start_of(query)), overlap_records_max);
+    query.records_max = std::max(slice_size(), overlap);
+    PageBuilder builder(query, overlap > slice_size() ? overlap_values_max : page_values_max);
+    TRY(builder.add_saved(batches, reader));
+    const RangePage page = builder.finish();
+    for (std::size_t first = 0, last = 0; first < page.records.size(); first = last) {
+      last = std::min(first + slice_size(), page.records.size());
+      add_slice(page.records, first, last);
+    }
+    more = page.cut_short;
+    if (more) query.after = position_of(page.records, page.records.size() - 1);
+    if (more && bytes_ >= 2 * shape_.block_bytes) {
+      RARE_PATH("a block ends early");
+      query.to = query.after->stamp.instant;
+    }
+  }
+  if (slices_.empty()) add_slice({}, 0, 0);
+  checkpoint_.at = query.to;
+  return {};
+}
+
+void BlockWriter::add_slice(const Records& sorted, std::size_t first, std::size_t last) {
+  file_.contents.slice_starts.push_back(slices_.empty() ? checkpoint_.at : sorted.stamp[first]);
+  file_.contents.slice_digests.push_back(checkpoint_.digest);
+
+  const std::size_t carried = checkpoint_.latest.rows().size();
+  rows_.clear();
+  rows_.append(sorted, first, last);
+  checkpoint_.digest += digest_of(rows_, beginning_of_time, end_of_time);
+  rows_.append(checkpoint_.latest.rows(), 0, carried);
+  checkpoint_.latest.offer(rows_, end_of_time);
+
+  // A counting sort by sensor. It is stable, and starts with the carried rows.
+  const std::vector<SensorId>& sensors = checkpoint_.latest.rows().sensor;
+  std::vector<std::uint32_t> places(rows_.size());
+  std::vector<std::uint32_t> ends(sensors.size());
+  for (std::size_t row = 0, guess = 0; row < rows_.size(); guess = places[row++] + 1) {
+    places[row] = place_of(sensors, rows_.sensor[row], guess);
+    ++ends[places[row]];
+  }
+  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), 0U);
+  const std::uint32_t own = last - first;
+  std::vector<std::uint32_t> order(rows_.size());
+  for (std::uint32_t row = own; row < rows_.size(); ++row) order[ends[places[row]]++] = row;
+  for (std::uint32_t row = 0; row < own; ++row) order[ends[places[row]]++] = row;
+
+  Slice& slice = slices_.emplace_back();
+  for (std::size_t place = 0, start = 0; place < sensors.size(); start = ends[place++]) {
+    put_runs(slice, std::span(order).subspan(start, ends[place] - start), own);
+    slice.ends.emplace_back(sensors[place], slice.runs.size());
+  }
+  slice.runs.shrink_to_fit();
+  bytes_ += slice.runs.size();
+}
+
+void BlockWriter::put_runs(Slice& slice, std::span<const std::uint32_t> rows, std::size_t own) {
+  while (!rows.empty()) {
+    const std::uint32_t layout = rows_.layout[rows[0]];
+    std::size_t count = 1;
+    while (count < std::min(rows.size(), run_records_max) && rows_.layout[rows[count]] == layout) {
+      ++count;
+    }
+    codec_.put(slice.runs, rows_, rows.first(count), layout, rows[0] >= own);
+    rows = rows.subspan(count);
+  }
+}
+
+Result<> BlockWriter::add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader) {
+  for (const BatchRef& batch : batches) {
+    const BatchContent& content = *TRY(reader.read(batch));
+    rejected_.append(content.rejected, 0, content.rejected.size());
+    reasons_.insert(reasons_.end(), content.reasons.begin(), content.reasons.end());
+    rejected_span_.cover(batch.rejected);
+  }
+  return {};
+}
+
+void BlockWriter::put_band(SensorId least, SensorId greatest) {
+  file_.contents.bands.push_back(least);
+  for (const Slice& slice : slices_) {
+    const auto sensor = &std::pair<SensorId, std::size_t>::first;
+    const auto start_of = [&](auto place) {
+      return slice.runs.data() + (place == slice.ends.begin() ? 0 : std::prev(place)->second);
+    };
+    file_.bytes().insert(file_.bytes().end(),
+                         start_of(std::ranges::lower_bound(slice.ends, least, {}, sensor)),
+                         start_of(std::ranges::upper_bound(slice.ends, greatest, {}, sensor)));
+    file_.end_part();
+  }
+}
+
+Result<FileRef> BlockWriter::save(const Folder& folder) {
+  file_.contents.to = checkpoint_.at;
+  file_.contents.layouts = rows_.layouts;
+  file_.bytes().reserve(bytes_ + bytes_ / 64 + 4096);
+  const std::vector<SensorId>& sensors = checkpoint_.latest.rows().sensor;
+  for (std::size_t first = 0; first < sensors.size(); first += shape_.band_sensors) {
+    put_band(sensors[first], sensors[std::min(first + shape_.band_sensors, sensors.size()) - 1]);
+  }
+  slices_.clear();
+  LatePart late{{}, reasons_};
+  encode_records(rejected_, late.records);
+  codec::Writer(file_.bytes()).put(late);
+  file_.end_part();
+  return file_.save(folder, 0, rejected_span_);
+}
+
+}  // namespace freezeframe::storage

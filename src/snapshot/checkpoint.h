@@ -1,0 +1,36 @@
+// The snapshot at one instant, in brief: its picture and its digest.
+#pragma once
+
+#include "log/batch_reader.h"
+#include "snapshot/latest.h"
+
+namespace freezeframe::storage {
+
+// Of the records stamped in (after, through].
+DigestSum digest_of(const Records& records, Instant after, Instant through);
+
+SharedBytes encoded(const Records& records);
+
+struct Checkpoint {
+  Instant at = beginning_of_time;
+  DigestSum digest;
+  Latest latest;
+
+  static Result<Checkpoint> from(const CheckpointEntry& entry);
+  CheckpointEntry entry() const;
+
+  // `batches` are all those with a record in (at, to]. On failure this is left half done.
+  Result<> advance(Instant to, const std::vector<BatchRef>& batches, BatchReader& reader);
+};
+
+// A checkpoint in memory, or else in the log.
+struct CheckpointRef {
+  Instant at;
+  std::shared_ptr<const Checkpoint> loaded;
+  EntryPlace place;
+
+  // Fails as `overloaded` if it would have to block and may not.
+  Result<std::shared_ptr<const Checkpoint>> load(bool may_block) const;
+};
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,188 @@
+#include "snapshot/column.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/vectorised.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// Shorter frames follow a burst more closely, but each costs a byte for its width.
+constexpr std::size_t frame_size = 16;
+
+// A wider value could straddle nine bytes, so it is stored whole.
+constexpr unsigned packed_width_max = 56;
+
+enum class Predictor : std::uint8_t {
+  line,      // Exact, with no frames: constants, counters and regular stamps.
+  least,     // Noise around a level.
+  previous,  // A value that wanders.
+  slope,     // A smooth curve, such as a turning angle.
+};
+constexpr unsigned predictor_bits = 2;
+
+using Frame = std::array<std::uint8_t, (frame_size + 1) * sizeof(std::uint64_t)>;
+
+std::uint64_t zigzag(std::uint64_t value) { return value << 1 ^ -(value >> 63); }
+std::uint64_t unzigzag(std::uint64_t value) { return value >> 1 ^ -(value & 1); }
+
+unsigned width_of(std::uint64_t bits) {
+  const unsigned width = std::bit_width(bits);
+  return width > packed_width_max ? 64 : width;
+}
+
+std::size_t frame_bytes(std::size_t count, unsigned width) { return (count * width + 7) / 8; }
+
+// How many values come whole, ahead of the frames.
+std::size_t leaders(Predictor predictor) { return raw(predictor) - raw(Predictor::least); }
+
+template <class Residual>
+std::size_t bits_needed(std::size_t first, std::size_t count, Residual residual) {
+  std::size_t bits = 0;
+  for (; first < count; first += frame_size) {
+    const std::size_t size = std::min(frame_size, count - first);
+    std::uint64_t all = 0;
+    for (std::size_t i = first; i < first + size; ++i) all |= residual(i);
+    bits += size * width_of(all);
+  }
+  return bits;
+}
+
+template <class Residual>
+void put_frames(Bytes& out, std::size_t first, std::size_t count, Residual residual) {
+  std::size_t end = out.size();
+  out.resize(end + (count / frame_size + 1) * (1 + sizeof(Frame)));
+  std::array<std::uint64_t, frame_size> frame{};
+  for (; first < count; first += frame_size) {
+    const std::size_t size = std::min(frame_size, count - first);
+    std::uint64_t all = 0;
+    for (std::size_t i = 0; i < size; ++i) all |= frame[i] = residual(first + i);
+    const unsigned width = width_of(all);
+    out[end++] = width;
+    std::uint8_t* to = &out[end];
+    std::uint64_t pending = 0;
+    for (std::size_t i = 0, filled = 0; i < size; ++i) {
+      pending |= frame[i] << filled;
+      store(to, pending);
+      filled += width;
+      to += filled / 8;
+      pending = width == 64 ? 0 : pending >> (filled & ~7U);
+      filled %= 8;
+    }
+    end += frame_bytes(size, width);
+  }
+  out.resize(end);
+}
+
+void get_frames(codec::Reader& in, std::size_t first, std::size_t count,
+                std::span<std::uint64_t> into) {
+  Frame padded{};
+  for (; first < count && in.ok(); first += frame_size) {
+    const unsigned width = std::min<unsigned>(in.next<std::uint8_t>(), 64);
+    const ByteSpan bytes = in.take(frame_bytes(std::min(frame_size, count - first), width));
+    if (first >= into.size()) continue;
+    std::ranges::copy(bytes, padded.begin());
+    const std::uint64_t mask = width == 64 ? UINT64_MAX : (std::uint64_t{1} << width) - 1;
+    const std::size_t wanted = std::min(frame_size, into.size() - first);
+    for (std::size_t i = 0, bit = 0; i < wanted; ++i, bit += width) {
+      into[first + i] = load<std::uint64_t>(&padded[bit / 8]) >> bit % 8 & mask;
+    }
+  }
+}
+
+void put_head(Bytes& out, Predictor predictor, unsigned shift, std::uint64_t origin) {
+  out.push_back(shift << predictor_bits | raw(predictor));
+  put_varint(out, zigzag(origin));
+}
+
+VECTORISED void put_column(Bytes& out, std::uint64_t* __restrict values, std::size_t count) {
+  const std::uint64_t first = values[0];
+  const std::uint64_t step = count > 1 ? values[1] - first : 0;
+  std::uint64_t bends = 0;
+  for (std::size_t i = 2; i < count; ++i) bends |= (values[i] - values[i - 1]) ^ step;
+  if (bends == 0) {
+    put_head(out, Predictor::line, 0, first);
+    put_varint(out, zigzag(step));
+    return;
+  }
+
+  // Doubles that were once floats, and stamps on a grid, all end in the same bits.
+  std::uint64_t least = first;
+  std::uint64_t varying = 0;
+  for (std::size_t i = 0; i < count; ++i) {
+    least = std::min(least, values[i]);
+    varying |= values[i] ^ first;
+  }
+  const unsigned shift = std::countr_zero(varying);
+  for (std::size_t i = 0; i < count; ++i) values[i] = (values[i] - least) >> shift;
+
+  const auto level = [&](std::size_t i) { return values[i]; };
+  const auto change = [&](std::size_t i) { return zigzag(values[i] - values[i - 1]); };
+  const auto bend = [&](std::size_t i) {
+    return zigzag(values[i] - 2 * values[i - 1] + values[i - 2]);
+  };
+  const std::size_t leader_bits = std::bit_width(varying >> shift) + 4;
+  const std::array costs{bits_needed(0, count, level), leader_bits + bits_needed(1, count, change),
+                         2 * leader_bits + bits_needed(2, count, bend)};
+  const auto predictor = static_cast<Predictor>(raw(Predictor::least) +
+                                                (std::ranges::min_element(costs) - costs.begin()));
+  put_head(out, predictor, shift, least);
+  for (std::size_t i = 0; i < leaders(predictor); ++i) put_varint(out, values[i]);
+  if (predictor == Predictor::least) put_frames(out, 0, count, level);
+  if (predictor == Predictor::previous) put_frames(out, 1, count, change);
+  if (predictor == Predictor::slope) put_frames(out, 2, count, bend);
+}
+
+VECTORISED void get_column(codec::Reader& in, std::size_t count, std::span<std::uint64_t> into) {
+  const auto head = in.next<std::uint8_t>();
+  const auto predictor = static_cast<Predictor>(head % (1U << predictor_bits));
+  const unsigned shift = head >> predictor_bits;
+  std::uint64_t origin = unzigzag(next_varint(in));
+  if (predictor == Predictor::line) {
+    const std::uint64_t step = unzigzag(next_varint(in));
+    for (std::uint64_t& value : into) value = std::exchange(origin, origin + step);
+    return;
+  }
+  for (std::size_t i = 0; i < leaders(predictor); ++i) {
+    const std::uint64_t leader = next_varint(in);
+    if (i < into.size()) into[i] = leader;
+  }
+  get_frames(in, leaders(predictor), count, into);
+  if (predictor == Predictor::previous && into.size() > 1) {
+    std::uint64_t value = into[0];
+    for (std::uint64_t& next : into.subspan(1)) next = value += unzigzag(next);
+  } else if (predictor == Predictor::slope && into.size() > 2) {
+    std::uint64_t value = into[1];
+    std::uint64_t slope = into[1] - into[0];
+    for (std::uint64_t& next : into.subspan(2)) next = value += slope += unzigzag(next);
+  }
+  for (std::uint64_t& value : into) value = origin + (value << shift);
+}
+
+}  // namespace
+
+void put_varint(Bytes& out, std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7) out.push_back(value | 0x80);
+  out.push_back(value);
+}
+
+std::uint64_t next_varint(codec::Reader& in) {
+  std::uint64_t value = 0;
+  for (unsigned shift = 0; shift < 64; shift += 7) {
+    const std::uint64_t byte = in.next<std::uint8_t>();
+    value |= (byte & 0x7F) << shift;
+    if (byte < 0x80) break;
+  }
+  return value;
+}
+
+void put_packed(Bytes& out, std::span<std::uint64_t> values) {
+  put_column(out, values.data(), values.size());
+}
+
+void get_packed(codec::Reader& in, std::size_t count, std::span<std::uint64_t> into) {
+  get_column(in, count, into);
+}
+
+}  // namespace freezeframe::storage

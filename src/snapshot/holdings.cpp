@@ -1,0 +1,196 @@
+#include "snapshot/holdings.h"
+
+#include "base/check.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// One step on the machine's thread takes about this much of the log: 25 batches, or 0.2 ms.
+constexpr std::size_t step_bytes = 256 << 10;
+
+std::size_t weight_of(const std::vector<BatchRef>& batches) {
+  std::size_t weight = 0;
+  for (const BatchRef& batch : batches) weight += batch.weight();
+  return weight;
+}
+
+// Whether they can be decoded here without holding up the next batch.
+bool at_hand(const std::vector<BatchRef>& batches) {
+  return weight_of(batches) <= 4 * step_bytes &&
+         std::ranges::all_of(batches,
+                             [](const BatchRef& batch) { return batch.recent.has_value(); });
+}
+
+}  // namespace
+
+Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& workers, Base base,
+                   Checkpoint checkpoint, RecoveredLog& recovered,
+                   std::function<void(Result<>)> on_flushed, std::function<void(Error)> on_failed)
+    : shape(shape),
+      folder(folder),
+      tree_folder{folder.disk, folder.path_of("history")},
+      on_failed(std::move(on_failed)),
+      jobs(workers),
+      log(folder, jobs, shape.segment_bytes, recovered, std::move(on_flushed)),
+      index(base.streams, base.clocks, recovered.entries),
+      settled(base.at()),
+      edge(std::make_shared<Checkpoint>(checkpoint)),
+      ledger(std::make_shared<Ledger>(base.ledger)) {
+  for (const RecoveredEntry& found : recovered.entries) {
+    if (const auto* batch = std::get_if<BatchEntry>(&found.entry)) {
+      moves.insert(batch->moves.begin(), batch->moves.end());
+    } else if (const auto* saved = std::get_if<CheckpointEntry>(&found.entry)) {
+      if (checkpoints_.empty() || saved->at > checkpoints_.back().at) {
+        checkpoints_.push_back({saved->at, nullptr, found.place});
+      }
+    }
+  }
+  install(std::make_shared<const Base>(std::move(base)), std::move(checkpoint));
+  if (checkpoints_.empty()) return;
+  // Recovery has just read it, so this can hardly fail; and if it does, the base will serve.
+  if (const auto newest = checkpoints_.back().load(true)) {
+    *edge = **newest;
+  } else {
+    checkpoints_.clear();
+  }
+}
+
+CheckpointRef Holdings::checkpoint_before(Instant at) const {
+  if (at >= edge->at) return {edge->at, edge, {}};
+  auto past = std::ranges::upper_bound(checkpoints_, at, {}, &CheckpointRef::at);
+  while (past != checkpoints_.begin()) {
+    if ((--past)->place.ordinal < log.synced_ordinal()) return *past;
+  }
+  return base_checkpoint_;
+}
+
+Sources Holdings::sources_at(Instant at) const {
+  Sources sources = sources_of({});
+  if (at < base->at()) return sources;
+  sources.before = checkpoint_before(at);
+  sources.batches = index.overlapping(sources.before.at, at);
+  if (sources.before.at == at) sources.batches.clear();
+  if (at < edge->at && sources.before.at < at) {
+    // The edge is in memory, so it is the better one if the instant is recent.
+    const auto next = std::ranges::upper_bound(checkpoints_, at, {}, &CheckpointRef::at);
+    const bool old = next != checkpoints_.end() && next->place.ordinal < log.synced_ordinal() &&
+                     (sources.batches.empty() || !sources.batches.back().recent);
+    sources.after = old ? *next : CheckpointRef{edge->at, edge, {}};
+  }
+  return sources;
+}
+
+Sources Holdings::sources_of(std::vector<BatchRef> batches) const {
+  return {tree(), base_checkpoint_, {}, std::move(batches)};
+}
+
+std::vector<BatchRef> Holdings::unledgered(std::size_t bytes_max) const {
+  std::vector<BatchRef> batches;
+  for (const auto& [stream, state] : index.streams()) {
+    if (state.batches.empty()) continue;
+    std::ranges::move(index.slice(stream, ledger->count(stream) + 1, state.delivered, bytes_max),
+                      std::back_inserter(batches));
+  }
+  return batches;
+}
+
+bool Holdings::advance() {
+  reader.stay_in_memory(SIZE_MAX);
+  const bool more_for_ledger = advance_ledger();
+  const bool more_for_edge = advance_edge();
+  index.evict(edge->at, shape.recent_bytes, shape.pending_bytes);
+  return more_for_ledger || more_for_edge;
+}
+
+bool Holdings::advance_ledger() {
+  if (ledger_job_) return false;
+  std::vector<BatchRef> batches = unledgered(step_bytes);
+  if (batches.empty()) return false;
+  if (at_hand(batches)) {
+    CHECK(unshared(ledger).add(batches, reader), "a batch that was decoded once no longer is");
+    return !unledgered(1).empty();
+  }
+  ledger_job_ = true;
+  jobs.run(
+      Lane::query,
+      [from = ledger, batches = unledgered(16 * step_bytes)]() -> Result<Ledger> {
+        Ledger next = *from;
+        BatchReader reader;
+        TRY(next.add(batches, reader));
+        return next;
+      },
+      [this, from = ledger](Result<Ledger> next) {
+        ledger_job_ = false;
+        if (!next) return on_failed(next.error());
+        // Otherwise a peer's has been put in its place.
+        if (ledger == from) ledger = std::make_shared<Ledger>(std::move(*next));
+      });
+  return false;
+}
+
+bool Holdings::advance_edge() {
+  if (edge_job_ || edge->at >= settled) return false;
+  Instant to = std::min(settled, index.cut(edge->at, step_bytes).value_or(settled));
+  std::vector<BatchRef> batches = index.overlapping(edge->at, to);
+  if (at_hand(batches)) {
+    weight_since_checkpoint_ += weight_of(batches);
+    CHECK(unshared(edge).advance(to, batches, reader),
+          "a batch that was decoded once no longer is");
+    return to < settled;
+  }
+  RARE_PATH("the edge catches up from the log");
+  // An archive's batches may all overlap, and then short steps would read them again and again.
+  const std::size_t weight = std::max(weight_of(batches), shape.checkpoint_bytes);
+  to = std::min(settled, index.cut(edge->at, weight).value_or(settled));
+  batches = index.overlapping(edge->at, to);
+  weight_since_checkpoint_ += weight_of(batches);
+  edge_job_ = true;
+  jobs.run(
+      Lane::query,
+      [from = edge, to, batches = std::move(batches)]() -> Result<Checkpoint> {
+        Checkpoint next = *from;
+        BatchReader reader;
+        TRY(next.advance(to, batches, reader));
+        return next;
+      },
+      [this](Result<Checkpoint> next) {
+        edge_job_ = false;
+        if (!next) return on_failed(next.error());
+        if (next->at > edge->at) edge = std::make_shared<Checkpoint>(std::move(*next));
+      });
+  return false;
+}
+
+void Holdings::save_checkpoint() {
+  const Instant last = checkpoints_.empty() ? base->at() : checkpoints_.back().at;
+  const std::size_t gap =
+      std::max(shape.checkpoint_bytes, shape.checkpoint_spacing * checkpoint_size_);
+  if (edge->at <= last || weight_since_checkpoint_ < gap) return;
+  checkpoints_.push_back({edge->at, nullptr, log.append(edge->entry())});
+  checkpoint_size_ = checkpoints_.back().place.size;
+  weight_since_checkpoint_ = 0;
+}
+
+void Holdings::describe_log(Base& next) const {
+  next.clocks = index.clocks();
+  next.first_ordinal =
+      std::min(log.synced_ordinal(), index.first_ordinal(next.streams).value_or(UINT64_MAX));
+  const auto first = std::ranges::upper_bound(checkpoints_, next.at(), {}, &CheckpointRef::at);
+  if (first != checkpoints_.end()) {
+    next.first_ordinal = std::min(next.first_ordinal, first->place.ordinal);
+  }
+}
+
+void Holdings::install(std::shared_ptr<const Base> next, Checkpoint checkpoint) {
+  CHECK(!base || next->at() >= base->at(), "the base is falling");
+  base = std::move(next);
+  base_checkpoint_ = {base->at(), std::make_shared<const Checkpoint>(std::move(checkpoint)), {}};
+  if (edge->at < base->at()) edge = std::make_shared<Checkpoint>(*base_checkpoint_.loaded);
+  while (!checkpoints_.empty() && checkpoints_.front().at <= base->at()) checkpoints_.pop_front();
+  settled = std::max(settled, base->at());
+  moves.insert(base->moves.begin(), base->moves.end());
+  index.raise_base(base->streams);
+  log.release(base->first_ordinal);
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,82 @@
+// What a replica holds, as the machine's thread sees it. The parts of a History share this.
+#pragma once
+
+#include <set>
+
+#include "log/log.h"
+#include "snapshot/answers.h"
+#include "snapshot/history.h"
+
+namespace freezeframe::storage {
+
+class Holdings {
+ public:
+  // Both callbacks are called from the `done` of a job.
+  Holdings(const HistoryShape& shape, const Folder& folder, Workers& workers, Base base,
+           Checkpoint checkpoint, RecoveredLog& recovered, std::function<void(Result<>)> on_flushed,
+           std::function<void(Error)> on_failed);
+
+  const HistoryShape shape;
+  const Folder folder;
+  const Folder tree_folder;  // Apart, so that a start need not list it.
+  const std::function<void(Error)> on_failed;
+  Jobs jobs;
+  Log log;
+  BatchIndex index;
+  BatchReader reader;  // For this thread, so it stays in memory.
+
+  std::shared_ptr<const Base> base;
+  Instant settled;
+  std::set<MovedSensor> moves;
+
+  // The newest checkpoint, which follows `settled`, and the ledger, which follows delivery. They
+  // change in place unless a job shares them.
+  std::shared_ptr<Checkpoint> edge;
+  std::shared_ptr<Ledger> ledger;
+
+  // Every batch that reaches no further is delivered. One whose seal equals the frontier may not
+  // be.
+  Instant below_frontier() const { return settled == end_of_time ? settled : settled - 1ns; }
+
+  Tree tree() const { return {tree_folder, base}; }
+  Sources sources_at(Instant at) const;
+  Sources sources_of(std::vector<BatchRef> batches) const;
+
+  // The latest checkpoint that is at or before `at`, which must not be beneath the base.
+  CheckpointRef checkpoint_before(Instant at) const;
+
+  // Delivered batches that the ledger lacks: about `bytes_max` of each stream at most.
+  std::vector<BatchRef> unledgered(std::size_t bytes_max = SIZE_MAX) const;
+
+  // Brings the edge and the ledger a step forward. Returns whether another step can follow at once.
+  bool advance();
+
+  // Appends the edge to the log, if the last checkpoint there is far enough back.
+  void save_checkpoint();
+
+  // Fills in which part of this replica's log a base with these streams would still need.
+  void describe_log(Base& next) const;
+
+  // `next` is durable, and `checkpoint` is its own, decoded.
+  void install(std::shared_ptr<const Base> next, Checkpoint checkpoint);
+
+ private:
+  bool advance_edge();
+  bool advance_ledger();
+
+  CheckpointRef base_checkpoint_;
+  std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
+  std::size_t weight_since_checkpoint_ = 0;
+  std::size_t checkpoint_size_ = 0;
+  bool edge_job_ = false;
+  bool ledger_job_ = false;
+};
+
+// The value, to change in place: copied first if anyone else shares it.
+template <class T>
+T& unshared(std::shared_ptr<T>& value) {
+  if (value.use_count() > 1) value = std::make_shared<T>(*value);
+  return *value;
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,58 @@
+// The latest record of each sensor among those offered, in whatever order and however often.
+#pragma once
+
+#include <algorithm>
+
+#include "wire/query.h"
+
+namespace freezeframe::storage {
+
+// The place of `sensor` in a sorted list, or where it would go. Batches mostly list their sensors
+// in order, so `guess` is tried first; and ids mostly have no gaps, so that is tried next.
+template <class Item, class IdOf = std::identity>
+std::size_t place_of(const std::vector<Item>& items, SensorId sensor, std::size_t guess,
+                     IdOf id_of = {}) {
+  const auto is_at = [&](std::size_t place) {
+    return place < items.size() && std::invoke(id_of, items[place]) == sensor;
+  };
+  if (is_at(guess)) return guess;
+  if (items.empty()) return 0;
+  guess = raw(sensor) - raw(std::invoke(id_of, items.front()));
+  if (is_at(guess)) return guess;
+  return std::ranges::lower_bound(items, sensor, {}, id_of) - items.begin();
+}
+
+inline bool selects(const Selection& selection, SensorId sensor) {
+  return !selection || std::ranges::binary_search(*selection, sensor);
+}
+
+class Latest {
+ public:
+  Latest() = default;
+  explicit Latest(Records by_sensor) : rows_(std::move(by_sensor)) {}
+
+  // By sensor.
+  const Records& rows() const& { return rows_; }
+  Records rows() && { return std::move(rows_); }
+
+  // Considers the selected records that are stamped at or before `through`.
+  void offer(const Records& records, Instant through, const Selection& selection = {});
+
+  Latest only(const Selection& selection) const;
+
+  // To go back in time: makes a blank of each row stamped after `at`, which any record beats.
+  // Returns their sensors.
+  std::vector<SensorId> blank_after(Instant at);
+  Instant least_stamp(const std::vector<SensorId>& sensors) const;
+  void drop_blanks();
+
+ private:
+  bool take_whole(const Records& records, Instant through);
+  void overwrite(std::size_t place, const Records& records, std::size_t row);
+  void admit(const Records& records, std::span<const std::uint32_t> rows);
+  Records pick(std::span<const std::uint32_t> places) const;
+
+  Records rows_;
+};
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,49 @@
+// The first records of a range, gathered from sources in any order, in bounded memory.
+#pragma once
+
+#include "log/batch_reader.h"
+
+namespace freezeframe::storage {
+
+// The last position of an instant.
+RangePosition position_through(Instant instant);
+
+// Every record still to be given is stamped after this.
+Instant start_of(const RangeQuery& query);
+
+struct RangePage {
+  Records records;
+  std::vector<Verdict> reasons;
+  bool cut_short = false;  // Records after its last were left out.
+};
+
+class PageBuilder {
+ public:
+  explicit PageBuilder(const RangeQuery& query, std::size_t values_max = page_values_max)
+      : query_(query), values_max_(values_max) {}
+
+  // Takes those that the query asks for. `reasons` has one for each record, or none.
+  void add(const Records& records, std::span<const Verdict> reasons = {});
+
+  // Takes the saved or the rejected records of those batches that can make the page.
+  Result<> add_saved(const std::vector<BatchRef>& batches, BatchReader& reader);
+  Result<> add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader);
+
+  // Whether a record with this stamp could still make the page.
+  bool has_room_for(Instant stamp) const { return !last_ || stamp <= last_->stamp.instant; }
+  bool half_full() const;
+
+  RangePage finish();
+
+ private:
+  Result<> add_batches(const std::vector<BatchRef>& batches, BatchReader& reader, bool rejected);
+  void trim();
+
+  const RangeQuery& query_;
+  std::size_t values_max_;
+  RangePage page_;
+  std::optional<RangePosition> last_;  // Set once the page is full: nothing after it can get in.
+  std::vector<std::uint32_t> rows_;
+};
+
+}  // namespace freezeframe::storage

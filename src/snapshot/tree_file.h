@@ -1,0 +1,81 @@
+// The files of the history beneath the base. Each is written once: parts, then a table of contents
+// that holds their checksums. The table's own checksum is the file's name, and its parent has that.
+#pragma once
+
+#include "log/entry.h"
+#include "log/folder.h"
+#include "wire/copy_messages.h"
+
+namespace freezeframe::storage {
+
+struct FileRef {
+  FileName name{};
+  std::uint8_t level = 0;  // Zero for a block; an index is one above its children.
+  // It has the records stamped in (from, to], and can give a picture at either end too.
+  Instant from;
+  Instant to;
+  TimeSpan rejected;
+  std::uint64_t size = 0;
+  std::uint32_t contents_size = 0;
+};
+
+std::string file_name(FileName name);
+
+struct FileContents {
+  std::uint16_t version = storage_version;
+  Instant from;
+  Instant to;
+  std::vector<std::uint32_t> part_sizes;
+  std::vector<std::uint64_t> part_checksums;
+  std::vector<SensorId> bands;  // The least sensor of each.
+  std::vector<Layout> layouts;
+
+  // Only in a block: each slice's first stamp (for the first, `from`), and the digest before it.
+  std::vector<Instant> slice_starts;
+  std::vector<DigestSum> slice_digests;
+
+  std::vector<FileRef> children;  // Only in an index. Oldest first.
+
+  // The bands that may hold a selected sensor, rising.
+  std::vector<std::size_t> bands_of(const Selection& selection) const;
+};
+
+class TreeFileWriter {
+ public:
+  FileContents contents;
+
+  // Append a part's bytes here, then end it.
+  Bytes& bytes() { return bytes_; }
+  void end_part();
+
+  // Blocks until the file is durable.
+  Result<FileRef> save(const Folder& folder, std::uint8_t level, TimeSpan rejected);
+
+ private:
+  Bytes bytes_;
+  std::size_t part_start_ = 0;
+};
+
+// Every call blocks.
+class TreeFile {
+ public:
+  static Result<TreeFile> open(const Folder& folder, const FileRef& ref);
+
+  // Checks all the bytes of a file, and of one on disk.
+  static Result<> check(const FileRef& ref, ByteSpan bytes);
+  static Result<> check(const Folder& folder, const FileRef& ref);
+  static Result<> save_copy(const Folder& folder, const FileRef& ref, ByteSpan bytes);
+
+  const FileContents& contents() const { return contents_; }
+
+  // Parts [first, last), in one read. They are valid until the next.
+  Result<std::vector<ByteSpan>> read(std::size_t first, std::size_t last);
+
+ private:
+  std::shared_ptr<File> file_;
+  FileContents contents_;
+  std::vector<std::uint64_t> offsets_;  // Of each part, and of the end of the last.
+  Bytes buffer_;
+};
+
+}  // namespace freezeframe::storage
