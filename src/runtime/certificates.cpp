@@ -191,19 +191,31 @@ Result<> issue_credential(const ClusterFile& cluster, const Identity& identity,
   return save(file, *made.certificate, made.key.get());
 }
 
-Result<> issue_missing_credentials(const ClusterFile& cluster) {
-  if (!is_present(authority_file_of(cluster))) TRY(create_authority(cluster));
-  const auto issue = [&](const Identity& identity, const std::vector<std::string>& hosts) {
-    const fs::path file = credential_file_of(cluster, identity.name);
-    if (is_present(file)) return Result<>();
-    return issue_credential(cluster, identity, hosts, default_credential_lifetime, file);
-  };
-  for (const NodeEntry& node : cluster.nodes)
-    TRY(issue(Identity::of(node.id), {node.address.host}));
-  for (const Role role : client_roles) {
-    TRY(issue({role, std::string(name_of(role))}, {"localhost", "127.0.0.1"}));
+Result<std::vector<fs::path>> issue_missing_credentials(const ClusterFile& cluster) {
+  if (!is_present(authority_file_of(cluster))) {
+    // A new authority would orphan every credential of the old one.
+    if (is_present(authority_key_of(cluster))) {
+      TRY(save(authority_file_of(cluster),
+               *TRY(load_credential(authority_key_of(cluster))).certificate, nullptr));
+    } else {
+      TRY(create_authority(cluster));
+    }
   }
-  return {};
+  std::vector<std::pair<Identity, std::string>> wanted;
+  for (const NodeEntry& node : cluster.nodes) {
+    wanted.emplace_back(Identity::of(node.id), node.address.host);
+  }
+  for (const Role role : client_roles) {
+    wanted.emplace_back(Identity{role, std::string(name_of(role))}, "localhost");
+  }
+  std::vector<fs::path> written;
+  for (const auto& [identity, host] : wanted) {
+    const fs::path file = credential_file_of(cluster, identity.name);
+    if (is_present(file)) continue;
+    TRY(issue_credential(cluster, identity, {host}, default_credential_lifetime, file));
+    written.push_back(file);
+  }
+  return written;
 }
 
 }  // namespace freezeframe

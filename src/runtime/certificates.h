@@ -43,6 +43,7 @@ Result<> issue_credential(const ClusterFile& cluster, const Identity& identity,
 constexpr std::chrono::days default_credential_lifetime{2 * 365};
 
 // Makes whichever are missing of the authority, each node's credential and one for each other role.
-Result<> issue_missing_credentials(const ClusterFile& cluster);
+// Returns the credentials' files.
+Result<std::vector<std::filesystem::path>> issue_missing_credentials(const ClusterFile& cluster);
 
 }  // namespace freezeframe

@@ -70,12 +70,24 @@ Result<std::vector<NodeEntry>> parse_nodes(const toml::table& top) {
   return nodes;
 }
 
+Result<std::vector<std::string>> parse_revoked(const toml::table& top) {
+  std::vector<std::string> names;
+  const toml::node* node = top.get("revoked");
+  if (node == nullptr) return names;
+  const toml::array* list = node->as_array();
+  if (list == nullptr || !(list->empty() || list->is_homogeneous<std::string>())) {
+    return fail_at(node->source(), R"("revoked" must be a list of names, such as ["alice"])");
+  }
+  for (const toml::node& name : *list) names.push_back(name.as_string()->get());
+  return names;
+}
+
 Result<ClusterFile> parse_top(const toml::table& top) {
   if (TRY(field<std::int64_t>(top, "version", format_version)) != format_version) {
     return fail_at(top.get("version")->source(),
                    fmt::format("this program reads only version {}", format_version));
   }
-  TRY(check_keys(top, {"version", "id", "certificates", "insecure", "nodes"}));
+  TRY(check_keys(top, {"version", "id", "certificates", "revoked", "insecure", "nodes"}));
   ClusterFile cluster;
   cluster.id = TRY(field<std::string>(top, "id"));
   if (cluster.id.empty() || cluster.id.size() > id_size_max) {
@@ -83,6 +95,7 @@ Result<ClusterFile> parse_top(const toml::table& top) {
                    fmt::format("the cluster's id must have 1 to {} characters", id_size_max));
   }
   cluster.certificates = TRY(field<std::string>(top, "certificates", ""));
+  cluster.revoked = TRY(parse_revoked(top));
   cluster.insecure = TRY(field<bool>(top, "insecure", false));
   cluster.nodes = TRY(parse_nodes(top));
   return cluster;
@@ -119,6 +132,11 @@ Result<ClusterFile> read_cluster_file(const std::filesystem::path& path) {
 Result<> write_cluster_file(const ClusterFile& cluster) {
   std::string text = fmt::format("version = {}\nid = {}\n", format_version, in_quotes(cluster.id));
   if (cluster.uses_tls()) text += "certificates = " + in_quotes(cluster.certificates) + "\n";
+  if (!cluster.revoked.empty()) {
+    text += "revoked = [\n";
+    for (const std::string& name : cluster.revoked) text += "  " + in_quotes(name) + ",\n";
+    text += "]\n";
+  }
   if (cluster.insecure) text += "insecure = true\n";
   for (const NodeEntry& node : cluster.nodes) {
     text += fmt::format("\n[[nodes]]\nid = {}\naddress = {}\nrack = {}\n", raw(node.id),

@@ -13,14 +13,16 @@ struct NodeEntry {
   NodeId id{};
   Address address;
   std::string rack;
+  bool operator==(const NodeEntry&) const = default;
 };
 
 struct ClusterFile {
-  std::filesystem::path path;    // Absolute.
-  std::string id;                // Processes of different clusters refuse each other.
-  std::vector<NodeEntry> nodes;  // By id.
-  std::string certificates;      // A folder, relative to the file's. If set, mutual TLS is on.
-  bool insecure = false;         // Allows listening beyond loopback without TLS.
+  std::filesystem::path path;        // Absolute.
+  std::string id;                    // Processes of different clusters refuse each other.
+  std::vector<NodeEntry> nodes;      // By id.
+  std::string certificates;          // A folder, relative to the file's. If set, mutual TLS is on.
+  std::vector<std::string> revoked;  // Names of credentials that are no longer accepted.
+  bool insecure = false;             // Allows listening beyond loopback without TLS.
 
   const NodeEntry* find(NodeId node) const;
   bool uses_tls() const { return !certificates.empty(); }

@@ -1,5 +1,7 @@
 #include "runtime/endpoint.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
@@ -9,7 +11,7 @@ namespace {
 
 constexpr std::size_t read_size = 256 << 10;
 constexpr std::size_t tls_record_size = 16 << 10;
-constexpr Duration cluster_check_every = 50ms;
+constexpr Duration cluster_check_every = 100ms;
 
 std::string describe(std::optional<NodeId> node) {
   return node ? fmt::format("node {}", raw(*node)) : "a client";
@@ -57,10 +59,16 @@ void Endpoint::refresh_cluster() {
   Result<ClusterFile> fresh = read_cluster_file(cluster_.path);
   if (fresh && fresh->id == cluster_.id) {
     cluster_.nodes = std::move(fresh->nodes);
+    cluster_.revoked = std::move(fresh->revoked);
     return;
   }
   log_event(Level::warning, "cluster_file_ignored",
             {{"cause", fresh ? "it now names another cluster" : fresh.error().message}});
+}
+
+Result<> Endpoint::check_not_revoked(const Identity& identity) const {
+  if (std::ranges::find(cluster_.revoked, identity.name) == cluster_.revoked.end()) return {};
+  return fail(ErrorCode::denied, "the credential of \"{}\" is revoked", identity.name);
 }
 
 Greeting Endpoint::greeting_to(std::optional<NodeId> peer) const {

@@ -40,8 +40,11 @@ class Endpoint {
 
   const ClusterFile& cluster() const { return cluster_; }
 
-  // Takes up the nodes of the cluster file if that has changed. Cheap enough to call often.
+  // Takes up the file's nodes and revocations if it has changed. Cheap enough to call often.
   void refresh_cluster();
+
+  // `denied` if the cluster file, as last read, revokes it.
+  Result<> check_not_revoked(const Identity& identity) const;
 
   Greeting greeting_to(std::optional<NodeId> peer) const;
 
@@ -59,6 +62,7 @@ class Endpoint {
   std::vector<Peer> lost;  // Since the machine was last told.
   Refusals refusals;
   TrafficCounts counts;
+  bool has_live_priority = false;
   Uptime now;  // As of this turn.
 
   // Each read of any connection lands here, so an idle connection holds no buffer.

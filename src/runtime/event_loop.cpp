@@ -48,7 +48,7 @@ class EventLoop::State {
   }
 
   void run(Machine& machine) {
-    schedule_as_loop();
+    LivePriority priority(hooks.cpu);
     if (interposer) interposer->machine = &machine;
     machine_ = interposer ? interposer.get() : &machine;
     Uptime due = long_ago;
@@ -56,6 +56,8 @@ class EventLoop::State {
       take_input(due);
       due = take_turns();
       transport.flush();
+      priority.review(now_.steady);
+      endpoint.has_live_priority = priority.held();
     }
     workers.stop();
   }

@@ -110,6 +110,7 @@ Result<> Link::on_greeting(ByteSpan payload) {
   const Greeting greeting = TRY(endpoint_.read_greeting(payload));
   if (const TlsSession* tls = connection_->tls()) {
     const Identity shown = TRY(tls->peer());
+    TRY(endpoint_.check_not_revoked(shown));
     if (shown != Identity::of(node_)) {
       return fail(ErrorCode::denied, "it shows the certificate of \"{}\"", shown.name);
     }

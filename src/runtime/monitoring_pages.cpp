@@ -27,6 +27,8 @@ void add_traffic_metrics(Metrics& metrics, const Endpoint& endpoint) {
   count("dials_total", "Attempts to connect to a node.", counts.dials);
   count("refusals_total", "Connections and requests that were refused.", counts.refusals);
   metrics.gauge("connections", "Open connections.", static_cast<double>(counts.connections));
+  metrics.gauge("realtime_priority", "1 while the network thread has real-time priority.",
+                endpoint.has_live_priority ? 1 : 0);
   if (!endpoint.tls) return;
   const std::chrono::duration<double> expiry =
       endpoint.tls->certificate_expiry().time_since_epoch();

@@ -2,6 +2,7 @@
 
 #include <sys/signalfd.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "node/node.h"
@@ -10,6 +11,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/log.h"
 #include "runtime/node_monitoring.h"
+#include "runtime/scheduling.h"
 
 namespace freezeframe {
 namespace {
@@ -32,6 +34,16 @@ Result<Descriptor> catch_stop_signals() {
   Descriptor caught(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   if (!caught) return fail_errno("catch", "signals");
   return caught;
+}
+
+Hooks with_core(Hooks hooks, const ClusterFile& cluster, const NodeEntry& self) {
+  const auto is_beside = [&](const NodeEntry& node) {
+    return node.address.host == self.address.host;
+  };
+  const auto before = std::count_if(cluster.nodes.data(), &self, is_beside);
+  const auto count = std::ranges::count_if(cluster.nodes, is_beside);
+  if (!hooks.cpu) hooks.cpu = runtime::core_for(std::size_t(before), std::size_t(count));
+  return hooks;
 }
 
 void keep_logging_changes(EventLoop& loop, const Node& node, const NodeStatus& before) {
@@ -63,8 +75,11 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   std::unique_ptr<Disk> disk = TRY(open_disk(folder));
   if (hooks.disk) disk = hooks.disk(std::move(disk));
   const bool in_memory = is_memory_backed(folder);
-  const std::unique_ptr<EventLoop> loop = TRY(EventLoop::create(
-      cluster, {.role = Role::node, .node = id, .log_lane_inline = in_memory, .hooks = hooks}));
+  const std::unique_ptr<EventLoop> loop =
+      TRY(EventLoop::create(cluster, {.role = Role::node,
+                                      .node = id,
+                                      .log_lane_inline = in_memory,
+                                      .hooks = with_core(hooks, cluster, *self)}));
   TRY(loop->watch(stop_signals.get(), EventLoop::Interest::readable, [&] { loop->stop(); }));
   const std::unique_ptr<Node> node =
       TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(), loop->now()));

@@ -1,12 +1,12 @@
 #include "runtime/scheduling.h"
 
 #include <pthread.h>
-#include <sched.h>
-#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
+
+#include "runtime/clock.h"
 
 namespace freezeframe::runtime {
 namespace {
@@ -15,23 +15,91 @@ namespace {
 constexpr int io_priority_of_thread = 1;
 constexpr int lowest_best_effort = 2 << 13 | 7;
 
+constexpr Duration review_every = 100ms;
+constexpr double too_busy = 0.9;
+constexpr double quiet_enough = 0.75;
+
+constexpr std::size_t crowded_processes_per_core = 4;
+constexpr std::size_t fewest_cores_to_share_out = 8;
+
+// As they were before any thread was pinned.
+const cpu_set_t& allowed_cores() {
+  static const cpu_set_t cores = [] {
+    cpu_set_t found{};
+    sched_getaffinity(0, sizeof found, &found);
+    return found;
+  }();
+  return cores;
+}
+
+void run_on(const cpu_set_t& cores) { sched_setaffinity(0, sizeof cores, &cores); }
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+bool has_ordinary_policy() { return (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_OTHER; }
+
 // A batch thread never preempts another when it wakes. The idle classes would be gentler still,
 // but on a busy machine they starve, and then retention stops and the disk fills.
 void yield_to_live_path(int niceness) {
   const sched_param unused{};
-  if (sched_getscheduler(0) == SCHED_OTHER) sched_setscheduler(0, SCHED_BATCH, &unused);
+  if (has_ordinary_policy()) sched_setscheduler(0, SCHED_BATCH, &unused);
   [[maybe_unused]] const int ignored = nice(niceness);
   syscall(SYS_ioprio_set, io_priority_of_thread, 0, lowest_best_effort);
 }
 
 }  // namespace
 
-void schedule_as_loop() { prctl(PR_SET_TIMERSLACK, 1); }
+LivePriority::LivePriority(std::optional<int> cpu)
+    : cpu_(cpu), reviewed_(steady_now()), cpu_time_(thread_cpu_time()) {
+  allowed_cores();
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing here changes the environment.
+  const char* setting = std::getenv("FREEZEFRAME_REALTIME");
+  if ((setting != nullptr && std::string_view(setting) == "0") || !has_ordinary_policy()) return;
+  set(true);
+  if (held_) next_review_ = reviewed_ + review_every;
+}
+
+void LivePriority::review_now(Uptime now) {
+  const Duration used = thread_cpu_time() - cpu_time_;
+  const double busy = std::chrono::duration<double>(used) / (now - reviewed_);
+  set(busy < (held_ ? too_busy : quiet_enough));
+  cpu_time_ += used;
+  reviewed_ = now;
+  next_review_ = now + review_every;
+}
+
+void LivePriority::set(bool wanted) {
+  if (wanted == held_) return;
+  // Threads and processes that this one starts must not inherit the priority.
+  const int policy = (wanted ? SCHED_RR : SCHED_OTHER) | SCHED_RESET_ON_FORK;
+  const sched_param priority{wanted ? 1 : 0};
+  if (sched_setscheduler(0, policy, &priority) != 0) return;
+  held_ = wanted;
+  if (!cpu_) return;
+  cpu_set_t only{};
+  CPU_SET(*cpu_, &only);
+  run_on(held_ ? only : allowed_cores());
+}
 
 void schedule_as_lane(Lane lane) {
   constexpr std::array names{"log", "archive", "query", "upkeep"};
   pthread_setname_np(pthread_self(), names.at(static_cast<std::size_t>(lane)));
+  run_on(allowed_cores());
   if (lane != Lane::log) yield_to_live_path(lane == Lane::upkeep ? 10 : 5);
+}
+
+std::optional<int> core_for(std::size_t index, std::size_t count) {
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed_cores())) cores.push_back(core);
+  }
+  if (cores.size() < fewest_cores_to_share_out) return std::nullopt;
+  if (count < crowded_processes_per_core * cores.size()) return std::nullopt;
+  return cores.at(index * (cores.size() - 1) / count);
 }
 
 }  // namespace freezeframe::runtime

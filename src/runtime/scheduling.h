@@ -1,13 +1,50 @@
-// Tells the kernel which threads are on the live path. All of it is advice, needs no privilege,
-// and is skipped where the kernel declines.
+// Tells the kernel which threads are on the live path. Whatever it declines is skipped.
 #pragma once
+
+#include <sched.h>
+
+#include <optional>
 
 #include "base/host.h"
 
 namespace freezeframe::runtime {
 
-// Each applies to the calling thread.
-void schedule_as_loop();
+// Gives the calling thread the lowest real-time priority while this object lasts, so that other
+// work never delays a batch. All live threads share that one priority, so none preempts another.
+// It needs CAP_SYS_NICE or RLIMIT_RTPRIO. FREEZEFRAME_REALTIME=0 turns it off, and so does
+// starting the process under any scheduling policy but the ordinary one.
+class LivePriority {
+ public:
+  // While it has the priority, the thread stays on `cpu`.
+  explicit LivePriority(std::optional<int> cpu = std::nullopt);
+  LivePriority(const LivePriority&) = delete;
+  LivePriority& operator=(const LivePriority&) = delete;
+  ~LivePriority() { set(false); }
+
+  // Call it between pieces of work. A thread that hardly ever sleeps would starve the machine, so
+  // it loses the priority until it is quieter.
+  void review(Uptime now) {
+    if (now >= next_review_) review_now(now);
+  }
+
+  bool held() const { return held_; }
+
+ private:
+  void review_now(Uptime now);
+  void set(bool wanted);
+
+  std::optional<int> cpu_;
+  bool held_ = false;
+  Uptime reviewed_;
+  Uptime next_review_ = never;
+  Duration cpu_time_{};
+};
+
+// For a worker thread, at its start.
 void schedule_as_lane(Lane lane);
+
+// The core for process `index` of `count` that share this machine, if they so outnumber the cores
+// that moving them about would cost more than it gains. The last core is left for readers.
+std::optional<int> core_for(std::size_t index, std::size_t count);
 
 }  // namespace freezeframe::runtime

@@ -5,6 +5,7 @@
 #include <optional>
 #include <thread>
 
+#include "runtime/clock.h"
 #include "runtime/scheduling.h"
 
 namespace freezeframe::runtime {
@@ -14,7 +15,7 @@ class WorkerThreads::Thread {
   Thread(Lane lane, Mailbox& mailbox)
       : thread_([this, lane, &mailbox] {
           schedule_as_lane(lane);
-          serve(mailbox);
+          serve(lane, mailbox);
         }) {}
 
   ~Thread() {
@@ -44,11 +45,14 @@ class WorkerThreads::Thread {
     return job;
   }
 
-  void serve(Mailbox& mailbox) {
+  void serve(Lane lane, Mailbox& mailbox) {
+    std::optional<LivePriority> priority;
+    if (lane == Lane::log) priority.emplace();
     while (std::optional<Job> job = next()) {
       job->work();
       job->work = nullptr;  // Here, since closing a removed file can take long.
       mailbox.post(job->done ? std::move(job->done) : [] {});
+      if (priority) priority->review(steady_now());
     }
   }
 

@@ -1,0 +1,120 @@
+#include <nlohmann/json.hpp>
+
+#include "client/admin.h"
+#include "command.h"
+#include "runtime/certificates.h"
+#include "runtime/host_list.h"
+#include "runtime/whole_file.h"
+#include "text/table.h"
+
+namespace freezeframe {
+namespace {
+
+constexpr std::size_t replicas_per_group = 3;
+
+struct InitOptions {
+  std::string hosts;
+  std::string cluster = "cluster.toml";
+  std::uint16_t port = 7400;
+  std::uint32_t spares = 0;
+  bool insecure = false;
+  bool create = false;
+  bool json = false;
+};
+
+void report(const ClusterFile& cluster, bool json) {
+  Table table({"node", "address", "rack"});
+  nlohmann::ordered_json nodes = nlohmann::json::array();
+  for (const NodeEntry& node : cluster.nodes) {
+    table.add({std::to_string(raw(node.id)), node.address.text(), node.rack});
+    nodes.push_back({{"id", node.id}, {"address", node.address.text()}, {"rack", node.rack}});
+  }
+  const nlohmann::ordered_json whole{{"cluster", cluster.path}, {"nodes", nodes}};
+  fmt::print("{}", json
+                       ? whole.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
+                       : table.take());
+}
+
+void say_what_comes_next(const ClusterFile& cluster, const InitOptions& options) {
+  fmt::print(stderr, "Wrote {}. Next:\n  1. Copy it to every machine", cluster.path.native());
+  if (cluster.uses_tls()) {
+    fmt::print(stderr, ", with {0}/ca.pem and that node's own {0}/node-N.pem",
+               cluster.certificates);
+  }
+  fmt::print(stderr,
+             ".\n  2. Start each node: freezeframe node --cluster FILE --id N --dir DIR\n"
+             "  3. Here, run: freezeframe init {} --cluster {} --create\n",
+             options.hosts, options.cluster);
+}
+
+// Nodes are only ever added, and the id and the authority stay, so running it again is harmless.
+Result<ClusterFile> write_files(const InitOptions& options) {
+  const std::vector<NodeEntry> listed =
+      TRY(parse_host_list(TRY(read_whole_file(options.hosts)), options.hosts, options.port));
+  const Result<ClusterFile> existing = read_cluster_file(options.cluster);
+  if (!existing && existing.error().code != ErrorCode::not_found) return existing;
+  ClusterFile cluster = existing.value_or(
+      ClusterFile{.path = std::filesystem::absolute(options.cluster).lexically_normal(),
+                  .id = new_cluster_id(),
+                  .certificates = options.insecure ? "" : "certs",
+                  .insecure = options.insecure});
+  if (options.insecure && cluster.uses_tls()) {
+    return fail(ErrorCode::unsafe, "{} has TLS on, and `init` will not turn it off",
+                options.cluster);
+  }
+  add_listed_nodes(cluster, listed);
+  if (cluster.nodes.size() < replicas_per_group + options.spares) {
+    return fail(ErrorCode::invalid, "{} lists {} nodes; a cluster needs {} and its {} spares",
+                options.hosts, cluster.nodes.size(), replicas_per_group, options.spares);
+  }
+  TRY(make_folders(cluster.folder()));
+  if (cluster.uses_tls()) TRY(issue_missing_credentials(cluster));
+  if (!existing || existing->nodes != cluster.nodes) TRY(write_cluster_file(cluster));
+  return cluster;
+}
+
+Result<> init(const InitOptions& options) {
+  const ClusterFile cluster = TRY(write_files(options));
+  if (options.create) {
+    const std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster, {.role = Role::admin}));
+    admin->set_patience(30s);
+    TRY(admin->bootstrap((cluster.nodes.size() - options.spares) / replicas_per_group));
+  }
+  report(cluster, options.json);
+  if (options.create) {
+    fmt::print(stderr, "The cluster is ready, with the dataset `live`.\n");
+  } else {
+    say_what_comes_next(cluster, options);
+  }
+  return {};
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<InitOptions>();
+  app.add_option("HOSTS", options->hosts, "A file with a line \"HOST[:PORT] [RACK]\" for each node")
+      ->type_name("")
+      ->required();
+  app.add_option("--cluster", options->cluster, "The file to write or add to [cluster.toml]")
+      ->type_name("FILE")
+      ->envname("FREEZEFRAME_CLUSTER");
+  app.add_option("--port", options->port, "For hosts that give none [7400]")
+      ->type_name("PORT")
+      ->check(CLI::Range(1, 65535).description(""));
+  app.add_flag("--insecure", options->insecure, "No TLS: anyone who can connect may do anything");
+  CLI::Option* create =
+      app.add_flag("--create", options->create,
+                   "Once the nodes run: create the dataset `live`, and enrol any new nodes");
+  app.add_option("--spares", options->spares, "Nodes that `live` leaves free [0]")
+      ->type_name("N")
+      ->needs(create);
+  app.add_flag("--json", options->json, "Report as JSON");
+  return [options] { return init(*options); };
+}
+
+const Command command(Section::start, "init", "Write a cluster file for real machines",
+                      "freezeframe init hosts.txt            # then start the nodes\n"
+                      "  freezeframe init hosts.txt --create --spares 3",
+                      define);
+
+}  // namespace
+}  // namespace freezeframe

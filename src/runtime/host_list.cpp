@@ -1,0 +1,88 @@
+#include "runtime/host_list.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/fail.h"
+
+namespace freezeframe {
+namespace {
+
+constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+
+// Without the spaces and quotes that spreadsheets leave around a cell.
+std::string_view trimmed(std::string_view cell, std::string_view clutter = " \t\r\",;") {
+  const std::size_t first = cell.find_first_not_of(clutter);
+  if (first == cell.npos) return {};
+  return cell.substr(first, cell.find_last_not_of(clutter) + 1 - first);
+}
+
+bool is_heading(const NodeEntry& node) {
+  return (node.address.host == "host" || node.address.host == "address") &&
+         absl::AsciiStrToLower(node.rack) == "rack";
+}
+
+Result<NodeEntry> parse_line(std::string_view line, std::uint16_t default_port,
+                             std::map<std::string, std::uint16_t>& times_listed) {
+  const std::size_t gap = std::min(line.find_first_of(" \t,;"), line.size());
+  const std::string written = absl::AsciiStrToLower(std::string(trimmed(line.substr(0, gap))));
+  const auto port = static_cast<std::uint16_t>(default_port + times_listed[written]++);
+  const Address address = TRY(parse_address(written, port));
+  const std::string_view rack = trimmed(line.substr(gap));
+  if (rack.find_first_of(",;\t") != rack.npos) {
+    return fail(ErrorCode::invalid, "a line has a host and a rack, and this has more");
+  }
+  return NodeEntry{.address = address, .rack = rack.empty() ? address.host : std::string(rack)};
+}
+
+}  // namespace
+
+Result<std::vector<NodeEntry>> parse_host_list(std::string_view text, std::string_view name,
+                                               std::uint16_t default_port) {
+  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
+  if (text.find('\0') != text.npos) {
+    return fail(ErrorCode::invalid, "{} is not plain text; save it as UTF-8", name);
+  }
+  std::vector<NodeEntry> nodes;
+  std::map<std::string, std::uint16_t> times_listed;
+  std::set<std::string> addresses;
+  int number = 0;
+  for (const std::string& whole :
+       std::vector<std::string>(absl::StrSplit(std::string(text), '\n'))) {
+    ++number;
+    const std::string_view line = trimmed(std::string_view(whole).substr(0, whole.find('#')));
+    if (line.empty()) continue;
+    Result<NodeEntry> node = parse_line(line, default_port, times_listed);
+    if (node && nodes.empty() && is_heading(*node)) continue;
+    if (node && !addresses.insert(node->address.text()).second) {
+      node = fail(ErrorCode::invalid, "{} is listed twice", node->address.text());
+    }
+    if (!node) return fail(ErrorCode::invalid, "{}:{}: {}", name, number, node.error().message);
+    nodes.push_back(std::move(*node));
+  }
+  return nodes;
+}
+
+void add_listed_nodes(ClusterFile& cluster, std::vector<NodeEntry> listed) {
+  if (cluster.nodes.empty()) {
+    // For the sort, the id holds a node's place in its rack.
+    std::map<std::string, std::uint32_t> in_rack;
+    for (NodeEntry& node : listed) node.id = NodeId{in_rack[node.rack]++};
+    std::ranges::stable_sort(listed, {}, &NodeEntry::id);
+  }
+  for (NodeEntry& node : listed) {
+    const auto known = std::ranges::find(cluster.nodes, node.address, &NodeEntry::address);
+    if (known != cluster.nodes.end()) {
+      known->rack = node.rack;
+      continue;
+    }
+    node.id = NodeId{cluster.nodes.empty() ? 0 : raw(cluster.nodes.back().id) + 1};
+    cluster.nodes.push_back(node);
+  }
+}
+
+}  // namespace freezeframe

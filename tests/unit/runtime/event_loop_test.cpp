@@ -1,0 +1,112 @@
+#include <gmock/gmock.h>
+#include <sys/eventfd.h>
+
+#include "runtime/descriptor.h"
+#include "runtime/scheduling.h"
+#include "test_cluster.h"
+
+namespace freezeframe::runtime {
+namespace {
+
+using testing::ElementsAre;
+
+class EventLoopTest : public testing::Test {
+ protected:
+  TestCluster cluster;
+  std::unique_ptr<Station> station = cluster.client();
+  EventLoop& loop = *station->loop;
+};
+
+TEST_F(EventLoopTest, NoWakeUpIsLostAmongManyThreads) {
+  int count = 0;
+  {
+    std::vector<std::jthread> threads(4);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        for (int i = 0; i < 2000; ++i) loop.call([&] { ++count; });
+      });
+    }
+  }
+  EXPECT_EQ(count, 8000);
+}
+
+TEST_F(EventLoopTest, TasksPostedBeforeStopAllRun) {
+  int count = 0;
+  for (int i = 0; i < 1000; ++i) loop.post([&] { ++count; });
+  loop.stop();
+  EXPECT_EQ(count, 1000);
+}
+
+TEST_F(EventLoopTest, TimersRingInOrderAndNeverEarly) {
+  std::vector<int> rung;
+  loop.call([&] {
+    const Uptime start = steady_now();
+    for (const int step : {40, 1, 7, 0}) {
+      loop.at(start + step * 250us, [&rung, start, step] {
+        EXPECT_GE(steady_now(), start + step * 250us);
+        rung.push_back(step);
+      });
+    }
+  });
+  ASSERT_TRUE(eventually([&] { return loop.call([&] { return rung.size() == 4; }); }));
+  EXPECT_THAT(rung, ElementsAre(0, 1, 7, 40));
+}
+
+TEST_F(EventLoopTest, AWatchMayEndItself) {
+  const Descriptor event(eventfd(1, 0));
+  std::atomic<int> calls = 0;
+  require(loop.call([&] {
+    return loop.watch(event.get(), EventLoop::Interest::readable, [&] {
+      loop.unwatch(event.get());
+      ++calls;
+    });
+  }));
+  ASSERT_TRUE(eventually([&] { return calls > 0; }));
+  loop.stop();
+  EXPECT_EQ(calls, 1);
+}
+
+TEST_F(EventLoopTest, ALaneKeepsItsOrderWhileAnotherIsBlocked) {
+  std::promise<void> release;
+  std::vector<int> done;
+  loop.call([&] {
+    loop.workers().run(
+        Lane::upkeep, [&] { release.get_future().wait(); }, [] {});
+    for (int i = 0; i < 3; ++i) {
+      loop.workers().run(
+          Lane::log, [] {}, [&done, i] { done.push_back(i); });
+    }
+  });
+  EXPECT_TRUE(eventually([&] { return loop.call([&] { return done.size() == 3; }); }));
+  release.set_value();
+  loop.stop();
+  EXPECT_THAT(done, ElementsAre(0, 1, 2));
+}
+
+TEST_F(EventLoopTest, AnInlineJobRunsOnTheLoopButNotInsideTheCall) {
+  const Station quick(cluster.file, {.log_lane_inline = true});
+  std::thread::id ran_on;
+  const std::thread::id loop_thread = quick.loop->call([&] {
+    quick.loop->workers().run(
+        Lane::log, [&] { ran_on = std::this_thread::get_id(); }, [] {});
+    EXPECT_EQ(ran_on, std::thread::id());
+    return std::this_thread::get_id();
+  });
+  EXPECT_TRUE(eventually([&] { return quick.loop->call([&] { return ran_on == loop_thread; }); }));
+}
+
+TEST(Scheduling, AThreadThatNeverSleepsLosesItsPriorityUntilItDoes) {
+  LivePriority priority;
+  if (!priority.held()) GTEST_SKIP() << "real-time priority is not granted here";
+  for (const Uptime deadline = steady_now() + 60s; priority.held() && steady_now() < deadline;) {
+    priority.review(steady_now());
+  }
+  EXPECT_FALSE(priority.held());
+  EXPECT_TRUE(eventually([&] {
+    priority.review(steady_now());
+    return priority.held();
+  }));
+}
+
+}  // namespace
+}  // namespace freezeframe::runtime

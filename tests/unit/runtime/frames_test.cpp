@@ -1,0 +1,79 @@
+#include "runtime/frames.h"
+
+#include "base/codec.h"
+#include "test_cluster.h"
+
+namespace freezeframe::runtime {
+namespace {
+
+Bytes drain(Outbox& outbox) {
+  Bytes bytes;
+  while (!outbox.empty()) {
+    const ByteSpan piece = outbox.front().first(std::min<std::size_t>(outbox.front().size(), 999));
+    bytes.insert(bytes.end(), piece.begin(), piece.end());
+    outbox.consume(piece.size());
+  }
+  return bytes;
+}
+
+Result<> ignore(FrameKind /*kind*/, ByteSpan /*payload*/) { return {}; }
+
+TEST(Frames, AGreetingHasTheseBytes) {
+  Outbox outbox;
+  outbox.add(Greeting{1, "ab", std::nullopt, NodeId{7}, 9});
+  EXPECT_EQ(drain(outbox), (Bytes{0xF1, 22,  0,   0, 0, 18, 0, 0, 0, 1, 0, 2, 0, 0,
+                                  0,    'a', 'b', 0, 1, 7,  0, 0, 0, 9, 0, 0, 0}));
+}
+
+TEST(Frames, ComeOutTheSameHoweverTheStreamIsCut) {
+  Outbox outbox;
+  std::vector<Bytes> sent;
+  for (const std::size_t size : {0, 300, 1, 70'000, 40}) {
+    outbox.add(cargo(1, size));
+    sent.push_back(serialize(cargo(1, size)));
+  }
+  const Bytes stream = drain(outbox);
+  for (std::size_t step = 1; step < 2 * stream.size(); step += 1 + step / 8) {
+    FrameReader reader;
+    reader.allow_messages();
+    std::vector<Bytes> received;
+    const auto keep = [&](FrameKind, ByteSpan payload) -> Result<> {
+      received.emplace_back(payload.begin(), payload.end());
+      return {};
+    };
+    for (std::size_t at = 0; at < stream.size(); at += step) {
+      ASSERT_TRUE(
+          reader.feed(ByteSpan(stream).subspan(at, std::min(step, stream.size() - at)), keep));
+    }
+    ASSERT_TRUE(received == sent) << "in pieces of " << step;
+  }
+}
+
+TEST(Frames, AClaimedLengthCostsNoMemory) {
+  FrameReader reader;
+  reader.allow_messages();
+  ASSERT_TRUE(reader.feed(Bytes{0xF3, 0, 0, 0, 2}, ignore));
+  ASSERT_TRUE(reader.feed(Bytes(100), ignore));
+  EXPECT_LT(reader.memory(), 1000);
+}
+
+TEST(Frames, UnknownKindsAndLengthsPastTheLimitAreErrors) {
+  EXPECT_FALSE(FrameReader().feed(Bytes{0x00}, ignore));
+  EXPECT_FALSE(FrameReader().feed(Bytes{0xF1, 1, 4, 0, 0}, ignore));
+  FrameReader greeted;
+  greeted.allow_messages();
+  EXPECT_FALSE(greeted.feed(Bytes{0xF3, 1, 0, 0, 2}, ignore));
+}
+
+TEST(Frames, AFullOutboxDropsWholeMessagesUntilItDrains) {
+  Outbox outbox;
+  const Message message = cargo(1, 100'000);
+  std::size_t added = 0;
+  while (outbox.add(message)) ++added;
+  EXPECT_LT(outbox.size(), Outbox::size_max + 101'000);
+  EXPECT_EQ(drain(outbox).size(), added * (frame_header_size + serialize(message).size()));
+  EXPECT_TRUE(outbox.add(message));
+}
+
+}  // namespace
+}  // namespace freezeframe::runtime
