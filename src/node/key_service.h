@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "node/cause_watch.h"
 #include "node/service.h"
 #include "wire/key_messages.h"
 
@@ -10,14 +11,36 @@ namespace freezeframe {
 
 class KeyService {
  public:
-  explicit KeyService(const ServiceContext& context) : context_(context) {}
+  explicit KeyService(const ServiceContext& context) : context_(context), causes_(context) {}
 
   void on_message(Peer from, KeyMessage&& message, Now now);
   void on_disconnect(Peer peer, Now now);
   Uptime on_turn(Now now);
 
  private:
+  using RequestKey = std::pair<Peer, std::uint64_t>;
+
+  // It waits until the replica knows enough, and then for the history.
+  struct Request {
+    std::variant<AskTails, AskVerdicts> ask;
+    Uptime expires_at;
+    bool started = false;
+  };
+
+  template <class Ask>
+  void park(Peer from, Ask ask, Now now);
+  bool is_current(const Term& term) const;
+  bool can_answer(const AskTails& ask) const { return is_current(ask.term); }
+  bool can_answer(const AskVerdicts& ask);
+  void answer(RequestKey request, const AskTails& ask);
+  void answer(RequestKey request, const AskVerdicts& ask);
+  void add_recent(RequestKey request, Tails tails, Instant after);
+  void add_pages(RequestKey request, Tails tails, RangeQuery range);
+  void reply(RequestKey request, KeyMessage message);
+
   ServiceContext context_;
+  std::map<RequestKey, Request> requests_;
+  CauseWatch causes_;
 };
 
 }  // namespace freezeframe

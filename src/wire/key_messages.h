@@ -24,13 +24,15 @@ struct Tails {
   std::vector<SharedBytes> recent;
 };
 
-// The verdicts of keys that may be retries. Answered once `term` is current and the first `count`
-// batches of the asker's stream are delivered, so that "not found" means "never judged".
+// The verdicts of keys that may be retries. It is answered once `term` is current, the first
+// `count` batches of the asker's stream are delivered and the frontier has reached `frontier`. Then
+// "not found" means "never judged here".
 struct AskVerdicts {
   std::uint64_t request = 0;
   Term term;
   StreamId stream{};
   std::uint64_t count = 0;
+  Instant frontier = beginning_of_time;
   std::vector<Key> keys;
 };
 
@@ -62,7 +64,6 @@ struct CauseNews {
   struct Missing {
     Key key;
     std::uint64_t progress = 0;  // It changes while the sensor's writer, if any, gets acks.
-    std::optional<GroupId> moved_to;
   };
 
   std::vector<Delivered> delivered;

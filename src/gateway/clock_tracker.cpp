@@ -1,0 +1,212 @@
+#include "gateway/clock_tracker.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/host.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// In 200 ms a drift of 100 ppm is 20 us, and a sensor at 30 records a second gives six samples.
+constexpr Duration window_length_min = 200ms;
+constexpr std::uint32_t window_records_min = 3;
+
+// The spell of steady arrivals for a first estimate. A slow sensor needs only one window.
+constexpr std::uint32_t spell_records = 8;
+constexpr Duration spell_length_min = 5ms;
+
+// An estimate is replaced only after this many windows of steady, late arrivals: about a second.
+constexpr int late_windows_max = 4;
+
+// After this long without a record, the drift may have carried the clock anywhere.
+constexpr Duration silence_max = 10s;
+
+// A correction that proves too large falls by this share of the time that passes.
+constexpr int excess_drain_ratio = 4;
+
+constexpr std::uint8_t beats_for_a_step = 8;
+
+}  // namespace
+
+ClockTracker::ClockTracker(const Timing& timing, std::uint32_t stagger)
+    : acquiring_(timing.clock == ClockKind::tracked),
+      period_ns_(timing.rate > 1e-3 ? 1e9 / timing.rate : 0),
+      past_(std::make_unique<Past>(Past{timing, window_length_min + 1ms * (stagger % 97)})) {}
+
+Duration ClockTracker::excess_at(SensorTime time) const {
+  return std::clamp(excess_ - (time - line_.anchor) / excess_drain_ratio, Duration::zero(),
+                    excess_);
+}
+
+Instant ClockTracker::base_of(SensorTime time) const {
+  const Instant as_given{time.time_since_epoch()};
+  return corrects_ ? as_given + line_.at(time) + excess_at(time) : as_given;
+}
+
+Duration ClockTracker::path_delay() const {
+  return past_->timing.path_delay.value_or(past_->locked_delay.value_or(Duration::zero()));
+}
+
+// A step of the clock shows in the sensor's own times, which a delay never touches. So its size is
+// known exactly, and the arrival only tells it from a pause or a change of rate.
+void ClockTracker::consider_step(SensorTime time, std::uint64_t seq, Instant arrival,
+                                 const ClockLimits& limits) {
+  const bool had_rhythm = std::exchange(beats_, 0) >= beats_for_a_step;
+  const Duration step = off_rhythm(time, seq);
+  const Duration delay = arrival - base_of(time) - path_delay();
+  const Duration usual = std::min(past_->spread, limits.lateness) + rhythm_slack;
+  const Duration likely_max = std::max(usual, limits.lateness);
+  const bool fits_as_it_is = delay >= -rhythm_slack && delay <= usual;
+  const bool fits_as_step = delay + step >= -rhythm_slack && delay + step <= likely_max;
+  if (!had_rhythm || fits_as_it_is || !fits_as_step) {
+    past_->rhythm_broke = true;
+    return;
+  }
+  RARE_PATH("gateway: a tracked clock stepped");
+  beats_ = beats_for_a_step;  // Records from either side of the step may be interleaved.
+  line_ = {line_.anchor + step, line_.offset - step, line_.slope};
+  past_->envelope.shift(step, -step);
+  past_->first_time += step;
+  past_->jump = -step;
+}
+
+void ClockTracker::turn_window(SensorTime time, bool unlocked, Instant arrival,
+                               const ClockLimits& limits) {
+  if (count_ > 0 && end_window(limits)) count_ = 0;
+  if (unlocked != unlocked_) change_lock(time, unlocked);
+  if (corrects_ && !acquiring_ && arrival - last_arrival_ > silence_max) {
+    acquiring_ = true;
+    count_ = 0;
+  }
+  if (count_ == 0) {
+    lowest_ = Duration::max();
+    highest_ = Duration::min();
+    past_->first_time = time;
+    past_->first_arrival = arrival;
+  }
+  window_end_ = acquiring_ ? beginning_of_time : past_->first_arrival + past_->window_length;
+}
+
+void ClockTracker::change_lock(SensorTime time, bool unlocked) {
+  unlocked_ = unlocked;
+  if (past_->timing.clock == ClockKind::tracked) return;
+  if (unlocked && past_->inherited) return;
+  if (unlocked && count_ > 0 && !past_->locked_delay) past_->locked_delay = lowest_;
+  // A clock that has just lost its lock is still right, so it needs no fresh estimate.
+  corrects_ = unlocked && past_->locked_delay.has_value();
+  acquiring_ = unlocked && !corrects_;
+  line_ = {time};
+  excess_ = past_->granted = Duration::zero();
+  past_->inherited = false;
+  past_->envelope.clear();
+  if (corrects_) past_->envelope.add({time, path_delay()});
+  count_ = 0;
+}
+
+// False if the window has to go on.
+bool ClockTracker::end_window(const ClockLimits& limits) {
+  const Duration length = last_arrival_ - past_->first_arrival;
+  const bool whole = count_ >= window_records_min && length >= window_length_min;
+  if (acquiring_) {
+    const bool spell = whole || (count_ >= spell_records && length >= spell_length_min);
+    return (spell && arrivals_are_steady() && estimate_afresh(limits)) || whole;
+  }
+  if (count_ < window_records_min) return false;
+  past_->spread = highest_ - lowest_;
+  if (corrects_) {
+    follow(limits);
+  } else {
+    past_->envelope.add(least_sample());
+    line_ = past_->envelope.fit(last_time_, 0);
+    past_->locked_delay = line_.offset;
+  }
+  return true;
+}
+
+Envelope::Point ClockTracker::least_sample() const {
+  const SensorTime middle = past_->first_time + (last_time_ - past_->first_time) / 2;
+  return {middle, lowest_ + (corrects_ ? line_.at(middle) : Duration::zero())};
+}
+
+// A backlog arrives far faster than it was taken.
+bool ClockTracker::arrivals_are_steady() const {
+  const Duration taken = last_time_ - past_->first_time;
+  const Duration arrived = last_arrival_ - past_->first_arrival;
+  return std::chrono::abs(taken - arrived) <= arrived / 4;
+}
+
+void ClockTracker::follow(const ClockLimits& limits) {
+  const bool late = lowest_ - path_delay() > limits.lateness / 2;
+  past_->late_windows = late && arrivals_are_steady() ? past_->late_windows + 1 : 0;
+  past_->rhythm_broke = past_->rhythm_broke && late;
+  // While the sensor's times keep their rhythm its clock has not stepped: the path is slow.
+  if (past_->late_windows >= late_windows_max && past_->rhythm_broke && estimate_afresh(limits)) {
+    return;
+  }
+  // Times far in the future say that the clock is wild, not that it drifts.
+  if (path_delay() - lowest_ > 2 * limits.correction_max) return;
+  past_->envelope.add(least_sample());
+  const Duration current = line_.at(last_time_) + excess_at(last_time_);
+  const Duration highest =
+      ClockLine{line_.anchor, line_.offset + excess_, drift_max}.at(last_time_);
+  line_ = past_->envelope.fit(last_time_, line_.slope);
+  line_.offset = std::min(line_.offset - path_delay(), std::max(highest, current));
+  excess_ = std::max(current - line_.offset, Duration::zero());
+  if (excess_ > rhythm_slack) past_->granted -= std::min(excess_, past_->granted);
+}
+
+bool ClockTracker::estimate_afresh(const ClockLimits& limits) {
+  const Duration change = lowest_ - path_delay();
+  if (std::chrono::abs(past_->granted + change) > limits.correction_max) return false;
+  const Envelope::Point sample = least_sample();
+  line_ = {last_time_, sample.value - path_delay(), corrects_ ? line_.slope : 0};
+  excess_ = Duration::zero();
+  corrects_ = true;
+  acquiring_ = false;
+  past_->envelope.clear();
+  past_->envelope.add(sample);
+  past_->spread = highest_ - lowest_;
+  past_->granted += change;
+  past_->jump = change;
+  past_->late_windows = 0;
+  return true;
+}
+
+void ClockTracker::shift(Duration by) {
+  past_->envelope.shift(Duration::zero(), by);
+  if (corrects_) line_.offset += by;
+  if (past_->locked_delay && !corrects_) *past_->locked_delay += by;
+  last_arrival_ += by;
+  window_end_ = beginning_of_time;
+  count_ = 0;
+}
+
+void ClockTracker::inherit(const Memory& memory) {
+  if (corrects_ || (count_ > 0 && !acquiring_)) return;
+  line_ = memory.line;
+  past_->locked_delay = memory.path_delay;
+  past_->granted = memory.granted;
+  past_->inherited = true;
+  // It serves until this gateway has seen a spell of its own.
+  corrects_ = acquiring_ = true;
+  if (past_->timing.clock != ClockKind::tracked) unlocked_ = true;
+  window_end_ = beginning_of_time;
+  count_ = 0;
+}
+
+ClockTracker::Memory ClockTracker::memory() const {
+  return {line_, past_->locked_delay, past_->granted};
+}
+
+std::optional<Duration> ClockTracker::take_jump() { return std::exchange(past_->jump, {}); }
+
+std::optional<ClockTracker::Estimate> ClockTracker::estimate() const {
+  if (past_->envelope.empty()) return std::nullopt;
+  const ClockLine envelope = past_->envelope.fit(last_time_, line_.slope);
+  const Duration known_delay = past_->timing.path_delay.value_or(Duration::zero());
+  const Duration offset = corrects_ ? -line_.at(last_time_) : known_delay - envelope.offset;
+  return Estimate{offset, -envelope.slope, past_->envelope.scatter(envelope)};
+}
+
+}  // namespace freezeframe::gateway

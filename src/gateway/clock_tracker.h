@@ -1,0 +1,139 @@
+// Turns one sensor's times into base times. docs/time.md has the rules.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "freezeframe/catalog.h"
+#include "gateway/envelope.h"
+
+namespace freezeframe::gateway {
+
+struct ClockLimits {
+  Duration lateness{};
+  Duration correction_max{};  // Of all fresh estimates together.
+};
+
+// Arrivals are gathered in windows. A correction comes from windows that have ended, so it never
+// depends on how late the record is that it applies to.
+class ClockTracker {
+ public:
+  // What the sensor's next writer inherits.
+  struct Memory {
+    ClockLine line;
+    std::optional<Duration> path_delay;
+    Duration granted{};
+  };
+
+  struct Estimate {
+    Duration offset{};  // The sensor's clock minus the gateway's.
+    double drift = 0;
+    Duration uncertainty{};
+  };
+
+  // `stagger` is any number that differs between sensors, so that their windows end apart.
+  ClockTracker(const Timing& timing, std::uint32_t stagger);
+
+  // Notes an arrival, and gives the record's base time.
+  Instant observe(SensorTime time, std::uint64_t seq, bool unlocked, Instant arrival,
+                  const ClockLimits& limits) {
+    if (unlocked != unlocked_ || arrival >= window_end_) [[unlikely]] {
+      turn_window(time, unlocked, arrival, limits);
+    }
+    Duration line{};
+    Duration rest{};
+    if (corrects_) {
+      if (!in_rhythm(time, seq)) consider_step(time, seq, arrival, limits);
+      last_seq_ = seq;
+      line = line_.at(time);
+      if (excess_ > Duration::zero()) rest = excess_at(time);
+    }
+    const Instant base{time.time_since_epoch() + line};
+    lowest_ = std::min(lowest_, arrival - base);
+    highest_ = std::max(highest_, arrival - base);
+    ++count_;
+    last_time_ = time;
+    last_arrival_ = arrival;
+    return base + rest;
+  }
+
+  // The base time that `time` would get now.
+  Instant base_of(SensorTime time) const;
+
+  const Timing& timing() const { return past_->timing; }
+  bool corrects() const { return corrects_; }
+
+  // False while an estimate is being made, since base times may then be about to jump.
+  bool steady() const { return !acquiring_; }
+
+  // The gateway's own clock was moved by this much.
+  void shift(Duration by);
+
+  // Takes over an earlier writer's correction, unless it has made one itself.
+  void inherit(const Memory& memory);
+  Memory memory() const;
+
+  // The size of the latest fresh estimate or step, once.
+  std::optional<Duration> take_jump();
+  std::optional<Estimate> estimate() const;
+
+ private:
+  // What only the end of a window needs.
+  struct Past {
+    Timing timing;
+    Duration window_length{};
+    SensorTime first_time;
+    Instant first_arrival;
+    Envelope envelope;  // Of arrival minus sensor time.
+    std::optional<Duration> locked_delay;
+    Duration spread{};   // Of the arrivals in the last window.
+    Duration granted{};  // The sum of fresh estimates.
+    std::optional<Duration> jump;
+    int late_windows = 0;
+    bool rhythm_broke = false;  // Since the last window that was on time.
+    bool inherited = false;
+  };
+
+  static constexpr Duration rhythm_slack = std::chrono::microseconds(250);
+
+  // How far `time` is from where the nominal rate puts this sequence number.
+  Duration off_rhythm(SensorTime time, std::uint64_t seq) const {
+    const auto steps = static_cast<std::int32_t>(seq - last_seq_);
+    return time - last_time_ - Duration{static_cast<std::int64_t>(steps * period_ns_)};
+  }
+  bool in_rhythm(SensorTime time, std::uint64_t seq) {
+    if (std::chrono::abs(off_rhythm(time, seq)) > rhythm_slack) return false;
+    beats_ += beats_ < 255 ? 1 : 0;
+    return true;
+  }
+
+  Duration excess_at(SensorTime time) const;
+  Duration path_delay() const;
+  bool arrivals_are_steady() const;
+  void consider_step(SensorTime time, std::uint64_t seq, Instant arrival,
+                     const ClockLimits& limits);
+  void turn_window(SensorTime time, bool unlocked, Instant arrival, const ClockLimits& limits);
+  void change_lock(SensorTime time, bool unlocked);
+  bool end_window(const ClockLimits& limits);
+  void follow(const ClockLimits& limits);
+  bool estimate_afresh(const ClockLimits& limits);
+  Envelope::Point least_sample() const;
+
+  Instant window_end_ = beginning_of_time;
+  Duration lowest_ = Duration::max();  // Of arrival minus the line's base time, in this window.
+  Duration highest_ = Duration::min();
+  SensorTime last_time_;
+  Instant last_arrival_;
+  std::uint32_t count_ = 0;
+  std::uint8_t beats_ = 0;  // Records in a row that kept the rhythm.
+  bool unlocked_ = false;
+  bool corrects_ = false;
+  bool acquiring_ = false;
+  std::uint64_t last_seq_ = 0;
+  double period_ns_ = 0;
+  ClockLine line_;
+  Duration excess_{};  // Above the line at its anchor. It drains away, so base times never fall.
+  std::unique_ptr<Past> past_;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,56 @@
+#include "gateway/context.h"
+
+#include "base/check.h"
+
+namespace freezeframe::gateway {
+
+Context::Context(Network& host_network, Setup given, CatalogPtr first_catalog)
+    : network(host_network), setup(std::move(given)), random(setup.seed) {
+  const Bytes name(setup.options.slot.begin(), setup.options.slot.end());
+  slot = Slot{(is_script() ? random() : checksum(name)) | 1U};  // Zero is the clock's.
+  set_catalog(std::move(first_catalog));
+}
+
+void Context::set_catalog(CatalogPtr latest) {
+  catalog = std::move(latest);
+  dataset = catalog->find(setup.options.dataset);
+  CHECK(dataset != nullptr, "a gateway's catalogue lacks its dataset");
+  limits = {dataset->lateness, setup.options.correction_max.value_or(dataset->max_skew)};
+}
+
+void Context::log(const Event& event) const {
+  if (setup.on_event) setup.on_event(event);
+}
+
+Nodes Context::roster_of(GroupId group) const {
+  const Group* found = catalog->find(group);
+  if (found == nullptr || found->dataset != dataset->name) return {};
+  return {found->roster.begin(), found->roster.end()};
+}
+
+std::vector<GroupId> Context::groups_of(SensorId sensor) const {
+  const Sensor* found = dataset->find(sensor);
+  if (found == nullptr) return {};
+  std::vector<GroupId> groups = found->former_groups;
+  groups.push_back(found->group);
+  return groups;
+}
+
+void Context::report(const Verdicts& verdicts) {
+  answered += verdicts.size();
+  if (verdicts.repeats) {
+    counts.rejected += std::ranges::count(verdicts.verdicts, Verdict::conflict);
+  } else {
+    (verdicts.verdicts[0] == Verdict::saved ? counts.saved : counts.rejected) += verdicts.size();
+  }
+  if (setup.options.on_verdicts) setup.options.on_verdicts(verdicts);
+}
+
+void Context::refuse(const Offer& offer, Verdict verdict, std::string_view why) {
+  const Layout no_channels;
+  Records records;
+  records.push_back({offer.key, {clock}, offer.time, offer.flags, &no_channels});
+  report({records, {&verdict, 1}, {&offer.ticket, 1}, GroupId{}, beginning_of_time, false, why});
+}
+
+}  // namespace freezeframe::gateway

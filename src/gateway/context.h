@@ -1,0 +1,78 @@
+// What the parts of a gateway share.
+#pragma once
+
+#include <random>
+
+#include "base/fail.h"
+#include "base/host.h"
+#include "freezeframe/gateway.h"
+#include "gateway/clock_tracker.h"
+#include "wire/message.h"
+
+namespace freezeframe::gateway {
+
+// Something that an operator may want in the log.
+struct Event {
+  enum class Kind {
+    stream_opened,
+    stream_closed,  // Not at this gateway's request.
+    standing_by,
+    sensor_moved,
+    sensor_clock_estimated,
+    sensor_not_rising,
+    own_clock_moved,
+    catalog_needed,  // A token names a group that is not known yet.
+  };
+
+  Kind kind{};
+  std::optional<GroupId> group;
+  std::optional<SensorId> sensor;
+  std::optional<Duration> by;
+};
+
+struct Setup {
+  GatewayOptions options;
+  std::string owner;       // Names this gateway in others' errors, and in `status`.
+  std::uint64_t seed = 0;  // Random, and different at each start.
+  std::function<void(const Event&)> on_event;
+};
+
+struct Context {
+  Context(Network& host_network, Setup given, CatalogPtr first_catalog);
+
+  void set_catalog(CatalogPtr latest);
+  bool is_script() const { return setup.options.slot.empty(); }
+  Duration grace() const { return setup.options.grace.value_or(is_script() ? 100ms : 500ms); }
+  void log(const Event& event) const;
+
+  // Empty if the group is not known to be of this dataset.
+  Nodes roster_of(GroupId group) const;
+
+  // Every group that may hold records of the sensor, as far as the catalogue shows.
+  std::vector<GroupId> groups_of(SensorId sensor) const;
+
+  void report(const Verdicts& verdicts);
+
+  // Answers an offer that will be in no batch.
+  void refuse(const Offer& offer, Verdict verdict, std::string_view why);
+
+  Network& network;
+  Setup setup;
+  std::mt19937_64 random;
+  Slot slot{};
+  CatalogPtr catalog;
+  const Dataset* dataset = nullptr;
+  ClockLimits limits;
+  std::vector<Layout> layouts;  // Distinct.
+
+  Now now;
+  Instant clock;    // The gateway's own, as of `now`.
+  Instant drained;  // Every record that had arrived by then has been offered.
+  std::optional<Instant> leap_midnight;
+
+  std::size_t held_bytes = 0;
+  GatewayStatus counts;
+  std::uint64_t answered = 0;  // Offers that got a verdict, or were left to the other of a pair.
+};
+
+}  // namespace freezeframe::gateway

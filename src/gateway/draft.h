@@ -1,0 +1,171 @@
+// A batch as its gateway keeps it: from its first record until a little after its ack.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <deque>
+#include <memory>
+
+#include "base/host.h"
+#include "freezeframe/offer.h"
+#include "wire/batch.h"
+
+namespace freezeframe::gateway {
+
+// An offer that owns its contents, because it has to wait.
+struct Held {
+  Key key;
+  SensorTime time;
+  Instant base;  // For a record with no time, its arrival.
+  std::uint32_t flags = 0;
+  bool cleared = false;  // A look-up has shown that the key has no verdict.
+  bool suspect = false;  // It may have been delivered by a stream whose end is forgotten.
+  std::uint64_t ticket = 0;
+  Uptime since;
+  boost::container::small_vector<std::uint8_t, 32> values;
+  std::vector<Token> causes;
+
+  Held(const Offer& offer, Instant base_time, Uptime now);
+  Offer offer() const { return {key, time, flags, {values.data(), values.size()}, causes, ticket}; }
+  std::size_t bytes() const { return sizeof *this + values.size() + causes.size() * sizeof(Token); }
+};
+
+// Where a record lies among a stream's drafts. Each points to its sensor's record before it.
+struct Link {
+  std::uint32_t batch = 0;  // The low bits of its number.
+  std::uint32_t row : 30 = 0;
+  std::uint32_t rejected : 1 = 0;
+  std::uint32_t valid : 1 = 0;
+};
+
+class Draft {
+ public:
+  // What a row has beside its record.
+  struct Trace {
+    std::vector<std::uint64_t> tickets;
+    std::vector<Link> earlier;
+  };
+
+  void start(std::uint64_t number, Instant seal_before, Uptime now);
+  void learn_layouts(const std::vector<Layout>& layouts);
+
+  // The hot path. `latest` is the sensor's link, which is moved on.
+  void save(const Offer& offer, std::uint32_t flags, Stamp stamp, std::uint32_t layout,
+            Link& latest) {
+    Records& saved = content_.saved;
+    saved_.tickets.push_back(offer.ticket);
+    saved_.earlier.push_back(latest);
+    latest = link_to(saved.size(), false);
+    add_row(saved, offer, flags, stamp, layout);
+  }
+
+  void reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout, Link& latest);
+
+  // A retry or a conflict. It is not stored, but is answered only when this batch is acked.
+  void repeat(const Offer& offer, Stamp stamp, Verdict verdict, std::uint32_t layout);
+
+  // The causes of the record just added, in case it has to be judged again (G3).
+  void keep_causes(const Key& key, std::span<const Token> causes);
+  void add_note(SensorNote note) { content_.notes.push_back(std::move(note)); }
+  void age_to(Uptime since) { since_ = std::min(since_, since); }
+
+  std::uint64_t number() const { return number_; }
+  Uptime since() const { return since_; }
+  std::size_t offers() const;
+  std::size_t bytes() const {
+    return content_.saved.values.size() + row_bytes * content_.saved.size() + other_bytes_;
+  }
+  const BatchContent& content() const { return content_; }
+  Link earlier(Link link) const { return (link.rejected ? rejected_ : saved_).earlier[link.row]; }
+
+  // Gives the verdicts, in up to three calls.
+  void report(GroupId group, const std::function<void(const Verdicts&)>& listener);
+
+  // Its offers, as they came, with retries last. `base` is the stamp, and so may be lifted.
+  std::vector<Held> unpack() const;
+
+ private:
+  // In memory: the columns of Records, and the trace.
+  static constexpr std::size_t row_bytes = 68;
+
+  static void add_row(Records& table, const Offer& offer, std::uint32_t flags, Stamp stamp,
+                      std::uint32_t layout) {
+    table.sensor.push_back(offer.key.sensor);
+    table.session.push_back(offer.key.session);
+    table.seq.push_back(offer.key.seq);
+    table.stamp.push_back(stamp.instant);
+    table.logical.push_back(stamp.logical);
+    table.time.push_back(offer.time);
+    table.flags.push_back(flags);
+    table.layout.push_back(layout);
+    table.offset.push_back(table.values.size());
+    table.values.insert(table.values.end(), offer.values.begin(), offer.values.end());
+  }
+
+  Link link_to(std::size_t row, bool rejected) const {
+    return {static_cast<std::uint32_t>(number_), static_cast<std::uint32_t>(row), rejected, true};
+  }
+
+  BatchContent content_;
+  Trace saved_;
+  Trace rejected_;
+  std::uint64_t number_ = 0;
+  std::size_t other_bytes_ = 0;
+  Instant seal_before_;
+  Uptime since_;  // None of its records was offered before this.
+  Records repeats_;
+  std::vector<Verdict> repeat_verdicts_;
+  std::vector<std::uint64_t> repeat_tickets_;
+  std::vector<std::pair<Key, Token>> causes_;
+  std::vector<Verdict> all_saved_;
+};
+
+// A record that has been judged, in a batch that may or may not be acked.
+struct Judged {
+  Record record;
+  Verdict verdict = Verdict::saved;
+};
+
+// The drafts of one stream, oldest first: some that are acked, those that are not, and the open
+// one.
+class Drafts {
+ public:
+  Drafts();
+
+  Draft& open() { return *open_; }
+  const Draft& open() const { return *open_; }
+
+  // Forgets everything, for a new stream.
+  void restart(Instant floor, const std::vector<Layout>& layouts, Uptime now);
+
+  // The open draft has been sent with this seal.
+  void cut(Instant seal, const std::vector<Layout>& layouts, Uptime now);
+
+  // The oldest that was sent and not acked has been acked now.
+  Draft& ack();
+
+  // Acked drafts are kept only so that a quick duplicate needs no look-up.
+  void forget_acked(std::size_t keep);
+
+  // Searches a sensor's last few records. Finding nothing proves nothing.
+  std::optional<Judged> find(Link latest, const Key& key) const;
+
+  // The offers of all that are not acked, oldest first.
+  std::vector<Held> unpack_unacked() const;
+
+  std::size_t unacked_batches() const { return sent_.size() - acked_; }
+  std::size_t unacked_bytes() const { return unacked_bytes_ + open_->bytes(); }
+
+  // No record without a verdict was offered before this.
+  Uptime oldest() const;
+
+ private:
+  const Draft* draft_of(Link link) const;
+
+  std::unique_ptr<Draft> open_;
+  std::deque<std::unique_ptr<Draft>> sent_;
+  std::size_t acked_ = 0;  // How many of `sent_`.
+  std::size_t unacked_bytes_ = 0;
+  std::vector<std::unique_ptr<Draft>> spare_;
+};
+
+}  // namespace freezeframe::gateway

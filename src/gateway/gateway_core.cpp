@@ -1,0 +1,287 @@
+#include "gateway/gateway_core.h"
+
+#include "base/check.h"
+#include "base/fail.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// A standby holds this much more than it must, and has to go through it when it takes over.
+constexpr Duration trim_every = 5ms;
+
+// A source is asked again this soon after the buffer was full.
+constexpr Duration full_poll_after = 1ms;
+
+// Far enough inside the span of instants that no correction or difference can overflow.
+constexpr Duration time_max = end_of_time.time_since_epoch() - std::chrono::days(1);
+
+bool is_in_span(SensorTime time) {
+  return time.time_since_epoch() < time_max && time.time_since_epoch() > -time_max;
+}
+
+}  // namespace
+
+Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
+    : context_(network, std::move(setup), std::move(catalog)), clock_(now), causes_(context_) {
+  read_clock(now);
+  context_.drained = context_.clock;
+}
+
+void Core::set_catalog(CatalogPtr catalog) {
+  if (catalog == context_.catalog || catalog->version < context_.catalog->version) return;
+  context_.set_catalog(std::move(catalog));
+  for (std::uint32_t id = 0; id < places_.size(); ++id) {
+    const Place& place = places_[id];
+    if (place.outlet == nullptr) continue;
+    place.outlet->retime(place.index, context_.dataset->find(SensorId{id})->timing);
+    plan_move(SensorId{id});
+  }
+}
+
+Outlet& Core::outlet_of(GroupId group) {
+  const auto [entry, is_new] = outlets_.try_emplace(group, context_, causes_, group);
+  if (is_new && finishing_) entry->second.finish();
+  if (is_new && fatal_) entry->second.stop(fatal_->message);
+  return entry->second;
+}
+
+Result<> Core::adopt(std::span<const SensorId> sensors, Now now) {
+  read_clock(now);
+  for (const SensorId id : sensors) {
+    const Sensor* sensor = context_.dataset->find(id);
+    if (sensor == nullptr) {
+      return fail(ErrorCode::not_found, "{} has no sensor {}", context_.dataset->name, raw(id));
+    }
+    if (raw(id) < places_.size() && places_[raw(id)].outlet != nullptr) continue;
+    if (sensor->retired) return fail(ErrorCode::invalid, "{} is retired", sensor->name);
+    if (raw(id) >= places_.size()) places_.resize(raw(id) + 1);
+    Outlet& outlet = outlet_of(sensor->home());
+    places_[raw(id)] = {&outlet, outlet.add(*sensor, SensorAffairs::Presence::here)};
+    plan_move(id);
+  }
+  return {};
+}
+
+// ---- Records ----
+
+void Core::add_source(Source& source) { sources_.push_back({&source, context_.drained}); }
+
+void Core::remove_source(Source& source) {
+  std::erase_if(sources_, [&](const Polled& each) { return each.source == &source; });
+}
+
+void Core::offer(std::span<const Offer> offers, Now now) {
+  read_clock(now);
+  offer(offers);
+}
+
+void Core::offer(std::span<const Offer> offers) {
+  if (offers.empty()) return;
+  context_.counts.offered += offers.size();
+  const std::size_t limit = context_.setup.options.buffer_bytes;
+  if (buffered_bytes() > limit + limit / 2) [[unlikely]] {
+    RARE_PATH("gateway: overloaded");
+    for (const Offer& each : offers) {
+      context_.refuse(each, Verdict::overloaded, "the gateway's buffer is full");
+    }
+    return;
+  }
+  const Place* const places = places_.data();
+  const std::size_t known = places_.size();
+  for (const Offer& each : offers) {
+    const std::uint32_t id = raw(each.key.sensor);
+    if (id < known && places[id].outlet != nullptr && is_in_span(each.time)) [[likely]] {
+      places[id].outlet->take(places[id].index, each);
+    } else {
+      refuse(each);
+    }
+  }
+  // The last record of each span bears witness to the time.
+  const Offer& last = offers.back();
+  const Sensor* sensor = context_.dataset->find(last.key.sensor);
+  if (sensor != nullptr && sensor->timing.clock == ClockKind::trusted && is_in_span(last.time) &&
+      (last.flags & (flag::unlocked | flag::untimed | flag::leap_second)) == 0) {
+    clock_.hear_sensor(Instant{last.time.time_since_epoch()} + last.waited, context_.now.steady);
+  }
+}
+
+void Core::refuse(const Offer& offer) {
+  context_.refuse(offer, Verdict::invalid,
+                  is_in_span(offer.time) ? "this gateway has not taken the sensor on"
+                                         : "its time is not between 1824 and 2115");
+}
+
+std::size_t Core::buffered_bytes() const {
+  std::size_t bytes = context_.held_bytes;
+  for (const auto& [group, outlet] : outlets_) bytes += outlet.buffered_bytes();
+  return bytes;
+}
+
+bool Core::full() const { return buffered_bytes() >= context_.setup.options.buffer_bytes; }
+
+// ---- Events ----
+
+void Core::read_clock(Now now) {
+  const OwnClock::Reading reading = clock_.read(now);
+  context_.now = now;
+  context_.clock = reading.instant;
+  context_.leap_midnight = clock_.leap_midnight();
+  if (reading.moved == Duration::zero()) return;
+  context_.log({.kind = Event::Kind::own_clock_moved, .by = reading.moved});
+  context_.drained = std::min(context_.drained, context_.clock);
+  for (Polled& polled : sources_) polled.drained = std::min(polled.drained, context_.clock);
+  // Moved back, corrected records would fall beneath the seal. Their corrections drain instead.
+  if (reading.moved < Duration::zero() && !reading.leap) return;
+  for (auto& [group, outlet] : outlets_) outlet.shift_clocks(reading.moved);
+}
+
+void Core::on_message(Peer from, Message&& message, Now now) {
+  if (!is_node(from)) return;
+  context_.now = now;
+  if (const auto* keys = std::get_if<KeyMessage>(&message.body)) {
+    on_key_message(node_of(from), message.group, *keys);
+  }
+  const auto* body = std::get_if<GroupMessage>(&message.body);
+  const auto outlet = outlets_.find(message.group);
+  if (body != nullptr && outlet != outlets_.end()) {
+    const auto* update = std::get_if<RowUpdate>(body);
+    if (update != nullptr && !context_.dataset->archive) {
+      clock_.hear_node(update->row.from, update->row.clock, now.steady);
+    }
+    outlet->second.on_message(node_of(from), *body);
+  }
+  if (outlet != outlets_.end()) hand_over(outlet->second);
+}
+
+void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message) {
+  if (const auto* news = std::get_if<CauseNews>(&message)) causes_.on_news(from, group, *news);
+  if (const auto* found = std::get_if<FoundVerdicts>(&message)) {
+    // After a move, one outlet asks another's group.
+    for (auto& [each, outlet] : outlets_) outlet.on_found(group, *found);
+  }
+  const auto outlet = outlets_.find(group);
+  if (outlet == outlets_.end()) return;
+  if (const auto* tails = std::get_if<Tails>(&message)) outlet->second.on_tails(*tails);
+  if (const auto* at = std::get_if<Frontier>(&message)) outlet->second.on_frontier(at->frontier);
+}
+
+Uptime Core::on_turn(Now now) {
+  // Sealing by a clock that was read after the sources would make late what came in between.
+  read_clock(now);
+  const bool news = causes_.take_news();
+  for (auto& [group, outlet] : outlets_) {
+    if (outlet.fatal() && !fatal_) fatal_ = outlet.fatal();
+    if (news) outlet.on_cause_news();
+    outlet.release_queued();
+  }
+  Uptime next = poll_sources();
+  for (auto& [group, outlet] : outlets_) {
+    if (fatal_) outlet.stop(fatal_->message);
+    outlet.release_queued();
+  }
+  if (!moves_.empty()) advance_moves();
+  next = std::min(next, causes_.on_turn());
+  for (auto& [group, outlet] : outlets_) next = std::min(next, outlet.on_turn());
+  return context_.setup.options.standby ? std::min(next, stand_by()) : next;
+}
+
+Uptime Core::poll_sources() {
+  const Uptime now = context_.now.steady;
+  Uptime next = never;
+  context_.drained = context_.clock;
+  for (Polled& polled : sources_) {
+    if (full()) {
+      RARE_PATH("gateway: a source is pushed back");
+      next = std::min(next, now + full_poll_after);
+    } else {
+      const Source::Progress progress = polled.source->poll(context_.clock, *this);
+      if (!progress.backlog) polled.drained = context_.clock;
+      const Instant due = std::clamp(progress.due, context_.clock, context_.clock + 1h);
+      next = std::min(next, progress.backlog ? now : now + (due - context_.clock));
+    }
+    context_.drained = std::min(context_.drained, polled.drained);
+  }
+  return next;
+}
+
+Uptime Core::stand_by() {
+  const auto waits = [](const auto& entry) { return entry.second.standing_by(); };
+  if (std::ranges::none_of(outlets_, waits)) return never;
+  if (context_.now.steady < trim_at_) return trim_at_;
+  trim_at_ = context_.now.steady + trim_every;
+  for (auto& [group, outlet] : outlets_) {
+    if (!outlet.standing_by()) continue;
+    outlet.trim(outlet.frontier());
+    outlet.ask_frontier();
+  }
+  return trim_at_;
+}
+
+void Core::wake(Now now) {
+  read_clock(now);
+  for (auto& [group, outlet] : outlets_) outlet.wake();
+}
+
+void Core::finish() {
+  finishing_ = true;
+  for (auto& [group, outlet] : outlets_) outlet.finish();
+}
+
+// ---- State ----
+
+bool Core::finished() const {
+  return std::ranges::all_of(outlets_, [](const auto& entry) { return entry.second.closed(); }) &&
+         (oldest_pending() == never || context_.setup.options.standby);
+}
+
+Uptime Core::oldest_pending() const {
+  Uptime oldest = never;
+  for (const auto& [group, outlet] : outlets_) oldest = std::min(oldest, outlet.oldest_pending());
+  return oldest;
+}
+
+std::optional<Error> Core::denial() const {
+  if (fatal_) return fatal_;
+  for (const Place& place : places_) {
+    if (place.outlet == nullptr) continue;
+    const SensorState& sensor = place.outlet->sensors()[place.index];
+    if (sensor.affairs->claim != SensorAffairs::Claim::denied) continue;
+    return Error{ErrorCode::denied,
+                 fmt::format("cannot write {}: {}", context_.dataset->find(sensor.id)->name,
+                             sensor.affairs->denial)};
+  }
+  return std::nullopt;
+}
+
+GatewayStatus Core::status() const {
+  GatewayStatus status = context_.counts;
+  for (const auto& [group, outlet] : outlets_) {
+    if (!status.trouble) status.trouble = outlet.trouble();
+    if (!outlet.has_sensors()) continue;
+    ++status.groups;
+    status.groups_writing += outlet.writing() ? 1 : 0;
+    status.groups_standing_by += outlet.standing_by() ? 1 : 0;
+  }
+  status.pending = status.offered - context_.answered;
+  status.buffered_bytes = buffered_bytes();
+  status.stopped = fatal_.has_value();
+  if (fatal_) status.trouble = fatal_;
+  return status;
+}
+
+GatewayReport Core::report() const {
+  GatewayReport report{context_.dataset->name, context_.setup.owner};
+  for (const auto& [group, outlet] : outlets_) {
+    if (outlet.standing_by()) continue;
+    if (auto laggard = outlet.laggard()) report.laggards.push_back(std::move(*laggard));
+    for (const SensorState& sensor : outlet.sensors()) {
+      if (const auto estimate = sensor.clock.estimate()) {
+        report.clocks.push_back({sensor.id, sensor.clock.corrects(), estimate->offset,
+                                 estimate->drift * 1e6, estimate->uncertainty});
+      }
+    }
+  }
+  return report;
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,92 @@
+// The gateway as a deterministic state machine. The library wraps it in threads, and the simulator
+// drives it directly.
+#pragma once
+
+#include "gateway/outlet.h"
+#include "gateway/own_clock.h"
+
+namespace freezeframe::gateway {
+
+class Core final : public Machine, private Intake {
+ public:
+  // The catalogue must have the dataset, its groups with their rosters, and the sensors.
+  Core(Network& network, Setup setup, CatalogPtr catalog, Now now);
+
+  // A sensor whose `group` has changed is moved there.
+  void set_catalog(CatalogPtr catalog);
+
+  // Takes on sensors of the catalogue. Harmless if repeated.
+  Result<> adopt(std::span<const SensorId> sensors, Now now);
+
+  // Sources are polled in each turn, after the clock is read. Records may also be pushed.
+  void add_source(Source& source);
+  void remove_source(Source& source);
+  void offer(std::span<const Offer> offers, Now now);
+  bool full() const override;
+
+  // Makes a script open its streams though it has nothing to send.
+  void wake(Now now);
+
+  // Closes each stream once all its records have verdicts.
+  void finish();
+  bool finished() const;
+
+  void on_message(Peer from, Message&& message, Now now) override;
+  void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
+  Uptime on_turn(Now now) override;
+
+  // Every record offered before this has its verdict, or is another gateway's business.
+  Uptime oldest_pending() const;
+
+  // The sensor that another writer has, if there is one.
+  std::optional<Error> denial() const;
+  GatewayStatus status() const;
+
+  // Clocks and laggards. The rest of the report is the caller's to fill.
+  GatewayReport report() const;
+  Duration wall_clock_error() const { return clock_.wall_error(); }
+
+ private:
+  struct Place {
+    Outlet* outlet = nullptr;
+    std::uint32_t index = 0;
+  };
+
+  struct Polled {
+    Source* source = nullptr;
+    Instant drained;
+  };
+
+  struct Move {
+    Place to;
+    std::optional<Instant> after;  // Once it is noted.
+  };
+
+  void offer(std::span<const Offer> offers) override;
+  void refuse(const Offer& offer);
+  void read_clock(Now now);
+  Uptime poll_sources();
+  Uptime stand_by();
+  void on_key_message(NodeId from, GroupId group, const KeyMessage& message);
+  Outlet& outlet_of(GroupId group);
+  std::size_t buffered_bytes() const;
+
+  // moves.cpp
+  void plan_move(SensorId sensor);
+  void advance_moves();
+  bool advance(SensorId sensor, Move& move);
+  void hand_over(Outlet& from);
+
+  Context context_;
+  OwnClock clock_;
+  Causes causes_;
+  std::map<GroupId, Outlet> outlets_;
+  std::vector<Place> places_;  // By sensor id.
+  std::vector<Polled> sources_;
+  std::map<SensorId, Move> moves_;
+  Uptime trim_at_ = long_ago;
+  std::optional<Error> fatal_;
+  bool finishing_ = false;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,66 @@
+// Records whose keys may have a verdict already, while replicas are asked about them.
+#pragma once
+
+#include <map>
+
+#include "gateway/context.h"
+#include "gateway/draft.h"
+#include "stream/stream_writer.h"
+
+namespace freezeframe::gateway {
+
+class Lookups {
+ public:
+  // What was learned of one key, with the offers that bear it.
+  struct Answer {
+    std::vector<Held> offers;
+    std::optional<Judged> judged;  // Nothing if it has no verdict.
+    bool expired = false;          // Or it had one, which is past retention.
+  };
+
+  Lookups(Context& context, GroupId group) : context_(context), group_(group) {}
+
+  // The sensor's former groups are asked too. It came here by a move after `arrived_after`.
+  void add(Held held, Instant arrived_after);
+
+  // Takes back the offers of one sensor, or of all.
+  std::vector<Held> withdraw(std::optional<SensorId> sensor = {});
+
+  // Gives the answers, by key, once every group asked has replied. They last until the next call.
+  std::vector<Answer> on_found(GroupId from, const FoundVerdicts& found);
+
+  // `count` batches of the stream hold every verdict that this gateway has given so far.
+  Uptime on_turn(const StreamWriter& writer, std::uint64_t count);
+
+  bool empty() const { return asking_.empty(); }
+
+  // The least base time of those that may still turn out to be new and on time.
+  Instant hold() const { return hold_; }
+  void raise_hold(Instant seal);
+  Uptime oldest() const;
+
+ private:
+  struct Round {
+    std::uint64_t request = 0;
+    std::vector<Key> keys;
+    std::map<GroupId, AskVerdicts> unanswered;
+    std::size_t attempts = 0;
+    Uptime ask_at = long_ago;
+  };
+
+  void start_round(const StreamWriter& writer, std::uint64_t count);
+  std::vector<Answer> end_round();
+
+  Context& context_;
+  GroupId group_;
+  std::map<Key, std::vector<Held>> asking_;
+  Instant arrived_after_ = beginning_of_time;
+  Instant hold_ = end_of_time;
+  Instant seal_ = beginning_of_time;
+  std::optional<Round> round_;
+  std::size_t replica_ = 0;  // Whom to ask first: the one that answered last.
+  BatchContent found_;
+  std::vector<Key> expired_;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,81 @@
+// Moving a sensor to the group that the catalogue gives it, with no record late or lost.
+//
+// The new stream claims the sensor first. Then the old one notes the move, above both seals. While
+// that note is on its way the sensor's records wait and the new seal stands still.
+#include "base/check.h"
+#include "gateway/gateway_core.h"
+
+namespace freezeframe::gateway {
+
+using Presence = SensorAffairs::Presence;
+
+void Core::plan_move(SensorId sensor) {
+  if (context_.dataset->find(sensor)->group != places_[raw(sensor)].outlet->group()) {
+    moves_.try_emplace(sensor);
+  }
+}
+
+void Core::advance_moves() {
+  for (auto move = moves_.begin(); move != moves_.end();) {
+    move = advance(move->first, move->second) ? moves_.erase(move) : std::next(move);
+  }
+  for (auto& [group, outlet] : outlets_) outlet.pin_seal(end_of_time);
+  std::map<GroupId, Instant> pins;
+  for (const auto& [sensor, move] : moves_) {
+    if (!move.after) continue;
+    Instant& pin = pins.try_emplace(move.to.outlet->group(), *move.after).first->second;
+    pin = std::min(pin, *move.after);
+    move.to.outlet->pin_seal(pin);
+  }
+}
+
+// True once there is nothing more to do.
+bool Core::advance(SensorId sensor, Move& move) {
+  const Place from = places_[raw(sensor)];
+  const SensorAffairs& affairs = *from.outlet->sensors()[from.index].affairs;
+  if (affairs.presence == Presence::leaving) return false;
+  move.after.reset();
+  const Sensor& listed = *context_.dataset->find(sensor);
+  const bool wanted = listed.group != from.outlet->group() && !finishing_;
+  // Only the sensor's writer moves it. A standby follows the note.
+  const bool able = wanted && from.outlet->holds(from.index);
+  if (move.to.outlet != nullptr && (!able || move.to.outlet->group() != listed.group)) {
+    move.to.outlet->give_up(move.to.index);
+    move.to = {};
+  }
+  if (!able) return !wanted;
+  if (move.to.outlet == nullptr) {
+    Outlet& outlet = outlet_of(listed.group);
+    move.to = {&outlet, outlet.add(listed, Presence::expected)};
+  }
+  const Outlet& to = *move.to.outlet;
+  const Instant after = std::max({from.outlet->seal(), to.seal(), affairs.arrived_after + 1ns});
+  // The new seal may have been running ahead of this sensor. Expecting it has slowed that seal.
+  const bool safe = context_.dataset->archive || after <= from.outlet->safe_through(from.index);
+  if (!to.holds(move.to.index) || !safe) return false;
+  move.after = after;
+  from.outlet->note_move(from.index, {listed.group, after});
+  return false;
+}
+
+void Core::hand_over(Outlet& from) {
+  for (const Outlet::Departure& departure : from.take_departures()) {
+    RARE_PATH("gateway: a sensor moved");
+    SensorState sensor = from.release(departure);
+    const SensorId id = sensor.id;
+    Outlet& to = outlet_of(departure.move.group);
+    if (const auto move = moves_.find(id); move != moves_.end()) {
+      const Place expected = std::exchange(move->second, {}).to;
+      if (expected.outlet != nullptr && expected.outlet != &to) {
+        expected.outlet->give_up(expected.index);
+      }
+    }
+    if (context_.roster_of(to.group()).empty()) context_.log({Event::Kind::catalog_needed});
+    places_[raw(id)] = {&to, to.add(*context_.dataset->find(id), Presence::expected)};
+    to.receive(places_[raw(id)].index, std::move(sensor));
+    context_.log({Event::Kind::sensor_moved, to.group(), id});
+    plan_move(id);
+  }
+}
+
+}  // namespace freezeframe::gateway

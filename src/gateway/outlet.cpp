@@ -1,0 +1,356 @@
+#include "gateway/outlet.h"
+
+#include "base/check.h"
+#include "base/vectorised.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using Claim = SensorAffairs::Claim;
+using Presence = SensorAffairs::Presence;
+
+// A script that has had nothing to write for this long lets go of its sensors.
+constexpr Duration script_idle_max = 1s;
+
+// After a refusal, such as for a sensor that another writer has.
+constexpr Duration reopen_after = 20ms;
+
+// A group that is this far behind gains nothing from small batches.
+constexpr std::size_t unacked_batches_many = 64;
+constexpr int slow_periods = 8;
+
+// A duplicate mostly trails its twin by less than `lateness` and a few batches.
+constexpr std::size_t acked_kept_min = 4;
+constexpr std::size_t acked_kept_max = 48;
+
+// A correction in the stream need not be fresh, since it includes the drift.
+constexpr Duration note_every = 5s;
+
+// A sensor whose times fell is taken for rising again after this long.
+constexpr Duration distrust_for = 10s;
+
+VECTORISED Instant least_of(const std::vector<Instant>& instants) {
+  auto least = end_of_time.time_since_epoch().count();
+  for (const Instant instant : instants) {
+    least = std::min(least, instant.time_since_epoch().count());
+  }
+  return Instant{Duration{least}};
+}
+
+}  // namespace
+
+Outlet::Outlet(Context& context, Causes& causes, GroupId group)
+    : context_(context),
+      causes_(causes),
+      group_(group),
+      archive_(context.dataset->archive),
+      lookups_(context, group),
+      active_at_(context.now.steady) {}
+
+// ---- Streams ----
+
+bool Outlet::wants_stream() const {
+  if (stopped_ || fatal_) return false;
+  if (!is_quiet() && !(finishing_ && standing_by())) return true;
+  if (finishing_ || present_ == 0) return false;
+  return !context_.is_script() || context_.now.steady < active_at_ + script_idle_max;
+}
+
+bool Outlet::is_quiet() const {
+  return queued_.empty() && lookups_.empty() && noted_moves_.empty() && drafts_.oldest() == never;
+}
+
+void Outlet::start_stream() {
+  const GatewayOptions& options = context_.setup.options;
+  StreamWriter::Options stream{group_, context_.roster_of(group_), context_.slot,
+                               nonce_, context_.setup.owner,       context_.grace()};
+  for (const NodeId node : replicas_) {
+    if (!contains(stream.roster, node)) stream.roster.push_back(node);
+  }
+  for (const std::uint32_t index : unsettled_) stream.claims.push_back(sensors_[index].id);
+  if (options.standby) {
+    stream.after_silence = options.takeover_after;
+  } else if (last_stream_ != StreamId{} && !context_.is_script()) {
+    // Only a gateway's first stream may push another aside (G3).
+    stream.after_silence = context_.grace();
+  }
+  writer_.emplace(context_.network, std::move(stream));
+  claims_changed_ = true;
+}
+
+bool Outlet::standing_by() const {
+  if (!writer_ || open_ || !writer_->taken_over()) return false;
+  // A replica that is behind may still show this gateway's own last stream as open.
+  return writer_->config()->latest_in(context_.slot)->id > last_stream_ &&
+         (context_.setup.options.standby || last_stream_ != StreamId{});
+}
+
+void Outlet::on_message(NodeId from, const GroupMessage& message) {
+  if (!writer_) return;
+  writer_->on_message(from, message, context_.now);
+  follow_writer();
+}
+
+void Outlet::follow_writer() {
+  using State = StreamWriter::State;
+  const Config* config = writer_->config();
+  if (config != nullptr && std::exchange(term_seen_, config->term) != config->term) {
+    replicas_ = writer_->replicas();
+    claims_changed_ = true;
+  }
+  if (writer_->state() == State::open && !open_) on_opened();
+  if (open_) take_acks();
+  if (open_ && writer_->state() == State::open) return;
+  if (config != nullptr && config->finished()) {
+    fatal_ = Error{ErrorCode::unsafe, "the archive is finished, and so final"};
+  }
+  if (writer_->state() == State::closed) return on_closed();
+  if (writer_->state() == State::refused) {
+    trouble_ = writer_->trouble();
+    tend_rivals();
+    writer_.reset();
+    reopen_at_ = context_.now.steady + reopen_after;
+  } else if (standing_by() && !context_.setup.options.standby) {
+    fatal_ =
+        Error{ErrorCode::denied, fmt::format("{} has taken this gateway's place in group {}",
+                                             config->latest_in(context_.slot)->owner, raw(group_))};
+  } else if (standing_by() && !std::exchange(stood_by_, true)) {
+    context_.log({Event::Kind::standing_by, group_});
+  }
+}
+
+void Outlet::on_opened() {
+  open_ = true;
+  trouble_.reset();
+  loading_.reset();
+  claims_changed_ = true;
+  last_stream_ = writer_->stream();
+  floor_ = seal_ = writer_->sent().seal;
+  cut_at_ = long_ago;
+  drafts_.restart(floor_, context_.layouts, context_.now.steady);
+  lookups_.raise_hold(seal_);
+  for (const std::uint32_t index : queued_) update_flow(index);
+  ++context_.counts.streams_opened;
+  if (stood_by_) RARE_PATH("gateway: a standby took over");
+  context_.log({Event::Kind::stream_opened, group_});
+}
+
+// G3. What was acked has been taken by now.
+void Outlet::on_closed() {
+  if (!closing_) context_.log({Event::Kind::stream_closed, group_});
+  std::vector<Held> offers = drafts_.unpack_unacked();
+  if (!offers.empty()) RARE_PATH("gateway: records are judged again");
+  for (Held& held : offers) {
+    if ((held.flags & flag::lifted) != 0 && (held.flags & flag::untimed) == 0) {
+      held.base = sensors_[index_of_.at(held.key.sensor)].clock.base_of(held.time);
+    }
+    held.flags &= ~flag::lifted;
+    held.suspect = !writer_->end_known();
+  }
+  std::ranges::move(lookups_.withdraw(), std::back_inserter(offers));
+  last_stream_ = writer_->stream();
+  writer_.reset();
+  nonce_ = {};
+  open_ = closing_ = false;
+  loading_.reset();
+  noted_moves_.clear();
+  unsettled_.clear();
+  drafts_.restart(seal_, context_.layouts, context_.now.steady);
+  for (std::uint32_t index = 0; index < sensors_.size(); ++index) {
+    SensorAffairs& affairs = *sensors_[index].affairs;
+    for (Held& held : affairs.queue) held.cleared = false;
+    if (affairs.presence == Presence::leaving) affairs.presence = Presence::here;
+    if (affairs.presence != Presence::gone) want(index);
+  }
+  requeue(std::move(offers));
+}
+
+void Outlet::take_acks() {
+  while (writer_->take_acked()) {
+    Draft& draft = drafts_.ack();
+    draft.report(group_, [&](const Verdicts& verdicts) { context_.report(verdicts); });
+    std::erase_if(noted_moves_, [&](const NotedMove& noted) {
+      if (noted.batch == draft.number()) departures_.push_back(noted.departure);
+      return noted.batch == draft.number();
+    });
+    const auto batches = static_cast<std::size_t>(lateness() / context_.setup.options.batch_period);
+    drafts_.forget_acked(archive_ ? 1 : std::min(acked_kept_min + batches, acked_kept_max));
+  }
+}
+
+Uptime Outlet::on_turn() {
+  const Uptime now = context_.now.steady;
+  if (touched_) active_at_ = now;
+  const bool busy = touched_ && !finishing_ && !stopped_ && present_ > 0;
+  if (!writer_) {
+    touched_ = false;
+    if (!wants_stream()) return never;
+    if (now < reopen_at_) return reopen_at_;
+    if (nonce_ == Nonce{}) nonce_ = Nonce{context_.random()};
+    start_stream();
+  } else if (!closing_ && !busy && !wants_stream()) {
+    // An Open may still take effect, and only its stream can be closed cleanly. A standby's cannot.
+    if (open_) {
+      closing_ = true;
+      writer_->finish();
+      for (std::uint32_t index = 0; index < sensors_.size(); ++index) update_flow(index);
+    } else if (standing_by() || fatal_ || stopped_) {
+      writer_.reset();
+      return never;
+    }
+  }
+  Uptime next = tend_claims();
+  if (is_open()) {
+    next = std::min(next, cut_if_due());
+    if (!lookups_.empty()) {
+      const std::uint64_t count = writer_->sent().count + (drafts_.open().offers() > 0 ? 1 : 0);
+      next = std::min(next, lookups_.on_turn(*writer_, count));
+    }
+    if (context_.is_script()) next = std::min(next, std::max(active_at_, now) + script_idle_max);
+  }
+  touched_ = false;
+  return std::min(next, writer_->on_turn(context_.now));
+}
+
+void Outlet::stop(const std::string& why) {
+  if (stopped_) return;
+  stopped_ = why;
+  requeue(lookups_.withdraw());
+  for (std::uint32_t index = 0; index < sensors_.size(); ++index) {
+    if (sensors_[index].affairs->presence != Presence::gone) deny(index, why);
+  }
+}
+
+// ---- Seals and batches ----
+
+Duration Outlet::lateness() const {
+  // A change reaches the catalogue and the group at different times, and the longer is safe.
+  const Config* config = writer_ ? writer_->config() : nullptr;
+  return std::max(context_.limits.lateness, config != nullptr ? config->settings.lateness : 0ns);
+}
+
+Instant Outlet::safe_through(std::uint32_t index) const {
+  return std::max({seal_, reported_[index], context_.drained - lateness()});
+}
+
+Instant Outlet::furthest_seal() {
+  if (touched_) reported_least_ = least_of(reported_);
+  Instant hold = lookups_.hold();
+  for (const std::uint32_t index : queued_) {
+    const SensorAffairs& affairs = *sensors_[index].affairs;
+    if (affairs.rival_since == never) hold = std::min(hold, affairs.hold);
+  }
+  const Instant reached = std::max(reported_least_, context_.drained - lateness());
+  return std::max(seal_, std::min({reached, context_.clock, hold - 1ns, pin_}));
+}
+
+// A batch is cut when the seal can gain about a period. So aligned sensors get one batch for each
+// round, as soon as the last has reported. Failing that, records wait a period and a half.
+Uptime Outlet::cut_if_due() {
+  const Uptime now = context_.now.steady;
+  const Draft& draft = drafts_.open();
+  const bool has_content = draft.offers() > 0 || !draft.content().notes.empty();
+  const bool behind = drafts_.unacked_batches() >= unacked_batches_many;
+  const Duration period = context_.setup.options.batch_period * (behind ? slow_periods : 1);
+  const Duration step = period * 15 / 16;
+  const Instant seal = archive_ ? seal_ : furthest_seal();
+  const Duration wait = urgent_ ? period / 8 : has_content ? period * 3 / 2 : period * 2;
+  if (archive_ && !has_content) return never;
+  const bool gains = seal >= seal_ + step;
+  const bool cuts = gains || now >= cut_at_ + wait;
+  if (cuts) cut(seal);
+  Uptime due = cut_at_ + (cuts ? period * 2 : wait);
+  if (archive_) return due;
+  const Instant wanted = seal_ + step;
+  const Instant by_clock = reported_least_ >= wanted ? wanted : wanted + lateness();
+  if (by_clock > context_.clock) due = std::min(due, now + (by_clock - context_.clock));
+  return due;
+}
+
+void Outlet::cut(Instant seal) {
+  if (!archive_) tend_some_sensors();
+  writer_->send(seal, drafts_.open().content(), context_.now);
+  drafts_.cut(seal, context_.layouts, context_.now.steady);
+  seal_ = seal;
+  if (lookups_.empty()) lookups_.raise_hold(seal);
+  cut_at_ = context_.now.steady;
+  urgent_ = false;
+  ++context_.counts.batches;
+}
+
+// Each batch looks after a few sensors, so that all have had their turn within a second.
+void Outlet::tend_some_sensors() {
+  const Uptime now = context_.now.steady;
+  for (std::size_t left = (sensors_.size() + 999) / 1000; left > 0; --left) {
+    tend_next_ = (tend_next_ + 1) % sensors_.size();
+    SensorState& sensor = sensors_[tend_next_];
+    SensorAffairs& affairs = *sensor.affairs;
+    if (affairs.claim != Claim::held || affairs.presence != Presence::here) continue;
+    sensor.rising = affairs.declared_rising && now >= affairs.distrusted_at + distrust_for;
+    const std::optional<Duration> jump = sensor.clock.take_jump();
+    if (jump) context_.log({Event::Kind::sensor_clock_estimated, group_, sensor.id, jump});
+    if (sensor.clock.corrects() && (jump || now >= affairs.noted_at + note_every)) {
+      write_note(sensor, std::nullopt);
+    }
+  }
+}
+
+// ---- Standing by ----
+
+void Outlet::ask_frontier() {
+  if (replicas_.empty()) return;
+  context_.network.send(peer_of(replicas_[frontier_asks_++ % replicas_.size()]),
+                        {group_, KeyMessage{AskFrontier{}}});
+}
+
+void Outlet::trim(Instant frontier) {
+  // A record from the far future would keep all those behind it for ever.
+  const Instant wild = context_.clock + context_.dataset->max_skew;
+  for (const std::uint32_t index : queued_) {
+    auto& queue = sensors_[index].affairs->queue;
+    while (!queue.empty() && (queue.front().base <= frontier || queue.front().base > wild)) {
+      context_.held_bytes -= queue.front().bytes();
+      ++context_.answered;
+      queue.pop_front();
+    }
+  }
+}
+
+// ---- State ----
+
+std::size_t Outlet::buffered_bytes() const {
+  return drafts_.unacked_bytes() + (writer_ ? writer_->unacked_bytes() : 0);
+}
+
+Uptime Outlet::oldest_pending() const {
+  Uptime oldest = std::min(drafts_.oldest(), lookups_.oldest());
+  if (standing_by()) return oldest;
+  for (const std::uint32_t index : queued_) {
+    for (const Held& held : sensors_[index].affairs->queue) oldest = std::min(oldest, held.since);
+  }
+  return oldest;
+}
+
+std::optional<Error> Outlet::trouble() const {
+  if (fatal_) return fatal_;
+  return writer_ && writer_->trouble() ? writer_->trouble() : trouble_;
+}
+
+std::optional<LaggardReport> Outlet::laggard() const {
+  if (!is_open() || archive_) return std::nullopt;
+  for (const std::uint32_t index : queued_) {
+    const SensorState& sensor = sensors_[index];
+    if (sensor.affairs->hold > context_.drained - lateness()) continue;
+    return LaggardReport{group_, sensor.id,
+                         holds(index) ? "waits for a cause" : "waits to be taken on"};
+  }
+  const auto slowest = std::ranges::min_element(reported_);
+  if (slowest == reported_.end() || *slowest > context_.drained - lateness()) return std::nullopt;
+  const SensorState& sensor = sensors_[slowest - reported_.begin()];
+  return LaggardReport{group_, sensor.id,
+                       sensor.rising
+                           ? "has not reported, so the seal waits out the lateness"
+                           : "may report out of order, so the seal waits out the lateness"};
+}
+
+}  // namespace freezeframe::gateway

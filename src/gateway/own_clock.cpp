@@ -1,0 +1,104 @@
+#include "gateway/own_clock.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using std::chrono::abs;
+
+// The wall clock is followed through changes smaller than this.
+constexpr Duration step_min = 200us;
+
+// Witnesses are heard over a path, so they may seem this much behind when they are not.
+constexpr Duration disagreement_min = 1ms;
+
+// The nodes alone outvote the gateway only when they would soon refuse its seals.
+constexpr Duration nodes_alone_min = 50ms;
+
+// The first hearings are short, so that a gateway that starts with a wrong clock soon knows.
+constexpr Duration hearing_first = 4ms;
+constexpr Duration hearing_max = 256ms;
+constexpr std::size_t rows_min = 12;
+
+constexpr Duration leap_slack = 50ms;
+
+Duration offset_of(Instant instant, Uptime now) {
+  return instant.time_since_epoch() - now.time_since_epoch();
+}
+
+}  // namespace
+
+OwnClock::OwnClock(Now now)
+    : offset_(offset_of(now.wall, now.steady)),
+      hearing_length_(hearing_first),
+      hearing_end_(now.steady + hearing_first) {}
+
+OwnClock::Reading OwnClock::read(Now now) {
+  const Duration wall_offset = offset_of(now.wall, now.steady);
+  const bool differs = abs(wall_offset - offset_) >= step_min;
+  if (!differs) offset_ = wall_offset;
+  Reading reading{Instant{now.steady.time_since_epoch() + offset_}};
+  // One reading proves nothing: the process may have been paused between its two clocks.
+  const bool stepped = std::exchange(differed_, differs) && differs;
+  const Instant midnight = std::chrono::round<std::chrono::days>(reading.instant);
+  if (differs && abs(wall_offset - offset_ + 1s) < leap_slack &&
+      abs(reading.instant - midnight) < leap_slack) {
+    RARE_PATH("gateway: leap second");
+    leap_midnight_ = midnight;
+    reading.leap = true;
+    reading.moved = wall_offset - offset_;
+    heard_ = {};
+  } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min) {
+    reading.moved = verdict(wall_offset) - offset_;
+    heard_ = {};
+    hearing_length_ = std::min(2 * hearing_length_, hearing_max);
+    hearing_end_ = now.steady + hearing_length_;
+  }
+  offset_ += reading.moved;
+  reading.instant += reading.moved;
+  wall_error_ = stepped ? wall_offset - offset_ : Duration::zero();
+  if (leap_midnight_ && reading.instant >= *leap_midnight_) leap_midnight_.reset();
+  return reading;
+}
+
+// The offset to go on with: the middle one of its own, the nodes' and the sensors'.
+Duration OwnClock::verdict(Duration wall_offset) const {
+  std::vector<Duration> offsets;
+  for (const auto& [node, offset] : heard_.nodes) offsets.push_back(offset);
+  std::ranges::sort(offsets);
+  const Duration nodes = offsets[offsets.size() / 2];
+  const Duration low = std::min(nodes, heard_.sensors.value_or(nodes));
+  const Duration high = std::max(nodes, heard_.sensors.value_or(nodes));
+  const Duration wanted = std::clamp(offset_, low, high);
+  const Duration error = abs(wanted - offset_);
+  const Duration wall_clock_error = abs(std::clamp(wall_offset, low, high) - wall_offset);
+  if (error <= disagreement_min) {
+    // Back to the wall clock as soon as it is as believable, and that cannot make a record late.
+    return wall_offset < offset_ && wall_clock_error <= step_min && low >= wall_offset - step_min
+               ? wall_offset
+               : offset_;
+  }
+  if (wall_clock_error <= disagreement_min) return wall_offset;
+  if (!heard_.sensors && error < nodes_alone_min) return offset_;
+  RARE_PATH("gateway: its clock is outvoted");
+  return wanted;
+}
+
+void OwnClock::hear_node(NodeId node, Instant its_clock, Uptime now) {
+  if (its_clock <= beginning_of_time || its_clock >= end_of_time) return;
+  const Duration offset = offset_of(its_clock, now);
+  Duration& greatest = heard_.nodes.try_emplace(node, offset).first->second;
+  greatest = std::max(greatest, offset);
+  ++heard_.rows;
+}
+
+void OwnClock::hear_sensor(Instant its_clock, Uptime now) {
+  const Duration offset = offset_of(its_clock, now);
+  heard_.sensors = std::max(heard_.sensors.value_or(offset), offset);
+}
+
+}  // namespace freezeframe::gateway

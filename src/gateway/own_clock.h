@@ -1,0 +1,53 @@
+// The gateway's own clock. It follows the monotonic clock across a step of the wall clock, and is
+// moved only when both the nodes and the trusted sensors say that it is wrong.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <optional>
+
+#include "base/host.h"
+
+namespace freezeframe::gateway {
+
+class OwnClock {
+ public:
+  struct Reading {
+    Instant instant;
+    Duration moved{};   // By this reading.
+    bool leap = false;  // The move is an inserted leap second.
+  };
+
+  explicit OwnClock(Now now);
+
+  Reading read(Now now);
+
+  // What others' clocks showed when they sent something that has now arrived.
+  void hear_node(NodeId node, Instant its_clock, Uptime now);
+  void hear_sensor(Instant its_clock, Uptime now);
+
+  // The wall clock minus this one. Zero unless the wall clock has stepped or is wrong.
+  Duration wall_error() const { return wall_error_; }
+
+  // During an inserted leap second, the midnight that follows it.
+  std::optional<Instant> leap_midnight() const { return leap_midnight_; }
+
+ private:
+  // Offsets from the monotonic clock. A delay only lowers one, so the greatest is the truest.
+  struct Testimony {
+    boost::container::flat_map<NodeId, Duration> nodes;
+    std::optional<Duration> sensors;
+    std::size_t rows = 0;
+  };
+
+  Duration verdict(Duration wall_offset) const;
+
+  Duration offset_;  // This clock minus the monotonic one.
+  Duration wall_error_{};
+  bool differed_ = false;
+  std::optional<Instant> leap_midnight_;
+  Testimony heard_;
+  Duration hearing_length_;
+  Uptime hearing_end_;
+};
+
+}  // namespace freezeframe::gateway

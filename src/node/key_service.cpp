@@ -1,0 +1,140 @@
+#include "node/key_service.h"
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "snapshot/history.h"
+#include "wire/message.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe {
+namespace {
+
+// A gateway has at most two under way in a group, and repeats them.
+constexpr std::size_t requests_max = 1024;
+constexpr Duration request_lasts = 1s;
+
+// Past this, a straggler that belongs among the records left out is `out_of_order`.
+constexpr std::size_t recent_bytes_max = 16 << 20;
+
+SharedBytes encoded(const Records& records) {
+  Bytes bytes;
+  encode_records(records, bytes);
+  return SharedBytes(std::move(bytes));
+}
+
+}  // namespace
+
+void KeyService::on_message(Peer from, KeyMessage&& message, Now now) {
+  std::visit(Overloaded{
+                 [&](AskTails& ask) { park(from, std::move(ask), now); },
+                 [&](AskVerdicts& ask) { park(from, std::move(ask), now); },
+                 [&](AwaitCauses& ask) { causes_.await(from, ask, now); },
+                 [&](AskFrontier& /*ask*/) {
+                   if (!context_.replica.verified()) return;
+                   const Frontier answer{context_.replica.frontier()};
+                   context_.network.send(from, {context_.group, KeyMessage{answer}});
+                 },
+                 [](auto& /*answer*/) {},
+             },
+             message);
+}
+
+template <class Ask>
+void KeyService::park(Peer from, Ask ask, Now now) {
+  if (requests_.size() >= requests_max) return;
+  const RequestKey key{from, ask.request};
+  requests_.try_emplace(key, Request{std::move(ask)}).first->second.expires_at =
+      now.steady + request_lasts;
+}
+
+void KeyService::on_disconnect(Peer peer, Now /*now*/) {
+  std::erase_if(requests_, [&](const auto& entry) { return entry.first.first == peer; });
+}
+
+Uptime KeyService::on_turn(Now now) {
+  causes_.on_turn(now);
+  if (requests_.empty()) return never;
+  std::erase_if(requests_, [&](const auto& entry) {
+    return !entry.second.started && entry.second.expires_at <= now.steady;
+  });
+  // An answer from memory removes its request at once.
+  std::vector<std::pair<RequestKey, decltype(Request::ask)>> ready;
+  for (auto& [key, request] : requests_) {
+    if (request.started) continue;
+    request.started = std::visit([&](const auto& ask) { return can_answer(ask); }, request.ask);
+    if (request.started) ready.emplace_back(key, std::move(request.ask));
+  }
+  for (const auto& entry : ready) {
+    std::visit([&](const auto& ask) { answer(entry.first, ask); }, entry.second);
+  }
+  return never;
+}
+
+bool KeyService::is_current(const Term& term) const {
+  return context_.replica.verified() && context_.replica.current()->term >= term;
+}
+
+bool KeyService::can_answer(const AskVerdicts& ask) {
+  Standing& replica = context_.replica;
+  if (!is_current(ask.term)) return false;
+  if (replica.frontier() >= ask.frontier && replica.delivered(ask.stream) >= ask.count) return true;
+  replica.hurry(std::max(ask.frontier, replica.frontier() + 1ns));
+  return false;
+}
+
+void KeyService::reply(RequestKey request, KeyMessage message) {
+  requests_.erase(request);
+  context_.network.send(request.first, {context_.group, std::move(message)});
+}
+
+// After an error nothing is sent: the gateway asks again, and asks the other replicas.
+void KeyService::answer(RequestKey request, const AskVerdicts& ask) {
+  context_.history.find_keys(ask.keys, beginning_of_time, [this, request](Result<FoundKeys> found) {
+    if (!found) return void(requests_.erase(request));
+    reply(request, FoundVerdicts{request.second, encoded(found->saved), encoded(found->rejected),
+                                 std::move(found->reasons), std::move(found->expired)});
+  });
+}
+
+void KeyService::answer(RequestKey request, const AskTails& ask) {
+  context_.history.tails(ask.sensors, [this, request, after = ask.recent_after](
+                                          Result<std::vector<SensorTail>> found) {
+    if (!found) return void(requests_.erase(request));
+    add_recent(request, {request.second, std::move(*found)}, after.value_or(end_of_time));
+  });
+}
+
+void KeyService::add_recent(RequestKey request, Tails tails, Instant after) {
+  RangeQuery range{after, after, std::vector<SensorId>()};
+  for (const SensorTail& tail : tails.tails) {
+    if (!tail.latest || tail.latest->stamp.instant <= after) continue;
+    range.sensors->push_back(tail.sensor);
+    range.to = std::max(range.to, tail.latest->stamp.instant);
+  }
+  if (range.sensors->empty()) return reply(request, std::move(tails));
+  RARE_PATH("keys: a sensor has records past the new floor");
+  context_.history.query(PictureQuery{after, range.sensors},
+                         [this, request, tails, range](Result<QueryAnswer> answer) mutable {
+                           if (!answer) return void(requests_.erase(request));
+                           tails.recent.push_back(std::get<PictureAnswer>(answer->body).records);
+                           add_pages(request, std::move(tails), std::move(range));
+                         });
+}
+
+void KeyService::add_pages(RequestKey request, Tails tails, RangeQuery range) {
+  context_.history.query(
+      range, [this, request, tails = std::move(tails), range](Result<QueryAnswer> answer) mutable {
+        if (!answer) return void(requests_.erase(request));
+        const auto& page = std::get<RangeAnswer>(answer->body);
+        tails.recent.push_back(page.records);
+        std::size_t bytes = 0;
+        for (const SharedBytes& each : tails.recent) bytes += each.size();
+        // Without the later pages, what lies between them and the tails would look like one gap.
+        if (bytes > recent_bytes_max) tails.recent.clear();
+        if (!page.next || tails.recent.empty()) return reply(request, std::move(tails));
+        range.after = page.next;
+        add_pages(request, std::move(tails), std::move(range));
+      });
+}
+
+}  // namespace freezeframe
