@@ -1,0 +1,50 @@
+// Loads recordings into an archive. docs/importing.md is the guide.
+#pragma once
+
+#include <functional>
+
+#include "formats/recording.h"
+
+namespace freezeframe {
+
+struct ImportOptions {
+  std::string dataset;     // Created as an archive if need be.
+  bool keep_open = false;  // Otherwise the archive is finished, and so readable and final.
+
+  // Called on the importing thread, with the rows that are saved so far and their total.
+  std::function<void(std::uint64_t saved, std::uint64_t total)> on_progress;
+};
+
+struct ImportReport {
+  struct Part {
+    std::string sensor;
+    std::string origin;
+    std::size_t channels = 0;
+    std::uint64_t rows = 0;
+    std::uint64_t shared_times = 0;  // Rows with the time of an earlier one. All are kept.
+    Instant first;
+    Instant last;
+  };
+
+  std::vector<Part> parts;  // One for each recording.
+  std::vector<std::string> notes;
+  std::uint64_t rows = 0;
+  std::uint64_t already_saved = 0;  // Of those, by an earlier run. They are not stored twice.
+};
+
+// Reads one input. If the inputs do not fit in memory together, it is called a second time.
+using ImportSource = std::function<Result<formats::Contents>()>;
+
+// Blocks. Every input is read and checked before the cluster is changed, so a bad one leaves the
+// archive as it was. After any other failure, the same call again completes the import. Fails with
+// `unsafe` if the dataset is live or finished.
+Result<ImportReport> import_sources(const std::string& cluster_file,
+                                    const std::vector<ImportSource>& sources,
+                                    const ImportOptions& options);
+
+// The same, for tables that are in memory already.
+Result<ImportReport> import_recordings(const std::string& cluster_file,
+                                       std::vector<formats::Recording> recordings,
+                                       const ImportOptions& options);
+
+}  // namespace freezeframe
