@@ -67,7 +67,8 @@ Result<> show(const Options& options, const Admin& admin) {
 
 Result<> create(const Options& options) {
   const DatasetOptions settings = TRY(settings_in(options));
-  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::writer));
+  const std::unique_ptr<Admin> admin =
+      TRY(options.common.connect(options.archive ? Role::writer : Role::admin));
   TRY(admin->create_dataset(options.name, options.archive, settings, options.groups));
   return show(options, *admin);
 }

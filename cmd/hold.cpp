@@ -1,6 +1,5 @@
-#include "freezeframe/reader.h"
+#include "client/read_arguments.h"
 #include "operator.h"
-#include "runtime/clock.h"
 #include "text/table.h"
 #include "text/time_text.h"
 
@@ -35,38 +34,21 @@ std::string table_of(const std::vector<EventHold>& holds) {
   return table.take();
 }
 
-Result<Instant> instant_in(const std::string& text, const Options& options, Instant now) {
-  if (text == "stable") {
-    return TRY(Reader::connect(options.common.cluster, options.dataset))->stable();
-  }
-  const Result<Zone> zone = parse_zone(options.zone);
-  Result<Instant> instant = zone ? parse_instant(text, *zone, now) : fail(zone.error());
-  if (!instant) instant.error().code = ErrorCode::usage;
-  return instant;
-}
-
-// Only once every group knows of the hold can a read show that the event is safe.
-Result<> check_kept(const Options& options, Instant from) {
+Result<> add(const Options& options) {
+  const Moments moments = TRY(Moments::parse({options.from, options.to}, options.zone));
   const std::unique_ptr<Reader> reader =
       TRY(Reader::connect(options.common.cluster, options.dataset));
-  const Result<Digest> digest = reader->digest(from, {.wait = 0s});
-  if (digest || digest.error().code != ErrorCode::expired) return {};
-  return fail(ErrorCode::expired, "no hold was added, because its start is gone: {}",
-              digest.error().message);
-}
-
-Result<> add(const Options& options) {
-  const Instant now = wall_now();
-  EventHold hold{.from = TRY(instant_in(options.from, options, now)),
-                 .to = TRY(instant_in(options.to, options, now)),
-                 .why = options.why};
+  const std::vector<Instant> span = TRY(moments.resolve(*reader, {}));
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
-  hold.id = TRY(admin->add_hold({options.dataset, hold.from, hold.to, hold.why}));
-  if (Result<> kept = check_kept(options, hold.from); !kept) {
-    if (kept.error().code == ErrorCode::expired)
-      TRY(admin->change(DropHold{options.dataset, hold.id}));
-    return kept;
+  const std::uint32_t id = TRY(admin->add_hold({options.dataset, span[0], span[1], options.why}));
+  // Only now that every group knows of the hold can a read show that the event is safe.
+  const Result<Picture> start = reader->at(span[0], {.wait = 0s});
+  if (!start && start.error().code == ErrorCode::expired) {
+    TRY(admin->change(DropHold{options.dataset, id}));
+    return fail(ErrorCode::expired, "no hold was added, because its start is gone: {}",
+                start.error().message);
   }
+  const EventHold hold{id, span[0], span[1], options.why};
   options.common.print(json_of(hold), table_of({hold}));
   return {};
 }

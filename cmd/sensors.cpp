@@ -1,3 +1,4 @@
+#include "client/read_arguments.h"
 #include "client/sensor_listing.h"
 #include "operator.h"
 
@@ -21,17 +22,6 @@ struct Options {
 
   bool changes_some() const { return rename || retire || restore || move_to; }
 };
-
-Result<std::vector<Tag>> parse_tags(const std::vector<std::string>& texts) {
-  std::vector<Tag> tags;
-  for (const std::string& text : texts) {
-    const std::size_t equals = text.find('=');
-    if (equals == std::string::npos)
-      return fail(ErrorCode::usage, "--tag {}: give KEY=VALUE", text);
-    tags.push_back({text.substr(0, equals), text.substr(equals + 1)});
-  }
-  return tags;
-}
 
 Result<Channel> parse_channel(const std::string& text) {
   using enum ChannelType;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "client/sensor_listing.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -13,6 +14,7 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration forecast_max = 24h * 365 * 10;
 constexpr Duration warn_of_full_disk = 24h * 7;
 constexpr Duration rejections_shown_for = 60s;
+constexpr std::size_t worst_clocks_shown = 8;
 
 GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
   const GroupStatus& status = survey.status.at(group.id);
@@ -174,6 +176,21 @@ void take_reports(const Survey& survey, const Dataset& dataset, Diagnosis& diagn
                            [](const Rejections& each) { return each.report.latest; });
 }
 
+void take_clocks(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
+  const SensorListing listing(dataset, survey.reports);
+  std::vector<ClockReport> tracked;
+  for (const auto& [id, clock] : listing.clocks()) {
+    if (clock.tracked && dataset.find(id) != nullptr) tracked.push_back(clock);
+  }
+  diagnosis.clocks_tracked = tracked.size();
+  std::ranges::stable_sort(tracked, std::greater(),
+                           [](const ClockReport& clock) { return std::chrono::abs(clock.offset); });
+  tracked.resize(std::min(tracked.size(), worst_clocks_shown));
+  for (const ClockReport& clock : tracked) {
+    diagnosis.worst_clocks.push_back({dataset.find(clock.sensor)->name, clock});
+  }
+}
+
 void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
   std::map<GroupId, std::size_t> sensors;
   for (const Sensor& sensor : dataset.sensors) sensors[sensor.group] += sensor.retired ? 0 : 1;
@@ -193,6 +210,7 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
     diagnosis.held_by = group.holdup;
   }
   take_reports(survey, dataset, diagnosis);
+  take_clocks(survey, dataset, diagnosis);
 }
 
 }  // namespace
@@ -203,6 +221,7 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
                       .directory = diagnose_group(survey, *survey.catalog->find(directory_group)),
                       .nodes = diagnose_nodes(survey, dataset)};
   const Result<const Dataset*> found = survey.catalog->dataset(dataset);
+  for (const auto& [name, each] : survey.catalog->datasets) diagnosis.datasets.push_back(name);
   if (found) {
     diagnose_dataset(survey, **found, diagnosis);
   } else if (survey.has_writer) {

@@ -35,6 +35,11 @@ struct Rejections {
   RejectionReport report;
 };
 
+struct TrackedClock {
+  std::string sensor;
+  ClockReport report;
+};
+
 struct Diagnosis {
   std::string dataset;
   Instant taken_at;
@@ -46,6 +51,9 @@ struct Diagnosis {
   GroupDiagnosis directory;
   std::vector<NodeDiagnosis> nodes;
   std::vector<Rejections> rejections;  // The latest first.
+  std::vector<std::string> datasets;   // All of the cluster's.
+  std::size_t clocks_tracked = 0;
+  std::vector<TrackedClock> worst_clocks;  // A few of those, the furthest off first.
   std::vector<std::string> warnings;
 };
 

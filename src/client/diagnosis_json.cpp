@@ -79,6 +79,13 @@ Json rejections_json(const Rejections& rejections) {
           {"error", rejections.report.message}};
 }
 
+Json clock_json(const TrackedClock& clock) {
+  return {{"sensor", clock.sensor},
+          {"offset_ns", clock.report.offset.count()},
+          {"drift_ppm", clock.report.drift_ppm},
+          {"uncertainty_ns", clock.report.uncertainty.count()}};
+}
+
 template <class T>
 Json list_json(const std::vector<T>& items, Json (*item_json)(const T&)) {
   Json list = Json::array();
@@ -99,6 +106,10 @@ Json to_json(const Diagnosis& diagnosis) {
           {"lateness_ms", count_json<std::milli>(diagnosis.lateness)},
           {"directory", group_json(diagnosis.directory)},
           {"rejections", list_json(diagnosis.rejections, rejections_json)},
+          {"clocks",
+           {{"tracked", diagnosis.clocks_tracked},
+            {"worst", list_json(diagnosis.worst_clocks, clock_json)}}},
+          {"datasets", diagnosis.datasets},
           {"warnings", diagnosis.warnings}};
 }
 

@@ -1,0 +1,34 @@
+// The arguments of a read, as a person types them on a command line or in a URL. A mistake in one
+// is a `usage` error.
+#pragma once
+
+#include "freezeframe/reader.h"
+
+namespace freezeframe {
+
+// Each is KEY=VALUE.
+Result<std::vector<Tag>> parse_tags(const std::vector<std::string>& texts);
+
+struct ReadArguments {
+  std::vector<std::string> globs;
+  std::vector<std::string> tags;
+  std::string wait = "1s";
+  std::optional<unsigned> replica;
+
+  Result<ReadOptions> parse() const;
+};
+
+// Instants, of which any may be "stable". All are taken against one reading of the clock.
+class Moments {
+ public:
+  // An empty `zone` is the local one.
+  static Result<Moments> parse(const std::vector<std::string>& texts, const std::string& zone);
+
+  // Asks for the frontier only if it is needed.
+  Result<std::vector<Instant>> resolve(Reader& reader, const ReadOptions& options) const;
+
+ private:
+  std::vector<std::optional<Instant>> instants_;  // Empty for "stable".
+};
+
+}  // namespace freezeframe
