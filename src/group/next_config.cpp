@@ -94,7 +94,8 @@ Nodes first_members(const Config& config, const Reports& reports) {
   std::ranges::sort(candidates);
   Nodes members;
   for (const auto& [lacking, node] : candidates) {
-    if (lacking == 0 || !config.is_majority(members)) members.push_back(node);
+    const bool has_a_vote = config.joint || contains(config.roster, node);
+    if (lacking == 0 || (has_a_vote && !config.is_majority(members))) members.push_back(node);
   }
   std::ranges::sort(members);
   return members;
@@ -123,14 +124,14 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& reports,
   if (!is_quorum(*base, voters, trust_disks)) return {};
 
   Config config = *base;
-  config.term = wedge.term;
-  config.names = wedge.names;
   trim(config, reports);
   forget_old_streams(config, reports);
   circumstances.silent_for = [&](StreamId stream) {
     return agreed_silence(reports, proposer, stream);
   };
   requests.apply(config, circumstances);
+  config.term = wedge.term;
+  config.names = wedge.names;
   if (!is_quorum(config, voters, trust_disks)) return {};  // Of a roster that this term adds.
   config.first_members = first_members(config, reports);
   CHECK(config.is_majority(config.first_members), "first members must be a majority");

@@ -99,7 +99,7 @@ Circumstances Proposer::circumstances(Now now) const {
         const Row* row = state_.rows.latest_row(node);
         return row != nullptr && row->epoch.term == state_.committed->term;
       })) {
-    known.ready_roster = state_.committed->next_roster;
+    known.accepted_by_next_roster = state_.committed->term;
   }
   return known;
 }
@@ -110,19 +110,23 @@ Duration Proposer::timeout() const {
 }
 
 // The first member goes at once, and the others only if it does not. A learner is likely to be
-// slow, and would keep the group wedged for long, so it goes last.
+// slow, and would keep the group wedged for long, so it goes last. After a term has failed they
+// take turns, because its proposer may be one that can never succeed.
 Duration Proposer::stagger(Now now) {
   const Epoch* epoch = state_.rows.latest_epoch();
+  const Term& promised = state_.vote.promised;
+  const bool failed = promised > state_.committed_term();
   const auto place = [&](const Voter& voter) {
     const bool member = epoch != nullptr && contains(epoch->view.members, voter.node);
-    return std::pair(!(member && voter.verified), voter.node);
+    const bool has_had_its_turn = failed && voter.node <= promised.proposer;
+    return std::tuple(!failed && !(member && voter.verified), has_had_its_turn, voter.node);
   };
   const Voters present = roll_.present(now);
   const auto mine = place(present.front());
   std::int64_t rank = 0;
   for (const Voter& voter : present) {
     if (place(voter) >= mine || !may_propose(*state_.latest(), voter.node)) continue;
-    rank += place(voter).first == mine.first ? 1 : 6;
+    rank += std::get<0>(place(voter)) == std::get<0>(mine) ? 1 : 6;
   }
   const Duration step = timeout() / 3;
   const bool contested = promises_since_commit_ > 1;

@@ -25,7 +25,7 @@ bool is_quorum_of(const Nodes& roster, const Voters& voters, bool trust_disks) {
 
 bool is_quorum(const Config& config, const Voters& voters, bool trust_disks) {
   return is_quorum_of(config.roster, voters, trust_disks) &&
-         (config.next_roster.empty() || is_quorum_of(config.next_roster, voters, trust_disks));
+         (!config.joint || is_quorum_of(config.next_roster, voters, trust_disks));
 }
 
 bool may_propose(const Config& config, NodeId node) {

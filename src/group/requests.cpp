@@ -64,18 +64,21 @@ bool begin_replacement(Config& config, Amend::Replace replace, const Circumstanc
       contains(config.roster, replace.joining) || circumstances.proposer == replace.leaving) {
     return false;
   }
-  Config joint{.roster = config.roster, .next_roster = config.roster};
-  std::ranges::replace(joint.next_roster, replace.leaving, replace.joining);
-  if (!is_quorum(joint, circumstances.present, false)) return false;
-  config.next_roster = joint.next_roster;
+  config.next_roster = config.roster;
+  std::ranges::replace(config.next_roster, replace.leaving, replace.joining);
   return true;
 }
 
-// R1. Waiting for the whole new roster means that no replica which stays can be left on the old
-// config, from where it could revive the old roster together with the wiped one that left.
-bool end_replacement(Config& config, const Circumstances& circumstances) {
-  if (config.next_roster.empty() || config.next_roster != circumstances.ready_roster) return false;
-  config.roster = std::exchange(config.next_roster, {});
+// R1. The newcomer has no vote until it has caught up: its empty disk would be the one bad disk
+// that the new roster can bear. And the old roster goes only once the whole new one has accepted
+// the joint config. A replica that stayed behind could revive it with the wiped one that left.
+bool advance_replacement(Config& config, const Circumstances& circumstances) {
+  if (config.next_roster.empty() || config.term != circumstances.accepted_by_next_roster ||
+      !is_quorum({.roster = config.next_roster}, circumstances.present, false)) {
+    return false;
+  }
+  if (config.joint) config.roster = std::exchange(config.next_roster, {});
+  config.joint = !config.joint;
   return true;
 }
 
@@ -83,6 +86,7 @@ bool amend_roster(Config& config, const Amend& amend, const Circumstances& circu
   if (amend.cancel_joining && contains(config.next_roster, *amend.cancel_joining) &&
       !contains(config.roster, *amend.cancel_joining)) {
     config.next_roster.clear();
+    config.joint = false;
     return true;
   }
   return amend.replace && begin_replacement(config, *amend.replace, circumstances);
@@ -148,7 +152,7 @@ bool Requests::apply(Config& config, const Circumstances& circumstances) const {
   for (const auto& [nonce, open] : opens_)
     changed |= apply_open(config, open.request, circumstances);
   // One step of a replacement at a time: each must be built on a majority of the last.
-  bool roster_changed = end_replacement(config, circumstances);
+  bool roster_changed = advance_replacement(config, circumstances);
   for (const auto& amend : amends_) {
     changed |= amend_dataset(config, amend.request);
     roster_changed = roster_changed || amend_roster(config, amend.request, circumstances);

@@ -15,8 +15,8 @@ struct Circumstances {
   NodeId proposer{};
   Voters present;  // The replicas that are up.
   std::function<Duration(StreamId)> silent_for;
-  // The roster that a committed config is moving to, once all of it has accepted that config.
-  Nodes ready_roster;
+  // The term of a committed config, once all of its `next_roster` have accepted it.
+  std::optional<Term> accepted_by_next_roster;
 };
 
 // A request is kept only while its sender repeats it, so nothing here needs to be durable.
@@ -28,7 +28,7 @@ class Requests {
   void expire(Now now);
 
   // Makes the changes that are due, and says whether there were any. The config's cuts and bound
-  // are already those of the new term.
+  // are already those of the new term, but its `term` is still the old one.
   bool apply(Config& config, const Circumstances& circumstances) const;
 
   // For how long the stream may be silent before it is closed or taken over.

@@ -32,8 +32,7 @@ Nodes Config::replicas() const {
 }
 
 bool Config::is_majority(const Nodes& nodes) const {
-  return covers_majority(nodes, roster) &&
-         (next_roster.empty() || covers_majority(nodes, next_roster));
+  return covers_majority(nodes, roster) && (!joint || covers_majority(nodes, next_roster));
 }
 
 const Stream* Config::find(StreamId id) const {

@@ -102,6 +102,7 @@ struct Config {
   // Closed streams that lie wholly before this instant may have been dropped from `streams`.
   Instant forgotten = beginning_of_time;
   Settings settings;
+  bool joint = false;  // `next_roster` has caught up, and a majority of it is needed too.
 
   Nodes replicas() const;  // Of both rosters.
   bool is_majority(const Nodes& nodes) const;

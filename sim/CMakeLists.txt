@@ -1,0 +1,18 @@
+# The simulator links the deterministic core and nothing of the runtime.
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+add_executable(sim EXCLUDE_FROM_ALL ${sources})
+target_include_directories(sim PRIVATE .)
+target_link_libraries(sim PRIVATE core)
+target_precompile_headers(sim PRIVATE <fmt/format.h> <functional> <map> <set> <variant>)
+
+if(FREEZEFRAME_TESTS)
+  add_dependencies(unit-tests sim)
+  add_test(NAME sim-seeds COMMAND sim --seeds 1000)
+  add_test(NAME sim-beyond-the-model COMMAND sim --beyond --seeds 300)
+  file(GLOB stories CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/stories/*.story)
+  foreach(story IN LISTS stories)
+    get_filename_component(name ${story} NAME_WE)
+    add_test(NAME sim-story-${name} COMMAND sim --story ${story} --seeds 20)
+  endforeach()
+  add_subdirectory(${PROJECT_SOURCE_DIR}/tests/fuzz ${PROJECT_BINARY_DIR}/tests/fuzz)
+endif()

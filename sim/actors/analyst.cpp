@@ -1,0 +1,97 @@
+#include "actors/analyst.h"
+
+#include "base/check.h"
+
+namespace freezeframe::sim {
+namespace {
+
+constexpr std::size_t reading_max = 4;
+
+}  // namespace
+
+Analyst::Analyst(Cluster& cluster, Process& process, Duration period, std::uint64_t& answers)
+    : cluster_(cluster),
+      process_(process),
+      period_(period),
+      answers_(answers),
+      reader_(process, cluster.world().random().next(),
+              [this](reads::Placement& placement) { learn_rosters(placement); }) {
+  reader_.gatherer().update([this](reads::Placement& placement) { learn_rosters(placement); });
+}
+
+void Analyst::learn_rosters(reads::Placement& placement) {
+  for (const auto& [group, ledger] : cluster_.ledgers()) {
+    placement.add_group(group, ledger.latest().roster);
+  }
+}
+
+void Analyst::on_message(Peer from, Message&& message, Now now) {
+  reader_.on_message(from, std::move(message), now);
+}
+
+Uptime Analyst::on_turn(Now now) {
+  if (now.steady >= next_at_) {
+    next_at_ = now.steady + cluster_.world().random().between(0ms, 2 * period_);
+    if (reading_ < reading_max) read(now);
+  }
+  return std::min(next_at_, reader_.on_turn(now));
+}
+
+void Analyst::read(Now now) {
+  Random& random = cluster_.world().random();
+  Inspector& inspector = cluster_.inspector();
+  const Instant live = cluster_.world().now() + random.between(-3ms, 3ms);
+  const Instant at = random.one_in(4) ? inspector.draw_instant(live) : live;
+  reads::ReadTerms terms{now.steady + random.pick<Duration>({0ms, 10ms, 10ms, 200ms})};
+  if (random.one_in(8)) terms.replica = random.below(3);
+  ++reading_;
+  if (random.one_in(5)) {
+    read_range({at - random.any_scale(1ms, 100ms), at, inspector.draw_filter(), {}, 16}, terms);
+  } else {
+    read_picture({at, inspector.draw_filter()}, terms);
+  }
+}
+
+void Analyst::read_picture(const PictureQuery& query, const reads::ReadTerms& terms) {
+  reader_.pictures().read(query, terms, [=, this](const auto& picture) {
+    if (!picture) return judge_refusal(query.at, query.at, terms, picture.error());
+    accept(query.at);
+    require_same(**picture, cluster_.truth().picture({}, query.at, query.sensors),
+                 fmt::format("{}'s picture at {}", process_.name(), show(query.at)));
+  });
+}
+
+void Analyst::read_range(const RangeQuery& query, const reads::ReadTerms& terms) {
+  const auto scan = reads::Scan::start(reader_.gatherer(), query, [terms] { return terms; });
+  scan->collect([=, this](const Result<Records>& range) {
+    if (!range) return judge_refusal(query.from, query.to, terms, range.error());
+    accept(query.to);
+    require_same(*range, cluster_.truth().range({}, query.from, query.to, query.sensors),
+                 fmt::format("{}'s range up to {}", process_.name(), show(query.to)));
+  });
+}
+
+// No sensor is placed, so every read asks every group.
+void Analyst::accept(Instant at) {
+  --reading_;
+  ++answers_;
+  for (auto& [group, ledger] : cluster_.ledgers()) ledger.on_answered(at);
+}
+
+void Analyst::judge_refusal(Instant from, Instant at, const reads::ReadTerms& terms,
+                            const Error& error) {
+  if (dying_) return;
+  --reading_;
+  if (cluster_.world().traces_messages()) {
+    cluster_.world().note("{} is refused {}: {}", process_.name(), show(at), error.message);
+  }
+  if (error.code == ErrorCode::unstable) {
+    RARE_PATH("sim: a read is refused as unstable");
+    REQUIRE(process_.now().steady >= terms.deadline, "P6: a read was refused before its bound");
+  }
+  const auto lets_go = [&](const auto& entry) { return entry.second.may_have_expired(from, at); };
+  REQUIRE(error.code != ErrorCode::expired || std::ranges::any_of(cluster_.ledgers(), lets_go),
+          "P3: {} is refused as expired, within retention", show(at));
+}
+
+}  // namespace freezeframe::sim

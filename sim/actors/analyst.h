@@ -1,0 +1,38 @@
+// The product's own reader, asking for instants around the live edge and in the past. Every answer
+// that it accepts is judged at once, and binds the groups from then on.
+#pragma once
+
+#include "cluster.h"
+#include "reader/reader_core.h"
+
+namespace freezeframe::sim {
+
+class Analyst final : public Machine {
+ public:
+  // Reads about once a `period`, and counts its answers in `answers`.
+  Analyst(Cluster& cluster, Process& process, Duration period, std::uint64_t& answers);
+  ~Analyst() override { dying_ = true; }
+
+  void on_message(Peer from, Message&& message, Now now) override;
+  void on_disconnect(Peer peer, Now now) override { reader_.on_disconnect(peer, now); }
+  Uptime on_turn(Now now) override;
+
+ private:
+  void learn_rosters(reads::Placement& placement);
+  void read(Now now);
+  void read_picture(const PictureQuery& query, const reads::ReadTerms& terms);
+  void read_range(const RangeQuery& query, const reads::ReadTerms& terms);
+  void accept(Instant at);
+  void judge_refusal(Instant from, Instant at, const reads::ReadTerms& terms, const Error& error);
+
+  Cluster& cluster_;
+  Process& process_;
+  Duration period_;
+  std::uint64_t& answers_;
+  std::size_t reading_ = 0;
+  Uptime next_at_ = long_ago;
+  bool dying_ = false;
+  reads::ReaderCore reader_;  // Last, since it fails its reads as it is destroyed.
+};
+
+}  // namespace freezeframe::sim

@@ -1,0 +1,82 @@
+#include "actors/batch_writer.h"
+
+#include "wire/message.h"
+
+namespace freezeframe::sim {
+namespace {
+
+constexpr std::size_t unacked_max = 24;
+constexpr Duration standby_silence = 30ms;
+
+}  // namespace
+
+BatchWriter::BatchWriter(World& world, Process& process, Ledger& ledger, Habits habits)
+    : world_(world), process_(process), ledger_(ledger), habits_(std::move(habits)) {
+  open();
+}
+
+void BatchWriter::open() {
+  stream_.emplace(
+      process_, StreamWriter::Options{habits_.group, ledger_.latest().roster, habits_.slot,
+                                      Nonce{world_.random().next()}, process_.name(), habits_.grace,
+                                      habits_.sensors, habits_.standby});
+  finishing_ = false;
+}
+
+void BatchWriter::on_message(Peer from, Message&& message, Now now) {
+  if (const auto* body = std::get_if<GroupMessage>(&message.body)) {
+    stream_->on_message(node_of(from), *body, now);
+  }
+}
+
+Uptime BatchWriter::on_turn(Now now) {
+  while (const std::optional<Batch> batch = stream_->take_acked()) {
+    ledger_.on_acked(batch->stream, batch->number);
+    ++acked_;
+  }
+  if (!habits_.period) return stream_->on_turn(now);
+
+  Random& random = world_.random();
+  if (now.steady >= next_at_) {
+    next_at_ = now.steady + random.between(*habits_.period / 2, *habits_.period * 3 / 2);
+    if (stream_->state() >= StreamWriter::State::closed && !ledger_.latest().finished()) {
+      if (stream_->taken_over()) habits_.standby = standby_silence;
+      open();
+    } else if (stream_->state() == StreamWriter::State::open && !finishing_ &&
+               stream_->unacked().size() < unacked_max) {
+      send(now.wall - random.between(0ms, 2ms), random.below(4), now);
+      finishing_ = random.one_in(habits_.finish_odds);
+      if (finishing_) stream_->finish();
+      if (finishing_) next_at_ += random.any_scale(1ms, 200ms);
+    }
+  }
+  return std::min(next_at_, stream_->on_turn(now));
+}
+
+void BatchWriter::send(Instant seal, std::size_t records, Now now) {
+  Random& random = world_.random();
+  const Instant floor = stream_->sent().seal;
+  seal = std::max(seal, floor);
+  const Instant from = std::max(floor, seal - 50ms);
+  const auto session = static_cast<std::uint32_t>(raw(stream_->stream()));
+
+  BatchContent content;
+  for (std::size_t i = 0; i < records; ++i) {
+    const SensorId sensor = random.pick(habits_.sensors);
+    const Layout layout{raw(sensor) % 2 == 0 ? field_of(ChannelType::int64)
+                                             : field_of(ChannelType::blob, habits_.blob_size)};
+    Bytes values(size_of(layout));
+    for (std::uint8_t& byte : values) byte = static_cast<std::uint8_t>(random.next());
+    const Duration offset = random.one_in(8) ? 1ns : random.between(1ns, seal - from + 2ms);
+    const Instant stamp = from + offset;
+    content.saved.push_back({{sensor, session, ++seq_},
+                             {stamp},
+                             SensorTime(stamp.time_since_epoch()),
+                             0,
+                             &layout,
+                             values});
+  }
+  stream_->send(seal, content, now);
+}
+
+}  // namespace freezeframe::sim

@@ -1,0 +1,50 @@
+// The least that a writer can be: it makes up records and sends them through a StreamWriter. What
+// was not acked when its stream closed is dropped. It tests the group without a gateway.
+#pragma once
+
+#include "check/ledger.h"
+#include "stream/stream_writer.h"
+#include "world/process.h"
+
+namespace freezeframe::sim {
+
+class BatchWriter final : public Machine {
+ public:
+  struct Habits {
+    GroupId group{};
+    Slot slot{};
+    std::vector<SensorId> sensors;
+    Duration grace = 500ms;
+    std::optional<Duration> period;   // Between batches. If empty, it sends only when told to.
+    std::optional<Duration> standby;  // Takes the slot over after this much silence, not at once.
+    std::uint64_t finish_odds = 0;    // For each batch, that it is the last of its stream.
+    std::size_t blob_size = 8;
+  };
+
+  BatchWriter(World& world, Process& process, Ledger& ledger, Habits habits);
+
+  void on_message(Peer from, Message&& message, Now now) override;
+  void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
+  Uptime on_turn(Now now) override;
+
+  // Seals up to `seal`, with records both beneath and past it.
+  void send(Instant seal, std::size_t records, Now now);
+
+  StreamWriter& stream() { return *stream_; }
+  std::uint64_t acked() const { return acked_; }
+
+ private:
+  void open();
+
+  World& world_;
+  Process& process_;
+  Ledger& ledger_;
+  Habits habits_;
+  std::optional<StreamWriter> stream_;
+  std::uint64_t seq_ = 0;
+  std::uint64_t acked_ = 0;
+  bool finishing_ = false;
+  Uptime next_at_ = long_ago;
+};
+
+}  // namespace freezeframe::sim

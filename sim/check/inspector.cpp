@@ -1,0 +1,122 @@
+#include "check/inspector.h"
+
+#include "base/check.h"
+#include "world/describe.h"
+
+namespace freezeframe::sim {
+namespace {
+
+constexpr std::uint32_t sensor_ids_max = 24;
+
+std::string name(const Inspector::Subject& subject, std::string_view what, Instant at) {
+  return fmt::format("{}'s {} of group {} at {}", show(subject.node), what, raw(subject.group),
+                     show(at));
+}
+
+}  // namespace
+
+Instant Inspector::draw_instant(Instant limit) {
+  Random& random = world_.random();
+  const Instant recent = std::min(limit, world_.now());
+  if (random.one_in(3) || limit < start_of_run - 24h) return limit;
+  const Instant at = recent - random.any_scale(100us, 2s);
+  if (random.one_in(2)) return at;
+  const Records near = truth_.range({}, at, std::min(limit, at + 5ms), {});
+  return near.empty() ? at : near.stamp[0] - Duration(random.below(2));
+}
+
+Selection Inspector::draw_filter() {
+  if (!world_.random().one_in(4)) return std::nullopt;
+  std::vector<SensorId> sensors{SensorId{0}};
+  for (std::uint32_t id = 1; id < sensor_ids_max; ++id) {
+    if (world_.random().one_in(3)) sensors.push_back(SensorId{id});
+  }
+  return sensors;
+}
+
+void Inspector::spot_check(const Subject& subject) {
+  if (subject.frontier == beginning_of_time) return;
+  const Instant at = draw_instant(subject.frontier);
+  const Action nothing = [] {};
+  switch (world_.random().below(4)) {
+    case 0:
+      return check_digest(subject, at, nothing);
+    case 1: {
+      const Instant from = std::min(at, world_.now()) - world_.random().any_scale(1ms, 300ms);
+      const auto page = world_.random().pick<std::uint32_t>({3, 20, 1000});
+      return check_range(subject, {from, at, draw_filter(), {}, page}, {}, nothing);
+    }
+    default:
+      return check_picture(subject, {at, draw_filter()}, nothing);
+  }
+}
+
+void Inspector::audit(const Subject& subject, const Action& passed) {
+  // Well clear of the horizon, which goes on moving.
+  const std::optional<Duration> retention = subject.ledger->latest().settings.retention;
+  const Instant from = std::max(subject.history->horizon(),
+                                retention ? subject.frontier - *retention / 2 : beginning_of_time);
+  check_range(subject, {std::min(from, subject.frontier), subject.frontier}, {}, [=, this] {
+    check_picture(subject, {subject.frontier},
+                  [=, this] { check_digest(subject, subject.frontier, passed); });
+  });
+}
+
+void Inspector::ask(const Subject& subject, const Query& query, Instant earliest,
+                    std::function<void(const QueryAnswer&)> judge) {
+  subject.history->query(query, [=, this, judge = std::move(judge)](Result<QueryAnswer> answer) {
+    if (answer) {
+      judge(*answer);
+      return;
+    }
+    world_.note("{}: {}", name(subject, "refusal", earliest), answer.error().message);
+    if (answer.error().code != ErrorCode::expired) return;
+    RARE_PATH("sim: an instant has expired");
+    REQUIRE(subject.ledger->may_have_expired(earliest, instant_needed(query)),
+            "P3: {} is within retention", name(subject, "refusal", earliest));
+  });
+}
+
+void Inspector::check_picture(const Subject& subject, const PictureQuery& query,
+                              const Action& passed) {
+  ask(subject, query, query.at, [=, this](const QueryAnswer& answer) {
+    require_same(decoded(std::get<PictureAnswer>(answer.body).records),
+                 truth_.picture(subject.group, query.at, query.sensors),
+                 name(subject, "picture", query.at));
+    passed();
+  });
+}
+
+void Inspector::check_range(const Subject& subject, const RangeQuery& query, const Records& so_far,
+                            const Action& passed) {
+  ask(subject, query, query.from, [=, this](const QueryAnswer& answer) {
+    const auto& page = std::get<RangeAnswer>(answer.body);
+    const Records added = decoded(page.records);
+    Records all = so_far;
+    all.append(added, 0, added.size());
+    if (page.next) {
+      REQUIRE(page.next > query.after, "{} does not advance", name(subject, "range", query.to));
+      RangeQuery rest = query;
+      rest.after = page.next;
+      check_range(subject, rest, all, passed);
+      return;
+    }
+    require_same(all, truth_.range(subject.group, query.from, query.to, query.sensors),
+                 name(subject, "range", query.to));
+    passed();
+  });
+}
+
+void Inspector::check_digest(const Subject& subject, Instant at, const Action& passed) {
+  ask(subject, DigestQuery{at}, at, [=, this](const QueryAnswer& answer) {
+    const auto& sum = std::get<DigestSum>(answer.body);
+    const std::size_t count = truth_.range(subject.group, beginning_of_time, at, {}).size();
+    REQUIRE(sum.records == count, "P3/P4: {} counts {} records for {}", name(subject, "digest", at),
+            sum.records, count);
+    REQUIRE(digests_.try_emplace({subject.group, count}, sum).first->second == sum,
+            "P3: {} differs from an earlier one", name(subject, "digest", at));
+    passed();
+  });
+}
+
+}  // namespace freezeframe::sim

@@ -1,0 +1,46 @@
+// Asks replicas' stores directly for instants that they call stable, and judges the answers.
+#pragma once
+
+#include "check/ledger.h"
+#include "snapshot/history.h"
+#include "world/world.h"
+
+namespace freezeframe::sim {
+
+class Inspector {
+ public:
+  // One replica, at a time when it would answer a reader.
+  struct Subject {
+    NodeId node{};
+    GroupId group{};
+    History* history = nullptr;
+    const Ledger* ledger = nullptr;
+    Instant frontier;
+  };
+
+  Inspector(World& world, const Truth& truth) : world_(world), truth_(truth) {}
+
+  // One question, of any kind. A refusal is allowed.
+  void spot_check(const Subject& subject);
+
+  // Everything that the replica should still have. Calls `passed` if it gave all of it.
+  void audit(const Subject& subject, const Action& passed);
+
+  // An instant at or before `limit`, often right at it or beside a record's stamp.
+  Instant draw_instant(Instant limit);
+  Selection draw_filter();
+
+ private:
+  void ask(const Subject& subject, const Query& query, Instant earliest,
+           std::function<void(const QueryAnswer&)> judge);
+  void check_picture(const Subject& subject, const PictureQuery& query, const Action& passed);
+  void check_range(const Subject& subject, const RangeQuery& query, const Records& so_far,
+                   const Action& passed);
+  void check_digest(const Subject& subject, Instant at, const Action& passed);
+
+  World& world_;
+  const Truth& truth_;
+  std::map<std::pair<GroupId, std::uint64_t>, DigestSum> digests_;  // By number of records.
+};
+
+}  // namespace freezeframe::sim

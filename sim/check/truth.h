@@ -1,0 +1,45 @@
+// The delivered records of a dataset, and so the right answer to any question about it. It is
+// plain on purpose, and shares no logic with the store.
+#pragma once
+
+#include <map>
+
+#include "wire/query.h"
+
+namespace freezeframe::sim {
+
+class Truth {
+ public:
+  struct Entry {
+    GroupId group{};
+    std::uint32_t row = 0;
+    Verdict verdict = Verdict::saved;
+  };
+
+  // Fails if a key is saved twice.
+  void add(GroupId group, const BatchContent& delivered);
+
+  // A key's verdict, or null if it has none yet.
+  const Entry* find(const Key& key) const;
+  Record record(const Entry& entry) const { return records_[entry.row]; }
+  const std::map<Key, Entry>& verdicts() const { return verdicts_; }
+
+  // Each covers one group, or all of them.
+  Records picture(std::optional<GroupId> group, Instant at, const Selection& sensors) const;
+  Records range(std::optional<GroupId> group, Instant from, Instant to,
+                const Selection& sensors) const;
+
+ private:
+  Records records_;
+  std::map<Key, Entry> verdicts_;
+  std::map<RangePosition, Entry> saved_;
+};
+
+std::string show(const Key& key);
+Records decoded(const SharedBytes& bytes);
+Records latest_of_each_sensor(const Records& all);
+
+// Fails, naming `what` and the first difference, unless the tables have the same encoding.
+void require_same(const Records& got, const Records& expected, const std::string& what);
+
+}  // namespace freezeframe::sim

@@ -1,0 +1,166 @@
+#include "cluster.h"
+
+#include "node/hosted_group.h"
+#include "node/node.h"
+#include "world/describe.h"
+
+namespace freezeframe::sim {
+namespace {
+
+Node* node_in(Process& process) { return static_cast<Node*>(process.machine()); }
+
+}  // namespace
+
+Cluster::Cluster(World& world, const Plan& plan)
+    : world_(world),
+      fabric_(world),
+      inspector_(world, truth_),
+      spot_check_odds_(plan.spot_check_odds) {
+  fabric_.add_tap([this](Process& from, const Message& message) {
+    ledger(message.group).on_sent(from.node(), message);
+  });
+  for (std::uint32_t id = 0; id < plan.nodes; ++id) add_node(NodeId{id}, plan.shape);
+  operator_ =
+      &processes_.emplace_back(world_, fabric_, "operator", std::nullopt,
+                               [](Process& self) { return std::make_unique<Administrator>(self); });
+  operator_->start();
+
+  for (std::uint32_t group = 0; group < plan.groups; ++group) {
+    Nodes roster;
+    for (std::uint32_t i = 0; i < 3; ++i) roster.push_back(NodeId{(group + i) % plan.nodes});
+    create(GroupId{group}, first_config(roster, plan.settings));
+  }
+  const auto created = [this] {
+    return std::ranges::all_of(nodes_, [this](Process* each) { return caught_up(*each->node()); });
+  };
+  REQUIRE(world_.run_until(created, 2s), "the groups never started\n{}", survey());
+}
+
+void Cluster::add_node(NodeId id, const HistoryShape& shape) {
+  const auto program = [this, id, shape](Process& self) -> std::unique_ptr<Machine> {
+    auto opened =
+        Node::open(id, self, self.drive(), self, world_.random().next(), self.now(), shape);
+    return opened ? std::move(*opened) : nullptr;
+  };
+  Process& process = processes_.emplace_back(world_, fabric_, show(id), id, program);
+  process.after_turn = [this, id] { check_turn_of(id); };
+  process.on_start = [this, id] {
+    for (const auto& [group, ledger] : ledgers_) {
+      if (const auto found = hosted(id, group)) ledger.on_restart_of(id, *found->history);
+    }
+  };
+  nodes_.push_back(&process);
+  process.start();
+}
+
+Process& Cluster::add_client(const std::string& name, Process::Program program) {
+  clients_.push_back(
+      &processes_.emplace_back(world_, fabric_, name, std::nullopt, std::move(program)));
+  return *clients_.back();
+}
+
+std::vector<Process*> Cluster::processes() const {
+  std::vector<Process*> all = nodes_;
+  all.insert(all.end(), clients_.begin(), clients_.end());
+  return all;
+}
+
+void Cluster::check_turn_of(NodeId node) {
+  if (this->node(node).drive().damaged()) excuse_disk(node);
+  for (auto& [group, ledger] : ledgers_) {
+    const std::optional<Hosted> found = hosted(node, group);
+    if (!found) continue;
+    ledger.on_turn_of(node, *found->replica);
+    if (!world_.random().one_in(spot_check_odds_)) continue;
+    this->node(node).post([this, node, group = group] {
+      if (const auto subject = answering(node, group)) inspector_.spot_check(*subject);
+    });
+  }
+}
+
+std::optional<Cluster::Hosted> Cluster::hosted(NodeId node, GroupId group) {
+  Node* machine = node_in(this->node(node));
+  HostedGroup* found = machine != nullptr ? machine->find(group) : nullptr;
+  if (found == nullptr || found->replica() == nullptr) return std::nullopt;
+  return Hosted{found->replica(), found->history()};
+}
+
+std::optional<ReplicaStatus> Cluster::status(NodeId node, GroupId group) {
+  Process& process = this->node(node);
+  if (!process.up()) return std::nullopt;
+  auto all = node_in(process)->status(process.now());
+  if (!all.contains(group)) return std::nullopt;
+  return std::move(all.at(group));
+}
+
+std::optional<Inspector::Subject> Cluster::answering(NodeId node, GroupId group) {
+  const std::optional<Hosted> found = hosted(node, group);
+  if (!found || !found->replica->verified()) return std::nullopt;
+  return Inspector::Subject{node, group, found->history, &ledger(group),
+                            found->replica->frontier()};
+}
+
+bool Cluster::caught_up(NodeId node) {
+  return std::ranges::all_of(ledgers_, [&](const auto& entry) {
+    return !contains(entry.second.latest().replicas(), node) || answering(node, entry.first);
+  });
+}
+
+std::function<bool()> Cluster::audit(NodeId node, GroupId group) {
+  return [this, node, group, stable = ledger(group).stable(), passed = std::make_shared<bool>(),
+          ask_at = world_.now()]() mutable {
+    const auto subject = answering(node, group);
+    if (!subject || subject->frontier < stable) return false;
+    if (status(node, group)->role == ReplicaStatus::Role::failed) return false;
+    if (stable == beginning_of_time) return true;
+    if (!*passed && world_.now() >= ask_at) {
+      ask_at = world_.now() + 50ms;
+      inspector_.audit(*subject, [passed] { *passed = true; });
+      this->node(node).post([] {});
+    }
+    return *passed;
+  };
+}
+
+void Cluster::excuse_disk(NodeId node) {
+  for (auto& [group, ledger] : ledgers_) ledger.on_disk_harmed(node);
+}
+
+void Cluster::ask(Administrator::Request request) {
+  administrator().ask(std::move(request));
+  operator_->post([] {});
+}
+
+void Cluster::create(GroupId group, const Config& first) {
+  const Ledger& ledger = ledgers_.try_emplace(group, group, first, truth_).first->second;
+  ask({{group, Create{first}},
+       [&ledger] { return ledger.latest().term == Term() ? ledger.latest().roster : Nodes(); }});
+}
+
+void Cluster::amend(GroupId group, const Amend& amend, std::function<bool(const Config&)> done) {
+  ask({{group, amend}, [&ledger = ledger(group), done = std::move(done)] {
+         return done(ledger.latest()) ? Nodes() : ledger.latest().replicas();
+       }});
+}
+
+void Cluster::replace(GroupId group, NodeId leaving, NodeId joining) {
+  world_.note("{} is to replace {} in group {}", show(joining), show(leaving), raw(group));
+  amend(group, {.replace = Amend::Replace{leaving, joining}}, [=](const Config& config) {
+    return contains(config.roster, joining) || !contains(config.roster, leaving);
+  });
+}
+
+std::string Cluster::survey() {
+  std::string text;
+  for (const auto& [group, ledger] : ledgers_) {
+    text += fmt::format("  at {}, group {} is stable to {} in {}\n", show(world_.now()), raw(group),
+                        show(ledger.stable()), show(ledger.latest()));
+    for (const NodeId node : ledger.latest().replicas()) {
+      const std::optional<ReplicaStatus> found = status(node, group);
+      text += fmt::format("    {}: {}\n", show(node), found ? show(*found) : "nothing");
+    }
+  }
+  return text;
+}
+
+}  // namespace freezeframe::sim

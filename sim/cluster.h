@@ -1,0 +1,82 @@
+// Real nodes in a simulated world, wired to the checks. Seeded runs and stories both drive one.
+#pragma once
+
+#include "actors/administrator.h"
+#include "check/inspector.h"
+#include "world/fabric.h"
+
+namespace freezeframe::sim {
+
+class Cluster {
+ public:
+  struct Plan {
+    std::uint32_t nodes = 3;
+    std::uint32_t groups = 1;  // Group g starts on nodes g to g + 2.
+    Settings settings;
+    HistoryShape shape;
+    std::uint64_t spot_check_odds = 16;  // For each turn of a replica.
+  };
+
+  // Starts the nodes and creates the groups.
+  Cluster(World& world, const Plan& plan);
+
+  World& world() { return world_; }
+  Fabric& fabric() { return fabric_; }
+  const Truth& truth() const { return truth_; }
+  Inspector& inspector() { return inspector_; }
+  std::map<GroupId, Ledger>& ledgers() { return ledgers_; }
+  Ledger& ledger(GroupId group) { return ledgers_.at(group); }
+
+  std::vector<Process*>& nodes() { return nodes_; }
+  std::vector<Process*>& clients() { return clients_; }
+  std::vector<Process*> processes() const;  // Nodes and clients.
+  Process& node(NodeId id) { return *nodes_.at(raw(id)); }
+  Process& add_client(const std::string& name, Process::Program program);
+
+  // Of one replica. Nothing if its node is down or has no such replica.
+  std::optional<ReplicaStatus> status(NodeId node, GroupId group);
+  std::optional<Inspector::Subject> answering(NodeId node, GroupId group);
+
+  // Whether the node answers for every group that counts on it.
+  bool caught_up(NodeId node);
+
+  // A condition to wait for: the replica has given every record that is stable now.
+  std::function<bool()> audit(NodeId node, GroupId group);
+
+  // The disk no longer owes what it held.
+  void excuse_disk(NodeId node);
+
+  // Asks for a change until a committed config shows it.
+  void amend(GroupId group, const Amend& amend, std::function<bool(const Config&)> done);
+  void replace(GroupId group, NodeId leaving, NodeId joining);
+  bool amending() { return !administrator().idle(); }
+
+  // Each replica's status, for the report of a failure.
+  std::string survey();
+
+ private:
+  struct Hosted {
+    const Standing* replica = nullptr;
+    History* history = nullptr;
+  };
+
+  void add_node(NodeId id, const HistoryShape& shape);
+  void create(GroupId group, const Config& first);
+  void ask(Administrator::Request request);
+  Administrator& administrator() { return static_cast<Administrator&>(*operator_->machine()); }
+  std::optional<Hosted> hosted(NodeId node, GroupId group);
+  void check_turn_of(NodeId node);
+
+  World& world_;
+  Fabric fabric_;
+  Truth truth_;
+  Inspector inspector_;
+  std::map<GroupId, Ledger> ledgers_;
+  std::uint64_t spot_check_odds_;
+  std::deque<Process> processes_;
+  std::vector<Process*> nodes_;
+  std::vector<Process*> clients_;
+  Process* operator_ = nullptr;
+};
+
+}  // namespace freezeframe::sim

@@ -1,0 +1,270 @@
+#include "faults.h"
+
+#include "world/describe.h"
+
+namespace freezeframe::sim {
+namespace {
+
+// The steps of a change of epoch last microseconds, so chance alone would seldom hit them.
+constexpr std::array delicate_kinds{"Wedge",   "Report", "Install", "Committed", "Fetch",
+                                    "Fetched", "Hello",  "Open",    "FileChunk"};
+constexpr std::array busy_kinds{"Append", "Append", "RowUpdate", "RowUpdate", "ReadReply"};
+
+}  // namespace
+
+Faults::Faults(Cluster& cluster, Reach reach)
+    : cluster_(cluster),
+      world_(cluster.world()),
+      random_(world_.random()),
+      reach_(reach),
+      mean_gap_(random_.any_scale(4ms, 120ms)),
+      duration_max_(random_.any_scale(8ms, 600ms)) {
+  const std::array all{&Faults::pause,
+                       &Faults::kill,
+                       &Faults::lose_power,
+                       &Faults::lose_all_power,
+                       &Faults::crash_while_writing,
+                       &Faults::jump_clock,
+                       &Faults::cut_one_way,
+                       &Faults::isolate,
+                       &Faults::block_one_kind,
+                       &Faults::reset_connections,
+                       &Faults::slow_disk,
+                       &Faults::fill_disk,
+                       &Faults::fail_disk,
+                       &Faults::wipe_disk,
+                       &Faults::restore_old_disk,
+                       &Faults::damage_disk,
+                       &Faults::replace_replica,
+                       &Faults::change_settings};
+  strikes_ = {&Faults::block_one_kind};
+  for (const Strike strike : all) {
+    strikes_.insert(strikes_.end(), random_.pick({0, 0, 0, 1, 1, 3}), strike);
+  }
+  if (reach == Reach::beyond_model) {
+    // No replica can know that its disk is an old copy, so nobody could refuse.
+    std::erase(strikes_, &Faults::restore_old_disk);
+    strikes_.insert(strikes_.end(), 3, &Faults::wipe_disk);
+  }
+}
+
+void Faults::begin() {
+  active_ = true;
+  cluster_.fabric().weather = {.delay_max = random_.any_scale(50us, 2ms),
+                               .in_order = random_.one_in(2),
+                               .loss_odds = random_.pick<std::uint64_t>({0, 0, 200, 30, 8}),
+                               .repeat_odds = random_.pick<std::uint64_t>({0, 0, 100, 10}),
+                               .stray_odds = random_.pick<std::uint64_t>({0, 0, 200, 20})};
+  const Duration skew = random_.pick<Duration>({0ms, 1ms, skew_max});
+  for (Process* process : cluster_.processes()) {
+    process->clock_error = random_.between(-skew, skew);
+    process->on_halt = [this, process] {
+      if (random_.one_in(2)) process->drive().lose_power();
+      restart_later(*process);
+    };
+  }
+  wild_clock_ = &draw_victim();
+  cluster_.fabric().add_tap(
+      [this](Process& sender, const Message& message) { watch_for_moment(sender, message); });
+  schedule_next();
+}
+
+void Faults::heal() {
+  world_.note("every fault ends");
+  active_ = false;
+  cluster_.fabric().weather = {};
+  cluster_.fabric().lift_all();
+  for (Process* process : cluster_.processes()) {
+    process->clock_error = {};
+    process->job_time_max = Process::usual_job_time_max;
+    process->drive().cancel_halt();
+    process->drive().fail_one_in(0);
+    process->drive().set_full(false);
+    process->resume();
+    process->start();
+  }
+}
+
+void Faults::schedule_next() {
+  world_.after(random_.one_in(4) ? random_.between(0ms, 2ms) : random_.between(0ms, 2 * mean_gap_),
+               [this] {
+                 if (!active_) return;
+                 if (random_.one_in(3)) awaited_kind_ = random_.pick(delicate_kinds);
+                 strike(draw_victim());
+                 schedule_next();
+               });
+}
+
+void Faults::watch_for_moment(Process& sender, const Message& message) {
+  if (awaited_kind_.empty() || awaited_kind_ != kind_of(message)) return;
+  awaited_kind_.clear();
+  world_.after(random_.any_scale(1us, 1ms), [this, &sender] {
+    if (active_) strike(random_.one_in(2) ? sender : draw_victim());
+  });
+}
+
+void Faults::strike(Process& victim) { (this->*random_.pick(strikes_))(victim); }
+
+Process& Faults::draw_victim() {
+  const bool client = !cluster_.clients().empty() && random_.one_in(4);
+  return *random_.pick(client ? cluster_.clients() : cluster_.nodes());
+}
+
+Duration Faults::draw_duration() { return random_.any_scale(500us, duration_max_); }
+
+void Faults::undo_later(Action undo) { world_.after(draw_duration(), std::move(undo)); }
+
+void Faults::restart_later(Process& process) {
+  undo_later([this, &process] {
+    if (!active_) return;
+    process.start();
+    if (!process.up()) restart_later(process);
+  });
+}
+
+// ---- Processes ----
+
+void Faults::pause(Process& victim) {
+  world_.note("{} pauses", victim.name());
+  victim.pause();
+  undo_later([this, &victim] {
+    world_.note("{} resumes", victim.name());
+    victim.resume();
+  });
+}
+
+void Faults::kill(Process& victim) {
+  victim.kill();
+  restart_later(victim);
+}
+
+void Faults::lose_power(Process& victim) {
+  world_.note("{} loses power", victim.name());
+  kill(victim);
+  victim.drive().lose_power();
+}
+
+void Faults::lose_all_power(Process& /*victim*/) {
+  for (Process* node : cluster_.nodes()) lose_power(*node);
+}
+
+void Faults::crash_while_writing(Process& victim) {
+  if (random_.one_in(4)) kill(victim);  // So that the crash falls in its recovery.
+  victim.drive().halt_after(1 + random_.below(random_.pick({3, 12, 60})));
+}
+
+void Faults::jump_clock(Process& victim) {
+  const Duration error = &victim == wild_clock_ ? random_.any_scale(50ms, 100h) : skew_max;
+  victim.clock_error = random_.between(-error, error);
+  world_.note("{}'s clock jumps to {}", victim.name(), show(victim.now().wall));
+}
+
+// ---- The network ----
+
+void Faults::block_a_while(const Fabric::Block& block) {
+  undo_later([this, id = cluster_.fabric().block(block)] { cluster_.fabric().lift(id); });
+}
+
+void Faults::cut_one_way(Process& victim) {
+  block_a_while({&victim, &draw_victim(), "", random_.one_in(2)});
+}
+
+void Faults::isolate(Process& victim) {
+  const bool holds = random_.one_in(2);
+  if (!random_.one_in(4)) block_a_while({&victim, nullptr, "", holds});
+  if (!random_.one_in(4)) block_a_while({nullptr, &victim, "", holds});
+}
+
+void Faults::block_one_kind(Process& victim) {
+  Fabric::Block block{
+      .kind = random_.one_in(2) ? random_.pick(delicate_kinds) : random_.pick(busy_kinds),
+      .holds = random_.one_in(2)};
+  if (random_.one_in(3)) block.from = &draw_victim();
+  if (!random_.one_in(4)) block.to = &victim;
+  block_a_while(block);
+}
+
+void Faults::reset_connections(Process& victim) {
+  world_.note("{}'s connections are reset", victim.name());
+  cluster_.fabric().disconnect(victim);
+}
+
+// ---- Disks ----
+
+void Faults::slow_disk(Process& victim) {
+  world_.note("{}'s disk is slow", victim.name());
+  victim.job_time_max = random_.any_scale(1ms, 50ms);
+  undo_later([&victim] { victim.job_time_max = Process::usual_job_time_max; });
+}
+
+void Faults::fill_disk(Process& victim) {
+  world_.note("{}'s disk is full", victim.name());
+  victim.drive().set_full(true);
+  undo_later([&victim] { victim.drive().set_full(false); });
+}
+
+void Faults::fail_disk(Process& victim) {
+  world_.note("{}'s disk gives errors", victim.name());
+  victim.drive().fail_one_in(random_.pick({1, 4, 20}));
+  undo_later([&victim] { victim.drive().fail_one_in(0); });
+}
+
+bool Faults::may_harm_disk(Process& process) {
+  if (!process.node()) return false;
+  const bool other_is_bad =
+      bad_disk_ != nullptr && bad_disk_ != &process &&
+      (bad_disk_->drive().damaged() || !cluster_.caught_up(*bad_disk_->node()));
+  if (other_is_bad && reach_ == Reach::within_model) return false;
+  bad_disk_ = &process;
+  cluster_.excuse_disk(*process.node());
+  return true;
+}
+
+void Faults::wipe_disk(Process& victim) {
+  if (!may_harm_disk(victim)) return;
+  kill(victim);
+  world_.note("{}'s disk is wiped", victim.name());
+  victim.drive().restore({});
+}
+
+void Faults::restore_old_disk(Process& victim) {
+  if (!victim.node()) return;
+  std::vector<Drive::Image>& backups = backups_[*victim.node()];
+  if (backups.empty() || random_.one_in(3)) {
+    for (Process* node : cluster_.nodes()) {
+      if (!node->drive().damaged()) backups_[*node->node()].push_back(node->drive().image());
+    }
+  } else if (may_harm_disk(victim)) {
+    kill(victim);
+    world_.note("{}'s disk goes back to an old copy", victim.name());
+    victim.drive().restore(random_.pick(backups));
+  }
+}
+
+void Faults::damage_disk(Process& victim) {
+  if (!may_harm_disk(victim)) return;
+  world_.note("{}'s disk is damaged", victim.name());
+  victim.drive().flip_a_bit();
+  if (random_.one_in(2)) kill(victim);
+}
+
+// ---- The operator ----
+
+void Faults::replace_replica(Process& victim) {
+  const auto& [group, ledger] = random_.pick(cluster_.ledgers());
+  const Config& config = ledger.latest();
+  if (!victim.node() || contains(config.replicas(), *victim.node()) || cluster_.amending()) return;
+  cluster_.replace(group, random_.pick(config.roster), *victim.node());
+}
+
+void Faults::change_settings(Process& /*victim*/) {
+  const auto& [group, ledger] = random_.pick(cluster_.ledgers());
+  Settings settings = ledger.latest().settings;
+  ++settings.version;
+  if (settings.retention) settings.retention = random_.any_scale(40ms, 1s);
+  cluster_.amend(group, {.settings = settings}, [version = settings.version](const Config& config) {
+    return config.settings.version >= version;
+  });
+}
+
+}  // namespace freezeframe::sim

@@ -1,0 +1,78 @@
+// Strikes a cluster with faults drawn from the seed. Each run uses only some kinds, at a pace of
+// its own: when every kind is always on, they mask one another and runs all look alike.
+#pragma once
+
+#include "cluster.h"
+
+namespace freezeframe::sim {
+
+class Faults {
+ public:
+  // Within the promises' model, one node at a time has a bad disk until it has caught up. Beyond
+  // it, any number of disks are wiped or damaged.
+  enum class Reach { within_model, beyond_model };
+
+  Faults(Cluster& cluster, Reach reach);
+
+  void begin();
+
+  // Ends every fault, and starts every process.
+  void heal();
+
+  // Clock errors stay within this, except on one process in each run.
+  static constexpr Duration skew_max = 20ms;
+
+ private:
+  using Strike = void (Faults::*)(Process&);
+
+  void schedule_next();
+  void strike(Process& victim);
+  void watch_for_moment(Process& sender, const Message& message);
+  Process& draw_victim();
+  Duration draw_duration();
+  void undo_later(Action undo);
+  void restart_later(Process& process);
+  void block_a_while(const Fabric::Block& block);
+  bool may_harm_disk(Process& process);
+
+  // Of processes.
+  void pause(Process& victim);
+  void kill(Process& victim);
+  void lose_power(Process& victim);
+  void lose_all_power(Process& victim);
+  void crash_while_writing(Process& victim);
+  void jump_clock(Process& victim);
+
+  // Of the network.
+  void cut_one_way(Process& victim);
+  void isolate(Process& victim);
+  void block_one_kind(Process& victim);
+  void reset_connections(Process& victim);
+
+  // Of disks.
+  void slow_disk(Process& victim);
+  void fill_disk(Process& victim);
+  void fail_disk(Process& victim);
+  void wipe_disk(Process& victim);
+  void restore_old_disk(Process& victim);
+  void damage_disk(Process& victim);
+
+  // By the operator.
+  void replace_replica(Process& victim);
+  void change_settings(Process& victim);
+
+  Cluster& cluster_;
+  World& world_;
+  Random& random_;
+  Reach reach_;
+  std::vector<Strike> strikes_;
+  Duration mean_gap_;
+  Duration duration_max_;
+  bool active_ = false;
+  std::string awaited_kind_;  // The next fault strikes whoever next sends one of these.
+  Process* wild_clock_ = nullptr;
+  Process* bad_disk_ = nullptr;
+  std::map<NodeId, std::vector<Drive::Image>> backups_;
+};
+
+}  // namespace freezeframe::sim

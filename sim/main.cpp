@@ -1,0 +1,57 @@
+// The deterministic simulation. docs/testing.md explains it.
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "campaign.h"
+#include "run.h"
+#include "story.h"
+
+namespace freezeframe::sim {
+namespace {
+
+int run_command_line(int argc, char** argv) {
+  CLI::App app{
+      "Runs the real protocol code in a simulated world of faults, and checks every promise."};
+  Campaign campaign{.jobs = std::max(1U, std::thread::hardware_concurrency())};
+  std::optional<std::uint64_t> seed;
+  std::string story;
+  bool beyond = false;
+  int verbosity = 0;
+  app.add_option("--seed", seed, "Replay one seed");
+  app.add_flag("-v", verbosity, "Print the faults; twice, every message too");
+  app.add_option("--seeds", campaign.count, "How many seeds to run")->check(CLI::PositiveNumber);
+  app.add_option("--first", campaign.first, "The first of them");
+  app.add_option("--jobs", campaign.jobs, "How many at a time")->check(CLI::PositiveNumber);
+  app.add_option("--failures", campaign.failures_max, "Stop after this many failures");
+  app.add_flag("--paths", campaign.lists_rare_paths, "List how often each rare path was reached");
+  app.add_flag("--beyond", beyond, "Harm more disks than the promises allow, and demand refusals");
+  app.add_option("--story", story, "Play this story, with only its timing drawn from the seed")
+      ->check(CLI::ExistingFile);
+  CLI11_PARSE(app, argc, argv);
+
+  const auto play = [&](World& world) {
+    if (!story.empty()) return play_story(world, story);
+    run(world, beyond ? Faults::Reach::beyond_model : Faults::Reach::within_model);
+  };
+  if (seed) {
+    World world(*seed, static_cast<World::Verbosity>(std::min(verbosity, 2)));
+    play(world);
+    fmt::print("seed {} passed: {} events in {} ms, fingerprint {:016x}\n", *seed, world.events(),
+               show(world.now()), world.fingerprint());
+    return 0;
+  }
+  campaign.replay = fmt::format("sim{}{} --seed", beyond ? " --beyond" : "",
+                                story.empty() ? "" : " --story " + story);
+  campaign.run = [&](std::uint64_t each) {
+    World world(each, World::Verbosity::quiet);
+    play(world);
+    return world.fingerprint();
+  };
+  return conduct(campaign) ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace freezeframe::sim
+
+// NOLINTNEXTLINE(bugprone-exception-escape): an exception here should end the program.
+int main(int argc, char** argv) { return freezeframe::sim::run_command_line(argc, argv); }

@@ -1,0 +1,79 @@
+// A disk in memory that knows what has been synced, and can lose, tear or damage the rest.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "world/world.h"
+
+namespace freezeframe::sim {
+
+class Drive final : public Disk {
+ public:
+  // A file's bytes. Those from `written.size()` up to `size` are zeros, and take no memory.
+  struct Content {
+    Bytes written;
+    std::uint64_t size = 0;
+
+    void write(std::uint64_t offset, ByteSpan bytes);
+    void resize(std::uint64_t new_size);
+  };
+  using Image = std::map<std::string, Content>;
+
+  explicit Drive(World& world) : world_(world) {}
+
+  Result<std::shared_ptr<File>> open(const std::string& path) override;
+  Result<std::shared_ptr<File>> create(const std::string& path) override;
+  Result<> rename(const std::string& from, const std::string& to) override;
+  Result<> remove(const std::string& path) override;
+  Result<> sync_folder(const std::string& folder) override;
+  Result<std::vector<std::string>> list(const std::string& folder) override;
+  Result<std::uint64_t> free_bytes() override;
+
+  // Each unsynced sector is kept or lost by itself. Each folder keeps a prefix of its changes.
+  void lose_power();
+
+  // What a backup taken now would hold, and a disk with only that on it.
+  Image image() const;
+  void restore(const Image& image);
+
+  // Flips one stored bit, if there is any. It counts as damage until it is overwritten or removed.
+  void flip_a_bit();
+  bool damaged() const;
+
+  // The process dies just before its `count`-th change from now: none reaches the disk any more.
+  void halt_after(std::uint64_t count) { changes_left_ = count; }
+  bool halted() const { return changes_left_ == 0; }
+  void cancel_halt() { changes_left_.reset(); }
+
+  void fail_one_in(std::uint64_t odds) { failure_odds_ = odds; }
+  void set_full(bool full) { full_ = full; }
+
+ private:
+  struct Inode;
+  class Handle;
+  using Names = std::map<std::string, std::shared_ptr<Inode>>;
+
+  // A create, a rename or a remove. Either path may be empty.
+  struct NameChange {
+    std::string removed;
+    std::string added;
+    std::shared_ptr<Inode> inode;
+
+    void apply(Names& names) const;
+  };
+
+  Result<> begin_change(bool needs_space);
+  void change_name(NameChange change);
+
+  World& world_;
+  Names visible_;
+  Names durable_;
+  std::map<std::string, std::vector<NameChange>> unsynced_;  // By folder.
+  std::optional<std::uint64_t> changes_left_;
+  std::uint64_t failure_odds_ = 0;
+  bool full_ = false;
+  bool ever_flipped_ = false;
+};
+
+}  // namespace freezeframe::sim

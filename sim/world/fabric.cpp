@@ -1,0 +1,122 @@
+#include "world/fabric.h"
+
+#include "world/describe.h"
+
+namespace freezeframe::sim {
+
+void Fabric::attach(Process& process) {
+  if (process.node()) nodes_[*process.node()] = &process;
+}
+
+Peer Fabric::dial(Process& client, Process& node) {
+  for (const auto& [peer, connection] : connections_) {
+    if (connection.client == &client && connection.node == &node) return peer;
+  }
+  const Peer peer = client_peer(++dials_);
+  connections_[peer] = {&client, &node};
+  return peer;
+}
+
+void Fabric::send(Process& from, Peer to, const Message& message) {
+  Bytes bytes;
+  bytes.reserve(512);
+  encode_message(message, bytes);
+  REQUIRE(bytes.size() <= message_size_max, "{} sent {} bytes at once", from.name(), bytes.size());
+  world_.absorb(bytes);
+  for (const Tap& tap : taps_) tap(from, message);
+
+  Packet packet{.from = &from, .bytes = SharedBytes(std::move(bytes))};
+  if (is_node(to) && nodes_.contains(node_of(to))) packet.to = nodes_.at(node_of(to));
+  if (connections_.contains(to)) packet.to = connections_.at(to).client;
+  if (packet.to == nullptr) return;
+  packet.sender = from.node() ? peer_of(*from.node()) : dial(from, *packet.to);
+  packet.receiver_start = packet.to->starts();
+
+  ActiveBlock* blocked = block_on(packet, message);
+  const bool lost = blocked == nullptr && world_.random().one_in(weather.loss_odds);
+  if (world_.traces_messages()) {
+    world_.note("    {} > {} {}{}", from.name(), packet.to->name(), describe(message),
+                blocked != nullptr || lost ? "  [stopped]" : "");
+  }
+  if (blocked != nullptr && blocked->block.holds) blocked->held.push_back(packet);
+  if (blocked != nullptr || lost) return;
+  launch(packet);
+  if (world_.random().one_in(weather.repeat_odds)) launch(packet);
+}
+
+Fabric::ActiveBlock* Fabric::block_on(const Packet& packet, const Message& message) {
+  if (packet.from == packet.to) return nullptr;
+  for (auto& [id, active] : blocks_) {
+    const Block& block = active.block;
+    if ((block.from == nullptr || block.from == packet.from) &&
+        (block.to == nullptr || block.to == packet.to) &&
+        (block.kind.empty() || block.kind == kind_of(message))) {
+      return &active;
+    }
+  }
+  return nullptr;
+}
+
+void Fabric::launch(const Packet& packet) {
+  Random& random = world_.random();
+  Instant arrival = world_.now() + random.between(10us, weather.delay_max);
+  if (weather.in_order) {
+    Instant& last = last_arrival_[{packet.from, packet.to}];
+    arrival = last = std::max(arrival, last);
+  }
+  if (random.one_in(weather.stray_odds)) arrival += random.any_scale(1ms, 500ms);
+  world_.after(arrival - world_.now(), [this, packet] { deliver(packet); });
+}
+
+// A node may get what was sent to its earlier self, since a sender redials. A client never does.
+void Fabric::deliver(const Packet& packet) {
+  Process& to = *packet.to;
+  if (!to.node() && to.starts() != packet.receiver_start) return;
+  to.post([&to, packet] {
+    Result<Message> message = decode_message(packet.bytes.span());
+    REQUIRE(message, "{} sent a message that does not decode", packet.from->name());
+    to.machine()->on_message(packet.sender, std::move(*message), to.now());
+  });
+}
+
+void Fabric::disconnect(Process& process) {
+  std::erase_if(connections_, [&](const auto& entry) {
+    const auto& [peer, connection] = entry;
+    if (connection.client != &process && connection.node != &process) return false;
+    tell_of_disconnect(*connection.node, peer);
+    tell_of_disconnect(*connection.client, peer_of(*connection.node->node()));
+    return true;
+  });
+  if (!process.node()) return;
+  for (const auto& [id, node] : nodes_) {
+    if (node != &process) tell_of_disconnect(*node, peer_of(*process.node()));
+  }
+}
+
+void Fabric::tell_of_disconnect(Process& process, Peer peer) {
+  if (world_.random().one_in(4)) return;  // It is only a hint.
+  world_.after(world_.random().between(10us, weather.delay_max), [&process, peer] {
+    process.post([&process, peer] { process.machine()->on_disconnect(peer, process.now()); });
+  });
+}
+
+Fabric::BlockId Fabric::block(Block block) {
+  const auto name = [](const Process* process) { return process ? process->name() : "*"; };
+  world_.note("block {}: {} {} > {} {}", blocks_made_ + 1, block.holds ? "hold" : "drop",
+              name(block.from), name(block.to), block.kind);
+  blocks_[++blocks_made_] = {std::move(block)};
+  return blocks_made_;
+}
+
+void Fabric::lift(BlockId id) {
+  const auto lifted = blocks_.extract(id);
+  if (lifted.empty()) return;
+  world_.note("block {} is lifted", id);
+  for (const Packet& packet : lifted.mapped().held) launch(packet);
+}
+
+void Fabric::lift_all() {
+  while (!blocks_.empty()) lift(blocks_.begin()->first);
+}
+
+}  // namespace freezeframe::sim

@@ -1,0 +1,82 @@
+// The network between processes. Messages cross it as bytes, so the codec is tested too.
+#pragma once
+
+#include "wire/message.h"
+#include "world/process.h"
+
+namespace freezeframe::sim {
+
+class Fabric {
+ public:
+  // What happens to every message. Odds of zero mean never.
+  struct Weather {
+    Duration delay_max = 200us;
+    bool in_order = true;
+    std::uint64_t loss_odds = 0;
+    std::uint64_t repeat_odds = 0;
+    std::uint64_t stray_odds = 0;  // Of arriving up to half a second late.
+  };
+
+  // Drops the messages that match, or holds them until it is lifted. An empty field matches all.
+  struct Block {
+    const Process* from = nullptr;
+    const Process* to = nullptr;
+    std::string kind;  // See `kind_of`.
+    bool holds = false;
+  };
+  using BlockId = std::uint64_t;
+
+  // Sees each message as it is sent, whatever becomes of it.
+  using Tap = std::function<void(Process& from, const Message&)>;
+
+  explicit Fabric(World& world) : world_(world) {}
+
+  void attach(Process& process);
+  void send(Process& from, Peer to, const Message& message);
+  void add_tap(Tap tap) { taps_.push_back(std::move(tap)); }
+
+  // Breaks the process's connections. Each client dials again, and is then a new peer.
+  void disconnect(Process& process);
+
+  BlockId block(Block block);
+  void lift(BlockId id);
+  void lift_all();
+
+  Weather weather;
+
+ private:
+  struct Connection {
+    Process* client = nullptr;
+    Process* node = nullptr;
+  };
+
+  struct Packet {
+    Process* from = nullptr;
+    Process* to = nullptr;
+    Peer sender{};  // As the receiver knows it.
+    std::uint64_t receiver_start = 0;
+    SharedBytes bytes;
+  };
+
+  struct ActiveBlock {
+    Block block;
+    std::vector<Packet> held;
+  };
+
+  Peer dial(Process& client, Process& node);
+  ActiveBlock* block_on(const Packet& packet, const Message& message);
+  void launch(const Packet& packet);
+  void deliver(const Packet& packet);
+  void tell_of_disconnect(Process& process, Peer peer);
+
+  World& world_;
+  std::map<NodeId, Process*> nodes_;
+  std::map<Peer, Connection> connections_;
+  std::uint64_t dials_ = 0;
+  std::map<BlockId, ActiveBlock> blocks_;
+  BlockId blocks_made_ = 0;
+  std::map<std::pair<Process*, Process*>, Instant> last_arrival_;  // Looked up, never walked.
+  std::vector<Tap> taps_;
+};
+
+}  // namespace freezeframe::sim
