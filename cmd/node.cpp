@@ -1,0 +1,33 @@
+#include "command.h"
+#include "runtime/run_node.h"
+
+namespace freezeframe {
+namespace {
+
+struct NodeOptions {
+  std::string cluster;
+  std::uint32_t id = 0;
+  std::string folder;
+};
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<NodeOptions>();
+  add_cluster_option(app, options->cluster);
+  app.add_option("--id", options->id, "This node's id in the cluster file")
+      ->type_name("N")
+      ->required();
+  app.add_option("--dir", options->folder, "Its data directory, which is made if need be")
+      ->type_name("DIR")
+      ->required();
+  return [options]() -> Result<> {
+    if (options->folder.empty()) return fail(ErrorCode::usage, "--dir is empty");
+    return run_node(TRY(read_cluster_file(options->cluster)), NodeId{options->id}, options->folder);
+  };
+}
+
+const Command command(Section::start, "node", "Run one storage node in the foreground",
+                      "freezeframe node --cluster cluster.toml --id 7 --dir /var/lib/freezeframe/7",
+                      define);
+
+}  // namespace
+}  // namespace freezeframe
