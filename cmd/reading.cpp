@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/bytes.h"
 #include "runtime/clock.h"
@@ -73,10 +74,22 @@ Result<> Reading::parse_options() {
   if (options_.wait < Duration{}) return fail(ErrorCode::usage, "--wait cannot be negative");
   for (const std::string& tag : tags_) {
     const std::size_t equals = tag.find('=');
-    if (equals == std::string::npos) return fail(ErrorCode::usage, "--tag {} is not KEY=VALUE", tag);
+    if (equals == std::string::npos)
+      return fail(ErrorCode::usage, "--tag {} is not KEY=VALUE", tag);
     options_.filter.tags.push_back({tag.substr(0, equals), tag.substr(equals + 1)});
   }
   return {};
+}
+
+// The directory may be restarting too, so the caller's wait also covers that.
+Result<std::unique_ptr<Reader>> Reading::connect() const {
+  for (const Uptime began = steady_now();; std::this_thread::sleep_for(10ms)) {
+    auto reader = Reader::connect(cluster_, dataset_);
+    if (reader || reader.error().code != ErrorCode::unavailable ||
+        steady_now() - began >= options_.wait) {
+      return reader;
+    }
+  }
 }
 
 Result<std::vector<Instant>> Reading::open() {
@@ -91,7 +104,7 @@ Result<std::vector<Instant>> Reading::open() {
     if (text != "stable") parsed.back() = TRY(as_usage(parse_instant(text, zone, now)));
   }
 
-  reader_ = TRY(Reader::connect(cluster_, dataset_));
+  reader_ = TRY(connect());
   const bool frontier_needed = std::ranges::count(parsed, std::optional<Instant>()) > 0;
   const Instant stable = frontier_needed ? TRY(reader_->stable(options_)) : Instant();
   std::vector<Instant> instants;
@@ -107,7 +120,8 @@ Notation Reading::notation() const {
 Result<RecordPrinter> Reading::printer_for(const Records& picture) {
   auto dataset =
       picture.empty() ? reader_->dataset() : TRY(reader_->dataset_with(picture.sensor.back()));
-  return RecordPrinter(RecordPrinter::Kind::picture, notation(), std::move(dataset), picture.sensor);
+  return RecordPrinter(RecordPrinter::Kind::picture, notation(), std::move(dataset),
+                       picture.sensor);
 }
 
 RecordPrinter Reading::printer_for_selection(RecordPrinter::Kind kind) {

@@ -33,6 +33,7 @@ class Reading {
 
  private:
   Result<> parse_options();
+  Result<std::unique_ptr<Reader>> connect() const;
 
   std::string cluster_;
   std::string dataset_;

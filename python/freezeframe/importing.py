@@ -1,0 +1,147 @@
+"""Turns a pandas or Arrow table into each sensor's records, for the C++ importer."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from .channels import Channel, channel_of, dtype_of, pack
+from .errors import Invalid
+from .instants import array_to_nanos, to_nanos
+from .table import Array
+
+# A table that has these columns is one of our own answers, so they are not channels.
+_OWN_COLUMNS = {"sensor", "stamp", "time", "flags"}
+
+SensorRecords = tuple[str, list[Channel], Array, Array]  # Its name, channels, times and values.
+
+
+@dataclass(frozen=True)
+class _Column:
+    values: Array  # Anything at all where `null` is set.
+    null: Array
+    zoned: bool = False  # Of times: they are in UTC, rather than on a wall clock somewhere.
+
+
+def _from_arrow(column: Any) -> _Column:
+    import pyarrow
+
+    null = column.is_null().to_numpy()
+    if pyarrow.types.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
+    if pyarrow.types.is_integer(column.type) or pyarrow.types.is_boolean(column.type):
+        column = column.fill_null(pyarrow.scalar(0).cast(column.type))  # Or they become floats.
+    return _Column(column.to_numpy(), null, getattr(column.type, "tz", None) is not None)
+
+
+def _from_pandas(series: Any) -> _Column:
+    if getattr(series.dtype, "tz", None) is not None:
+        return _Column(series.dt.tz_convert(None).to_numpy(), series.isna().to_numpy(), True)
+    dtype = getattr(series.dtype, "numpy_dtype", None)  # Only nullable types have it.
+    if dtype is not None and dtype.kind in "biuf":
+        return _Column(series.to_numpy(dtype, na_value=dtype.type(0)), series.isna().to_numpy())
+    values = series.to_numpy()
+    null = np.zeros(len(values), bool) if values.dtype.kind == "f" else series.isna().to_numpy()
+    return _Column(values, null)
+
+
+def _columns_of(table: Any, time: str) -> dict[str, _Column]:
+    if isinstance(table, (str, os.PathLike)):
+        import pyarrow.parquet
+
+        table = pyarrow.parquet.read_table(table)
+    if hasattr(table, "column_names"):
+        pairs = [(name, _from_arrow(c)) for name, c in zip(table.column_names, table.columns)]
+    elif hasattr(table, "iloc"):
+        if time not in table.columns and time in table.index.names:
+            table = table.reset_index()
+        pairs = [(str(name), _from_pandas(series)) for name, series in table.items()]
+    else:
+        raise TypeError(f"expected a pandas or Arrow table, or a Parquet file, not {type(table)}")
+    names = [name for name, _ in pairs]
+    if len(set(names)) < len(names):
+        raise Invalid(f"two columns are named {max(names, key=names.count)!r}")
+    if time not in names:
+        raise Invalid(f"there is no column {time!r} for the time, only {names}")
+    return dict(pairs)
+
+
+def _whole(name: str, column: _Column) -> Array:
+    if column.null.any():
+        raise Invalid(f"row {column.null.argmax()}: column {name!r} is empty")
+    return column.values
+
+
+def _times_of(name: str, column: _Column, zone: str) -> Array:
+    values = _whole(name, column)
+    if values.dtype.kind == "O":
+        return np.fromiter((to_nanos(value, zone) for value in values), np.int64, len(values))
+    nanos = array_to_nanos(values)
+    if values.dtype.kind != "M" or column.zoned or zone == "UTC":
+        return nanos
+    # Zones change their offset only on the minute, so each minute is looked up once.
+    minutes, minute_of_row = np.unique(nanos.view("M8[ns]").astype("M8[m]"), return_inverse=True)
+    starts = np.array([to_nanos(str(minute), zone) for minute in minutes], np.int64)
+    shifts = starts - array_to_nanos(minutes)
+    return np.asarray(nanos + shifts[minute_of_row])
+
+
+def _rows_by_sensor(names: Array) -> Iterator[tuple[str, Array]]:
+    codes: dict[Any, int] = {}
+    code_of_row = np.array([codes.setdefault(name, len(codes)) for name in names.tolist()], int)
+    ends = np.cumsum(np.bincount(code_of_row))
+    return zip(map(str, codes), np.split(np.argsort(code_of_row, kind="stable"), ends[:-1]))
+
+
+def _channel_values(name: str, column: _Column, rows: Array | slice) -> Array:
+    """A record cannot hold null, so a gap becomes NaN, and its channel a float."""
+    values, null = column.values[rows], column.null[rows]
+    if values.dtype.kind == "O" and not null.any() and {type(v) for v in values} == {bytes}:
+        if len({len(value) for value in values}) == 1:
+            return values.astype(bytes)
+    if values.dtype.kind not in "biuf":
+        raise Invalid(f"column {name!r} does not hold numbers or booleans; drop it or convert it")
+    if not null.any():
+        return values
+    if values.dtype.kind != "f":
+        exact = np.dtype([(name, np.float64)])
+        values = pack({name: values}, exact, len(values)).view(np.float64)
+    return np.where(null, values.dtype.type("nan"), values)
+
+
+def _records_of(
+    sensor: str, channels: Mapping[str, _Column], times: Array, rows: Array | slice
+) -> SensorRecords:
+    values = {
+        name: _channel_values(name, column, rows)
+        for name, column in channels.items()
+        if not column.null[rows].all()
+    }
+    typed = [channel_of(name, column.dtype) for name, column in values.items()]
+    own_times = times[rows]
+    return sensor, typed, own_times, pack(values, dtype_of(typed), len(own_times))
+
+
+def split_by_sensor(
+    table: Any, time: str, sensor: str | None, fallback: str, zone: str
+) -> list[SensorRecords]:
+    columns = _columns_of(table, time)
+    times = _times_of(time, columns[time], zone)
+    if len(times) == 0:
+        raise Invalid("the table has no rows")
+    sensor = sensor or ("sensor" if "sensor" in columns else fallback)
+    channels = {name: column for name, column in columns.items() if name not in (time, sensor)}
+    if _OWN_COLUMNS <= columns.keys():
+        channels = {
+            name.removeprefix("values."): column
+            for name, column in channels.items()
+            if name not in _OWN_COLUMNS | {"state"}
+        }
+    if sensor not in columns or sensor == time:
+        return [_records_of(sensor, channels, times, slice(None))]
+    groups = _rows_by_sensor(_whole(sensor, columns[sensor]))
+    return [_records_of(name, channels, times, rows) for name, rows in groups]

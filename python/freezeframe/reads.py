@@ -1,0 +1,166 @@
+"""What a read gives: a picture, a range, a summary or the late log."""
+
+from __future__ import annotations
+
+import contextlib
+import sys
+from collections.abc import Callable, Mapping
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from . import _native
+from .catalog import Catalog, as_array
+from .table import Array, Column, Labels, Path, Table, replacing
+
+if TYPE_CHECKING:
+    import pandas
+    import pyarrow
+
+_SUMMARY_ROW = np.dtype(
+    [("sensor", "u4"), ("channel", "u4"), ("from", "M8[ns]"), ("to", "M8[ns]"), ("count", "i8"),
+     ("min", "f8"), ("mean", "f8"), ("max", "f8")]
+)
+
+
+class Source:
+    """One dataset's reader, and its catalogue as last seen."""
+
+    def __init__(self, cluster: str, dataset: str) -> None:
+        self.reader = _native.Reader(cluster, dataset)
+        self._catalog = Catalog(self.reader.dataset_with(None))
+
+    def catalog_with(self, sensors: Array) -> Catalog:
+        catalog = self._catalog
+        if len(sensors) == 0 or sensors.max() < len(catalog.names):
+            return catalog
+        return self._adopt(self.reader.dataset_with(int(sensors.max())))
+
+    def fresh_catalog(self) -> Catalog:
+        return self._adopt(self.reader.fetch_dataset())
+
+    def _adopt(self, dataset: _native.Dataset) -> Catalog:
+        catalog = self._catalog
+        if dataset is not catalog.dataset:
+            catalog = self._catalog = Catalog(dataset)
+        return catalog
+
+
+def _with_column(columns: Mapping[str, Column], name: str, extra: Column) -> dict[str, Column]:
+    items = list(columns.items())
+    items.insert(list(columns).index("flags"), (name, extra))
+    return dict(items)
+
+
+class Picture(Table):
+    """The latest record of each sensor that has one stamped at or before `at`.
+
+    Its columns are sensor, stamp, time, state and flags, and then the channels.
+    """
+
+    def __init__(self, source: Source, at: int, options: _native.ReadOptions) -> None:
+        records = source.reader.at(at, options)
+        sensors = as_array(records["sensor"], np.uint32)
+        catalog = source.catalog_with(sensors[-1:])
+        states = catalog.states(sensors, as_array(records["stamp"], np.int64), at)
+        super().__init__(_with_column(catalog.columns(records), "state", states))
+        self._at = at
+
+    @property
+    def at(self) -> np.datetime64:
+        return np.datetime64(self._at, "ns")
+
+    @property
+    def token(self) -> str:
+        """Names this read as the cause of a record."""
+        return _native.read_token(self._at)
+
+
+class Range:
+    """Every record in a span that is stable, by stamp. It is read each time it is converted.
+
+    Its columns are sensor, stamp, time and flags, and then the channels.
+    """
+
+    def __init__(
+        self, source: Source, span: tuple[int, int], options: _native.ReadOptions,
+        globs: list[str], tags: dict[str, str]
+    ) -> None:
+        # Two empty spans show now, not at the first conversion, whether it can be read.
+        for edge in reversed(span):
+            source.reader.range(edge, edge, options, 1, lambda _: None)
+        self._reader = source.reader
+        self._span = span
+        self._catalog = source.fresh_catalog()
+        selected = self._catalog.select(globs, tags)
+        self._schemas = self._catalog.schemas_among(selected)
+        self._options = options.with_sensors(selected) if globs or tags else options
+
+    def for_each_chunk(self, each: Callable[[Table], object], rows: int = 1 << 20) -> None:
+        """Streams it in bounded memory, about `rows` at a time. The last chunk may be empty."""
+
+        def convert(records: Mapping[str, _native.Buffer]) -> None:
+            each(Table(self._catalog.columns(records, self._schemas)))
+
+        self._reader.range(*self._span, self._options, rows, convert)
+
+    def load(self) -> Table:
+        """Reads all of it into memory."""
+        chunks: list[Table] = []
+        self.for_each_chunk(chunks.append, sys.maxsize)
+        return chunks[0]
+
+    def to_numpy(self) -> dict[str, Array]:
+        return self.load().to_numpy()
+
+    def to_pandas(self) -> pandas.DataFrame:
+        return self.load().to_pandas()
+
+    def to_arrow(self) -> pyarrow.Table:
+        import pyarrow
+
+        chunks: list[pyarrow.Table] = []
+        self.for_each_chunk(lambda chunk: chunks.append(chunk.to_arrow()))
+        return pyarrow.concat_tables(chunks)
+
+    def to_parquet(self, path: Path, **options: Any) -> None:
+        """Streams it to a file. `options` are those of pyarrow.parquet.ParquetWriter."""
+        from pyarrow.parquet import ParquetWriter
+
+        with replacing(path) as partial, contextlib.ExitStack() as stack:
+            writers: list[ParquetWriter] = []
+
+            def write(chunk: Table) -> None:
+                table = chunk.to_arrow()
+                if not writers:
+                    writer = ParquetWriter(partial, table.schema, **{"version": "2.6", **options})
+                    writers.append(stack.enter_context(writer))
+                writers[0].write_table(table)
+
+            self.for_each_chunk(write)
+
+
+def read_summary(
+    source: Source, span: tuple[int, int], points: int, options: _native.ReadOptions
+) -> Table:
+    rows = as_array(source.reader.summary(*span, points, options), _SUMMARY_ROW)
+    catalog = source.catalog_with(rows["sensor"][-1:])
+    names = [dtype.names or () for dtype in catalog.schemas]
+    first_of_schema = np.cumsum([0] + [len(channels) for channels in names])
+    channels = Labels(
+        first_of_schema[catalog.schema_of[rows["sensor"]]] + rows["channel"],
+        np.array([name for channels in names for name in channels], object),
+    )
+    return Table({
+        "sensor": Labels(rows["sensor"], catalog.names),
+        **{name: rows[name] for name in ("from", "to")},
+        "channel": channels,
+        **{name: rows[name] for name in ("count", "min", "mean", "max")},
+    })
+
+
+def read_rejected(source: Source, span: tuple[int, int], options: _native.ReadOptions) -> Table:
+    records, reasons = source.reader.rejected(*span, options)
+    catalog = source.catalog_with(as_array(records["sensor"], np.uint32))
+    column = Labels(np.arange(len(reasons)), np.array(reasons, object))
+    return Table(_with_column(catalog.columns(records), "reason", column))

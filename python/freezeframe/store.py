@@ -1,0 +1,171 @@
+"""A connection to a cluster."""
+
+from __future__ import annotations
+
+import os
+import threading
+from collections.abc import Mapping, Sequence
+from typing import Any, Optional, Union
+
+from . import _native
+from .errors import Invalid, Mismatch
+from .importing import split_by_sensor
+from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
+from .reads import Picture, Range, Source, read_rejected, read_summary
+from .table import Path, Table
+from .writer import Writer
+
+Sensors = Union[str, Sequence[str], None]
+Tags = Optional[Mapping[str, str]]
+
+
+def connect(cluster: Path | None = None, *, tz: str | None = None) -> Store:
+    """Opens the cluster that the file describes; by default, $FREEZEFRAME_CLUSTER.
+
+    An instant that names no zone is in `tz`, or else in the local zone.
+    """
+    cluster = cluster or os.environ.get("FREEZEFRAME_CLUSTER")
+    if not cluster:
+        raise Invalid("give a cluster file, or set FREEZEFRAME_CLUSTER")
+    _native.check_cluster_file(os.fspath(cluster))
+    return Store(os.path.abspath(cluster), tz or "")
+
+
+def _globs(sensors: Sensors) -> list[str]:
+    if sensors is not None and len(sensors) == 0:
+        raise Invalid("`sensors` is empty; leave it out to read all sensors")
+    return [sensors] if isinstance(sensors, str) else [] if sensors is None else list(sensors)
+
+
+def _options(
+    wait: Duration, replica: int | None, sensors: Sensors = None, tags: Tags = None
+) -> _native.ReadOptions:
+    return _native.ReadOptions(_globs(sensors), dict(tags or {}), duration_to_nanos(wait), replica)
+
+
+class Store:
+    """Threads may share it, and other threads run while a call waits.
+
+    Reads take `sensors` (a glob, or a list of them) and `tags` to choose sensors, `wait` for how
+    long the instant may take to become stable, and `replica` to ask one roster position only.
+    They raise Unstable, Expired, Lost or Unavailable, and never give part of an answer.
+    """
+
+    def __init__(self, cluster: str, zone: str) -> None:
+        self._cluster = cluster
+        self._zone = zone
+        self._sources: dict[str, Source] = {}
+        self._lock = threading.Lock()
+
+    def at(
+        self, instant: Instant, *, dataset: str = "live", sensors: Sensors = None,
+        tags: Tags = None, wait: Duration = "1s", replica: int | None = None
+    ) -> Picture:
+        """What each sensor showed at an instant."""
+        source, options = self._source(dataset), _options(wait, replica, sensors, tags)
+        return Picture(source, self._nanos(instant, source, options), options)
+
+    def range(
+        self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
+        tags: Tags = None, wait: Duration = "1s", replica: int | None = None
+    ) -> Range:
+        """Every record stamped after `start`, up to and including `end`."""
+        source, options = self._source(dataset), _options(wait, replica, sensors, tags)
+        span = self._span(start, end, source, options)
+        return Range(source, span, options, _globs(sensors), dict(tags or {}))
+
+    def summary(
+        self, start: Instant, end: Instant, *, points: int = 1, dataset: str = "live",
+        sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
+        replica: int | None = None
+    ) -> Table:
+        """The count, min, mean and max of each channel, in `points` equal windows."""
+        if not 0 < points < 2**32:
+            raise Invalid(f"a summary cannot have {points} points")
+        source, options = self._source(dataset), _options(wait, replica, sensors, tags)
+        return read_summary(source, self._span(start, end, source, options), points, options)
+
+    def rejected(
+        self, start: Instant | None = None, end: Instant | None = None, *, dataset: str = "live",
+        sensors: Sensors = None, tags: Tags = None
+    ) -> Table:
+        """The late log: records that were rejected, each with its reason."""
+        source, options = self._source(dataset), _options("1s", None, sensors, tags)
+        first = ALL_TIME[0] if start is None else self._nanos(start, source, options)
+        last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
+        return read_rejected(source, (first, last), options)
+
+    def digest(
+        self, instant: Instant, *, dataset: str = "live", wait: Duration = "1s",
+        replica: int | None = None
+    ) -> str:
+        """A hash of the whole snapshot at an instant, to cite in a report."""
+        source, options = self._source(dataset), _options(wait, replica)
+        return source.reader.digest(self._nanos(instant, source, options), options)
+
+    def verify(
+        self, instant: Instant, digest: str | None = None, *, dataset: str = "live",
+        wait: Duration = "1s"
+    ) -> str:
+        """The digest, from every replica. Raises Mismatch unless all agree, and with `digest`."""
+        source = self._source(dataset)
+        at = self._nanos(instant, source, _options(wait, None))
+        found = source.reader.verify(at, duration_to_nanos(wait))
+        if set(found) != {digest or found[0]}:
+            raise Mismatch(f"at {_native.format_instant(at)} the replicas have {', '.join(found)}")
+        return found[0]
+
+    def sensors(
+        self, sensors: Sensors = None, *, dataset: str = "live", tags: Tags = None
+    ) -> list[str]:
+        """The names of the sensors that match."""
+        catalog = self._source(dataset).fresh_catalog()
+        return list(catalog.names[catalog.select(_globs(sensors), dict(tags or {}))])
+
+    def writer(self, *, dataset: str = "live") -> Writer:
+        return Writer(self._cluster, dataset, self._zone)
+
+    def import_table(
+        self, table: Any, *, dataset: str, time: str = "time", sensor: str | None = None,
+        tz: str | None = None, keep_open: bool = False
+    ) -> int:
+        """Loads a pandas or Arrow table, or a Parquet file, into an archive. Gives the row count.
+
+        `time` names the column of times. One that has no zone is in `tz`, or else the zone given
+        to `connect`, or else UTC. `sensor` names the column of sensor names, or else the one
+        sensor; by default that is the column "sensor", or else the dataset's name. The other
+        columns are channels. The archive is created if need be, and finished unless `keep_open`.
+        """
+        sensors = split_by_sensor(table, time, sensor, dataset, tz or self._zone or "UTC")
+        _native.import_records(self._cluster, dataset, sensors, keep_open)
+        return sum(len(times) for _, _, times, _ in sensors)
+
+    def close(self) -> None:
+        """Drops the connections. Answers that were already read stay good."""
+        with self._lock:
+            self._sources.clear()
+
+    def __enter__(self) -> Store:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _source(self, dataset: str) -> Source:
+        with self._lock:
+            if dataset not in self._sources:
+                self._sources[dataset] = Source(self._cluster, dataset)
+            return self._sources[dataset]
+
+    def _nanos(self, instant: Instant, source: Source, options: _native.ReadOptions) -> int:
+        if isinstance(instant, str) and instant == "stable":
+            return source.reader.stable(options)
+        return to_nanos(instant, self._zone)
+
+    def _span(
+        self, start: Instant, end: Instant, source: Source, options: _native.ReadOptions
+    ) -> tuple[int, int]:
+        first, last = self._nanos(start, source, options), self._nanos(end, source, options)
+        if first > last:
+            raise Invalid(f"the span starts at {start}, after its end at {end}")
+        return first, last

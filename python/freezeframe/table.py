@@ -1,0 +1,143 @@
+"""Columns, and their ways out: NumPy, pandas, Arrow and Parquet."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, Union
+
+import numpy as np
+import numpy.typing as npt
+
+if TYPE_CHECKING:
+    import pandas
+    import pyarrow
+
+Array = npt.NDArray[Any]
+Path = Union[str, "os.PathLike[str]"]
+
+
+@dataclass(frozen=True)
+class Labels:
+    """A column of text that repeats: row i is names[codes[i]]."""
+
+    codes: Array
+    names: Array
+
+    def __len__(self) -> int:
+        return len(self.codes)
+
+
+@dataclass(frozen=True)
+class Sparse:
+    """A column of a channel that some rows' sensors do not have."""
+
+    values: Array
+    missing: Array
+
+    def __len__(self) -> int:
+        return len(self.values)
+
+
+Column = Union[Array, Labels, Sparse]
+
+
+def _for_numpy(column: Column) -> Array:
+    if isinstance(column, Labels):
+        return column.names.take(column.codes)
+    if isinstance(column, Sparse):
+        return np.ma.MaskedArray(column.values, column.missing)  # type: ignore[no-untyped-call]
+    return column
+
+
+def _for_pandas(column: Column) -> Any:
+    import pandas
+
+    if isinstance(column, Sparse):
+        values, missing = column.values, column.missing
+        if values.dtype.kind == "f":
+            return np.where(missing, values.dtype.type("nan"), values)
+        if values.dtype.kind == "V":
+            return np.where(missing, np.array(None), values.astype(object))
+        masked = pandas.arrays.BooleanArray if values.dtype == bool else pandas.arrays.IntegerArray
+        return masked(values.copy(), missing.copy())
+    array = _for_numpy(column)
+    if array.dtype.kind == "M":
+        return pandas.DatetimeIndex(array.copy()).tz_localize("UTC")
+    # A copy, since pandas users expect to change their frames.
+    return array.astype(object if array.dtype.kind == "V" else array.dtype)
+
+
+def _for_arrow(column: Column) -> pyarrow.Array:
+    import pyarrow
+
+    if isinstance(column, Labels):
+        if len(column.names) > len(column):
+            return pyarrow.array(_for_numpy(column), pyarrow.string())
+        return pyarrow.array(column.names, pyarrow.string()).take(column.codes)
+    values, mask = (column.values, column.missing) if isinstance(column, Sparse) else (column, None)
+    if values.dtype.kind == "V":
+        return pyarrow.array(values.astype(object), pyarrow.binary(values.itemsize), mask=mask)
+    kind = pyarrow.timestamp("ns", "UTC") if values.dtype.kind == "M" else None
+    return pyarrow.array(np.ascontiguousarray(values), kind, mask=mask)
+
+
+@contextlib.contextmanager
+def replacing(path: Path) -> Iterator[str]:
+    """Gives a name to write to, which becomes `path` only if all goes well."""
+    partial = f"{os.fspath(path)}.{os.getpid()}.partial"
+    try:
+        yield partial
+        os.replace(partial, path)
+    finally:
+        with contextlib.suppress(FileNotFoundError):
+            os.remove(partial)
+
+
+class Table:
+    """Named columns of equal length. Times are in UTC, to the nanosecond."""
+
+    def __init__(self, columns: Mapping[str, Column]) -> None:
+        self._columns = columns
+
+    @property
+    def columns(self) -> list[str]:
+        return list(self._columns)
+
+    def __len__(self) -> int:
+        return len(self._columns["sensor"])
+
+    def __getitem__(self, name: str) -> Array:
+        return _for_numpy(self._columns[name])
+
+    def __repr__(self) -> str:
+        return f"<{type(self).__name__} of {len(self)} rows: {', '.join(self._columns)}>"
+
+    def to_numpy(self) -> dict[str, Array]:
+        """An array for each column: a read-only view of the answer, where that is possible.
+
+        A channel that only some of the sensors have is a masked array.
+        """
+        return {name: _for_numpy(column) for name, column in self._columns.items()}
+
+    def to_pandas(self) -> pandas.DataFrame:
+        """A channel that a row's sensor does not have is NaN or NA."""
+        import pandas
+
+        columns = {name: _for_pandas(column) for name, column in self._columns.items()}
+        return pandas.DataFrame(columns, copy=False)
+
+    def to_arrow(self) -> pyarrow.Table:
+        """A channel that a row's sensor does not have is null."""
+        import pyarrow
+
+        return pyarrow.table({name: _for_arrow(column) for name, column in self._columns.items()})
+
+    def to_parquet(self, path: Path, **options: Any) -> None:
+        """`options` are those of pyarrow.parquet.ParquetWriter."""
+        import pyarrow.parquet
+
+        with replacing(path) as partial:
+            pyarrow.parquet.write_table(self.to_arrow(), partial, **{"version": "2.6", **options})

@@ -1,0 +1,178 @@
+"""Writes records through the C++ gateway."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping, Sequence
+from types import TracebackType
+from typing import Any, Union
+
+import numpy as np
+import numpy.typing as npt
+
+from . import _native
+from .catalog import as_array
+from .channels import Channel, channel_of, dtype_of, pack
+from .errors import Invalid, Rejected
+from .instants import Instant, array_to_nanos, to_nanos
+from .reads import Picture
+from .table import Array
+
+
+class Receipt:
+    """Stands for an appended record. It may be given as a cause at once."""
+
+    def __init__(self, writer: _native.Writer, receipt: _native.Receipt) -> None:
+        self._writer = writer
+        self._receipt = receipt
+
+    @property
+    def token(self) -> str:
+        """Names the record to any writer of the dataset, in any process."""
+        return self._receipt.token
+
+    @property
+    def status(self) -> str:
+        """Waits for the verdict: "saved", "late", "future", "cause_rejected" and so on."""
+        return self._writer.wait(self._receipt)[0]
+
+    @property
+    def stamp(self) -> np.datetime64:
+        """Waits until the record is saved. Raises Rejected if it is not."""
+        status, stamp, why = self._writer.wait(self._receipt)
+        if status != "saved":
+            raise Rejected(f"{status}: {why}")
+        return np.datetime64(stamp, "ns")
+
+    def __str__(self) -> str:
+        return self.token
+
+
+Cause = Union[Receipt, Picture, str]
+
+
+def _implied_channel(name: str, value: Any) -> Channel:
+    """As for the `write` command: a plain number is a float64."""
+    plain = isinstance(value, (int, float)) and not isinstance(value, bool)
+    return channel_of(name, np.float64 if plain else np.asarray(value).dtype)
+
+
+class Writer:
+    """Appending does not wait. Records are saved once `flush` or `close` has returned.
+
+    Use it in a `with` block, which closes it.
+    """
+
+    def __init__(self, cluster: str, dataset: str, zone: str) -> None:
+        self._native = _native.Writer(cluster, dataset)
+        self._zone = zone
+        self._sensors: dict[str, tuple[int, np.dtype[np.void]]] = {}
+        self._last_rows: tuple[list[str], Array, np.dtype[np.void]] | None = None
+        self._closed = False
+
+    def declare(
+        self, sensors: str | Sequence[str], channels: Mapping[str, npt.DTypeLike], *,
+        rate: float = 0, tags: Mapping[str, str] | None = None
+    ) -> None:
+        """Registers sensors with typed channels, such as {"hz": "float32", "open": bool}."""
+        typed = [channel_of(name, dtype) for name, dtype in channels.items()]
+        self._declare([sensors] if isinstance(sensors, str) else list(sensors), typed, rate, tags)
+
+    def append(
+        self, sensor: str, values: Mapping[str, Any], *, time: Instant | None = None,
+        causes: Iterable[Cause] = ()
+    ) -> Receipt:
+        """A new sensor is registered from its first record. With no `time`, it is never late."""
+        if sensor not in self._sensors:
+            self._take_on([sensor], values)
+        sensor_id, dtype = self._sensors[sensor]
+        if isinstance(causes, str):
+            raise TypeError("causes is a list of receipts, pictures or tokens")
+        tokens = [cause if isinstance(cause, str) else cause.token for cause in causes]
+        packed = pack(values, dtype, 1).tobytes()
+        nanos = None if time is None else to_nanos(time, self._zone)
+        return Receipt(self._native, self._native.append(sensor_id, nanos, packed, tokens))
+
+    def append_many(
+        self, sensors: str | Sequence[str], values: Mapping[str, npt.ArrayLike], *,
+        time: Instant | npt.ArrayLike | None = None
+    ) -> None:
+        """Appends a record for each row of the arrays in `values`.
+
+        `sensors` and `time` are each one for all rows, or one for each. The sensors must all have
+        the same channels.
+        """
+        names = [sensors] if isinstance(sensors, str) else sensors
+        if len(names) == 0:
+            return
+        ids, dtype = self._resolve(names if isinstance(names, list) else list(names), values)
+        if isinstance(sensors, str):
+            ids = np.full(np.broadcast(0, time, *values.values()).size, ids[0])  # type: ignore
+        times: Any = time
+        if time is not None and np.ndim(times) == 0:
+            times = np.full(len(ids), to_nanos(times, self._zone))
+        elif time is not None:
+            # A pandas column with a zone gives its instants in UTC as `values`.
+            times = array_to_nanos(np.asarray(getattr(time, "values", time)))
+            if times.shape != ids.shape:
+                raise Invalid(f"there are {len(times)} times for {len(ids)} records")
+        self._native.append_many(ids, times, pack(values, dtype, len(ids)))
+
+    def flush(self) -> None:
+        """Waits for every verdict. Raises Rejected if any since the last flush is a rejection."""
+        self._settle(finish=False)
+
+    def close(self) -> None:
+        """Flushes, and lets go of the sensors."""
+        if not self._closed:
+            self._closed = True
+            self._settle(finish=True)
+
+    def __enter__(self) -> Writer:
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None,
+        traceback: TracebackType | None
+    ) -> None:
+        try:
+            self.close()
+        except Rejected:
+            if error is None:
+                raise
+
+    def _settle(self, finish: bool) -> None:
+        count, reasons = self._native.flush(finish)
+        if count:
+            raise Rejected("\n  ".join([f"{count} of the records were rejected:", *reasons]))
+
+    def _declare(
+        self, names: list[str], channels: list[Channel], rate: float = 0,
+        tags: Mapping[str, str] | None = None
+    ) -> None:
+        ids = as_array(self._native.declare(names, channels, dict(tags or {}), rate), np.uint32)
+        dtype = dtype_of(channels)
+        self._sensors.update((name, (int(id_), dtype)) for name, id_ in zip(names, ids))
+
+    def _take_on(self, names: Iterable[str], values: Mapping[str, Any]) -> None:
+        """Adopts the sensors that are registered, and registers the rest to fit `values`."""
+        dataset = self._native.dataset()
+        found = {name: dataset.find(name) for name in names if name not in self._sensors}
+        if known := {name: entry for name, entry in found.items() if entry is not None}:
+            self._native.adopt(np.array([entry[0] for entry in known.values()], np.uint32))
+            self._sensors.update((name, (e[0], dtype_of(e[1]))) for name, e in known.items())
+        if new := [name for name, entry in found.items() if entry is None]:
+            self._declare(new, [_implied_channel(name, value) for name, value in values.items()])
+
+    def _resolve(
+        self, names: list[str], values: Mapping[str, Any]
+    ) -> tuple[Array, np.dtype[np.void]]:
+        # A loop gives the same names each time, and comparing them is quicker than finding them.
+        last = self._last_rows
+        if last is None or last[0] != names:
+            self._take_on(names, values)
+            dtypes = {self._sensors[name][1] for name in set(names)}
+            if len(dtypes) > 1:
+                raise Invalid("the sensors of one call must all have the same channels")
+            ids = np.array([self._sensors[name][0] for name in names], np.uint32)
+            last = self._last_rows = (list(names), ids, dtypes.pop())
+        return last[1], last[2]

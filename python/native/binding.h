@@ -1,0 +1,81 @@
+// What the parts of the extension module share.
+//
+// Arrays cross as plain buffers. pybind11 2.10's own NumPy support corrupts them under NumPy 2.
+#pragma once
+
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include "base/fail.h"
+#include "freezeframe/catalog.h"
+
+namespace freezeframe::python {
+
+namespace py = pybind11;
+
+void bind_catalog(py::module_& module);
+void bind_reader(py::module_& module);
+void bind_writer(py::module_& module);
+
+// Raises the exception of freezeframe.errors that has this code.
+[[noreturn]] void raise(const Error& error);
+
+template <class T>
+T unwrap(Result<T> result) {
+  if (!result) raise(result.error());
+  return take_value(std::move(result));
+}
+
+// Lets other Python threads run during a call that blocks.
+template <class Call>
+auto without_gil(Call call) {
+  return unwrap([&] {
+    const py::gil_scoped_release released;
+    return call();
+  }());
+}
+
+inline Instant instant(std::int64_t nanos) { return Instant(Duration(nanos)); }
+inline std::int64_t nanos(Instant instant) { return instant.time_since_epoch().count(); }
+
+// Read-only bytes, and whatever keeps them alive.
+struct Buffer {
+  std::shared_ptr<const void> owner;
+  std::span<const std::byte> bytes;
+
+  template <class T>
+  static Buffer of(std::vector<T> items) {
+    const auto owner = std::make_shared<const std::vector<T>>(std::move(items));
+    return {owner, std::as_bytes(std::span(*owner))};
+  }
+};
+
+// A contiguous Python buffer, seen as items of one type for as long as this lives.
+template <class T>
+class Items {
+ public:
+  explicit Items(const py::buffer& buffer) : info_(buffer.request()) {
+    if (info_.ndim != 1 || info_.itemsize != sizeof(T) ||
+        (info_.size > 1 && info_.strides[0] != sizeof(T))) {
+      throw py::type_error("expected a contiguous array of one dimension");
+    }
+  }
+
+  std::span<const T> span() const {
+    return {static_cast<const T*>(info_.ptr), static_cast<std::size_t>(info_.size)};
+  }
+
+ private:
+  py::buffer_info info_;
+};
+
+// A channel's name, type and size in bytes.
+using ChannelTuple = std::tuple<std::string, std::string, std::uint32_t>;
+using Tags = std::map<std::string, std::string>;
+
+std::vector<Tag> tags_of(const Tags& tags);
+std::vector<SensorSpec> specs_of(const std::vector<std::string>& names,
+                                 const std::vector<ChannelTuple>& channels, const Tags& tags,
+                                 double rate);
+
+}  // namespace freezeframe::python

@@ -1,0 +1,74 @@
+#include "binding.h"
+
+namespace freezeframe::python {
+namespace {
+
+std::vector<ChannelTuple> channels_of(const Schema& schema) {
+  std::vector<ChannelTuple> channels;
+  for (const Channel& channel : schema.channels) {
+    channels.emplace_back(channel.name, name_of(channel.field.type), channel.field.size);
+  }
+  return channels;
+}
+
+ChannelType type_named(const std::string& name) {
+  for (auto type = ChannelType::float32; type <= ChannelType::blob;
+       type = static_cast<ChannelType>(raw(type) + 1)) {
+    if (name_of(type) == name) return type;
+  }
+  throw py::value_error("there is no channel type " + name);
+}
+
+// The sensors' names and rates, the index of each one's channels, and the distinct channel lists.
+auto describe(const Dataset& dataset) {
+  std::vector<std::string_view> names;
+  std::vector<double> rates;
+  std::vector<std::uint32_t> indexes;
+  std::vector<std::vector<ChannelTuple>> schemas;
+  std::map<const Schema*, std::uint32_t> seen;
+  for (const Sensor& sensor : dataset.sensors) {
+    const auto [schema, fresh] = seen.try_emplace(sensor.schema.get(), schemas.size());
+    if (fresh) schemas.push_back(channels_of(*sensor.schema));
+    names.emplace_back(sensor.name);
+    rates.push_back(sensor.timing.rate);
+    indexes.push_back(schema->second);
+  }
+  return std::tuple(names, Buffer::of(std::move(rates)), Buffer::of(std::move(indexes)), schemas);
+}
+
+}  // namespace
+
+std::vector<Tag> tags_of(const Tags& tags) {
+  std::vector<Tag> list;
+  for (const auto& [key, value] : tags) list.push_back({key, value});
+  return list;
+}
+
+std::vector<SensorSpec> specs_of(const std::vector<std::string>& names,
+                                 const std::vector<ChannelTuple>& channels, const Tags& tags,
+                                 double rate) {
+  SensorSpec spec{.tags = tags_of(tags), .timing = {rate}};
+  for (const auto& [name, type, size] : channels) {
+    spec.channels.push_back({name, field_of(type_named(type), size)});
+  }
+  std::vector<SensorSpec> specs(names.size(), spec);
+  for (std::size_t i = 0; i < names.size(); ++i) specs[i].name = names[i];
+  return specs;
+}
+
+void bind_catalog(py::module_& module) {
+  py::class_<Dataset, std::shared_ptr<Dataset>>(module, "Dataset")
+      .def("describe", describe)
+      .def("select",
+           [](const Dataset& dataset, std::vector<std::string> globs, const Tags& tags) {
+             return Buffer::of(dataset.select({std::move(globs), tags_of(tags)}));
+           })
+      .def("find", [](const Dataset& dataset, const std::string& name) {
+        const Sensor* sensor = dataset.find(name);
+        return sensor != nullptr
+                   ? std::optional(std::pair(raw(sensor->id), channels_of(*sensor->schema)))
+                   : std::nullopt;
+      });
+}
+
+}  // namespace freezeframe::python

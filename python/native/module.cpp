@@ -1,0 +1,40 @@
+#include "binding.h"
+#include "freezeframe/token.h"
+#include "runtime/clock.h"
+#include "runtime/cluster_file.h"
+#include "text/time_text.h"
+
+namespace freezeframe::python {
+
+void raise(const Error& error) {
+  const py::object type = py::module_::import("freezeframe.errors").attr("type_of");
+  PyErr_SetString(type(name_of(error.code)).ptr(), error.message.c_str());
+  throw py::error_already_set();
+}
+
+PYBIND11_MODULE(_native, module) {
+  module.attr("version") = FREEZEFRAME_VERSION;
+
+  py::class_<Buffer>(module, "Buffer", py::buffer_protocol()).def_buffer([](const Buffer& buffer) {
+    static const std::uint8_t nothing = 0;  // NumPy takes a null pointer as a request to allocate.
+    const auto* data = reinterpret_cast<const std::uint8_t*>(buffer.bytes.data());
+    return py::buffer_info(data != nullptr ? data : &nothing, std::ssize(buffer.bytes));
+  });
+
+  module.def("check_cluster_file",
+             [](const std::string& path) { unwrap(read_cluster_file(path)); });
+  module.def("parse_instant", [](const std::string& text, const std::string& zone) {
+    return nanos(unwrap(parse_instant(text, unwrap(parse_zone(zone)), wall_now())));
+  });
+  module.def("parse_duration",
+             [](const std::string& text) { return unwrap(parse_duration(text)).count(); });
+  module.def("format_instant", [](std::int64_t at) { return format_instant(instant(at)); });
+  module.def("read_token",
+             [](std::int64_t at) { return format_token(Token::of_read(instant(at))); });
+
+  bind_catalog(module);
+  bind_reader(module);
+  bind_writer(module);
+}
+
+}  // namespace freezeframe::python

@@ -1,0 +1,141 @@
+#include "freezeframe/reader.h"
+
+#include "binding.h"
+
+namespace freezeframe::python {
+namespace {
+
+using Columns = std::map<std::string, Buffer>;
+
+Columns columns_of(const std::shared_ptr<const Records>& records) {
+  const auto view = [&](const auto& column) {
+    return Buffer{records, std::as_bytes(std::span(column))};
+  };
+  return {{"sensor", view(records->sensor)}, {"stamp", view(records->stamp)},
+          {"time", view(records->time)},     {"flags", view(records->flags)},
+          {"offset", view(records->offset)}, {"values", view(records->values)}};
+}
+
+// Python has no const, and is given no way to change it.
+std::shared_ptr<Dataset> expose(const std::shared_ptr<const Dataset>& dataset) {
+  return std::const_pointer_cast<Dataset>(dataset);
+}
+
+// Lets Ctrl-C end a long read. The exception passes through the Reader to the caller.
+void check_signals() {
+  const py::gil_scoped_acquire held;
+  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+}
+
+// Gives `each` tables of at least `rows` records, and then the rest, even if that is none.
+void read_range(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options,
+                std::size_t rows, const py::function& each) {
+  constexpr std::size_t pages_between_checks = 256;
+  auto chunk = std::make_shared<Records>();
+  std::size_t pages = 0;
+  without_gil([&] {
+    return reader.range(instant(from), instant(to), options, [&](const Records& page) -> Result<> {
+      chunk->append(page, 0, page.size());
+      if (++pages % pages_between_checks == 0) check_signals();
+      if (chunk->size() >= rows) {
+        const py::gil_scoped_acquire held;
+        each(columns_of(std::exchange(chunk, std::make_shared<Records>())));
+      }
+      return {};
+    });
+  });
+  each(columns_of(chunk));
+}
+
+auto read_rejected(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options) {
+  const auto all = std::make_shared<Records>();
+  std::vector<std::string_view> reasons;
+  const auto keep = [&](const Records& page, std::span<const Verdict> verdicts) -> Result<> {
+    all->append(page, 0, page.size());
+    for (const Verdict verdict : verdicts) reasons.push_back(name_of(verdict));
+    return {};
+  };
+  without_gil([&] { return reader.rejected(instant(from), instant(to), options, keep); });
+  return std::pair(columns_of(all), reasons);
+}
+
+// One row for each sensor, window and channel. The Python side has the same layout.
+Buffer read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint32_t points,
+                    const ReadOptions& options) {
+  struct SummaryRow {
+    SensorId sensor;
+    std::uint32_t channel;
+    Summary::Window window;
+    Summary::Cell cell;
+  };
+  std::vector<SummaryRow> rows;
+  const auto keep = [&](const Summary& summary) -> Result<> {
+    for (std::size_t i = 0; i < summary.cells.size(); ++i) {
+      const std::size_t channels = summary.cells.size() / summary.windows.size();
+      rows.push_back({summary.sensor, static_cast<std::uint32_t>(i % channels),
+                      summary.windows[i / channels], summary.cells[i]});
+    }
+    check_signals();
+    return {};
+  };
+  without_gil([&] { return reader.summary(instant(from), instant(to), points, options, keep); });
+  return Buffer::of(std::move(rows));
+}
+
+std::vector<std::string> verify(Reader& reader, std::int64_t at, std::int64_t wait) {
+  return without_gil([&]() -> Result<std::vector<std::string>> {
+    std::vector<std::string> hashes;
+    for (auto& digest : reader.verify(instant(at), Duration(wait))) {
+      hashes.push_back(TRY(std::move(digest)).digest.hash);
+    }
+    return hashes;
+  });
+}
+
+}  // namespace
+
+void bind_reader(py::module_& module) {
+  py::class_<ReadOptions>(module, "ReadOptions")
+      .def(py::init([](std::vector<std::string> globs, const Tags& tags, std::int64_t wait,
+                       std::optional<unsigned> replica) {
+        return ReadOptions{{}, {std::move(globs), tags_of(tags)}, Duration(wait), replica};
+      }))
+      .def("with_sensors", [](ReadOptions options, const py::buffer& sensors) {
+        const Items<SensorId> ids(sensors);
+        options.sensors.emplace(ids.span().begin(), ids.span().end());
+        return options;
+      });
+
+  py::class_<Reader>(module, "Reader")
+      .def(py::init([](const std::string& cluster, const std::string& dataset) {
+        return without_gil([&] { return Reader::connect(cluster, dataset); });
+      }))
+      .def(
+          "at",
+          [](Reader& reader, std::int64_t at, const ReadOptions& options) {
+            return columns_of(without_gil([&] { return reader.at(instant(at), options); }).records);
+          })
+      .def("range", read_range)
+      .def("rejected", read_rejected)
+      .def("summary", read_summary)
+      .def("digest",
+           [](Reader& reader, std::int64_t at, const ReadOptions& options) {
+             return without_gil([&] { return reader.digest(instant(at), options); }).hash;
+           })
+      .def("verify", verify)
+      .def("stable",
+           [](Reader& reader, const ReadOptions& options) {
+             return nanos(without_gil([&] { return reader.stable(options); }));
+           })
+      .def("fetch_dataset",
+           [](Reader& reader) {
+             const py::gil_scoped_release released;
+             return expose(reader.fetch_dataset());
+           })
+      .def("dataset_with", [](Reader& reader, std::optional<std::uint32_t> sensor) {
+        if (!sensor) return expose(reader.dataset());
+        return expose(without_gil([&] { return reader.dataset_with(SensorId{*sensor}); }));
+      });
+}
+
+}  // namespace freezeframe::python

@@ -1,0 +1,140 @@
+#include "node/read_service.h"
+
+#include <gtest/gtest.h>
+
+#include "snapshot/history.h"
+#include "support/manual_workers.h"
+#include "support/memory_disk.h"
+#include "wire/message.h"
+
+namespace freezeframe {
+namespace {
+
+using Outcome = ReadReply::Outcome;
+using Outcomes = std::vector<Outcome>;
+
+constexpr Instant start{1'800'000'000s};
+constexpr Peer reader = client_peer(1);
+
+class ReadServiceTest : public testing::Test, Standing, Network, Store::Listener {
+ protected:
+  void ask(Read read, Peer from = reader) {
+    read.id = read.id == ReadId{} ? ReadId{++ids} : read.id;
+    service.on_message(from, std::move(read), now);
+  }
+
+  // Gives what was sent since the last call.
+  Outcomes turn() {
+    due = service.on_turn(now);
+    Outcomes outcomes;
+    for (; seen < replies.size(); ++seen) outcomes.push_back(replies[seen].outcome);
+    return outcomes;
+  }
+
+  bool verified() const override { return is_verified; }
+  const Config* current() const override { return &config; }
+  Instant frontier() const override { return stable; }
+  std::uint64_t delivered(StreamId /*stream*/) const override { return 0; }
+  std::optional<Row> provisional_row(Instant at) const override {
+    return at <= held ? std::optional(Row{.sealed = held}) : std::nullopt;
+  }
+  void hurry(Instant at) override { hurried = at; }
+  void expect(Instant /*at*/) override {}
+  void send(Peer /*to*/, const Message& message) override {
+    replies.push_back(std::get<ReadReply>(std::get<ReadMessage>(message.body)));
+  }
+  void on_synced() override {}
+  void on_failed(const Error& error) override { FAIL() << error.message; }
+
+  bool is_verified = true;
+  Config config;
+  Instant stable = start;
+  Instant held = start;
+  std::optional<Instant> hurried;
+  Now now{start, Uptime(1h)};
+  Uptime due;
+  std::uint64_t ids = 0;
+  std::vector<ReadReply> replies;
+  std::size_t seen = 0;
+
+  MemoryDisk disk;
+  ManualWorkers workers;
+  std::unique_ptr<History> history =
+      History::open(disk, workers, *this, GroupId{}, "group-0", *this).value();
+  ReadService service{{NodeId{}, GroupId{}, *this, *this, *history, 0}};
+};
+
+TEST_F(ReadServiceTest, APlainReadWaitsForTheFrontierNotForWhatIsHeld) {
+  held = start + 1s;
+  ask({.query = PictureQuery{start + 1ms}, .wait = 1s});
+  EXPECT_EQ(turn(), Outcomes{Outcome::parked});
+  EXPECT_EQ(hurried, start + 1ms);
+  stable = start + 1ms - 1ns;
+  EXPECT_EQ(turn(), Outcomes{});
+  stable += 1ns;
+  EXPECT_EQ(turn(), Outcomes{Outcome::final});
+  EXPECT_TRUE(replies.back().answer);
+  EXPECT_EQ(due, never);
+}
+
+TEST_F(ReadServiceTest, AProvisionalReadGetsOneReplyWithTheRow) {
+  ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .provisional = true, .notice_only = true});
+  EXPECT_EQ(turn(), Outcomes{});
+  held = start + 1ms;
+  EXPECT_EQ(turn(), Outcomes{Outcome::provisional});
+  EXPECT_TRUE(replies.back().row && !replies.back().answer && !hurried);
+}
+
+TEST_F(ReadServiceTest, ARequestForMoreStandsWhicheverComesFirst) {
+  const Read plain{ReadId{7}, DigestQuery{start + 1ms}, 1s};
+  const Read notice{ReadId{7}, PictureQuery{start + 1ms}, 1s, true, true};
+  ask(plain);
+  ask(notice);
+  turn();
+  held = start + 1ms;
+  EXPECT_EQ(turn(), Outcomes{});
+  stable = held;
+  EXPECT_EQ(turn(), Outcomes{Outcome::final});
+  EXPECT_TRUE(std::holds_alternative<DigestSum>(replies.back().answer.value().body));
+}
+
+TEST_F(ReadServiceTest, AReadIsRefusedWhenItsWaitEnds) {
+  ask({.query = PictureQuery{start + 1ms}, .wait = 5ms});
+  turn();
+  EXPECT_EQ(due, now.steady + 5ms);
+  now.steady = due;
+  EXPECT_EQ(turn(), Outcomes{Outcome::refused});
+  EXPECT_EQ(replies.back().error->code, ErrorCode::unstable);
+}
+
+TEST_F(ReadServiceTest, AReplicaThatIsNotVerifiedAnswersNothing) {
+  is_verified = false;
+  ask({.query = PictureQuery{start - 1s}, .wait = 1s});
+  EXPECT_EQ(turn(), Outcomes{Outcome::refused});
+  EXPECT_EQ(replies.back().error->code, ErrorCode::unavailable);
+}
+
+TEST_F(ReadServiceTest, OneReaderCannotFillTheQueueForOthers) {
+  const Read large{.query = PictureQuery{start + 1ms, std::vector<SensorId>(40'000)}, .wait = 1s};
+  for (int i = 0; i < 100; ++i) ask(large);
+  EXPECT_EQ(turn().back(), Outcome::refused);
+  EXPECT_EQ(replies.back().error->code, ErrorCode::overloaded);
+  ask(large, client_peer(2));
+  EXPECT_EQ(turn(), Outcomes{Outcome::parked});
+  service.on_disconnect(reader, now);
+  ask(large);
+  EXPECT_EQ(turn(), Outcomes{Outcome::parked});
+}
+
+TEST_F(ReadServiceTest, ReadsThatPiledUpInAStallLeaveTurnsForBatches) {
+  for (int i = 0; i < 100; ++i) ask({.query = PictureQuery{start + 1ms}, .wait = 1s});
+  turn();
+  stable = start + 1ms;
+  std::size_t answered = turn().size();
+  EXPECT_EQ(answered, ReadService::releases_per_turn_max);
+  while (due == now.steady) answered += turn().size();
+  EXPECT_EQ(answered, 100);
+}
+
+}  // namespace
+}  // namespace freezeframe
