@@ -20,7 +20,7 @@ class Store {
     // `held`, `vote`, `base` or `copying` may have changed.
     virtual void on_synced() = 0;
 
-    // A write or a sync failed, or held batches turned out to be damaged. The store does nothing
+    // A write or a sync failed, or held batches turned out to be damaged. The store writes nothing
     // more. Its owner destroys it, waits for its jobs, and opens it again (S2).
     virtual void on_failed(const Error& error) = 0;
   };

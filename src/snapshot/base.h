@@ -10,6 +10,9 @@ namespace freezeframe::storage {
 
 constexpr std::string_view base_name = "base";
 
+// The folder of the files beneath the base. It is apart so that a start need not list them.
+constexpr std::string_view tree_name = "history";
+
 // Closed spans of instants, in order, none touching the next.
 using Spans = std::vector<Hold>;
 

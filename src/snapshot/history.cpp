@@ -65,7 +65,7 @@ class StoredHistory final : public History {
         source_(holdings_, upkeep_, send_),
         copier_(holdings_, upkeep_, send_, [this] { listener_.on_synced(); }),
         scrubber_(holdings_, repair_),
-        queries_(holdings_, repair_),
+        queries_(holdings_, workers, repair_),
         lane_(group == directory_group ? Lane::archive : Lane::log),
         free_bytes_(recovered.free_bytes) {}
 
@@ -103,7 +103,7 @@ class StoredHistory final : public History {
 
   void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
                     Done<std::vector<Batch>> done) override {
-    if (!failed_) queries_.read_batches(stream, first, bytes_max, std::move(done));
+    queries_.read_batches(stream, first, bytes_max, std::move(done));
   }
 
   void configure(const Config& current) override {
@@ -134,13 +134,13 @@ class StoredHistory final : public History {
   bool copying() const override { return copier_.copying(); }
 
   void query(Query query, Done<QueryAnswer> done) override {
-    if (!failed_) queries_.query(std::move(query), std::move(done));
+    queries_.query(std::move(query), std::move(done));
   }
   void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) override {
-    if (!failed_) queries_.tails(std::move(sensors), std::move(done));
+    queries_.tails(std::move(sensors), std::move(done));
   }
   void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done) override {
-    if (!failed_) queries_.find_keys(std::move(keys), since, std::move(done));
+    queries_.find_keys(std::move(keys), since, std::move(done));
   }
   Instant horizon() const override { return holdings_.base->horizon; }
 
@@ -240,7 +240,7 @@ class StoredHistory final : public History {
   }
 
   void on_failed(const Error& error) {
-    failed_ = true;
+    if (std::exchange(failed_, true)) return;
     holdings_.jobs.abandon();
     listener_.on_failed(error);
   }
@@ -296,6 +296,20 @@ Result<std::unique_ptr<History>> History::open(Disk& disk, Workers& workers, Net
   storage::Recovered recovered = TRY(storage::recover(place));
   return std::make_unique<storage::StoredHistory>(place, workers, network, group, listener, shape,
                                                   recovered);
+}
+
+Result<> History::erase(Disk& disk, const std::string& folder) {
+  // The vote and the base go first: without them, what a crash leaves here is an old disk.
+  for (const std::string_view name : {storage::vote_name, storage::base_name}) {
+    std::ignore = disk.remove(fmt::format("{}/{}", folder, name));
+  }
+  TRY(disk.sync_folder(folder));
+  for (const std::string& path : {fmt::format("{}/{}", folder, storage::tree_name), folder}) {
+    const std::vector<std::string> names = TRY(disk.list(path));
+    for (const std::string& name : names) TRY(disk.remove(fmt::format("{}/{}", path, name)));
+    TRY(disk.sync_folder(path));
+  }
+  return {};
 }
 
 }  // namespace freezeframe

@@ -47,7 +47,7 @@ struct HistoryShape {
 
 // One thread makes all calls, and none blocks. A query's callback runs once: inside the call if
 // the answer was in memory, and otherwise from the `done` of a job. It never runs after the History
-// is destroyed or has failed. The errors are:
+// is destroyed. Queries go on after a write has failed. The errors are:
 //
 //   expired       past retention, and not kept by a hold
 //   damaged       or missing here, so ask another replica; a repair has been started
@@ -62,6 +62,9 @@ class History : public Store {
   static Result<std::unique_ptr<History>> open(Disk& disk, Workers& workers, Network& network,
                                                GroupId group, std::string folder,
                                                Listener& listener, const HistoryShape& shape = {});
+
+  // Deletes all the files of a History that is not open. Blocks.
+  static Result<> erase(Disk& disk, const std::string& folder);
 
   // Answers from every batch appended so far. The caller decides when that is final: once
   // `instant_needed` is at or below the frontier, or as a provisional read.

@@ -28,7 +28,7 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
                    std::function<void(Result<>)> on_flushed, std::function<void(Error)> on_failed)
     : shape(shape),
       folder(folder),
-      tree_folder{folder.disk, folder.path_of("history")},
+      tree_folder{folder.disk, folder.path_of(tree_name)},
       on_failed(std::move(on_failed)),
       jobs(workers),
       log(folder, jobs, shape.segment_bytes, recovered, std::move(on_flushed)),

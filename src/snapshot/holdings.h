@@ -18,7 +18,7 @@ class Holdings {
 
   const HistoryShape shape;
   const Folder folder;
-  const Folder tree_folder;  // Apart, so that a start need not list it.
+  const Folder tree_folder;
   const std::function<void(Error)> on_failed;
   Jobs jobs;
   Log log;

@@ -78,11 +78,11 @@ void Queries::run(Sources sources, Work work, Again again, Done<T> done) {
       result || result.error().code != ErrorCode::overloaded) {
     return done(std::move(result));
   }
-  if (jobs_ == jobs_max) {
+  if (waiting_ == jobs_max) {
     return done(fail(ErrorCode::overloaded, "{} queries are waiting for the disk", jobs_max));
   }
-  ++jobs_;
-  holdings_.jobs.run(
+  ++waiting_;
+  jobs_.run(
       Lane::query,
       [sources = std::move(sources), work = std::move(work)]() mutable {
         BatchReader reader;
@@ -91,7 +91,7 @@ void Queries::run(Sources sources, Work work, Again again, Done<T> done) {
       },
       [this, base = holdings_.base, again = std::move(again),
        done = std::move(done)](std::pair<Result<T>, std::optional<FileRef>> outcome) mutable {
-        --jobs_;
+        --waiting_;
         auto& [result, damaged] = outcome;
         if (result || result.error().code != ErrorCode::damaged) return done(std::move(result));
         if (damaged && base != holdings_.base) {

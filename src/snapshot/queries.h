@@ -10,8 +10,8 @@ class Queries {
   template <class T>
   using Done = History::Done<T>;
 
-  Queries(Holdings& holdings, std::function<void(const FileRef&)> on_damaged)
-      : holdings_(holdings), on_damaged_(std::move(on_damaged)) {}
+  Queries(Holdings& holdings, Workers& workers, std::function<void(const FileRef&)> on_damaged)
+      : holdings_(holdings), jobs_(workers), on_damaged_(std::move(on_damaged)) {}
 
   // As in a History.
   void query(Query query, Done<QueryAnswer> done);
@@ -36,8 +36,9 @@ class Queries {
   void infer_delivery();
 
   Holdings& holdings_;
+  Jobs jobs_;  // Its own, since the others are abandoned when a write fails.
   const std::function<void(const FileRef&)> on_damaged_;
-  std::size_t jobs_ = 0;
+  std::size_t waiting_ = 0;
 };
 
 }  // namespace freezeframe::storage

@@ -1,0 +1,197 @@
+// Times one replica's storage alone, checking every answer. docs/storage.md says how to run it.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "readings.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::storage_bench {
+namespace {
+
+struct Options {
+  std::filesystem::path folder;
+  std::uint32_t sensors = 400;
+  std::uint64_t seconds = 30;
+  std::size_t replicas = 10;
+  bool phases = false;
+  bool keep_log = false;
+  HistoryShape shape;
+};
+
+double in_us(Duration time) { return static_cast<double>(time.count()) / 1e3; }
+
+void report(std::string_view what, std::vector<Duration> times) {
+  std::ranges::sort(times);
+  fmt::print("{:<34} p50 {:>10.1f} us   p99 {:>10.1f} us   max {:>10.1f} us   ({} runs)\n", what,
+             in_us(times[times.size() / 2]), in_us(times[times.size() * 99 / 100]),
+             in_us(times.back()), times.size());
+}
+
+void report_memory() {
+  std::ifstream status("/proc/self/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("VmHWM") || line.starts_with("VmRSS")) fmt::print("{}\n", line);
+  }
+}
+
+Duration time_picture(LoneReplica& replica, const Readings& readings, Instant at) {
+  QueryAnswer answer;
+  const Duration time = timed([&] { answer = replica.ask(PictureQuery{at}); });
+  Records picture;
+  CHECK(decode_records(std::get<PictureAnswer>(answer.body).records.span(), picture), "no table");
+  CHECK(picture.size() == readings.sensors(), "a sensor is missing");
+  for (std::uint32_t row = 0; row < picture.size(); ++row) {
+    CHECK(picture.seq[row] == readings.count_by(row, at), "not the latest record");
+  }
+  readings.check(picture);
+  return time;
+}
+
+Duration time_digest(LoneReplica& replica, const Readings& readings, Instant at) {
+  QueryAnswer answer;
+  const Duration time = timed([&] { answer = replica.ask(DigestQuery{at}); });
+  std::uint64_t records = 0;
+  for (std::uint32_t id = 0; id < readings.sensors(); ++id) records += readings.count_by(id, at);
+  CHECK(std::get<DigestSum>(answer.body).records == records, "a wrong digest");
+  return time;
+}
+
+Duration time_range(LoneReplica& replica, const Readings& readings, RangeQuery query) {
+  query.records_max = page_records_max;
+  const std::uint64_t sensors = query.sensors ? query.sensors->size() : readings.sensors();
+  std::uint64_t expected = sensors * ((query.to - query.from) / 1ms);
+  Duration time{};
+  Records page;
+  for (bool more = true; more; more = query.after.has_value()) {
+    QueryAnswer answer;
+    time += timed([&] { answer = replica.ask(query); });
+    CHECK(decode_records(std::get<RangeAnswer>(answer.body).records.span(), page), "no table");
+    readings.check(page);
+    expected -= page.size();
+    query.after = std::get<RangeAnswer>(answer.body).next;
+  }
+  CHECK(expected == 0, "a range has too many records, or too few");
+  return time;
+}
+
+Duration time_summary(LoneReplica& replica, const Readings& readings, const SummaryQuery& query) {
+  QueryAnswer answer;
+  const Duration time = timed([&] { answer = replica.ask(query); });
+  const SensorSummary& summary = std::get<SummaryAnswer>(answer.body).sensors.at(0);
+  const std::uint32_t sensor = raw(summary.sensor);
+  CHECK(summary.windows.size() == query.points, "a window is missing");
+  for (std::uint32_t window = 0; window < query.points; ++window) {
+    const std::uint64_t first = readings.count_by(sensor, query.edge(window)) + 1;
+    const std::uint64_t last = readings.count_by(sensor, query.edge(window + 1));
+    double sum = 0;  // Exact, for so few floats of one size.
+    for (auto number = first; number <= last; ++number) sum += Readings::values(sensor, number)[0];
+    const Aggregate& cell = summary.cells[window * Readings::channels];
+    CHECK(cell.count == last + 1 - first && cell.mean() == sum / cell.count, "a wrong summary");
+  }
+  return time;
+}
+
+// Replicas take turns, as they do on a crowded core, so each finds the caches cold.
+void live(const Options& options) {
+  Settings settings;
+  settings.retention = 2s;
+  std::deque<LoneReplica> replicas;
+  for (std::size_t i = 0; i < options.replicas; ++i) {
+    replicas.emplace_back(options.folder / std::to_string(i), settings, options.shape);
+  }
+  Readings readings(options.sensors, !options.phases);
+  std::map<std::string, std::vector<Duration>> times;
+  for (std::uint64_t number = 1; number <= options.seconds * 1000; ++number) {
+    const Batch batch = readings.batch(number);
+    for (LoneReplica& replica : replicas) {
+      Batch received = batch;
+      received.body = SharedBytes(batch.body.span());
+      replica.take(received);
+      const Duration time = std::exchange(replica.live_time, {});
+      if (number < 3000) continue;  // Until segments are recycled.
+      times["each batch, with its write"].push_back(time);
+      for (const Duration age : {0ms, 5ms, 1000ms}) {
+        if (number % 100 != static_cast<std::uint64_t>(age / 1ms % 97)) continue;
+        times[fmt::format("picture {} ms back", age / 1ms)].push_back(
+            time_picture(replica, readings, batch.seal - age));
+      }
+    }
+  }
+  for (const auto& [what, list] : times) report(what, list);
+  fmt::print("upkeep {:.2f} us a batch; {} MB stored\n",
+             in_us(replicas[0].upkeep_time) / options.seconds / 1000,
+             replicas[0].bytes_in("") >> 20);
+  report_memory();
+}
+
+void time_reads(LoneReplica& replica, const Readings& readings, Duration span, bool cold) {
+  std::mt19937_64 random(std::random_device{}());
+  const auto any_instant = [&] {
+    return Readings::start + 2ms + Duration(random() % (span - 2ms).count());
+  };
+  const auto any_sensor = [&] { return std::vector{SensorId(random() % readings.sensors())}; };
+  const auto measure = [&](std::string_view what, int runs, auto run) {
+    std::vector<Duration> times;
+    for (int i = 0; i < runs; ++i) {
+      if (cold) replica.make_cold();
+      times.push_back(run());
+    }
+    report(fmt::format("{} {}", cold ? "cold" : "warm", what), times);
+  };
+  const Instant end = Readings::start + span;
+  measure("picture", cold ? 200 : 2000,
+          [&] { return time_picture(replica, readings, any_instant()); });
+  measure("digest", 100, [&] { return time_digest(replica, readings, any_instant()); });
+  measure("all sensors over 1 s", 5, [&] {
+    const Instant from = std::min(any_instant(), end - 1s);
+    return time_range(replica, readings, {from, from + 1s});
+  });
+  measure("one sensor over all", 3, [&] {
+    return time_range(replica, readings, {Readings::start, end, any_sensor()});
+  });
+  measure("summary in 1,000 points", 3, [&] {
+    return time_summary(replica, readings, {Readings::start, end, 1000, any_sensor()});
+  });
+  measure("restart", 3, [&] { return timed([&] { replica.restart(); }); });
+}
+
+void past(Options options) {
+  if (options.keep_log) options.shape.log_bytes = SIZE_MAX / 4;
+  options.shape.scrub_rest = 24h;
+  LoneReplica replica(options.folder, {}, options.shape);
+  Readings readings(options.sensors, !options.phases);
+  const std::uint64_t batches = options.seconds * 1000;
+  for (std::uint64_t number = 1; number <= batches; ++number) replica.take(readings.batch(number));
+  const auto records = static_cast<double>(batches * options.sensors);
+  fmt::print("{:.0f} records in {} MB, {:.2f} bytes each; upkeep {:.1f} ns each\n", records,
+             replica.bytes_in("") >> 20, static_cast<double>(replica.bytes_in("")) / records,
+             static_cast<double>(replica.upkeep_time.count()) / records);
+  report_memory();
+  for (const bool cold : {false, true}) {
+    time_reads(replica, readings, 1s * static_cast<std::int64_t>(options.seconds), cold);
+  }
+}
+
+}  // namespace
+}  // namespace freezeframe::storage_bench
+
+int main(int argc, char** argv) {
+  using namespace freezeframe::storage_bench;
+  Options options;
+  CLI::App app("Times one replica's storage");
+  app.fallthrough().require_subcommand(1);
+  app.add_option("--dir", options.folder, "A new folder, deleted afterwards")->required();
+  app.add_option("--sensors", options.sensors);
+  app.add_option("--seconds", options.seconds, "Of history")->check(CLI::Range(4, 1 << 20));
+  app.add_flag("--phases", options.phases, "Sensors do not report in step");
+  app.add_option("--band", options.shape.band_sensors);
+  app.add_subcommand("live", "The cost of a batch and of a recent picture")
+      ->callback([&] { live(options); })
+      ->add_option("--replicas", options.replicas);
+  app.add_subcommand("past", "Reads of history, its size, and a restart")
+      ->callback([&] { past(options); })
+      ->add_flag("--keep-log", options.keep_log, "Never rewrite the log into blocks");
+  CLI11_PARSE(app, argc, argv);
+}
