@@ -7,7 +7,6 @@
 
 #include "base/bytes.h"
 #include "runtime/clock.h"
-#include "text/time_text.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe {
@@ -15,12 +14,6 @@ namespace {
 
 constexpr std::size_t raw_table_records = 1 << 12;
 constexpr std::size_t raw_table_values = 4 << 20;
-
-template <class T>
-Result<T> as_usage(Result<T> parsed) {
-  if (!parsed) parsed.error().code = ErrorCode::usage;
-  return parsed;
-}
 
 }  // namespace
 
@@ -31,19 +24,21 @@ std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
   std::vector<std::string> formats{"table", "csv", "json"};
   if (scope == Scope::records) {
     formats.emplace_back("raw");
-    app.add_option("--sensors", reading->options_.filter.globs,
+    app.add_option("--sensors", reading->arguments_.globs,
                    "Only sensors whose name matches; may be repeated")
         ->type_name("GLOB")
         ->allow_extra_args(false);
-    app.add_option("--tag", reading->tags_, "Only sensors that have this tag; may be repeated")
+    app.add_option("--tag", reading->arguments_.tags,
+                   "Only sensors that have this tag; may be repeated")
         ->type_name("KEY=VALUE")
         ->allow_extra_args(false);
   }
-  app.add_option("--wait", reading->wait_, "How long to wait for stability; 0 refuses at once")
+  app.add_option("--wait", reading->arguments_.wait,
+                 "How long to wait for stability; 0 refuses at once")
       ->type_name("DURATION")
       ->capture_default_str();
   if (scope != Scope::every_replica) {
-    app.add_option("--replica", reading->options_.replica,
+    app.add_option("--replica", reading->arguments_.replica,
                    "Ask only this roster position of each group")
         ->type_name("POSITION")
         ->check(CLI::IsMember({0, 1, 2}));
@@ -65,22 +60,6 @@ CLI::Option* Reading::add_instant(CLI::App& app, const std::string& name,
   return option;
 }
 
-Result<> Reading::parse_options() {
-  if (json_ && format_ != "table" && format_ != "json") {
-    return fail(ErrorCode::usage, "--json and --format {} exclude each other", format_);
-  }
-  if (json_) format_ = "json";
-  options_.wait = TRY(as_usage(parse_duration(wait_)));
-  if (options_.wait < Duration{}) return fail(ErrorCode::usage, "--wait cannot be negative");
-  for (const std::string& tag : tags_) {
-    const std::size_t equals = tag.find('=');
-    if (equals == std::string::npos)
-      return fail(ErrorCode::usage, "--tag {} is not KEY=VALUE", tag);
-    options_.filter.tags.push_back({tag.substr(0, equals), tag.substr(equals + 1)});
-  }
-  return {};
-}
-
 // The directory may be restarting too, so the caller's wait also covers that.
 Result<std::unique_ptr<Reader>> Reading::connect() const {
   for (const Uptime began = steady_now();; std::this_thread::sleep_for(10ms)) {
@@ -93,23 +72,18 @@ Result<std::unique_ptr<Reader>> Reading::connect() const {
 }
 
 Result<std::vector<Instant>> Reading::open() {
-  TRY(parse_options());
-  const Zone zone = TRY(as_usage(parse_zone(zone_)));
-  const Instant now = wall_now();
-  std::vector<std::optional<Instant>> parsed;  // Empty for "stable".
-  for (const CLI::Option* option : instants_) {
-    if (option->empty()) continue;
-    const auto text = option->as<std::string>();
-    parsed.emplace_back();
-    if (text != "stable") parsed.back() = TRY(as_usage(parse_instant(text, zone, now)));
+  if (json_ && format_ != "table" && format_ != "json") {
+    return fail(ErrorCode::usage, "--json and --format {} exclude each other", format_);
   }
-
+  if (json_) format_ = "json";
+  options_ = TRY(arguments_.parse());
+  std::vector<std::string> texts;
+  for (const CLI::Option* option : instants_) {
+    if (!option->empty()) texts.push_back(option->as<std::string>());
+  }
+  const Moments moments = TRY(Moments::parse(texts, zone_));
   reader_ = TRY(connect());
-  const bool frontier_needed = std::ranges::count(parsed, std::optional<Instant>()) > 0;
-  const Instant stable = frontier_needed ? TRY(reader_->stable(options_)) : Instant();
-  std::vector<Instant> instants;
-  for (const auto& instant : parsed) instants.push_back(instant.value_or(stable));
-  return instants;
+  return moments.resolve(*reader_, options_);
 }
 
 Notation Reading::notation() const {

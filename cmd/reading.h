@@ -1,8 +1,8 @@
 // What the commands that read have in common: their options, and where their output goes.
 #pragma once
 
+#include "client/read_arguments.h"
 #include "command.h"
-#include "freezeframe/reader.h"
 #include "text/record_printer.h"
 
 namespace freezeframe {
@@ -32,13 +32,11 @@ class Reading {
   RecordPrinter printer_for_selection(RecordPrinter::Kind kind);
 
  private:
-  Result<> parse_options();
   Result<std::unique_ptr<Reader>> connect() const;
 
   std::string cluster_;
   std::string dataset_;
-  std::vector<std::string> tags_;
-  std::string wait_ = "1s";
+  ReadArguments arguments_;
   std::string zone_;
   std::string format_ = "table";
   bool json_ = false;
