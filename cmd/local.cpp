@@ -1,10 +1,14 @@
 #include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <sys/file.h>
 
 #include <nlohmann/json.hpp>
 
 #include "client/admin.h"
 #include "command.h"
+#include "runtime/descriptor.h"
 #include "runtime/local_cluster.h"
+#include "runtime/whole_file.h"
 
 namespace freezeframe {
 namespace {
@@ -17,7 +21,9 @@ struct LocalOptions {
   std::string folder;
   std::optional<std::uint32_t> groups;
   std::optional<std::uint32_t> spares;
-  LocalPlan plan;
+  std::optional<std::string> host;
+  std::optional<std::uint16_t> port;
+  bool tls = false;
   bool json = false;
 
   std::filesystem::path cluster_file() const {
@@ -33,14 +39,26 @@ std::string quoted_for_shell(const std::string& text) {
   return "'" + absl::StrReplaceAll(text, {{"'", R"('\'')"}}) + "'";
 }
 
+// Two commands at once could each give a new cluster an id.
+Result<Descriptor> wait_for_turn_in(const std::string& folder) {
+  TRY(make_folders(folder));
+  Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || ::flock(lock.get(), LOCK_EX) != 0) return fail_errno("lock", folder);
+  return lock;
+}
+
 Result<> up(const LocalOptions& options) {
-  // On a cluster that exists, leaving the sizes out keeps them.
+  const Descriptor turn = TRY(wait_for_turn_in(options.folder));
+  // On a cluster that exists, whatever is left out stays as it is.
   const Result<ClusterFile> existing = read_cluster_file(options.cluster_file());
   const auto had = static_cast<std::uint32_t>(existing ? existing->nodes.size() : 0);
   const std::uint32_t groups = options.groups.value_or(
       existing ? std::min(had / replicas_per_group, default_groups) : default_groups);
-  LocalPlan plan = options.plan;
-  plan.nodes = groups * replicas_per_group + options.spares.value_or(0);
+  LocalPlan plan{.nodes = groups * replicas_per_group + options.spares.value_or(0),
+                 .tls = options.tls};
+  const Address first = existing ? existing->nodes.front().address : Address{plan.host, plan.port};
+  plan.host = options.host.value_or(first.host);
+  plan.port = options.port.value_or(first.port);
   if (existing && plan.tls && !existing->uses_tls()) {
     return fail(ErrorCode::usage, "{} was made without --tls", existing->path.native());
   }
@@ -80,12 +98,12 @@ void define_up(CLI::App& app, LocalOptions& options) {
   app.add_option("--spares", options.spares, "Further nodes; raise it later to add some [0]")
       ->type_name("N")
       ->check(CLI::Range(0, 1000).description(""));
-  app.add_option("--port", options.plan.port, "Node N listens at this port plus N [7400]")
+  app.add_option("--port", options.port, "Node N listens at this port plus N [7400]")
       ->type_name("PORT")
       ->check(CLI::Range(1, 65535).description(""));
-  app.add_option("--host", options.plan.host, "The address that they listen at [127.0.0.1]")
+  app.add_option("--host", options.host, "The address that they listen at [127.0.0.1]")
       ->type_name("ADDRESS");
-  app.add_flag("--tls", options.plan.tls, "Use mutual TLS, with credentials in D/certs");
+  app.add_flag("--tls", options.tls, "Use mutual TLS, with credentials in D/certs");
   app.footer("Example:\n  freezeframe local up --dir /tmp/grid --groups 4 --spares 1");
 }
 

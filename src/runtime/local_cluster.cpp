@@ -61,6 +61,20 @@ Result<> wait_for(const ClusterFile& cluster, const NodeEntry& node, std::option
   return {};
 }
 
+Result<> place(const ClusterFile& cluster, NodeEntry& node, const Address& first) {
+  if (local_process_of(cluster, node.id)) {
+    return fail(ErrorCode::usage, "node {} is running at {}; run `local down` before moving it",
+                raw(node.id), node.address.text());
+  }
+  const std::uint64_t port = std::uint64_t{first.port} + raw(node.id);
+  if (!std::in_range<std::uint16_t>(port)) {
+    return fail(ErrorCode::usage, "node {} would need port {}, and the last is 65535", raw(node.id),
+                port);
+  }
+  node.address = {first.host, static_cast<std::uint16_t>(port)};
+  return {};
+}
+
 bool needs_starting(const ClusterFile& cluster, NodeId node) {
   if (const std::optional<int> process = local_process_of(cluster, node)) {
     wait_if_ending(*process, stop_patience);
@@ -74,10 +88,10 @@ Result<> start_and_wait(const ClusterFile& cluster, Lifetime lifetime,
     if (!needs_starting(cluster, node.id)) continue;
     if (is_listening(node.address)) {
       if (local_process_of(cluster, node.id)) continue;
-      return fail(ErrorCode::failed,
-                  "{} is taken, perhaps by another local cluster; stop that, or start a new "
-                  "folder with another --port",
-                  node.address.text());
+      return fail(
+          ErrorCode::failed,
+          "{} is taken, perhaps by another local cluster; stop that, or give another --port",
+          node.address.text());
     }
     const std::vector<std::string> arguments{"node",
                                              "--cluster",
@@ -107,19 +121,15 @@ Result<ClusterFile> plan_local_cluster(const fs::path& folder, const LocalPlan& 
   if (!found && found.error().code != ErrorCode::not_found) return found;
   ClusterFile cluster = found.value_or(
       ClusterFile{.path = path, .id = new_cluster_id(), .certificates = plan.tls ? "certs" : ""});
-  if (found && cluster.nodes.size() >= plan.nodes) return cluster;
+  const Address first = TRY(parse_address(Address{plan.host, plan.port}.text()));
+  const bool moves = found && cluster.nodes.front().address != first;
+  if (found && !moves && cluster.nodes.size() >= plan.nodes) return cluster;
+  const std::size_t placed = moves ? 0 : cluster.nodes.size();
   while (cluster.nodes.size() < plan.nodes) {
-    NodeEntry next{.address = TRY(parse_address(Address{plan.host, plan.port}.text()))};
-    if (!cluster.nodes.empty()) {
-      next = cluster.nodes.back();
-      next.id = NodeId{raw(next.id) + 1};
-      if (++next.address.port == 0) {
-        return fail(ErrorCode::usage, "{} nodes need ports past 65535", plan.nodes);
-      }
-    }
-    next.rack = fmt::format("rack-{}", raw(next.id) % racks);
-    cluster.nodes.push_back(next);
+    const std::uint32_t id = cluster.nodes.empty() ? 0 : raw(cluster.nodes.back().id) + 1;
+    cluster.nodes.push_back({.id = NodeId{id}, .rack = fmt::format("rack-{}", id % racks)});
   }
+  for (NodeEntry& node : std::span(cluster.nodes).subspan(placed)) TRY(place(cluster, node, first));
   TRY(make_folders(cluster.folder()));
   if (cluster.uses_tls()) TRY(issue_missing_credentials(cluster));
   TRY(write_cluster_file(cluster));

@@ -18,7 +18,7 @@ struct LocalPlan {
 std::string private_loopback_host();
 
 // Writes `folder`/cluster.toml, and starts nothing. If the file is there, its id and nodes are
-// kept, and nodes are added up to `plan.nodes`.
+// kept, nodes are added up to `plan.nodes`, and a stopped cluster moves to the plan's address.
 Result<ClusterFile> plan_local_cluster(const std::filesystem::path& folder, const LocalPlan& plan);
 
 std::filesystem::path data_folder_of(const ClusterFile& cluster, NodeId node);

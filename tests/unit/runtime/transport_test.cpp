@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
-#include "runtime/frames.h"
+#include "runtime/certificates.h"
 #include "test_cluster.h"
 
 namespace freezeframe::runtime {
@@ -120,7 +120,9 @@ TEST_P(TransportTest, APausedNodeLosesMessagesAndDelaysNoOther) {
 TEST_P(TransportTest, ANodeAddedToTheFileLaterIsFound) {
   const auto client = cluster.client();
   client->send(peer_of(NodeId{2}), ping(1));
-  cluster.file = plan_local_cluster(cluster.folder.path, {.nodes = 3}).value();
+  cluster.file.nodes.push_back({NodeId{2}, {private_loopback_host(), 7400}});
+  require(write_cluster_file(cluster.file));
+  if (GetParam()) issue_missing_credentials(cluster.file).value();
   const auto newcomer = cluster.node(2);
   EXPECT_TRUE(client->reaches(peer_of(NodeId{2}), 2));
 }
