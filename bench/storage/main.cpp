@@ -181,7 +181,7 @@ int main(int argc, char** argv) {
   using namespace freezeframe::storage_bench;
   Options options;
   CLI::App app("Times one replica's storage");
-  app.fallthrough().require_subcommand(1);
+  app.fallthrough()->require_subcommand(1);
   app.add_option("--dir", options.folder, "A new folder, deleted afterwards")->required();
   app.add_option("--sensors", options.sensors);
   app.add_option("--seconds", options.seconds, "Of history")->check(CLI::Range(4, 1 << 20));

@@ -97,7 +97,7 @@ Uptime Copier::on_turn(Now now) {
 }
 
 void Copier::download(NodeId peer, FileName file, std::uint64_t size_max) {
-  download_.emplace(peer, file, size_max, serial_++);
+  download_.emplace(peer, file, size_max, serial_++, copy_ ? copy_->pause : chunk_pause);
 }
 
 void Copier::start_copy_step(Now now) {
@@ -150,6 +150,8 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   // Nothing that has expired here comes back, so its files are not needed.
   offer->horizon = std::max(offer->horizon, holdings_.base->horizon);
   offer->kept = common(offer->kept, holdings_.base->kept);
+  // The copy must gain on the ingest, however fast that is, so each further round is less polite.
+  if (copy_->offer_outdated) copy_->pause /= 4;
   copy_->offer = std::make_shared<Base>(std::move(*offer));
   copy_->offered = now.steady;
   copy_->offer_outdated = false;

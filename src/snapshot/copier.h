@@ -29,6 +29,8 @@ class Copier {
   Uptime on_turn(Now now);
 
  private:
+  static constexpr Duration chunk_pause = 4ms;
+
   struct Copy {
     NodeId peer{};
     std::shared_ptr<Base> offer;
@@ -36,6 +38,7 @@ class Copier {
     bool offer_outdated = false;  // Files were fetched since, which may have taken long.
     std::vector<FileRef> lacking;
     std::shared_ptr<std::set<FileName>> complete;  // Files that are here with all beneath them.
+    Duration pause = chunk_pause;
     unsigned setbacks = 0;
     bool adopting = false;
   };

@@ -3,8 +3,6 @@
 namespace freezeframe::storage {
 namespace {
 
-constexpr Duration chunk_pause = 4ms;
-
 // Counting asks rather than time means that a pause of our own is not blamed on the peer.
 constexpr Duration retry_after = 100ms;
 constexpr unsigned unanswered_max = 10;
@@ -25,7 +23,7 @@ void Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
   if (bytes_.size() == chunk.file_size) state_ = State::complete;
   ask_ = {ask_.serial + 1, chunk.file, bytes_.size()};
   unanswered_ = 0;
-  due_ = std::max(now.steady, due_ - retry_after + chunk_pause);
+  due_ = std::max(now.steady, due_ - retry_after + pause_);
 }
 
 std::optional<AskChunk> Download::on_turn(Now now) {

@@ -13,8 +13,9 @@ class Download {
   enum class State { running, complete, missing, silent };
 
   // Serials start at `serial`, and must not have been used by an earlier download.
-  Download(NodeId peer, FileName file, std::uint64_t size_max, std::uint64_t serial)
-      : peer_(peer), size_max_(size_max), ask_{serial, file, 0} {}
+  // Asks are at least `pause` apart.
+  Download(NodeId peer, FileName file, std::uint64_t size_max, std::uint64_t serial, Duration pause)
+      : peer_(peer), size_max_(size_max), pause_(pause), ask_{serial, file, 0} {}
 
   void on_chunk(Peer from, const FileChunk& chunk, Now now);
 
@@ -30,6 +31,7 @@ class Download {
  private:
   NodeId peer_;
   std::uint64_t size_max_;
+  Duration pause_;
   AskChunk ask_;
   State state_ = State::running;
   Bytes bytes_;

@@ -34,7 +34,7 @@ struct HistoryShape {
   std::size_t band_sensors = 8;
   // Children of an index.
   std::size_t fanout = 16;
-  // One message of a copy, sent at most every 4 ms: 130 MB/s, which leaves room for live traffic.
+  // One message of a copy, sent every 4 ms at first: 130 MB/s, which leaves room for live traffic.
   std::size_t chunk_bytes = 512 << 10;
   // Batches are refused when less than this is free, so that votes, and so reads, still work.
   std::uint64_t reserve_bytes = 64 << 20;
@@ -80,7 +80,7 @@ class History : public Store {
   virtual Instant horizon() const = 0;
 
   struct Usage {
-    std::uint64_t stored_bytes = 0;
+    std::uint64_t stored_bytes = 0;   // Of the log and the blocks.
     std::uint64_t free_bytes = 0;     // As of a second ago.
     std::uint64_t written_bytes = 0;  // To the log, since `open`.
     std::string trouble;              // Damage not yet repaired, or a full disk; else empty.

@@ -1,0 +1,101 @@
+#include "snapshot/column.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "snapshot/checkpoint.h"
+#include "snapshot/run.h"
+
+namespace freezeframe::storage {
+namespace {
+
+using Values = std::vector<std::uint64_t>;
+
+Bytes packed(Values values) {
+  Bytes bytes;
+  put_packed(bytes, values);
+  return bytes;
+}
+
+TEST(Column, GivesBackAnyPrefixOfAnyValues) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 20000; ++round) {
+    Values values(1 + random() % 70);
+    const auto noise = [&, bits = random() % 64] { return random() >> bits; };
+    const std::uint64_t shift = random() % 40;
+    std::uint64_t level = random();
+    std::uint64_t slope = random() % 2 * noise();
+    for (std::uint64_t& value : values) {
+      if (round % 4 == 1) level += noise();
+      if (round % 4 == 2) slope += noise();
+      value = ((level += slope) + (round % 4 == 0 ? noise() : 0)) << shift;
+    }
+    const Bytes bytes = packed(values);
+    codec::Reader in(bytes);
+    Values prefix(random() % (values.size() + 1));
+    get_packed(in, values.size(), prefix);
+    ASSERT_TRUE(in.ok() && in.at_end());
+    values.resize(prefix.size());
+    ASSERT_EQ(prefix, values);
+  }
+}
+
+TEST(Column, HasTheDocumentedBytes) {
+  EXPECT_EQ(packed({5, 7, 9, 11}), (Bytes{0x00, 10, 4}));
+  EXPECT_EQ(packed({8, 20, 12, 16}), (Bytes{2 << 2 | 1, 16, 2, 0b10'01'11'00}));
+}
+
+TEST(Run, SurvivesAnyBytes) {
+  Records records;
+  const Layout layout{field_of(ChannelType::float32), field_of(ChannelType::blob, 3)};
+  std::mt19937_64 random(1);
+  std::vector<std::uint32_t> rows;
+  for (std::uint32_t row = 0; row < 40; ++row) {
+    const Bytes values(7, random());
+    records.push_back({{SensorId{1}, 0, row}, {Instant{1ns * row * row}}, {}, 0, &layout, values});
+    rows.push_back(row);
+  }
+  RunCodec codec;
+  Bytes whole;
+  codec.put(whole, records, rows, 0, false);
+  int refused = 0;
+  for (int round = 0; round < 50000; ++round) {
+    Bytes bytes = whole;
+    for (int i = 0; i < 3; ++i) bytes[random() % bytes.size()] = random();
+    codec::Reader tile(bytes);
+    const Result<SensorRun> run = RunCodec::next(tile);
+    records.clear();
+    if (!run || !codec.get_range(*run, beginning_of_time, end_of_time, records)) ++refused;
+    ASSERT_EQ(records.values.size(), 7 * records.size());
+  }
+  EXPECT_GT(refused, 0);
+}
+
+TEST(Digest, DependsOnEveryFieldOfARecord) {
+  const Layout layout{field_of(ChannelType::float64)};
+  const Layout other_layout{field_of(ChannelType::int64)};
+  const Bytes values(8);
+  const Bytes other_values{0, 0, 0, 0, 0, 0, 0, 1};
+  std::vector<Record> all(10, Record{.layout = &layout, .values = values});
+  all[1].key.sensor = SensorId{1};
+  all[2].key.session = 1;
+  all[3].key.seq = 1;
+  all[4].stamp.instant += 1ns;
+  all[5].stamp.logical = 1;
+  all[6].time += 1ns;
+  all[7].flags = 1;
+  all[8].layout = &other_layout;
+  all[9].values = other_values;
+  std::set<std::uint64_t> hashes;
+  for (const Record& record : all) {
+    Records records;
+    records.push_back(record);
+    hashes.insert(digest_of(records, beginning_of_time, end_of_time).low);
+  }
+  EXPECT_EQ(hashes.size(), all.size());
+}
+
+}  // namespace
+}  // namespace freezeframe::storage

@@ -1,0 +1,178 @@
+// Damage never changes an answer, and is mended from peers.
+#include "base/codec.h"
+#include "unit/snapshot/traffic.h"
+
+namespace freezeframe::storage {
+namespace {
+
+using Files = std::map<std::string, Bytes>;
+
+class Damage : public testing::Test {
+ protected:
+  void fill(int milliseconds) {
+    traffic.grow(milliseconds);
+    for (Rig* each : {&rig, &peer}) {
+      each->configure(traffic.config);
+      traffic.feed(*each);
+    }
+  }
+
+  static Files tree_of(const Rig& rig) {
+    Files files = rig.disk.files();
+    std::erase_if(files,
+                  [](const auto& file) { return !file.first.starts_with("group/history/"); });
+    return files;
+  }
+
+  // In place, so that a file which is open shows it.
+  void flip(const std::string& path, std::size_t offset) {
+    const std::shared_ptr<File> file = rig.disk.open(path).value();
+    Bytes byte(1);
+    ASSERT_TRUE(file->read(offset, byte));
+    byte[0] ^= 0x10;
+    ASSERT_TRUE(file->write(offset, byte));
+  }
+
+  // Between them these read every byte of every file of the tree.
+  std::vector<Query> thorough_queries() const {
+    const Instant base = rig->base();
+    return {RangeQuery{beginning_of_time, base}, LateQuery{{beginning_of_time, end_of_time}},
+            SummaryQuery{beginning_of_time, base, 1}};
+  }
+
+  Traffic traffic{3, DatasetKind::live};
+  Rig rig{NodeId{0}};
+  Rig peer{NodeId{1}};
+};
+
+TEST_F(Damage, AtAnyOffsetOfTheTreeIsNoticedAndGivesNoAnswer) {
+  fill(44);
+  const Files files = tree_of(rig);
+  ASSERT_GE(files.size(), 4);
+  const std::vector<Query> queries = thorough_queries();
+  std::vector<Bytes> right;
+  right.reserve(queries.size());
+  for (const Query& query : queries) right.push_back(serialize(rig.ask(query).value()));
+  for (const auto& [path, whole] : files) {
+    for (std::size_t offset = 0; offset < whole.size(); ++offset) {
+      Bytes flipped = whole;
+      flipped[offset] ^= 1 << offset % 8;
+      for (const Bytes& bytes : {flipped, Bytes(whole.data(), whole.data() + offset)}) {
+        rig.disk.put(path, bytes);
+        for (std::size_t i = 0; i < queries.size(); ++i) {
+          const Result<QueryAnswer> answer = rig.ask(queries[i]);
+          ASSERT_TRUE(answer ? serialize(*answer) == right[i]
+                             : answer.error().code == ErrorCode::damaged)
+              << path << " at " << offset;
+        }
+      }
+    }
+    rig.disk.put(path, whole);
+  }
+  EXPECT_NE(rig->usage().trouble, "");
+  EXPECT_FALSE(rig.failure);
+}
+
+TEST_F(Damage, ReplicasWriteTheSameFilesHoweverTheBatchesArrive) {
+  rig.configure(traffic.config);
+  for (int round = 0; round < 100; ++round, rig.restart()) {
+    traffic.grow(3);
+    traffic.feed(rig);
+  }
+  fill(0);
+  EXPECT_GT(tree_of(rig).size(), 50);
+  EXPECT_EQ(tree_of(rig), tree_of(peer));
+}
+
+TEST_F(Damage, FoundByAReadIsRepairedFromAPeer) {
+  fill(100);
+  const Files files = tree_of(rig);
+  for (const auto& [path, bytes] : files) ASSERT_TRUE(rig.disk.remove(path));
+  EXPECT_EQ(rig.ask(PictureQuery{Traffic::start + 5ms}).error().code, ErrorCode::damaged);
+  for (int level = 0; level < 5 && !rig.ask(PictureQuery{Traffic::start + 5ms}); ++level) {
+    rig.run_with({&peer}, 100ms);
+  }
+  EXPECT_TRUE(rig.ask(PictureQuery{Traffic::start + 5ms}));
+}
+
+TEST_F(Damage, ThatNobodyReadsIsFoundByTheScrubber) {
+  fill(100);
+  const Files files = tree_of(rig);
+  for (const auto& [path, bytes] : files) flip(path, traffic.below(bytes.size()));
+  rig.run_with({&peer}, 20s);
+  EXPECT_EQ(tree_of(rig), files);
+  EXPECT_EQ(rig->usage().trouble, "");
+  traffic.check_all(rig);
+}
+
+TEST_F(Damage, InAFileThatNoPeerHasIsRepairedByTakingAPeersBase) {
+  peer.shape.slice_records = 50;
+  peer.restart();
+  fill(100);
+  flip(tree_of(rig).begin()->first, 0);
+  rig.run_with({&peer}, 10s);
+  EXPECT_EQ(tree_of(rig), tree_of(peer));
+  traffic.check_all(rig);
+}
+
+TEST_F(Damage, IsNotCopied) {
+  fill(100);
+  flip(tree_of(rig).begin()->first, 0);
+  Rig empty(NodeId{2});
+  empty->copy_base(rig.node);
+  empty.run_with({&rig}, 5s);
+  EXPECT_FALSE(empty->copying());
+  EXPECT_EQ(empty->base(), beginning_of_time);
+  empty->copy_base(peer.node);
+  empty.run_with({&peer}, 5s);
+  EXPECT_EQ(tree_of(empty), tree_of(peer));
+}
+
+TEST_F(Damage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
+  fill(100);
+  rig->save_vote({1});
+  rig.run();
+  const Files files = rig.disk.files();
+  int noticed = 0;
+  for (const auto& [path, bytes] : files) {
+    if (path.starts_with("group/history/")) continue;
+    Rig hurt(NodeId{2});
+    hurt.stop();
+    for (const auto& [other, same] : files) hurt.disk.put(other, same);
+    Bytes flipped = bytes;
+    flipped[20] ^= 1;
+    hurt.disk.put(path, flipped);
+    hurt.restart();
+    hurt.configure(traffic.config);
+    noticed += hurt->damaged() ? 1 : 0;
+    hurt->copy_base(peer.node);
+    hurt.run_with({&peer}, 200ms);
+    traffic.feed(hurt);
+    hurt.restart();
+    traffic.feed(hurt);
+    traffic.check_all(hurt, 3);
+  }
+  EXPECT_GE(noticed, 3);
+}
+
+TEST_F(Damage, InTheLogWhileRunningStopsTheStore) {
+  fill(10);
+  flip("group/log-000000", 40);
+  rig.run(2s);
+  ASSERT_TRUE(rig.failure);
+  EXPECT_EQ(rig.failure->message,
+            "group/log-000000, the entry at byte 0: its checksum does not match");
+}
+
+// A change here is a change of format: old files must still open, and the version must rise.
+TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
+  fill(100);
+  std::uint64_t sum = checksum(rig.disk.files()["group/base"]);
+  for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
+  EXPECT_EQ(sum, 759145434616725356U);
+  const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
+  EXPECT_EQ(digest.low, 3356358195130918523U);
+}
+
+}  // namespace
+}  // namespace freezeframe::storage
