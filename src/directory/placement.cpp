@@ -35,15 +35,12 @@ GroupId lightest_of(const Loads& loads) {
   return std::ranges::min_element(loads, {}, &Loads::value_type::second)->first;
 }
 
-// How far a group is filled before the next is begun. It rises in steps, since a level that
-// crept up with each writer would spread each writer over every group.
-std::uint64_t fill_level(std::uint64_t total, std::size_t groups, double dataset_rate) {
-  const auto even_share = [&](std::uint64_t load) { return (load + groups - 1) / groups; };
-  std::uint64_t level =
-      dataset_rate >= 1 ? even_share(static_cast<std::uint64_t>(dataset_rate)) : group_load_default;
-  // The slack lets sensors without a rate in, which `dataset_rate` does not count.
-  while (level + level / 32 < even_share(total)) level += level / 4 + 1;
-  return std::max(level, even_share(total));
+// How far a group is filled before the next is begun. With no `dataset_rate` it is not an even
+// share of `total`, which creeps up with each writer and would spread each over every group.
+std::uint64_t fill_level(const Loads& loads, std::uint64_t total, double dataset_rate) {
+  if (dataset_rate < 1) return loads.at(lightest_of(loads)) + group_load_default;
+  total = std::max(total, static_cast<std::uint64_t>(dataset_rate));
+  return (total + loads.size() - 1) / loads.size();
 }
 
 ReplicaCounts count_replicas(const Catalog& catalog) {
@@ -83,7 +80,7 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
                                    const std::vector<GroupId>& beside) {
   Loads filled = loads_of(catalog, dataset);
   const std::uint64_t total = std::accumulate(loads.begin(), loads.end(), total_of(filled));
-  const std::uint64_t level = fill_level(total, filled.size(), dataset_rate);
+  std::uint64_t level = 0;
   std::vector<GroupId> placed;
   placed.reserve(loads.size());
   for (const std::uint64_t load : loads) {
@@ -94,6 +91,7 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
     if (!placed.empty() && has_room(placed.back())) {
       placed.push_back(placed.back());
     } else {
+      level = fill_level(filled, total, dataset_rate);
       const auto used = std::ranges::find_if(beside, has_room);
       placed.push_back(used != beside.end() ? *used : lightest_of(filled));
     }

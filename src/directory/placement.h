@@ -9,8 +9,8 @@ namespace freezeframe::directory {
 
 constexpr std::size_t roster_size = 3;
 
-// Records a second that one group takes before another is used, when nobody says how many the
-// whole dataset will have.
+// Records a second by which one group may pass the lightest before another is used, when nobody
+// says how many the whole dataset will have.
 constexpr std::uint64_t group_load_default = 400'000;
 
 // A group for each of one writer's new sensors, given their loads. Each group is filled before the

@@ -1,0 +1,44 @@
+#include "client/web/server.h"
+#include "client/web/site.h"
+#include "command.h"
+
+namespace freezeframe {
+namespace {
+
+constexpr std::uint16_t default_port = 7380;
+
+struct Options {
+  std::string cluster;
+  std::string dataset;
+  std::string listen = "127.0.0.1";
+  std::uint16_t port = default_port;
+};
+
+Result<> run(const Options& options) {
+  const Result<Address> address = parse_address(options.listen, options.port);
+  if (!address) return fail(ErrorCode::usage, "--listen: {}", address.error().message);
+  std::unique_ptr<Admin> admin = TRY(Admin::connect(options.cluster, Role::reader));
+  const web::Server server = TRY(web::Server::listen(admin->cluster(), *address));
+  web::Site site(std::move(admin), options.dataset);
+  fmt::print(stderr, "The console is at {}://{}/\n", server.scheme(), address->text());
+  server.run(std::bind_front(&web::Site::handle, &site));
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  add_cluster_option(app, options->cluster);
+  add_dataset_option(app, options->dataset);
+  app.add_option("--listen", options->listen, "Where to listen")
+      ->type_name("HOST[:PORT]")
+      ->capture_default_str();
+  app.add_option("--port", options->port, "The port, if --listen names none")
+      ->type_name("PORT")
+      ->capture_default_str();
+  return [options] { return run(*options); };
+}
+
+const Command command(Section::read, "serve", "Serve reads over HTTP, and a console for a browser",
+                      "freezeframe serve --listen 127.0.0.1:7380", define);
+
+}  // namespace
+}  // namespace freezeframe

@@ -1,0 +1,155 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "catalog_rig.h"
+#include "directory/health.h"
+
+namespace freezeframe::directory {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+struct Spread {
+  std::size_t streams = 0;
+  std::size_t runs = 0;  // Of neighbouring ids with one writer and group.
+  double heaviest = 0;   // Over the mean.
+};
+
+Spread spread_of(const Dataset& dataset) {
+  std::set<std::pair<std::string, GroupId>> streams;
+  std::pair<std::string, GroupId> last;
+  Spread spread;
+  for (const Sensor& sensor : dataset.sensors) {
+    const std::pair stream(sensor.name.substr(0, sensor.name.find('-')), sensor.group);
+    streams.insert(stream);
+    spread.runs += std::exchange(last, stream) != stream ? 1 : 0;
+  }
+  double total = 0;
+  for (const auto& [group, load] : dataset.loads) {
+    total += static_cast<double>(load);
+    spread.heaviest = std::max(spread.heaviest, static_cast<double>(load));
+  }
+  spread.streams = streams.size();
+  spread.heaviest /= total / static_cast<double>(dataset.groups.size());
+  return spread;
+}
+
+Spread register_writers(std::uint32_t groups, const std::vector<std::size_t>& counts, double hint) {
+  CatalogRig rig(groups, 0);
+  for (std::size_t i = 0; i < counts.size(); ++i) {
+    EXPECT_TRUE(rig.change(
+        RegisterSensors{"live", make_specs(fmt::format("g{}", i), counts[i], 1000), hint}));
+  }
+  return spread_of(rig.live());
+}
+
+TEST(Placement, TidewaterTakesOneStreamForEachGroup) {
+  for (const double hint : {0.0, 4e7}) {
+    const Spread spread = register_writers(100, std::vector<std::size_t>(20, 2000), hint);
+    EXPECT_EQ(spread.streams, 100U);
+    EXPECT_EQ(spread.runs, 100U);
+    EXPECT_EQ(spread.heaviest, 1);
+  }
+}
+
+TEST(Placement, UnevenWritersTakeAboutGroupsPlusWritersStreams) {
+  std::vector<std::size_t> counts;
+  double rate = 0;
+  for (std::size_t rank = 1; rank <= 20; ++rank) {
+    counts.push_back(11'111 / rank);
+    rate += 1000 * static_cast<double>(counts.back());
+  }
+  const Spread spread = register_writers(100, counts, rate);
+  EXPECT_LE(spread.streams, 120U);
+  EXPECT_LT(spread.heaviest, 1.01);
+}
+
+TEST(Placement, WritersPastTheDefaultLoadStillUseFewGroups) {
+  const Spread spread = register_writers(10, std::vector<std::size_t>(40, 500), 0);
+  EXPECT_LE(spread.streams, 2U * (10 + 40));
+  EXPECT_LT(spread.heaviest, 1.3);
+}
+
+TEST(Placement, AWritersLaterSensorsJoinItsGroupAndAnothersDoNot) {
+  CatalogRig rig(3, 0);
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("a", 5, 50)}));
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("later", 1, 50), 0, {GroupId{0}}}));
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("b", 1, 50)}));
+  EXPECT_EQ(rig.live().find("later-0")->group, GroupId{0});
+  EXPECT_EQ(rig.live().find("b-0")->group, GroupId{1});
+}
+
+TEST(Placement, RostersSpanRacksHoweverTheNodesAreNumbered) {
+  Catalog catalog;
+  std::set<NodeId> nodes;
+  for (std::uint32_t i = 0; i < 12; ++i) {
+    catalog.racks[NodeId{i}] = fmt::format("rack-{}", i / 4);
+    nodes.insert(NodeId{i});
+  }
+  std::set<NodeId> used;
+  for (const Nodes& roster : choose_rosters(catalog, nodes, 4)) {
+    std::set<std::string> racks;
+    for (const NodeId node : roster) racks.insert(catalog.racks[node]);
+    EXPECT_EQ(racks.size(), 3U);
+    used.insert(roster.begin(), roster.end());
+  }
+  EXPECT_EQ(used, nodes);
+}
+
+TEST(Rebalance, FillsANewGroupWithFewMovesAndThenRests) {
+  CatalogRig rig(3, 3);
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("a", 1200, 1000), 1.2e6}));
+  ASSERT_TRUE(
+      rig.change(AddGroup{"live", choose_rosters(rig.catalog, spares_of(rig.catalog), 1)[0]}));
+  EXPECT_TRUE(plan_rebalance(rig.catalog, rig.live())->empty()) << "it is not ready yet";
+  rig.form();
+  const auto moves = *plan_rebalance(rig.catalog, rig.live());
+  EXPECT_EQ(moves.size(), 300U);
+  ASSERT_TRUE(rig.change(MoveSensors{"live", moves}));
+  EXPECT_EQ(spread_of(rig.live()).heaviest, 1);
+  EXPECT_TRUE(plan_rebalance(rig.catalog, rig.live())->empty());
+  const Sensor& moved = *rig.live().find(moves[0].sensor);
+  EXPECT_EQ(moved.group, GroupId{3});
+  EXPECT_EQ(moved.home(), GroupId{0});
+}
+
+TEST(Rebalance, SpreadsSensorsThatHaveBecomeHot) {
+  CatalogRig rig(4, 0);
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("a", 400, 100), 40'000}));
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("a", 4, 10'000)}));
+  ASSERT_GT(spread_of(rig.live()).heaviest, 2);
+  const auto moves = *plan_rebalance(rig.catalog, rig.live());
+  EXPECT_LE(moves.size(), 6U);
+  ASSERT_TRUE(rig.change(MoveSensors{"live", moves}));
+  EXPECT_LT(spread_of(rig.live()).heaviest, 1.05);
+}
+
+ReplicaStatus replica_in(ReplicaStatus::Role role) { return {.role = role, .config = Config{}}; }
+
+TEST(Replacement, NeedsBothOtherReplicasCaughtUp) {
+  using enum ReplicaStatus::Role;
+  const Group group{.roster{NodeId{0}, NodeId{1}, NodeId{2}}};
+  GroupStatus status{{NodeId{1}, replica_in(member)}, {NodeId{2}, replica_in(learner)}};
+  EXPECT_TRUE(check_can_replace(group, status, NodeId{0}));
+  EXPECT_THAT(check_can_replace(group, status, NodeId{1}).error().message,
+              HasSubstr("node 0 does not answer"));
+  status[NodeId{2}] = replica_in(recovering);
+  EXPECT_EQ(check_can_replace(group, status, NodeId{0}).error().code, ErrorCode::unsafe);
+}
+
+TEST(Replacement, PrefersARackOfItsOwnAndTakesOnlyRunningSpares) {
+  CatalogRig rig(2, 3);
+  const Group& group = rig.catalog.groups.at(GroupId{0});
+  const auto choose = [&](const std::set<NodeId>& running) {
+    return choose_replacement(rig.catalog, group, NodeId{1}, running);
+  };
+  EXPECT_THAT(spares_of(rig.catalog), ElementsAre(NodeId{6}, NodeId{7}, NodeId{8}));
+  EXPECT_EQ(*choose({NodeId{4}, NodeId{6}, NodeId{7}, NodeId{8}}), NodeId{7});
+  EXPECT_EQ(*choose({NodeId{4}, NodeId{8}}), NodeId{8});
+  EXPECT_EQ(choose({NodeId{4}}).error().code, ErrorCode::unsafe);
+}
+
+}  // namespace
+}  // namespace freezeframe::directory
