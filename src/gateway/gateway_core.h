@@ -44,6 +44,8 @@ class Core final : public Machine, private Intake {
 
   // Clocks and laggards. The rest of the report is the caller's to fill.
   GatewayReport report() const;
+  const std::optional<Error>& fatal() const { return fatal_; }
+  Instant clock() const { return context_.clock; }
   Duration wall_clock_error() const { return clock_.wall_error(); }
 
  private:

@@ -1,0 +1,253 @@
+#include "freezeframe/gateway.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <thread>
+
+#include "client/admin.h"
+#include "client/gateway_thread.h"
+#include "runtime/clock.h"
+#include "runtime/log.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+using gateway::Core;
+using gateway::Event;
+
+constexpr Duration refresh_every = 1s;
+
+// With the directory down, a refresh gives up quickly so as not to hold up a registration.
+constexpr Duration refresh_wait = 200ms;
+
+std::string owner_name(const GatewayOptions& options) {
+  std::array<char, 256> host{};
+  gethostname(host.data(), host.size() - 1);
+  return fmt::format("{} (process {} on {})", options.slot.empty() ? "a script" : options.slot,
+                     getpid(), host.data());
+}
+
+Result<> check(const GatewayOptions& options) {
+  if (options.standby && options.slot.empty()) {
+    return fail(ErrorCode::usage, "a standby needs the name of the slot that it shares");
+  }
+  if (options.batch_period < 50us || options.batch_period > 1s) {
+    return fail(ErrorCode::usage, "the batch period must be from 50us to 1s");
+  }
+  // An idle stream sends a batch every other period, and must not be taken for silent.
+  const Duration least = 4 * options.batch_period;
+  if (options.grace.value_or(options.slot.empty() ? 100ms : 500ms) < least ||
+      (options.standby && options.takeover_after < least)) {
+    return fail(ErrorCode::usage,
+                "the grace, and a standby's wait, must be at least four batch periods ({})",
+                format_duration(least));
+  }
+  return {};
+}
+
+void log_gateway_event(const Event& event, const Dataset& dataset) {
+  constexpr std::array names{"stream_opened",   "stream_closed",   "standing_by",
+                             "sensor_moved",    "clock_estimated", "sensor_not_rising",
+                             "own_clock_moved", "catalog_needed"};
+  const bool routine = event.kind == Event::Kind::stream_opened ||
+                       event.kind == Event::Kind::standing_by ||
+                       event.kind == Event::Kind::sensor_moved;
+  const Sensor* sensor = event.sensor ? dataset.find(*event.sensor) : nullptr;
+  log_event(routine ? Level::info : Level::warning, names.at(raw(event.kind)),
+            {{"group", event.group ? std::to_string(raw(*event.group)) : ""},
+             {"sensor", sensor != nullptr ? sensor->name : ""},
+             {"by", event.by ? format_duration(*event.by) : ""}});
+}
+
+}  // namespace
+
+// Adds to the core's thread the one that keeps in touch with the directory.
+class Gateway::Impl {
+ public:
+  Impl(std::unique_ptr<Admin> admin, std::unique_ptr<EventLoop> loop, GatewayOptions options)
+      : admin_(std::move(admin)),
+        dataset_(options.dataset),
+        thread_(std::move(loop), setup_of(std::move(options)), admin_->cached()) {}
+
+  ~Impl() { stop_liaison(); }
+
+  Result<> start(const std::string& metrics_address) {
+    TRY(thread_.start(metrics_address));
+    liaison_ = std::thread([this] { keep_in_touch(); });
+    return {};
+  }
+
+  gateway::CoreThread& thread() { return thread_; }
+  CatalogPtr catalog() const { return admin_->cached(); }
+  const Dataset& dataset_in(const CatalogPtr& catalog) const { return *catalog->find(dataset_); }
+
+  Result<std::vector<SensorId>> declare(const std::vector<SensorSpec>& sensors, double rate) {
+    std::vector<SensorId> ids = TRY(admin_->register_sensors(dataset_, sensors, rate));
+    TRY(adopt(ids));
+    return ids;
+  }
+
+  Result<> adopt(std::span<const SensorId> sensors) {
+    const std::size_t known = dataset_in(catalog()).sensors.size();
+    if (std::ranges::any_of(sensors, [&](SensorId id) { return raw(id) >= known; })) {
+      TRY(admin_->catalog());
+    }
+    return thread_.call([&](Core& core, Now now) {
+      core.set_catalog(catalog());
+      return core.adopt(sensors, now);
+    });
+  }
+
+  Key next_key(SensorId sensor) {
+    const auto now = static_cast<std::uint64_t>(
+        std::max(thread_.wall_clock().time_since_epoch().count(), std::int64_t{0}));
+    std::uint64_t last = last_seq_.load();
+    while (!last_seq_.compare_exchange_weak(last, std::max(last + 1, now))) {
+    }
+    return {sensor, 0, std::max(last + 1, now)};
+  }
+
+  Result<> finish() {
+    Result<> finished = thread_.finish();
+    stop_liaison();
+    send_report(true);
+    return finished;
+  }
+
+ private:
+  gateway::Setup setup_of(GatewayOptions options) {
+    std::string owner = owner_name(options);
+    return {std::move(options), std::move(owner), random_seed(), [this](const Event& event) {
+              if (event.kind == Event::Kind::catalog_needed) return nudge(refresh_wanted_);
+              log_gateway_event(event, dataset_in(catalog()));
+            }};
+  }
+
+  void nudge(bool& flag) {
+    const std::lock_guard lock(mutex_);
+    flag = true;
+    nudged_.notify_all();
+  }
+
+  void stop_liaison() {
+    nudge(stopping_);
+    std::call_once(joined_, [&] {
+      if (liaison_.joinable()) liaison_.join();
+    });
+  }
+
+  // False once it is time to stop.
+  bool rest() {
+    std::unique_lock lock(mutex_);
+    nudged_.wait_for(lock, refresh_every, [&] { return stopping_ || refresh_wanted_; });
+    refresh_wanted_ = false;
+    return !stopping_;
+  }
+
+  void keep_in_touch() {
+    while (rest()) {
+      if (admin_->catalog(refresh_wait)) {
+        thread_.call([&](Core& core, Now /*now*/) { core.set_catalog(catalog()); });
+      }
+      send_report(false);
+    }
+  }
+
+  // A report that is lost is made up for by the next.
+  void send_report(bool last) {
+    const CatalogPtr held = catalog();
+    GatewayReport report = thread_.report(dataset_in(held));
+    if (last) report.laggards.clear();
+    const bool has_news = !report.clocks.empty() || !report.rejections.empty() ||
+                          !report.laggards.empty() || !report.alarms.empty();
+    if (reported_.exchange(has_news) || has_news) std::ignore = admin_->report(report);
+  }
+
+  std::unique_ptr<Admin> admin_;
+  std::string dataset_;
+  std::atomic<std::uint64_t> last_seq_ = gateway::automatic_seq_min;
+  std::atomic<bool> reported_ = false;
+  std::mutex mutex_;
+  std::condition_variable nudged_;
+  bool stopping_ = false;
+  bool refresh_wanted_ = false;
+  std::once_flag joined_;
+  gateway::CoreThread thread_;
+  std::thread liaison_;
+};
+
+Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
+                                               GatewayOptions options) {
+  TRY(check(options));
+  LoopOptions loop_options{.role = Role::writer};
+  if (options.hooks != nullptr) loop_options.hooks = *options.hooks;
+  auto loop = TRY(EventLoop::create(TRY(read_cluster_file(cluster_file)), loop_options));
+  std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::writer));
+  admin->set_patience(options.patience);
+  const CatalogPtr catalog = TRY(admin->catalog());
+  const Dataset* dataset = TRY(catalog->dataset(options.dataset));
+  if (dataset->state >= Dataset::State::finishing) {
+    return fail(ErrorCode::unsafe,
+                "the archive '{}' is finished, and so final; import with --keep-open to add to an "
+                "archive later",
+                dataset->name);
+  }
+  const std::string metrics_address = options.metrics_address;
+  auto impl = std::make_unique<Impl>(std::move(admin), std::move(loop), std::move(options));
+  TRY(impl->start(metrics_address));
+  return std::unique_ptr<Gateway>(new Gateway(std::move(impl)));
+}
+
+Gateway::Gateway(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+Gateway::~Gateway() = default;
+
+Result<std::vector<SensorId>> Gateway::declare(const std::vector<SensorSpec>& sensors,
+                                               double dataset_rate) {
+  return impl_->declare(sensors, dataset_rate);
+}
+
+Result<> Gateway::adopt(std::span<const SensorId> sensors) { return impl_->adopt(sensors); }
+
+Result<> Gateway::wait_until_ready() {
+  impl_->thread().call([](Core& core, Now now) { core.wake(now); });
+  return impl_->thread().wait_for([](Core& core) -> std::optional<Result<>> {
+    if (const std::optional<Error> denial = core.denial()) return fail(*denial);
+    const GatewayStatus status = core.status();
+    if (status.groups_writing + status.groups_standing_by < status.groups) return std::nullopt;
+    return Result<>{};
+  });
+}
+
+CatalogPtr Gateway::catalog() const { return impl_->catalog(); }
+Key Gateway::next_key(SensorId sensor) { return impl_->next_key(sensor); }
+
+Token Gateway::token(Key key) const {
+  const CatalogPtr held = catalog();
+  const Dataset& dataset = impl_->dataset_in(held);
+  const Sensor* sensor = dataset.find(key.sensor);
+  return Token::of_record(key, sensor != nullptr ? sensor->group : dataset.groups.front());
+}
+
+Result<Token> Gateway::append(const Offer& offer) {
+  TRY(append(std::span(&offer, 1)));
+  return token(offer.key);
+}
+
+Result<> Gateway::append(std::span<const Offer> offers) { return impl_->thread().append(offers); }
+Result<> Gateway::add_source(Source& source) { return impl_->thread().add_source(source); }
+void Gateway::remove_source(Source& source) { impl_->thread().remove_source(source); }
+Result<> Gateway::flush() { return impl_->thread().flush(); }
+Result<> Gateway::finish() { return impl_->finish(); }
+
+GatewayStatus Gateway::status() const {
+  return impl_->thread().call([](Core& core, Now /*now*/) { return core.status(); });
+}
+
+std::string Gateway::explain(const Verdicts& verdicts, std::size_t row) const {
+  const CatalogPtr held = catalog();
+  return gateway::explain({verdicts, row}, impl_->dataset_in(held));
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,98 @@
+#include "client/gateway_inbox.h"
+
+#include "base/fail.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// About a millisecond of the gateway's work, so that one turn never holds the seal for long.
+constexpr std::size_t parcel_bytes_max = 2 << 20;
+
+// The intake is asked whether it is full after this many offers, or this many bytes of them.
+constexpr std::size_t span_offers_max = 512;
+constexpr std::size_t span_bytes_max = 1 << 20;
+
+}  // namespace
+
+std::size_t Inbox::Parcel::bytes() const {
+  return offers.size() * sizeof(Offer) + values.size() + causes.size() * sizeof(Token);
+}
+
+void Inbox::Parcel::link() {
+  const std::uint8_t* next_values = values.data();
+  const Token* next_causes = causes.data();
+  for (Offer& offer : offers) {
+    offer.values = {next_values, offer.values.size()};
+    offer.causes = {next_causes, offer.causes.size()};
+    next_values += offer.values.size();
+    next_causes += offer.causes.size();
+  }
+}
+
+void Inbox::Parcel::clear() {
+  offers.clear();
+  values.clear();
+  causes.clear();
+}
+
+Result<bool> Inbox::put(std::span<const Offer> offers, Duration patience) {
+  std::unique_lock lock(mutex_);
+  const auto may_go_on = [&] { return closed_ || filling_.bytes() < parcel_bytes_max; };
+  if (!may_go_on() && !has_room_.wait_for(lock, patience, may_go_on)) {
+    return fail(ErrorCode::overloaded,
+                "the gateway's buffer is full, since the cluster is not saving its records");
+  }
+  if (closed_) return fail(*closed_);
+  const bool was_empty = filling_.offers.empty();
+  filling_.offers.insert(filling_.offers.end(), offers.begin(), offers.end());
+  for (const Offer& offer : offers) {
+    filling_.values.insert(filling_.values.end(), offer.values.begin(), offer.values.end());
+    filling_.causes.insert(filling_.causes.end(), offer.causes.begin(), offer.causes.end());
+  }
+  put_ += offers.size();
+  return was_empty;
+}
+
+void Inbox::close(Error why) {
+  const std::lock_guard lock(mutex_);
+  if (!closed_) closed_ = std::move(why);
+  has_room_.notify_all();
+}
+
+std::uint64_t Inbox::put_count() const {
+  const std::lock_guard lock(mutex_);
+  return put_;
+}
+
+Source::Progress Inbox::poll(Instant /*now*/, Intake& intake) {
+  if (!hand_over(intake)) return {.backlog = true};
+  draining_.clear();
+  next_ = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    if (filling_.offers.empty()) return {};
+    std::swap(filling_, draining_);
+  }
+  has_room_.notify_all();
+  draining_.link();
+  return {.backlog = !hand_over(intake)};
+}
+
+// False if the intake filled up first.
+bool Inbox::hand_over(Intake& intake) {
+  const std::span<const Offer> offers = draining_.offers;
+  while (next_ < offers.size() && !intake.full()) {
+    std::size_t count = 0;
+    for (std::size_t bytes = 0;
+         next_ + count < offers.size() && count < span_offers_max && bytes < span_bytes_max;
+         ++count) {
+      bytes += offers[next_ + count].values.size();
+    }
+    intake.offer(offers.subspan(next_, count));
+    next_ += count;
+    taken_ += count;
+  }
+  return next_ == offers.size();
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,53 @@
+// Carries appended records from any thread to the gateway's own.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "freezeframe/offer.h"
+
+namespace freezeframe::gateway {
+
+class Inbox final : public Source {
+ public:
+  // Copies the offers, after waiting up to `patience` for room. Says whether the gateway's thread
+  // needs waking.
+  Result<bool> put(std::span<const Offer> offers, Duration patience);
+
+  // Later calls to `put` fail with this.
+  void close(Error why);
+
+  // ---- On the gateway's thread ----
+
+  Progress poll(Instant now, Intake& intake) override;
+
+  // How many offers have been put in, and taken out.
+  std::uint64_t put_count() const;
+  std::uint64_t taken_count() const { return taken_; }
+
+ private:
+  // The offers' spans keep only their sizes until `link` points them into the buffers.
+  struct Parcel {
+    std::vector<Offer> offers;
+    Bytes values;
+    std::vector<Token> causes;
+
+    std::size_t bytes() const;
+    void link();
+    void clear();
+  };
+
+  bool hand_over(Intake& intake);
+
+  mutable std::mutex mutex_;
+  std::condition_variable has_room_;
+  Parcel filling_;
+  std::uint64_t put_ = 0;
+  std::optional<Error> closed_;
+
+  Parcel draining_;
+  std::size_t next_ = 0;
+  std::uint64_t taken_ = 0;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,107 @@
+#include "client/gateway_rejections.h"
+
+#include <fmt/core.h>
+
+#include "text/time_text.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// Ids that were never registered could otherwise grow the tally without bound.
+constexpr std::size_t sensors_max = 1 << 16;
+
+std::string remedy_for_late(const Rejection& rejection, const Dataset& dataset) {
+  const Duration behind = rejection.seal - rejection.base;
+  if ((rejection.flags & (flag::unlocked | flag::corrected)) == flag::unlocked) {
+    return "its clock is unlocked, and is corrected only after a spell of steady arrivals and if "
+           "it is off by less than the gateway's limit; if this goes on, set the clock";
+  }
+  if (behind > std::chrono::minutes(1)) {
+    return "set the sensor's clock, leave the time out, or load old records into an archive with "
+           "`import`";
+  }
+  const auto needed =
+      std::chrono::ceil<std::chrono::milliseconds>((dataset.lateness + behind) * 3 / 2);
+  return fmt::format("if its path is that slow, run `dataset set {} --lateness {}`{}", dataset.name,
+                     format_duration(needed),
+                     (rejection.flags & flag::corrected) != 0
+                         ? ""
+                         : "; if its clock is slow, set it or have it tracked");
+}
+
+}  // namespace
+
+Rejection::Rejection(const Verdicts& verdicts, std::size_t row)
+    : verdict(verdicts.verdicts[row]),
+      key(verdicts.records[row].key),
+      time(verdicts.records.time[row]),
+      base(verdicts.records.stamp[row]),
+      seal(std::max(verdicts.seal, base)),
+      flags(verdicts.records.flags[row]),
+      why(verdicts.why) {}
+
+std::string explain(const Rejection& rejection, const Dataset& dataset) {
+  const Sensor* sensor = dataset.find(rejection.key.sensor);
+  const std::string name =
+      sensor != nullptr ? sensor->name : fmt::format("sensor {}", raw(rejection.key.sensor));
+  const auto record = [&] { return fmt::format("{} at {}", name, format_instant(rejection.base)); };
+  const auto key = [&] {
+    return fmt::format("{} session {} seq {}", name, rejection.key.session, rejection.key.seq);
+  };
+  switch (rejection.verdict) {
+    case Verdict::saved:
+      return record() + " is saved";
+    case Verdict::late:
+      return fmt::format("{} is {} behind the seal, so that instant is final: {}", record(),
+                         describe_duration(rejection.seal - rejection.base),
+                         remedy_for_late(rejection, dataset));
+    case Verdict::future:
+      return fmt::format(
+          "{} is more than {} ahead of the gateway's clock: set the sensor's clock, or leave the "
+          "time out",
+          record(), describe_duration(dataset.max_skew));
+    case Verdict::out_of_order:
+      return fmt::format(
+          "{} would be stamped after a record with a higher number: start a new session when the "
+          "count restarts",
+          key());
+    case Verdict::cause_rejected:
+      return fmt::format(
+          "{} names a cause that was rejected, or was never saved in {}: write the cause again and "
+          "name its new token",
+          record(), dataset.name);
+    case Verdict::conflict:
+      return fmt::format(
+          "{} was written before with another time or other values, which stand: give a new record "
+          "a new seq or session",
+          key());
+    case Verdict::overloaded:
+      return fmt::format("{}: {}; see `status`, and write it again", name, rejection.why);
+    case Verdict::invalid:
+      break;
+  }
+  return fmt::format("{}: {}", name, rejection.why);
+}
+
+void RejectionTally::add(const Verdicts& verdicts, Instant now) {
+  if (!verdicts.repeats && verdicts.verdicts[0] == Verdict::saved) return;
+  for (std::size_t row = 0; row < verdicts.size(); ++row) {
+    if (verdicts.repeats && verdicts.verdicts[row] != Verdict::conflict) continue;
+    const SensorId sensor = verdicts.records.sensor[row];
+    if (sensors_.size() >= sensors_max && !sensors_.contains(sensor)) continue;
+    Entry& entry = sensors_[sensor];
+    entry = {entry.count + 1, now, Rejection(verdicts, row)};
+  }
+}
+
+std::vector<RejectionReport> RejectionTally::report(const Dataset& dataset) const {
+  std::vector<RejectionReport> reports;
+  for (const auto& [sensor, entry] : sensors_) {
+    if (dataset.find(sensor) == nullptr) continue;
+    reports.push_back(
+        {sensor, entry.latest.verdict, entry.count, entry.at, explain(entry.latest, dataset)});
+  }
+  return reports;
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,45 @@
+// Says why records were rejected, and keeps count for each sensor.
+#pragma once
+
+#include <map>
+
+#include "freezeframe/catalog.h"
+#include "freezeframe/offer.h"
+#include "wire/directory_messages.h"
+
+namespace freezeframe::gateway {
+
+// All that is needed to explain one verdict later.
+struct Rejection {
+  Verdict verdict = Verdict::late;
+  Key key;
+  SensorTime time;
+  Instant base;
+  Instant seal;
+  std::uint32_t flags = 0;
+  std::string why;
+
+  Rejection() = default;
+  Rejection(const Verdicts& verdicts, std::size_t row);
+};
+
+// Names the sensor, the cause and the remedy.
+std::string explain(const Rejection& rejection, const Dataset& dataset);
+
+class RejectionTally {
+ public:
+  void add(const Verdicts& verdicts, Instant now);
+  bool empty() const { return sensors_.empty(); }
+  std::vector<RejectionReport> report(const Dataset& dataset) const;
+
+ private:
+  struct Entry {
+    std::uint64_t count = 0;
+    Instant at;
+    Rejection latest;
+  };
+
+  std::map<SensorId, Entry> sensors_;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,195 @@
+#include "client/gateway_thread.h"
+
+#include "text/time_text.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// A wall clock this far from the gateway's own deserves an alarm.
+constexpr Duration wall_error_max = 1ms;
+
+}  // namespace
+
+CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr catalog)
+    : loop_(std::move(loop)),
+      patience_(setup.options.patience),
+      core_(loop_->network(), observed(std::move(setup)), std::move(catalog), loop_->now()) {
+  core_.add_source(inbox_);
+}
+
+Setup CoreThread::observed(Setup setup) {
+  setup.options.on_verdicts = [this, listener = setup.options.on_verdicts](const Verdicts& each) {
+    rejections_.add(each, core_.clock());
+    if (listener) listener(each);
+  };
+  return setup;
+}
+
+Result<> CoreThread::start(const std::string& metrics_address) {
+  if (!metrics_address.empty()) {
+    loop_->monitor({[this](Metrics& metrics) { add_metrics(metrics); },
+                    [this]() -> Result<> {
+                      const GatewayStatus status = core_.status();
+                      const bool ready =
+                          status.groups_writing + status.groups_standing_by == status.groups;
+                      if (ready && !status.trouble && !core_.full()) return {};
+                      return fail(stalled(status));
+                    }});
+    TRY(loop_->listen(TRY(parse_address(metrics_address))));
+  }
+  loop_->start(*this);
+  return {};
+}
+
+void CoreThread::add_metrics(Metrics& metrics) const {
+  const GatewayStatus status = core_.status();
+  const auto number = [](auto count) { return static_cast<double>(count); };
+  metrics.counter("gateway_offered_total", "Records offered", number(status.offered));
+  metrics.counter("gateway_saved_total", "Records saved", number(status.saved));
+  metrics.counter("gateway_rejected_total", "Records rejected", number(status.rejected));
+  metrics.counter("gateway_batches_total", "Batches sent", number(status.batches));
+  metrics.counter("gateway_streams_total", "Streams opened", number(status.streams_opened));
+  metrics.gauge("gateway_pending", "Records with no verdict yet", number(status.pending));
+  metrics.gauge("gateway_buffered_bytes", "Memory that they take", number(status.buffered_bytes));
+  metrics.gauge("gateway_groups", "Groups of its sensors", number(status.groups));
+  metrics.gauge("gateway_groups_writing", "Groups written", number(status.groups_writing));
+  metrics.gauge("gateway_groups_standing_by", "Groups that the other of its pair writes",
+                number(status.groups_standing_by));
+  metrics.gauge("gateway_wall_clock_error_seconds", "The wall clock minus the gateway's own",
+                std::chrono::duration<double>(core_.wall_clock_error()).count());
+}
+
+// ---- On the gateway's thread ----
+
+void CoreThread::on_message(Peer from, Message&& message, Now now) {
+  core_.on_message(from, std::move(message), now);
+}
+
+Uptime CoreThread::on_turn(Now now) {
+  const bool was_stopped = core_.fatal().has_value();
+  const Uptime next = core_.on_turn(now);
+  if (core_.fatal() && !was_stopped) inbox_.close(*core_.fatal());
+  // A source that is not being polled stays readable, and would keep the loop spinning.
+  if (!sources_.empty() && core_.full() == watching_) {
+    watching_ = !watching_;
+    for (const Source* source : sources_) std::ignore = watch(*source);
+  }
+  return waiters_.empty() ? next : std::min(next, serve_waiters(now));
+}
+
+Result<> CoreThread::watch(const Source& source) {
+  if (source.descriptor() < 0) return {};
+  if (watching_) return loop_->watch(source.descriptor(), EventLoop::Interest::readable, [] {});
+  loop_->unwatch(source.descriptor());
+  return {};
+}
+
+void CoreThread::drop(Source& source) {
+  if (std::erase(sources_, &source) == 0) return;
+  if (watching_ && source.descriptor() >= 0) loop_->unwatch(source.descriptor());
+  core_.remove_source(source);
+}
+
+Uptime CoreThread::serve_waiters(Now now) {
+  const GatewayStatus status = core_.status();
+  const std::uint64_t answered = status.offered - status.pending;
+  Uptime next = never;
+  waiters_.remove_if([&](Waiter& waiter) {
+    if (std::exchange(waiter.answered, answered) != answered && !status.trouble) {
+      waiter.deadline = now.steady + patience_;
+    }
+    std::optional<Result<>> result = (*waiter.goal)(core_);
+    if (!result && now.steady >= waiter.deadline) result = fail(stalled(status));
+    if (result) waiter.done.set_value(std::move(*result));
+    next = std::min(next, result ? never : waiter.deadline);
+    return result.has_value();
+  });
+  return next;
+}
+
+Error CoreThread::stalled(const GatewayStatus& status) const {
+  if (status.trouble) return *status.trouble;
+  return loop_->explain({ErrorCode::unavailable,
+                         fmt::format("the cluster is not answering: {} of {} groups take records, "
+                                     "and {} records wait for a verdict; see `status`",
+                                     status.groups_writing, status.groups, status.pending)});
+}
+
+// ---- From other threads ----
+
+Result<> CoreThread::wait_for(const Goal& goal) {
+  return call([&](Core& /*core*/, Now now) {
+           waiters_.push_back({.goal = &goal, .deadline = now.steady + patience_});
+           return waiters_.back().done.get_future();
+         })
+      .get();
+}
+
+Result<> CoreThread::append(std::span<const Offer> offers) {
+  if (TRY(inbox_.put(offers, patience_))) loop_->wake();
+  return {};
+}
+
+Result<> CoreThread::flush() {
+  const std::uint64_t appended = inbox_.put_count();
+  std::optional<Uptime> all_offered_at;
+  return wait_for([&](Core& core) -> std::optional<Result<>> {
+    if (core.fatal()) return fail(*core.fatal());
+    if (inbox_.taken_count() < appended) return std::nullopt;
+    if (!all_offered_at) all_offered_at = loop_->now().steady;
+    return core.oldest_pending() > *all_offered_at ? std::optional(Result<>{}) : std::nullopt;
+  });
+}
+
+Result<> CoreThread::finish() {
+  inbox_.close({ErrorCode::usage, "the gateway has finished"});
+  loop_->call([&] {
+    while (!sources_.empty()) drop(*sources_.back());
+  });
+  const Result<> flushed = flush();
+  if (!flushed && flushed.error().code == ErrorCode::unavailable) return flushed;
+  loop_->call([&] { core_.finish(); });
+  // Every verdict is in by now. A stream that cannot be closed closes after its grace.
+  const Uptime give_up_at = loop_->now().steady + std::min<Duration>(patience_, 2s);
+  std::ignore = wait_for([&](Core& core) {
+    const bool done = core.finished() || loop_->now().steady >= give_up_at;
+    return done ? std::optional(Result<>{}) : std::nullopt;
+  });
+  return flushed;
+}
+
+Result<> CoreThread::add_source(Source& source) {
+  return loop_->call([&]() -> Result<> {
+    TRY(watch(source));
+    sources_.push_back(&source);
+    core_.add_source(source);
+    return {};
+  });
+}
+
+void CoreThread::remove_source(Source& source) {
+  loop_->call([&] { drop(source); });
+}
+
+// The gateway's thread only copies. The sentences are put together on the caller's.
+GatewayReport CoreThread::report(const Dataset& dataset) {
+  GatewayReport report;
+  RejectionTally rejections;
+  Duration wall_error{};
+  loop_->call([&] {
+    report = core_.report();
+    rejections = rejections_;
+    wall_error = core_.wall_clock_error();
+  });
+  report.rejections = rejections.report(dataset);
+  if (std::chrono::abs(wall_error) >= wall_error_max) {
+    report.alarms.push_back(fmt::format(
+        "its wall clock has stepped or is wrong: it is {} {} the time that the gateway keeps; "
+        "check "
+        "that machine's time service",
+        describe_duration(std::chrono::abs(wall_error)), wall_error > 0ns ? "ahead of" : "behind"));
+  }
+  return report;
+}
+
+}  // namespace freezeframe::gateway

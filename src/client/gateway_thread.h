@@ -1,0 +1,69 @@
+// Runs a gateway's core on an event loop, and lets other threads wait for what it does.
+#pragma once
+
+#include <list>
+
+#include "client/gateway_inbox.h"
+#include "client/gateway_rejections.h"
+#include "gateway/gateway_core.h"
+#include "runtime/event_loop.h"
+
+namespace freezeframe::gateway {
+
+class CoreThread final : private Machine {
+ public:
+  // Looked at after each turn, on the gateway's thread. Nothing means "not yet".
+  using Goal = std::function<std::optional<Result<>>(Core&)>;
+
+  CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr catalog);
+  ~CoreThread() override { loop_->stop(); }
+
+  Result<> start(const std::string& metrics_address);
+
+  // ---- From any other thread ----
+
+  template <class Task>
+  auto call(Task task) {
+    return loop_->call([&] { return task(core_, loop_->now()); });
+  }
+
+  // Fails with `unavailable` once no record has got a verdict for the gateway's patience.
+  Result<> wait_for(const Goal& goal);
+
+  Result<> append(std::span<const Offer> offers);
+  Result<> flush();
+  Result<> finish();
+  Result<> add_source(Source& source);
+  void remove_source(Source& source);
+  GatewayReport report(const Dataset& dataset);
+  Instant wall_clock() const { return loop_->now().wall; }
+
+ private:
+  struct Waiter {
+    const Goal* goal = nullptr;
+    std::promise<Result<>> done;
+    std::uint64_t answered = 0;
+    Uptime deadline;
+  };
+
+  Setup observed(Setup setup);
+  void on_message(Peer from, Message&& message, Now now) override;
+  void on_disconnect(Peer peer, Now now) override { core_.on_disconnect(peer, now); }
+  Uptime on_turn(Now now) override;
+  Uptime serve_waiters(Now now);
+  Error stalled(const GatewayStatus& status) const;
+  Result<> watch(const Source& source);
+  void drop(Source& source);
+  void add_metrics(Metrics& metrics) const;
+
+  std::unique_ptr<EventLoop> loop_;
+  Duration patience_;
+  Inbox inbox_;
+  RejectionTally rejections_;
+  Core core_;
+  std::vector<Source*> sources_;
+  bool watching_ = true;
+  std::list<Waiter> waiters_;
+};
+
+}  // namespace freezeframe::gateway
