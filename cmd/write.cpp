@@ -1,0 +1,37 @@
+#include <unistd.h>
+
+#include "client/line_writer.h"
+#include "command.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+Action define(CLI::App& app) {
+  struct Options {
+    std::string cluster;
+    std::string wait = "10s";
+    GatewayOptions gateway;
+  };
+  const auto options = std::make_shared<Options>();
+  add_cluster_option(app, options->cluster);
+  add_dataset_option(app, options->gateway.dataset);
+  app.add_option("--wait", options->wait, "Give up once the cluster has not answered for this long")
+      ->capture_default_str();
+  app.add_flag("--json", "Accepted for uniformity: the answers are always JSON");
+  return [options]() -> Result<> {
+    const Result<Duration> wait = parse_duration(options->wait);
+    if (!wait || *wait <= Duration::zero()) {
+      return fail(ErrorCode::usage, "--wait needs a duration above zero, such as 10s");
+    }
+    options->gateway.patience = *wait;
+    return write_lines(options->cluster, options->gateway, STDIN_FILENO, stdout);
+  };
+}
+
+const Command command(
+    Section::write, "write", "Write records from JSON lines, and answer each with a line",
+    R"(echo '{"sensor": "relay-7", "values": {"tripped": 1}}' | freezeframe write)", define);
+
+}  // namespace
+}  // namespace freezeframe
