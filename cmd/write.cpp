@@ -18,7 +18,6 @@ Action define(CLI::App& app) {
   add_dataset_option(app, options->gateway.dataset);
   app.add_option("--wait", options->wait, "Give up once the cluster has not answered for this long")
       ->capture_default_str();
-  app.add_flag("--json", "Accepted for uniformity: the answers are always JSON");
   return [options]() -> Result<> {
     const Result<Duration> wait = parse_duration(options->wait);
     if (!wait || *wait <= Duration::zero()) {
