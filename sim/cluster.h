@@ -22,7 +22,7 @@ class Cluster {
 
   World& world() { return world_; }
   Fabric& fabric() { return fabric_; }
-  const Truth& truth() const { return truth_; }
+  Truth& truth() { return truth_; }
   Inspector& inspector() { return inspector_; }
   std::map<GroupId, Ledger>& ledgers() { return ledgers_; }
   Ledger& ledger(GroupId group) { return ledgers_.at(group); }

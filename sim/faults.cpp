@@ -41,7 +41,13 @@ Faults::Faults(Cluster& cluster, Reach reach)
   for (const Strike strike : all) {
     strikes_.insert(strikes_.end(), random_.pick({0, 0, 0, 1, 1, 3}), strike);
   }
-  if (reach == Reach::beyond_model) {
+  if (reach == Reach::storage_only) {
+    for (const Strike strike :
+         {&Faults::jump_clock, &Faults::cut_one_way, &Faults::isolate, &Faults::block_one_kind}) {
+      std::erase(strikes_, strike);
+    }
+    strikes_.push_back(&Faults::pause);
+  } else if (reach == Reach::beyond_model) {
     // No replica can know that its disk is an old copy, so nobody could refuse.
     std::erase(strikes_, &Faults::restore_old_disk);
     strikes_.insert(strikes_.end(), 3, &Faults::wipe_disk);
@@ -50,23 +56,27 @@ Faults::Faults(Cluster& cluster, Reach reach)
 
 void Faults::begin() {
   active_ = true;
+  if (reach_ != Reach::storage_only) spoil_weather_and_clocks();
+  for (Process* process : cluster_.processes()) {
+    process->on_halt = [this, process] {
+      if (random_.one_in(2)) process->drive().lose_power();
+      restart_later(*process);
+    };
+  }
+  cluster_.fabric().add_tap(
+      [this](Process& sender, const Message& message) { watch_for_moment(sender, message); });
+  schedule_next();
+}
+
+void Faults::spoil_weather_and_clocks() {
   cluster_.fabric().weather = {.delay_max = random_.any_scale(50us, 2ms),
                                .in_order = random_.one_in(2),
                                .loss_odds = random_.pick<std::uint64_t>({0, 0, 200, 30, 8}),
                                .repeat_odds = random_.pick<std::uint64_t>({0, 0, 100, 10}),
                                .stray_odds = random_.pick<std::uint64_t>({0, 0, 200, 20})};
   const Duration skew = random_.pick<Duration>({0ms, 1ms, skew_max});
-  for (Process* process : cluster_.processes()) {
-    process->clock_error = random_.between(-skew, skew);
-    process->on_halt = [this, process] {
-      if (random_.one_in(2)) process->drive().lose_power();
-      restart_later(*process);
-    };
-  }
+  for (Process* process : cluster_.processes()) process->clock_error = random_.between(-skew, skew);
   wild_clock_ = &draw_victim();
-  cluster_.fabric().add_tap(
-      [this](Process& sender, const Message& message) { watch_for_moment(sender, message); });
-  schedule_next();
 }
 
 void Faults::heal() {
@@ -103,7 +113,9 @@ void Faults::watch_for_moment(Process& sender, const Message& message) {
   });
 }
 
-void Faults::strike(Process& victim) { (this->*random_.pick(strikes_))(victim); }
+void Faults::strike(Process& victim) {
+  if (victim.node() || reach_ != Reach::storage_only) (this->*random_.pick(strikes_))(victim);
+}
 
 Process& Faults::draw_victim() {
   const bool client = !cluster_.clients().empty() && random_.one_in(4);
@@ -214,7 +226,7 @@ bool Faults::may_harm_disk(Process& process) {
   const bool other_is_bad =
       bad_disk_ != nullptr && bad_disk_ != &process &&
       (bad_disk_->drive().damaged() || !cluster_.caught_up(*bad_disk_->node()));
-  if (other_is_bad && reach_ == Reach::within_model) return false;
+  if (other_is_bad && reach_ != Reach::beyond_model) return false;
   bad_disk_ = &process;
   cluster_.excuse_disk(*process.node());
   return true;

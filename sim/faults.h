@@ -10,7 +10,8 @@ class Faults {
  public:
   // Within the promises' model, one node at a time has a bad disk until it has caught up. Beyond
   // it, any number of disks are wiped or damaged.
-  enum class Reach { within_model, beyond_model };
+  // With faults of storage only, clients, clocks and the network are left alone.
+  enum class Reach { storage_only, within_model, beyond_model };
 
   Faults(Cluster& cluster, Reach reach);
 
@@ -25,6 +26,7 @@ class Faults {
  private:
   using Strike = void (Faults::*)(Process&);
 
+  void spoil_weather_and_clocks();
   void schedule_next();
   void strike(Process& victim);
   void watch_for_moment(Process& sender, const Message& message);

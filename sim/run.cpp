@@ -2,6 +2,7 @@
 
 #include "actors/analyst.h"
 #include "actors/batch_writer.h"
+#include "actors/grid.h"
 #include "world/describe.h"
 
 namespace freezeframe::sim {
@@ -24,42 +25,18 @@ Cluster::Plan draw_plan(Random& random) {
   return plan;
 }
 
-void add_batch_writers(Cluster& cluster, GroupId group) {
-  Random& random = cluster.world().random();
-  const std::uint32_t slots = random.pick({0, 1, 1, 1, 1, 2, 2, 3});
-  for (std::uint32_t slot = 1; slot <= slots; ++slot) {
-    const std::uint32_t first = 12 * raw(group) + 3 * slot;
-    BatchWriter::Habits habits{
-        .group = group,
-        .slot = Slot{slot},
-        .sensors = {SensorId{first}, SensorId{first + 1}, SensorId{first + 2}},
-        .grace = random.any_scale(20ms, 500ms),
-        .period = random.any_scale(1ms, 8ms) * slots,
-        .finish_odds = random.pick<std::uint64_t>({0, 0, 10, 60}),
-        .blob_size = random.pick<std::size_t>({3, 40, 700})};
-    for (int copies = random.pick({1, 1, 2}); copies > 0; --copies) {
-      const auto program = [&cluster, habits](Process& self) {
-        return std::make_unique<BatchWriter>(cluster.world(), self, cluster.ledger(habits.group),
-                                             habits);
-      };
-      cluster.add_client(fmt::format("w{}", cluster.clients().size()), program).start();
-      if (random.one_in(2)) habits.standby = random.any_scale(10ms, 100ms);
-    }
-  }
-}
-
 class Run {
  public:
   Run(World& world, Faults::Reach reach)
       : world_(world), cluster_(world, draw_plan(world.random())), faults_(cluster_, reach) {
-    for (const auto& [group, ledger] : cluster_.ledgers()) {
-      const std::size_t before = cluster_.clients().size();
-      add_batch_writers(cluster_, group);
-      if (cluster_.clients().size() > before) written_.push_back(group);
+    if (reach == Faults::Reach::storage_only || world.random().one_in(3)) {
+      workload_ = std::make_unique<Grid>(cluster_, reach == Faults::Reach::storage_only);
+    } else {
+      workload_ = std::make_unique<BatchWriters>(cluster_);
     }
     if (has_reader_) {
       const auto program = [this, period = world.random().any_scale(2ms, 30ms)](Process& self) {
-        return std::make_unique<Analyst>(cluster_, self, period, answers_);
+        return std::make_unique<Analyst>(cluster_, self, *workload_, period, answers_);
       };
       cluster_.add_client("reader", program).start();
     }
@@ -117,9 +94,10 @@ class Run {
 
   void demand_progress(const std::string& when) {
     const Instant now = world_.now();
+    const auto awaited = workload_->expect_progress();
+    REQUIRE(world_.run_until([&] { return awaited().empty(); }, patience),
+            "stuck: waited in vain for {} {}\n{}", awaited(), when, cluster_.survey());
     for (const auto& [group, ledger] : cluster_.ledgers()) {
-      const std::uint64_t acks = ledger.acks() + (std::ranges::count(written_, group) > 0 ? 3 : 0);
-      demand("acks " + when, [&, &ledger = ledger] { return ledger.acks() >= acks; });
       demand("the frontier " + when,
              [&, &ledger = ledger] { return !is_live(ledger) || ledger.stable() >= now; });
     }
@@ -139,7 +117,7 @@ class Run {
   World& world_;
   Cluster cluster_;
   Faults faults_;
-  std::vector<GroupId> written_;
+  std::unique_ptr<Workload> workload_;
   bool has_reader_ = !world_.random().one_in(3);
   std::uint64_t answers_ = 0;
 };
@@ -147,6 +125,8 @@ class Run {
 }  // namespace
 
 void run(World& world, Faults::Reach reach) {
+  if (reach == Faults::Reach::within_model && world.random().one_in(6))
+    reach = Faults::Reach::storage_only;
   Run run(world, reach);
   run.suffer();
   if (reach == Faults::Reach::beyond_model) {

@@ -9,14 +9,18 @@ constexpr std::size_t reading_max = 4;
 
 }  // namespace
 
-Analyst::Analyst(Cluster& cluster, Process& process, Duration period, std::uint64_t& answers)
+Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, Duration period,
+                 std::uint64_t& answers)
     : cluster_(cluster),
       process_(process),
       period_(period),
       answers_(answers),
       reader_(process, cluster.world().random().next(),
               [this](reads::Placement& placement) { learn_rosters(placement); }) {
-  reader_.gatherer().update([this](reads::Placement& placement) { learn_rosters(placement); });
+  reader_.gatherer().update([&](reads::Placement& placement) {
+    learn_rosters(placement);
+    workload.place_sensors(placement);
+  });
 }
 
 void Analyst::learn_rosters(reads::Placement& placement) {
@@ -55,9 +59,10 @@ void Analyst::read(Now now) {
 void Analyst::read_picture(const PictureQuery& query, const reads::ReadTerms& terms) {
   reader_.pictures().read(query, terms, [=, this](const auto& picture) {
     if (!picture) return judge_refusal(query.at, query.at, terms, picture.error());
-    accept(query.at);
-    require_same(**picture, cluster_.truth().picture({}, query.at, query.sensors),
-                 fmt::format("{}'s picture at {}", process_.name(), show(query.at)));
+    accept(query.at, query.sensors, [&truth = cluster_.truth(), query, records = **picture] {
+      require_same(records, truth.picture({}, query.at, query.sensors),
+                   "the reader's picture at " + show(query.at));
+    });
   });
 }
 
@@ -65,16 +70,19 @@ void Analyst::read_range(const RangeQuery& query, const reads::ReadTerms& terms)
   const auto scan = reads::Scan::start(reader_.gatherer(), query, [terms] { return terms; });
   scan->collect([=, this](const Result<Records>& range) {
     if (!range) return judge_refusal(query.from, query.to, terms, range.error());
-    accept(query.to);
-    require_same(*range, cluster_.truth().range({}, query.from, query.to, query.sensors),
-                 fmt::format("{}'s range up to {}", process_.name(), show(query.to)));
+    accept(query.to, query.sensors, [&truth = cluster_.truth(), query, records = *range] {
+      require_same(records, truth.range({}, query.from, query.to, query.sensors),
+                   "the reader's range up to " + show(query.to));
+    });
   });
 }
 
-// No sensor is placed, so every read asks every group.
-void Analyst::accept(Instant at) {
+// A read of some sensors may pass over some groups, so it binds none. It is judged again instead.
+void Analyst::accept(Instant at, const Selection& sensors, std::function<void()> judge) {
   --reading_;
   ++answers_;
+  judge();
+  if (sensors) return cluster_.world().after(100ms, std::move(judge));
   for (auto& [group, ledger] : cluster_.ledgers()) ledger.on_answered(at);
 }
 

@@ -2,6 +2,7 @@
 // that it accepts is judged at once, and binds the groups from then on.
 #pragma once
 
+#include "actors/workload.h"
 #include "cluster.h"
 #include "reader/reader_core.h"
 
@@ -10,7 +11,8 @@ namespace freezeframe::sim {
 class Analyst final : public Machine {
  public:
   // Reads about once a `period`, and counts its answers in `answers`.
-  Analyst(Cluster& cluster, Process& process, Duration period, std::uint64_t& answers);
+  Analyst(Cluster& cluster, Process& process, const Workload& workload, Duration period,
+          std::uint64_t& answers);
   ~Analyst() override { dying_ = true; }
 
   void on_message(Peer from, Message&& message, Now now) override;
@@ -22,7 +24,7 @@ class Analyst final : public Machine {
   void read(Now now);
   void read_picture(const PictureQuery& query, const reads::ReadTerms& terms);
   void read_range(const RangeQuery& query, const reads::ReadTerms& terms);
-  void accept(Instant at);
+  void accept(Instant at, const Selection& sensors, std::function<void()> judge);
   void judge_refusal(Instant from, Instant at, const reads::ReadTerms& terms, const Error& error);
 
   Cluster& cluster_;

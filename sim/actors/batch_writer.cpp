@@ -79,4 +79,43 @@ void BatchWriter::send(Instant seal, std::size_t records, Now now) {
   stream_->send(seal, content, now);
 }
 
+BatchWriters::BatchWriters(Cluster& cluster) : cluster_(cluster) {
+  for (const auto& [group, ledger] : cluster.ledgers()) {
+    const std::uint32_t slots = cluster.world().random().pick({0, 1, 1, 1, 1, 2, 2, 3});
+    for (std::uint32_t slot = 1; slot <= slots; ++slot) add_slot(group, slot, slots);
+  }
+}
+
+void BatchWriters::add_slot(GroupId group, std::uint32_t slot, std::uint32_t slots) {
+  Random& random = cluster_.world().random();
+  const std::uint32_t first = 12 * raw(group) + 3 * slot;
+  BatchWriter::Habits habits{.group = group,
+                             .slot = Slot{slot},
+                             .sensors = {SensorId{first}, SensorId{first + 1}, SensorId{first + 2}},
+                             .grace = random.any_scale(20ms, 500ms),
+                             .period = random.any_scale(1ms, 8ms) * slots,
+                             .finish_odds = random.pick<std::uint64_t>({0, 0, 10, 60}),
+                             .blob_size = random.pick<std::size_t>({3, 40, 700})};
+  for (int copies = random.pick({1, 1, 2}); copies > 0; --copies) {
+    const auto program = [&cluster = cluster_, habits](Process& self) {
+      return std::make_unique<BatchWriter>(cluster.world(), self, cluster.ledger(habits.group),
+                                           habits);
+    };
+    cluster_.add_client(fmt::format("w{}", cluster_.clients().size()), program).start();
+    if (random.one_in(2)) habits.standby = random.any_scale(10ms, 100ms);
+  }
+  written_.insert(group);
+}
+
+std::function<std::string()> BatchWriters::expect_progress() {
+  std::map<GroupId, std::uint64_t> acks;
+  for (const GroupId group : written_) acks[group] = cluster_.ledger(group).acks();
+  return [this, acks]() -> std::string {
+    const auto stalled = [this](const auto& each) {
+      return cluster_.ledger(each.first).acks() < each.second + 3;
+    };
+    return std::ranges::any_of(acks, stalled) ? "acks" : "";
+  };
+}
+
 }  // namespace freezeframe::sim

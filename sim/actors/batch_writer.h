@@ -2,9 +2,9 @@
 // was not acked when its stream closed is dropped. It tests the group without a gateway.
 #pragma once
 
-#include "check/ledger.h"
+#include "actors/workload.h"
+#include "cluster.h"
 #include "stream/stream_writer.h"
-#include "world/process.h"
 
 namespace freezeframe::sim {
 
@@ -45,6 +45,19 @@ class BatchWriter final : public Machine {
   std::uint64_t acked_ = 0;
   bool finishing_ = false;
   Uptime next_at_ = long_ago;
+};
+
+// From none to three slots in each group, some with two writers that contend for them.
+class BatchWriters final : public Workload {
+ public:
+  explicit BatchWriters(Cluster& cluster);
+  std::function<std::string()> expect_progress() override;
+
+ private:
+  void add_slot(GroupId group, std::uint32_t slot, std::uint32_t slots);
+
+  Cluster& cluster_;
+  std::set<GroupId> written_;
 };
 
 }  // namespace freezeframe::sim

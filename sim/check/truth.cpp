@@ -41,6 +41,7 @@ void Truth::add(GroupId group, const BatchContent& delivered) {
     const Record record = delivered.rejected[row];
     verdicts_.emplace(record.key, keep(record, delivered.reasons[row]));
   }
+  if (on_added) on_added(delivered);
 }
 
 const Truth::Entry* Truth::find(const Key& key) const {

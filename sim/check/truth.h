@@ -2,6 +2,7 @@
 // plain on purpose, and shares no logic with the store.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "wire/query.h"
@@ -19,10 +20,12 @@ class Truth {
   // Fails if a key is saved twice.
   void add(GroupId group, const BatchContent& delivered);
 
+  // Told of each batch once it is added.
+  std::function<void(const BatchContent&)> on_added;
+
   // A key's verdict, or null if it has none yet.
   const Entry* find(const Key& key) const;
   Record record(const Entry& entry) const { return records_[entry.row]; }
-  const std::map<Key, Entry>& verdicts() const { return verdicts_; }
 
   // Each covers one group, or all of them.
   Records picture(std::optional<GroupId> group, Instant at, const Selection& sensors) const;

@@ -14,7 +14,15 @@ bool ReplicaState::active() const {
 bool ReplicaState::working() const { return active() && current && current->term == vote.promised; }
 
 bool ReplicaState::intact() const {
-  return vote.accepted && !store.damaged() && holds_cuts(*vote.accepted);
+  // The store stops counting a stream once a later config has dropped it. That is no damage: a
+  // clock stream has no records, and any other is dropped only beneath the base.
+  const auto accounted_for = [this](const Stream& stream) {
+    const std::uint64_t count = store.held(stream.id).count;
+    return count >= stream.cut.count || stream.slot == clock_slot ||
+           (count == 0 && store.base() > stream.cut.seal);
+  };
+  return vote.accepted && !store.damaged() &&
+         std::ranges::all_of(vote.accepted->streams, accounted_for);
 }
 
 bool ReplicaState::holds_cuts(const Config& config) const {

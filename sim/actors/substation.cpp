@@ -1,0 +1,117 @@
+#include "actors/substation.h"
+
+#include "gateway/gateway_core.h"
+
+namespace freezeframe::sim {
+namespace {
+
+constexpr Duration catalog_refresh = 30ms;
+
+}  // namespace
+
+// One run of a gateway's process.
+class Substation::Station final : public Machine, private Source {
+ public:
+  Station(Substation& site, Process& process)
+      : site_(site),
+        world_(site.cluster_.world()),
+        core_(process, {site.options_, process.name(), world_.random().next()}, site.catalog_(),
+              process.now()) {
+    REQUIRE(core_.adopt(site.sensors_, process.now()), "a gateway refuses its sensors");
+    core_.add_source(*this);
+    // A standby drops what is beneath the frontier, so a pair's old records would get no verdict.
+    if (site.options_.standby) {
+      std::erase_if(site.unanswered_,
+                    [&](const auto& each) { return each.second < world_.now() - 100ms; });
+    }
+    arrived_.assign(site.unanswered_.begin(), site.unanswered_.end());
+  }
+
+  void arrive(const Key& key, Instant at) { arrived_.emplace_back(key, at); }
+
+  void on_message(Peer from, Message&& message, Now now) override {
+    core_.on_message(from, std::move(message), now);
+  }
+  void on_disconnect(Peer peer, Now now) override { core_.on_disconnect(peer, now); }
+
+  Uptime on_turn(Now now) override {
+    if (now.steady >= refresh_at_) {
+      refresh_at_ = now.steady + catalog_refresh;
+      core_.set_catalog(site_.catalog_());
+    }
+    const Uptime due = core_.on_turn(now);
+    if (!site_.ready_) {
+      const GatewayStatus status = core_.status();
+      site_.ready_ = !site_.options_.slot.empty() && status.groups_writing == status.groups;
+    }
+    return std::min(due, refresh_at_);
+  }
+
+ private:
+  Progress poll(Instant /*now*/, Intake& intake) override {
+    for (; !arrived_.empty() && !intake.full(); arrived_.pop_front()) {
+      const auto& [key, at] = arrived_.front();
+      const Sample& sample = site_.samples_.at(key);
+      intake.offer(
+          {key, sample.time, sample.flags, sample.values, sample.causes, 0, world_.now() - at});
+    }
+    return {.backlog = !arrived_.empty()};
+  }
+
+  Substation& site_;
+  World& world_;
+  gateway::Core core_;
+  std::deque<std::pair<Key, Instant>> arrived_;
+  Uptime refresh_at_ = long_ago;
+};
+
+Substation::Substation(Cluster& cluster, const Samples& samples, std::vector<SensorId> sensors,
+                       GatewayOptions options, std::function<CatalogPtr()> catalog)
+    : cluster_(cluster),
+      samples_(samples),
+      sensors_(std::move(sensors)),
+      options_(std::move(options)),
+      catalog_(std::move(catalog)) {
+  options_.on_verdicts = [this](const Verdicts& verdicts) { on_verdicts(verdicts); };
+  for (int copies = options_.standby ? 2 : 1; copies > 0; --copies) {
+    Process& process = cluster.add_client(
+        fmt::format("g{}", cluster.clients().size()),
+        [this](Process& self) { return std::make_unique<Station>(*this, self); });
+    gateways_.push_back(&process);
+    process.start();
+  }
+}
+
+void Substation::arrive(const Key& key) {
+  const Instant now = cluster_.world().now();
+  unanswered_.emplace(key, now);
+  for (Process* gateway : gateways_) {
+    gateway->post([=] { static_cast<Station*>(gateway->machine())->arrive(key, now); });
+  }
+}
+
+void Substation::on_verdicts(const Verdicts& verdicts) {
+  for (std::size_t row = 0; row < verdicts.size(); ++row) {
+    const Record record = verdicts.records[row];
+    const Verdict verdict = verdicts.verdicts[row];
+    if (cluster_.world().traces_messages()) {
+      cluster_.world().note("  {} is {} at {} {}", show(record.key), name_of(verdict),
+                            show(record.stamp.instant), verdicts.why);
+    }
+    samples_.on_verdict(record, verdict);
+    unanswered_.erase(record.key);
+    saved_ += verdict == Verdict::saved ? 1 : 0;
+  }
+}
+
+// One of a pair leaves a record to the other, which may have died with it.
+std::optional<Key> Substation::unanswered_before(Instant instant) const {
+  for (const auto& [key, at] : unanswered_) {
+    const bool owed =
+        !options_.standby || (samples_.at(key).on_time && !cluster_.truth().find(key));
+    if (at < instant && owed) return key;
+  }
+  return std::nullopt;
+}
+
+}  // namespace freezeframe::sim
