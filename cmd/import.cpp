@@ -1,0 +1,202 @@
+#include "client/import.h"
+
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "command.h"
+#include "formats/files.h"
+#include "runtime/clock.h"
+#include "text/cells.h"
+#include "text/table.h"
+
+namespace freezeframe {
+namespace {
+
+using formats::DateOrder;
+using formats::TimeUnit;
+
+const std::map<std::string, DateOrder> date_orders{
+    {"dmy", DateOrder::dmy}, {"mdy", DateOrder::mdy}, {"ymd", DateOrder::ymd}};
+const std::map<std::string, TimeUnit> time_units{
+    {"s", TimeUnit::s},   {"ms", TimeUnit::ms},       {"us", TimeUnit::us},
+    {"ns", TimeUnit::ns}, {"ticks", TimeUnit::ticks}, {"serial", TimeUnit::serial}};
+
+struct Arguments {
+  std::string cluster;
+  std::vector<std::string> files;
+  ImportOptions import;
+  formats::FileOptions file;
+  std::string zone;
+  std::string start;
+  std::string separator;
+  std::string date_order;
+  std::string time_unit;
+  bool json = false;
+};
+
+// On a terminal, one line that is rewritten. Elsewhere, a line now and then in a long import.
+class Progress {
+ public:
+  ~Progress() {
+    if (shown_ && terminal_) fmt::print(stderr, "\r\033[K");
+  }
+
+  void show(std::string_view doing, std::uint64_t done, std::uint64_t total) {
+    if (steady_now() < due_) return;
+    due_ = steady_now() + (terminal_ ? 100ms : 2s);
+    shown_ = true;
+    const std::size_t filled = 20 * done / total;
+    fmt::print(stderr, "{}[{:<20}] {} {} of {}{}", terminal_ ? "\r" : "", std::string(filled, '#'),
+               doing, done, total, terminal_ ? "\033[K" : "\n");
+  }
+
+ private:
+  bool terminal_ = isatty(STDERR_FILENO) != 0;
+  bool shown_ = false;
+  Uptime due_ = steady_now() + (terminal_ ? 0s : 1s);
+};
+
+Result<formats::FileOptions> file_options(const Arguments& arguments) {
+  formats::FileOptions options = arguments.file;
+  if (!arguments.zone.empty()) options.zone = TRY(parse_zone(arguments.zone));
+  if (!arguments.start.empty()) {
+    options.start =
+        TRY(parse_instant(arguments.start, options.zone.value_or(absl::UTCTimeZone()), wall_now()));
+  }
+  if (const std::string& separator = arguments.separator;
+      separator == "tab" || separator == "\\t") {
+    options.separator = '\t';
+  } else if (separator.size() == 1) {
+    options.separator = separator[0];
+  } else if (!separator.empty()) {
+    return fail(ErrorCode::usage, "--separator takes one character, or 'tab'");
+  }
+  if (!arguments.date_order.empty()) options.date_order = date_orders.at(arguments.date_order);
+  if (!arguments.time_unit.empty()) options.time_unit = time_units.at(arguments.time_unit);
+  if (options.time_columns.size() > 2)
+    return fail(ErrorCode::usage, "--time takes one or two columns");
+  return options;
+}
+
+void print_json(const ImportReport& report, const ImportOptions& options) {
+  nlohmann::ordered_json sensors = nlohmann::ordered_json::array();
+  for (const ImportReport::Part& part : report.parts) {
+    sensors.push_back({{"sensor", part.sensor},
+                       {"file", part.origin},
+                       {"channels", part.channels},
+                       {"rows", part.rows},
+                       {"shared_times", part.shared_times},
+                       {"first", format_instant(part.first)},
+                       {"last", format_instant(part.last)}});
+  }
+  const nlohmann::ordered_json all{
+      {"dataset", options.dataset}, {"finished", !options.keep_open},
+      {"rows", report.rows},        {"already_saved", report.already_saved},
+      {"sensors", sensors},         {"notes", report.notes}};
+  fmt::print("{}\n", all.dump());
+}
+
+std::string printable(std::string_view text) {
+  std::string safe;
+  append_text(safe, text, Notation::table);
+  return safe;
+}
+
+void print_text(const ImportReport& report, const ImportOptions& options) {
+  Table table({"SENSOR", "ROWS", "CHANNELS", "FIRST", "LAST"});
+  for (const ImportReport::Part& part : report.parts) {
+    table.add({printable(part.sensor), std::to_string(part.rows), std::to_string(part.channels),
+               format_instant(part.first), format_instant(part.last)});
+  }
+  fmt::print("{}", table.take());
+  for (const std::string& note : report.notes) fmt::print("{}\n", printable(note));
+  for (const ImportReport::Part& part : report.parts) {
+    if (part.shared_times == 0) continue;
+    fmt::print("{}: {} rows share a time with an earlier row; all are kept, in file order\n",
+               printable(part.origin), part.shared_times);
+  }
+  if (report.already_saved > 0) {
+    fmt::print("{} rows were saved by an earlier run, and are not stored twice.\n",
+               report.already_saved);
+  }
+  fmt::print("Imported {} rows into '{}', which is {}.\n", report.rows, options.dataset,
+             options.keep_open ? "still open: `freezeframe dataset finish` makes it readable"
+                               : "finished");
+}
+
+Result<ImportReport> import_files(const Arguments& arguments) {
+  const auto options = file_options(arguments);
+  if (!options) return fail(ErrorCode::usage, "{}", options.error().message);
+  const auto paths = formats::distinct_inputs(arguments.files);
+  Progress progress;
+  std::vector<ImportSource> sources;
+  sources.reserve(paths.size());
+  for (std::size_t i = 0; i < paths.size(); ++i) {
+    sources.emplace_back([&, i] {
+      progress.show("reading file", i + 1, paths.size());
+      return formats::read_file(paths[i], *options);
+    });
+  }
+  ImportOptions import = arguments.import;
+  import.on_progress = [&](std::uint64_t saved, std::uint64_t total) {
+    progress.show("saving row", saved, total);
+};
+return import_sources(arguments.cluster, sources, import);
+}  // namespace
+
+void add_csv_options(CLI::App& app, Arguments& arguments) {
+  formats::FileOptions& file = arguments.file;
+  const auto add = [&](const char* flag, auto& value, const char* type, const char* help) {
+    return app.add_option(flag, value, help)
+        ->type_name(type)
+        ->allow_extra_args(false)
+        ->group("For CSV that is ambiguous (a COLUMN is a heading, or a number from 1)");
+  };
+  add("--time", file.time_columns, "COLUMN",
+      "The time; give two for date and time, or seconds and fraction");
+  add("--time-unit", arguments.time_unit, "UNIT", "Of times that are numbers")
+      ->check(CLI::IsMember(time_units));
+  add("--start", arguments.start, "T", "What the times count from, if not 1970");
+  add("--time-base", file.time_base, "N", "Counts in a second, of a column of fractions")
+      ->check(CLI::Range(1U, UINT32_MAX).description(""));
+  add("--date-order", arguments.date_order, "ORDER", "Of dates such as 05/11/2017")
+      ->check(CLI::IsMember(date_orders));
+  add("--separator", arguments.separator, "CHAR", "Between cells");
+  add("--decimal", file.decimal_mark, "MARK", "The decimal mark")->check(CLI::IsMember({".", ","}));
+  add("--sensor-column", file.sensor_columns, "COLUMN", "Names each row's sensor");
+  add("--text", file.text_columns, "COLUMN", "Keep this column as text");
+  add("--skip", file.skipped_columns, "COLUMN", "Leave this column out");
+}
+
+Action define(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  app.add_option("FILE", arguments->files, "CSV, COMTRADE (.cfg or .cff) or a C37.118 capture")
+      ->required();
+  add_cluster_option(app, arguments->cluster);
+  app.add_option("--dataset", arguments->import.dataset, "The archive, which is created if need be")
+      ->type_name("NAME")
+      ->required();
+  app.add_option("--sensor", arguments->file.sensor,
+                 "The sensor's name, in place of the file's stem")
+      ->type_name("NAME");
+  app.add_option("--tz", arguments->zone, "The zone of times that name none (default: UTC)")
+      ->type_name("ZONE");
+  app.add_flag("--keep-open", arguments->import.keep_open, "Leave the archive open for more files");
+  app.add_option("--encoding", arguments->file.encoding, "Of the files' text (default: UTF-8)")
+      ->type_name("NAME");
+  app.add_flag("--json", arguments->json, "Print the report as JSON");
+  add_csv_options(app, *arguments);
+  return [arguments]() -> Result<> {
+    const ImportReport report = TRY(import_files(*arguments));
+    (arguments->json ? print_json : print_text)(report, arguments->import);
+    return {};
+  };
+}
+
+const Command command(Section::write, "import",
+                      "Load CSV, COMTRADE or C37.118 captures into an archive",
+                      "freezeframe import sag/*.csv --dataset sag", define);
+
+}  // namespace freezeframe
+}  // namespace freezeframe

@@ -1,0 +1,28 @@
+// Decides what each column of a table is for, and how its numbers are spelled.
+#pragma once
+
+#include "formats/csv/header.h"
+#include "formats/csv/number.h"
+
+namespace freezeframe::formats {
+
+struct CsvColumns {
+  struct Value {
+    std::size_t column = 0;
+    bool text = false;  // It holds words, not numbers.
+  };
+
+  std::vector<std::size_t> time;
+  std::vector<std::size_t> sensor;  // Their cells, joined by '/', name each row's sensor.
+  std::vector<Value> values;
+  std::vector<std::size_t> unused;  // With no heading, and so far no value: they must stay empty.
+  std::size_t width = 0;            // The cells that a row needs.
+  NumberStyle style;
+};
+
+Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& options);
+
+// "column 'Voltage'", or "column 3" if it has no heading.
+std::string describe_column(const CsvHeader& header, std::size_t column);
+
+}  // namespace freezeframe::formats

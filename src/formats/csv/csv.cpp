@@ -1,0 +1,206 @@
+#include "formats/csv/csv.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+
+#include "base/bytes.h"
+#include "base/fail.h"
+#include "formats/characters.h"
+#include "formats/csv/piece.h"
+
+namespace freezeframe::formats {
+namespace {
+
+constexpr std::size_t piece_size = 4 << 20;
+constexpr int threads_max = 8;
+
+void for_each_in_parallel(std::size_t count, const std::function<void(std::size_t)>& job) {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t i = next++; i < count; i = next++) job(i);
+  };
+  std::vector<std::future<void>> others;
+  while (others.size() + 1 <
+         std::min<std::size_t>(count, std::min(CPU_COUNT(&cores), threads_max))) {
+    others.push_back(std::async(std::launch::async, work));
+  }
+  work();
+  for (auto& other : others) other.get();
+}
+
+// Each piece is cut at a line end, on the guess that this is not inside quotes. Where the piece
+// before it ends elsewhere the guess was wrong, and it is parsed again.
+Result<std::vector<CsvPiece>> parse_body(std::string_view text, const CsvHeader& header,
+                                         const CsvColumns& columns, const TimeReader& times) {
+  std::vector<const char*> cuts{header.body.begin()};
+  for (std::string_view rest = header.body; !rest.empty(); cuts.push_back(rest.begin())) {
+    rest.remove_prefix(std::min(rest.find('\n', piece_size), rest.size() - 1) + 1);
+  }
+  std::vector<CsvPiece> pieces(cuts.size() - 1);
+  for_each_in_parallel(pieces.size(), [&](std::size_t i) {
+    pieces[i] = parse_piece(header, columns, times, cuts[i], cuts[i + 1]);
+  });
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    if (i > 0 && pieces[i].start != pieces[i - 1].end) {
+      pieces[i] = parse_piece(header, columns, times, pieces[i - 1].end, cuts[i + 1]);
+    }
+    if (const auto& error = pieces[i].error) {
+      return fail(error->code, "line {}: {}", line_at(text, pieces[i].end), error->message);
+    }
+  }
+  return pieces;
+}
+
+Result<std::vector<Channel>> choose_channels(std::string_view text, const CsvHeader& header,
+                                             const CsvColumns& columns,
+                                             const std::vector<CsvPiece>& pieces) {
+  std::vector<Channel> channels;
+  for (const auto [column, words] : columns.values) {
+    CsvPiece::Column whole;
+    for (const CsvPiece& piece : pieces) {
+      const CsvPiece::Column& part = piece.columns[channels.size()];
+      whole.kinds |= part.kinds;
+      whole.word_size = std::max(whole.word_size, part.word_size);
+      if (whole.not_whole == nullptr) whole.not_whole = part.not_whole;
+    }
+    ChannelType type = words ? ChannelType::blob : ChannelType::float64;
+    if (whole.kinds == CellValue::boolean) type = ChannelType::boolean;
+    if ((whole.kinds & CellValue::wide_integer) != 0) type = ChannelType::int64;
+    if (type == ChannelType::int64 && whole.not_whole != nullptr) {
+      return fail(ErrorCode::invalid,
+                  "line {0}: {1} has no whole number here, but others in it are too long for a "
+                  "float64: give --text {2} or --skip {2}",
+                  line_at(text, whole.not_whole), describe_column(header, column), column + 1);
+    }
+    // Room to spare, so that a later file of the same sensor is likely to fit.
+    const std::size_t room = std::bit_ceil(std::max<std::size_t>(whole.word_size, 16));
+    const auto& [name, unit] = header.headings[column];
+    channels.push_back(
+        {name.empty() ? fmt::format("column {}", column + 1) : name, field_of(type, room), unit});
+  }
+  make_names_distinct(channels);
+  return channels;
+}
+
+// Writes a piece's rows in their final layout, into zeroed memory.
+void pack(const CsvPiece& piece, const Layout& layout, std::uint8_t* to) {
+  auto wide = piece.wide_integers.begin();
+  for (std::size_t i = 0; i < piece.values.size();) {
+    for (const Field field : layout) {
+      const double value = piece.values[i];
+      if (field.type == ChannelType::float64) {
+        store(to, value);
+      } else if (field.type == ChannelType::boolean) {
+        *to = value != 0 ? 1 : 0;
+      } else if (field.type == ChannelType::int64) {
+        const bool is_wide = wide != piece.wide_integers.end() && wide->first == i;
+        store(to, is_wide ? wide++->second : static_cast<std::int64_t>(value));
+      } else {
+        std::ranges::copy(piece.words.all()[static_cast<std::size_t>(value)], to);
+      }
+      to += field.size;
+      ++i;
+    }
+  }
+}
+
+Recording join(std::vector<CsvPiece>& pieces, SensorSpec sensor) {
+  Recording all{.sensor = std::move(sensor)};
+  std::vector<std::size_t> starts{0};
+  for (const CsvPiece& piece : pieces) starts.push_back(starts.back() + piece.times.size());
+  const Layout layout = layout_of(all.sensor.channels);
+  all.times.reserve(starts.back());
+  all.values.reserve(starts.back() * size_of(layout));
+  for (CsvPiece& piece : pieces) {
+    for (const std::size_t row : piece.leap_rows) {
+      all.flags.resize(starts.back());
+      all.flags[all.size() + row] = flag::leap_second;
+    }
+    const std::size_t offset = all.values.size();
+    all.times.insert(all.times.end(), piece.times.begin(), piece.times.end());
+    all.values.resize(all.size() * size_of(layout));
+    pack(piece, layout, all.values.data() + offset);
+    piece.values = std::vector<double>();
+  }
+  return all;
+}
+
+std::vector<Recording> split_by_sensor(const Recording& all, const std::vector<CsvPiece>& pieces,
+                                       std::size_t names_per_row, const std::string& prefix) {
+  std::vector<Recording> recordings;
+  std::unordered_map<std::string, std::size_t> by_name;
+  const std::size_t row_size = all.row_size();
+  std::size_t row = 0;
+  std::string name;
+  for (const CsvPiece& piece : pieces) {
+    for (auto word = piece.names.begin(); word != piece.names.end(); ++row) {
+      name = prefix;
+      for (std::size_t i = 0; i < names_per_row; ++i) {
+        name.append(name.empty() ? "" : "/").append(piece.words.all()[*word++]);
+      }
+      const auto [found, added] = by_name.try_emplace(name, recordings.size());
+      if (added) recordings.push_back({.sensor = {name, all.sensor.channels}});
+      Recording& recording = recordings[found->second];
+      recording.times.push_back(all.times[row]);
+      if (!all.flags.empty()) recording.flags.push_back(all.flags[row]);
+      const auto values = all.values.begin() + row * row_size;
+      recording.values.insert(recording.values.end(), values, values + row_size);
+    }
+  }
+  return recordings;
+}
+
+std::vector<std::string> notes_on(const CsvHeader& header, const CsvColumns& columns) {
+  std::vector<std::string> notes;
+  if (header.cells.empty()) notes.emplace_back("it has no header, so its columns are numbered");
+  if (header.title_rows > 0) {
+    notes.push_back(fmt::format("{} {} above the header left out", header.title_rows,
+                                header.title_rows == 1 ? "line" : "lines"));
+  }
+  for (const auto [column, text] : columns.values) {
+    if (text)
+      notes.push_back(describe_column(header, column) +
+                      " holds words, which are kept as UTF-8 bytes");
+  }
+  return notes;
+}
+
+}  // namespace
+
+Result<Contents> read_csv(std::string_view bytes, const std::string& name,
+                          const FileOptions& options) {
+  std::string decoded;
+  const std::string_view text = TRY(text_of_file(bytes, options.encoding, decoded));
+  const CsvHeader header = TRY(find_header(text, options));
+  const CsvColumns columns = TRY(plan_columns(header, options));
+  const auto times = TimeReader::plan(columns.time, {header.body, header.separator}, options);
+  if (!times) {
+    return fail(times.error().code, "line {}: {}", line_at(text, header.body.data()),
+                times.error().message);
+  }
+  std::vector<CsvPiece> pieces = TRY(parse_body(text, header, columns, *times));
+  std::vector<Channel> channels = TRY(choose_channels(text, header, columns, pieces));
+  if (const std::size_t size = size_of(layout_of(channels)); size > values_size_max) {
+    return fail(ErrorCode::invalid, "a row takes {} bytes, and the limit is {}", size,
+                values_size_max);
+  }
+
+  Contents contents{.notes = notes_on(header, columns)};
+  if (std::ranges::any_of(pieces, &CsvPiece::assumed_zone))
+    contents.notes.push_back(options.zone_note());
+  Recording all = join(pieces, {name, std::move(channels)});
+  if (all.size() == 0) return fail(ErrorCode::invalid, "the file has a header but no rows");
+  if (columns.sensor.empty()) {
+    contents.recordings.push_back(std::move(all));
+  } else {
+    contents.recordings = split_by_sensor(all, pieces, columns.sensor.size(), options.sensor);
+  }
+  return contents;
+}
+
+}  // namespace freezeframe::formats

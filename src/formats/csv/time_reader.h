@@ -1,0 +1,52 @@
+// Turns the time cells of a row into a time.
+#pragma once
+
+#include "formats/csv/date.h"
+#include "formats/csv/rows.h"
+#include "formats/decimal.h"
+
+namespace freezeframe::formats {
+
+// The unit in which a number is a time from 1995 to 2100. No number is so in two.
+std::optional<TimeUnit> unit_by_size(const Decimal& number);
+
+// Copies are independent, so each thread may have its own.
+class TimeReader {
+ public:
+  struct Reading {
+    SensorTime time;
+    bool leap_second = false;
+  };
+
+  // `columns` are one or two. `body` is all the rows, of which it reads as many as it takes to be
+  // sure of the unit, or of the order of day and month. A bad row is left for `read` to name.
+  static Result<TimeReader> plan(std::vector<std::size_t> columns, RowReader body,
+                                 const FileOptions& options);
+
+  // The row must have the columns.
+  Result<Reading> read(const Cells& row);
+
+  // Whether some row so far has needed the options' zone.
+  bool assumed_zone() const { return assumed_zone_; }
+
+ private:
+  Result<> plan_numbers(const Cells& row, const Decimal& number);
+  Result<> plan_dates(RowReader body);
+  std::optional<WrittenTime> scan(const Cells& row) const;
+  Result<Int128> read_fraction(std::string_view cell) const;
+  Result<Reading> read_number(const Cells& row);
+  Result<Reading> read_written(const Cells& row);
+  Result<Int128> nanos_of_local(absl::CivilMinute minute);
+
+  const FileOptions* options_ = nullptr;
+  std::vector<std::size_t> columns_;
+  std::optional<TimeUnit> unit_;  // Empty if the times are written out.
+  DateOrder order_ = DateOrder::ymd;
+  bool assumed_zone_ = false;
+
+  // A look-up in a zone is slow, and most rows share their minute with the last.
+  std::optional<absl::CivilMinute> last_minute_;
+  Int128 last_minute_nanos_ = 0;
+};
+
+}  // namespace freezeframe::formats

@@ -1,0 +1,42 @@
+// What a user can say about files that do not say it themselves. Each is a flag of `import`.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "text/time_text.h"
+
+namespace freezeframe::formats {
+
+enum class DateOrder { dmy, mdy, ymd };
+
+// `ticks` are 100 ns since year 1, and `serial` is a spreadsheet's days since 1900.
+enum class TimeUnit { s, ms, us, ns, ticks, serial };
+
+struct FileOptions {
+  std::string sensor;        // In place of the file's stem.
+  std::optional<Zone> zone;  // Of times that name none. UTC if empty.
+  std::string encoding;      // UTF-8 if empty, unless a byte-order mark says otherwise.
+
+  // ---- CSV only. A column is given by its heading, or by its number from 1 ----
+
+  std::optional<char> separator;
+  std::optional<char> decimal_mark;
+  std::vector<std::string> time_columns;  // One; or date and time; or seconds and a fraction.
+  std::optional<TimeUnit> time_unit;
+  std::optional<Instant> start;            // What the times count from.
+  std::optional<std::uint32_t> time_base;  // Counts in a second, of a column of fractions.
+  std::optional<DateOrder> date_order;
+  std::vector<std::string> sensor_columns;
+  std::vector<std::string> text_columns;
+  std::vector<std::string> skipped_columns;
+
+  // For the report, once a time with no zone has been met.
+  std::string zone_note() const {
+    return zone ? "its times name no zone, and were read in " + zone->name()
+                : "its times name no zone, and were read as UTC (--tz gives another)";
+  }
+};
+
+}  // namespace freezeframe::formats

@@ -1,0 +1,124 @@
+#include "formats/files.h"
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/interprocess/file_mapping.hpp>
+#include <boost/interprocess/mapped_region.hpp>
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "base/fail.h"
+#include "formats/characters.h"
+#include "formats/csv/csv.h"
+
+namespace freezeframe::formats {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A file is mapped, so that it takes no memory of its own. A pipe has to be read.
+class FileBytes {
+ public:
+  static Result<FileBytes> open(const fs::path& path) {
+    std::ifstream stream(path, std::ios::binary);
+    if (!stream)
+      return fail(ErrorCode::invalid, "cannot open it: {}", std::generic_category().message(errno));
+    std::error_code ignored;
+    if (fs::is_directory(path, ignored)) {
+      return fail(ErrorCode::invalid, "it is a folder: name the files in it");
+    }
+    FileBytes file;
+    try {
+      namespace ipc = boost::interprocess;
+      if (fs::is_regular_file(path) && !fs::is_empty(path)) {
+        file.mapped_ = {ipc::file_mapping(path.c_str(), ipc::read_only), ipc::read_only};
+      } else {
+        file.read_.assign(std::istreambuf_iterator<char>(stream), {});
+      }
+    } catch (const std::exception& error) {
+      return fail(ErrorCode::failed, "cannot read it: {}", error.what());
+    }
+    return file;
+  }
+
+  std::string_view view() const {
+    if (mapped_.get_size() == 0) return read_;
+    return {static_cast<const char*>(mapped_.get_address()), mapped_.get_size()};
+  }
+
+ private:
+  boost::interprocess::mapped_region mapped_;
+  std::string read_;
+};
+
+std::string extension_of(const fs::path& path) {
+  return boost::to_lower_copy(path.extension().string());
+}
+
+// The file with the same stem and this extension, in lower, upper or title case.
+std::optional<fs::path> sibling(fs::path path, std::string extension) {
+  const std::string upper = boost::to_upper_copy(extension);
+  for (const std::string& spelling : {extension, upper, upper.substr(0, 2) + extension.substr(2)}) {
+    std::error_code ignored;
+    if (fs::exists(path.replace_extension(spelling), ignored)) return path;
+  }
+  return std::nullopt;
+}
+
+Result<> refuse_other_formats(std::string_view bytes) {
+  if (bytes.starts_with("PAR1")) {
+    return fail(ErrorCode::invalid,
+                "it is Parquet: load it with import_table in the Python package");
+  }
+  if (bytes.starts_with("PK\3\4") || bytes.starts_with("\xD0\xCF\x11\xE0")) {
+    return fail(ErrorCode::invalid, "it is a workbook or a zip file: save or unpack it as CSV");
+  }
+  if (bytes.starts_with("\x1F\x8B"))
+    return fail(ErrorCode::invalid, "it is compressed: gunzip it first");
+  return {};
+}
+
+Result<Contents> read_any(const fs::path& path, const FileOptions& options) {
+  const FileBytes file = TRY(FileBytes::open(path));
+  const std::string name =
+      TRY(to_utf8(options.sensor.empty() ? path.stem().string() : options.sensor));
+  TRY(refuse_other_formats(file.view()));
+  return read_csv(file.view(), name, options);
+}
+
+bool has_garbled_name(const Recording& recording) {
+  const SensorSpec& sensor = recording.sensor;
+  return is_garbled(sensor.name) ||
+         std::ranges::any_of(sensor.channels, is_garbled, &Channel::name) ||
+         std::ranges::any_of(sensor.tags, is_garbled, &Tag::value);
+}
+
+}  // namespace
+
+std::vector<fs::path> distinct_inputs(const std::vector<std::string>& paths) {
+  std::vector<fs::path> inputs;
+  std::set<fs::path> seen;
+  for (fs::path path : paths) {
+    const std::string extension = extension_of(path);
+    std::error_code ignored;
+    if ((extension == ".dat" || extension == ".hdr" || extension == ".inf") &&
+        fs::exists(path, ignored)) {
+      path = sibling(path, ".cfg").value_or(path);
+    }
+    if (seen.insert(path.lexically_normal()).second) inputs.push_back(path);
+  }
+  return inputs;
+}
+
+Result<Contents> read_file(const fs::path& path, const FileOptions& options) {
+  const std::string origin = TRY(to_utf8(path.string()));
+  Result<Contents> contents = read_any(path, options);
+  if (!contents) return fail(contents.error().code, "{}: {}", origin, contents.error().message);
+  if (std::ranges::any_of(contents->recordings, has_garbled_name))
+    contents->notes.emplace_back(garbled_note);
+  for (Recording& recording : contents->recordings) recording.origin = origin;
+  for (std::string& note : contents->notes) note.insert(0, origin + ": ");
+  return contents;
+}
+
+}  // namespace freezeframe::formats
