@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <deque>
 
 #include "base/fail.h"
 #include "runtime/clock.h"
@@ -15,6 +14,10 @@ namespace {
 
 // Verdicts are passed on every few milliseconds. Judging before they come is as right, but slower.
 constexpr Duration wait_for_verdicts = 50ms;
+
+// A digest cannot settle which records are stored, so it waits for the read-back to do that.
+constexpr Duration wait_for_read_back = 1s;
+
 constexpr Duration nap = 10ms;
 constexpr Duration retirement_step = 250ms;
 
@@ -23,23 +26,13 @@ constexpr Duration idle_backlog_max = 2s;
 
 constexpr double records_per_judge_second = 10e6;
 
-bool same_records(const Answer& one, const Answer& other) {
-  const auto next = [](const Answer& answer, std::size_t& page, std::size_t& row) {
-    for (; page < answer.pages.size() && row == answer.pages[page].size(); row = 0) ++page;
-    return page < answer.pages.size() ? std::optional(answer.pages[page][row++]) : std::nullopt;
+bool same_bytes(const Answer& one, const Answer& other) {
+  if (one.digest) return one.digest == other.digest;
+  const auto columns = [](const Records& records) {
+    return std::tie(records.sensor, records.session, records.seq, records.stamp, records.logical,
+                    records.time, records.flags, records.offset, records.values);
   };
-  std::array<std::size_t, 2> page{};
-  std::array<std::size_t, 2> row{};
-  while (true) {
-    const std::optional<Record> left = next(one, page[0], row[0]);
-    const std::optional<Record> right = next(other, page[1], row[1]);
-    if (!left || !right) return !left && !right;
-    if (left->key != right->key || left->stamp != right->stamp || left->time != right->time ||
-        left->flags != right->flags || *left->layout != *right->layout ||
-        !std::ranges::equal(left->values, right->values)) {
-      return false;
-    }
-  }
+  return columns(*one.records) == columns(*other.records);
 }
 
 std::uint32_t judges_for(const Fleet& fleet) {
@@ -68,6 +61,8 @@ struct Checker::Case {
   bool too_old;
   std::atomic<std::size_t> judges_left;
   std::atomic<bool> wrong = false;
+  std::mutex mutex;
+  HashSum expected;  // Of a digest.
 };
 
 // One judge, its queue and its thread.
@@ -86,7 +81,8 @@ class Checker::Court {
 
   void post(std::shared_ptr<Case> next) {
     const std::lock_guard lock(mutex_);
-    cases_.push_back(std::move(next));
+    const Uptime due = next->due;
+    cases_.emplace(due, std::move(next));
   }
 
   Duration cpu_time() const { return cpu_time_; }
@@ -136,12 +132,12 @@ class Checker::Court {
       const std::lock_guard lock(mutex_);
       last_work_ = now;
       news.swap(news_);
-      for (; !cases_.empty() && cases_.front()->due <= now; cases_.pop_front()) {
-        due.push_back(std::move(cases_.front()));
+      while (!cases_.empty() && cases_.begin()->first <= now) {
+        due.push_back(cases_.extract(cases_.begin()).mapped());
       }
-      for (const auto& waiting : cases_) {
+      for (const auto& [when, waiting] : cases_) {
         const Answer& answer = *waiting->answer;
-        retire_before = std::min(retire_before, answer.from.value_or(answer.through));
+        retire_before = std::min(retire_before, answer.from.value_or(answer.through) - 1ms);
       }
     }
     for (auto& item : news) std::exchange(item, {})(judge_);
@@ -153,7 +149,13 @@ class Checker::Court {
   }
 
   void hear(Case& heard) {
-    if (!heard.too_old && !judge_.check(*heard.answer)) heard.wrong = true;
+    if (heard.answer->digest) {
+      const HashSum share = judge_.hash_up_to(heard.answer->through);
+      const std::lock_guard lock(heard.mutex);
+      heard.expected += share;
+    } else if (!heard.too_old && !judge_.check(*heard.answer)) {
+      heard.wrong = true;
+    }
     if (--heard.judges_left == 0) checker_.close_case(heard);
   }
 
@@ -165,14 +167,14 @@ class Checker::Court {
 
   std::mutex mutex_;
   std::vector<std::function<void(Judge&)>> news_;
-  std::deque<std::shared_ptr<Case>> cases_;
+  std::multimap<Uptime, std::shared_ptr<Case>> cases_;
   Uptime last_work_ = steady_now();
 
   std::jthread idle_thread_;
   std::jthread normal_thread_;
 };
 
-Checker::Checker(const Fleet& fleet, const Roll& roll) : roll_(roll) {
+Checker::Checker(const Fleet& fleet, const Roll& roll) : fleet_(fleet), roll_(roll) {
   const std::uint32_t judges = judges_for(fleet);
   for (std::uint32_t share = 0; share < judges; ++share) {
     courts_.push_back(std::make_unique<Court>(*this, Judge(fleet, roll, links_, share, judges)));
@@ -181,9 +183,9 @@ Checker::Checker(const Fleet& fleet, const Roll& roll) : roll_(roll) {
 
 Checker::~Checker() = default;
 
-void Checker::on_verdicts(std::uint32_t gateway, Verdicts verdicts) {
+void Checker::on_fates(std::uint32_t gateway, Fates fates) {
   courts_[gateway % courts_.size()]->post(
-      [verdicts = std::move(verdicts)](Judge& judge) { judge.on_verdicts(verdicts); });
+      [fates = std::move(fates)](Judge& judge) { judge.on_fates(fates); });
 }
 
 void Checker::on_outage(const Outage& outage) {
@@ -198,33 +200,50 @@ void Checker::on_wrong_clock(std::uint32_t gateway) {
 
 void Checker::submit(std::shared_ptr<const Answer> answer, std::shared_ptr<const Answer> earlier) {
   const bool too_old = answer->from.value_or(answer->through) < retired_before_.load();
-  const std::shared_ptr<Case> next(new Case{std::move(answer), std::move(earlier),
-                                            steady_now() + wait_for_verdicts, too_old,
-                                            courts_.size()});
+  const Uptime due = steady_now() + (answer->digest ? wait_for_read_back : wait_for_verdicts);
+  const std::shared_ptr<Case> next(
+      new Case{std::move(answer), std::move(earlier), due, too_old, courts_.size()});
   for (const auto& court : courts_) court->post(next);
 }
 
 void Checker::close_case(const Case& closed) {
-  const bool changed = closed.earlier && !same_records(*closed.earlier, *closed.answer);
-  const std::lock_guard lock(report_mutex_);
-  if (changed) {
-    report_.findings.note(fmt::format("a second read at {} gave other bytes",
-                                      format_instant(roll_.origin() + closed.answer->through)));
+  const Answer& answer = *closed.answer;
+  const bool surplus = answer.digest && answer.digest->records > closed.expected.records;
+  const char* flaw = nullptr;
+  if (answer.digest && !surplus && !closed.too_old && *answer.digest != closed.expected.digest()) {
+    flaw = "the digest is not that of the saved records";
   }
-  report_.wrong_answers += closed.wrong || changed ? 1 : 0;
+  if (closed.earlier && !same_bytes(*closed.earlier, answer))
+    flaw = "a second read gave other bytes";
+
+  const std::lock_guard lock(report_mutex_);
+  if (flaw != nullptr) {
+    report_.findings.note(
+        fmt::format("at {}, {}", format_instant(roll_.origin() + answer.through), flaw));
+  }
+  if (closed.wrong || flaw != nullptr) ++report_.wrong_answers;
   if (closed.too_old) {
     ++report_.too_old_to_check;
-  } else if (!closed.answer->read_back) {
-    ++report_.checked;
+  } else if (surplus) {
+    ++report_.digests_with_unacked_records;
+  } else {
+    ++report_.checked.at(raw(answer.errand));
   }
 }
 
-void Checker::count_answer(const std::optional<std::string>& fault) {
+void Checker::on_refusal(const Answer& wanted, Elapsed now, const Error& error) {
+  // A horizon trails the frontier by the retention, and no frontier is this far ahead of true time.
+  constexpr Duration skew_allowed = 200ms;
+  const Elapsed oldest = wanted.from.value_or(wanted.through);
+  const std::optional<Duration> retention = fleet_.scenario().cluster.retention;
+  const bool retained = !retention || oldest > now - *retention + skew_allowed;
+  const bool gone_too_soon = error.code == ErrorCode::expired && retained && oldest > 0s;
+  if (error.code != ErrorCode::lost && !gone_too_soon) return;
   const std::lock_guard lock(report_mutex_);
-  ++report_.checked;
-  if (!fault) return;
-  ++report_.wrong_answers;
-  report_.findings.note(*fault);
+  ++report_.findings.lost_saved;
+  report_.findings.note(fmt::format("a read at {} was refused as {}: {}",
+                                    format_instant(roll_.origin() + wanted.through),
+                                    name_of(error.code), error.message));
 }
 
 Duration Checker::cpu_time() const {

@@ -10,9 +10,10 @@ namespace freezeframe::bench {
 
 struct CheckerReport {
   Findings findings;
-  std::uint64_t checked = 0;  // Answers, read-backs aside.
+  std::array<std::uint64_t, raw(Errand::read_back) + 1> checked{};  // Answers, by errand.
   std::uint64_t wrong_answers = 0;
   std::uint64_t too_old_to_check = 0;
+  std::uint64_t digests_with_unacked_records = 0;  // Which those are, a digest does not say.
   bool left_idle_priority = false;
 };
 
@@ -22,15 +23,15 @@ class Checker {
   Checker(const Fleet& fleet, const Roll& roll);
   ~Checker();
 
-  void on_verdicts(std::uint32_t gateway, Verdicts verdicts);
+  void on_fates(std::uint32_t gateway, Fates fates);
   void on_outage(const Outage& outage);
   void on_wrong_clock(std::uint32_t gateway);
 
   // If there is an `earlier` answer to the same read, they must be the same in every byte.
   void submit(std::shared_ptr<const Answer> answer, std::shared_ptr<const Answer> earlier = {});
 
-  // For an answer that its reader has judged by itself.
-  void count_answer(const std::optional<std::string>& fault);
+  // Most refusals break no promise. One that says that retained data is gone does.
+  void on_refusal(const Answer& wanted, Elapsed now, const Error& error);
 
   // Promises that no answer about anything before `time` will be submitted.
   void retire_before(Elapsed time) { retired_before_ = time; }
@@ -47,6 +48,7 @@ class Checker {
 
   void close_case(const Case& closed);
 
+  const Fleet& fleet_;
   const Roll& roll_;
   Links links_;
   std::atomic<Elapsed> retired_before_{-forever};

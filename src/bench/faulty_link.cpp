@@ -18,10 +18,11 @@ bool is_from_a_writer(const Message& message) {
 
 class FaultyLink : public Interposer {
  public:
-  FaultyLink(const Switches& switches, std::optional<NodeId> self)
-      : switches_(switches), self_(self) {}
+  FaultyLink(Switches& switches, std::optional<NodeId> self)
+      : switches_(switches), self_(self), tracer_(switches.trace) {}
 
   void send(Peer to, const Message& message) override {
+    tracer_.on_sent(message);
     if (is_self(to)) return network->send(to, message);
     if (switches_.mute_to.at(raw(party_of(to))) > 0) return;
     if (delay() == 0ns && outgoing_.empty()) return network->send(to, message);
@@ -32,9 +33,7 @@ class FaultyLink : public Interposer {
     if (is_self(from)) return machine->on_message(from, std::move(message), now);
     if (!is_node(from) && is_from_a_writer(message)) gateways_.insert(from);
     if (switches_.deaf_to.at(raw(party_of(from))) > 0) return;
-    if (delay() == 0ns && incoming_.empty()) {
-      return machine->on_message(from, std::move(message), now);
-    }
+    if (delay() == 0ns && incoming_.empty()) return deliver(from, std::move(message), now);
     incoming_.push_back({now.steady + delay(), from, std::move(message)});
   }
 
@@ -46,7 +45,7 @@ class FaultyLink : public Interposer {
 
   Uptime on_turn(Now now) override {
     for (; due_of(incoming_) <= now.steady; incoming_.pop_front()) {
-      machine->on_message(incoming_.front().peer, std::move(incoming_.front().message), now);
+      deliver(incoming_.front().peer, std::move(incoming_.front().message), now);
     }
     const Uptime next_turn = machine->on_turn(now);
     for (; due_of(outgoing_) <= now.steady; outgoing_.pop_front()) {
@@ -66,6 +65,11 @@ class FaultyLink : public Interposer {
     return queue.empty() ? never : queue.front().due;
   }
 
+  void deliver(Peer from, Message&& message, Now now) {
+    tracer_.on_received(message);
+    machine->on_message(from, std::move(message), now);
+  }
+
   bool is_self(Peer peer) const { return self_ && peer == peer_of(*self_); }
   Duration delay() const { return Duration{switches_.link_delay_ns}; }
 
@@ -76,6 +80,7 @@ class FaultyLink : public Interposer {
 
   const Switches& switches_;
   std::optional<NodeId> self_;
+  Tracer tracer_;
   std::set<Peer> gateways_;
   std::deque<Delayed> incoming_;
   std::deque<Delayed> outgoing_;
@@ -83,7 +88,7 @@ class FaultyLink : public Interposer {
 
 }  // namespace
 
-std::unique_ptr<Interposer> make_faulty_link(const Switches& switches, std::optional<NodeId> self) {
+std::unique_ptr<Interposer> make_faulty_link(Switches& switches, std::optional<NodeId> self) {
   return std::make_unique<FaultyLink>(switches, self);
 }
 

@@ -1,4 +1,4 @@
-// A process's network, cut or slowed as its switches say.
+// A process's network, cut or slowed as its switches say. It also writes the process's trace.
 #pragma once
 
 #include "bench/switchboard.h"
@@ -7,6 +7,6 @@
 namespace freezeframe::bench {
 
 // `self` is set for a node, whose messages to itself cross no link.
-std::unique_ptr<Interposer> make_faulty_link(const Switches& switches, std::optional<NodeId> self);
+std::unique_ptr<Interposer> make_faulty_link(Switches& switches, std::optional<NodeId> self);
 
 }  // namespace freezeframe::bench

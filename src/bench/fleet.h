@@ -53,6 +53,8 @@ class SimulatedSensor {
     return kind_->locked && (script_ == nullptr || !script_->unlocked(time));
   }
 
+  std::uint32_t flags_at(Elapsed time) const { return locked_at(time) ? 0 : flag::unlocked; }
+
   // When the record reaches its gateway, given when it was taken.
   Elapsed arrival(Number number, Elapsed time) const {
     const Between<Duration>& jitter = kind_->jitter;

@@ -41,6 +41,9 @@ Judge::Judge(const Fleet& fleet, const Roll& roll, Links& links, std::uint32_t s
       entry_index_(fleet.size(), not_mine),
       outages_(fleet.gateways()),
       wrong_clock_(fleet.gateways()) {
+  if (std::ranges::count(fleet.scenario().readers, ReadKind::digest, &ReaderClass::kind) > 0) {
+    digests_.emplace(fleet, roll);
+  }
   for (SensorIndex index = 0; index < fleet.size(); ++index) {
     const SimulatedSensor& sensor = fleet[index];
     if (sensor.gateway() % shares != share) continue;
@@ -59,14 +62,14 @@ Judge::Entry* Judge::entry_of(SensorIndex sensor) {
 
 void Judge::on_outage(const Outage& outage) { outages_[outage.gateway].push_back(outage); }
 
-void Judge::on_verdicts(const Verdicts& verdicts) {
+void Judge::on_fates(const Fates& fates) {
   std::size_t lifts_used = 0;
-  for (std::size_t run = 0; run < verdicts.fate.size(); ++run) {
-    const Fate fate = verdicts.fate[run];
-    const Number number = verdicts.number[run];
-    for (std::uint32_t offset = 0; offset < verdicts.sensor_count[run]; ++offset) {
-      const Lift lift{fate == Fate::saved_and_lifted ? verdicts.lifts[lifts_used++] : 0};
-      Entry* entry = entry_of(verdicts.first_sensor[run] + offset);
+  for (std::size_t run = 0; run < fates.fate.size(); ++run) {
+    const Fate fate = fates.fate[run];
+    const Number number = fates.number[run];
+    for (std::uint32_t offset = 0; offset < fates.sensor_count[run]; ++offset) {
+      const Lift lift{fate == Fate::saved_and_lifted ? fates.lifts[lifts_used++] : 0};
+      Entry* entry = entry_of(fates.first_sensor[run] + offset);
       if (entry == nullptr) continue;
       if (fate == fate_of(Verdict::saved) || fate == Fate::saved_and_lifted) {
         on_saved(*entry, number, lift);
@@ -79,6 +82,7 @@ void Judge::on_verdicts(const Verdicts& verdicts) {
 
 void Judge::on_saved(Entry& entry, Number number, Lift lift) {
   const SimulatedSensor& sensor = fleet_[entry.sensor];
+  book(entry, number, lift);
   bool is_news = false;
   if (const Fit objection = entry.ledger.on_saved(number, lift, is_news)) {
     blame_verdict(entry, number, describe(objection->kind));
@@ -93,6 +97,22 @@ void Judge::on_saved(Entry& entry, Number number, Lift lift) {
     const Elapsed taken = sensor.taken(number);
     findings_.stamp_error.add(std::chrono::abs(sensor.clock_at(taken) + lift.span() - taken));
   }
+}
+
+void Judge::book(const Entry& entry, Number number, Lift lift) {
+  if (digests_ && !entry.ledger.stamp_of(number) && !entry.ledger.unacked().contains(number)) {
+    digests_->add(entry.sensor, number, lift);
+  }
+}
+
+HashSum Judge::hash_up_to(Elapsed time) {
+  auto [edge, total] = digests_->sum_up_to_about(time);
+  for (const Entry& entry : entries_) {
+    for (const auto& [number, lift] : entry.ledger.stored_in(edge, time)) {
+      total += digests_->hash(entry.sensor, number, lift);
+    }
+  }
+  return total;
 }
 
 void Judge::on_not_stored(Entry& entry, Number number, Fate fate) {
@@ -152,14 +172,13 @@ bool Judge::check(const Answer& answer) {
     entry->shown_end = 0;
   }
   bool right = true;
-  for (const Records& page : answer.pages) {
-    for (std::size_t row = 0; row < page.size(); ++row) {
-      const SensorIndex sensor = roll_.index_of(page.sensor[row]);
-      if (Entry* entry = entry_of(sensor)) {
-        right &= check_row(answer, page, row, *entry);
-      } else if (sensor == Roll::stranger && judges_strangers_) {
-        right &= blame(answer, sensor, page.seq[row], "was never sent");
-      }
+  const Records& records = *answer.records;
+  for (std::size_t row = 0; row < records.size(); ++row) {
+    const SensorIndex sensor = roll_.index_of(records.sensor[row]);
+    if (Entry* entry = entry_of(sensor)) {
+      right &= check_row(answer, row, *entry);
+    } else if (sensor == Roll::stranger && judges_strangers_) {
+      right &= blame(answer, sensor, records.seq[row], "was never sent");
     }
   }
   for (const SensorIndex sensor : *answer.sensors) {
@@ -168,16 +187,17 @@ bool Judge::check(const Answer& answer) {
   return right;
 }
 
-bool Judge::check_row(const Answer& answer, const Records& page, std::size_t row, Entry& entry) {
+bool Judge::check_row(const Answer& answer, std::size_t row, Entry& entry) {
+  const Records& records = *answer.records;
   const auto wrong = [&](std::string_view why) {
-    return blame(answer, entry.sensor, page.seq[row], why);
+    return blame(answer, entry.sensor, records.seq[row], why);
   };
   const SimulatedSensor& sensor = fleet_[entry.sensor];
-  const auto number = static_cast<Number>(page.seq[row]);
-  const Elapsed stamp = page.stamp[row] - roll_.origin();
+  const auto number = static_cast<Number>(records.seq[row]);
+  const Elapsed stamp = records.stamp[row] - roll_.origin();
   ++findings_.records_checked;
   if (entry.asked_in != answers_) return wrong("was not asked for");
-  if (page.seq[row] >= Gap::open_end || page.session[row] != roll_.session()) {
+  if (records.seq[row] >= Gap::open_end || records.session[row] != roll_.session()) {
     return wrong("was never sent");
   }
   if (answer.from ? number < entry.shown_end : entry.shown_end != 0) {
@@ -187,34 +207,33 @@ bool Judge::check_row(const Answer& answer, const Records& page, std::size_t row
   entry.shown_end = number + 1;
 
   if (stamp > answer.through || stamp <= answer.from) return wrong("is stamped outside the read");
-  if (const char* flaw = flaw_in(page, row, sensor)) return wrong(flaw);
+  if (const char* flaw = flaw_in(records, row, sensor)) return wrong(flaw);
   if (sensor.arrival(number, sensor.taken(number)) > answer.received + clock_tolerance) {
     return wrong("had not been sent yet");
   }
-  const Lift lift(page.stamp[row].time_since_epoch() - page.time[row].time_since_epoch(),
-                  page.logical[row]);
+  const Lift lift(records, row);
+  book(entry, number, lift);
   if (const Fit objection = entry.ledger.on_shown(number, lift)) {
     return blame(answer, entry.sensor, objection->number, describe(objection->kind));
   }
-  if (answer.read_back && entry.measures(number)) ++findings_.records_read_back;
+  if (answer.errand == Errand::read_back && entry.measures(number)) ++findings_.records_read_back;
   return nothing_skipped;
 }
 
 // How the row differs from the record that was sent, or null.
-const char* Judge::flaw_in(const Records& page, std::size_t row, const SimulatedSensor& sensor) {
-  const auto number = static_cast<Number>(page.seq[row]);
+const char* Judge::flaw_in(const Records& records, std::size_t row, const SimulatedSensor& sensor) {
+  const auto number = static_cast<Number>(records.seq[row]);
   const Elapsed taken = sensor.taken(number);
-  if (page.time[row] != roll_.sensor_time(sensor.clock_at(taken))) return "has a changed time";
+  if (records.time[row] != roll_.sensor_time(sensor.clock_at(taken))) return "has a changed time";
 
-  constexpr std::uint32_t stamping_flags = flag::corrected | flag::lifted;
-  const bool moved = page.stamp[row].time_since_epoch() != page.time[row].time_since_epoch();
-  if ((page.flags[row] & ~stamping_flags) != (sensor.locked_at(taken) ? 0 : flag::unlocked) ||
-      (moved && (page.flags[row] & stamping_flags) == 0)) {
+  const Lift lift(records, row);
+  if (records.flags[row] != (sensor.flags_at(taken) | lift.flags()) ||
+      (lift.span() != 0ns && lift.flags() == 0)) {
     return "has wrong flags";
   }
   sensor.values(number, expected_values_.data());
   const ByteSpan expected(expected_values_.data(), sensor.kind().values_size());
-  return std::ranges::equal(page.values_of(row), expected) ? nullptr : "has a changed value";
+  return std::ranges::equal(records.values_of(row), expected) ? nullptr : "has a changed value";
 }
 
 // The answer shows none of the sensor's records from its last row so far up to number `end`.
@@ -222,7 +241,7 @@ bool Judge::check_gap(const Answer& answer, Entry& entry, Number end) {
   const Fit objection =
       entry.ledger.on_gap({entry.shown_end, end, answer.from.value_or(-forever), answer.through});
   if (!objection) return true;
-  if (answer.read_back) ++findings_.lost_saved;
+  if (answer.errand == Errand::read_back) ++findings_.lost_saved;
   return blame(answer, entry.sensor, objection->number, describe(objection->kind));
 }
 
@@ -255,6 +274,7 @@ void Judge::retire_before(Elapsed time) {
     retire_hops(entry, time);
     entry.ledger.forget_before(time);
   }
+  if (digests_) digests_->merge_before(time);
   // Verdicts on an outage's records come soon after it ends.
   for (std::vector<Outage>& outages : outages_) {
     std::erase_if(outages, [time](const Outage& outage) { return outage.until < time - 1min; });

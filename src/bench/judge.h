@@ -7,13 +7,19 @@
 #include <memory>
 #include <mutex>
 
+#include "bench/digest_book.h"
+#include "bench/fault_plan.h"
 #include "bench/histogram.h"
 #include "bench/ledger.h"
 #include "bench/roll.h"
+#include "freezeframe/reader.h"
 
 namespace freezeframe::bench {
 
 using Selection = std::shared_ptr<const std::vector<SensorIndex>>;  // Ascending.
+
+// Why a read was made.
+enum class Errand : std::uint8_t { measured, warm_up, recheck, read_back };
 
 // A picture at `through`, or the range (`from`, `through`].
 struct Answer {
@@ -21,16 +27,9 @@ struct Answer {
   std::optional<Elapsed> from;
   Elapsed through{};
   Elapsed received{};
-  std::vector<Records> pages;
-  bool read_back = false;  // It asked one replica for what had been saved.
-};
-
-// A time in which a gateway was not running or could not be heard. "On time" protects no record
-// that reaches it then.
-struct Outage {
-  std::uint32_t gateway = 0;
-  Elapsed from{};
-  Elapsed until{};
+  std::shared_ptr<const Records> records;
+  std::optional<Digest> digest;  // In place of the records.
+  Errand errand = Errand::measured;
 };
 
 // Counts of records are of those taken after the warm-up, each once. Faults count at any time.
@@ -91,10 +90,13 @@ class Judge {
   // The gateway's own clock is wrong, so it cannot tell which records are on time.
   void on_wrong_clock(std::uint32_t gateway) { wrong_clock_[gateway] = true; }
 
-  void on_verdicts(const Verdicts& verdicts);
+  void on_fates(const Fates& fates);
 
   // Whether the answer is right, as far as this judge's sensors go.
   bool check(const Answer& answer);
+
+  // This judge's share of a digest, from the records that are known to be stored.
+  HashSum hash_up_to(Elapsed time);
 
   // No answer about anything earlier will follow.
   void retire_before(Elapsed time);
@@ -117,11 +119,12 @@ class Judge {
 
   Entry* entry_of(SensorIndex sensor);
   void on_saved(Entry& entry, Number number, Lift lift);
+  void book(const Entry& entry, Number number, Lift lift);
   void on_not_stored(Entry& entry, Number number, Fate fate);
   void judge_timeliness(const Entry& entry, Number number, Verdict verdict);
   void blame_verdict(const Entry& entry, Number number, std::string_view why);
-  bool check_row(const Answer& answer, const Records& page, std::size_t row, Entry& entry);
-  const char* flaw_in(const Records& page, std::size_t row, const SimulatedSensor& sensor);
+  bool check_row(const Answer& answer, std::size_t row, Entry& entry);
+  const char* flaw_in(const Records& records, std::size_t row, const SimulatedSensor& sensor);
   bool check_gap(const Answer& answer, Entry& entry, Number end);
   bool blame(const Answer& answer, SensorIndex sensor, std::uint64_t number, std::string_view why);
   void retire_hops(Entry& entry, Elapsed time);
@@ -134,6 +137,7 @@ class Judge {
   std::vector<std::uint32_t> entry_index_;  // By sensor.
   std::vector<std::vector<Outage>> outages_;
   std::vector<bool> wrong_clock_;
+  std::optional<DigestBook> digests_;  // Only if some reader asks for them.
   std::uint64_t answers_ = 0;
   Bytes expected_values_;
   Findings findings_;

@@ -134,6 +134,18 @@ Number Ledger::first_stamped_after(Elapsed time) const {
   });
 }
 
+std::vector<std::pair<Number, Lift>> Ledger::stored_in(Elapsed from, Elapsed through) const {
+  std::vector<std::pair<Number, Lift>> records;
+  const Number first = first_stamped_after(from);
+  for (auto run = run_at_or_after(first); run != stored_.end(); ++run) {
+    for (Number number = std::max(first, run->first); number < run->end; ++number) {
+      if (stamp(number, run->lift).time > through) return records;
+      records.emplace_back(number, run->lift);
+    }
+  }
+  return records;
+}
+
 Fit Ledger::on_gap(const Gap& gap) {
   if (gap.first >= gap.end) return {};
 

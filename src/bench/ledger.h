@@ -7,7 +7,7 @@
 
 #include <set>
 
-#include "bench/verdicts.h"
+#include "bench/fates.h"
 
 namespace freezeframe::bench {
 
@@ -54,6 +54,7 @@ class Ledger {
   Fit on_gap(const Gap& gap);
 
   std::optional<Moment> stamp_of(Number number) const;
+  std::vector<std::pair<Number, Lift>> stored_in(Elapsed from, Elapsed through) const;
   bool known_not_stored(Number number) const { return refused_.covers(number, number + 1); }
 
   // Records that answers showed, and of which no gateway has reported an ack.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/fail.h"
+
 namespace freezeframe::bench {
 
 double Scenario::records_per_second() const {
@@ -13,6 +15,30 @@ double Scenario::records_per_second() const {
 
 bool Scenario::has(Fault fault) const {
   return std::ranges::find(events, fault, &Event::fault) != events.end();
+}
+
+Result<> Scenario::check_limits() const {
+  constexpr double records_per_sensor_max = 4e9;  // Numbers have 32 bits.
+  constexpr double planned_max = 5e7;             // Hops and events are planned in memory.
+  const double seconds = std::chrono::duration<double>(end()).count();
+  double pace = 1;
+  double planned = 0;
+  for (const Event& event : events) {
+    if (event.fault == Fault::burst) pace = std::max(pace, event.factor);
+    if (event.every > 0s) planned += static_cast<double>(duration / event.every);
+  }
+  for (const ChainClass& kind : chains) planned += kind.rate * kind.hops * seconds;
+  if (planned > planned_max) {
+    return fail(ErrorCode::invalid, "a run may have {:g} hops and events, and this has {:.3g}",
+                planned_max, planned);
+  }
+  for (const SensorClass& kind : sensors) {
+    if (kind.rate * pace * seconds <= records_per_sensor_max) continue;
+    return fail(ErrorCode::invalid,
+                "a sensor may take {:g} records in a run; shorten it, or slow {}",
+                records_per_sensor_max, kind.name);
+  }
+  return {};
 }
 
 std::vector<Occurrence> Scenario::occurrences() const {

@@ -31,6 +31,7 @@ struct ClusterShape {
   std::uint32_t spares = 0;
   std::uint32_t gateways = 20;
   bool standby = false;  // Each gateway has a second process that hears the same sensors.
+  bool tls = false;
   double gateway_skew = 0;
   Duration lateness = 2ms;
   std::optional<Duration> batch_period;
@@ -160,6 +161,9 @@ struct Scenario {
   bool measures(Elapsed time) const { return time >= warmup && time < end(); }
   double records_per_second() const;
   bool has(Fault fault) const;
+
+  // Fails if it asks for more than the simulator can count.
+  Result<> check_limits() const;
 
   // In order of their starts.
   std::vector<Occurrence> occurrences() const;

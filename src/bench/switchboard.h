@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "bench/scenario.h"
+#include "bench/trace.h"
 
 namespace freezeframe::bench {
 
@@ -25,6 +26,8 @@ struct Switches {
   std::array<std::atomic<int>, party_count> mute_to;
   std::atomic<int> disk_full;
   sem_t power_fails;
+  std::optional<int> cpu;  // Of a gateway. Nodes choose their own.
+  Trace trace;
 };
 
 class Switchboard {
@@ -33,7 +36,6 @@ class Switchboard {
   struct Needs {
     bool disk = false;
     bool power = false;
-    bool network = false;
     bool clock = false;
   };
 

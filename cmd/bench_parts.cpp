@@ -1,0 +1,48 @@
+// The processes that `bench` starts, or that somebody starts for it on other machines.
+#include "bench/parts.h"
+#include "command.h"
+#include "runtime/log.h"
+
+namespace freezeframe {
+namespace {
+
+Action define_node(CLI::App& app) {
+  struct Options {
+    std::string cluster_file;
+    std::uint32_t id = 0;
+    std::string switchboard;
+  };
+  const auto options = std::make_shared<Options>();
+  add_cluster_option(app, options->cluster_file);
+  app.add_option("--id", options->id)->required();
+  app.add_option("--switchboard", options->switchboard)->required();
+  return [options] {
+    return bench::run_bench_node(options->cluster_file, NodeId{options->id}, options->switchboard);
+  };
+}
+
+Action define_gateway(CLI::App& app) {
+  const auto part = std::make_shared<bench::GatewayPart>();
+  const auto join = std::make_shared<std::string>();
+  add_cluster_option(app, part->cluster_file);
+  app.add_option("--id", part->gateway, "Which of the scenario's gateways, from 0")->required();
+  app.add_option("--join", *join, "The HOST:PORT given to `bench --listen`")->required();
+  app.add_flag("--standby", part->standby, "Be that gateway's standby");
+  app.add_option("--switchboard", part->switchboard)->group("");
+  app.add_option("--process", part->process)->group("");
+  return [part, join]() -> Result<> {
+    part->conductor = TRY(parse_address(*join));
+    start_logging();
+    return bench::run_bench_gateway(*part);
+  };
+}
+
+const Command node(Section::hidden, "bench-node", "A node of a `bench` run, with its fault hooks",
+                   "freezeframe bench", define_node);
+
+const Command gateway(Section::test, "bench-gateway",
+                      "Be one gateway of a `bench` that runs on several machines",
+                      "freezeframe bench-gateway --id 0 --join reader-host:7399", define_gateway);
+
+}  // namespace
+}  // namespace freezeframe

@@ -1,0 +1,51 @@
+// Reads saved records back from each replica before they expire, for the checker: all of them if
+// the scenario's `read_back_rate` allows, or else an even sample and all those around a fault.
+#pragma once
+
+#include "bench/simulated_reader.h"
+
+namespace freezeframe::bench {
+
+class Auditor {
+ public:
+  // `groups` has the sensors of each group. Starts at once.
+  Auditor(std::unique_ptr<Reader> reader, std::vector<Selection> groups, ReadContext context);
+  ~Auditor();
+
+  // Thread-safe. Call it when the fault starts or ends.
+  void on_fault(std::size_t group, Elapsed time);
+
+  // It may yet read from here on.
+  Elapsed oldest_wanted() const;
+  bool done() const;
+
+ private:
+  // One slot of one group's records, from one replica.
+  struct Task {
+    std::size_t group = 0;
+    Elapsed from{};
+    unsigned replica = 0;
+  };
+
+  void run(const std::stop_token& stop);
+  void plan_slot();
+  void send(const Task& task);
+  void on_result(const Task& task, Answer answer, Result<Records> records);
+
+  std::vector<Selection> groups_;
+  ReadContext context_;
+  double group_rate_;
+  Duration slot_;
+  double share_;
+
+  mutable std::mutex mutex_;
+  Elapsed planned_until_{};
+  std::multimap<Elapsed, std::size_t> faults_;
+  std::multimap<Elapsed, Task> queue_;  // By when they are due.
+  std::multiset<Elapsed> unfinished_;   // The start of each task, queued or in flight.
+
+  std::unique_ptr<Reader> reader_;
+  std::jthread thread_;
+};
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,18 @@
+// Runs a scenario from start to end. The readers and the checker live in this process.
+#pragma once
+
+#include "bench/agenda.h"
+#include "bench/report.h"
+
+namespace freezeframe::bench {
+
+// Starts the nodes and gateways on this machine, with their files in `folder`, and ends them.
+Result<Report> run_here(const Scenario& scenario, const std::filesystem::path& folder,
+                        const Interruptions& interruptions);
+
+// Uses a cluster whose nodes somebody else has started, and waits at `address` for gateways that
+// somebody else starts. The scenario may have events on sensors, but none on processes.
+Result<Report> run_on_cluster(const Scenario& scenario, const std::string& cluster_file,
+                              const Address& address, const Interruptions& interruptions);
+
+}  // namespace freezeframe::bench

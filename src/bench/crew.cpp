@@ -1,0 +1,204 @@
+#include "bench/crew.h"
+
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "base/fail.h"
+#include "runtime/clock.h"
+#include "runtime/local_cluster.h"
+
+namespace freezeframe::bench {
+namespace {
+
+// A node that is still starting cannot answer the power switch, and has little to lose.
+constexpr Duration power_loss_patience = 500ms;
+
+Duration cpu_time_of(int process) {
+  clockid_t clock{};
+  timespec time{};
+  if (process == 0 || ::clock_getcpuclockid(process, &clock) != 0) return {};
+  ::clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+struct Resident {
+  std::uint64_t peak = 0;
+  std::uint64_t now = 0;
+};
+
+Resident resident_memory_of(int process) {
+  Resident resident;
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  for (std::string word; status >> word;) {
+    if (word == "VmHWM:") status >> resident.peak;
+    if (word == "RssAnon:" && status >> resident.now) break;
+  }
+  return {resident.peak * 1024, resident.now * 1024};
+}
+
+void bury(int process, Duration patience) {
+  for (const Uptime deadline = steady_now() + patience; steady_now() < deadline;) {
+    if (child_has_ended(process)) return;
+    std::this_thread::sleep_for(2ms);
+  }
+  ::kill(process, SIGKILL);
+  ::waitpid(process, nullptr, 0);
+}
+
+std::string last_line_of(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  std::string last = "nothing";
+  for (std::string line; std::getline(in, line);) last = line;
+  return last;
+}
+
+}  // namespace
+
+Crew::Crew(ClusterFile cluster, const Scenario& scenario, std::uint32_t gateways, Switchboard board)
+    : cluster_(std::move(cluster)),
+      nodes_(scenario.cluster.nodes()),
+      gateways_(gateways),
+      board_(std::move(board)),
+      members_(nodes_ + 2 * gateways) {}
+
+Crew::~Crew() {
+  for (const Member& member : members_) {
+    if (member.id != 0) ::kill(member.id, SIGKILL);
+  }
+  for (const Member& member : members_) {
+    if (member.id != 0) ::waitpid(member.id, nullptr, 0);
+  }
+}
+
+std::filesystem::path Crew::switchboard_in(const std::filesystem::path& folder) {
+  return folder / "switchboard";
+}
+
+ProcessIndex Crew::gateway(std::uint32_t index, bool standby) const {
+  return nodes_ + index + (standby ? gateways_ : 0);
+}
+
+std::filesystem::path Crew::log_of(const Member& member) const {
+  return cluster_.folder() / (member.name + ".log");
+}
+
+Result<> Crew::start_nodes() {
+  for (ProcessIndex node = 0; node < nodes_; ++node) {
+    Member& member = members_[node];
+    member.name = fmt::format("node-{}", node);
+    member.arguments = {"bench-node", "--id", std::to_string(node)};
+    TRY(spawn(member));
+  }
+  return {};
+}
+
+Result<> Crew::start_gateways(const Address& conductor, bool standby) {
+  for (std::uint32_t index = 0; index < gateways_; ++index) {
+    const ProcessIndex process = gateway(index, standby);
+    Member& member = members_[process];
+    member.name = fmt::format("{}-{}", standby ? "standby" : "gateway", index);
+    member.arguments = {"bench-gateway",  "--id",      std::to_string(index),  "--join",
+                        conductor.text(), "--process", std::to_string(process)};
+    if (standby) member.arguments.emplace_back("--standby");
+    TRY(spawn(member));
+  }
+  return {};
+}
+
+Result<> Crew::spawn(Member& member) {
+  std::vector<std::string> arguments = member.arguments;
+  arguments.insert(arguments.end(), {"--cluster", cluster_.path.string(), "--switchboard",
+                                     switchboard_in(cluster_.folder()).string()});
+  member.id = TRY(spawn_self(arguments, log_of(member), Lifetime::with_parent));
+  if (member.pauses > 0) ::kill(member.id, SIGSTOP);
+  return {};
+}
+
+void Crew::pause(ProcessIndex process) {
+  Member& member = members_[process];
+  if (member.pauses++ == 0 && member.id != 0) ::kill(member.id, SIGSTOP);
+}
+
+void Crew::resume(ProcessIndex process) {
+  Member& member = members_[process];
+  if (--member.pauses == 0 && member.id != 0) ::kill(member.id, SIGCONT);
+}
+
+void Crew::kill(ProcessIndex process) { take_down(process, false); }
+
+void Crew::cut_power(ProcessIndex process) { take_down(process, process < nodes_); }
+
+void Crew::take_down(ProcessIndex process, bool by_power_loss) {
+  Member& member = members_[process];
+  ++member.kills;
+  const int id = member.id.exchange(0);
+  if (id == 0) return;
+  member.former_cpu += cpu_time_of(id);
+  if (by_power_loss) ::sem_post(&board_[process].power_fails);
+  ::kill(id, by_power_loss ? SIGCONT : SIGKILL);
+  member.burial =
+      std::async(std::launch::async, bury, id, by_power_loss ? power_loss_patience : 0s);
+}
+
+void Crew::while_down(ProcessIndex process, std::function<void()> tamper) {
+  std::future<void>& burial = members_[process].burial;
+  burial =
+      std::async(std::launch::async, [earlier = std::move(burial), tamper = std::move(tamper)] {
+        if (earlier.valid()) earlier.wait();
+        tamper();
+      });
+}
+
+Result<> Crew::restart(ProcessIndex process) {
+  Member& member = members_[process];
+  if (--member.kills > 0) return {};
+  if (member.burial.valid()) member.burial.get();
+  while (::sem_trywait(&board_[process].power_fails) == 0) continue;
+  return spawn(member);
+}
+
+Result<> Crew::check_alive(bool sensors_done) {
+  for (ProcessIndex process = 0; process < (sensors_done ? nodes_ : members_.size()); ++process) {
+    Member& member = members_[process];
+    if (member.id == 0 || !child_has_ended(member.id)) continue;
+    member.id = 0;
+    return fail(ErrorCode::failed, "{} ended by itself, saying {}", member.name,
+                last_line_of(log_of(member)));
+  }
+  return {};
+}
+
+std::string Crew::scheduling() const {
+  const bool real_time = std::ranges::any_of(members_, [](const Member& member) {
+    return member.id != 0 && (::sched_getscheduler(member.id) & ~SCHED_RESET_ON_FORK) == SCHED_RR;
+  });
+  if (!real_time) return "ordinary";
+  return board_[nodes_].cpu ? "real-time and pinned" : "real-time";
+}
+
+Usage Crew::usage() const {
+  Usage usage;
+  for (ProcessIndex process = 0; process < members_.size(); ++process) {
+    const Member& member = members_[process];
+    (process < nodes_ ? usage.node_cpu : usage.gateway_cpu) +=
+        member.former_cpu + cpu_time_of(member.id);
+  }
+  return usage;
+}
+
+Memory Crew::memory() const {
+  Memory memory{.total = resident_memory_of(::getpid()).now};
+  for (ProcessIndex process = 0; process < members_.size(); ++process) {
+    const Resident resident = resident_memory_of(members_[process].id);
+    std::uint64_t& largest = process < nodes_ ? memory.largest_node : memory.largest_gateway;
+    largest = std::max(largest, resident.peak);
+    memory.total += resident.now;
+  }
+  return memory;
+}
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,35 @@
+// Watches a run from the side: the replicas' counters, and the processes' memory and traces.
+#pragma once
+
+#include "bench/report.h"
+#include "client/admin.h"
+
+namespace freezeframe::bench {
+
+// Its calls to the cluster block, so it has a thread of its own.
+class Gauges {
+ public:
+  // `crew` is null if the run did not start the processes.
+  Gauges(const Scenario& scenario, Instant origin, Admin& admin, Lags& lags, const Crew* crew);
+
+  // Takes a last reading.
+  void finish(const std::set<NodeId>& struck, Report& report);
+
+ private:
+  void watch(const std::stop_token& stop);
+  void weigh(Elapsed time);
+  void break_down(const LiveAnswer& answer);
+
+  const Scenario& scenario_;
+  Instant origin_;
+  Admin& admin_;
+  Lags& lags_;
+  const Crew* crew_;
+  Stages stages_;
+  ClusterStatus first_;
+  Memory memory_;
+  std::uint64_t early_memory_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace freezeframe::bench

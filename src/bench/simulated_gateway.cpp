@@ -1,0 +1,167 @@
+#include "bench/simulated_gateway.h"
+
+#include <cmath>
+
+#include "base/fail.h"
+#include "client/admin.h"
+
+namespace freezeframe::bench {
+namespace {
+
+constexpr std::size_t offers_at_once = 256;
+
+// Unaligned sensors would ask for a wake-up for every record. A real gateway's reads gather too.
+constexpr Duration wake_up_step = 250us;
+
+SensorSpec spec_of(const Fleet& fleet, SensorIndex index) {
+  const SimulatedSensor& sensor = fleet[index];
+  const SensorClass& kind = sensor.kind();
+  Timing timing{.rate = kind.rate, .rising = sensor.times_rise()};
+  if (kind.delay_known) timing.path_delay = sensor.delay() + kind.jitter.least;
+  return {fleet.name(index), channels_of(kind), {{"class", kind.name}}, timing};
+}
+
+}  // namespace
+
+Result<std::vector<SensorId>> register_fleet(Admin& admin, const std::string& dataset,
+                                             const Fleet& fleet) {
+  std::vector<SensorId> ids(fleet.size());
+  for (std::uint32_t gateway = 0; gateway < fleet.gateways(); ++gateway) {
+    const std::vector<SensorIndex>& sensors = fleet.sensors_of(gateway);
+    std::vector<SensorSpec> specs;
+    for (const SensorIndex sensor : sensors) specs.push_back(spec_of(fleet, sensor));
+    const std::vector<SensorId> given =
+        TRY(admin.register_sensors(dataset, specs, fleet.scenario().records_per_second()));
+    for (std::size_t index = 0; index < sensors.size(); ++index) ids[sensors[index]] = given[index];
+  }
+  return ids;
+}
+
+Instant choose_origin(const Scenario& scenario, Instant now) {
+  const Instant soonest = now + 200ms;
+  const bool tenths_do = std::ranges::all_of(
+      scenario.sensors, [](const SensorClass& kind) { return std::fmod(kind.rate, 10) == 0; });
+  if (tenths_do) return std::chrono::ceil<std::chrono::duration<std::int64_t, std::deci>>(soonest);
+  return std::chrono::ceil<std::chrono::seconds>(soonest);
+}
+
+Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
+    const std::string& cluster_file, GatewayOptions options, const Fleet& fleet,
+    std::span<const SensorId> ids, std::uint32_t index, const TrueClock& clock) {
+  std::unique_ptr<SimulatedGateway> self(new SimulatedGateway(fleet, index, clock));
+  const ClusterShape& cluster = fleet.scenario().cluster;
+  options.slot = fmt::format("{}-gateway-{}", fleet.scenario().sensors.front().name, index);
+  options.batch_period = cluster.batch_period.value_or(options.batch_period);
+  options.on_verdicts = std::bind_front(&SimulatedGateway::on_verdicts, self.get());
+  self->gateway_ = TRY(Gateway::open(cluster_file, std::move(options)));
+
+  std::vector<SensorId> own;
+  for (const SensorIndex sensor : fleet.sensors_of(index)) {
+    own.push_back(ids[sensor]);
+    self->values_size_max_ = std::max(self->values_size_max_, fleet[sensor].kind().values_size());
+  }
+  TRY(self->gateway_->adopt(own));
+  TRY(self->gateway_->wait_until_ready());
+  return self;
+}
+
+Result<> SimulatedGateway::start(const Roll& roll, Elapsed until) {
+  roll_ = &roll;
+  until_ = until;
+  next_arrival_ = std::max(clock_.now() - roll.origin(), Elapsed{});
+  offers_.resize(offers_at_once);
+  causes_.resize(offers_at_once);
+  values_.resize(offers_at_once * values_size_max_);
+  return gateway_->add_source(*this);
+}
+
+Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
+  // `now` is the gateway's own clock, which may be wrong.
+  const Elapsed elapsed = clock_.now() - roll_->origin();
+  if (!feed_) feed_.emplace(fleet_, fleet_.sensors_of(index_), elapsed, until_);
+
+  arrived_.clear();
+  feed_->step(elapsed, arrived_, lost_);
+  for (std::span<const Arrival> left = arrived_; !left.empty();) {
+    const std::size_t count = std::min(left.size(), offers_at_once);
+    offer(left.first(count), elapsed, intake);
+    left = left.subspan(count);
+  }
+  if (!lost_.empty()) note_lost();
+
+  const Elapsed next = feed_->next();
+  next_arrival_ = next;
+  if (next == forever) return {};
+  if (next <= elapsed) return {.due = now, .backlog = true};
+  const Elapsed wake_up = (next + wake_up_step - 1ns) / wake_up_step * wake_up_step;
+  return {.due = now + (wake_up - elapsed)};
+}
+
+void SimulatedGateway::offer(std::span<const Arrival> records, Elapsed now, Intake& intake) {
+  std::uint8_t* values = values_.data();
+  for (std::size_t row = 0; row < records.size(); ++row) {
+    const Arrival& record = records[row];
+    const SimulatedSensor& sensor = fleet_[record.sensor];
+    const std::size_t size = sensor.kind().values_size();
+    sensor.values(record.number, values);
+    offers_[row] = {.key = roll_->key(record.sensor, record.number),
+                    .time = roll_->sensor_time(sensor.clock_at(record.taken)),
+                    .flags = sensor.flags_at(record.taken),
+                    .values = {values, size},
+                    .ticket = static_cast<std::uint64_t>(record.arrival.count()),
+                    .waited = now - record.arrival};
+    values += size;
+
+    const Hop* hop = sensor.hops().empty() ? nullptr : sensor.hop(record.number);
+    if (hop == nullptr || !hop->has_cause) continue;
+    causes_[row] = gateway_->token(roll_->key(hop->cause_sensor, hop->cause_number));
+    offers_[row].causes = {&causes_[row], 1};
+  }
+  intake.offer(std::span(offers_).first(records.size()));
+}
+
+void SimulatedGateway::note_lost() {
+  const std::lock_guard lock(mutex_);
+  for (const Arrival& record : lost_) {
+    news_.fates.add(record.sensor, record.number, Fate::lost_on_the_way);
+  }
+  lost_.clear();
+}
+
+void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
+  const Records& records = verdicts.records;
+  const std::lock_guard lock(mutex_);
+  for (std::size_t row = 0; row < records.size(); ++row) {
+    const SensorIndex sensor = roll_->index_of(records.sensor[row]);
+    const auto number = static_cast<Number>(records.seq[row]);
+    if (verdicts.verdicts[row] == Verdict::saved) {
+      news_.fates.add_saved(sensor, number, Lift(records, row));
+      continue;
+    }
+    news_.fates.add(sensor, number, fate_of(verdicts.verdicts[row]));
+    if (news_.rejection.empty()) news_.rejection = gateway_->explain(verdicts, row);
+  }
+  time_acks(verdicts);
+}
+
+void SimulatedGateway::time_acks(const Verdicts& verdicts) {
+  const Elapsed now = clock_.now() - roll_->origin();
+  const std::span<const std::uint64_t> tickets = verdicts.tickets;
+  for (auto first = tickets.begin(); first != tickets.end();) {
+    const auto end = std::find_if(first, tickets.end(), [&](auto next) { return next != *first; });
+    const Elapsed arrival{*first};
+    if (fleet_.scenario().measures(arrival)) news_.ack.add(now - arrival, end - first);
+    first = end;
+  }
+}
+
+SimulatedGateway::News SimulatedGateway::take_news() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(news_, {});
+}
+
+Duration SimulatedGateway::behind() const {
+  return std::max(clock_.now() - roll_->origin() - next_arrival_.load(), Duration{});
+}
+
+}  // namespace freezeframe::bench

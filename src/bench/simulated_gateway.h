@@ -1,0 +1,83 @@
+// A real Gateway, fed by the simulated sensors that belong to it.
+#pragma once
+
+#include <mutex>
+
+#include "bench/fates.h"
+#include "bench/feed.h"
+#include "bench/histogram.h"
+#include "bench/roll.h"
+#include "bench/true_clock.h"
+#include "freezeframe/gateway.h"
+
+namespace freezeframe {
+class Admin;
+}
+
+namespace freezeframe::bench {
+
+// Registers the whole fleet, a gateway's sensors at a time, and gives the ids in fleet order.
+Result<std::vector<SensorId>> register_fleet(Admin& admin, const std::string& dataset,
+                                             const Fleet& fleet);
+
+// The next instant, not too soon, from which every aligned sensor's ticks fall on the second.
+Instant choose_origin(const Scenario& scenario, Instant now);
+
+class SimulatedGateway : private Source {
+ public:
+  // What has happened since it was last taken.
+  struct News {
+    Fates fates;
+    Histogram ack;          // From arrival to verdict, after the warm-up.
+    std::string rejection;  // The gateway's words on one rejected record.
+  };
+
+  // Returns once the gateway is ready for on-time records.
+  static Result<std::unique_ptr<SimulatedGateway>> open(const std::string& cluster_file,
+                                                        GatewayOptions options, const Fleet& fleet,
+                                                        std::span<const SensorId> ids,
+                                                        std::uint32_t index,
+                                                        const TrueClock& clock);
+
+  // Offers what arrives from now on, of the records taken before `until`.
+  Result<> start(const Roll& roll, Elapsed until);
+
+  News take_news();
+  Gateway& gateway() { return *gateway_; }
+
+  // How long the oldest record that has arrived, and is not yet offered, has waited.
+  Duration behind() const;
+  bool exhausted() const { return next_arrival_.load() == forever; }
+
+ private:
+  SimulatedGateway(const Fleet& fleet, std::uint32_t index, const TrueClock& clock)
+      : fleet_(fleet), index_(index), clock_(clock) {}
+
+  Progress poll(Instant now, Intake& intake) override;
+  void offer(std::span<const Arrival> records, Elapsed now, Intake& intake);
+  void note_lost();
+  void on_verdicts(const Verdicts& verdicts);
+  void time_acks(const Verdicts& verdicts);
+
+  const Fleet& fleet_;
+  std::uint32_t index_;
+  const TrueClock& clock_;
+  const Roll* roll_ = nullptr;
+  Elapsed until_{};
+  std::size_t values_size_max_ = 0;
+
+  // Of the gateway's thread.
+  std::optional<Feed> feed_;
+  std::vector<Arrival> arrived_;
+  std::vector<Arrival> lost_;
+  std::vector<Offer> offers_;
+  std::vector<Token> causes_;
+  Bytes values_;
+
+  std::atomic<Elapsed> next_arrival_{};
+  std::mutex mutex_;
+  News news_;
+  std::unique_ptr<Gateway> gateway_;  // Last, so that its thread ends first.
+};
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,80 @@
+// What a gateway process and the run tell each other, over one TCP connection. Only data travels
+// on it: the scenario one way, and verdicts the other.
+#pragma once
+
+#include <mutex>
+#include <variant>
+
+#include "bench/simulated_gateway.h"
+#include "runtime/address.h"
+#include "runtime/descriptor.h"
+
+namespace freezeframe::bench {
+
+struct Join {
+  std::uint32_t gateway = 0;
+  bool standby = false;
+};
+
+struct Welcome {
+  Scenario scenario;
+  std::vector<SensorId> ids;
+  std::string dataset;
+};
+
+struct AskTime {
+  Uptime sent;
+};
+
+struct TellTime {
+  Uptime asked;
+  Instant now;
+};
+
+struct Ready {};
+
+struct Start {
+  Instant origin;
+};
+
+struct Testimony {
+  SimulatedGateway::News news;
+  std::uint64_t pending = 0;  // Records offered that have no verdict yet.
+  bool writing = false;       // Rather than standing by.
+  bool full = false;
+  Duration behind{};
+  Elapsed previous{};  // When the last testimony was given. A long gap is a pause of the process.
+  Elapsed now{};
+  Duration clock_error_bound{};
+  bool last = false;
+};
+
+using Note = std::variant<Join, Welcome, AskTime, TellTime, Ready, Start, Testimony>;
+
+// Sensors run this long past the end, so that the last reads see the same load as the rest.
+constexpr Duration run_on = 100ms;
+
+// Any thread may send, and one may receive. Both block.
+class Line {
+ public:
+  explicit Line(Descriptor socket);
+
+  // Tries until somebody listens or `patience` runs out.
+  static Result<std::unique_ptr<Line>> dial(const Address& address, Duration patience);
+
+  Result<> send(const Note& note);
+  Result<Note> receive();
+
+  // Makes `receive` fail, on whichever thread.
+  void hang_up();
+
+ private:
+  Result<> read_fully(std::span<std::uint8_t> into);
+
+  Descriptor socket_;
+  std::mutex sending_;
+  Bytes outgoing_;
+  Bytes incoming_;
+};
+
+}  // namespace freezeframe::bench

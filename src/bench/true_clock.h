@@ -1,0 +1,41 @@
+// True time: the wall clock of the machine on which the readers run.
+#pragma once
+
+#include <atomic>
+#include <deque>
+
+#include "runtime/clock.h"
+
+namespace freezeframe::bench {
+
+// On that machine it is simply the wall clock. On another, one thread feeds it round trips to that
+// machine, as NTP would, and any thread may read it.
+class TrueClock {
+ public:
+  Instant now() const {
+    const Duration offset = offset_;
+    return offset == Duration{} ? wall_now() : Instant{steady_now().time_since_epoch() + offset};
+  }
+
+  // A question left at `sent` and its answer, `told`, came at `received`.
+  void observe(Uptime sent, Instant told, Uptime received);
+
+  // Jumps to the best estimate. From then on the clock only slews.
+  void settle();
+
+  // The most that the estimate can be wrong: half of the quickest recent round trip.
+  Duration error_bound() const { return samples_.empty() ? Duration{} : best().round_trip / 2; }
+
+ private:
+  struct Sample {
+    Duration round_trip;
+    Duration offset;
+  };
+
+  const Sample& best() const;
+
+  std::deque<Sample> samples_;
+  std::atomic<Duration> offset_{};  // From the steady clock, which no time service steps.
+};
+
+}  // namespace freezeframe::bench

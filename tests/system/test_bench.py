@@ -1,0 +1,215 @@
+"""`bench`, `simulate` and `demo` on real processes, at loads that two busy cores can hold."""
+
+import json
+import signal
+from pathlib import Path
+from typing import Any
+from xml.etree import ElementTree
+
+import pytest
+from harness import PATIENCE_S, ROOT, Cluster, Program, eventually
+
+SMALL = """
+warmup = "500ms"
+duration = "2s"
+[cluster]
+groups = 2
+gateways = 2
+retention = "forever"
+{cluster}
+[[sensors]]
+count = 40
+rate = 200.0
+{sensors}
+{rest}
+"""
+RECORDS = 2 * 40 * 200
+
+
+def scenario(folder: Path, rest: str = "", cluster: str = "", sensors: str = "") -> Path:
+    path = folder / "scenario.toml"
+    path.write_text(SMALL.format(cluster=cluster, sensors=sensors, rest=rest))
+    return path
+
+
+def event(do: str, keys: str = "", lasts: str = "600ms") -> str:
+    return f'[[events]]\nat = "400ms"\nfor = "{lasts}"\ndo = "{do}"\n{keys}\n'
+
+
+def assert_right(report: dict[str, Any]) -> None:
+    assert report["failures"] == []
+    assert report["wrong_answers"] == report["lost_saved"] == 0
+    assert report["checked"] == report["pictures"] > 0
+
+
+def bench(program: Program, folder: Path, *flags: object, **parts: str) -> dict[str, Any]:
+    report: dict[str, Any] = program.json(
+        "bench", scenario(folder, **parts), "--dir", folder / "run", "--json", *flags)
+    assert_right(report)
+    assert list((folder / "run").iterdir()) == []
+    return report
+
+
+def test_a_quiet_run_saves_and_reads_back_every_record(freezeframe: Program,
+                                                       tmp_path: Path) -> None:
+    report = bench(freezeframe, tmp_path, "--plot", tmp_path / "lag.svg")
+    assert (report["nodes"], report["sensors"]) == (6, 40)
+    assert report["offered"] == report["saved"] == RECORDS
+    assert report["bytes_per_s"] == pytest.approx(38 * report["records_per_s"])
+    assert report["pictures"] + report["refused"] == 200
+    assert report["read_back_share"] == 1
+    assert report["rechecked"] > 0
+    for figure in ("answer_lag_ms", "stable_lag_ms", "ack_ms"):
+        assert 0 < report[figure]["p50"] <= report[figure]["p99"] <= report[figure]["max"]
+    assert ElementTree.parse(tmp_path / "lag.svg").getroot().tag.endswith("svg")
+
+
+@pytest.mark.parametrize("do, keys", [
+    ("pause", ""),
+    ("stutter", 'stop = "50ms"\nperiod = "100ms"'),
+    ("kill", 'target = "rack"'),
+    ("power_loss", 'target = "group"\ncount = 3'),
+    ("wipe", ""),
+    ("old_disk", 'age = "300ms"'),
+    ("corrupt", ""),
+    ("slow_disk", 'delay = "100ms"'),
+    ("disk_full", ""),
+    ("slow_link", 'delay = "100ms"'),
+    ("cut", ""),
+    ("replace", ""),
+])
+def test_a_fault_of_replicas_costs_no_record(freezeframe: Program, tmp_path: Path, do: str,
+                                             keys: str) -> None:
+    report = bench(freezeframe, tmp_path, cluster="spares = 1", rest=event(do, keys))
+    assert report["saved"] == RECORDS
+    assert report["epoch_changes"] > 0
+    assert report["refused_operations"] == []
+
+
+def test_a_new_group_takes_sensors_under_load(freezeframe: Program, tmp_path: Path) -> None:
+    report = bench(freezeframe, tmp_path, "--seconds", 4, cluster="spares = 3",
+                   rest=event("add_group"))
+    assert report["saved"] == 2 * RECORDS
+    assert report["refused_operations"] == []
+
+
+@pytest.mark.parametrize("do, keys", [
+    ("kill", 'target = "gateway"'),
+    ("pause", 'target = "gateway"'),
+    ("cut", 'target = "gateway"\ndirection = "in"'),
+    ("clock_step", 'target = "gateway"\nby = "-50ms"'),
+    ("power_loss", 'target = "all"'),
+])
+def test_a_fault_of_gateways_changes_no_answer(freezeframe: Program, tmp_path: Path, do: str,
+                                               keys: str) -> None:
+    assert bench(freezeframe, tmp_path, rest=event(do, keys))["saved"] > 0
+
+
+def test_a_standby_misses_nothing(freezeframe: Program, tmp_path: Path) -> None:
+    report = bench(freezeframe, tmp_path, cluster="standby = true",
+                   rest=event("kill", 'target = "gateway"'))
+    assert report["saved"] + report["stored_unacked"] == RECORDS
+
+
+def test_held_records_are_rejected_as_late_and_no_others(freezeframe: Program,
+                                                         tmp_path: Path) -> None:
+    report = bench(freezeframe, tmp_path, rest=event("hold", 'target = "pmu-0000*"'))
+    assert 0 < report["rejected"]["late"] <= 10 * 120
+    assert report["on_time_rejected"] == 0
+    assert report["offered"] == RECORDS
+
+
+def test_rough_paths_and_every_kind_of_reader(freezeframe: Program, tmp_path: Path) -> None:
+    sensors = """
+        timing = "poisson"
+        blob = 11
+        delay = ["1ms", "10ms"]
+        jitter = ["0ms", "10ms"]
+        loss = 0.05
+        duplicates = 0.05
+    """
+    readers = """
+        [[readers]]
+        sensors = "pmu-0001*"
+        [[readers]]
+        count = 2
+        rate = 20.0
+        kind = "range"
+        age = ["0ms", "1s"]
+        subset = 5
+        subset_skew = 1.0
+        [[readers]]
+        rate = 10.0
+        kind = "digest"
+        recheck = 0.5
+    """
+    report = bench(freezeframe, tmp_path, cluster='lateness = "25ms"', sensors=sensors,
+                   rest=readers + event("burst", 'target = "*1"'))
+    assert report["offered"] == report["saved"] > RECORDS
+    assert report["lost_on_the_way"] > 0
+    assert report["history_read_ms"]["max"] > 0
+
+
+def test_no_effect_precedes_its_cause_under_drifting_clocks(freezeframe: Program,
+                                                            tmp_path: Path) -> None:
+    clocks = 'clock = "unlocked"\nclock_offset = ["-10ms", "10ms"]\nclock_drift_ppm = [-100, 100]'
+    report = bench(freezeframe, tmp_path, sensors=clocks,
+                   rest="[[chains]]\nrate = 100.0\n" + event("kill"))
+    assert report["causal_links_checked"] > 300
+    assert report["effects_without_cause"] == 0
+
+
+def test_gateways_that_others_start_join_a_running_cluster(cluster: Cluster,
+                                                           tmp_path: Path) -> None:
+    address = f"{cluster.host}:7399"
+    gateways = [cluster.spawn("bench-gateway", "--id", n, "--join", address) for n in (0, 1)]
+    command = ("bench", scenario(tmp_path, cluster='lateness = "1s"'), "--cluster", cluster.file,
+               "--listen", address)
+    report = cluster.json(*command, "--json")
+    assert_right(report)
+    assert report["saved"] == RECORDS
+    assert [gateway.wait(PATIENCE_S) for gateway in gateways] == [0, 0]
+    assert "has sensors already" in cluster.run(*command, expect=8).stderr
+
+
+@pytest.mark.parametrize("path", sorted((ROOT / "scenarios").glob("*.toml")), ids=lambda p: p.stem)
+def test_each_scenario_in_the_repository_is_valid(freezeframe: Program, path: Path) -> None:
+    assert "sensors" in freezeframe.run("bench", path, "--groups", 1, "--dry-run").stdout
+
+
+def test_a_bad_scenario_is_refused_by_line_and_key(freezeframe: Program, tmp_path: Path) -> None:
+    refused = freezeframe.run("bench", scenario(tmp_path, sensors="colour = 1"), expect=1)
+    assert "scenario.toml:12: colour: unknown key" in refused.stderr
+    assert refused.stdout == ""
+
+
+def test_a_run_that_cannot_keep_its_rate_fails(freezeframe: Program, tmp_path: Path) -> None:
+    path = tmp_path / "flood.toml"
+    path.write_text('warmup = "200ms"\nduration = "300ms"\nreaders = []\n'
+                    'cluster = {groups = 1, gateways = 1}\n'
+                    'sensors = [{count = 1000, rate = 1e6, loss = 1.0}]')
+    assert "could not keep its rate" in freezeframe.run("bench", path, expect=1).stderr
+
+
+def test_an_interrupted_run_cleans_up(freezeframe: Program, tmp_path: Path) -> None:
+    folder = tmp_path / "run"
+    run = freezeframe.spawn("bench", scenario(tmp_path), "--dir", folder, "--seconds", 600)
+    eventually(lambda: list(folder.glob("*/gateway-1.log")))
+    run.send_signal(signal.SIGINT)
+    assert run.wait(PATIENCE_S) == 1
+    assert list(folder.iterdir()) == []
+
+
+def test_simulate_can_run_twice_into_one_dataset(cluster: Cluster) -> None:
+    for _ in range(2):
+        report = cluster.json("simulate", "--seconds", 0.2, "--json")
+        assert (report["saved"], report["rejected"]) == (100 * 200, 0)
+    last = cluster.run("range", report["from"], report["to"], "--sensors", "pmu-00007",
+                       "--format", "json", "--wait", "30s")
+    assert len([json.loads(line) for line in last.stdout.splitlines()]) == 199
+
+
+def test_the_demo_shows_an_unchanged_picture(freezeframe: Program) -> None:
+    output = freezeframe.run("demo").stdout
+    assert output.count("is unchanged") == 2
+    assert "local up" in output

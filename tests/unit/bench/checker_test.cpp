@@ -1,0 +1,84 @@
+// What the checker adds to its judges: digests, second reads and refusals.
+#include "bench/checker.h"
+
+#include <gtest/gtest.h>
+
+#include "snapshot/checkpoint.h"
+
+namespace freezeframe::bench {
+namespace {
+
+constexpr Instant origin{1'800'000'000s};
+constexpr Number record_count = 30;
+
+class CheckerTest : public testing::Test {
+ protected:
+  CheckerTest() {
+    const Layout layout = layout_of(channels_of(fleet_[0].kind()));
+    Bytes values(size_of(layout));
+    for (SensorIndex sensor = 0; sensor < fleet_.size(); ++sensor) {
+      Fates fates;
+      for (Number number = 0; number < record_count; ++number) {
+        const Elapsed taken = fleet_[sensor].taken(number);
+        fleet_[sensor].values(number, values.data());
+        stored_.push_back({roll_.key(sensor, number),
+                           {origin + taken},
+                           roll_.sensor_time(taken),
+                           0,
+                           &layout,
+                           values});
+        fates.add_saved(sensor, number, {});
+      }
+      checker_.on_fates(fleet_[sensor].gateway(), fates);
+    }
+  }
+
+  // By the store's own function, which the checker's must agree with.
+  std::shared_ptr<Answer> digest_at(Elapsed time) const {
+    const DigestSum sum = storage::digest_of(stored_, beginning_of_time, origin + time);
+    const HashSum wide{sum.records, HashSum::Wide{sum.high} << 64 | sum.low};
+    return std::make_shared<Answer>(Answer{.through = time, .digest = wide.digest()});
+  }
+
+  const Fleet fleet_{parse_scenario(R"(
+    sensors = [{count = 2, timing = "poisson", blob = 5}]
+    readers = [{kind = "digest"}]
+  )",
+                                    "test")
+                         .value()};
+  const Roll roll_{{SensorId{1}, SensorId{0}}, origin};
+  Records stored_;
+  Checker checker_{fleet_, roll_};
+};
+
+TEST_F(CheckerTest, PassesTrueDigests) {
+  for (Elapsed time = 0ms; time < 20ms; time += 250us) checker_.submit(digest_at(time));
+  const CheckerReport report = checker_.finish();
+  EXPECT_EQ(report.checked[raw(Errand::measured)], 80);
+  EXPECT_EQ(report.wrong_answers, 0);
+}
+
+TEST_F(CheckerTest, CatchesADigestOverAChangedValueOrADroppedRecord) {
+  stored_.values[0] ^= 1;
+  checker_.submit(digest_at(20ms));
+  stored_.values[0] ^= 1;
+  stored_.stamp[0] = end_of_time;
+  checker_.submit(digest_at(20ms));
+  EXPECT_EQ(checker_.finish().wrong_answers, 2);
+}
+
+TEST_F(CheckerTest, CatchesASecondReadThatDiffers) {
+  checker_.submit(digest_at(20ms), digest_at(10ms));
+  EXPECT_EQ(checker_.finish().wrong_answers, 1);
+}
+
+TEST_F(CheckerTest, CatchesDataThatExpiresTooSoonOrIsLost) {
+  checker_.on_refusal({.through = 5s}, 8s, {ErrorCode::expired, ""});
+  checker_.on_refusal({.through = 5s}, 6s, {ErrorCode::unstable, ""});
+  checker_.on_refusal({.through = 5s}, 6s, {ErrorCode::expired, ""});
+  checker_.on_refusal({.through = 5s}, 6s, {ErrorCode::lost, ""});
+  EXPECT_EQ(checker_.finish().findings.lost_saved, 2);
+}
+
+}  // namespace
+}  // namespace freezeframe::bench
