@@ -27,9 +27,10 @@ std::string differences(const ReplicaDigest& a, const ReplicaDigest& b) {
   for (const ReplicaDigest::Share& left : a.shares) {
     const auto right = std::ranges::find(b.shares, left.group, &ReplicaDigest::Share::group);
     if (right == b.shares.end() || right->digest == left.digest) continue;
-    text += fmt::format("; in group {}, node {} has {} ({} records) and node {} has {} ({} records)",
-                        raw(left.group), raw(left.node), left.digest.hash, left.digest.records,
-                        raw(right->node), right->digest.hash, right->digest.records);
+    text +=
+        fmt::format("; in group {}, node {} has {} ({} records) and node {} has {} ({} records)",
+                    raw(left.group), raw(left.node), left.digest.hash, left.digest.records,
+                    raw(right->node), right->digest.hash, right->digest.records);
   }
   return text;
 }
@@ -89,13 +90,16 @@ Result<> verify(Reading& reading, const CLI::Option& given) {
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app, Reading::Scope::every_replica);
   reading->add_instant(app, "T", "The instant, written as for `at`")->required();
-  const CLI::Option* digest =
-      app.add_option("DIGEST")->description("What `digest` gave for it")->expected(1, 2);
+  const CLI::Option* digest = app.add_option("DIGEST")
+                                  ->description("What `digest` gave for it")
+                                  ->expected(1, 2)
+                                  ->allow_extra_args();
   return [reading, digest] { return verify(*reading, *digest); };
 }
 
 const Command command(Section::read, "verify", "Check that every replica has the same snapshot",
-                      "freezeframe verify 14:02:07.000350 9f3c51e07a2b48d6c1e5f0a7b3d29e84", define);
+                      "freezeframe verify 14:02:07.000350 9f3c51e07a2b48d6c1e5f0a7b3d29e84",
+                      define);
 
 }  // namespace
 }  // namespace freezeframe

@@ -33,6 +33,7 @@ PYBIND11_MODULE(_native, module) {
              [](std::int64_t at) { return format_token(Token::of_read(instant(at))); });
 
   bind_catalog(module);
+  bind_import(module);
   bind_reader(module);
   bind_writer(module);
 }

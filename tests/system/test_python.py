@@ -55,7 +55,7 @@ def test_an_effect_is_stamped_after_its_cause(store: ff.Store, cluster: Cluster)
     assert list(frame.columns) == ["stamp", "time", "state", "flags", "tripped", "open"]
     assert frame["tripped"]["relay-7"] == 1 and frame["open"]["breaker-2"]
     assert frame["open"]["relay-7"] is pd.NA and np.isnan(frame["tripped"]["breaker-2"])
-    assert frame["stamp"]["relay-7"] == pd.Timestamp(trip.stamp, tz="UTC")
+    assert frame["stamp"]["relay-7"] == pd.Timestamp(trip.stamp).tz_localize("UTC")
     assert list(picture["tripped"].mask) == [False, True]  # type: ignore[attr-defined]
     digest = cluster.json("digest", f"{picture.at}Z", "--json")["digest"]
     assert store.digest(picture.at) == store.verify(picture.at, digest, wait=LONG) == digest
