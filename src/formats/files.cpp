@@ -5,10 +5,11 @@
 #include <boost/interprocess/mapped_region.hpp>
 #include <fstream>
 #include <set>
-#include <sstream>
 
 #include "base/fail.h"
+#include "formats/c37/capture.h"
 #include "formats/characters.h"
+#include "formats/comtrade/comtrade.h"
 #include "formats/csv/csv.h"
 
 namespace freezeframe::formats {
@@ -78,12 +79,33 @@ Result<> refuse_other_formats(std::string_view bytes) {
   return {};
 }
 
-Result<Contents> read_any(const fs::path& path, const FileOptions& options) {
+Result<Contents> read_comtrade_pair(const fs::path& path, std::string_view cfg,
+                                    const std::string& name, const FileOptions& options) {
+  const auto dat_path = sibling(path, ".dat");
+  if (!dat_path)
+    return fail(ErrorCode::invalid, "there is no .dat file of the same name beside it");
+  const std::string dat_name = TRY(to_utf8(dat_path->filename().string()));
+  const Result<FileBytes> dat = FileBytes::open(*dat_path);
+  if (!dat) return fail(dat.error().code, "{}: {}", dat_name, dat.error().message);
+  return comtrade::read_pair(cfg, dat->view(), dat_name, name, options);
+}
+
+Result<Contents> read_any(const fs::path& path, FileOptions options) {
   const FileBytes file = TRY(FileBytes::open(path));
+  const std::string_view bytes = file.view();
+  TRY(to_utf8("", options.encoding));
+  options.sensor = TRY(to_utf8(options.sensor));
   const std::string name =
-      TRY(to_utf8(options.sensor.empty() ? path.stem().string() : options.sensor));
-  TRY(refuse_other_formats(file.view()));
-  return read_csv(file.view(), name, options);
+      options.sensor.empty() ? TRY(to_utf8(path.stem().string())) : options.sensor;
+  if (extension_of(path) == ".cfg") return read_comtrade_pair(path, bytes, name, options);
+  if (extension_of(path) == ".cff") return comtrade::read_combined(bytes, name, options);
+  if (c37::is_capture(as_bytes(bytes))) return c37::read_capture(as_bytes(bytes), options);
+  TRY(refuse_other_formats(bytes));
+  Result<Contents> table = read_csv(bytes, name, options);
+  if (!table && extension_of(path) == ".dat") {
+    table.error().message += " (it was read as CSV, since no COMTRADE .cfg is beside it)";
+  }
+  return table;
 }
 
 bool has_garbled_name(const Recording& recording) {

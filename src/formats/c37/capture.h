@@ -1,0 +1,20 @@
+// Reads a capture of C37.118 traffic: a pcap or pcapng file, or just the bytes that a device sent.
+#pragma once
+
+#include "formats/file_options.h"
+#include "formats/recording.h"
+
+namespace freezeframe::formats::c37 {
+
+// Also true of raw bytes that start in the middle of a frame.
+bool is_capture(ByteSpan file);
+
+// One recording for each PMU, named by its station, and a further one whenever its channels change.
+// Frames that are damaged or repeated are left out, and counted in the notes.
+Result<Contents> read_capture(ByteSpan file, const FileOptions& options);
+
+// The name of a station's nth sensor: "North", then "North~2". A sensor's channels never change,
+// so a device whose channels do goes on as a new one.
+std::string numbered_name(const std::string& station, std::size_t number);
+
+}  // namespace freezeframe::formats::c37

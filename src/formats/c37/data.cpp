@@ -1,0 +1,175 @@
+#include "formats/c37/data.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <complex>
+
+#include "base/bytes.h"
+#include "formats/recording.h"
+
+namespace freezeframe::formats::c37 {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::int16_t filler = INT16_MIN;  // Stands for a reading that a concentrator lacks.
+
+bool is_verbatim(const Pmu& pmu, const Pmu::Phasor& phasor) {
+  return pmu.float_phasors && phasor.scale == 1 && phasor.angle_offset == 0;
+}
+
+bool is_verbatim(const Pmu& pmu, const Pmu::Analog& analog) {
+  return pmu.float_analogs && analog.scale == 1 && analog.offset == 0;
+}
+
+class Transfer {
+ public:
+  Transfer(const std::uint8_t* from, std::uint8_t* to) : from_(from), to_(to) {}
+
+  template <class T>
+  T take() {
+    return load_big<T>(std::exchange(from_, from_ + sizeof(T)));
+  }
+
+  template <class T>
+  void put(T value) {
+    store(std::exchange(to_, to_ + sizeof value), value);
+  }
+
+  void copy_float() { put(take<std::uint32_t>()); }
+
+  double take_number(bool is_float) {
+    if (is_float) return take<float>();
+    const auto number = take<std::int16_t>();
+    return number == filler ? NAN : static_cast<double>(number);
+  }
+
+  void convert_phasor(const Pmu& pmu, const Pmu::Phasor& phasor) {
+    const bool unsigned_magnitude = pmu.polar && !pmu.float_phasors;
+    std::complex<double> parts(unsigned_magnitude ? take<std::uint16_t>()
+                                                  : take_number(pmu.float_phasors));
+    parts.imag(take_number(pmu.float_phasors));
+    if (unsigned_magnitude) {
+      // 0x8000 is a fair magnitude, so only the angle can mark a filler.
+      parts = {std::isnan(parts.imag()) ? NAN : parts.real(), parts.imag() / 1e4};
+    }
+    if (pmu.polar) {
+      parts = {parts.real() * phasor.scale, parts.imag() - phasor.angle_offset};
+    } else {
+      parts *= phasor.scale;
+      if (phasor.angle_offset != 0) parts *= std::polar(1.0, -phasor.angle_offset);
+    }
+    put(parts.real());
+    put(parts.imag());
+  }
+
+ private:
+  const std::uint8_t* from_;
+  std::uint8_t* to_;
+};
+
+// Leap seconds come only at the end of a month.
+bool starts_a_month(std::int64_t second) {
+  constexpr std::int64_t day = 86'400;
+  if (second % day != 0) return false;
+  return std::chrono::year_month_day(std::chrono::sys_days(std::chrono::days(second / day)))
+             .day() == 1d;
+}
+
+}  // namespace
+
+SensorSpec sensor_of(const Pmu& pmu, double rate) {
+  SensorSpec sensor{pmu.station.empty() ? fmt::format("pmu-{}", pmu.id) : pmu.station};
+  sensor.tags = {{"idcode", std::to_string(pmu.id)},
+                 {"nominal_hz", std::to_string(pmu.nominal_hertz)}};
+  sensor.timing.rate = rate;
+  const auto add = [&](std::string name, bool verbatim, const char* unit) {
+    sensor.channels.push_back(
+        {std::move(name), field_of(verbatim ? ChannelType::float32 : ChannelType::float64), unit});
+  };
+  std::vector<Channel> stems;
+  for (const Pmu::Phasor& phasor : pmu.phasors) stems.push_back({phasor.name});
+  make_names_distinct(stems);
+  for (std::size_t i = 0; i < stems.size(); ++i) {
+    const char* unit = pmu.phasors[i].current ? "A" : "V";
+    const bool verbatim = is_verbatim(pmu, pmu.phasors[i]);
+    add(stems[i].name + (pmu.polar ? ".mag" : ".re"), verbatim, unit);
+    add(stems[i].name + (pmu.polar ? ".angle" : ".im"), verbatim, pmu.polar ? "rad" : unit);
+  }
+  add("frequency", pmu.float_frequency, "Hz");
+  add("rocof", pmu.float_frequency, "Hz/s");
+  for (const Pmu::Analog& analog : pmu.analogs) add(analog.name, is_verbatim(pmu, analog), "");
+  for (std::size_t i = 0; i < pmu.bits.size(); ++i) {
+    if (i % 16 == 0)
+      sensor.channels.push_back(
+          {fmt::format("digital{}", i / 16 + 1), field_of(ChannelType::uint16)});
+    if (!pmu.bits[i].empty())
+      sensor.channels.push_back({pmu.bits[i], field_of(ChannelType::boolean)});
+  }
+  make_names_distinct(sensor.channels);
+  return sensor;
+}
+
+std::uint16_t decode(const Pmu& pmu, const std::uint8_t* from, std::uint8_t* to) {
+  Transfer transfer(from, to);
+  const auto word = transfer.take<std::uint16_t>();
+  for (const Pmu::Phasor& phasor : pmu.phasors) {
+    if (is_verbatim(pmu, phasor)) {
+      transfer.copy_float();
+      transfer.copy_float();
+    } else {
+      transfer.convert_phasor(pmu, phasor);
+    }
+  }
+  if (pmu.float_frequency) {
+    transfer.copy_float();
+    transfer.copy_float();
+  } else {
+    transfer.put((pmu.nominal_hertz * 1000 + transfer.take_number(false)) / 1000);
+    transfer.put(transfer.take_number(false) / 100);
+  }
+  for (const Pmu::Analog& analog : pmu.analogs) {
+    if (is_verbatim(pmu, analog)) {
+      transfer.copy_float();
+    } else {
+      transfer.put(transfer.take_number(pmu.float_analogs) * analog.scale + analog.offset);
+    }
+  }
+  for (std::size_t first = 0; first < pmu.bits.size(); first += 16) {
+    const auto bits = transfer.take<std::uint16_t>();
+    transfer.put(bits);
+    for (unsigned bit = 0; bit < 16; ++bit) {
+      if (!pmu.bits[first + bit].empty()) transfer.put<std::uint8_t>(bits >> bit & 1);
+    }
+  }
+  return word;
+}
+
+FrameTime time_of(const Frame& frame, std::uint32_t time_base) {
+  std::int64_t second = frame.second;
+  std::uint32_t flags = (frame.quality & quality::clock_unlocked) != 0 ? flag::unlocked : 0;
+  // Some devices give the leap second the next second's number, and say that it is still pending.
+  // Others give it the last second's, and say that it has occurred.
+  const unsigned leap =
+      frame.quality & (quality::leap_deletes | quality::leap_occurred | quality::leap_pending);
+  if (leap == quality::leap_pending && starts_a_month(second)) {
+    --second;
+    flags |= flag::leap_second;
+  } else if ((leap & ~quality::leap_pending) == quality::leap_occurred &&
+             starts_a_month(second + 1)) {
+    flags |= flag::leap_second;
+  }
+  const std::int64_t nanos =
+      (frame.fraction * std::int64_t{1'000'000'000} + time_base / 2) / time_base;
+  return {SensorTime(std::chrono::seconds(second) + Duration(nanos)), flags};
+}
+
+std::uint32_t flags_of(std::uint16_t word) {
+  return std::uint32_t{word} << flag::device_shift |
+         ((word & stat::data_error) != 0 ? flag::bad_data : 0) |
+         ((word & stat::sync_lost) != 0 ? flag::unlocked : 0) |
+         ((word & stat::trigger) != 0 ? flag::trigger : 0);
+}
+
+}  // namespace freezeframe::formats::c37

@@ -1,0 +1,38 @@
+// From a data frame to records: one for each PMU in it.
+//
+// A phasor becomes NAME.mag and NAME.angle, or NAME.re and NAME.im, as the device sends it. Then
+// come `frequency` and `rocof`, the analogs, and each digital word, whole and by its named bits.
+// A float stays the float32 that was sent; a value that has to be scaled is a float64.
+#pragma once
+
+#include "formats/c37/config.h"
+#include "freezeframe/catalog.h"
+
+namespace freezeframe::formats::c37 {
+
+// Bits of a PMU's STAT word.
+namespace stat {
+constexpr std::uint16_t data_error = 0xC000;
+constexpr std::uint16_t sync_lost = 1U << 13;
+constexpr std::uint16_t trigger = 1U << 11;
+constexpr std::uint16_t config_changing = 1U << 10;
+}  // namespace stat
+
+// Named by its station, or by its id if that is blank.
+SensorSpec sensor_of(const Pmu& pmu, double rate);
+
+// Reads the PMU's `data_size` bytes, writes the values of its channels, and gives its STAT.
+std::uint16_t decode(const Pmu& pmu, const std::uint8_t* from, std::uint8_t* to);
+
+struct FrameTime {
+  SensorTime time;
+  std::uint32_t flags = 0;
+};
+
+// An inserted leap second repeats a second's times, with `flag::leap_second`.
+FrameTime time_of(const Frame& frame, std::uint32_t time_base);
+
+// The record's flags that STAT gives, with the word itself in their upper half.
+std::uint32_t flags_of(std::uint16_t word);
+
+}  // namespace freezeframe::formats::c37

@@ -1,0 +1,109 @@
+#include "formats/c37/stream.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "formats/c37/data.h"
+
+namespace freezeframe::formats::c37 {
+namespace {
+
+constexpr std::uint16_t last_fragment = 0xFFFF;
+constexpr std::size_t fragments_bytes_max = 4 << 20;
+
+// A device may send both kinds of frame for one configuration, with names of different lengths.
+bool retells(const StreamConfig& known, const StreamConfig& other) {
+  return known.kind != other.kind && known.data_rate == other.data_rate &&
+         std::ranges::equal(known.pmus, other.pmus, [](const Pmu& first, const Pmu& second) {
+           return first.id == second.id && first.change_count == second.change_count &&
+                  first.data_size() == second.data_size();
+         });
+}
+
+}  // namespace
+
+Result<> StreamDecoder::take(const Frame& frame, Instant arrival) {
+  if (frame.version != 1 && frame.version != 2) {
+    return fail(
+        ErrorCode::invalid,
+        "its frames are of version {}, and only 1 (C37.118-2005) and 2 (C37.118.2-2011) are known",
+        frame.version);
+  }
+  if (frame.kind == FrameKind::config2) return take_config(frame.kind, frame.body);
+  if (frame.kind == FrameKind::config3) return take_fragment(frame.body);
+  if (frame.kind == FrameKind::data) take_data(frame, arrival);
+  return {};
+}
+
+Result<> StreamDecoder::take_fragment(ByteSpan body) {
+  if (body.size() < 2) return fail(ErrorCode::invalid, "its CFG-3 frame is empty");
+  const auto index = load_big<std::uint16_t>(body.data());
+  if (index <= 1) {
+    fragments_.clear();
+  } else if (fragment_count_ == 0 || (index != last_fragment && index != fragment_count_ + 1) ||
+             fragments_.size() > fragments_bytes_max) {
+    fragment_count_ = 0;
+    return fail(ErrorCode::invalid,
+                "the fragments of its CFG-3 frame are out of order, or over 4 MiB");
+  }
+  fragments_.insert(fragments_.end(), body.begin() + 2, body.end());
+  fragment_count_ = index == last_fragment ? 0 : index;
+  return fragment_count_ == 0 ? take_config(FrameKind::config3, fragments_) : Result<>();
+}
+
+Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body) {
+  in_doubt_ = true;
+  StreamConfig config = TRY(parse_config(kind, body, encoding_));
+  if (!config_ || (config != *config_ && !retells(*config_, config))) {
+    stat_offsets_ = {0};
+    for (const Pmu& pmu : config.pmus)
+      stat_offsets_.push_back(stat_offsets_.back() + pmu.data_size());
+    config_ = std::make_shared<const StreamConfig>(std::move(config));
+    listener_.on_config(config_);
+  }
+  release_held();
+  in_doubt_ = false;
+  just_configured_ = true;
+  return {};
+}
+
+bool StreamDecoder::says_changing(const Frame& frame) const {
+  return std::any_of(stat_offsets_.begin(), stat_offsets_.end() - 1, [&](std::size_t offset) {
+    return (load_big<std::uint16_t>(&frame.body[offset]) & stat::config_changing) != 0;
+  });
+}
+
+void StreamDecoder::take_data(const Frame& frame, Instant arrival) {
+  if (!config_ || frame.body.size() != stat_offsets_.back()) {
+    in_doubt_ = true;
+  } else if (const bool changing = says_changing(frame); changing != changing_) {
+    // Since 2011 the bit falls at the change. Before, it rose then.
+    changing_ = changing;
+    if (!just_configured_ && (!changing || frame.version == 1)) in_doubt_ = true;
+  }
+  just_configured_ = false;
+  if (!in_doubt_) return listener_.on_data(frame, arrival);
+
+  held_.push_back({frame, Bytes(frame.body.begin(), frame.body.end()), arrival});
+  held_bytes_ += sizeof(Held) + frame.body.size();
+  for (; held_bytes_ > held_bytes_max_; held_.pop_front(), ++dropped_) {
+    held_bytes_ -= sizeof(Held) + held_.front().body.size();
+  }
+}
+
+std::size_t StreamDecoder::release_held() {
+  std::size_t released = 0;
+  for (Held& held : held_) {
+    if (!config_ || held.body.size() != stat_offsets_.back()) continue;
+    held.frame.body = held.body;
+    changing_ = says_changing(held.frame);
+    listener_.on_data(held.frame, held.arrival);
+    ++released;
+  }
+  dropped_ += held_.size() - released;
+  held_.clear();
+  held_bytes_ = 0;
+  return released;
+}
+
+}  // namespace freezeframe::formats::c37

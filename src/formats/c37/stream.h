@@ -1,0 +1,75 @@
+// Pairs each data frame of a stream with the configuration that describes it.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "formats/c37/config.h"
+
+namespace freezeframe::formats::c37 {
+
+using ConfigPtr = std::shared_ptr<const StreamConfig>;
+
+// A data frame does not describe itself, and one that is read by the wrong configuration gives
+// wrong values without a sign. So whenever the configuration is in doubt, frames are held until
+// the next one comes.
+class StreamDecoder {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // Only when it differs from the last.
+    virtual void on_config(const ConfigPtr& config) = 0;
+
+    // Its body has the size that the last configuration gives.
+    virtual void on_data(const Frame& frame, Instant arrival) = 0;
+  };
+
+  // Past `held_bytes_max`, the oldest frames are dropped. `encoding` is that of CFG-2 names.
+  StreamDecoder(Listener& listener, std::size_t held_bytes_max, std::string encoding = {})
+      : listener_(listener), held_bytes_max_(held_bytes_max), encoding_(std::move(encoding)) {}
+
+  // Fails for a frame that makes no sense, which is then ignored.
+  Result<> take(const Frame& frame, Instant arrival);
+
+  // The configuration may have changed, as it may while a device is disconnected.
+  void doubt() { in_doubt_ = true; }
+  bool wants_config() const { return in_doubt_; }
+
+  // No configuration will come. Gives the held frames that fit the last one, and counts them.
+  std::size_t release_held();
+
+  // Data frames that were never matched with a configuration.
+  std::uint64_t dropped() const { return dropped_; }
+
+ private:
+  struct Held {
+    Frame frame;
+    Bytes body;
+    Instant arrival;
+  };
+
+  Result<> take_fragment(ByteSpan body);
+  Result<> take_config(FrameKind kind, ByteSpan body);
+  void take_data(const Frame& frame, Instant arrival);
+  bool says_changing(const Frame& frame) const;
+
+  Listener& listener_;
+  std::size_t held_bytes_max_;
+  std::string encoding_;
+
+  ConfigPtr config_;
+  std::vector<std::size_t> stat_offsets_;  // Of each PMU, and then the size of them all.
+  bool in_doubt_ = true;
+  bool just_configured_ = false;  // No data frame has come since the last configuration.
+  bool changing_ = false;         // What the last data frame said.
+
+  Bytes fragments_;
+  std::uint16_t fragment_count_ = 0;
+  std::deque<Held> held_;
+  std::size_t held_bytes_ = 0;
+  std::uint64_t dropped_ = 0;
+};
+
+}  // namespace freezeframe::formats::c37
