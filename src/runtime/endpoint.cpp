@@ -5,13 +5,14 @@
 #include "base/codec.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
+#include "runtime/whole_file.h"
 
 namespace freezeframe::runtime {
 namespace {
 
 constexpr std::size_t read_size = 256 << 10;
 constexpr std::size_t tls_record_size = 16 << 10;
-constexpr Duration cluster_check_every = 100ms;
+constexpr Duration refresh_pause = 100ms;
 
 std::string describe(std::optional<NodeId> node) {
   return node ? fmt::format("node {}", raw(*node)) : "a client";
@@ -50,13 +51,24 @@ Endpoint::Endpoint(ClusterFile cluster, std::optional<NodeId> self, std::unique_
       decrypted(this->tls ? tls_record_size : 0),
       cluster_(std::move(cluster)) {}
 
+// The text is compared, since two writes within a clock tick leave the same modification time.
 void Endpoint::refresh_cluster() {
-  if (now - cluster_checked_ < cluster_check_every) return;
-  cluster_checked_ = now;
-  std::error_code error;
-  const auto written = std::filesystem::last_write_time(cluster_.path, error);
-  if (error || std::exchange(cluster_written_, written) == written) return;
-  Result<ClusterFile> fresh = read_cluster_file(cluster_.path);
+  if (now < next_refresh_) return;
+  next_refresh_ = never;
+  auto fresh = std::make_shared<std::optional<Result<ClusterFile>>>();
+  const auto read = [this, fresh, path = cluster_.path] {
+    Result<std::string> text = read_whole_file(path);
+    if (!text || *text == cluster_text_) return;
+    cluster_text_ = std::move(*text);
+    *fresh = parse_cluster_file(cluster_text_, path);
+  };
+  workers.run(Lane::query, read, [this, fresh] {
+    next_refresh_ = now + refresh_pause;
+    if (*fresh) adopt(std::move(**fresh));
+  });
+}
+
+void Endpoint::adopt(Result<ClusterFile> fresh) {
   if (fresh && fresh->id == cluster_.id) {
     cluster_.nodes = std::move(fresh->nodes);
     cluster_.revoked = std::move(fresh->revoked);

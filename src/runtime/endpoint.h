@@ -40,7 +40,7 @@ class Endpoint {
 
   const ClusterFile& cluster() const { return cluster_; }
 
-  // Takes up the file's nodes and revocations if it has changed. Cheap enough to call often.
+  // Soon takes up the file's nodes and revocations, if it has changed. Cheap enough to call often.
   void refresh_cluster();
 
   // `denied` if the cluster file, as last read, revokes it.
@@ -70,9 +70,11 @@ class Endpoint {
   Bytes decrypted;
 
  private:
+  void adopt(Result<ClusterFile> fresh);
+
   ClusterFile cluster_;
-  std::filesystem::file_time_type cluster_written_;
-  Uptime cluster_checked_ = long_ago;
+  std::string cluster_text_;  // Only the job that reads the file touches this.
+  Uptime next_refresh_ = long_ago;
 };
 
 }  // namespace freezeframe::runtime

@@ -66,10 +66,7 @@ Result<> Visitor::on_bytes(ByteSpan bytes) {
       return fail(ErrorCode::denied, "this cluster needs TLS and a certificate");
     }
   }
-  if (endpoint_.tls) {
-    endpoint_.refresh_cluster();
-    TRY(endpoint_.check_not_revoked(identity_));
-  }
+  if (endpoint_.tls) TRY(endpoint_.check_not_revoked(identity_));
   if (stage_ == Stage::answered) return {};
   if (stage_ == Stage::http) return on_http(bytes);
   return frames_.feed(bytes,
