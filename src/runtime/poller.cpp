@@ -1,28 +1,18 @@
 #include "runtime/poller.h"
 
-#include <sys/timerfd.h>
+#include <poll.h>
+
+#include <algorithm>
 
 #include "base/check.h"
 #include "runtime/clock.h"
 
 namespace freezeframe::runtime {
-namespace {
-
-// An alarm that would ring too early is left alone until it is this near: a little over a batch
-// period, so that a busy node is sure to have another turn in which to move it.
-constexpr Duration alarm_near = 1500us;
-
-}  // namespace
 
 Result<std::unique_ptr<Poller>> Poller::create() {
   Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   if (!epoll) return fail_errno("create", "an event queue");
-  Descriptor alarm(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK));
-  if (!alarm) return fail_errno("create", "a timer");
-  std::unique_ptr<Poller> poller(new Poller(std::move(epoll), std::move(alarm)));
-  // Edge-triggered, so that it never has to be read.
-  TRY(poller->watch(poller->alarm_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {}));
-  return poller;
+  return std::unique_ptr<Poller>(new Poller(std::move(epoll)));
 }
 
 int Poller::control(int operation, int fd, std::uint32_t events) {
@@ -52,27 +42,28 @@ void Poller::unwatch(int fd) {
   watches_[index] = {.serial = watches_[index].serial + 1};
 }
 
-// A machine's deadline mostly slides ahead of it and is never reached. Setting a kernel timer for
-// each wait would then cost more than the rest of the wait, so the alarm moves only when it must.
-void Poller::set_alarm(Uptime until, Uptime now) {
-  if (alarm_time_ <= now) alarm_time_ = never;
-  if (until == alarm_time_ || (until > alarm_time_ && alarm_time_ - now > alarm_near)) return;
-  alarm_time_ = until;
-  const std::int64_t nanoseconds = until.time_since_epoch().count();
-  const itimerspec when{.it_value = {nanoseconds / std::nano::den, nanoseconds % std::nano::den}};
-  CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &when, nullptr) == 0, "no alarm");
+int Poller::collect(Uptime until) {
+  const std::int64_t left =
+      std::max(std::clamp(until, long_ago, never) - steady_now(), 0ns).count();
+  const timespec time_left{left / std::nano::den, left % std::nano::den};
+  const timespec* timeout = until < never ? &time_left : nullptr;
+  const auto room = static_cast<int>(events_.size());
+  if (has_fine_timeouts_) {
+    const int count = epoll_pwait2(epoll_.get(), events_.data(), room, timeout, nullptr);
+    has_fine_timeouts_ = count >= 0 || (errno != ENOSYS && errno != EPERM);
+    if (has_fine_timeouts_) return count;
+  }
+  // Before Linux 5.11, and under valgrind, epoll's own timeout is in whole milliseconds.
+  pollfd queue{epoll_.get(), POLLIN};
+  if (::ppoll(&queue, 1, timeout, nullptr) < 0) return -1;
+  return epoll_wait(epoll_.get(), events_.data(), room, 0);
 }
 
 void Poller::wait(Uptime until) {
   if (!timers_.empty()) until = std::min(until, timers_.begin()->first);
-  int count = -1;
+  int count = collect(until);
   // SIGCONT interrupts a wait. Whatever arrived during the pause must come before the next turn.
-  do {
-    const Uptime now = steady_now();
-    if (until > now) set_alarm(std::min(until, never), now);
-    count = epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()),
-                       until > now ? -1 : 0);
-  } while (count < 0 && errno == EINTR);
+  while (count < 0 && errno == EINTR) count = collect(until);
   CHECK(count >= 0, "the event queue failed");
   ready_ = static_cast<std::size_t>(count);
 }

@@ -36,13 +36,12 @@ class Poller {
     std::uint32_t serial = 0;  // Tells events of this watch from those of a closed descriptor.
   };
 
-  Poller(Descriptor epoll, Descriptor alarm) : epoll_(std::move(epoll)), alarm_(std::move(alarm)) {}
+  explicit Poller(Descriptor epoll) : epoll_(std::move(epoll)) {}
   int control(int operation, int fd, std::uint32_t events);
-  void set_alarm(Uptime until, Uptime now);
+  int collect(Uptime until);
 
   Descriptor epoll_;
-  Descriptor alarm_;
-  Uptime alarm_time_ = never;
+  bool has_fine_timeouts_ = true;
   std::vector<Watch> watches_;  // By descriptor.
   std::multimap<Uptime, std::function<void()>> timers_;
   std::array<epoll_event, 1024> events_{};

@@ -1,6 +1,7 @@
 #include "runtime/scheduling.h"
 
 #include <pthread.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -56,6 +57,7 @@ void yield_to_live_path(int niceness) {
 LivePriority::LivePriority(std::optional<int> cpu)
     : cpu_(cpu), reviewed_(steady_now()), cpu_time_(thread_cpu_time()) {
   allowed_cores();
+  prctl(PR_SET_TIMERSLACK, 1);  // An ordinary thread's timers may otherwise ring 50 us late.
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing here changes the environment.
   const char* setting = std::getenv("FREEZEFRAME_REALTIME");
   if ((setting != nullptr && std::string_view(setting) == "0") || !has_ordinary_policy()) return;

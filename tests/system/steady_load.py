@@ -47,9 +47,12 @@ class SteadyLoad:
         sent, reads = self._sent, len(self._reads)
         deadline = time.monotonic() + PATIENCE_S
         while len(self._answers) <= sent or len(self._reads) <= reads + 1:
-            assert self._writer.poll() is None, self._writer.communicate()[1]
+            assert self._writer.poll() is None, self._errors()
             assert time.monotonic() < deadline, "the load makes no progress"
             time.sleep(0.01)
+
+    def _errors(self) -> str:
+        return str(self._writer.stderr.read()) if self._writer.stderr else ""
 
     def _write(self) -> None:
         assert self._writer.stdin
@@ -72,7 +75,7 @@ class SteadyLoad:
                 self._cluster.run("at", "now", "--format", "json", "--wait", "60s", expect=None))
 
     def _check_records(self) -> None:
-        assert self._writer.wait(PATIENCE_S) == 0
+        assert self._writer.wait(PATIENCE_S) == 0, self._errors()
         assert [answer["status"] for answer in self._answers] == ["saved"] * self._sent
         saved = {n: answer["stamp"] for n, answer in enumerate(self._answers)}
         for replica in range(3):
