@@ -147,9 +147,9 @@ class Reader::Impl {
   }
 
   std::shared_ptr<Scan> scan(Query query, const ReadOptions& options) {
-    return Scan::start(gatherer, std::move(query), [wait = options.wait, replica = options.replica] {
-      return terms_of(wait, replica);
-    });
+    return Scan::start(
+        gatherer, std::move(query),
+        [wait = options.wait, replica = options.replica] { return terms_of(wait, replica); });
   }
 
   Result<> stream(Scan& scan, Instant at, const std::function<Result<>(const Scan::Page&)>& each) {
@@ -183,7 +183,7 @@ Reader::~Reader() = default;
 
 Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
                                                 const std::string& dataset, unsigned threads) {
-  auto impl = std::make_unique<Impl>(TRY(Admin::connect(cluster_file)), dataset);
+  auto impl = std::make_unique<Impl>(TRY(Admin::connect(cluster_file, Role::reader)), dataset);
   TRY(impl->fetch(1s));
   const std::size_t cores = std::max(1U, std::thread::hardware_concurrency());
   const std::size_t wanted = impl->dataset()->groups.size() / groups_per_thread + 1;
