@@ -20,19 +20,22 @@ bool may_hold_seal(const Held& held, Instant seal) {
 
 }  // namespace
 
-void Lookups::add(Held held, Instant arrived_after) {
+void Lookups::add(Held held, Instant not_before, Instant arrived_after) {
   RARE_PATH("gateway: a key is looked up");
   arrived_after_ = std::max(arrived_after_, arrived_after);
   if (may_hold_seal(held, seal_)) hold_ = std::min(hold_, held.base);
   context_.held_bytes += held.bytes();
-  asking_[held.key].push_back(std::move(held));
+  Sought& sought = asking_[held.key];
+  // If it was rejected, it is in the late log at its own base time.
+  sought.not_before = std::min({sought.not_before, not_before, held.base});
+  sought.offers.push_back(std::move(held));
 }
 
 std::vector<Held> Lookups::withdraw(std::optional<SensorId> sensor) {
   std::vector<Held> taken;
   auto entry = sensor ? asking_.lower_bound({*sensor}) : asking_.begin();
   while (entry != asking_.end() && (!sensor || entry->first.sensor == *sensor)) {
-    std::ranges::move(entry->second, std::back_inserter(taken));
+    std::ranges::move(entry->second.offers, std::back_inserter(taken));
     entry = asking_.erase(entry);
   }
   for (const Held& held : taken) context_.held_bytes -= held.bytes();
@@ -44,8 +47,8 @@ std::vector<Held> Lookups::withdraw(std::optional<SensorId> sensor) {
 void Lookups::raise_hold(Instant seal) {
   seal_ = seal;
   hold_ = end_of_time;
-  for (const auto& [key, offers] : asking_) {
-    for (const Held& held : offers) {
+  for (const auto& [key, sought] : asking_) {
+    for (const Held& held : sought.offers) {
       if (may_hold_seal(held, seal)) hold_ = std::min(hold_, held.base);
     }
   }
@@ -53,17 +56,19 @@ void Lookups::raise_hold(Instant seal) {
 
 Uptime Lookups::oldest() const {
   Uptime oldest = never;
-  for (const auto& [key, offers] : asking_) oldest = std::min(oldest, offers.front().since);
+  for (const auto& [key, sought] : asking_) oldest = std::min(oldest, sought.offers[0].since);
   return oldest;
 }
 
 void Lookups::start_round(const StreamWriter& writer, std::uint64_t count) {
   Round round{context_.random()};
   std::size_t bytes = 0;
-  for (const auto& [key, offers] : asking_) {
+  Instant since = end_of_time;
+  for (const auto& [key, sought] : asking_) {
     if (round.keys.size() == round_keys_max || bytes > round_bytes_max) break;
     round.keys.push_back(key);
-    bytes += offers.front().values.size();
+    bytes += sought.offers[0].values.size();
+    since = std::min(since, sought.not_before);
     if (arrived_after_ == beginning_of_time) continue;
     for (const GroupId group : context_.groups_of(key.sensor)) {
       // A frontier past the move shows that all the sensor's batches there are delivered.
@@ -75,6 +80,7 @@ void Lookups::start_round(const StreamWriter& writer, std::uint64_t count) {
   }
   round.unanswered[group_] = {round.request, writer.config()->term, writer.stream(),
                               count,         beginning_of_time,     round.keys};
+  for (auto& [group, ask] : round.unanswered) ask.since = since;
   round_ = std::move(round);
   found_.clear();
   expired_.clear();
@@ -129,7 +135,7 @@ std::vector<Lookups::Answer> Lookups::end_round() {
     answer_for(found_.saved[row].key).judged = {found_.saved[row], Verdict::saved};
   }
   for (std::size_t i = 0; i < keys.size(); ++i) {
-    answers[i].offers = std::move(asking_.extract(keys[i]).mapped());
+    answers[i].offers = std::move(asking_.extract(keys[i]).mapped().offers);
     for (const Held& held : answers[i].offers) context_.held_bytes -= held.bytes();
   }
   raise_hold(seal_);

@@ -20,8 +20,9 @@ class Lookups {
 
   Lookups(Context& context, GroupId group) : context_(context), group_(group) {}
 
-  // The sensor's former groups are asked too. It came here by a move after `arrived_after`.
-  void add(Held held, Instant arrived_after);
+  // The search goes back to `not_before`. If the sensor came here by a move, after
+  // `arrived_after`, its former groups are asked too.
+  void add(Held held, Instant not_before, Instant arrived_after);
 
   // Takes back the offers of one sensor, or of all.
   std::vector<Held> withdraw(std::optional<SensorId> sensor = {});
@@ -40,6 +41,11 @@ class Lookups {
   Uptime oldest() const;
 
  private:
+  struct Sought {
+    std::vector<Held> offers;
+    Instant not_before = end_of_time;
+  };
+
   struct Round {
     std::uint64_t request = 0;
     std::vector<Key> keys;
@@ -53,7 +59,7 @@ class Lookups {
 
   Context& context_;
   GroupId group_;
-  std::map<Key, std::vector<Held>> asking_;
+  std::map<Key, Sought> asking_;
   Instant arrived_after_ = beginning_of_time;
   Instant hold_ = end_of_time;
   Instant seal_ = beginning_of_time;

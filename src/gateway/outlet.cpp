@@ -230,7 +230,9 @@ Duration Outlet::lateness() const {
 }
 
 Instant Outlet::safe_through(std::uint32_t index) const {
-  return std::max({seal_, reported_[index], context_.drained - lateness()});
+  const Instant reached = std::max(reported_[index], context_.drained - lateness());
+  const Instant hold = std::min(sensors_[index].affairs->hold, lookups_.hold());
+  return std::max(seal_, std::min(reached, hold - 1ns));
 }
 
 Instant Outlet::furthest_seal() {

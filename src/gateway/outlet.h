@@ -82,7 +82,8 @@ class Outlet {
   // Whether the sensor's tail is loaded, in an open stream.
   bool holds(std::uint32_t index) const;
 
-  // No on-time record of the sensor is still to come with a base time at or before this.
+  // No on-time record of the sensor is still to come, or to be judged, with a base time at or
+  // before this.
   Instant safe_through(std::uint32_t index) const;
 
   // Writes the pointer, and queues the sensor's records from now on. It departs once that is acked.

@@ -217,7 +217,6 @@ void Outlet::load(std::uint32_t index, const SensorTail* tail) {
     auto& queue = affairs.queue;
     queue.erase(std::remove_if(queue.begin(), queue.end(), theirs), queue.end());
   }
-  sensor.stamper.roughen();
   affairs.claim = Claim::held;
   affairs.rival_since = never;
   may_release_ = true;

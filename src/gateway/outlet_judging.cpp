@@ -161,7 +161,7 @@ bool Outlet::judge(std::uint32_t index, const Offer& offer, Instant base, const 
   } else {
     if (held != nullptr && held->suspect) sensor.stamper.pass(offer.key);
     lookups_.add(held != nullptr ? *held : Held(offer, base, context_.now.steady),
-                 sensor.affairs->arrived_after);
+                 sensor.stamper.not_before(offer.key), sensor.affairs->arrived_after);
   }
   if (drafts_.open().bytes() >= draft_bytes_max) cut(seal_);
   return true;
@@ -216,8 +216,11 @@ void Outlet::judge_new(std::uint32_t index, const Offer& offer, Instant base,
   std::optional<Stamp> stamp;
   if (!fault) stamp = std::max(Stamp{base}, causes.least);
   // In an archive the times are the truth, in whatever order the rows come.
-  if (stamp && !archive_) stamp = sensor.stamper.place(offer.key, base, *stamp);
-  if (!stamp || archive_) sensor.stamper.pass(offer.key);
+  if (stamp && !archive_) {
+    stamp = sensor.stamper.place(offer.key, base, *stamp);
+  } else {
+    sensor.stamper.pass(offer.key);
+  }
   Draft& draft = drafts_.open();
   if (stamp) {
     const std::uint32_t lifted = *stamp > Stamp{base} ? flag::lifted : 0;

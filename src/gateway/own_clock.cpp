@@ -70,9 +70,12 @@ Duration OwnClock::verdict(Duration wall_offset) const {
   std::vector<Duration> offsets;
   for (const auto& [node, offset] : heard_.nodes) offsets.push_back(offset);
   std::ranges::sort(offsets);
-  const Duration nodes = offsets[offsets.size() / 2];
-  const Duration low = std::min(nodes, heard_.sensors.value_or(nodes));
-  const Duration high = std::max(nodes, heard_.sensors.value_or(nodes));
+  // One wild node must not move this clock, or it would then accept the wild seals that follow.
+  if (offsets.size() < 2) return offset_;
+  const Duration nodes_low = offsets[(offsets.size() - 1) / 2];
+  const Duration nodes_high = offsets[offsets.size() / 2];
+  const Duration low = std::min(nodes_low, heard_.sensors.value_or(nodes_low));
+  const Duration high = std::max(nodes_high, heard_.sensors.value_or(nodes_high));
   const Duration wanted = std::clamp(offset_, low, high);
   const Duration error = abs(wanted - offset_);
   const Duration wall_clock_error = abs(std::clamp(wall_offset, low, high) - wall_offset);
@@ -82,7 +85,10 @@ Duration OwnClock::verdict(Duration wall_offset) const {
                ? wall_offset
                : offset_;
   }
-  if (wall_clock_error <= disagreement_min) return wall_offset;
+  if (abs(wall_offset - wanted) <= disagreement_min ||
+      (wall_clock_error == 0ns && high - low < error)) {
+    return wall_offset;
+  }
   if (!heard_.sensors && error < nodes_alone_min) return offset_;
   RARE_PATH("gateway: its clock is outvoted");
   return wanted;

@@ -4,16 +4,10 @@
 #include <optional>
 #include <vector>
 
+#include "gateway/seen_keys.h"
 #include "wire/query.h"
 
 namespace freezeframe::gateway {
-
-// Keys that a gateway makes up are in session 0 and count nanoseconds since 1970, so no two runs
-// share one. They leave gaps, and promise no order.
-constexpr std::uint64_t automatic_seq_min = std::uint64_t{1} << 60;
-constexpr bool is_automatic(const Key& key) {
-  return key.session == 0 && key.seq >= automatic_seq_min;
-}
 
 // The least stamp above `stamp`.
 Stamp successor_of(Stamp stamp);
@@ -35,18 +29,21 @@ class Stamper {
   // False if the key may have a verdict already, which must then be looked up.
   bool surely_new(const Key& key) const;
 
+  // If the key was saved, it was stamped no earlier than this.
+  Instant not_before(const Key& key) const;
+
   // Whether it comes after every saved record of the same count.
   bool is_ahead(const Key& key) const { return !continues(key) || key.seq > seq_; }
 
-  // For a key with no verdict: the least stamp from `least` on that is above the sensor's records
-  // of lower number. Nothing if that is not below those of higher number.
+  // Gives the key its verdict: the least stamp from `least` on that is above the sensor's records
+  // of lower number, or nothing if that is not below those of higher number.
   std::optional<Stamp> place(const Key& key, Instant base, Stamp least);
-
-  // Makes the next record go through `place`.
-  void roughen() { smooth_ = false; }
 
   // The key got its verdict without being placed.
   void pass(const Key& key);
+
+  // Makes the next record go through `place`.
+  void roughen();
 
   // Forgets the gaps that the seal has passed, and gives the base time up to which the sensor has
   // reported without one.
@@ -60,12 +57,6 @@ class Stamper {
   SensorTail tail(SensorId sensor) const;
 
  private:
-  struct Number {
-    std::uint32_t session = 0;
-    std::uint64_t seq = 0;
-    auto operator<=>(const Number&) const = default;
-  };
-
   // Sequence numbers that were skipped, between two saved records.
   struct Gap {
     std::uint64_t first = 0;
@@ -73,14 +64,13 @@ class Stamper {
     Stamp below;
     Stamp above;
     Instant base_below;
-    bool unseen = false;  // None of them has a verdict.
   };
 
-  std::size_t gap_of(const Key& key) const;
+  Key latest(SensorId sensor) const { return {sensor, session_, seq_}; }
+  std::vector<Gap>::const_iterator gap_of(const Key& key) const;
   bool continues(const Key& key) const;
   std::optional<Stamp> fill_gap(const Key& key, Instant base, Stamp least);
   void advance(const Key& key, Instant base, Stamp stamp);
-  void update_smooth();
 
   // Of the latest saved record.
   std::uint64_t seq_ = 0;
@@ -88,11 +78,11 @@ class Stamper {
   Instant base_ = beginning_of_time;
   std::uint32_t session_ = 0;
   bool any_saved_ = false;
-  bool smooth_ = false;  // No gap is open, and no higher key may have a verdict.
+  // No gap is open, and no higher key has a verdict. Meanwhile `seen_` is not kept up to date.
+  bool smooth_ = false;
 
-  std::optional<Number> doubtful_;  // Other keys up to here may have a verdict.
-  std::uint64_t automatic_seq_ = 0;
   std::vector<Gap> gaps_;  // In the latest session, rising.
+  SeenKeys seen_;
 };
 
 }  // namespace freezeframe::gateway

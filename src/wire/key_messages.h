@@ -34,6 +34,7 @@ struct AskVerdicts {
   std::uint64_t count = 0;
   Instant frontier = beginning_of_time;
   std::vector<Key> keys;
+  Instant since = beginning_of_time;  // None was stamped, or rejected, before this.
 };
 
 struct FoundVerdicts {
