@@ -15,6 +15,7 @@ struct Options {
   std::uint32_t sensors = 400;
   std::uint64_t seconds = 30;
   std::size_t replicas = 10;
+  std::uint32_t spread_ms = 0;
   bool phases = false;
   bool keep_log = false;
   HistoryShape shape;
@@ -24,9 +25,11 @@ double in_us(Duration time) { return static_cast<double>(time.count()) / 1e3; }
 
 void report(std::string_view what, std::vector<Duration> times) {
   std::ranges::sort(times);
-  fmt::print("{:<34} p50 {:>10.1f} us   p99 {:>10.1f} us   max {:>10.1f} us   ({} runs)\n", what,
-             in_us(times[times.size() / 2]), in_us(times[times.size() * 99 / 100]),
-             in_us(times.back()), times.size());
+  const Duration mean = std::reduce(times.begin(), times.end()) / std::ssize(times);
+  fmt::print(
+      "{:<30} mean {:>9.1f} us   p50 {:>9.1f} us   p99 {:>9.1f} us   max {:>9.1f} us   ({} runs)\n",
+      what, in_us(mean), in_us(times[times.size() / 2]), in_us(times[times.size() * 99 / 100]),
+      in_us(times.back()), times.size());
 }
 
 void report_memory() {
@@ -101,7 +104,7 @@ void live(const Options& options) {
   for (std::size_t i = 0; i < options.replicas; ++i) {
     replicas.emplace_back(options.folder / std::to_string(i), settings, options.shape);
   }
-  Readings readings(options.sensors, !options.phases);
+  Readings readings(options.sensors, !options.phases, options.spread_ms);
   std::map<std::string, std::vector<Duration>> times;
   for (std::uint64_t number = 1; number <= options.seconds * 1000; ++number) {
     const Batch batch = readings.batch(number);
@@ -110,6 +113,7 @@ void live(const Options& options) {
       received.body = SharedBytes(batch.body.span());
       replica.take(received);
       const Duration time = std::exchange(replica.live_time, {});
+      replica.upkeep_time = number < 3000 ? 0ns : replica.upkeep_time;
       if (number < 3000) continue;  // Until segments are recycled.
       times["each batch, with its write"].push_back(time);
       for (const Duration age : {0ms, 5ms, 1000ms}) {
@@ -120,10 +124,12 @@ void live(const Options& options) {
     }
   }
   for (const auto& [what, list] : times) report(what, list);
-  fmt::print("upkeep {:.2f} us a batch; {} MB stored\n",
-             in_us(replicas[0].upkeep_time) / options.seconds / 1000,
+  fmt::print("other lanes {:.2f} us a batch; {} MB stored\n",
+             in_us(replicas[0].upkeep_time) / (options.seconds - 3) / 1000,
              replicas[0].bytes_in("") >> 20);
   report_memory();
+  replicas.clear();
+  std::filesystem::remove(options.folder);
 }
 
 void time_reads(LoneReplica& replica, const Readings& readings, Duration span, bool cold) {
@@ -161,7 +167,7 @@ void past(Options options) {
   if (options.keep_log) options.shape.log_bytes = SIZE_MAX / 4;
   options.shape.scrub_rest = 24h;
   LoneReplica replica(options.folder, {}, options.shape);
-  Readings readings(options.sensors, !options.phases);
+  Readings readings(options.sensors, !options.phases, options.spread_ms);
   const std::uint64_t batches = options.seconds * 1000;
   for (std::uint64_t number = 1; number <= batches; ++number) replica.take(readings.batch(number));
   const auto records = static_cast<double>(batches * options.sensors);
@@ -186,6 +192,7 @@ int main(int argc, char** argv) {
   app.add_option("--sensors", options.sensors);
   app.add_option("--seconds", options.seconds, "Of history")->check(CLI::Range(4, 1 << 20));
   app.add_flag("--phases", options.phases, "Sensors do not report in step");
+  app.add_option("--spread", options.spread_ms, "Milliseconds by which paths differ in delay");
   app.add_option("--band", options.shape.band_sensors);
   app.add_subcommand("live", "The cost of a batch and of a recent picture")
       ->callback([&] { live(options); })

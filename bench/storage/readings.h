@@ -16,7 +16,9 @@ class Readings {
   static constexpr std::size_t channels = 6;
 
   // Sensors that are not in step have phases of their own, and arrive in the order of those.
-  Readings(std::uint32_t sensors, bool in_step) : phases_(sensors), arrivals_(sensors) {
+  // Paths differ in delay by up to `spread_ms`, so a batch's stamps reach that far past its seal.
+  Readings(std::uint32_t sensors, bool in_step, std::uint32_t spread_ms)
+      : spread_ms_(spread_ms), phases_(sensors), arrivals_(sensors) {
     std::mt19937_64 random(sensors);
     for (Duration& phase : phases_) phase = in_step ? 0ns : Duration(random() % 1'000'000);
     std::iota(arrivals_.begin(), arrivals_.end(), 0);
@@ -46,14 +48,8 @@ class Readings {
   Batch batch(std::uint64_t number) {
     content_.clear();
     for (const std::uint32_t sensor : arrivals_) {
-      const auto floats = values(sensor, number);
-      const Instant at = stamp(sensor, number);
-      content_.saved.push_back({{SensorId{sensor}, 1, number},
-                                {at, 0},
-                                SensorTime{at.time_since_epoch()},
-                                0,
-                                &layout_,
-                                {reinterpret_cast<const std::uint8_t*>(&floats), sizeof floats}});
+      const std::uint64_t last = number + sensor * 7 % (spread_ms_ + 1);
+      for (std::uint64_t seq = number == 1 ? 1 : last; seq <= last; ++seq) add(sensor, seq);
     }
     return encode_batch(LoneReplica::stream, number,
                         start + 1ms * static_cast<std::int64_t>(number), content_);
@@ -71,7 +67,20 @@ class Readings {
   }
 
  private:
+  void add(std::uint32_t sensor, std::uint64_t seq) {
+    const auto floats = values(sensor, seq);
+    const Instant at = stamp(sensor, seq);
+    const ByteSpan bytes(reinterpret_cast<const std::uint8_t*>(&floats), sizeof floats);
+    content_.saved.push_back({{SensorId{sensor}, 1, seq},
+                              {at, 0},
+                              SensorTime{at.time_since_epoch()},
+                              0,
+                              &layout_,
+                              bytes});
+  }
+
   const Layout layout_ = Layout(channels, field_of(ChannelType::float32));
+  std::uint32_t spread_ms_;
   std::vector<Duration> phases_;
   std::vector<std::uint32_t> arrivals_;
   BatchContent content_;

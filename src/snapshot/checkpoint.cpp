@@ -5,6 +5,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "base/vectorised.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
@@ -34,7 +35,7 @@ std::uint64_t seed_of(const Layout& layout) {
 
 }  // namespace
 
-DigestSum digest_of(const Records& records, Instant after, Instant through) {
+VECTORISED DigestSum digest_of(const Records& records, Instant after, Instant through) {
   boost::container::small_vector<std::uint64_t, 8> seeds;
   std::size_t size_max = 0;
   for (const Layout& layout : records.layouts) {

@@ -21,8 +21,8 @@ struct HistoryShape {
   // and this many times the size of a checkpoint.
   std::size_t checkpoint_bytes = 512 << 10;
   std::size_t checkpoint_spacing = 32;
-  // The log is rewritten into blocks beyond this size. A replica 3 s behind still finds batches.
-  std::size_t log_bytes = 40 << 20;
+  // The log is rewritten into blocks beyond this size. One sensor is sought in it in 10 ms.
+  std::size_t log_bytes = 24 << 20;
   // The same when retention is a minute or less, and rewriting would mostly be wasted.
   std::size_t brief_log_bytes = 512 << 20;
   // The log that makes one block: 1,000 records of each of 400 sensors.

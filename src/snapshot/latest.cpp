@@ -50,7 +50,7 @@ bool Latest::take_whole(const Records& records, Instant through) {
   return newer;
 }
 
-void Latest::overwrite(std::size_t place, const Records& records, std::size_t row) {
+inline void Latest::overwrite(std::size_t place, const Records& records, std::size_t row) {
   rows_.session[place] = records.session[row];
   rows_.seq[place] = records.seq[row];
   rows_.stamp[place] = records.stamp[row];

@@ -10,8 +10,8 @@ namespace freezeframe::storage {
 // The place of `sensor` in a sorted list, or where it would go. Batches mostly list their sensors
 // in order, so `guess` is tried first; and ids mostly have no gaps, so that is tried next.
 template <class Item, class IdOf = std::identity>
-std::size_t place_of(const std::vector<Item>& items, SensorId sensor, std::size_t guess,
-                     IdOf id_of = {}) {
+[[gnu::always_inline]] inline std::size_t place_of(const std::vector<Item>& items, SensorId sensor,
+                                                   std::size_t guess, IdOf id_of = {}) {
   const auto is_at = [&](std::size_t place) {
     return place < items.size() && std::invoke(id_of, items[place]) == sensor;
   };
@@ -23,7 +23,9 @@ std::size_t place_of(const std::vector<Item>& items, SensorId sensor, std::size_
 }
 
 inline bool selects(const Selection& selection, SensorId sensor) {
-  return !selection || std::ranges::binary_search(*selection, sensor);
+  if (!selection) return true;
+  return !selection->empty() && sensor >= selection->front() && sensor <= selection->back() &&
+         std::ranges::binary_search(*selection, sensor);
 }
 
 class Latest {

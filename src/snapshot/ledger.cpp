@@ -1,5 +1,6 @@
 #include "snapshot/ledger.h"
 
+#include "base/vectorised.h"
 #include "snapshot/latest.h"
 
 namespace freezeframe::storage {
@@ -21,7 +22,7 @@ Item& find_or_add(std::vector<Item>& items, SensorId sensor, std::size_t& guess)
   return items[place];
 }
 
-void add_keys(std::vector<Ledger::Keys>& all, const Records& records, bool saved) {
+VECTORISED void add_keys(std::vector<Ledger::Keys>& all, const Records& records, bool saved) {
   std::size_t guess = 0;
   for (std::size_t row = 0; row < records.size(); ++row) {
     Ledger::Keys& keys = find_or_add(all, records.sensor[row], guess);

@@ -66,9 +66,9 @@ void PageBuilder::add(const Records& records, std::span<const Verdict> reasons) 
   rows_.clear();
   for (std::uint32_t row = 0; row < records.size(); ++row) {
     const Instant stamp = records.stamp[row];
-    if ((stamp > first.stamp.instant || position_of(records, row) > first) &&
-        (stamp < last.stamp.instant || position_of(records, row) <= last) &&
-        selects(query_.sensors, records.sensor[row])) {
+    if (selects(query_.sensors, records.sensor[row]) &&
+        (stamp > first.stamp.instant || position_of(records, row) > first) &&
+        (stamp < last.stamp.instant || position_of(records, row) <= last)) {
       rows_.push_back(row);
     }
   }
