@@ -1,10 +1,9 @@
-// Runs the judges off the timed path: on threads of their own, at idle priority.
+// Has every answer judged, off the timed path.
 #pragma once
 
-#include <atomic>
-#include <thread>
+#include <list>
 
-#include "bench/judge.h"
+#include "bench/court.h"
 
 namespace freezeframe::bench {
 
@@ -17,11 +16,10 @@ struct CheckerReport {
   bool left_idle_priority = false;
 };
 
-// Thread-safe. No call but `finish` waits for a judge.
+// Thread-safe. No call but `finish` waits for a judge: a clerk's thread stands between.
 class Checker {
  public:
   Checker(const Fleet& fleet, const Roll& roll);
-  ~Checker();
 
   void on_fates(std::uint32_t gateway, Fates fates);
   void on_outage(const Outage& outage);
@@ -34,30 +32,49 @@ class Checker {
   void on_refusal(const Answer& wanted, Elapsed now, const Error& error);
 
   // Promises that no answer about anything before `time` will be submitted.
-  void retire_before(Elapsed time) { retired_before_ = time; }
+  void retire_before(Elapsed time);
 
-  // Of all judges so far.
   Duration cpu_time() const;
 
   // Judges whatever is waiting.
   CheckerReport finish();
 
  private:
-  struct Case;
-  class Court;
+  // An answer on its way through all the judges.
+  struct Case {
+    std::shared_ptr<const Answer> answer;
+    std::shared_ptr<const Answer> earlier;
+    std::vector<HashSum> expected;  // Each judge's share of a digest.
+    std::atomic<std::size_t> judges_left = 0;
+    std::atomic<bool> wrong = false;
+    std::atomic<bool> changed = false;
 
-  void close_case(const Case& closed);
+    void hear(Judge& judge, std::size_t court);
+  };
+
+  void post(std::uint32_t gateway, std::function<void(Judge&)> news);
+  void do_rounds(const std::stop_token& stop);
+  void fill_dockets(Uptime now);
+  void close_cases();
+  void close(const Case& heard);
 
   const Fleet& fleet_;
   const Roll& roll_;
   Links links_;
-  std::atomic<Elapsed> retired_before_{-forever};
-  std::mutex report_mutex_;
-  CheckerReport report_;
-  std::vector<std::unique_ptr<Court>> courts_;
-};
 
-// The CPU time that the calling thread has used.
-Duration thread_cpu_time();
+  std::mutex mutex_;
+  std::vector<Court::Session> news_;  // For each court.
+  std::multimap<Uptime, std::unique_ptr<Case>> waiting_;
+  Elapsed retire_before_ = -forever;
+  CheckerReport report_;
+
+  // Of the clerk.
+  std::vector<Court::Session> dockets_;  // For each court, its next session.
+  std::list<std::unique_ptr<Case>> open_;
+  Elapsed retired_before_{};
+  std::atomic<Duration> clerk_cpu_time_{};
+  std::vector<std::unique_ptr<Court>> courts_;  // They end before the cases that they hear.
+  std::jthread clerk_;
+};
 
 }  // namespace freezeframe::bench

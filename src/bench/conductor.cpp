@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <sys/resource.h>
 
+#include "bench/cpu_time.h"
 #include "bench/gauges.h"
 #include "bench/saboteur.h"
 #include "runtime/data_folder.h"
@@ -30,12 +31,6 @@ void prepare_this_process() {
   constexpr int megabyte = 1 << 20;
   ::mallopt(M_MMAP_THRESHOLD, 32 * megabyte);
   ::mallopt(M_TRIM_THRESHOLD, 256 * megabyte);
-}
-
-Duration process_cpu_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 std::vector<Selection> sensors_by_group(const Dataset& live, const Roll& roll) {
@@ -159,7 +154,7 @@ class Conductor {
     for (const SimulatedReader& reader : readers_) {
       oldest_wanted = std::min(oldest_wanted, reader.oldest_wanted());
     }
-    checker_->retire_before(oldest_wanted - 1ms);  // A digest looks back to the edge of its slot.
+    checker_->retire_before(oldest_wanted);
     if (crew_ != nullptr) {
       const Result<> alive = crew_->check_alive(now >= scenario_.end());
       if (!alive) report_.mishaps.push_back(alive.error().message);
@@ -174,7 +169,7 @@ class Conductor {
     report_.usage.node_cpu += sign * usage.node_cpu;
     report_.usage.gateway_cpu += sign * usage.gateway_cpu;
     report_.checker_cpu += sign * checker;
-    report_.reader_cpu += sign * (process_cpu_time() - checker);
+    report_.reader_cpu += sign * (cpu_time_of(CLOCK_PROCESS_CPUTIME_ID) - checker);
   }
 
   // Waits for the last verdicts and answers. A gateway that is paused for good never ends.

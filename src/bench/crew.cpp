@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/fail.h"
+#include "bench/cpu_time.h"
 #include "runtime/clock.h"
 #include "runtime/local_cluster.h"
 
@@ -17,12 +18,9 @@ namespace {
 // A node that is still starting cannot answer the power switch, and has little to lose.
 constexpr Duration power_loss_patience = 500ms;
 
-Duration cpu_time_of(int process) {
+Duration cpu_time_of_process(int process) {
   clockid_t clock{};
-  timespec time{};
-  if (process == 0 || ::clock_getcpuclockid(process, &clock) != 0) return {};
-  ::clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  return process != 0 && ::clock_getcpuclockid(process, &clock) == 0 ? cpu_time_of(clock) : 0ns;
 }
 
 struct Resident {
@@ -137,7 +135,7 @@ void Crew::take_down(ProcessIndex process, bool by_power_loss) {
   ++member.kills;
   const int id = member.id.exchange(0);
   if (id == 0) return;
-  member.former_cpu += cpu_time_of(id);
+  member.former_cpu += cpu_time_of_process(id);
   if (by_power_loss) ::sem_post(&board_[process].power_fails);
   ::kill(id, by_power_loss ? SIGCONT : SIGKILL);
   member.burial =
@@ -185,7 +183,7 @@ Usage Crew::usage() const {
   for (ProcessIndex process = 0; process < members_.size(); ++process) {
     const Member& member = members_[process];
     (process < nodes_ ? usage.node_cpu : usage.gateway_cpu) +=
-        member.former_cpu + cpu_time_of(member.id);
+        member.former_cpu + cpu_time_of_process(member.id);
   }
   return usage;
 }

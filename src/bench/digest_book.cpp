@@ -9,8 +9,6 @@
 namespace freezeframe::bench {
 namespace {
 
-using Slot = std::chrono::milliseconds;
-
 constexpr std::size_t bytes_before_values = 40;
 
 template <class... Fields>

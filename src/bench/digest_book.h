@@ -26,6 +26,8 @@ struct HashSum {
 // Sums of the stored records' hashes, by slots of their stamps.
 class DigestBook {
  public:
+  using Slot = std::chrono::milliseconds;
+
   DigestBook(const Fleet& fleet, const Roll& roll);
 
   HashSum hash(SensorIndex sensor, Number number, Lift lift);

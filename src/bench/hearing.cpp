@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "bench/cpu_time.h"
 #include "bench/fault_plan.h"
 
 namespace freezeframe::bench {
@@ -65,7 +66,7 @@ Result<> Hearing::hear(Caller& caller) {
     } else {
       TRY(on_ready(caller));
     }
-    const Duration used = thread_cpu_time();
+    const Duration used = cpu_time_of(CLOCK_THREAD_CPUTIME_ID);
     const std::lock_guard lock(mutex_);
     cpu_time_ = cpu_time_.load() + used - std::exchange(counted, used);
   }

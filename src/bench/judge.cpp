@@ -272,7 +272,7 @@ void Judge::retire_hops(Entry& entry, Elapsed time) {
 void Judge::retire_before(Elapsed time) {
   for (Entry& entry : entries_) {
     retire_hops(entry, time);
-    entry.ledger.forget_before(time);
+    entry.ledger.forget_before(time - DigestBook::Slot{1});  // A digest looks back so far.
   }
   if (digests_) digests_->merge_before(time);
   // Verdicts on an outage's records come soon after it ends.

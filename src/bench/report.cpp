@@ -317,6 +317,7 @@ std::string as_json(const Report& report) {
                     {"gateways", cores(report, report.usage.gateway_cpu)},
                     {"readers", cores(report, report.reader_cpu)}}},
                   {"checker_cpu_cores", cores(report, report.checker_cpu)},
+                  {"checker_left_idle_priority", report.checks.left_idle_priority},
                   {"peak_rss_mb", megabytes(report.memory.largest_node)},
                   {"gateway_peak_rss_mb", megabytes(report.memory.largest_gateway)},
                   {"total_rss_mb", megabytes(report.memory.total)},

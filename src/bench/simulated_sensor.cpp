@@ -18,7 +18,6 @@ constexpr std::size_t pattern_length = 256;
 // So values compress 32 / 18 = 1.8 times at best, a little less than real phasors do.
 constexpr unsigned noise_bits = 18;
 constexpr std::uint32_t noise_mask = (1U << noise_bits) - 1;
-constexpr std::uint32_t channels_per_draw = 3;
 
 struct Quantity {
   const char* name;
@@ -31,6 +30,27 @@ constexpr auto phases = std::to_array<Quantity>({{"va", "V", 7168},
                                                  {"ia", "A", 400},
                                                  {"ib", "A", 400},
                                                  {"ic", "A", 400}});
+
+using Circuit = std::array<std::uint8_t, phases.size() * sizeof(float)>;
+
+template <std::size_t channel>
+void fill_channel(std::uint64_t noise, std::uint8_t* circuit) {
+  constexpr auto nominal = std::bit_cast<std::uint32_t>(phases[channel].nominal);
+  const auto bits = static_cast<std::uint32_t>(noise >> channel % 3 * noise_bits);
+  store(circuit + channel * sizeof(float), nominal ^ (bits & noise_mask));
+}
+
+// Returns the draw for whatever follows.
+std::uint64_t fill_circuit(std::uint64_t voltages, std::uint8_t* circuit) {
+  const std::uint64_t currents = mix(voltages);
+  fill_channel<0>(voltages, circuit);
+  fill_channel<1>(voltages, circuit);
+  fill_channel<2>(voltages, circuit);
+  fill_channel<3>(currents, circuit);
+  fill_channel<4>(currents, circuit);
+  fill_channel<5>(currents, circuit);
+  return mix(currents);
+}
 
 // The least number whose time is at least `time`.
 template <class TimeOf>
@@ -110,16 +130,14 @@ std::optional<Duration> SimulatedSensor::echo(Number number) const {
 
 void SimulatedSensor::values(Number number, std::uint8_t* into) const {
   std::uint64_t draw = nth(seed_, number);
-  const std::uint32_t channels = kind_->channels;
-  for (std::uint32_t first = 0; first < channels; first += channels_per_draw) {
-    const auto nominal = std::bit_cast<std::uint32_t>(phases[first % phases.size()].nominal);
-    std::uint64_t noise = draw;
-    for (std::uint32_t left = std::min(channels - first, channels_per_draw); left > 0; --left) {
-      store(into, nominal ^ (static_cast<std::uint32_t>(noise) & noise_mask));
-      into += sizeof(float);
-      noise >>= noise_bits;
-    }
-    draw = mix(draw);
+  std::size_t left = kind_->channels * sizeof(float);
+  for (; left >= sizeof(Circuit); left -= sizeof(Circuit), into += sizeof(Circuit)) {
+    draw = fill_circuit(draw, into);
+  }
+  if (left > 0) {
+    Circuit part{};
+    draw = fill_circuit(draw, part.data());
+    into = std::copy_n(part.data(), left, into);
   }
   for (std::size_t done = 0; done < kind_->blob; done += sizeof draw) {
     const std::uint64_t word = nth(draw, done);
