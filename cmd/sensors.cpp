@@ -31,8 +31,8 @@ Result<Channel> parse_channel(const std::string& text) {
     if (name_of(type) == text.substr(colon + 1))
       return Channel{text.substr(0, colon), field_of(type)};
   }
-  return fail(ErrorCode::usage,
-              "--add {}: the types are float32, float64, int64, uint16 and boolean", text);
+  return fail(ErrorCode::usage, "--add {}: the types are float32, float64, int64, uint16 and bool",
+              text);
 }
 
 Result<std::vector<SensorId>> add(const Options& options, Admin& admin) {
@@ -118,7 +118,7 @@ Action define(CLI::App& app) {
 
 const Command command(Section::read, "sensors", "The catalogue, with each clock's state",
                       "freezeframe sensors 'north/*'\n"
-                      "  freezeframe sensors relay-7 --add tripped:boolean,amps --tag site=north",
+                      "  freezeframe sensors relay-7 --add tripped:bool,amps --tag site=north",
                       define);
 
 }  // namespace

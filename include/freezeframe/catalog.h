@@ -152,7 +152,9 @@ struct Catalog {
   // A replica that stays dead this long is replaced by a spare. Never, if empty.
   std::optional<Duration> replace_after = std::chrono::seconds(30);
   std::map<NodeId, std::string> racks;  // Of every node. Empty where it is unknown.
-  std::map<GroupId, Group> groups;      // The directory's own is among them.
+  std::map<NodeId, NodeId>
+      successors;                   // Who takes the replicas of each node that is being replaced.
+  std::map<GroupId, Group> groups;  // The directory's own is among them.
   std::map<std::string, Dataset> datasets;
 
   // Null if there is none.

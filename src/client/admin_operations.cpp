@@ -213,7 +213,7 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
   }
   TRY(learn_nodes());
   std::set<NodeId> candidates = joining ? std::set{*joining} : spares_of(*cached());
-  for (const auto& [id, replicas] : affected) candidates.insert(replicas.back());
+  if (known->successors.contains(leaving)) candidates.insert(known->successors.at(leaving));
   candidates.erase(leaving);
   candidates = running(candidates, round_wait);
   if (joining && !candidates.contains(*joining)) {

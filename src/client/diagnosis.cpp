@@ -11,6 +11,8 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
+// What a replica writes as it starts is no rate.
+constexpr Duration shortest_sample = 10s;
 constexpr Duration forecast_max = 24h * 365 * 10;
 constexpr Duration warn_of_full_disk = 24h * 7;
 constexpr Duration rejections_shown_for = 60s;
@@ -55,8 +57,9 @@ struct Growth {
 
 void add_growth(Growth& growth, const ReplicaStatus& replica) {
   if (!replica.config || replica.config->settings.kind != DatasetKind::live) return;
-  const double rate =
-      static_cast<double>(replica.written_bytes) / Seconds(std::max(replica.uptime, 1ns)).count();
+  if (replica.written_bytes == 0) return;
+  const double rate = static_cast<double>(replica.written_bytes) /
+                      Seconds(std::max(replica.uptime, shortest_sample)).count();
   const std::optional<Duration>& retention = replica.config->settings.retention;
   growth.bytes_per_second += rate;
   growth.bytes_to_come +=

@@ -39,7 +39,15 @@ Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
 }
 
 Result<> apply_edit(const PutGroup& edit, Catalog& catalog) {
-  catalog.groups[edit.group.id] = edit.group;
+  const Group& group = catalog.groups[edit.group.id] = edit.group;
+  // A node that is put to use again starts afresh.
+  if (group.state == Group::State::forming) {
+    for (const NodeId node : group.roster) catalog.successors.erase(node);
+  }
+  if (group.replacement) {
+    catalog.successors.erase(group.replacement->joining);
+    catalog.successors[group.replacement->leaving] = group.replacement->joining;
+  }
   return {};
 }
 

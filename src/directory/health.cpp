@@ -63,12 +63,8 @@ Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, No
   const auto usable = [&](NodeId node) {
     return running.contains(node) && std::ranges::count(group.roster, node) == 0;
   };
-  for (const auto& [id, other] : catalog.groups) {
-    const auto& under_way = other.replacement;
-    if (under_way && under_way->leaving == leaving && usable(under_way->joining)) {
-      return under_way->joining;
-    }
-  }
+  const auto successor = catalog.successors.find(leaving);
+  if (successor != catalog.successors.end() && usable(successor->second)) return successor->second;
   std::set<NodeId> spares = directory::spares_of(catalog);
   std::erase_if(spares, std::not_fn(usable));
   Nodes staying;

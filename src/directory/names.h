@@ -16,7 +16,7 @@ Result<> check_channels(const std::string& sensor, const std::vector<Channel>& c
 // All of a spec but its channels, which many sensors share.
 Result<> check_sensor(const SensorSpec& spec);
 
-// "frequency:float32, tripped:boolean"
+// "frequency:float32, tripped:bool"
 std::string describe_channels(const std::vector<Channel>& channels);
 
 }  // namespace freezeframe::directory

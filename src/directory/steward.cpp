@@ -223,9 +223,10 @@ Edits Steward::replace_the_dead(const Catalog& catalog, const Group& group, cons
   return {PutGroup{std::move(with)}};
 }
 
-// Spares are asked only while one is wanted, so the first call finds none.
+// Spares are asked only while one is wanted, and none is chosen until all have had time to answer.
 std::set<NodeId> Steward::running_spares(const Catalog& catalog, Now now) {
   const Duration interval = quiet_interval(catalog);
+  if (now.steady >= ask_spares_at_ + 2 * interval) spares_known_at_ = now.steady + interval / 2;
   if (now.steady >= ask_spares_at_) {
     ask_spares_at_ = now.steady + interval / 2;
     for (const NodeId node : spares_of(catalog)) {
@@ -233,6 +234,7 @@ std::set<NodeId> Steward::running_spares(const Catalog& catalog, Now now) {
     }
   }
   std::set<NodeId> running;
+  if (now.steady < spares_known_at_) return running;
   for (const auto& [node, heard_at] : heard_at_) {
     if (now.steady - heard_at < 2 * interval) running.insert(node);
   }

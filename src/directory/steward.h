@@ -48,6 +48,7 @@ class Steward {
   Uptime due_ = long_ago;
   std::map<NodeId, Uptime> heard_at_;
   Uptime ask_spares_at_ = long_ago;
+  Uptime spares_known_at_ = never;
 };
 
 }  // namespace freezeframe::directory

@@ -151,5 +151,17 @@ TEST(Replacement, PrefersARackOfItsOwnAndTakesOnlyRunningSpares) {
   EXPECT_EQ(choose({NodeId{4}}).error().code, ErrorCode::unsafe);
 }
 
+TEST(Replacement, AllOfANodesReplicasGoToOneSpareHoweverLate) {
+  CatalogRig rig(1, 1);
+  ASSERT_TRUE(rig.change(CreateDataset{"west", false, {}, {{NodeId{0}, NodeId{1}, NodeId{2}}}}));
+  ASSERT_TRUE(rig.change(ReplaceReplica{GroupId{0}, NodeId{1}, NodeId{3}}));
+  const Group done{GroupId{0}, "live", Group::State::ready, {NodeId{0}, NodeId{3}, NodeId{2}}};
+  ASSERT_TRUE(apply_entry({.edits{PutGroup{done}}}, rig.catalog));
+  EXPECT_EQ(
+      choose_replacement(rig.catalog, rig.catalog.groups.at(GroupId{1}), NodeId{1}, {NodeId{3}})
+          .value(),
+      NodeId{3});
+}
+
 }  // namespace
 }  // namespace freezeframe::directory
