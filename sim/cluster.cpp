@@ -145,9 +145,8 @@ void Cluster::amend(GroupId group, const Amend& amend, std::function<bool(const 
 
 void Cluster::replace(GroupId group, NodeId leaving, NodeId joining) {
   world_.note("{} is to replace {} in group {}", show(joining), show(leaving), raw(group));
-  amend(group, {.replace = Amend::Replace{leaving, joining}}, [=](const Config& config) {
-    return contains(config.roster, joining) || !contains(config.roster, leaving);
-  });
+  amend(group, {.replace = Amend::Replace{leaving, joining, ledger(group).latest().replacements}}, [=](const Config& config) {
+    return contains(config.roster, joining); });
 }
 
 std::string Cluster::survey() {

@@ -57,7 +57,10 @@ class Run {
 
   // P8 and the request's first failure: one replica that stops holds nothing up for long.
   void outlive_one_node() {
-    Process& victim = *world_.random().pick(cluster_.nodes());
+    // Damage that has yet to be found would be a second fault.
+    std::vector<Process*>& nodes = cluster_.nodes();
+    const auto damaged = std::ranges::find_if(nodes, [](Process* node) { return node->drive().damaged(); });
+    Process& victim = damaged != nodes.end() ? **damaged : *world_.random().pick(nodes);
     world_.note("{} stops for good", victim.name());
     victim.pause();
     demand_progress("without " + victim.name());

@@ -126,7 +126,8 @@ void Ledger::on_acked(StreamId stream, std::uint64_t number) {
 
 // A replica also counts its own row, which it may not have sent to anyone. So its word is taken,
 // and held against all that happens later.
-void Ledger::on_turn_of(NodeId /*node*/, const Standing& replica) {
+void Ledger::on_turn_of(NodeId node, const Standing& replica) {
+  if (!contains(latest_.roster, node)) pledges_.erase(node);  // It may wipe itself.
   const Config* current = replica.current();
   if (current == nullptr) return;
   on_committed(*current);

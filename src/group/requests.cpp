@@ -60,10 +60,12 @@ bool apply_open(Config& config, const Open& open, const Circumstances& circumsta
 }
 
 bool begin_replacement(Config& config, Amend::Replace replace, const Circumstances& circumstances) {
-  if (!config.next_roster.empty() || !contains(config.roster, replace.leaving) ||
+  if (replace.after.value_or(config.replacements) != config.replacements ||
+ !config.next_roster.empty() || !contains(config.roster, replace.leaving) ||
       contains(config.roster, replace.joining) || circumstances.proposer == replace.leaving) {
     return false;
   }
+  ++config.replacements;
   config.next_roster = config.roster;
   std::ranges::replace(config.next_roster, replace.leaving, replace.joining);
   return true;

@@ -24,12 +24,6 @@ Result<> try_writing(Disk& disk, const std::string& path) {
   return written;
 }
 
-Result<> wipe(Disk& disk, const std::string& folder) {
-  const std::vector<std::string> names = TRY(disk.list(folder));
-  for (const std::string& name : names) TRY(disk.remove(fmt::format("{}/{}", folder, name)));
-  return disk.sync_folder(folder);
-}
-
 }  // namespace
 
 std::string folder_of(GroupId group) {
@@ -169,7 +163,7 @@ void HostedGroup::close() {
     // What a failed wipe leaves behind is an old or damaged disk, which is retired again.
     after(
         Lane::upkeep,
-        [&disk = host_.disk, folder = folder_of(group_)] { std::ignore = wipe(disk, folder); },
+        [&disk = host_.disk, folder = folder_of(group_)] { std::ignore = History::erase(disk, folder); },
         [this] { phase_ = Phase::closed; });
   };
   for (const Lane lane : lanes) {

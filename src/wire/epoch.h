@@ -103,6 +103,7 @@ struct Config {
   Instant forgotten = beginning_of_time;
   Settings settings;
   bool joint = false;  // `next_roster` has caught up, and a majority of it is needed too.
+  std::uint64_t replacements = 0;  // How many have been begun.
 
   Nodes replicas() const;  // Of both rosters.
   bool is_majority(const Nodes& nodes) const;

@@ -123,6 +123,8 @@ struct Amend {
   struct Replace {
     NodeId leaving{};
     NodeId joining{};
+    // `replacements` of the config that the asker saw. A late repeat then cannot undo a later change.
+    std::optional<std::uint64_t> after;
   };
 
   std::optional<Settings> settings;
