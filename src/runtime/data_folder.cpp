@@ -68,10 +68,21 @@ class RealFile final : public File {
           ::posix_fallocate(file_.get(), static_cast<off_t>(old), static_cast<off_t>(wanted - old));
     } while (errno == EINTR);
     if (errno != 0) return fail_errno("extend", path_);
-    return {};
+    const bool fills = !in_memory_ && std::getenv("FREEZEFRAME_FILL_SEGMENTS") != nullptr;
+    return fills ? fill_with_zeros(old, wanted) : Result<>();
   }
 
  private:
+  // The first write to space that is only reserved changes the file's metadata, and so does its
+  // sync. In small pieces, so that a live sync never finds much of this ahead of it.
+  Result<> fill_with_zeros(std::uint64_t from, std::uint64_t to) {
+    const Bytes zeros(256 << 10);
+    for (std::uint64_t at = from; at < to; at += zeros.size()) {
+      TRY(write(at, ByteSpan(zeros).first(std::min(zeros.size(), to - at))));
+      TRY(sync());
+    }
+    return {};
+  }
   Descriptor file_;
   std::string path_;
   bool in_memory_;
