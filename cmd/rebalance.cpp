@@ -1,4 +1,5 @@
 #include "directory/placement.h"
+#include "freezeframe/reader.h"
 #include "operator.h"
 #include "text/table.h"
 
@@ -6,6 +7,8 @@ namespace freezeframe {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr Duration sample_span = 2s;
 
 struct Options {
   OperatorOptions common;
@@ -21,7 +24,6 @@ void print(const Options& options, const Dataset& before,
   Json moved = Json::array();
   for (const auto& [id, to] : moves) {
     const Sensor* sensor = before.find(id);
-    if (sensor == nullptr) continue;  // It was registered a moment ago.
     new_loads[sensor->group] -= sensor->timing.load();
     new_loads[to] += sensor->timing.load();
     moved.push_back({{"sensor", sensor->name}, {"from", sensor->group}, {"to", to}});
@@ -41,16 +43,35 @@ void print(const Options& options, const Dataset& before,
                        fmt::format("{}{}\n", table.take(), summary));
 }
 
+// A sensor may have no nominal rate, or report far more often than it says.
+Result<std::map<SensorId, double>> measure_rates(const Options& options, const Dataset& dataset) {
+  const Duration span = std::min(sample_span, dataset.retention.value_or(Duration::max()) / 2);
+  const std::unique_ptr<Reader> reader = TRY(Reader::connect(options.common.cluster, dataset.name));
+  const Instant end = TRY(reader->stable());
+  std::map<SensorId, double> rates;
+  TRY(reader->summary(end - span, end, 1, {}, [&](const Summary& summary) -> Result<> {
+    std::uint64_t count = 0;
+    for (const Summary::Cell& cell : summary.cells) count = std::max(count, cell.count);
+    rates[summary.sensor] =
+        static_cast<double>(count) / std::chrono::duration<double>(span).count();
+    return {};
+  }));
+  return rates;
+}
+
 Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  if (!options.dry_run) TRY(admin->learn_nodes());
   for (unsigned i = 0; i < options.add_groups; ++i) {
     fmt::print(stderr, "Added {}.\n", describe_group(TRY(admin->add_group(options.dataset))));
   }
   const CatalogPtr catalog = TRY(fetch_catalog(*admin));
-  const Dataset& before = *TRY(catalog->dataset(options.dataset));
-  print(options, before,
-        TRY(options.dry_run ? directory::plan_rebalance(*catalog, before)
-                            : admin->rebalance(options.dataset)));
+  Dataset dataset = *TRY(catalog->dataset(options.dataset));
+  if (!dataset.archive)
+    dataset = directory::with_rates(dataset, TRY(measure_rates(options, dataset)));
+  const std::vector<MoveSensors::Move> moves = TRY(directory::plan_rebalance(*catalog, dataset));
+  if (!options.dry_run) TRY(admin->move_sensors(options.dataset, moves));
+  print(options, dataset, moves);
   return {};
 }
 

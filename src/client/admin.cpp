@@ -1,4 +1,4 @@
-// The catalogue and its everyday changes. admin_operations.cpp has those that concern nodes.
+// The catalogue and its everyday changes. The other admin_*.cpp files have the rest.
 #include "client/admin.h"
 
 #include <thread>
@@ -74,10 +74,10 @@ bool Admin::stale() const { return link_->stale(); }
 Result<CatalogPtr> Admin::catalog(Duration wait) {
   const Result<> refreshed = link_->refresh(wait);
   CatalogPtr catalog = link_->publish();
-  if (refreshed || (refreshed.error().code == ErrorCode::unavailable && catalog->version > 0)) {
-    return catalog;
-  }
-  return fail(refreshed.error());
+  if (refreshed) return catalog;
+  if (refreshed.error().code != ErrorCode::unavailable) return fail(refreshed.error());
+  if (catalog->version == 0) return fail(explain_no_catalog(refreshed.error()));
+  return catalog;
 }
 
 Result<> Admin::change(Change change) {

@@ -63,12 +63,17 @@ class Admin {
   // Makes an archive final and readable. Harmless if repeated.
   Result<> finish_dataset(const std::string& name);
 
+  // Tells the directory of nodes and racks that are new in the cluster file.
+  Result<> learn_nodes();
+
   // Forms a group from three spares. It takes new sensors; `rebalance` moves old ones to it.
   Result<GroupId> add_group(const std::string& dataset);
 
   // Evens out the groups' loads, and gives the moves. Gateways carry them out when they next
-  // fetch the catalogue, which they do about once a second.
+  // fetch the catalogue, which they do about once a second. It goes by nominal rates.
   Result<std::vector<MoveSensors::Move>> rebalance(const std::string& dataset);
+
+  Result<> move_sensors(const std::string& dataset, std::span<const MoveSensors::Move> moves);
 
   // Starts to replace each replica of `leaving`, by `joining` or else by spares. Fails with
   // `unsafe` if a group could not do without it. Done when no group has a `replacement`.
@@ -106,7 +111,7 @@ class Admin {
   explicit Admin(std::unique_ptr<DirectoryLink> link);
 
   Result<> make_directory();
-  Result<> learn_nodes();
+  Error explain_no_catalog(Error error);
   Result<std::vector<Nodes>> pick_rosters(std::set<NodeId> candidates, std::size_t count);
   Result<> await_catalog(const std::string& what, const std::function<bool(const Catalog&)>& done);
   Result<> await_state(const std::string& dataset, Dataset::State state);

@@ -1,8 +1,4 @@
-// The part of Admin that concerns nodes: making the cluster, growing it and replacing replicas.
-#include <fmt/format.h>
-
-#include <thread>
-
+// The part of Admin that concerns nodes: growing the cluster, and replacing replicas.
 #include "base/fail.h"
 #include "client/admin.h"
 #include "client/directory_link.h"
@@ -16,92 +12,9 @@ using directory::roster_size;
 using directory::spares_of;
 
 constexpr Duration round_wait = 500ms;
-constexpr Duration round_pause = 5ms;
-
-// A replica that takes longer is copying, or waits for an operator. `status` shows which.
-constexpr Duration verify_wait = 5s;
-
 constexpr std::size_t moves_per_request = 2000;
 
-std::set<NodeId> nodes_in(const ClusterFile& cluster) {
-  std::set<NodeId> nodes;
-  for (const NodeEntry& node : cluster.nodes) nodes.insert(node.id);
-  return nodes;
-}
-
-std::set<NodeId> first_of(const std::set<NodeId>& nodes, std::size_t count) {
-  return {nodes.begin(), std::next(nodes.begin(), std::ptrdiff_t(std::min(count, nodes.size())))};
-}
-
-bool has_formed(const GroupStatus& status) {
-  return std::ranges::any_of(status, [](const auto& each) {
-    return each.second.config && each.second.config->term != Term{};
-  });
-}
-
-Error silence_of(const Nodes& nodes, const GroupStatus& status) {
-  std::vector<std::uint32_t> silent;
-  for (const NodeId node : nodes) {
-    if (!status.contains(node)) silent.push_back(raw(node));
-  }
-  return {ErrorCode::unavailable,
-          fmt::format("a new cluster needs every node running, and these do not answer: {}",
-                      fmt::join(silent, ", "))};
-}
-
 }  // namespace
-
-Result<> Admin::bootstrap(std::size_t groups, const DatasetOptions& live) {
-  const std::set<NodeId> nodes = nodes_in(cluster());
-  if (groups == 0 || nodes.size() < roster_size) {
-    return fail(ErrorCode::usage, "a cluster needs at least one group and three nodes");
-  }
-  TRY(make_directory());
-  TRY(catalog(patience_));
-  TRY(learn_nodes());
-  if (cached()->find("live") == nullptr) {
-    const std::set<NodeId> first = first_of(nodes, groups * roster_size);
-    const Result<> made =
-        change(CreateDataset{"live", false, live, choose_rosters(*cached(), first, groups)});
-    // Someone else may be doing the same.
-    if (!made && cached()->find("live") == nullptr) return made;
-  }
-  TRY(await_state("live", Dataset::State::open));
-  await_replicas();
-  return {};
-}
-
-// A second directory would give out the ids of the first one's sensors again. So every node must
-// say that it has seen none, and has no data either.
-Result<> Admin::make_directory() {
-  const std::set<NodeId> ids = nodes_in(cluster());
-  const Nodes nodes(ids.begin(), ids.end());
-  std::map<GroupId, Nodes> asked{{directory_group, nodes}, {GroupId{0}, nodes}};
-  for (std::uint32_t i = roster_size; i < nodes.size(); ++i) {
-    asked[static_cast<GroupId>(i / roster_size)].push_back(nodes[i]);
-  }
-  const Uptime deadline = link_->now().steady + patience_.load();
-  while (true) {
-    ClusterStatus status = link_->poll(asked, AskStatus{}, round_wait);
-    if (has_formed(status[directory_group])) return {};
-    const auto silent = std::ranges::find_if(
-        asked, [&](const auto& each) { return status[each.first].size() < each.second.size(); });
-    if (silent == asked.end()) {
-      if (std::ranges::any_of(status, [](const auto& each) { return has_formed(each.second); })) {
-        return fail(ErrorCode::lost,
-                    "the nodes hold data, but none has the directory; restore the data folders of "
-                    "its nodes (see docs/operations.md)");
-      }
-      const Nodes roster(nodes.begin(), nodes.begin() + roster_size);
-      const Create create{first_config(roster, {.version = 1, .kind = DatasetKind::archive})};
-      const ClusterStatus made = link_->poll({{directory_group, roster}}, create, round_wait);
-      if (made.at(directory_group).size() == roster_size) return {};
-    } else if (link_->now().steady >= deadline) {
-      return fail(link_->explain(silence_of(silent->second, status[silent->first])));
-    }
-    std::this_thread::sleep_for(round_pause);
-  }
-}
 
 // The cluster file is where an operator adds nodes.
 Result<> Admin::learn_nodes() {
@@ -115,18 +28,6 @@ Result<> Admin::learn_nodes() {
     }
   }
   return news.nodes.empty() ? Result<>() : change(std::move(news));
-}
-
-void Admin::await_replicas() {
-  const Uptime deadline = link_->now().steady + verify_wait;
-  const auto all_verified = [](const auto& group) {
-    return std::ranges::all_of(group.second, [](const auto& each) {
-      return is_verified(each.second) || each.second.role == ReplicaStatus::Role::retired;
-    });
-  };
-  while (!std::ranges::all_of(status(round_wait), all_verified) && link_->now().steady < deadline) {
-    std::this_thread::sleep_for(round_pause);
-  }
 }
 
 // A group's first term needs its whole roster, so only nodes that answer are chosen.
@@ -191,12 +92,17 @@ Result<std::vector<MoveSensors::Move>> Admin::rebalance(const std::string& datas
   const CatalogPtr known = cached();
   const std::vector<MoveSensors::Move> moves =
       TRY(directory::plan_rebalance(*known, *TRY(known->dataset(dataset))));
-  for (std::size_t first = 0; first < moves.size(); first += moves_per_request) {
-    const auto some =
-        std::span(moves).subspan(first, std::min(moves_per_request, moves.size() - first));
-    TRY(change(MoveSensors{dataset, {some.begin(), some.end()}}));
-  }
+  TRY(move_sensors(dataset, moves));
   return moves;
+}
+
+Result<> Admin::move_sensors(const std::string& dataset, std::span<const MoveSensors::Move> moves) {
+  while (!moves.empty()) {
+    const auto some = moves.first(std::min(moves_per_request, moves.size()));
+    TRY(change(MoveSensors{dataset, {some.begin(), some.end()}}));
+    moves = moves.subspan(some.size());
+  }
+  return {};
 }
 
 Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {

@@ -42,7 +42,10 @@ void ask_again_where_one_was_silent(Admin& admin, Survey& survey) {
 Result<Survey> take_survey(Admin& admin) {
   const ClusterFile cluster = TRY(read_cluster_file(admin.cluster().path));
   const Result<CatalogPtr> catalog = admin.catalog();
-  if (!catalog && catalog.error().code != ErrorCode::unavailable) return fail(catalog.error());
+  if (!catalog && catalog.error().code != ErrorCode::unavailable &&
+      catalog.error().code != ErrorCode::lost) {
+    return fail(catalog.error());
+  }
   Survey survey{.catalog = admin.cached(), .has_writer = !admin.stale()};
   if (survey.has_writer) survey.reports = admin.reports().value_or(survey.reports);
 

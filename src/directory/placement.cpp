@@ -100,6 +100,17 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
   return placed;
 }
 
+Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured) {
+  dataset.loads.clear();
+  for (Sensor& sensor : dataset.sensors) {
+    if (const auto rate = measured.find(sensor.id); rate != measured.end()) {
+      sensor.timing.rate = std::max(sensor.timing.rate, rate->second);
+    }
+    if (!sensor.retired) dataset.loads[sensor.group] += sensor.timing.load();
+  }
+  return dataset;
+}
+
 Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
                                                       const Dataset& dataset) {
   if (dataset.archive || dataset.state != Dataset::State::open) {

@@ -20,6 +20,9 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
                                    std::span<const std::uint64_t> loads, double dataset_rate,
                                    const std::vector<GroupId>& beside);
 
+// The dataset as if each sensor's nominal rate were at least the one measured.
+Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured);
+
 // Few moves that bring the groups' loads as close to even as whole sensors allow.
 Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
                                                       const Dataset& dataset);

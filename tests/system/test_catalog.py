@@ -5,6 +5,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import pytest
 from harness import Cluster, eventually
 
 LONG = ("--wait", "60s")
@@ -80,13 +81,14 @@ def test_sensors_are_added_renamed_and_retired_and_pictures_keep_their_bytes(
     save(cluster, "south/meter", amps=1.5)
     stamp = save(cluster, "north/relay", tripped=True, count=2**62 + 1)
     before = raw_picture(cluster, stamp)
-    assert list(sensors(cluster, "--tag", "bay=7")) == list(sensors(cluster, "n*")) == ["north/relay"]
+    for selection in ("--tag=bay=7", "n*"):
+        assert list(sensors(cluster, selection)) == ["north/relay"]
 
     cluster.run("sensors", "north/relay", "--rename", "north/old")
     cluster.run("sensors", "south/*", "--retire")
     save(cluster, "north/relay", volts=3)
-    refused = cluster.json("write", input='{"sensor": "south/meter", "values": {"amps": 2}}', expect=9)
-    assert "retired" in refused["error"]
+    line = '{"sensor": "south/meter", "values": {"amps": 2}}'
+    assert "retired" in cluster.json("write", input=line, expect=9)["error"]
     assert [(name, each["id"], each["retired"]) for name, each in sensors(cluster).items()] == [
         ("north/old", 0, False), ("south/meter", 1, True), ("north/relay", 2, False)]
     assert raw_picture(cluster, stamp) == before
@@ -141,12 +143,19 @@ def test_writing_and_reading_go_on_while_the_directory_is_down(
     assert any("the directory is down" in warning for warning in status["warnings"])
 
 
-def test_a_lost_directory_is_not_made_again_over_the_data(cluster: Cluster) -> None:
-    save(cluster, "relay", amps=1)
+@pytest.mark.parametrize("groups", [1, 2])
+def test_a_lost_directory_is_not_made_again(
+        make_cluster: Callable[..., Cluster], groups: int) -> None:
+    cluster = make_cluster(groups=groups)
+    stamp = save(cluster, "relay", amps=1)
     cluster.down()
     for node in range(3):
         cluster.wipe(node)
-    assert "none has the directory" in cluster.up(expect=4).stderr
+    assert "no node has its directory" in cluster.up(expect=4).stderr
+    assert cluster.run("at", stamp, expect=4).stdout == ""
+    assert cluster.json("status", "--json")["held_by"]["kind"] == "lost"
+    (cluster.dir / "cluster.created").unlink()
+    cluster.up(expect=0 if groups == 1 else 4)  # The second group's data still stands in the way.
 
 
 def test_a_hold_keeps_an_event_past_retention(cluster: Cluster) -> None:

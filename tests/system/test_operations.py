@@ -38,7 +38,8 @@ def held_by(cluster: Cluster, **wanted: object) -> Any:
 
 def save_in_each_group(cluster: Cluster) -> tuple[str, bytes]:
     for sensor in ("a", "b"):
-        stamp = cluster.json("write", input=json.dumps({"sensor": sensor, "values": {"x": 1}}))["stamp"]
+        line = json.dumps({"sensor": sensor, "values": {"x": 1}})
+        stamp = cluster.json("write", input=line)["stamp"]
     assert [each["group"] for each in cluster.json("sensors", "--json")["sensors"]] == [0, 1]
     return stamp, raw_picture(cluster, stamp)
 

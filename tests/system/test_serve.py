@@ -54,14 +54,14 @@ def test_pages_give_the_bytes_that_the_commands_give(site: Site) -> None:
 
     end = write_some(site.cluster)
     for form in ("json", "csv", "raw"):
-        assert site.get("at", t=end, format=form, wait="60s") == command("at", end, "--format", form)
+        assert command("at", end, "--format", form) == site.get("at", t=end, format=form)
     for form in ("json", "csv"):
         assert site.get("range", t0="@0", t1=end, format=form) == command(
             "range", "@0", end, "--format", form)
         assert site.get("summary", t0="@0", t1=end, points=3, format=form) == command(
             "summary", "@0", end, "--points", 3, "--format", form)
     chosen = json.loads(site.get("at", t=end, sensors=["north/relay 7", "s*"], replica=2))
-    assert sorted(record["sensor"] for record in chosen["records"]) == ["north/relay 7", "south/meter"]
+    assert {record["sensor"] for record in chosen["records"]} == {"north/relay 7", "south/meter"}
     assert json.loads(site.get("status")).keys() == site.cluster.json("status", "--json").keys()
     assert site.request("/healthz") == (200, b"ok\n")
     assert b"freezeframe_http_requests_total" in site.request("/metrics")[1]
@@ -129,14 +129,15 @@ def browser() -> Iterator[Any]:
                  "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
                  *(["no-sandbox"] if os.geteuid() == 0 else [])):
         options.add_argument(f"--{flag}")
-    with webdriver.Chrome(service=webdriver.chrome.service.Service(driver), options=options) as chrome:
+    service = webdriver.chrome.service.Service(driver)
+    with webdriver.Chrome(service=service, options=options) as chrome:
         yield chrome
 
 
 def test_the_console_shows_groups_a_picture_and_waveforms(site: Site, browser: Any) -> None:
     def texts(selector: str) -> list[str]:
-        return list(browser.execute_script(
-            "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)", selector))
+        script = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)"
+        return list(browser.execute_script(script, selector))
 
     def pick(instant: str) -> None:
         field = browser.find_element("id", "instant")
@@ -160,6 +161,8 @@ def test_the_console_shows_groups_a_picture_and_waveforms(site: Site, browser: A
     eventually(lambda: "unstable" in texts("#picture-note")[0] and not texts("#picture td"))
     site.cluster.kill(4)
     site.cluster.kill(5)
-    eventually(lambda: texts(".held .down") == ["4", "5"] and "nodes 4 and 5" in texts("#verdict")[0])
-    loaded = browser.execute_script("return performance.getEntriesByType('resource').map(e => e.name)")
+    eventually(lambda: texts(".held .down") == ["4", "5"])
+    assert "nodes 4 and 5" in texts("#verdict")[0]
+    loaded = browser.execute_script(
+        "return performance.getEntriesByType('resource').map(entry => entry.name)")
     assert loaded and all(url.startswith(site.url) for url in loaded)

@@ -118,12 +118,13 @@ TEST(Rebalance, FillsANewGroupWithFewMovesAndThenRests) {
 TEST(Rebalance, SpreadsSensorsThatHaveBecomeHot) {
   CatalogRig rig(4, 0);
   ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("a", 400, 100), 40'000}));
-  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("a", 4, 10'000)}));
-  ASSERT_GT(spread_of(rig.live()).heaviest, 2);
-  const auto moves = *plan_rebalance(rig.catalog, rig.live());
+  std::map<SensorId, double> measured;
+  for (std::uint32_t id = 0; id < 4; ++id) measured[SensorId{id}] = 10'000;
+  ASSERT_GT(spread_of(with_rates(rig.live(), measured)).heaviest, 2);
+  const auto moves = *plan_rebalance(rig.catalog, with_rates(rig.live(), measured));
   EXPECT_LE(moves.size(), 6U);
   ASSERT_TRUE(rig.change(MoveSensors{"live", moves}));
-  EXPECT_LT(spread_of(rig.live()).heaviest, 1.05);
+  EXPECT_LT(spread_of(with_rates(rig.live(), measured)).heaviest, 1.05);
 }
 
 ReplicaStatus replica_in(ReplicaStatus::Role role) { return {.role = role, .config = Config{}}; }
