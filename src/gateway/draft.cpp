@@ -26,14 +26,10 @@ Held::Held(const Offer& offer, Instant base_time, Uptime now)
       causes(offer.causes.begin(), offer.causes.end()) {}
 
 void Draft::start(std::uint64_t number, Instant seal_before, Uptime now) {
-  content_.clear();
-  for (Trace* trace : {&saved_, &rejected_}) {
-    trace->tickets.clear();
-    trace->earlier.clear();
-  }
-  repeats_.clear();
+  for (RowWriter* rows : {&saved_, &rejected_, &repeats_}) rows->start();
+  content_.reasons.clear();
+  content_.notes.clear();
   repeat_verdicts_.clear();
-  repeat_tickets_.clear();
   causes_.clear();
   number_ = number;
   other_bytes_ = 0;
@@ -42,8 +38,8 @@ void Draft::start(std::uint64_t number, Instant seal_before, Uptime now) {
 }
 
 void Draft::learn_layouts(const std::vector<Layout>& layouts) {
-  if (repeats_.layouts.size() == layouts.size()) return;
-  for (Records* table : {&content_.saved, &content_.rejected, &repeats_}) {
+  if (repeated_.layouts.size() == layouts.size()) return;
+  for (Records* table : {&content_.saved, &content_.rejected, &repeated_}) {
     const auto known = static_cast<std::ptrdiff_t>(table->layouts.size());
     table->layouts.insert(table->layouts.end(), layouts.begin() + known, layouts.end());
   }
@@ -51,19 +47,18 @@ void Draft::learn_layouts(const std::vector<Layout>& layouts) {
 
 void Draft::reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout,
                    Link& latest) {
-  rejected_.tickets.push_back(offer.ticket);
-  rejected_.earlier.push_back(latest);
-  latest = link_to(content_.rejected.size(), true);
-  add_row(content_.rejected, offer, offer.flags, {base}, layout);
+  other_bytes_ -= rejected_.bytes();
+  rejected_.add(offer, offer.flags, {base}, layout,
+                std::exchange(latest, link_to(rejected_.size(), true)));
+  other_bytes_ += rejected_.bytes();
   content_.reasons.push_back(reason);
-  other_bytes_ += row_bytes + offer.values.size();
 }
 
 void Draft::repeat(const Offer& offer, Stamp stamp, Verdict verdict, std::uint32_t layout) {
-  add_row(repeats_, offer, offer.flags, stamp, layout);
+  other_bytes_ -= repeats_.bytes();
+  repeats_.add(offer, offer.flags, stamp, layout, {});
+  other_bytes_ += repeats_.bytes();
   repeat_verdicts_.push_back(verdict);
-  repeat_tickets_.push_back(offer.ticket);
-  other_bytes_ += row_bytes + offer.values.size();
 }
 
 void Draft::keep_causes(const Key& key, std::span<const Token> causes) {
@@ -71,20 +66,32 @@ void Draft::keep_causes(const Key& key, std::span<const Token> causes) {
   other_bytes_ += causes.size() * sizeof causes_[0];
 }
 
-std::size_t Draft::offers() const {
-  return content_.saved.size() + content_.rejected.size() + repeats_.size();
+const BatchContent& Draft::close() {
+  for (RowWriter* rows : {&saved_, &rejected_, &repeats_}) rows->close();
+  return content_;
+}
+
+std::optional<Judged> Draft::match(Link& link, const Key& key) const {
+  const RowWriter& rows = link.rejected ? rejected_ : saved_;
+  // Batch numbers wrap in a link, so one that is 50 days old may point anywhere.
+  const bool inside = link.row < rows.size();
+  if (inside && rows.seq(link.row) == key.seq && rows[link.row].key == key) {
+    return Judged{rows[link.row], link.rejected ? content_.reasons[link.row] : Verdict::saved};
+  }
+  link = inside ? rows.earlier(link.row) : Link{};
+  return std::nullopt;
 }
 
 void Draft::report(GroupId group, const std::function<void(const Verdicts&)>& listener) {
-  if (!content_.saved.empty()) {
-    all_saved_.resize(content_.saved.size(), Verdict::saved);
-    listener({content_.saved, all_saved_, saved_.tickets, group, seal_before_});
+  if (saved_.size() > 0) {
+    all_saved_.resize(saved_.size(), Verdict::saved);
+    listener({content_.saved, all_saved_, saved_.tickets(), group, seal_before_});
   }
-  if (!content_.rejected.empty()) {
-    listener({content_.rejected, content_.reasons, rejected_.tickets, group, seal_before_});
+  if (rejected_.size() > 0) {
+    listener({content_.rejected, content_.reasons, rejected_.tickets(), group, seal_before_});
   }
-  if (!repeats_.empty()) {
-    listener({repeats_, repeat_verdicts_, repeat_tickets_, group, seal_before_, true});
+  if (repeats_.size() > 0) {
+    listener({repeated_, repeat_verdicts_, repeats_.tickets(), group, seal_before_, true});
   }
 }
 
@@ -92,19 +99,16 @@ std::vector<Held> Draft::unpack() const {
   std::map<Key, std::vector<Token>> causes;
   for (const auto& [key, cause] : causes_) causes[key].push_back(cause);
   std::vector<Held> offers;
-  const auto add = [&](const Records& table, const std::vector<std::uint64_t>& tickets) {
-    for (std::size_t row = 0; row < table.size(); ++row) {
-      const Record record = table[row];
-      Offer offer{record.key, record.time, record.flags, record.values, {}, tickets[row]};
+  for (const RowWriter* rows : {&saved_, &rejected_, &repeats_}) {
+    for (std::size_t row = 0; row < rows->size(); ++row) {
+      const Record record = (*rows)[row];
+      Offer offer{record.key, record.time, record.flags, record.values, {}, rows->tickets()[row]};
       if (const auto found = causes.find(record.key); found != causes.end()) {
         offer.causes = found->second;
       }
       offers.emplace_back(offer, record.stamp.instant, since_);
     }
-  };
-  add(content_.saved, saved_.tickets);
-  add(content_.rejected, rejected_.tickets);
-  add(repeats_, repeat_tickets_);
+  }
   return offers;
 }
 
@@ -152,14 +156,7 @@ std::optional<Judged> Drafts::find(Link latest, const Key& key) const {
   for (int step = 0; step < search_steps_max; ++step) {
     const Draft* draft = draft_of(link);
     if (draft == nullptr) break;
-    const BatchContent& content = draft->content();
-    const Records& table = link.rejected ? content.rejected : content.saved;
-    // Batch numbers wrap in a link, so one that is 50 days old may point anywhere.
-    if (link.row >= table.size()) break;
-    if (table.seq[link.row] == key.seq && table[link.row].key == key) {
-      return Judged{table[link.row], link.rejected ? content.reasons[link.row] : Verdict::saved};
-    }
-    link = draft->earlier(link);
+    if (std::optional<Judged> found = draft->match(link, key)) return found;
   }
   return std::nullopt;
 }

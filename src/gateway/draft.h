@@ -4,9 +4,10 @@
 #include <boost/container/small_vector.hpp>
 #include <deque>
 #include <memory>
+#include <utility>
 
 #include "base/host.h"
-#include "freezeframe/offer.h"
+#include "gateway/row_writer.h"
 #include "wire/batch.h"
 
 namespace freezeframe::gateway {
@@ -29,21 +30,17 @@ struct Held {
   std::size_t bytes() const { return sizeof *this + values.size() + causes.size() * sizeof(Token); }
 };
 
-// Where a record lies among a stream's drafts. Each points to its sensor's record before it.
-struct Link {
-  std::uint32_t batch = 0;  // The low bits of its number.
-  std::uint32_t row : 30 = 0;
-  std::uint32_t rejected : 1 = 0;
-  std::uint32_t valid : 1 = 0;
+// A record that has been judged, in a batch that may or may not be acked.
+struct Judged {
+  Record record;
+  Verdict verdict = Verdict::saved;
 };
 
 class Draft {
  public:
-  // What a row has beside its record.
-  struct Trace {
-    std::vector<std::uint64_t> tickets;
-    std::vector<Link> earlier;
-  };
+  Draft() = default;
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
 
   void start(std::uint64_t number, Instant seal_before, Uptime now);
   void learn_layouts(const std::vector<Layout>& layouts);
@@ -51,11 +48,7 @@ class Draft {
   // The hot path. `latest` is the sensor's link, which is moved on.
   void save(const Offer& offer, std::uint32_t flags, Stamp stamp, std::uint32_t layout,
             Link& latest) {
-    Records& saved = content_.saved;
-    saved_.tickets.push_back(offer.ticket);
-    saved_.earlier.push_back(latest);
-    latest = link_to(saved.size(), false);
-    add_row(saved, offer, flags, stamp, layout);
+    saved_.add(offer, flags, stamp, layout, std::exchange(latest, link_to(saved_.size(), false)));
   }
 
   void reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout, Link& latest);
@@ -68,61 +61,41 @@ class Draft {
   void add_note(SensorNote note) { content_.notes.push_back(std::move(note)); }
   void age_to(Uptime since) { since_ = std::min(since_, since); }
 
+  // Nothing may be added afterwards.
+  const BatchContent& close();
+
   std::uint64_t number() const { return number_; }
   Uptime since() const { return since_; }
-  std::size_t offers() const;
-  std::size_t bytes() const {
-    return content_.saved.values.size() + row_bytes * content_.saved.size() + other_bytes_;
-  }
-  const BatchContent& content() const { return content_; }
-  Link earlier(Link link) const { return (link.rejected ? rejected_ : saved_).earlier[link.row]; }
+  std::size_t offers() const { return saved_.size() + rejected_.size() + repeats_.size(); }
+  bool empty() const { return offers() == 0 && content_.notes.empty(); }
+  std::size_t bytes() const { return saved_.bytes() + other_bytes_; }
 
-  // Gives the verdicts, in up to three calls.
+  // The record at `link` if it has this key. Otherwise moves `link` to the one before.
+  std::optional<Judged> match(Link& link, const Key& key) const;
+
+  // Gives the verdicts of a closed draft, in up to three calls.
   void report(GroupId group, const std::function<void(const Verdicts&)>& listener);
 
   // Its offers, as they came, with retries last. `base` is the stamp, and so may be lifted.
   std::vector<Held> unpack() const;
 
  private:
-  // In memory: the columns of Records, and the trace.
-  static constexpr std::size_t row_bytes = 68;
-
-  static void add_row(Records& table, const Offer& offer, std::uint32_t flags, Stamp stamp,
-                      std::uint32_t layout) {
-    table.sensor.push_back(offer.key.sensor);
-    table.session.push_back(offer.key.session);
-    table.seq.push_back(offer.key.seq);
-    table.stamp.push_back(stamp.instant);
-    table.logical.push_back(stamp.logical);
-    table.time.push_back(offer.time);
-    table.flags.push_back(flags);
-    table.layout.push_back(layout);
-    table.offset.push_back(table.values.size());
-    table.values.insert(table.values.end(), offer.values.begin(), offer.values.end());
-  }
-
   Link link_to(std::size_t row, bool rejected) const {
     return {static_cast<std::uint32_t>(number_), static_cast<std::uint32_t>(row), rejected, true};
   }
 
-  BatchContent content_;
-  Trace saved_;
-  Trace rejected_;
   std::uint64_t number_ = 0;
   std::size_t other_bytes_ = 0;
+  BatchContent content_;
+  Records repeated_;
+  RowWriter saved_{content_.saved};
+  RowWriter rejected_{content_.rejected};
+  RowWriter repeats_{repeated_};
   Instant seal_before_;
   Uptime since_;  // None of its records was offered before this.
-  Records repeats_;
   std::vector<Verdict> repeat_verdicts_;
-  std::vector<std::uint64_t> repeat_tickets_;
   std::vector<std::pair<Key, Token>> causes_;
   std::vector<Verdict> all_saved_;
-};
-
-// A record that has been judged, in a batch that may or may not be acked.
-struct Judged {
-  Record record;
-  Verdict verdict = Verdict::saved;
 };
 
 // The drafts of one stream, oldest first: some that are acked, those that are not, and the open

@@ -19,7 +19,9 @@ constexpr Duration reopen_after = 20ms;
 constexpr std::size_t unacked_batches_many = 64;
 constexpr int slow_periods = 8;
 
-// A duplicate mostly trails its twin by less than `lateness` and a few batches.
+// A duplicate mostly trails its twin by less than `lateness` and a few batches. Those are kept only
+// where duplicates have been seen lately, since fewer drafts stay in the processor's cache.
+constexpr Duration acked_kept_for = 60s;
 constexpr std::size_t acked_kept_min = 4;
 constexpr std::size_t acked_kept_max = 48;
 
@@ -174,7 +176,8 @@ void Outlet::take_acks() {
       return noted.batch == draft.number();
     });
     const auto batches = static_cast<std::size_t>(lateness() / context_.setup.options.batch_period);
-    drafts_.forget_acked(archive_ ? 1 : std::min(acked_kept_min + batches, acked_kept_max));
+    const bool keeps = !archive_ && context_.now.steady < repeated_at_ + acked_kept_for;
+    drafts_.forget_acked(keeps ? std::min(acked_kept_min + batches, acked_kept_max) : 0);
   }
 }
 
@@ -250,8 +253,7 @@ Instant Outlet::furthest_seal() {
 // round, as soon as the last has reported. Failing that, records wait a period and a half.
 Uptime Outlet::cut_if_due() {
   const Uptime now = context_.now.steady;
-  const Draft& draft = drafts_.open();
-  const bool has_content = draft.offers() > 0 || !draft.content().notes.empty();
+  const bool has_content = !drafts_.open().empty();
   const bool behind = drafts_.unacked_batches() >= unacked_batches_many;
   const Duration period = context_.setup.options.batch_period * (behind ? slow_periods : 1);
   const Duration step = period * 15 / 16;
@@ -271,7 +273,7 @@ Uptime Outlet::cut_if_due() {
 
 void Outlet::cut(Instant seal) {
   if (!archive_) tend_some_sensors();
-  writer_->send(seal, drafts_.open().content(), context_.now);
+  writer_->send(seal, drafts_.open().close(), context_.now);
   drafts_.cut(seal, context_.layouts, context_.now.steady);
   seal_ = seal;
   if (lookups_.empty()) lookups_.raise_hold(seal);

@@ -220,6 +220,7 @@ class Outlet {
   Instant floor_ = beginning_of_time;
   Instant frontier_ = beginning_of_time;
   std::size_t frontier_asks_ = 0;
+  Uptime repeated_at_ = long_ago;
   Uptime cut_at_ = long_ago;
   Uptime active_at_;
   Uptime reopen_at_ = long_ago;

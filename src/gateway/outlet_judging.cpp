@@ -152,6 +152,7 @@ bool Outlet::judge(std::uint32_t index, const Offer& offer, Instant base, const 
   const bool is_new = held != nullptr && (held->cleared || held->suspect)
                           ? held->cleared
                           : sensor.stamper.surely_new(offer.key);
+  if (!is_new) repeated_at_ = context_.now.steady;
   if (is_new) {
     const Causes::Outcome causes = outcome_of(offer.causes);
     if (causes.state == CauseState::waiting) return false;

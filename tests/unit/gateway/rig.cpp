@@ -1,0 +1,192 @@
+#include "unit/gateway/rig.h"
+
+#include <gtest/gtest.h>
+
+#include "base/check.h"
+#include "node/hosted_group.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::gateway {
+
+void Seat::send(Peer to, const Message& message) {
+  if (!mute) rig.carry(peer, to, message);
+}
+
+Now Seat::now() const {
+  return {rig.now() + clock_error, Uptime{rig.now().time_since_epoch() - 400'000h}};
+}
+
+// ---- Station ----
+
+Station::Station(Rig& rig, Seat& its_seat, GatewayOptions options) : seat(its_seat), rig_(rig) {
+  options.on_verdicts = [this](const Verdicts& verdicts) {
+    for (std::size_t row = 0; row < verdicts.size(); ++row) {
+      const Record record = verdicts.records[row];
+      const Answer answer{verdicts.verdicts[row], record.stamp, record.flags, verdicts.repeats,
+                          std::string(verdicts.why)};
+      EXPECT_TRUE(answers.emplace(verdicts.tickets[row], answer).second) << "a second verdict";
+    }
+  };
+  Setup setup{options, fmt::format("gateway {}", raw(seat.peer) & 0xFF), raw(seat.peer),
+              [this](const Event& event) { events.push_back(event); }};
+  seat.machine = std::make_unique<Core>(seat, std::move(setup), rig.catalog(), seat.now());
+  core().add_source(*this);
+}
+
+std::uint64_t Station::send(Reading reading) {
+  arrived_.push_back(std::move(reading));
+  seat.due = long_ago;
+  return sent_++;
+}
+
+Source::Progress Station::poll(Instant /*now*/, Intake& intake) {
+  for (; !arrived_.empty() && !intake.full(); arrived_.pop_front()) {
+    const Reading& reading = arrived_.front();
+    std::array<std::uint8_t, sizeof(double)> values{};
+    store(values.data(), reading.value);
+    intake.offer({{reading.sensor, reading.session, reading.seq},
+                  SensorTime{reading.time.value_or(Instant{}).time_since_epoch()},
+                  reading.flags | (reading.time ? 0 : flag::untimed),
+                  values,
+                  reading.causes,
+                  sent_ - arrived_.size()});
+  }
+  return {.backlog = !arrived_.empty()};
+}
+
+Answer Station::answer(std::uint64_t ticket) {
+  if (rig_.run_until([&] { return answers.contains(ticket); })) return answers.at(ticket);
+  ADD_FAILURE() << "no verdict for ticket " << ticket;
+  return {Verdict::overloaded};
+}
+
+std::size_t Station::count(Verdict verdict) const {
+  return std::ranges::count_if(answers, [&](const auto& each) {
+    return each.second.verdict == verdict && !each.second.repeat;
+  });
+}
+
+// ---- Rig ----
+
+Rig::Rig(const Plan& plan) : now_(plan.start) {
+  dataset().name = "live";
+  dataset().archive = plan.archive;
+  dataset().lateness = plan.lateness;
+  const Settings settings{1, plan.archive ? DatasetKind::archive : DatasetKind::live,
+                          plan.lateness};
+  for (std::uint32_t id = 0; id < 3 * plan.groups; ++id) {
+    Seat& seat = seats_.emplace_back(*this, peer_of(NodeId{id}));
+    seat_of_[seat.peer] = &seat;
+    seat.machine = *Node::open(NodeId{id}, seat, seat.disk, seat.workers, id + 1, seat.now());
+    const GroupId group{id / 3};
+    const Nodes roster{NodeId{id / 3 * 3}, NodeId{id / 3 * 3 + 1}, NodeId{id / 3 * 3 + 2}};
+    catalog_.groups[group] = {group, "live", Group::State::ready, {roster.begin(), roster.end()}};
+    carry(client_peer(0), seat.peer, {group, Create{first_config(roster, settings)}});
+  }
+  run_for(50ms);
+}
+
+SensorId Rig::add_sensor(std::uint32_t group, Timing timing, const Layout& layout) {
+  const SensorId id{static_cast<std::uint32_t>(dataset().sensors.size())};
+  dataset().sensors.push_back({.id = id,
+                               .name = fmt::format("sensor-{}", raw(id)),
+                               .schema = std::make_shared<Schema>(Schema{{}, layout}),
+                               .timing = timing,
+                               .group = GroupId{group}});
+  ++catalog_.version;
+  return id;
+}
+
+void Rig::move_sensor(SensorId id, std::uint32_t group) {
+  Sensor& sensor = dataset().sensors.at(raw(id));
+  sensor.former_groups.push_back(std::exchange(sensor.group, GroupId{group}));
+  ++catalog_.version;
+  for (Station& station : stations_) {
+    if (station.seat.machine) station.core().set_catalog(catalog());
+  }
+}
+
+Station& Rig::add_gateway(const std::vector<SensorId>& sensors, GatewayOptions options, bool wait) {
+  Seat& seat = seats_.emplace_back(*this, client_peer(stations_.size() + 1));
+  seat_of_[seat.peer] = &seat;
+  Station& station = stations_.emplace_back(*this, seat, std::move(options));
+  EXPECT_TRUE(station.core().adopt(sensors, seat.now()));
+  const auto ready = [&] {
+    const GatewayStatus status = station.core().status();
+    return status.groups_writing + status.groups_standing_by == status.groups;
+  };
+  if (wait) EXPECT_TRUE(run_until(ready)) << "the gateway never got ready";
+  return station;
+}
+
+void Rig::carry(Peer from, Peer to, const Message& message) {
+  const auto* keys = std::get_if<KeyMessage>(&message.body);
+  lookups_ += keys != nullptr && std::holds_alternative<AskVerdicts>(*keys) ? 1 : 0;
+  in_flight_.push_back({from, to, message});
+}
+
+void Rig::step() {
+  for (Flight& flight : std::exchange(in_flight_, {})) {
+    const auto seat = seat_of_.find(flight.to);
+    if (seat == seat_of_.end() || !seat->second->machine) continue;
+    seat->second->inbox.emplace_back(flight.from, std::move(flight.message));
+  }
+  for (Seat& seat : seats_) {
+    const Now now = seat.now();
+    if (seat.paused || !seat.machine || (seat.inbox.empty() && now.steady < seat.due)) continue;
+    for (auto& [from, message] : std::exchange(seat.inbox, {})) {
+      seat.machine->on_message(from, std::move(message), now);
+    }
+    do {
+      seat.due = seat.machine->on_turn(now);
+    } while (seat.workers.run_all());
+  }
+  now_ += tick;
+}
+
+void Rig::run_for(Duration span) {
+  for (const Instant end = now_ + span; now_ < end;) step();
+}
+
+bool Rig::run_until(const std::function<bool()>& done, Duration limit) {
+  for (const Instant end = now_ + limit; !done(); step()) {
+    if (now_ >= end) return false;
+  }
+  return true;
+}
+
+void Rig::run_rounds(int rounds, const std::function<void(std::uint64_t)>& each) {
+  for (; rounds > 0; --rounds) {
+    each(++round_);
+    run_for(1ms);
+  }
+}
+
+void Rig::pause_group(std::uint32_t group, bool paused) {
+  for (std::uint32_t id = 3 * group; id < 3 * group + 3; ++id) node(id).paused = paused;
+}
+
+Instant Rig::frontier(std::uint32_t group) {
+  Seat& seat = node(3 * group);
+  return static_cast<Node&>(*seat.machine).status(seat.now()).at(GroupId{group}).frontier;
+}
+
+Token Rig::token(const Reading& reading) const {
+  return Token::of_record({reading.sensor, reading.session, reading.seq},
+                          catalog_.find("live")->find(reading.sensor)->group);
+}
+
+Records Rig::stored(std::uint32_t group) {
+  Seat& seat = node(3 * group);
+  History& history = *static_cast<Node&>(*seat.machine).find(GroupId{group})->history();
+  std::optional<Result<QueryAnswer>> answer;
+  history.query(RangeQuery{beginning_of_time, now_ + 24h, {}, {}, page_records_max},
+                [&](Result<QueryAnswer> given) { answer = std::move(given); });
+  run_until([&] { return answer.has_value(); });
+  const auto& page = std::get<RangeAnswer>(answer.value().value().body);
+  Records records;
+  CHECK(!page.next && decode_records(page.records.span(), records), "the records fit one page");
+  return records;
+}
+
+}  // namespace freezeframe::gateway
