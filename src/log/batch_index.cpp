@@ -57,16 +57,19 @@ BatchRef& BatchIndex::push(const BatchEntry& entry, const EntryPlace& place) {
   const Batch& batch = entry.batch;
   StreamState& state = streams_[batch.stream];
   CHECK(batch.number == state.base.count + state.batches.size() + 1, "a stream has a gap");
-  const Instant reached = state.batches.empty() ? state.base.seal : state.batches.back().reach;
-  state.batches.push_back({batch.stream,
-                           batch.number,
-                           batch.seal,
-                           {batch.least, batch.greatest},
-                           entry.rejected,
-                           std::max({reached, batch.seal, batch.greatest}),
-                           entry.saved,
-                           place,
-                           {}});
+  BatchRef added{
+      batch.stream, batch.number, batch.seal, {batch.least, batch.greatest}, entry.rejected};
+  added.reach = std::max(batch.seal, batch.greatest);
+  added.reach_of_all = std::max(added.reach, entry.rejected.greatest);
+  if (!state.batches.empty()) {
+    const BatchRef& last = state.batches.back();
+    added.reach = std::max(added.reach, last.reach);
+    added.reach_of_all = std::max(added.reach_of_all, last.reach_of_all);
+    added.weight_before = last.weight_before + last.weight();
+  }
+  added.saved = entry.saved;
+  added.place = place;
+  state.batches.push_back(std::move(added));
   state.appended = batch.prefix();
   weight_ += state.batches.back().weight();
   return state.batches.back();
@@ -81,12 +84,19 @@ BatchRef* BatchIndex::find(StreamId stream, std::uint64_t number) {
   return &state.batches[number - state.base.count - 1];
 }
 
-void BatchIndex::add(const BatchEntry& entry, const EntryPlace& place) {
+void BatchIndex::add(const BatchEntry& entry, const EntryPlace& place, bool in_ring) {
   BatchRef& added = push(entry, place);
+  added.in_ring = in_ring;
   added.recent = entry.batch;
   unsynced_.push_back({place.ordinal, {added.stream, entry.batch.prefix()}});
   recent_.push_back({added.stream, added.number, added.weight()});
   recent_bytes_ += added.weight();
+}
+
+void BatchIndex::leave_ring() {
+  for (auto& [stream, state] : streams_) {
+    for (BatchRef& batch : state.batches) batch.in_ring = false;
+  }
 }
 
 void BatchIndex::skip(const SkipEntry& entry, const EntryPlace& place) {
@@ -142,35 +152,46 @@ void BatchIndex::evict(Instant final_through, std::size_t final_bytes, std::size
   }
 }
 
-std::vector<BatchRef> BatchIndex::overlapping(Instant after, Instant through) const {
+template <class Wanted>
+std::vector<BatchRef> BatchIndex::overlapping_if(Instant after, Instant through,
+                                                 Wanted wanted) const {
   std::vector<BatchRef> found;
   for (const auto& [stream, state] : streams_) {
     for (auto batch = first_past(state.batches, after); batch != state.batches.end(); ++batch) {
-      if (batch->stamps.meets(after, through)) found.push_back(*batch);
+      if (wanted(*batch) && batch->stamps.meets(after, through)) found.push_back(*batch);
       if (batch->seal >= through) break;
     }
   }
   return found;
 }
 
+std::vector<BatchRef> BatchIndex::overlapping(Instant after, Instant through) const {
+  return overlapping_if(after, through, [](const BatchRef&) { return true; });
+}
+
+std::vector<BatchRef> BatchIndex::outside_ring(Instant after, Instant through) const {
+  return overlapping_if(after, through, [](const BatchRef& batch) { return !batch.in_ring; });
+}
+
 template <class Wanted>
-std::vector<BatchRef> BatchIndex::delivered_if(Wanted wanted) const {
+std::vector<BatchRef> BatchIndex::delivered_if(Instant after, Wanted wanted) const {
   std::vector<BatchRef> found;
   for (const auto& [stream, state] : streams_) {
-    for (const BatchRef& batch : state.batches) {
-      if (batch.number > state.delivered) break;
-      if (wanted(batch)) found.push_back(batch);
+    for (auto batch = std::ranges::upper_bound(state.batches, after, {}, &BatchRef::reach_of_all);
+         batch != state.batches.end() && batch->number <= state.delivered; ++batch) {
+      if (wanted(*batch)) found.push_back(*batch);
     }
   }
   return found;
 }
 
 std::vector<BatchRef> BatchIndex::with_rejections(Instant after, Instant through) const {
-  return delivered_if([&](const BatchRef& batch) { return batch.rejected.meets(after, through); });
+  return delivered_if(after,
+                      [&](const BatchRef& batch) { return batch.rejected.meets(after, through); });
 }
 
 std::vector<BatchRef> BatchIndex::delivered_since(Instant since) const {
-  return delivered_if([&](const BatchRef& batch) {
+  return delivered_if(since - 1ns, [&](const BatchRef& batch) {
     return std::max(batch.stamps.greatest, batch.rejected.greatest) >= since;
   });
 }
@@ -187,6 +208,17 @@ std::vector<BatchRef> BatchIndex::slice(StreamId stream, std::uint64_t first, st
     if (bytes >= bytes_max) break;
   }
   return found;
+}
+
+std::size_t BatchIndex::weight_between(Instant after, Instant through) const {
+  std::size_t weight = 0;
+  for (const auto& [stream, state] : streams_) {
+    const auto first = first_past(state.batches, after);
+    const auto end = first_past(state.batches, through);
+    if (first >= end) continue;
+    weight += std::prev(end)->weight_before + std::prev(end)->weight() - first->weight_before;
+  }
+  return weight;
 }
 
 std::optional<Instant> BatchIndex::cut(Instant after, std::size_t weight) const {

@@ -14,8 +14,11 @@ struct BatchRef {
   Instant seal;
   TimeSpan stamps;
   TimeSpan rejected;
-  Instant reach;  // The greatest seal or stamp of the stream up to here, so it never falls.
+  Instant reach;         // The greatest seal or stamp of the stream up to here, so it never falls.
+  Instant reach_of_all;  // The same, with the rejected records.
+  std::uint64_t weight_before = 0;  // Of the stream, from some start.
   std::uint32_t saved = 0;
+  bool in_ring = false;  // The owner has a copy of its saved records, sorted by time.
   EntryPlace place;
   std::optional<Batch> recent;  // Kept at least until it is synced.
 
@@ -49,7 +52,8 @@ class BatchIndex {
   const StreamState& operator[](StreamId stream) const;
   std::size_t weight() const { return weight_; }
 
-  void add(const BatchEntry& entry, const EntryPlace& place);
+  void add(const BatchEntry& entry, const EntryPlace& place, bool in_ring);
+  void leave_ring();
   void skip(const SkipEntry& entry, const EntryPlace& place);
   void discard(const EndEntry& entry);
   void mark_synced(std::uint64_t synced_ordinal);
@@ -64,6 +68,7 @@ class BatchIndex {
 
   // Those with a saved record in (after, through].
   std::vector<BatchRef> overlapping(Instant after, Instant through) const;
+  std::vector<BatchRef> outside_ring(Instant after, Instant through) const;
   // Those that are delivered and have a rejected record in (after, through].
   std::vector<BatchRef> with_rejections(Instant after, Instant through) const;
   // Those that are delivered and have a record, saved or rejected, at or after this instant.
@@ -71,6 +76,9 @@ class BatchIndex {
   // Those of a stream from number `first` to `last`, but none after `bytes_max` is reached.
   std::vector<BatchRef> slice(StreamId stream, std::uint64_t first, std::uint64_t last,
                               std::size_t bytes_max = SIZE_MAX) const;
+
+  // Of the batches whose reach is in (after, through].
+  std::size_t weight_between(Instant after, Instant through) const;
 
   // The first instant by which batches reaching past `after` weigh this much. If that instant is
   // final, every replica finds the same one.
@@ -98,7 +106,9 @@ class BatchIndex {
 
   BatchRef& push(const BatchEntry& entry, const EntryPlace& place);
   template <class Wanted>
-  std::vector<BatchRef> delivered_if(Wanted wanted) const;
+  std::vector<BatchRef> delivered_if(Instant after, Wanted wanted) const;
+  template <class Wanted>
+  std::vector<BatchRef> overlapping_if(Instant after, Instant through, Wanted wanted) const;
   BatchRef* find(StreamId stream, std::uint64_t number);
 
   std::map<StreamId, StreamState> streams_;

@@ -71,12 +71,13 @@ Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQ
   for (const BatchRef& batch : sources.batches) {
     latest.offer(TRY(reader.read(batch))->saved, query.at, query.sensors);
   }
+  for (const auto& table : sources.tables) latest.offer(*table, query.at, query.sensors);
   return std::move(latest).rows();
 }
 
 Result<Checkpoint> checkpoint_at(Sources& sources, BatchReader& reader, Instant at) {
   Checkpoint checkpoint = *TRY(sources.before.load(reader.may_block()));
-  TRY(checkpoint.advance(at, sources.batches, reader));
+  TRY(checkpoint.advance(at, sources.batches, sources.tables, reader));
   return checkpoint;
 }
 

@@ -12,7 +12,8 @@ struct Sources {
   CheckpointRef before;                // For an instant above the base: the last at or before it,
   std::optional<CheckpointRef> after;  // and the first after it.
   std::vector<BatchRef> batches;       // Those that matter.
-  Instant through = end_of_time;       // `batches` may lack records stamped after this.
+  Ring::Tables tables;            // For an instant above the edge: in place of the wide batches.
+  Instant through = end_of_time;  // `batches` may lack records stamped after this.
 };
 
 // If the reader must stay in memory and cannot, these fail as `overloaded`.

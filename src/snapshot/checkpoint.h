@@ -2,12 +2,11 @@
 #pragma once
 
 #include "log/batch_reader.h"
+#include "snapshot/digest.h"
 #include "snapshot/latest.h"
+#include "snapshot/ring.h"
 
 namespace freezeframe::storage {
-
-// Of the records stamped in (after, through].
-DigestSum digest_of(const Records& records, Instant after, Instant through);
 
 SharedBytes encoded(const Records& records);
 
@@ -19,8 +18,9 @@ struct Checkpoint {
   static Result<Checkpoint> from(const CheckpointEntry& entry);
   CheckpointEntry entry() const;
 
-  // `batches` are all those with a record in (at, to]. On failure this is left half done.
-  Result<> advance(Instant to, const std::vector<BatchRef>& batches, BatchReader& reader);
+  // The batches and tables have each record of (at, to] once. On failure this is left half done.
+  Result<> advance(Instant to, const std::vector<BatchRef>& batches, const Ring::Tables& tables,
+                   BatchReader& reader);
 };
 
 // A checkpoint in memory, or else in the log.

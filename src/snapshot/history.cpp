@@ -14,15 +14,6 @@ namespace {
 constexpr Duration tick = 20ms;
 constexpr Duration slow_tick = 1s;
 
-BatchEntry entry_for(const Batch& batch, const BatchContent& content) {
-  BatchEntry entry{batch, static_cast<std::uint32_t>(content.saved.size())};
-  for (const Instant stamp : content.rejected.stamp) entry.rejected.cover({stamp, stamp});
-  for (const SensorNote& note : content.notes) {
-    if (note.move) entry.moves.push_back({note.sensor, note.move->group, note.move->after});
-  }
-  return entry;
-}
-
 struct Recovered {
   Base base;
   Checkpoint checkpoint;
@@ -81,11 +72,7 @@ class StoredHistory final : public History {
 
   Result<> append(const Batch& batch) override {
     if (!batch.body.empty() && is_full()) return fail({ErrorCode::no_space, full_message()});
-    const LogEntry entry = entry_for(batch, *TRY(holdings_.reader.decode(batch)));
-    const auto& added = std::get<BatchEntry>(entry);
-    holdings_.index.add(added, holdings_.log.append(entry));
-    holdings_.moves.insert(added.moves.begin(), added.moves.end());
-    return {};
+    return holdings_.append(batch);
   }
 
   void skip_to(StreamId stream, Prefix prefix) override {
@@ -95,10 +82,7 @@ class StoredHistory final : public History {
   }
 
   void discard_after(StreamId stream, Prefix end) override {
-    if (appended(stream).count <= end.count) return;
-    const EndEntry entry{stream, end};
-    holdings_.index.discard(entry);
-    holdings_.log.append(entry);
+    if (appended(stream).count > end.count) holdings_.discard({stream, end});
   }
 
   void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
@@ -219,10 +203,7 @@ class StoredHistory final : public History {
     for (const auto& [stream, state] : holdings_.index.streams()) {
       if (is_forgotten(stream)) forgotten.push_back(stream);
     }
-    if (forgotten.empty()) return;
-    for (const StreamId stream : forgotten) holdings_.index.forget(stream);
-    std::erase_if(unshared(holdings_.ledger).progress,
-                  [&](const Ledger::Progress& progress) { return is_forgotten(progress.stream); });
+    for (const StreamId stream : forgotten) holdings_.forget(stream);
   }
 
   void on_flushed(const Result<>& flushed) {

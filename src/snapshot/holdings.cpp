@@ -8,6 +8,15 @@ namespace {
 // One step on the machine's thread takes about this much of the log: 25 batches, or 0.2 ms.
 constexpr std::size_t step_bytes = 256 << 10;
 
+BatchEntry entry_for(const Batch& batch, const BatchContent& content) {
+  BatchEntry entry{batch, static_cast<std::uint32_t>(content.saved.size())};
+  for (const Instant stamp : content.rejected.stamp) entry.rejected.cover({stamp, stamp});
+  for (const SensorNote& note : content.notes) {
+    if (note.move) entry.moves.push_back({note.sensor, note.move->group, note.move->after});
+  }
+  return entry;
+}
+
 std::size_t weight_of(const std::vector<BatchRef>& batches) {
   std::size_t weight = 0;
   for (const BatchRef& batch : batches) weight += batch.weight();
@@ -35,7 +44,8 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
       index(base.streams, base.clocks, recovered.entries),
       settled(base.at()),
       edge(std::make_shared<Checkpoint>(checkpoint)),
-      ledger(std::make_shared<Ledger>(base.ledger)) {
+      ledger(std::make_shared<Ledger>(base.ledger)),
+      ring_(shape.pending_bytes) {
   for (const RecoveredEntry& found : recovered.entries) {
     if (const auto* batch = std::get_if<BatchEntry>(&found.entry)) {
       moves.insert(batch->moves.begin(), batch->moves.end());
@@ -55,6 +65,34 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
   }
 }
 
+Result<> Holdings::append(const Batch& batch) {
+  const BatchContent& content = *TRY(reader.decode(batch));
+  const LogEntry entry = entry_for(batch, content);
+  const auto& added = std::get<BatchEntry>(entry);
+  index.add(added, log.append(entry), ring_.add(batch, content.saved));
+  moves.insert(added.moves.begin(), added.moves.end());
+  return {};
+}
+
+void Holdings::discard(const EndEntry& entry) {
+  index.discard(entry);
+  log.append(entry);
+  empty_ring();
+}
+
+void Holdings::forget(StreamId stream) {
+  if (!index[stream].batches.empty()) empty_ring();
+  index.forget(stream);
+  std::erase_if(unshared(ledger).progress,
+                [&](const Ledger::Progress& progress) { return progress.stream == stream; });
+}
+
+// It cannot tell whose records it has, so those that remain are read from their batches again.
+void Holdings::empty_ring() {
+  ring_ = Ring(shape.pending_bytes);
+  index.leave_ring();
+}
+
 CheckpointRef Holdings::checkpoint_before(Instant at) const {
   if (at >= edge->at) return {edge->at, edge, {}};
   auto past = std::ranges::upper_bound(checkpoints_, at, {}, &CheckpointRef::at);
@@ -68,9 +106,12 @@ Sources Holdings::sources_at(Instant at) const {
   Sources sources = sources_of({});
   if (at < base->at()) return sources;
   sources.before = checkpoint_before(at);
-  sources.batches = index.overlapping(sources.before.at, at);
-  if (sources.before.at == at) sources.batches.clear();
-  if (at < edge->at && sources.before.at < at) {
+  if (sources.before.at == at) return sources;
+  if (at > edge->at) {
+    sources.batches = index.outside_ring(edge->at, at);
+    sources.tables = ring_.through(at);
+  } else {
+    sources.batches = index.overlapping(sources.before.at, at);
     // The edge is in memory, so it is the better one if the instant is recent.
     const auto next = std::ranges::upper_bound(checkpoints_, at, {}, &CheckpointRef::at);
     const bool old = next != checkpoints_.end() && next->place.ordinal < log.synced_ordinal() &&
@@ -98,6 +139,7 @@ bool Holdings::advance() {
   reader.stay_in_memory(SIZE_MAX);
   const bool more_for_ledger = advance_ledger();
   const bool more_for_edge = advance_edge();
+  ring_.drop_through(edge->at);
   index.evict(edge->at, shape.recent_bytes, shape.pending_bytes);
   return more_for_ledger || more_for_edge;
 }
@@ -129,28 +171,29 @@ bool Holdings::advance_ledger() {
 }
 
 bool Holdings::advance_edge() {
-  if (edge_job_ || edge->at >= settled) return false;
-  Instant to = std::min(settled, index.cut(edge->at, step_bytes).value_or(settled));
-  std::vector<BatchRef> batches = index.overlapping(edge->at, to);
+  // Part of a table costs as much to hash as all of it.
+  const Instant goal = ring_.boundary_by(settled);
+  if (edge_job_ || edge->at >= goal) return false;
+  Instant to = goal;
+  if (index.weight_between(edge->at, to) > step_bytes) to = *index.cut(edge->at, step_bytes);
+  std::vector<BatchRef> batches = index.outside_ring(edge->at, to);
   if (at_hand(batches)) {
-    weight_since_checkpoint_ += weight_of(batches);
-    CHECK(unshared(edge).advance(to, batches, reader),
+    CHECK(unshared(edge).advance(to, batches, ring_.through(to), reader),
           "a batch that was decoded once no longer is");
-    return to < settled;
+    return to < goal;
   }
   RARE_PATH("the edge catches up from the log");
   // An archive's batches may all overlap, and then short steps would read them again and again.
   const std::size_t weight = std::max(weight_of(batches), shape.checkpoint_bytes);
   to = std::min(settled, index.cut(edge->at, weight).value_or(settled));
   batches = index.overlapping(edge->at, to);
-  weight_since_checkpoint_ += weight_of(batches);
   edge_job_ = true;
   jobs.run(
       Lane::query,
       [from = edge, to, batches = std::move(batches)]() -> Result<Checkpoint> {
         Checkpoint next = *from;
         BatchReader reader;
-        TRY(next.advance(to, batches, reader));
+        TRY(next.advance(to, batches, {}, reader));
         return next;
       },
       [this](Result<Checkpoint> next) {
@@ -165,10 +208,9 @@ void Holdings::save_checkpoint() {
   const Instant last = checkpoints_.empty() ? base->at() : checkpoints_.back().at;
   const std::size_t gap =
       std::max(shape.checkpoint_bytes, shape.checkpoint_spacing * checkpoint_size_);
-  if (edge->at <= last || weight_since_checkpoint_ < gap) return;
+  if (edge->at <= last || index.weight_between(last, edge->at) < gap) return;
   checkpoints_.push_back({edge->at, nullptr, log.append(edge->entry())});
   checkpoint_size_ = checkpoints_.back().place.size;
-  weight_since_checkpoint_ = 0;
 }
 
 void Holdings::describe_log(Base& next) const {

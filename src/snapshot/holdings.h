@@ -38,6 +38,11 @@ class Holdings {
   // be.
   Instant below_frontier() const { return settled == end_of_time ? settled : settled - 1ns; }
 
+  // The batch is the next of its stream. Fails, and stores nothing, if it does not decode.
+  Result<> append(const Batch& batch);
+  void discard(const EndEntry& entry);
+  void forget(StreamId stream);
+
   Tree tree() const { return {tree_folder, base}; }
   Sources sources_at(Instant at) const;
   Sources sources_of(std::vector<BatchRef> batches) const;
@@ -61,22 +66,16 @@ class Holdings {
   void install(std::shared_ptr<const Base> next, Checkpoint checkpoint);
 
  private:
+  void empty_ring();
   bool advance_edge();
   bool advance_ledger();
 
+  Ring ring_;
   CheckpointRef base_checkpoint_;
   std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
-  std::size_t weight_since_checkpoint_ = 0;
   std::size_t checkpoint_size_ = 0;
   bool edge_job_ = false;
   bool ledger_job_ = false;
 };
-
-// The value, to change in place: copied first if anyone else shares it.
-template <class T>
-T& unshared(std::shared_ptr<T>& value) {
-  if (value.use_count() > 1) value = std::make_shared<T>(*value);
-  return *value;
-}
 
 }  // namespace freezeframe::storage

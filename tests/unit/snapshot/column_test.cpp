@@ -5,7 +5,8 @@
 #include <random>
 #include <set>
 
-#include "snapshot/checkpoint.h"
+#include "base/host.h"
+#include "snapshot/digest.h"
 #include "snapshot/run.h"
 
 namespace freezeframe::storage {
@@ -71,6 +72,20 @@ TEST(Run, SurvivesAnyBytes) {
     ASSERT_EQ(records.values.size(), 7 * records.size());
   }
   EXPECT_GT(refused, 0);
+}
+
+// The figures come from the definition in docs/storage.md, worked out in Python.
+TEST(Digest, IsAsDocumented) {
+  const Layout layout{field_of(ChannelType::uint16)};
+  const Bytes values{8, 9};
+  Records records;
+  for (int i = 0; i < 100; ++i) {
+    const Instant stamp{i == 0 || i == 99 ? 4ns : 9ns};
+    records.push_back({{SensorId{1}, 2, 3}, {stamp, 5}, SensorTime{6ns}, 7, &layout, values});
+  }
+  const DigestSum one{1, 0x72C5DC0F59C7FF71, 0xEED49905D9944C05};
+  DigestSum two = one;
+  EXPECT_EQ(digest_of(records, Instant{3ns}, Instant{4ns}), two += one);
 }
 
 TEST(Digest, DependsOnEveryFieldOfARecord) {

@@ -1,5 +1,6 @@
 // Damage never changes an answer, and is mended from peers.
 #include "base/codec.h"
+#include "snapshot/base.h"
 #include "unit/snapshot/traffic.h"
 
 namespace freezeframe::storage {
@@ -132,19 +133,27 @@ TEST_F(Damage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
   fill(100);
   rig->save_vote({1});
   rig.run();
+  // Damage to the last write would look like a torn one, so that write is kept in a file apart.
+  rig.restart();
+  rig->skip_to(StreamId{9}, {1});
+  rig.run();
   const Files files = rig.disk.files();
-  int noticed = 0;
+  int losses = 0;
   for (const auto& [path, bytes] : files) {
     if (path.starts_with("group/history/")) continue;
     Rig hurt(NodeId{2});
     hurt.stop();
     for (const auto& [other, same] : files) hurt.disk.put(other, same);
     Bytes flipped = bytes;
-    flipped[20] ^= 1;
+    for (std::size_t offset = 20; offset < bytes.size(); offset += 500) flipped[offset] ^= 1;
     hurt.disk.put(path, flipped);
     hurt.restart();
     hurt.configure(traffic.config);
-    noticed += hurt->damaged() ? 1 : 0;
+    const auto state = [](const Rig& of) {
+      return std::tuple(of->vote(), of->base(), of->held(StreamId{1}), of->held(StreamId{2}));
+    };
+    EXPECT_TRUE(hurt->damaged() || state(hurt) == state(rig)) << path;
+    losses += state(hurt) == state(rig) ? 0 : 1;
     hurt->copy_base(peer.node);
     hurt.run_with({&peer}, 200ms);
     traffic.feed(hurt);
@@ -152,7 +161,7 @@ TEST_F(Damage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
     traffic.feed(hurt);
     traffic.check_all(hurt, 3);
   }
-  EXPECT_GE(noticed, 3);
+  EXPECT_GE(losses, 3);
 }
 
 TEST_F(Damage, InTheLogWhileRunningStopsTheStore) {
@@ -167,11 +176,11 @@ TEST_F(Damage, InTheLogWhileRunningStopsTheStore) {
 // A change here is a change of format: old files must still open, and the version must rise.
 TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   fill(100);
-  std::uint64_t sum = checksum(rig.disk.files()["group/base"]);
+  std::uint64_t sum = checksum(wrap(serialize(Base())));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
-  EXPECT_EQ(sum, 759145434616725356U);
+  EXPECT_EQ(sum, 3349279007319467030U);
   const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
-  EXPECT_EQ(digest.low, 3356358195130918523U);
+  EXPECT_EQ(digest.low, 9166418641738689499U);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "unit/snapshot/traffic.h"
 
 #include "base/codec.h"
-#include "snapshot/checkpoint.h"
+#include "snapshot/digest.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {

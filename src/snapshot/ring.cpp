@@ -1,0 +1,70 @@
+#include "snapshot/ring.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// A table covers 2.1 ms. Shorter ones would split each batch into more and smaller copies.
+constexpr unsigned table_bits = 21;
+constexpr Duration table_span{1 << table_bits};
+
+// A wider batch is a backlog or part of an archive, and is soon final or never read.
+constexpr Duration width_min = 3ms;
+constexpr Duration width_max = 500ms;
+
+Instant table_of(Instant stamp) {
+  return Instant{Duration{stamp.time_since_epoch().count() & -table_span.count()}};
+}
+
+std::size_t bytes_of(const Records& records) {
+  constexpr std::size_t columns = 52;
+  return records.size() * columns + records.values.size();
+}
+
+}  // namespace
+
+bool Ring::add(const Batch& batch, const Records& records) {
+  if (records.empty() || batch.seal == beginning_of_time || bytes_ > bytes_max_) return false;
+  if (const Duration width = batch.greatest - batch.least; width < width_min || width > width_max) {
+    return false;
+  }
+  const Instant first = table_of(batch.least);
+  const std::size_t tables = ((batch.greatest - first).count() >> table_bits) + 1;
+  if (rows_.size() < tables) rows_.resize(tables);
+  for (std::uint32_t row = 0; row < records.size(); ++row) {
+    rows_[(records.stamp[row] - first).count() >> table_bits].push_back(row);
+  }
+  for (std::size_t i = 0; i < tables; ++i) {
+    if (rows_[i].empty()) continue;
+    std::shared_ptr<Records>& table = tables_[first + table_span * static_cast<std::int64_t>(i)];
+    if (!table) table = spare_ ? std::move(spare_) : std::make_shared<Records>();
+    unshared(table).append(records, rows_[i]);
+    rows_[i].clear();
+  }
+  bytes_ += bytes_of(records);
+  return true;
+}
+
+Ring::Tables Ring::through(Instant through) const {
+  Tables tables;
+  for (auto table = tables_.begin(); table != tables_.end() && table->first <= through; ++table) {
+    tables.push_back(table->second);
+  }
+  return tables;
+}
+
+Instant Ring::boundary_by(Instant instant) const {
+  const Instant table = table_of(instant + 1ns);
+  return tables_.contains(table) ? table - 1ns : instant;
+}
+
+void Ring::drop_through(Instant instant) {
+  while (!tables_.empty() && tables_.begin()->first + table_span - 1ns <= instant) {
+    std::shared_ptr<Records> table = std::move(tables_.extract(tables_.begin()).mapped());
+    bytes_ -= bytes_of(*table);
+    if (table.use_count() > 1) continue;
+    table->clear();
+    spare_ = std::move(table);
+  }
+}
+
+}  // namespace freezeframe::storage
