@@ -4,6 +4,17 @@
 #include "wire/message.h"
 
 namespace freezeframe::reads {
+namespace {
+
+// Five questions a millisecond are 30,000 messages a second on the fast path, which take about half
+// a core here and as much again at the nodes. Beyond that, messages matter more than a millisecond.
+constexpr Duration window = 20ms;
+constexpr std::size_t busy_starts_in_window = 100;
+
+// A busy reader holds questions whose instant is yet to come, so that several share a system call.
+constexpr Duration hold_max = 4ms;
+
+}  // namespace
 
 void Asker::abandon(const Error& error) {
   while (!reads_.empty() || !waiting_.empty()) {
@@ -32,7 +43,8 @@ void Asker::on_disconnect(Peer peer, Now now) {
 }
 
 Uptime Asker::on_turn(Now now) {
-  for (Task& task : std::exchange(waiting_, {})) start(std::move(task), now);
+  const Uptime held_until = start_waiting(now);
+  const std::size_t held = waiting_.size();
   while (!alarms_.empty()) {
     const auto [when, id] = alarms_.top();
     const auto running = reads_.find(id);
@@ -43,8 +55,27 @@ Uptime Asker::on_turn(Now now) {
     running->second.alarm = never;
     advance(running, now);
   }
-  if (!waiting_.empty()) return now.steady;
-  return alarms_.empty() ? never : alarms_.top().first;
+  if (waiting_.size() > held) return now.steady;
+  return std::min(held_until, alarms_.empty() ? never : alarms_.top().first);
+}
+
+// Returns when to start those that are still waiting.
+Uptime Asker::start_waiting(Now now) {
+  if (waiting_.empty()) return never;
+  Uptime when = busy(now) ? last_start_ + hold_max : now.steady;
+  for (const Task& task : waiting_) {
+    const Duration ahead = std::min(instant_needed(task.question.query) - now.wall, hold_max);
+    when = std::min({when, now.steady + ahead, task.terms.deadline});
+  }
+  if (when > now.steady) return when;
+
+  if (now.steady >= window_start_ + window) {
+    window_start_ = now.steady;
+    started_in_window_ = 0;
+  }
+  last_start_ = now.steady;
+  for (Task& task : std::exchange(waiting_, {})) start(std::move(task), now);
+  return waiting_.empty() ? never : now.steady;
 }
 
 void Asker::start(Task task, Now now) {
@@ -52,8 +83,12 @@ void Asker::start(Task task, Now now) {
   const ReadId id{next_id_++};
   GroupLink& link = links_.try_emplace(group, next_id_).first->second;
   link.hint(task.question.roster);
-  Running running{GroupRead(id, std::move(task.question), task.terms, link, network_, now),
-                  std::move(task.done)};
+  Running running{
+      GroupRead(id, std::move(task.question), task.terms, link, network_, busy(now), now),
+      std::move(task.done)};
+  if (running.read.is_live() && ++started_in_window_ > busy_starts_in_window) {
+    busy_until_ = window_start_ + 3 * window;
+  }
   advance(reads_.emplace_hint(reads_.end(), id, std::move(running)), now);
 }
 

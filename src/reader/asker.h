@@ -22,7 +22,7 @@ class Asker final : public Machine {
   // `seed` must differ between runs.
   Asker(Network& network, std::uint64_t seed) : network_(network), next_id_(seed) {}
 
-  // The task starts in the next turn.
+  // The task starts in the next turn; or, if this is busy and its instant is yet to come, soon.
   void ask(Task task) { waiting_.push_back(std::move(task)); }
 
   // Fails every task.
@@ -41,6 +41,8 @@ class Asker final : public Machine {
   using Reads = std::map<ReadId, Running>;
   using Alarm = std::pair<Uptime, ReadId>;
 
+  bool busy(Now now) const { return now.steady < busy_until_; }
+  Uptime start_waiting(Now now);
   void start(Task task, Now now);
   Reads::iterator advance(Reads::iterator running, Now now);
 
@@ -48,6 +50,10 @@ class Asker final : public Machine {
   std::uint64_t next_id_;
   std::map<GroupId, GroupLink> links_;
   std::vector<Task> waiting_;
+  Uptime last_start_ = long_ago;
+  Uptime window_start_ = long_ago;
+  std::size_t started_in_window_ = 0;
+  Uptime busy_until_ = long_ago;
   Reads reads_;
   // Those that no longer match a read's `alarm` are skipped when they come up.
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;

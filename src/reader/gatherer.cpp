@@ -75,7 +75,8 @@ void Gatherer::on_answer(Attempt& attempt, std::size_t part, Result<Answer> answ
   Result<> taken = answer ? collector.take(part, *answer) : fail(answer.error());
   if (taken) {
     attempt.parts[part].answer = std::move(*answer);
-  } else if (taken.error().code != ErrorCode::unavailable) {
+  } else if (taken.error().code != ErrorCode::unavailable &&
+             taken.error().code != ErrorCode::lost) {
     if (!attempt.failed.exchange(true)) collector.finish(fail(std::move(taken.error())));
     return;
   } else if (!attempt.unanswered.exchange(true)) {

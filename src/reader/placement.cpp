@@ -39,10 +39,7 @@ void Placement::absorb(const Catalog& catalog, const Dataset& dataset) {
     place(sensor.id, sensor.group);
   }
   for (const GroupId id : dataset.groups) {
-    // A group that is still being formed could not answer. The anchor will tell when it counts.
-    const Group* group = catalog.find(id);
-    if (group != nullptr && (group->state == Group::State::ready || id == dataset.groups.front() ||
-                             rosters_.contains(id))) {
+    if (const Group* group = catalog.find(id)) {
       add_group(id, Nodes(group->roster.begin(), group->roster.end()));
     }
   }

@@ -10,6 +10,7 @@
 namespace freezeframe {
 namespace {
 
+using Mode = Read::Mode;
 using Outcome = ReadReply::Outcome;
 using Outcomes = std::vector<Outcome>;
 
@@ -78,16 +79,28 @@ TEST_F(ReadServiceTest, APlainReadWaitsForTheFrontierNotForWhatIsHeld) {
 }
 
 TEST_F(ReadServiceTest, AProvisionalReadGetsOneReplyWithTheRow) {
-  ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .provisional = true, .notice_only = true});
+  ask({.query = PictureQuery{start + 1ms},
+       .wait = 1s,
+       .mode = Mode::provisional,
+       .notice_only = true});
   EXPECT_EQ(turn(), Outcomes{});
   held = start + 1ms;
   EXPECT_EQ(turn(), Outcomes{Outcome::provisional});
   EXPECT_TRUE(replies.back().row && !replies.back().answer && !hurried);
 }
 
+TEST_F(ReadServiceTest, APatientReadIsFinalAndCostsNoOtherMessage) {
+  held = start + 1s;
+  ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .mode = Mode::patient});
+  EXPECT_EQ(turn(), Outcomes{});
+  EXPECT_FALSE(hurried);
+  stable = held;
+  EXPECT_EQ(turn(), Outcomes{Outcome::final});
+}
+
 TEST_F(ReadServiceTest, ARequestForMoreStandsWhicheverComesFirst) {
   const Read plain{ReadId{7}, DigestQuery{start + 1ms}, 1s};
-  const Read notice{ReadId{7}, PictureQuery{start + 1ms}, 1s, true, true};
+  const Read notice{ReadId{7}, PictureQuery{start + 1ms}, 1s, Mode::provisional, true};
   ask(plain);
   ask(notice);
   turn();

@@ -87,7 +87,7 @@ void FakeCluster::send(Peer to, const Message& message) {
   std::erase_if(replica.parked, [&](const auto& parked) { return parked.first.id == read.id; });
   replica.parked.emplace_back(read, now_.steady + read.wait);
   if (!replica.paused && !replica.refusal && instant_needed(read.query) > replica.frontier &&
-      read.wait > 0s && !read.provisional) {
+      read.wait > 0s && read.mode == Read::Mode::plain) {
     const ReadReply parked{read.id, ReadReply::Outcome::parked};
     replies_.emplace_back(node_of(to), Message{message.group, ReadMessage(parked)});
   }
@@ -123,7 +123,8 @@ bool FakeCluster::serve(NodeId id, const Read& read, Uptime until) {
                   shard.roster};
   if (replica.refusal) {
     reply.error = {*replica.refusal, "planted"};
-  } else if (at <= replica.frontier || (read.provisional && at <= replica.held)) {
+  } else if (at <= replica.frontier ||
+             (read.mode == Read::Mode::provisional && at <= replica.held)) {
     reply.outcome =
         at <= replica.frontier ? ReadReply::Outcome::final : ReadReply::Outcome::provisional;
     reply.row = Row{id, replica.epoch, {}, replica.held};

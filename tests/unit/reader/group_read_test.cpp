@@ -105,6 +105,37 @@ TEST_F(OneGroup, APausedReplicaCostsNothingBeyondItsEviction) {
   }
 }
 
+TEST(BusyReader, AsksOneReplicaAndStillGetsPastAPause) {
+  constexpr std::uint32_t groups = 10;
+  FakeCluster cluster(groups);
+  Duration worst_lag{};
+  std::size_t answered = 0;
+  const auto read_for = [&](int milliseconds) {
+    for (int i = 0; i < milliseconds; ++i, cluster.run(1ms)) {
+      const Duration at = cluster.elapsed() + 3ms;
+      cluster.reader().pictures().read({FakeCluster::start + at}, cluster.within(1s),
+                                       [&, at](auto picture) {
+                                         answered += picture ? 1 : 0;
+                                         worst_lag = std::max(worst_lag, cluster.elapsed() - at);
+                                       });
+      for (std::uint32_t id = 0; id < 3 * groups; ++id) {
+        cluster.node(id).held = FakeCluster::start + cluster.elapsed();
+        cluster.node(id).frontier = cluster.node(id).held - 1ms;
+      }
+    }
+  };
+  read_for(100);
+  for (std::uint32_t id = 0; id < 3; ++id) cluster.node(id).requests = 0;
+  read_for(100);
+  EXPECT_NEAR(cluster.node(0).requests + cluster.node(1).requests + cluster.node(2).requests, 100,
+              4);
+  EXPECT_LT(worst_lag, 1500us);
+  for (std::uint32_t id = 0; id < 3; ++id) cluster.node(id).paused = cluster.node(id).requests > 0;
+  read_for(100);
+  EXPECT_GE(answered, 295);
+  EXPECT_LT(worst_lag, 4ms);
+}
+
 TEST_F(OneGroup, AReadOfThePastAsksOneReplicaAndHedgesIfItIsSilent) {
   EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
   EXPECT_EQ(total(&FakeCluster::Replica::requests), 1);
