@@ -1,4 +1,5 @@
 /* Replacing a replica (R1): the roster {0, 1, 2} becomes {0, 1, 3}, through a joint config.
+ * Until the last step it may be cancelled.
  *
  * One stream with one batch, which any term may close. Once the new roster is committed,
  * replica 2 may be wiped, which is no fault, and it still answers as an empty replica would.
@@ -62,7 +63,8 @@ hidden byte configs_form_one_line, P2_on_a_majority, P2_not_cut_off;
 #define MAY_PROPOSE(t) \
   (EACH_ROSTER(rosters[base[t]], WITHIN, proposer[t]) || BUG == PROPOSER_OUTSIDE_ROSTER)
 
-#define IN_ROSTER(r, t) (r < 2 || (rosters[t] & (r == LEAVER -> OLD : NEW)))
+/* The newcomer follows the old roster's configs too, with no vote, while it catches up. */
+#define IN_ROSTER(r, t) (r != LEAVER || (rosters[t] & OLD))
 #define HOLDS_CUTS(r, t) (IN_ROSTER(r, t) && (IN(r, holders) || !IN(t, cut)))
 
 /* R1. If a stayer knew only the old config, then it, the wiped leaver and one bad disk
@@ -71,7 +73,7 @@ hidden byte configs_form_one_line, P2_on_a_majority, P2_not_cut_off;
   (BUG == NO_JOINT_CONFIG || (rosters[b] == JOINT && (BUG == LEAVE_BEFORE_COMMIT \
    || (IN(b, committed) && (BUG == LEAVE_BEFORE_STAYERS || MOST_OF(acceptors[b], STAYERS))))))
 #define MAY_FOLLOW(b, kinds) \
-  ((kinds) == rosters[b] || ((kinds) == JOINT && rosters[b] == OLD) || ((kinds) == NEW && MAY_LEAVE(b)))
+  ((kinds) == NEW -> rosters[b] == NEW || MAY_LEAVE(b) : rosters[b] != NEW)
 #define MAY_WIPE \
   (replaced || (BUG == WIPE_WHILE_JOINT && IN(1, committed) && rosters[1] == JOINT))
 

@@ -17,7 +17,10 @@ Cluster::Cluster(World& world, const Plan& plan)
       inspector_(world, truth_),
       spot_check_odds_(plan.spot_check_odds) {
   fabric_.add_tap([this](Process& from, const Message& message) {
-    ledger(message.group).on_sent(from.node(), message);
+    if (const auto* create = std::get_if<Create>(std::get_if<GroupMessage>(&message.body))) {
+      ledgers_.try_emplace(message.group, message.group, create->config, truth_);
+    }
+    if (ledgers_.contains(message.group)) ledger(message.group).on_sent(from.node(), message);
   });
   for (std::uint32_t id = 0; id < plan.nodes; ++id) add_node(NodeId{id}, plan.shape);
   operator_ =
@@ -28,7 +31,7 @@ Cluster::Cluster(World& world, const Plan& plan)
   for (std::uint32_t group = 0; group < plan.groups; ++group) {
     Nodes roster;
     for (std::uint32_t i = 0; i < 3; ++i) roster.push_back(NodeId{(group + i) % plan.nodes});
-    create(GroupId{group}, first_config(roster, plan.settings));
+    create(plan.directory ? directory_group : GroupId{group}, first_config(roster, plan.settings));
   }
   const auto created = [this] {
     return std::ranges::all_of(nodes_, [this](Process* each) { return caught_up(*each->node()); });
@@ -145,8 +148,8 @@ void Cluster::amend(GroupId group, const Amend& amend, std::function<bool(const 
 
 void Cluster::replace(GroupId group, NodeId leaving, NodeId joining) {
   world_.note("{} is to replace {} in group {}", show(joining), show(leaving), raw(group));
-  amend(group, {.replace = Amend::Replace{leaving, joining, ledger(group).latest().replacements}}, [=](const Config& config) {
-    return contains(config.roster, joining); });
+  amend(group, {.replace = Amend::Replace{leaving, joining, ledger(group).latest().replacements}},
+        [=](const Config& config) { return contains(config.roster, joining); });
 }
 
 std::string Cluster::survey() {

@@ -12,6 +12,7 @@ class Cluster {
   struct Plan {
     std::uint32_t nodes = 3;
     std::uint32_t groups = 1;  // Group g starts on nodes g to g + 2.
+    bool directory = false;    // Start only the directory's group, which then makes the others.
     Settings settings;
     HistoryShape shape;
     std::uint64_t spot_check_odds = 16;  // For each turn of a replica.
@@ -49,6 +50,7 @@ class Cluster {
   // Asks for a change until a committed config shows it.
   void amend(GroupId group, const Amend& amend, std::function<bool(const Config&)> done);
   void replace(GroupId group, NodeId leaving, NodeId joining);
+  bool has_directory() const { return ledgers_.contains(directory_group); }
   bool amending() { return !administrator().idle(); }
 
   // Each replica's status, for the report of a failure.

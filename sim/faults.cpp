@@ -41,6 +41,11 @@ Faults::Faults(Cluster& cluster, Reach reach)
   for (const Strike strike : all) {
     strikes_.insert(strikes_.end(), random_.pick({0, 0, 0, 1, 1, 3}), strike);
   }
+  if (cluster.has_directory()) {
+    // It would undo what it had not asked for.
+    std::erase(strikes_, &Faults::replace_replica);
+    std::erase(strikes_, &Faults::change_settings);
+  }
   if (reach == Reach::storage_only) {
     for (const Strike strike :
          {&Faults::jump_clock, &Faults::cut_one_way, &Faults::isolate, &Faults::block_one_kind}) {

@@ -3,6 +3,7 @@
 #include "actors/analyst.h"
 #include "actors/batch_writer.h"
 #include "actors/grid.h"
+#include "actors/office.h"
 #include "world/describe.h"
 
 namespace freezeframe::sim {
@@ -16,7 +17,11 @@ Cluster::Plan draw_plan(Random& random) {
   plan.nodes = random.pick({3, 4, 4, 5});
   plan.groups = random.one_in(5) ? 2 : 1;
   if (!random.one_in(3)) plan.shape = HistoryShape::tiny();
-  if (random.one_in(8)) {
+  if (random.one_in(12)) {
+    plan.directory = true;
+    plan.groups = 1;
+    plan.settings.kind = DatasetKind::archive;
+  } else if (random.one_in(8)) {
     plan.settings.kind = DatasetKind::archive;
   } else if (random.one_in(3)) {
     plan.settings.retention = random.any_scale(40ms, 1s);
@@ -29,7 +34,9 @@ class Run {
  public:
   Run(World& world, Faults::Reach reach)
       : world_(world), cluster_(world, draw_plan(world.random())), faults_(cluster_, reach) {
-    if (reach == Faults::Reach::storage_only || world.random().one_in(3)) {
+    if (cluster_.has_directory()) {
+      workload_ = std::make_unique<Office>(cluster_);
+    } else if (reach == Faults::Reach::storage_only || world.random().one_in(3)) {
       workload_ = std::make_unique<Grid>(cluster_, reach == Faults::Reach::storage_only);
     } else {
       workload_ = std::make_unique<BatchWriters>(cluster_);
@@ -59,7 +66,8 @@ class Run {
   void outlive_one_node() {
     // Damage that has yet to be found would be a second fault.
     std::vector<Process*>& nodes = cluster_.nodes();
-    const auto damaged = std::ranges::find_if(nodes, [](Process* node) { return node->drive().damaged(); });
+    const auto damaged =
+        std::ranges::find_if(nodes, [](Process* node) { return node->drive().damaged(); });
     Process& victim = damaged != nodes.end() ? **damaged : *world_.random().pick(nodes);
     world_.note("{} stops for good", victim.name());
     victim.pause();
@@ -69,7 +77,7 @@ class Run {
 
   void finish_archive() {
     for (const auto& [group, ledger] : cluster_.ledgers()) {
-      if (is_live(ledger)) return;
+      if (is_live(ledger) || group == directory_group) return;
       cluster_.amend(group, {.finish = true}, &Config::finished);
       demand("the archive's end", [&ledger = ledger] { return ledger.stable() == end_of_time; });
     }
@@ -121,7 +129,7 @@ class Run {
   Cluster cluster_;
   Faults faults_;
   std::unique_ptr<Workload> workload_;
-  bool has_reader_ = !world_.random().one_in(3);
+  bool has_reader_ = !cluster_.has_directory() && !world_.random().one_in(3);
   std::uint64_t answers_ = 0;
 };
 

@@ -1,0 +1,130 @@
+#include "actors/office.h"
+
+#include "directory/directory_client.h"
+#include "directory/placement.h"
+
+namespace freezeframe::sim {
+namespace {
+
+constexpr std::size_t groups_max = 3;  // The directory's among them.
+
+std::vector<NodeId> ids_of(const std::vector<Process*>& nodes) {
+  std::vector<NodeId> ids;
+  ids.reserve(nodes.size());
+  for (const Process* node : nodes) ids.push_back(*node->node());
+  return ids;
+}
+
+}  // namespace
+
+class Office::Clerk final : public Machine {
+ public:
+  Clerk(Office& office, Process& process)
+      : office_(office), client_(process, ids_of(office.cluster_.nodes()), office.random_.next()) {
+    client_.refresh(process.now());
+  }
+
+  void on_message(Peer from, Message&& message, Now now) override {
+    client_.on_message(from, std::move(message), now);
+  }
+  void on_disconnect(Peer peer, Now now) override { client_.on_disconnect(peer, now); }
+
+  Uptime on_turn(Now now) override {
+    if (!client_.busy() && errand_) {
+      finish_errand();
+      next_at_ = now.steady + office_.random_.any_scale(1ms, 100ms);
+    }
+    if (!client_.busy() && now.steady >= next_at_) {
+      errand_ = office_.next_errand(client_.catalog());
+      confirmed_before_ = office_.confirmed_.size();
+      client_.ask(AskChange{errand_->change}, now);
+    }
+    const Uptime due = client_.on_turn(now);
+    if (client_.busy()) return due;
+    return errand_ ? now.steady : next_at_;
+  }
+
+ private:
+  void finish_errand() {
+    const Errand errand = *std::exchange(errand_, std::nullopt);
+    REQUIRE(!client_.trouble(), "the directory's log is unreadable: {}",
+            client_.trouble()->message);
+    const auto& changed = std::get<Changed>(client_.answer().value());
+    if (!changed.error && !errand.name.empty()) office_.confirmed_.push_back(errand.name);
+    REQUIRE(client_.catalog().version >= changed.version, "a client misses its own change");
+    office_.check(client_.catalog(), confirmed_before_);
+  }
+
+  Office& office_;
+  directory::DirectoryClient client_;
+  std::optional<Errand> errand_;
+  std::size_t confirmed_before_ = 0;
+  Uptime next_at_ = long_ago;
+};
+
+Office::Office(Cluster& cluster) : cluster_(cluster), random_(cluster.world().random()) {
+  for (int clerks = random_.pick({1, 2}); clerks > 0; --clerks) {
+    const auto program = [this](Process& self) { return std::make_unique<Clerk>(*this, self); };
+    cluster.add_client(fmt::format("clerk{}", clerks), program).start();
+  }
+}
+
+Office::Errand Office::next_errand(const Catalog& catalog) {
+  if (catalog.racks.empty()) {
+    PutNodes put;
+    for (const NodeId node : ids_of(cluster_.nodes())) put.nodes.push_back({node, ""});
+    return {put};
+  }
+  if (catalog.replace_after > 1s) return {SetReplaceAfter{random_.pick<Duration>({100ms, 1s})}};
+  if (catalog.datasets.empty()) return {CreateDataset{"live", false, {}, {draw_roster()}}};
+  if (growing_ && catalog.groups.size() < groups_max && random_.one_in(30))
+    return {AddGroup{"live", draw_roster()}};
+
+  const std::string name = fmt::format("errand-{}", ++errands_);
+  if (random_.one_in(8)) return {AddHold{"live", start_of_run, start_of_run + 1ms, name}, name};
+  const SensorSpec sensor{name, {{"value", field_of(ChannelType::float64)}}};
+  return {RegisterSensors{"live", {sensor}}, name};
+}
+
+Nodes Office::draw_roster() {
+  const auto first = static_cast<std::uint32_t>(random_.below(cluster_.nodes().size() - 2));
+  return {NodeId{first}, NodeId{first + 1}, NodeId{first + 2}};
+}
+
+void Office::check(const Catalog& catalog, std::size_t confirmed_before) {
+  const Dataset* dataset = catalog.find("live");
+  for (const std::string& name : std::span(confirmed_).first(confirmed_before)) {
+    REQUIRE(dataset != nullptr, "the catalogue has lost its dataset");
+    const auto count = std::ranges::count(dataset->holds, name, &EventHold::why) +
+                       (dataset->find(name) != nullptr ? 1 : 0);
+    REQUIRE(count == 1, "{} was confirmed, and is in the catalogue {} times", name, count);
+  }
+  if (catalog.version > latest_.version) latest_ = catalog;
+}
+
+std::string Office::unsettled() const {
+  for (const auto& [id, group] : latest_.groups) {
+    if (group.state != Group::State::ready || group.replacement ||
+        !std::ranges::equal(group.roster, cluster_.ledger(id).latest().replicas())) {
+      return fmt::format("group {} to be as the catalogue says", raw(id));
+    }
+    const auto stopped = [this](NodeId node) { return cluster_.node(node).paused(); };
+    const auto can_join = [&](NodeId node) {
+      return !stopped(node) && std::ranges::count(group.roster, node) == 0;
+    };
+    if (std::ranges::any_of(group.roster, stopped) &&
+        std::ranges::any_of(directory::spares_of(latest_), can_join)) {
+      return fmt::format("a spare to join group {}", raw(id));
+    }
+  }
+  return {};
+}
+
+std::function<std::string()> Office::expect_progress() {
+  growing_ = false;
+  return [this, before = confirmed_.size()] {
+    return confirmed_.size() < before + 2 ? "changes to the catalogue" : unsettled();
+  };
+}
+
+}  // namespace freezeframe::sim

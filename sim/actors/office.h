@@ -1,0 +1,39 @@
+// Operators who change the catalogue through the product's own directory client, while the
+// directory makes groups and replaces dead replicas by itself. Each change must be kept, once.
+#pragma once
+
+#include "actors/workload.h"
+#include "cluster.h"
+
+namespace freezeframe::sim {
+
+class Office final : public Workload {
+ public:
+  explicit Office(Cluster& cluster);
+
+  std::function<std::string()> expect_progress() override;
+
+ private:
+  class Clerk;
+
+  // `name` is that of the hold or sensor that the change adds, if it adds one.
+  struct Errand {
+    Change change;
+    std::string name;
+  };
+
+  Errand next_errand(const Catalog& catalog);
+  Nodes draw_roster();
+  void check(const Catalog& catalog, std::size_t confirmed_before);
+  std::string unsettled() const;
+
+  Cluster& cluster_;
+  Random& random_;
+  std::vector<std::string> confirmed_;
+  std::uint64_t errands_ = 0;
+  bool growing_ =
+      true;  // A new group needs its whole roster, so none is added once a node may stay down.
+  Catalog latest_;
+};
+
+}  // namespace freezeframe::sim
