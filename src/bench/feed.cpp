@@ -8,8 +8,8 @@ namespace {
 constexpr Duration slot_length = 250us;
 constexpr Duration step_length = 1ms;
 
-// Bounds a step when records that were held for seconds arrive at once.
-constexpr std::size_t step_records_max = 1 << 14;
+// Bounds a turn of the gateway when seconds of records arrive at once.
+constexpr std::size_t records_at_once = 1 << 13;
 
 }  // namespace
 
@@ -34,13 +34,19 @@ Elapsed Feed::move_to(Cursor& cursor, Number number) const {
   return held_past_the_end ? cursor.taken + sensor.delay() : due;
 }
 
-void Feed::step(Elapsed now, std::vector<Arrival>& arrived, std::vector<Arrival>& lost) {
-  if (next() > now) return;
-  const Elapsed horizon = std::min(now, next() + step_length - 1ns);
+// A backlog goes in short steps, so that records come in about the order of their arrival.
+void Feed::take(Elapsed now, std::vector<Arrival>& arrived, std::vector<Arrival>& lost) {
+  const std::size_t enough = arrived.size() + lost.size() + records_at_once;
+  while (next() <= now && arrived.size() + lost.size() < enough) {
+    step(std::min(now, next() + step_length - 1ns), arrived, lost);
+  }
+}
+
+void Feed::step(Elapsed horizon, std::vector<Arrival>& arrived, std::vector<Arrival>& lost) {
   if (next_in_flight_ <= horizon) land(horizon, arrived);
   if (next_due_ > horizon) return;
 
-  const std::size_t each_max = std::max<std::size_t>(step_records_max / cursors_.size(), 1);
+  const std::size_t each_max = std::max<std::size_t>(records_at_once / cursors_.size(), 1);
   Elapsed next_due = forever;
   for (std::size_t index = 0; index < due_.size(); ++index) {
     Cursor& cursor = cursors_[index];

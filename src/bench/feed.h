@@ -23,9 +23,9 @@ class Feed {
   // before then have been given.
   Elapsed next() const { return std::min(next_due_, next_in_flight_); }
 
-  // Appends some of what has arrived by `now`: after a pause, about a millisecond's worth. `lost`
+  // Appends what has arrived by `now` or, after a pause, the first few thousand of that. `lost`
   // gets those that never will arrive.
-  void step(Elapsed now, std::vector<Arrival>& arrived, std::vector<Arrival>& lost);
+  void take(Elapsed now, std::vector<Arrival>& arrived, std::vector<Arrival>& lost);
 
  private:
   struct Cursor {
@@ -34,6 +34,7 @@ class Feed {
     Elapsed taken;
   };
 
+  void step(Elapsed horizon, std::vector<Arrival>& arrived, std::vector<Arrival>& lost);
   Elapsed move_to(Cursor& cursor, Number number) const;
   void dispatch(const Cursor& cursor, Elapsed horizon, std::vector<Arrival>& arrived,
                 std::vector<Arrival>& lost);

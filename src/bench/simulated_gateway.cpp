@@ -81,7 +81,7 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
   if (!feed_) feed_.emplace(fleet_, fleet_.sensors_of(index_), elapsed, until_);
 
   arrived_.clear();
-  feed_->step(elapsed, arrived_, lost_);
+  feed_->take(elapsed, arrived_, lost_);
   for (std::span<const Arrival> left = arrived_; !left.empty();) {
     const std::size_t count = std::min(left.size(), offers_at_once);
     offer(left.first(count), elapsed, intake);

@@ -85,7 +85,7 @@ TEST(Feed, GivesEachRecordWhenItArrivesAndNeverBefore) {
   std::vector<Arrival> lost;
   for (Elapsed now = 0s; feed.next() != forever; now += 170us) {
     std::vector<Arrival> arrived;
-    while (feed.next() <= now) feed.step(now, arrived, lost);
+    while (feed.next() <= now) feed.take(now, arrived, lost);
     for (const Arrival& record : arrived) {
       ASSERT_TRUE(record.arrival <= now && record.arrival > now - 170us);
       ++copies[{record.sensor, record.number}];
