@@ -86,12 +86,13 @@ std::string tabulate(Table table, const std::vector<T>& items, const char* what,
 std::string describe_rejections(const std::vector<Rejections>& all, bool in_full) {
   if (all.empty()) return {};
   std::string text = "\nRecords rejected in the last minute:\n";
-  const std::size_t shown = in_full ? all.size() : std::min<std::size_t>(all.size(), 10);
+  const std::size_t shown = in_full ? all.size() : std::min<std::size_t>(all.size(), 5);
   for (const Rejections& each : std::span(all).first(shown)) {
     text += fmt::format("  {} ({} in all, by gateway '{}'): {}\n", printable(each.sensor),
                         each.report.count, printable(each.gateway), printable(each.report.message));
   }
-  if (shown < all.size()) text += fmt::format("  and {} more sensors\n", all.size() - shown);
+  if (shown < all.size())
+    text += fmt::format("  and {} more sensors; --all lists them\n", all.size() - shown);
   return text;
 }
 

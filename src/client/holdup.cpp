@@ -36,6 +36,9 @@ bool is_unverified(const ReplicaStatus* replica) {
 bool is_intact(const ReplicaStatus* replica) { return !is_out(replica) && replica->intact; }
 
 std::string why_out(const Nodes& nodes, const GroupStatus& status) {
+  if (std::ranges::none_of(nodes, [&](NodeId node) { return status.contains(node); })) {
+    return nodes.size() == 1 ? "it does not answer" : "they do not answer";
+  }
   std::string why;
   for (const NodeId node : nodes) {
     const auto found = status.find(node);

@@ -49,7 +49,7 @@ std::optional<Amend> amendment_for(const Dataset* dataset, const Group& group,
   if (joiner && (!group.replacement || group.replacement->joining != *joiner)) {
     amend.cancel_joining = joiner;
   } else if (group.replacement) {
-    amend.replace = {group.replacement->leaving, group.replacement->joining};
+    amend.replace = {group.replacement->leaving, group.replacement->joining, config.replacements};
   }
   if (!amend.settings && !amend.finish && !amend.cancel_joining && !amend.replace) return {};
   return amend;

@@ -125,9 +125,10 @@ function groupTile(group, nodes) {
 }
 
 function showClocks({ clocks, rejections }) {
-  say("clocks-note", `${clocks.tracked} tracked; ${rejections.length} being rejected`,
-    rejections.length ? "bad" : "");
-  fillTable("rejections", ["Sensor", "Rejected", "Why"],
+  say("clocks-note", clocks.tracked ? `${clocks.tracked} tracked and corrected` : "all trusted");
+  byId("rejected").hidden = rejections.length === 0;
+  say("rejections-note", `records of ${rejections.length} sensors`, "bad");
+  fillTable("rejections", ["Sensor", "Records", "Why, and the remedy"],
     rejections.slice(0, PICTURE_ROWS_MAX).map(({ sensor, count, error }) => [sensor, count, error]));
   fillTable("clocks", ["Furthest off", "Offset", "Drift", "Uncertainty"],
     clocks.worst.map((clock) => [clock.sensor, describe(clock.offset_ns / 1e6),
@@ -210,6 +211,7 @@ async function fetchWaveforms() {
   const span = Number(byId("span").value);
   const [middle, reach] = [nanoseconds(at), BigInt(span) * 1_000_000n];
   // What comes after the frontier cannot be read yet, but the picture's own instant can.
+  await refreshStatus();
   const frontier = state.status?.frontier ? nanoseconds(state.status.frontier) : middle;
   const end = frontier < middle ? middle : frontier < middle + reach ? frontier : middle + reach;
   const text = await fetchText("summary",
