@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} fails for group {{ $labels.group }}.
 
+      - alert: FreezeframeRecordsRejected
+        expr: rate(freezeframe_gateway_rejected_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps rejecting records."
+
       - alert: FreezeframeProcessDown
         expr: up{job="freezeframe"} == 0
         for: 2m

@@ -29,7 +29,7 @@ class EventLoop::State {
         std::unique_ptr<TlsContext> tls)
       : hooks(std::move(options.hooks)),
         poller(std::move(new_poller)),
-        workers(mailbox, options.log_lane_inline),
+        workers(mailbox, options.disk_in_memory),
         endpoint(cluster, options.node, std::move(tls), *poller, workers,
                  [this](Peer from, Message&& message) {
                    machine_->on_message(from, std::move(message), now_);
@@ -109,7 +109,14 @@ class EventLoop::State {
     if (!endpoint.lost.empty()) {
       for (const Peer peer : std::exchange(endpoint.lost, {})) machine_->on_disconnect(peer, now_);
     }
+    if (workers.has_inline_jobs()) run_inline_jobs();
+  }
+
+  void run_inline_jobs() {
+    if (workers.inline_jobs_block()) transport.flush();
     workers.run_inline_jobs();
+    if (workers.inline_jobs_block()) wait_and_dispatch(long_ago);
+    workers.finish_inline_jobs();
   }
 
   Uptime take_turns() {

@@ -14,7 +14,7 @@ namespace freezeframe {
 struct LoopOptions {
   Role role = Role::reader;    // The least that this process needs. Under TLS, picks a certificate.
   std::optional<NodeId> node;  // Set for a node.
-  bool log_lane_inline = false;  // Runs Lane::log between turns, for disks that never block.
+  bool disk_in_memory = false;  // Jobs of Lane::log never block.
   Hooks hooks;
 };
 

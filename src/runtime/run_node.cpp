@@ -75,11 +75,11 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   std::unique_ptr<Disk> disk = TRY(open_disk(folder));
   if (hooks.disk) disk = hooks.disk(std::move(disk));
   const bool in_memory = is_memory_backed(folder);
-  const std::unique_ptr<EventLoop> loop = TRY(EventLoop::create(
-      cluster, {.role = Role::node,
-                .node = id,
-                .log_lane_inline = in_memory || std::getenv("FREEZEFRAME_SYNC_INLINE") != nullptr,
-                .hooks = with_core(hooks, cluster, *self)}));
+  const std::unique_ptr<EventLoop> loop =
+      TRY(EventLoop::create(cluster, {.role = Role::node,
+                                      .node = id,
+                                      .disk_in_memory = in_memory,
+                                      .hooks = with_core(hooks, cluster, *self)}));
   TRY(loop->watch(stop_signals.get(), EventLoop::Interest::readable, [&] { loop->stop(); }));
   const std::unique_ptr<Node> node =
       TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(), loop->now()));

@@ -13,11 +13,21 @@ void set_option(const Descriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
+// BBR, the default on some systems, paces a batch out over time, and now and then shrinks its
+// window to less than one batch. Reno is always permitted.
+void avoid_pacing(const Descriptor& socket) {
+  for (const std::string_view name : {"cubic", "reno"}) {
+    const auto size = static_cast<socklen_t>(name.size());
+    if (setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), size) == 0) return;
+  }
+}
+
 // An accepted socket inherits all this from its listener.
 Result<Descriptor> new_socket(const SocketAddress& address) {
   Descriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | socket_flags, 0));
   if (!socket) return fail_errno("open a socket for", address.text());
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  avoid_pacing(socket);
   // These only clear away connections to machines that are gone. Link finds out far sooner.
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 5);

@@ -9,6 +9,14 @@
 #include "runtime/scheduling.h"
 
 namespace freezeframe::runtime {
+namespace {
+
+// A loop that is held up for much more than a batch period answers its peers and readers late.
+constexpr Duration slow_log_job = 2ms;
+constexpr Duration quick_log_job = 1ms;
+constexpr int jobs_averaged = 16;
+
+}  // namespace
 
 class WorkerThreads::Thread {
  public:
@@ -51,7 +59,7 @@ class WorkerThreads::Thread {
     while (std::optional<Job> job = next()) {
       job->work();
       job->work = nullptr;  // Here, since closing a removed file can take long.
-      mailbox.post(job->done ? std::move(job->done) : [] {});
+      mailbox.post(std::move(job->done));
       if (priority) priority->review(steady_now());
     }
   }
@@ -63,28 +71,54 @@ class WorkerThreads::Thread {
   std::thread thread_;
 };
 
-WorkerThreads::WorkerThreads(Mailbox& mailbox, bool log_lane_inline)
-    : mailbox_(mailbox), log_lane_inline_(log_lane_inline) {}
+WorkerThreads::WorkerThreads(Mailbox& mailbox, bool disk_in_memory)
+    : mailbox_(mailbox), disk_in_memory_(disk_in_memory) {}
 
 WorkerThreads::~WorkerThreads() = default;
 
-void WorkerThreads::run(Lane lane, std::function<void()> job, std::function<void()> done) {
-  if (lane == Lane::log && log_lane_inline_) {
-    inline_jobs_.push_back({std::move(job), std::move(done)});
-    return;
+// It changes only while the lane is empty, so that its jobs stay in order.
+bool WorkerThreads::log_lane_is_inline() {
+  if (inline_jobs_.empty() && !between_steps_ && log_jobs_on_thread_ == 0) {
+    inline_ = usual_log_job_ < (inline_ ? slow_log_job : quick_log_job);
   }
+  return inline_;
+}
+
+void WorkerThreads::run(Lane lane, std::function<void()> job, std::function<void()> done) {
+  if (!done) done = [] {};
+  if (lane != Lane::log) return run_on_thread(lane, {std::move(job), std::move(done)});
+  if (log_lane_is_inline()) return inline_jobs_.push_back({std::move(job), std::move(done)});
+  ++log_jobs_on_thread_;
+  run_on_thread(lane, {[this, job = std::move(job)] { run_timed(job); },
+                       [this, done = std::move(done)] {
+                         --log_jobs_on_thread_;
+                         done();
+                       }});
+}
+
+void WorkerThreads::run_on_thread(Lane lane, Job job) {
   std::unique_ptr<Thread>& thread = threads_.at(static_cast<std::size_t>(lane));
   if (!thread) thread = std::make_unique<Thread>(lane, mailbox_);
-  thread->add({std::move(job), std::move(done)});
+  thread->add(std::move(job));
+}
+
+void WorkerThreads::run_timed(const std::function<void()>& work) {
+  if (disk_in_memory_) return work();
+  const Uptime began = steady_now();
+  work();
+  usual_log_job_ += (steady_now() - began - usual_log_job_) / jobs_averaged;
 }
 
 void WorkerThreads::run_inline_jobs() {
-  running_.swap(inline_jobs_);
-  for (const Job& job : running_) {
-    job.work();
-    if (job.done) job.done();
-  }
-  running_.clear();
+  finishing_.swap(inline_jobs_);
+  between_steps_ = true;
+  for (const Job& job : finishing_) run_timed(job.work);
+}
+
+void WorkerThreads::finish_inline_jobs() {
+  between_steps_ = false;
+  for (const Job& job : finishing_) job.done();
+  finishing_.clear();
 }
 
 void WorkerThreads::stop() {

@@ -8,17 +8,21 @@
 
 namespace freezeframe::runtime {
 
+// Handing a sync to another thread and back costs two wake-ups, which is more than a quick disk
+// takes. So the log lane runs inline, on the loop's thread between turns, until the disk is slow.
 class WorkerThreads final : public Workers {
  public:
-  WorkerThreads(Mailbox& mailbox, bool log_lane_inline);
+  WorkerThreads(Mailbox& mailbox, bool disk_in_memory);
   ~WorkerThreads() override;
 
   void run(Lane lane, std::function<void()> job, std::function<void()> done) override;
 
-  // Inline jobs run on the loop's thread, between turns. Where a write cannot block, that saves
-  // two wake-ups for each batch.
   bool has_inline_jobs() const { return !inline_jobs_.empty(); }
+  bool inline_jobs_block() const { return !disk_in_memory_; }
+
+  // Two steps, so that the loop can take in what arrived meanwhile before any `done` runs.
   void run_inline_jobs();
+  void finish_inline_jobs();
 
   // Waits for the jobs that are running, and drops the rest.
   void stop();
@@ -30,10 +34,18 @@ class WorkerThreads final : public Workers {
   };
   class Thread;
 
+  bool log_lane_is_inline();
+  void run_on_thread(Lane lane, Job job);
+  void run_timed(const std::function<void()>& work);
+
   Mailbox& mailbox_;
-  bool log_lane_inline_;
+  bool disk_in_memory_;
   std::vector<Job> inline_jobs_;
-  std::vector<Job> running_;
+  std::vector<Job> finishing_;
+  bool between_steps_ = false;
+  bool inline_ = true;
+  std::size_t log_jobs_on_thread_ = 0;
+  Duration usual_log_job_{};  // Written by the log lane, and read only while that is idle.
   std::array<std::unique_ptr<Thread>, raw(Lane::upkeep) + 1> threads_;
 };
 

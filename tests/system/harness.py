@@ -51,6 +51,8 @@ class Program:
 
     def __init__(self) -> None:
         self.env = {k: v for k, v in os.environ.items() if not k.startswith("FREEZEFRAME_")}
+        # No test judges speed, so none needs to push aside whatever else the machine is doing.
+        self.env["FREEZEFRAME_REALTIME"] = os.environ.get("FREEZEFRAME_REALTIME", "0")
         self._spawned: list[subprocess.Popen[Any]] = []
 
     def run(self, *args: object, input: str | bytes | None = None, expect: int | None = 0,

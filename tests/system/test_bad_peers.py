@@ -30,8 +30,8 @@ def frame(kind: int, payload: bytes) -> bytes:
 
 def greeting(cluster: Cluster, version: int = 1) -> bytes:
     name = tomllib.loads(cluster.file.read_text())["id"].encode()
-    from_a_client_to_node_0 = struct.pack("<BBI", 0, 1, 0)
-    return frame(GREETING, sized(struct.pack("<H", version) + sized(name) + from_a_client_to_node_0))
+    client_to_node_0 = struct.pack("<BBI", 0, 1, 0)
+    return frame(GREETING, sized(struct.pack("<H", version) + sized(name) + client_to_node_0))
 
 
 ASK_STATUS = frame(MESSAGE, sized(struct.pack("<IBB", 0, 0, 16) + sized(b"")))
@@ -91,7 +91,8 @@ def test_garbage_gets_a_cause_and_a_closed_connection(cluster: Cluster, dial: Di
 def test_messages_that_cannot_be_decoded_are_skipped(cluster: Cluster, dial: Dial) -> None:
     draw = random.Random(1)
     peer = greeted(cluster, dial)
-    peer.sendall(b"".join(frame(MESSAGE, draw.randbytes(draw.randrange(200))) for _ in range(50_000)))
+    payloads = [draw.randbytes(draw.randrange(200)) for _ in range(50_000)]
+    peer.sendall(b"".join(frame(MESSAGE, payload) for payload in payloads))
     peer.sendall(ASK_STATUS)
     assert peer.recv(1)[0] == MESSAGE
     assert cluster.log(0).count("message_ignored") < 5_000

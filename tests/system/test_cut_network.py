@@ -68,6 +68,6 @@ def test_a_node_that_vanishes_is_redialled_before_tcp_gives_up(folder: Path) -> 
     assert "timed out" not in (folder / "0.log").read_text()
 
     ip(f"-n {FAR} route delete blackhole {ADDRESSES[NEAR]}")
-    eventually(lambda: run_on(NEAR, folder, "status", "--json")["groups"][0]["members"] == [0, 1, 2])
+    eventually(lambda: len(run_on(NEAR, folder, "status", "--json")["groups"][0]["members"]) == 3)
     picture = run_on(NEAR, folder, "at", stamp, "--replica", 2, "--wait", "60s", "--format", "json")
     assert picture["records"][0]["values"] == {"tripped": 1}

@@ -84,7 +84,7 @@ TEST_F(EventLoopTest, ALaneKeepsItsOrderWhileAnotherIsBlocked) {
 }
 
 TEST_F(EventLoopTest, AnInlineJobRunsOnTheLoopButNotInsideTheCall) {
-  const Station quick(cluster.file, {.log_lane_inline = true});
+  const Station quick(cluster.file, {.disk_in_memory = true});
   std::thread::id ran_on;
   const std::thread::id loop_thread = quick.loop->call([&] {
     quick.loop->workers().run(
@@ -93,6 +93,25 @@ TEST_F(EventLoopTest, AnInlineJobRunsOnTheLoopButNotInsideTheCall) {
     return std::this_thread::get_id();
   });
   EXPECT_TRUE(eventually([&] { return quick.loop->call([&] { return ran_on == loop_thread; }); }));
+}
+
+TEST_F(EventLoopTest, ASlowDiskMovesTheLogLaneToAThreadAndAQuickOneBack) {
+  const auto runs_inline = [&](Duration job_time) {
+    std::promise<bool> answer;
+    std::thread::id ran_on;
+    const auto job = [&] {
+      std::this_thread::sleep_for(job_time);
+      ran_on = std::this_thread::get_id();
+    };
+    const auto done = [&] { answer.set_value(ran_on == std::this_thread::get_id()); };
+    loop.call([&] { loop.workers().run(Lane::log, job, done); });
+    const bool was_inline = answer.get_future().get();
+    loop.call([] {});  // Until `done` has returned, it is still using `answer`.
+    return was_inline;
+  };
+  EXPECT_TRUE(runs_inline(50ms));
+  EXPECT_FALSE(runs_inline(0ms));
+  EXPECT_TRUE(eventually([&] { return runs_inline(0ms); }));
 }
 
 TEST(Scheduling, AThreadThatNeverSleepsLosesItsPriorityUntilItDoes) {
