@@ -6,8 +6,8 @@
 
 #include "command.h"
 #include "formats/files.h"
+#include "operator.h"
 #include "runtime/clock.h"
-#include "text/cells.h"
 #include "text/table.h"
 
 namespace freezeframe {
@@ -95,12 +95,6 @@ void print_json(const ImportReport& report, const ImportOptions& options) {
       {"rows", report.rows},        {"already_saved", report.already_saved},
       {"sensors", sensors},         {"notes", report.notes}};
   fmt::print("{}\n", all.dump());
-}
-
-std::string printable(std::string_view text) {
-  std::string safe;
-  append_text(safe, text, Notation::table);
-  return safe;
 }
 
 void print_text(const ImportReport& report, const ImportOptions& options) {

@@ -23,16 +23,16 @@ struct Options {
   bool changes_some() const { return rename || retire || restore || move_to; }
 };
 
-Result<Channel> parse_channel(const std::string& text) {
+Result<Channel> parse_channel(const std::string& given) {
   using enum ChannelType;
-  const std::size_t colon = text.rfind(':');
-  if (colon == std::string::npos) return Channel{text, field_of(float64)};
+  const std::size_t colon = given.rfind(':');
+  if (colon == std::string::npos) return Channel{given, field_of(float64)};
   for (const ChannelType type : {float32, float64, int64, uint16, boolean}) {
-    if (name_of(type) == text.substr(colon + 1))
-      return Channel{text.substr(0, colon), field_of(type)};
+    if (name_of(type) == given.substr(colon + 1))
+      return Channel{given.substr(0, colon), field_of(type)};
   }
   return fail(ErrorCode::usage, "--add {}: the types are float32, float64, int64, uint16 and bool",
-              text);
+              given);
 }
 
 Result<std::vector<SensorId>> add(const Options& options, Admin& admin) {

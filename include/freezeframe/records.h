@@ -17,7 +17,13 @@ using Bytes = std::vector<std::uint8_t>;
 using ByteSpan = std::span<const std::uint8_t>;
 
 // The numbers are stored, so new types go at the end.
-enum class ChannelType : std::uint8_t { float32, float64, int64, uint16, boolean, blob };
+enum class ChannelType : std::uint8_t { float32, float64, int64, uint16, boolean, blob, text };
+
+// A blob is any bytes, and text is UTF-8 padded with zeros. Each such channel has a size of its
+// own.
+constexpr bool is_bytes(ChannelType type) {
+  return type == ChannelType::blob || type == ChannelType::text;
+}
 
 std::string_view name_of(ChannelType type);
 
@@ -28,7 +34,7 @@ struct Field {
   auto operator<=>(const Field&) const = default;
 };
 
-// `blob_size` counts only for a blob; the other types have one size each.
+// `blob_size` counts only for a blob or text; the other types have one size each.
 Field field_of(ChannelType type, std::uint32_t blob_size = 0);
 
 // A record's values are its channels' bytes, in order, with no padding.

@@ -12,7 +12,7 @@ std::vector<ChannelTuple> channels_of(const Schema& schema) {
 }
 
 ChannelType type_named(const std::string& name) {
-  for (auto type = ChannelType::float32; type <= ChannelType::blob;
+  for (auto type = ChannelType::float32; type <= ChannelType::text;
        type = static_cast<ChannelType>(raw(type) + 1)) {
     if (name_of(type) == name) return type;
   }

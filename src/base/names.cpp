@@ -21,7 +21,7 @@ std::string_view name_of(ErrorCode code) {
 }
 
 std::string_view name_of(ChannelType type) {
-  return pick(type, std::array{"float32", "float64", "int64", "uint16", "bool", "blob"});
+  return pick(type, std::array{"float32", "float64", "int64", "uint16", "bool", "blob", "text"});
 }
 
 std::string_view name_of(Verdict verdict) {

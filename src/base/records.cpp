@@ -47,9 +47,10 @@ Field field_of(ChannelType type, std::uint32_t blob_size) {
     case ChannelType::int64:
       return {type, 8};
     case ChannelType::blob:
+    case ChannelType::text:
       break;
   }
-  return {ChannelType::blob, blob_size};
+  return {type, blob_size};
 }
 
 std::size_t size_of(const Layout& layout) {

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/fail.h"
 #include "client/admin.h"
+#include "directory/names.h"
 #include "freezeframe/gateway.h"
 
 namespace freezeframe {
@@ -50,6 +51,11 @@ Result<> check(const Recording& recording) {
     return fail(ErrorCode::invalid, "{}: sensor '{}' {}", recording.origin, recording.sensor.name,
                 why);
   };
+  const SensorSpec& sensor = recording.sensor;
+  for (const Result<>& named :
+       {directory::check_sensor(sensor), directory::check_channels(sensor.name, sensor.channels)}) {
+    if (!named) return fail(ErrorCode::invalid, "{}: {}", recording.origin, named.error().message);
+  }
   if (recording.size() == 0) return refuse("has no rows");
   if (recording.size() > UINT32_MAX) return refuse("has more than 4 billion rows: split it");
   if (recording.values.size() != recording.size() * recording.row_size() ||
@@ -263,7 +269,7 @@ class Import {
 Result<ImportReport> import_sources(const std::string& cluster_file,
                                     const std::vector<ImportSource>& sources,
                                     const ImportOptions& options) {
-  const auto admin = TRY(Admin::connect(cluster_file));
+  const auto admin = TRY(Admin::connect(cluster_file, Role::writer));
   const CatalogPtr catalog = TRY(admin->catalog(Admin::default_patience));
   const Dataset* existing = catalog->find(options.dataset);
   if (existing != nullptr) TRY(check_open(*admin, *existing));

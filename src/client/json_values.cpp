@@ -97,6 +97,16 @@ Result<> append_blob(const Value& value, std::size_t size, Bytes& out) {
   return {};
 }
 
+Result<> append_padded(const Value& value, std::size_t size, Bytes& out) {
+  if (value.kind != Value::Kind::text || value.text.size() > size ||
+      value.text.find('\0') != std::string::npos) {
+    return fail(ErrorCode::invalid, "must be text of at most {} bytes", size);
+  }
+  out.insert(out.end(), value.text.begin(), value.text.end());
+  out.resize(out.size() + size - value.text.size());
+  return {};
+}
+
 Result<> append_value(const Value& value, Field field, Bytes& out) {
   using Int64 = std::numeric_limits<std::int64_t>;
   switch (field.type) {
@@ -110,6 +120,8 @@ Result<> append_value(const Value& value, Field field, Bytes& out) {
       return append_number(integer_of<std::uint16_t>(value, 0, 0xFFFF), out);
     case ChannelType::boolean:
       return append_number(integer_of<std::uint8_t>(value, 0, 1), out);
+    case ChannelType::text:
+      return append_padded(value, field.size, out);
     case ChannelType::blob:
       break;
   }

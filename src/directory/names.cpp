@@ -27,7 +27,7 @@ Result<> check_channel_list(const std::vector<Channel>& channels) {
     if (!names.insert(name).second) {
       return fail(ErrorCode::invalid, "two channels are named '{}'", name);
     }
-    if (field.type > ChannelType::blob || field != field_of(field.type, field.size)) {
+    if (field.type > ChannelType::text || field != field_of(field.type, field.size)) {
       return fail(ErrorCode::invalid, "channel '{}' has no known type", name);
     }
   }

@@ -34,7 +34,7 @@ std::vector<T> reorder(const std::vector<T>& from, const std::vector<std::size_t
 std::optional<Field> common_field(Field first, Field second) {
   if (first.type == second.type) return std::max(first, second);
   for (const ChannelType type : {first.type, second.type}) {
-    if (type == ChannelType::blob || type == ChannelType::int64) return std::nullopt;
+    if (is_bytes(type) || type == ChannelType::int64) return std::nullopt;
   }
   return field_of(ChannelType::float64);
 }

@@ -43,7 +43,7 @@ Result<std::vector<Channel>> common_channels(const std::vector<Channel>& first,
 // Rewrites the rows for `channels`, which came from `common_channels`.
 void convert(Recording& recording, const std::vector<Channel>& channels);
 
-// A channel's value as a number. Not for blobs.
+// A channel's value as a number. Not for a blob or text.
 double number_at(const std::uint8_t* value, ChannelType type);
 
 }  // namespace freezeframe::formats

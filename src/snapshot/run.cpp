@@ -54,7 +54,7 @@ void RunCodec::put(Bytes& out, const Records& records, std::span<const std::uint
   put_column([&](std::uint32_t row) { return records.flags[row]; });
   const std::uint8_t* values = records.values.data();
   for (const Field& field : records.layouts[records.layout[rows[0]]]) {
-    if (field.type == ChannelType::blob) {
+    if (is_bytes(field.type)) {
       for (const std::uint32_t row : rows) {
         const std::uint8_t* blob = values + records.offset[row];
         columns_.insert(columns_.end(), blob, blob + field.size);
@@ -135,7 +135,7 @@ Result<> RunCodec::get_rows(const SensorRun& run, codec::Reader& in, std::size_t
   into.values.resize(start + (last - first) * size);
   std::uint8_t* values = into.values.data() + start;
   for (const Field& field : layout) {
-    if (field.type == ChannelType::blob) {
+    if (is_bytes(field.type)) {
       const ByteSpan blobs = in.take(std::size_t{run.count} * field.size);
       for (std::size_t i = first; i < last && in.ok(); ++i) {
         std::ranges::copy(blobs.subspan(i * field.size, field.size), values + (i - first) * size);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <boost/locale/encoding_utf.hpp>
 #include <charconv>
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -82,6 +83,10 @@ void append_value(std::string& out, Field field, ByteSpan bytes, Notation notati
       return;
     case ChannelType::blob:
       return append_blob(out, bytes.first(field.size), notation);
+    case ChannelType::text: {
+      const std::string padded(bytes.begin(), bytes.begin() + field.size);
+      return append_text(out, boost::locale::conv::utf_to_utf<char>(padded.c_str()), notation);
+    }
   }
 }
 

@@ -93,6 +93,7 @@ void Aggregate::add(ChannelType type, const std::uint8_t* first, std::size_t str
     case ChannelType::boolean:
       return add_numbers<std::uint8_t>(*this, first, stride, values);
     case ChannelType::blob:
+    case ChannelType::text:
       return;
   }
 }

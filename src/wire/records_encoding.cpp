@@ -110,7 +110,7 @@ void put_layouts(Bytes& out, const Records& records) {
     writer.put(static_cast<std::uint32_t>(records.layouts[index].size()));
     for (const Field& field : records.layouts[index]) {
       writer.put(field.type);
-      if (field.type == ChannelType::blob) writer.put(field.size);
+      if (is_bytes(field.type)) writer.put(field.size);
     }
   }
   put_column(out, used.size() == 1 ? 1 : records.size(), 0,
@@ -123,8 +123,8 @@ bool get_layout(codec::Reader& in, Layout& layout) {
   layout.clear();
   while (layout.size() < fields && in.ok()) {
     const auto type = in.next<ChannelType>();
-    if (type > ChannelType::blob) return false;
-    layout.push_back(field_of(type, type == ChannelType::blob ? in.next<std::uint32_t>() : 0));
+    if (type > ChannelType::text) return false;
+    layout.push_back(field_of(type, is_bytes(type) ? in.next<std::uint32_t>() : 0));
   }
   return in.ok() && size_of(layout) <= values_size_max;
 }

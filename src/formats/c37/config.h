@@ -52,6 +52,9 @@ struct StreamConfig {
 
   std::size_t data_size() const;
   double rate() const { return data_rate < 0 ? -1.0 / data_rate : data_rate; }
+  Duration period() const {
+    return data_rate > 0 ? Duration(1'000'000'000 / data_rate) : std::chrono::seconds(-data_rate);
+  }
 };
 
 // `body` is that of a CFG-2; or those of a CFG-3's fragments, joined, less their indexes. Names

@@ -40,11 +40,17 @@ T load_big(const std::uint8_t* from) {
   return boost::endian::endian_load<T, sizeof(T), boost::endian::order::big>(from);
 }
 
+// Gives the place after it.
+template <class T>
+std::uint8_t* store_big(std::uint8_t* to, T value) {
+  boost::endian::endian_store<T, sizeof(T), boost::endian::order::big>(to, value);
+  return to + sizeof value;
+}
+
 template <class T>
 void append_big(Bytes& to, T value) {
   to.resize(to.size() + sizeof value);
-  boost::endian::endian_store<T, sizeof(T), boost::endian::order::big>(
-      &to[to.size() - sizeof value], value);
+  store_big(&to[to.size() - sizeof value], value);
 }
 
 std::uint16_t crc_of(ByteSpan bytes);

@@ -22,6 +22,17 @@ bool retells(const StreamConfig& known, const StreamConfig& other) {
 
 }  // namespace
 
+std::size_t HeldFrames::add(const Frame& frame, Instant arrival) {
+  Held& added =
+      held_.emplace_back(Held{frame, Bytes(frame.body.begin(), frame.body.end()), arrival});
+  added.frame.body = added.body;
+  bytes_ += sizeof(Held) + added.body.size();
+  std::size_t dropped = 0;
+  for (; bytes_ > bytes_max_; held_.pop_front(), ++dropped)
+    bytes_ -= sizeof(Held) + held_.front().body.size();
+  return dropped;
+}
+
 Result<> StreamDecoder::take(const Frame& frame, Instant arrival) {
   if (frame.version != 1 && frame.version != 2) {
     return fail(
@@ -82,27 +93,24 @@ void StreamDecoder::take_data(const Frame& frame, Instant arrival) {
     if (!just_configured_ && (!changing || frame.version == 1)) in_doubt_ = true;
   }
   just_configured_ = false;
-  if (!in_doubt_) return listener_.on_data(frame, arrival);
-
-  held_.push_back({frame, Bytes(frame.body.begin(), frame.body.end()), arrival});
-  held_bytes_ += sizeof(Held) + frame.body.size();
-  for (; held_bytes_ > held_bytes_max_; held_.pop_front(), ++dropped_) {
-    held_bytes_ -= sizeof(Held) + held_.front().body.size();
+  if (in_doubt_) {
+    dropped_ += held_.add(frame, arrival);
+  } else {
+    listener_.on_data(frame, arrival);
   }
 }
 
 std::size_t StreamDecoder::release_held() {
   std::size_t released = 0;
-  for (Held& held : held_) {
-    if (!config_ || held.body.size() != stat_offsets_.back()) continue;
-    held.frame.body = held.body;
-    changing_ = says_changing(held.frame);
-    listener_.on_data(held.frame, held.arrival);
-    ++released;
-  }
-  dropped_ += held_.size() - released;
-  held_.clear();
-  held_bytes_ = 0;
+  held_.release([&](const Frame& frame, Instant arrival) {
+    if (config_ && frame.body.size() == stat_offsets_.back()) {
+      changing_ = says_changing(frame);
+      listener_.on_data(frame, arrival);
+      ++released;
+    } else {
+      ++dropped_;
+    }
+  });
   return released;
 }
 

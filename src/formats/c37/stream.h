@@ -10,6 +10,36 @@ namespace freezeframe::formats::c37 {
 
 using ConfigPtr = std::shared_ptr<const StreamConfig>;
 
+// Copies of frames that cannot be used yet.
+class HeldFrames {
+ public:
+  explicit HeldFrames(std::size_t bytes_max) : bytes_max_(bytes_max) {}
+
+  // Gives the number of old frames that were dropped to make room.
+  std::size_t add(const Frame& frame, Instant arrival);
+
+  // Calls `each(frame, arrival)` for all of them, in order, and forgets them.
+  void release(const auto& each) {
+    for (bytes_ = 0; !held_.empty(); held_.pop_front())
+      each(held_.front().frame, held_.front().arrival);
+  }
+
+  std::optional<Instant> first_arrival() const {
+    return held_.empty() ? std::nullopt : std::optional(held_.front().arrival);
+  }
+
+ private:
+  struct Held {
+    Frame frame;
+    Bytes body;
+    Instant arrival;
+  };
+
+  std::size_t bytes_max_;
+  std::deque<Held> held_;
+  std::size_t bytes_ = 0;
+};
+
 // A data frame does not describe itself, and one that is read by the wrong configuration gives
 // wrong values without a sign. So whenever the configuration is in doubt, frames are held until
 // the next one comes.
@@ -28,7 +58,7 @@ class StreamDecoder {
 
   // Past `held_bytes_max`, the oldest frames are dropped. `encoding` is that of CFG-2 names.
   StreamDecoder(Listener& listener, std::size_t held_bytes_max, std::string encoding = {})
-      : listener_(listener), held_bytes_max_(held_bytes_max), encoding_(std::move(encoding)) {}
+      : listener_(listener), encoding_(std::move(encoding)), held_(held_bytes_max) {}
 
   // Fails for a frame that makes no sense, which is then ignored.
   Result<> take(const Frame& frame, Instant arrival);
@@ -37,6 +67,9 @@ class StreamDecoder {
   void doubt() { in_doubt_ = true; }
   bool wants_config() const { return in_doubt_; }
 
+  // Between frames, by the last configuration.
+  Duration period() const { return config_ ? config_->period() : Duration(); }
+
   // No configuration will come. Gives the held frames that fit the last one, and counts them.
   std::size_t release_held();
 
@@ -44,19 +77,12 @@ class StreamDecoder {
   std::uint64_t dropped() const { return dropped_; }
 
  private:
-  struct Held {
-    Frame frame;
-    Bytes body;
-    Instant arrival;
-  };
-
   Result<> take_fragment(ByteSpan body);
   Result<> take_config(FrameKind kind, ByteSpan body);
   void take_data(const Frame& frame, Instant arrival);
   bool says_changing(const Frame& frame) const;
 
   Listener& listener_;
-  std::size_t held_bytes_max_;
   std::string encoding_;
 
   ConfigPtr config_;
@@ -67,8 +93,7 @@ class StreamDecoder {
 
   Bytes fragments_;
   std::uint16_t fragment_count_ = 0;
-  std::deque<Held> held_;
-  std::size_t held_bytes_ = 0;
+  HeldFrames held_;
   std::uint64_t dropped_ = 0;
 };
 

@@ -40,7 +40,7 @@ class Writer {
       : recording_(recording), row_size_(recording.row_size()) {
     std::size_t offset = 0;
     for (const Channel& channel : recording.sensor.channels) {
-      if (channel.field.type == ChannelType::blob) {
+      if (is_bytes(channel.field.type)) {
         out_.notes.push_back(
             fmt::format("channel '{}' is not a number, and is left out", channel.name));
       } else {

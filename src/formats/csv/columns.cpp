@@ -60,7 +60,7 @@ std::optional<std::size_t> find_named(const CsvHeader& header,
 }
 
 // The columns most likely to be the time. Holding times counts for more than a name does, but a
-// large number counts only under a fitting name or in the first column.
+// large number may be any reading: it counts under a fitting name or none, and a little if first.
 Indexes time_candidates(const CsvHeader& header) {
   Indexes best;
   int best_rank = 0;
@@ -68,8 +68,10 @@ Indexes time_candidates(const CsvHeader& header) {
     int rank = time_name_rank(header.headings[column].name);
     const bool written =
         mostly(header, column, [](auto cell) { return scan_time(cell).has_value(); });
-    if (written || ((rank > 0 || column == 0) && mostly(header, column, looks_like_time)))
-      rank += 3;
+    const bool unnamed = header.headings[column].name.empty();
+    if (written || mostly(header, column, looks_like_time)) {
+      rank += written || unnamed || rank > 0 ? 3 : column == 0 ? 1 : 0;
+    }
     if (rank > best_rank) best.clear();
     best_rank = std::max(best_rank, rank);
     if (rank == best_rank && rank > 0) best.push_back(column);

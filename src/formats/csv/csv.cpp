@@ -68,7 +68,7 @@ Result<std::vector<Channel>> choose_channels(std::string_view text, const CsvHea
       whole.word_size = std::max(whole.word_size, part.word_size);
       if (whole.not_whole == nullptr) whole.not_whole = part.not_whole;
     }
-    ChannelType type = words ? ChannelType::blob : ChannelType::float64;
+    ChannelType type = words ? ChannelType::text : ChannelType::float64;
     if (whole.kinds == CellValue::boolean) type = ChannelType::boolean;
     if ((whole.kinds & CellValue::wide_integer) != 0) type = ChannelType::int64;
     if (type == ChannelType::int64 && whole.not_whole != nullptr) {
@@ -164,8 +164,7 @@ std::vector<std::string> notes_on(const CsvHeader& header, const CsvColumns& col
   }
   for (const auto [column, text] : columns.values) {
     if (text)
-      notes.push_back(describe_column(header, column) +
-                      " holds words, which are kept as UTF-8 bytes");
+      notes.push_back(describe_column(header, column) + " holds words, and is kept as text");
   }
   return notes;
 }

@@ -1,0 +1,191 @@
+#include <nlohmann/json.hpp>
+
+#include "client/devices/device.h"
+#include "command.h"
+#include "formats/c37/data.h"
+#include "operator.h"
+#include "runtime/clock.h"
+#include "text/table.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+using devices::Device;
+using devices::DeviceSettings;
+using devices::Measurement;
+
+struct Arguments {
+  std::string address;
+  std::string listen;
+  std::optional<std::uint16_t> id;
+  std::string encoding;
+  double seconds = 2;
+  bool udp = false;
+  bool config3 = false;
+  bool json = false;
+};
+
+Result<DeviceSettings> settings_of(const Arguments& arguments) {
+  DeviceSettings settings;
+  if (arguments.address.empty() && arguments.listen.empty())
+    return fail(ErrorCode::usage, "give a device's ADDRESS, or --listen");
+  const bool add_scheme = arguments.udp && arguments.address.find("://") == std::string::npos;
+  if (!arguments.address.empty())
+    settings = TRY(devices::parse_device((add_scheme ? "udp://" : "") + arguments.address));
+  if (!arguments.listen.empty()) settings.listen = TRY(parse_address(arguments.listen));
+  if (arguments.id) settings.id = arguments.id;
+  settings.config3 = arguments.config3;
+  settings.encoding = arguments.encoding;
+  return settings;
+}
+
+// A device that is never admitted only measures its frames.
+Result<> listen(Device& device, runtime::Poller& poller, Duration span) {
+  // One that sends unasked repeats its configuration once a minute.
+  Uptime deadline = steady_now() + (device.settings.address ? 1min : 65s);
+  for (bool heard = false; steady_now() < deadline && device.link->trouble().empty();) {
+    device.link->tick(steady_now());
+    poller.wait(steady_now() + 5ms);
+    poller.dispatch(steady_now());
+    if (device.frames > 0 && !std::exchange(heard, true)) deadline = steady_now() + span;
+  }
+  if (device.frames > 0) return {};
+  const std::string& trouble = device.link->trouble();
+  return fail(ErrorCode::unavailable, "{}: {}", device.settings.label(),
+              trouble.empty() ? "no configuration arrives" : trouble);
+}
+
+// From one-way arrivals, a slow clock and a slow path look alike. All that is certain is that no
+// frame arrives before it is made, and that no path takes seconds.
+std::optional<Duration> clock_error(const Measurement& measured) {
+  const Duration least = measured.delay(0);
+  if (least < 0s || least > Measurement::delay_max) return -least;
+  return std::nullopt;
+}
+
+std::string describe_clock(const Measurement& measured) {
+  const std::string state =
+      measured.unlocked() ? "says that it is NOT locked" : "says that it is locked";
+  const auto error = clock_error(measured);
+  if (!error)
+    return fmt::format("{}; it is at most {} behind", state, describe_duration(measured.delay(0)));
+  return fmt::format("{}; it is about {} {} this machine's", state,
+                     describe_duration(std::chrono::abs(*error)),
+                     *error > 0s ? "ahead of" : "behind");
+}
+
+std::string advised_settings(const Device& device) {
+  DeviceSettings settings = device.settings;
+  settings.id = device.link->stream();
+  const Duration error = std::chrono::abs(clock_error(device.measurement).value_or(0s));
+  std::string text;
+  if (error > 50ms) {
+    text += fmt::format("# Better, mend its clock.\ncorrection_max = \"{}\"\n",
+                        format_duration(std::chrono::ceil<std::chrono::seconds>(error) + 1s));
+  }
+  text += "[[devices]]\n";
+  text += settings.address ? fmt::format("address = \"{}\"\n", settings.label())
+                           : fmt::format("id = {}\n", settings.id.value_or(0));
+  if (settings.listen) text += fmt::format("listen = \"{}\"\n", settings.listen->text());
+  if (settings.config3) text += "cfg = 3\n";
+  if (!settings.encoding.empty()) text += fmt::format("encoding = \"{}\"\n", settings.encoding);
+  if (error > 0s) text += "clock = \"tracked\"\n";
+  return text;
+}
+
+void print_json(const Device& device) {
+  using Json = nlohmann::ordered_json;
+  const auto in_ms = [](Duration span) {
+    return std::chrono::duration<double, std::milli>(span).count();
+  };
+  Json pmus = Json::array();
+  for (const auto& pmu : device.config->pmus) {
+    const SensorSpec sensor = sensor_of(pmu, device.config->rate());
+    Json channels = Json::array();
+    for (const auto& [name, field, unit] : sensor.channels)
+      channels.push_back({{"name", name}, {"type", name_of(field.type)}, {"unit", unit}});
+    pmus.push_back({{"station", sensor.name},
+                    {"id", pmu.id},
+                    {"nominal_hz", pmu.nominal_hertz},
+                    {"channels", channels}});
+  }
+  const Measurement& measured = device.measurement;
+  const auto error = clock_error(measured);
+  const Json report{{"device", device.settings.label()},
+                    {"stream", device.link->stream().value_or(0)},
+                    {"rate", device.config->rate()},
+                    {"frames", device.frames},
+                    {"damaged_frames", device.link->damaged()},
+                    {"pmus", pmus},
+                    {"delay_ms",
+                     {{"min", in_ms(measured.delay(0))},
+                      {"p50", in_ms(measured.delay(0.5))},
+                      {"max", in_ms(measured.delay(1))}}},
+                    {"jitter_ms", in_ms(measured.delay(1) - measured.delay(0))},
+                    {"locked", !measured.unlocked()},
+                    {"clock_error_ms", error ? Json(in_ms(*error)) : Json()},
+                    {"lateness", format_duration(measured.lateness_advised())},
+                    {"settings", advised_settings(device)}};
+  fmt::print("{}\n", report.dump());
+}
+
+void print_text(const Device& device) {
+  Table table({"SENSOR", "CHANNEL", "TYPE", "UNIT"});
+  for (const auto& pmu : device.config->pmus) {
+    const SensorSpec sensor = sensor_of(pmu, device.config->rate());
+    for (const auto& [name, field, unit] : sensor.channels) {
+      table.add({printable(sensor.name), printable(name), std::string(name_of(field.type)), unit});
+    }
+  }
+  const Measurement& measured = device.measurement;
+  fmt::print("{}\nStream {} at {} frames/s: {} frames heard, {} damaged\n", table.take(),
+             device.link->stream().value_or(0), device.config->rate(), device.frames,
+             device.link->damaged());
+  fmt::print("Delay:    {} to {} after the stamps, usually {}\n",
+             describe_duration(measured.delay(0)), describe_duration(measured.delay(1)),
+             describe_duration(measured.delay(0.5)));
+  fmt::print("Jitter:   {}\n", describe_duration(measured.delay(1) - measured.delay(0)));
+  fmt::print("Clock:    {}\n", describe_clock(measured));
+  if (measured.lateness_advised() > 0s) {
+    fmt::print("Lateness: {} suits it; `gateway` sets that unless an operator has chosen one\n",
+               format_duration(measured.lateness_advised()));
+  }
+  fmt::print("\nSettings for `freezeframe gateway`:\n\n{}", advised_settings(device));
+}
+
+Result<> run(const Arguments& arguments) {
+  const auto settings = settings_of(arguments);
+  if (!settings) return fail(ErrorCode::usage, "{}", settings.error().message);
+  const auto poller = TRY(runtime::Poller::create());
+  devices::Offers unused;
+  Device device(*settings, unused);
+  device.link = TRY(devices::Link::open(device.settings, *poller, device));
+  TRY(listen(device, *poller,
+             std::chrono::round<Duration>(std::chrono::duration<double>(arguments.seconds))));
+  (arguments.json ? print_json : print_text)(device);
+  return {};
+}
+
+Action define(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  app.add_option("ADDRESS", arguments->address, "[tcp://|udp://]HOST[:PORT][/IDCODE]");
+  app.add_flag("--udp", arguments->udp, "The same as udp://");
+  app.add_option("--id", arguments->id, "The stream's IDCODE, which commands carry (default: 1)");
+  app.add_option("--listen", arguments->listen, "Where the device sends its datagrams")
+      ->type_name("HOST:PORT");
+  app.add_flag("--cfg3", arguments->config3, "Ask for CFG-3, not CFG-2");
+  app.add_option("--encoding", arguments->encoding, "Of the names in CFG-2 (default: UTF-8)")
+      ->type_name("NAME");
+  app.add_option("--seconds", arguments->seconds, "How long to listen (default: 2)")
+      ->check(CLI::Range(0.1, 3600.0).description(""));
+  app.add_flag("--json", arguments->json, "Print the report as JSON");
+  return [arguments] { return run(*arguments); };
+}
+
+const Command command(Section::write, "probe",
+                      "Listen to one C37.118 device, and report its channels, delay and clock",
+                      "freezeframe probe 10.0.0.5:4712/241", define);
+
+}  // namespace
+}  // namespace freezeframe

@@ -1,0 +1,46 @@
+// How long after their stamps a device's frames arrive, and what `lateness` that calls for.
+#pragma once
+
+#include <vector>
+
+#include "base/host.h"
+#include "formats/c37/config.h"
+
+namespace freezeframe::devices {
+
+// The number of the report that is due nearest to `time`, counting from 1970.
+std::uint64_t report_number(SensorTime time, std::int16_t data_rate);
+
+class Measurement {
+ public:
+  // No path is this slow, so a larger delay, or one below zero, is an error of the clock.
+  static constexpr Duration delay_max = 2s;
+
+  void add(SensorTime time, Instant arrival, bool unlocked,
+           const formats::c37::StreamConfig& config);
+
+  std::size_t frames() const { return frames_; }
+  Duration span() const { return last_arrival_ - first_arrival_; }
+  bool unlocked() const { return unlocked_; }
+
+  // Whether every frame's time was that of a report at the nominal rate.
+  bool regular() const { return regular_; }
+
+  // Of arrival minus sensor time, which includes the error of the clock. `share` is from 0 to 1.
+  Duration delay(double share) const;
+
+  // The least `lateness` that would have taken every frame, and one with room to spare. Both are
+  // zero if the clock is wild: one bad device must not hold everyone's frontier back.
+  Duration lateness_needed() const;
+  Duration lateness_advised() const;
+
+ private:
+  std::vector<Duration> delays_;
+  std::size_t frames_ = 0;
+  Instant first_arrival_;
+  Instant last_arrival_;
+  bool unlocked_ = false;
+  bool regular_ = true;
+};
+
+}  // namespace freezeframe::devices
