@@ -1,20 +1,28 @@
 #include "bench/digest_book.h"
 
-#define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "base/bytes.h"
+#include <cstring>
+
 #include "base/fail.h"
 
 namespace freezeframe::bench {
 namespace {
 
-constexpr std::size_t bytes_before_values = 40;
+using ValueWords = std::array<std::uint64_t, 4>;
 
-template <class... Fields>
-void pack(std::uint8_t* to, Fields... fields) {
-  static_assert((sizeof fields + ...) == bytes_before_values);
-  ((store(to, fields), to += sizeof fields), ...);
+ValueWords words_of(ByteSpan values) {
+  ValueWords words{};
+  if (values.size() <= sizeof words) {
+    std::memcpy(words.data(), values.data(), values.size());
+    return words;
+  }
+  const XXH128_hash_t hash = XXH3_128bits(values.data(), values.size());
+  return {hash.low64, hash.high64};
+}
+
+std::uint64_t pair(std::uint32_t low, std::uint32_t high) {
+  return std::uint64_t{high} << 32 | low;
 }
 
 }  // namespace
@@ -23,10 +31,9 @@ Digest HashSum::digest() const { return {records, fmt::format("{:032x}", sum)}; 
 
 DigestBook::DigestBook(const Fleet& fleet, const Roll& roll) : fleet_(fleet), roll_(roll) {
   for (const SensorClass& kind : fleet.scenario().sensors) {
-    std::uint64_t& seed = seeds_.emplace_back();
+    std::uint64_t& seed = seeds_.emplace_back(1);
     for (const Channel& channel : channels_of(kind)) {
-      const std::uint64_t word = channel.field.size * std::uint64_t{256} + raw(channel.field.type);
-      seed = XXH3_64bits_withSeed(&word, sizeof word, seed);
+      seed = mix(seed + channel.field.size * std::uint64_t{256} + raw(channel.field.type));
     }
   }
 }
@@ -34,15 +41,22 @@ DigestBook::DigestBook(const Fleet& fleet, const Roll& roll) : fleet_(fleet), ro
 HashSum DigestBook::hash(SensorIndex sensor, Number number, Lift lift) {
   const SimulatedSensor& model = fleet_[sensor];
   const Elapsed taken = model.taken(number);
-  const SensorTime time = roll_.sensor_time(model.clock_at(taken));
+  const std::uint64_t time = roll_.sensor_time(model.clock_at(taken)).time_since_epoch().count();
   const Key key = roll_.key(sensor, number);
-  bytes_.resize(bytes_before_values + model.kind().values_size());
-  pack(bytes_.data(), key.sensor, key.session, key.seq, time + lift.span(), lift.logical(),
-       model.flags_at(taken) | lift.flags(), time);
-  model.values(number, &bytes_[bytes_before_values]);
-  const std::uint64_t seed = seeds_[&model.kind() - fleet_.scenario().sensors.data()];
-  const XXH128_hash_t hash = XXH3_128bits_withSeed(bytes_.data(), bytes_.size(), seed);
-  return {1, HashSum::Wide{hash.high64} << 64 | hash.low64};
+  bytes_.resize(model.kind().values_size());
+  model.values(number, bytes_.data());
+  const ValueWords values = words_of(bytes_);
+
+  std::uint64_t low = seeds_[&model.kind() - fleet_.scenario().sensors.data()];
+  std::uint64_t high = ~low;
+  for (const std::uint64_t word :
+       {pair(raw(key.sensor), key.session), key.seq, time + lift.span().count(),
+        pair(lift.logical(), model.flags_at(taken) | lift.flags()), time, values[0], values[1],
+        values[2], values[3]}) {
+    low = mix(low + word);
+    high = mix(high + word);
+  }
+  return {1, HashSum::Wide{high} << 64 | low};
 }
 
 void DigestBook::add(SensorIndex sensor, Number number, Lift lift) {

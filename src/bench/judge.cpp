@@ -14,12 +14,18 @@ constexpr Number stamp_error_sampling = 16;
 // Clocks of different machines are matched only so well.
 constexpr Duration clock_tolerance = 5ms;
 
-std::string_view describe(Objection::Kind kind) {
-  switch (kind) {
+std::string describe(Lift lift) {
+  return fmt::format("its time {:+} ns, logical {}, flags {}", lift.span().count(), lift.logical(),
+                     lift.flags());
+}
+
+std::string describe(const Objection& objection) {
+  switch (objection.kind) {
     case Objection::missing:
       return "is stored but left out";
     case Objection::restamped:
-      return "has had two stamps";
+      return fmt::format("has had two stamps: {}; then {}", describe(objection.former),
+                         describe(objection.latter));
     case Objection::two_fates:
       return "is stored, though it was rejected or never sent";
     case Objection::inserted_late:
@@ -85,7 +91,7 @@ void Judge::on_saved(Entry& entry, Number number, Lift lift) {
   book(entry, number, lift);
   bool is_news = false;
   if (const Fit objection = entry.ledger.on_saved(number, lift, is_news)) {
-    blame_verdict(entry, number, describe(objection->kind));
+    blame_verdict(entry, number, describe(*objection));
   }
   if (lift.span() != 0ns && sensor.always_locked() && sensor.hops().empty()) {
     blame_verdict(entry, number, "was moved from its sensor time, with no cause to follow");
@@ -120,7 +126,7 @@ void Judge::on_not_stored(Entry& entry, Number number, Fate fate) {
   bool is_news = true;
   if (fate != fate_of(Verdict::overloaded)) {
     if (const Fit objection = entry.ledger.on_not_stored(number, is_news)) {
-      blame_verdict(entry, number, describe(objection->kind));
+      blame_verdict(entry, number, describe(*objection));
     }
   }
   if (!is_news || !entry.measures(number)) return;
@@ -214,7 +220,7 @@ bool Judge::check_row(const Answer& answer, std::size_t row, Entry& entry) {
   const Lift lift(records, row);
   book(entry, number, lift);
   if (const Fit objection = entry.ledger.on_shown(number, lift)) {
-    return blame(answer, entry.sensor, objection->number, describe(objection->kind));
+    return blame(answer, entry.sensor, objection->number, describe(*objection));
   }
   if (answer.errand == Errand::read_back && entry.measures(number)) ++findings_.records_read_back;
   return nothing_skipped;
@@ -242,7 +248,7 @@ bool Judge::check_gap(const Answer& answer, Entry& entry, Number end) {
       entry.ledger.on_gap({entry.shown_end, end, answer.from.value_or(-forever), answer.through});
   if (!objection) return true;
   if (answer.errand == Errand::read_back) ++findings_.lost_saved;
-  return blame(answer, entry.sensor, objection->number, describe(objection->kind));
+  return blame(answer, entry.sensor, objection->number, describe(*objection));
 }
 
 bool Judge::blame(const Answer& answer, SensorIndex sensor, std::uint64_t number,

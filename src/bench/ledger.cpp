@@ -42,7 +42,7 @@ Fit Ledger::on_saved(Number number, Lift lift, bool& is_news) {
   const auto run = run_at_or_after(number);
   if (run != stored_.end() && run->first <= number) {
     is_news = unacked_.erase(number) > 0;
-    return run->lift == lift ? Fit{} : Objection{Objection::restamped, number};
+    return run->lift == lift ? Fit{} : Objection{Objection::restamped, number, run->lift, lift};
   }
   is_news = true;
   if (number >= forgotten_end_) return store(number, lift);
@@ -59,7 +59,7 @@ Fit Ledger::on_not_stored(Number number, bool& is_news) {
 Fit Ledger::on_shown(Number number, Lift lift) {
   const auto run = run_at_or_after(number);
   if (run != stored_.end() && run->first <= number) {
-    return run->lift == lift ? Fit{} : Objection{Objection::restamped, number};
+    return run->lift == lift ? Fit{} : Objection{Objection::restamped, number, run->lift, lift};
   }
   // What is forgotten lies beneath a stored record that the answer should have shown instead.
   if (number < forgotten_end_) return Objection{Objection::missing, stored_.front().first};

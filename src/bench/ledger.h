@@ -22,6 +22,8 @@ struct Objection {
   };
   Kind kind;
   Number number;
+  Lift former{};  // For `restamped`.
+  Lift latter{};
 };
 
 using Fit = std::optional<Objection>;

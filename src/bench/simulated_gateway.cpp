@@ -52,6 +52,8 @@ Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
   const ClusterShape& cluster = fleet.scenario().cluster;
   options.slot = fmt::format("{}-gateway-{}", fleet.scenario().sensors.front().name, index);
   options.batch_period = cluster.batch_period.value_or(options.batch_period);
+  options.takeover_after = std::max(options.takeover_after, 4 * options.batch_period);
+  options.grace = std::max<Duration>(500ms, 4 * options.batch_period);
   options.on_verdicts = std::bind_front(&SimulatedGateway::on_verdicts, self.get());
   self->gateway_ = TRY(Gateway::open(cluster_file, std::move(options)));
 

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "snapshot/checkpoint.h"
+#include "snapshot/digest.h"
 
 namespace freezeframe::bench {
 namespace {
