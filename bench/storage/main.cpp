@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "readings.h"
+#include "real_files.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage_bench {
@@ -16,6 +17,7 @@ struct Options {
   std::uint64_t seconds = 30;
   std::size_t replicas = 10;
   std::uint32_t spread_ms = 0;
+  std::uint64_t period_ms = 1;
   bool phases = false;
   bool keep_log = false;
   HistoryShape shape;
@@ -106,15 +108,18 @@ void live(const Options& options) {
   }
   Readings readings(options.sensors, !options.phases, options.spread_ms);
   std::map<std::string, std::vector<Duration>> times;
-  for (std::uint64_t number = 1; number <= options.seconds * 1000; ++number) {
-    const Batch batch = readings.batch(number);
+  for (std::uint64_t number = 1; number <= options.seconds * 1000 / options.period_ms; ++number) {
+    const Batch batch = readings.batch(number, options.period_ms);
+    const bool warming_up = batch.seal < Readings::start + 3s;  // Until segments are recycled.
     for (LoneReplica& replica : replicas) {
       Batch received = batch;
       received.body = SharedBytes(batch.body.span());
       replica.take(received);
       const Duration time = std::exchange(replica.live_time, {});
-      replica.upkeep_time = number < 3000 ? 0ns : replica.upkeep_time;
-      if (number < 3000) continue;  // Until segments are recycled.
+      if (warming_up) {
+        replica.upkeep_time = {};
+        continue;
+      }
       times["each batch, with its write"].push_back(time);
       for (const Duration age : {0ms, 5ms, 1000ms}) {
         if (number % 100 != static_cast<std::uint64_t>(age / 1ms % 97)) continue;
@@ -124,7 +129,7 @@ void live(const Options& options) {
     }
   }
   for (const auto& [what, list] : times) report(what, list);
-  fmt::print("other lanes {:.2f} us a batch; {} MB stored\n",
+  fmt::print("other lanes {:.2f} us a millisecond; {} MB stored\n",
              in_us(replicas[0].upkeep_time) / (options.seconds - 3) / 1000,
              replicas[0].bytes_in("") >> 20);
   report_memory();
@@ -168,9 +173,11 @@ void past(Options options) {
   options.shape.scrub_rest = 24h;
   LoneReplica replica(options.folder, {}, options.shape);
   Readings readings(options.sensors, !options.phases, options.spread_ms);
-  const std::uint64_t batches = options.seconds * 1000;
-  for (std::uint64_t number = 1; number <= batches; ++number) replica.take(readings.batch(number));
-  const auto records = static_cast<double>(batches * options.sensors);
+  const std::uint64_t batches = options.seconds * 1000 / options.period_ms;
+  for (std::uint64_t number = 1; number <= batches; ++number) {
+    replica.take(readings.batch(number, options.period_ms));
+  }
+  const auto records = static_cast<double>(options.seconds * 1000 * options.sensors);
   fmt::print("{:.0f} records in {} MB, {:.2f} bytes each; upkeep {:.1f} ns each\n", records,
              replica.bytes_in("") >> 20, static_cast<double>(replica.bytes_in("")) / records,
              static_cast<double>(replica.upkeep_time.count()) / records);
@@ -194,6 +201,11 @@ int main(int argc, char** argv) {
   app.add_flag("--phases", options.phases, "Sensors do not report in step");
   app.add_option("--spread", options.spread_ms, "Milliseconds by which paths differ in delay");
   app.add_option("--band", options.shape.band_sensors);
+  app.add_option("--period", options.period_ms, "Milliseconds in a batch");
+  std::vector<std::string> paths;
+  app.add_subcommand("files", "The stored size of real recordings")
+      ->callback([&] { compare_sizes(options.folder, paths); })
+      ->add_option("paths", paths);
   app.add_subcommand("live", "The cost of a batch and of a recent picture")
       ->callback([&] { live(options); })
       ->add_option("--replicas", options.replicas);

@@ -45,14 +45,12 @@ class Readings {
     return values;
   }
 
-  Batch batch(std::uint64_t number) {
+  // Each batch has `period` milliseconds.
+  Batch batch(std::uint64_t number, std::uint64_t period = 1) {
     content_.clear();
-    for (const std::uint32_t sensor : arrivals_) {
-      const std::uint64_t last = number + sensor * 7 % (spread_ms_ + 1);
-      for (std::uint64_t seq = number == 1 ? 1 : last; seq <= last; ++seq) add(sensor, seq);
-    }
-    return encode_batch(LoneReplica::stream, number,
-                        start + 1ms * static_cast<std::int64_t>(number), content_);
+    for (std::uint64_t ms = (number - 1) * period + 1; ms <= number * period; ++ms) add_all(ms);
+    const Instant seal = start + 1ms * static_cast<std::int64_t>(number * period);
+    return encode_batch(LoneReplica::stream, number, seal, content_);
   }
 
   void check(const Records& records) const {
@@ -67,6 +65,13 @@ class Readings {
   }
 
  private:
+  void add_all(std::uint64_t ms) {
+    for (const std::uint32_t sensor : arrivals_) {
+      const std::uint64_t last = ms + sensor * 7 % (spread_ms_ + 1);
+      for (std::uint64_t seq = ms == 1 ? 1 : last; seq <= last; ++seq) add(sensor, seq);
+    }
+  }
+
   void add(std::uint32_t sensor, std::uint64_t seq) {
     const auto floats = values(sensor, seq);
     const Instant at = stamp(sensor, seq);

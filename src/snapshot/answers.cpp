@@ -44,7 +44,8 @@ Result<AnswerBody> range_from_tree(Tree& tree, const RangeQuery& query) {
                     builder.add(records);
                     return !builder.half_full();
                   });
-                }));
+                },
+                query.sensors));
   const bool stopped = builder.half_full();
   RangeAnswer answer = answer_of(builder.finish(), stopped);
   if (!answer.next && through < query.to) answer.next = position_through(through);

@@ -6,6 +6,16 @@
 
 namespace freezeframe::storage {
 
+// Calls `use` with a zero of the unsigned type that holds the field, unless it is a blob.
+template <class Use>
+void with_bits_of(const Field& field, Use use) {
+  if (field.type == ChannelType::blob) return;
+  if (field.size == 1) use(std::uint8_t{});
+  if (field.size == 2) use(std::uint16_t{});
+  if (field.size == 4) use(std::uint32_t{});
+  if (field.size == 8) use(std::uint64_t{});
+}
+
 void put_varint(Bytes& out, std::uint64_t value);
 std::uint64_t next_varint(codec::Reader& in);
 

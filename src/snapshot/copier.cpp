@@ -151,7 +151,7 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   offer->horizon = std::max(offer->horizon, holdings_.base->horizon);
   offer->kept = common(offer->kept, holdings_.base->kept);
   // The copy must gain on the ingest, however fast that is, so each further round is less polite.
-  if (copy_->offer_outdated) copy_->pause /= 4;
+  if (copy_->offer_outdated) copy_->pause = copy_->pause == chunk_pause ? chunk_pause / 4 : 0ns;
   copy_->offer = std::make_shared<Base>(std::move(*offer));
   copy_->offered = now.steady;
   copy_->offer_outdated = false;

@@ -19,7 +19,8 @@ void Latest::offer(const Records& records, Instant through, const Selection& sel
 
   std::vector<std::uint32_t> strangers;
   std::size_t guess = 0;
-  for (std::uint32_t row = 0; row < records.size(); ++row) {
+  // Backwards, so that a sensor's newest record is copied and the others lose at a glance.
+  for (std::uint32_t row = records.size(); row-- > 0;) {
     if (records.stamp[row] > through) continue;
     const SensorId sensor = records.sensor[row];
     const std::size_t place = place_of(rows_.sensor, sensor, guess);
@@ -27,7 +28,7 @@ void Latest::offer(const Records& records, Instant through, const Selection& sel
       if (selects(selection, sensor)) strangers.push_back(row);
       continue;
     }
-    guess = place + 1;
+    guess = place - 1;
     if (records.stamp[row] <= rows_.stamp[place] && records.rank(row) <= rows_.rank(place))
       continue;
     if (layouts[records.layout[row]] == rows_.layout[place]) {

@@ -7,8 +7,8 @@
 namespace freezeframe::storage {
 namespace {
 
-// The most of the log that one query may decode on the machine's thread: about 0.1 ms.
-constexpr std::size_t inline_bytes_max = 192 << 10;
+// The most of the log that one query may decode on the machine's thread: about 0.15 ms.
+constexpr std::size_t inline_bytes_max = 512 << 10;
 
 // Each pins some of the log, and a longer queue would outlast any caller's patience.
 constexpr std::size_t jobs_max = 256;

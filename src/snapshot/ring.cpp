@@ -7,8 +7,10 @@ namespace {
 constexpr unsigned table_bits = 21;
 constexpr Duration table_span{1 << table_bits};
 
-// A wider batch is a backlog or part of an archive, and is soon final or never read.
-constexpr Duration width_min = 3ms;
+// A batch is wide if its stamps span this much past its seal. Any other is read once or twice.
+constexpr Duration width_min = 5ms;
+
+// A wider batch is a backlog or part of an archive.
 constexpr Duration width_max = 500ms;
 
 Instant table_of(Instant stamp) {
@@ -24,9 +26,8 @@ std::size_t bytes_of(const Records& records) {
 
 bool Ring::add(const Batch& batch, const Records& records) {
   if (records.empty() || batch.seal == beginning_of_time || bytes_ > bytes_max_) return false;
-  if (const Duration width = batch.greatest - batch.least; width < width_min || width > width_max) {
-    return false;
-  }
+  if (batch.greatest - std::max(batch.least, batch.seal) < width_min) return false;
+  if (batch.greatest - batch.least > width_max) return false;
   const Instant first = table_of(batch.least);
   const std::size_t tables = ((batch.greatest - first).count() >> table_bits) + 1;
   if (rows_.size() < tables) rows_.resize(tables);

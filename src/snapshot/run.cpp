@@ -3,9 +3,13 @@
 #include <algorithm>
 
 #include "snapshot/column.h"
+#include "snapshot/planes.h"
 
 namespace freezeframe::storage {
 namespace {
+
+// zstd gains little on fewer, and the short runs of a crowded group must stay cheap to write.
+constexpr std::size_t planes_records_min = 128;
 
 template <class Time>
 std::uint64_t ticks(Time time) {
@@ -15,15 +19,6 @@ std::uint64_t ticks(Time time) {
 template <class Time>
 Time time_of(std::uint64_t ticks) {
   return Time{Duration{static_cast<std::int64_t>(ticks)}};
-}
-
-// Calls `use` with a value of the unsigned type that is as wide as the field.
-template <class Use>
-void with_bits_of(const Field& field, Use use) {
-  if (field.size == 1) use(std::uint8_t{});
-  if (field.size == 2) use(std::uint16_t{});
-  if (field.size == 4) use(std::uint32_t{});
-  if (field.size == 8) use(std::uint64_t{});
 }
 
 template <class T, class Make>
@@ -37,21 +32,16 @@ tl::unexpected<Error> malformed() { return fail(ErrorCode::damaged, "a run is ma
 
 }  // namespace
 
-void RunCodec::put(Bytes& out, const Records& records, std::span<const std::uint32_t> rows,
-                   std::uint32_t layout, bool carried) {
-  columns_.clear();
+template <class ValueAt>
+void RunCodec::put_column(std::span<const std::uint32_t> rows, ValueAt value_at) {
   column_.resize(rows.size());
-  const auto put_column = [&](auto value_at) {
-    std::ranges::transform(rows, column_.begin(), value_at);
-    put_packed(columns_, column_);
-  };
-  put_column([&](std::uint32_t row) { return ticks(records.stamp[row]); });
-  put_column(
-      [&](std::uint32_t row) { return ticks(records.time[row]) - ticks(records.stamp[row]); });
-  put_column([&](std::uint32_t row) { return records.logical[row]; });
-  put_column([&](std::uint32_t row) { return records.session[row]; });
-  put_column([&](std::uint32_t row) { return records.seq[row]; });
-  put_column([&](std::uint32_t row) { return records.flags[row]; });
+  std::ranges::transform(rows, column_.begin(), value_at);
+  put_packed(columns_, column_);
+}
+
+// Returns whether it chose planes.
+bool RunCodec::put_values(const Records& records, std::span<const std::uint32_t> rows) {
+  const std::size_t start = columns_.size();
   const std::uint8_t* values = records.values.data();
   for (const Field& field : records.layouts[records.layout[rows[0]]]) {
     if (is_bytes(field.type)) {
@@ -59,16 +49,35 @@ void RunCodec::put(Bytes& out, const Records& records, std::span<const std::uint
         const std::uint8_t* blob = values + records.offset[row];
         columns_.insert(columns_.end(), blob, blob + field.size);
       }
-    } else {
-      with_bits_of(field, [&]<class Bits>(Bits) {
-        put_column([&](std::uint32_t row) { return load<Bits>(values + records.offset[row]); });
-      });
     }
+    with_bits_of(field, [&]<class Bits>(Bits) {
+      put_column(rows, [&](std::uint32_t row) { return load<Bits>(values + records.offset[row]); });
+    });
     values += field.size;
   }
+  if (rows.size() < planes_records_min) return false;
+  const Bytes planes = compress_values(records, rows);
+  // They are slower to read, so they must win by more than a little.
+  if (planes.size() * 20 >= (columns_.size() - start) * 19) return false;
+  columns_.resize(start);
+  put_varint(columns_, planes.size());
+  columns_.insert(columns_.end(), planes.begin(), planes.end());
+  return true;
+}
+
+void RunCodec::put(Bytes& out, const Records& records, std::span<const std::uint32_t> rows,
+                   std::uint32_t layout, bool carried) {
+  columns_.clear();
+  put_column(rows, [&](auto row) { return ticks(records.stamp[row]); });
+  put_column(rows, [&](auto row) { return ticks(records.time[row]) - ticks(records.stamp[row]); });
+  put_column(rows, [&](auto row) { return records.logical[row]; });
+  put_column(rows, [&](auto row) { return records.session[row]; });
+  put_column(rows, [&](auto row) { return records.seq[row]; });
+  put_column(rows, [&](auto row) { return records.flags[row]; });
+  const bool in_planes = put_values(records, rows);
   put_varint(out, raw(records.sensor[rows[0]]));
   put_varint(out, layout);
-  put_varint(out, rows.size() * 2 + (carried ? 1 : 0));
+  put_varint(out, rows.size() * 4 + (in_planes ? 2 : 0) + (carried ? 1 : 0));
   put_varint(out, columns_.size());
   out.insert(out.end(), columns_.begin(), columns_.end());
 }
@@ -77,9 +86,10 @@ Result<SensorRun> RunCodec::next(codec::Reader& tile) {
   SensorRun run;
   run.sensor = static_cast<SensorId>(next_varint(tile));
   run.layout = next_varint(tile);
-  const std::uint64_t count_and_carried = next_varint(tile);
-  run.count = count_and_carried / 2;
-  run.carried = count_and_carried % 2 == 1;
+  const std::uint64_t count_and_bits = next_varint(tile);
+  run.count = count_and_bits / 4;
+  run.in_planes = (count_and_bits & 2) != 0;
+  run.carried = (count_and_bits & 1) != 0;
   run.columns = tile.take(next_varint(tile));
   if (!tile.ok() || run.count == 0 || run.count > run_records_max) return malformed();
   return run;
@@ -133,21 +143,29 @@ Result<> RunCodec::get_rows(const SensorRun& run, codec::Reader& in, std::size_t
   extend(into.layout, first, last, [&](std::size_t) { return run.layout; });
   extend(into.offset, first, last, [&](std::size_t i) { return start + (i - first) * size; });
   into.values.resize(start + (last - first) * size);
-  std::uint8_t* values = into.values.data() + start;
+  return get_values(run, layout, in, first, last, into.values.data() + start);
+}
+
+Result<> RunCodec::get_values(const SensorRun& run, const Layout& layout, codec::Reader& in,
+                              std::size_t first, std::size_t last, std::uint8_t* values) {
+  const std::size_t size = size_of(layout);
+  if (run.in_planes) {
+    const Bytes all = TRY(expand_values(in.take(next_varint(in)), layout, run.count));
+    std::copy_n(all.data() + first * size, (last - first) * size, values);
+    return {};
+  }
   for (const Field& field : layout) {
     if (is_bytes(field.type)) {
       const ByteSpan blobs = in.take(std::size_t{run.count} * field.size);
       for (std::size_t i = first; i < last && in.ok(); ++i) {
         std::ranges::copy(blobs.subspan(i * field.size, field.size), values + (i - first) * size);
       }
-    } else {
-      get_packed(in, run.count, column_);
-      with_bits_of(field, [&, from = column_.data()]<class Bits>(Bits) {
-        std::uint8_t* __restrict to = values;
-        for (std::size_t i = first; i < last; ++i, to += size)
-          store(to, static_cast<Bits>(from[i]));
-      });
     }
+    with_bits_of(field, [&, from = column_.data()]<class Bits>(Bits) {
+      get_packed(in, run.count, column_);
+      std::uint8_t* __restrict to = values;
+      for (std::size_t i = first; i < last; ++i, to += size) store(to, static_cast<Bits>(from[i]));
+    });
     values += field.size;
   }
   if (!in.ok() || !in.at_end()) return malformed();

@@ -14,6 +14,7 @@ struct SensorRun {
   std::uint32_t count = 0;
   // Its first record comes from before the slice, so that a picture needs no other slice.
   bool carried = false;
+  bool in_planes = false;  // Its values are; otherwise they are packed, as the rest always is.
   ByteSpan columns;
 };
 
@@ -33,6 +34,11 @@ class RunCodec {
   Result<> get_latest(const SensorRun& run, Instant at, Records& into);
 
  private:
+  template <class ValueAt>
+  void put_column(std::span<const std::uint32_t> rows, ValueAt value_at);
+  bool put_values(const Records& records, std::span<const std::uint32_t> rows);
+  Result<> get_values(const SensorRun& run, const Layout& layout, codec::Reader& in,
+                      std::size_t first, std::size_t last, std::uint8_t* values);
   void get_stamps(const SensorRun& run, codec::Reader& in);
   std::size_t count_through(Instant instant) const;
   Result<> get_rows(const SensorRun& run, codec::Reader& in, std::size_t first, std::size_t last,

@@ -43,6 +43,18 @@ Result<> total_index(TreeFile& file, std::uint32_t child, TotalsBySensor& all) {
   return {};
 }
 
+// So that a week of a quiet sensor does not cost a week of blocks.
+Result<std::vector<FileRef>> children_with(TreeFile& index, const Selection& selection) {
+  const std::vector<FileRef>& children = index.contents().children;
+  if (!selection || selection->size() > children.size()) return children;
+  const std::vector<SensorTotals> all = TRY(read_totals(index, selection));
+  std::vector<FileRef> found;
+  for (std::uint32_t child = 0; child < children.size(); ++child) {
+    if (std::ranges::count(all, child, &SensorTotals::child) > 0) found.push_back(children[child]);
+  }
+  return found;
+}
+
 }  // namespace
 
 void aggregate(const Records& records, std::size_t first, std::size_t last, Aggregate* channels) {
@@ -81,19 +93,20 @@ Result<> Tree::open(const FileRef& ref, const std::function<Result<>(TreeFile&)>
               used.error().message);
 }
 
-Result<bool> Tree::walk(const Wanted& wanted, const Visit& visit) {
-  return walk(base_->roots, wanted, visit);
+Result<bool> Tree::walk(const Wanted& wanted, const Visit& visit, const Selection& selection) {
+  return walk(base_->roots, wanted, visit, selection);
 }
 
-Result<bool> Tree::walk(const std::vector<FileRef>& files, const Wanted& wanted,
-                        const Visit& visit) {
+Result<bool> Tree::walk(const std::vector<FileRef>& files, const Wanted& wanted, const Visit& visit,
+                        const Selection& selection) {
   bool more = true;
   for (auto ref = files.begin(); more && ref != files.end(); ++ref) {
     if (!wanted(*ref) || !base_->keeps(*ref)) continue;
     TRY(open(*ref, [&](TreeFile& file) -> Result<> {
       Block block(file);
-      more =
-          TRY(ref->level == 0 ? visit(*ref, block) : walk(file.contents().children, wanted, visit));
+      more = TRY(ref->level == 0
+                     ? visit(*ref, block)
+                     : walk(TRY(children_with(file, selection)), wanted, visit, selection));
       return {};
     }));
   }

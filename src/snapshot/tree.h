@@ -51,10 +51,11 @@ class Tree {
   Result<> open(const FileRef& ref, const std::function<Result<>(TreeFile&)>& use);
 
   // Visits the blocks, oldest first, that are kept and wanted, and whose indexes are, for as long
-  // as `visit` returns true. Returns whether it got to the end.
+  // as `visit` returns true. Returns whether it got to the end. It may pass over those that have
+  // no saved record of a selected sensor.
   using Wanted = std::function<bool(const FileRef&)>;
   using Visit = std::function<Result<bool>(const FileRef&, Block&)>;
-  Result<bool> walk(const Wanted& wanted, const Visit& visit);
+  Result<bool> walk(const Wanted& wanted, const Visit& visit, const Selection& selection = {});
 
   // Runs `use` on a block that can give the picture at this instant.
   Result<> with_block_at(Instant at, const std::function<Result<>(Block&)>& use);
@@ -65,7 +66,8 @@ class Tree {
   Result<FileRef> write_index(std::span<const FileRef> children);
 
  private:
-  Result<bool> walk(const std::vector<FileRef>& files, const Wanted& wanted, const Visit& visit);
+  Result<bool> walk(const std::vector<FileRef>& files, const Wanted& wanted, const Visit& visit,
+                    const Selection& selection);
   Result<> list(const std::vector<FileRef>& files, const Wanted& wanted,
                 std::vector<FileRef>& found);
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 #include <set>
 
@@ -46,6 +47,32 @@ TEST(Column, GivesBackAnyPrefixOfAnyValues) {
 TEST(Column, HasTheDocumentedBytes) {
   EXPECT_EQ(packed({5, 7, 9, 11}), (Bytes{0x00, 10, 4}));
   EXPECT_EQ(packed({8, 20, 12, 16}), (Bytes{2 << 2 | 1, 16, 2, 0b10'01'11'00}));
+}
+
+TEST(Run, ALongOneOfFewDistinctValuesGoesIntoPlanesAndComesBack) {
+  using enum ChannelType;
+  const Layout layout{field_of(float64), field_of(blob, 4), field_of(uint16), field_of(boolean),
+                      field_of(float32)};
+  std::mt19937_64 random(1);
+  std::array<Bytes, 3> choices;
+  for (Bytes& values : choices) std::generate_n(std::back_inserter(values), 19, std::ref(random));
+  Records records;
+  std::vector<std::uint32_t> rows;
+  for (std::uint32_t row = 0; row < 1000; ++row) {
+    records.push_back({{}, {Instant{1ns * row}}, {}, 0, &layout, choices.at(random() % 3)});
+    rows.push_back(row);
+  }
+  RunCodec codec;
+  Bytes bytes;
+  codec.put(bytes, records, rows, 0, false);
+  codec::Reader tile(bytes);
+  const SensorRun run = RunCodec::next(tile).value();
+  EXPECT_TRUE(run.in_planes);
+  Records back{.layouts = {layout}};
+  ASSERT_TRUE(codec.get_range(run, beginning_of_time, Instant{499ns}, back));
+  ASSERT_TRUE(codec.get_latest(run, Instant{500ns}, back));
+  ASSERT_TRUE(codec.get_range(run, Instant{500ns}, end_of_time, back));
+  EXPECT_EQ(back.values, records.values);
 }
 
 TEST(Run, SurvivesAnyBytes) {

@@ -178,7 +178,7 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   fill(100);
   std::uint64_t sum = checksum(wrap(serialize(Base())));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
-  EXPECT_EQ(sum, 3349279007319467030U);
+  EXPECT_EQ(sum, 14631348852455614151U);
   const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
   EXPECT_EQ(digest.low, 9166418641738689499U);
 }
