@@ -4,6 +4,7 @@
 
 #include "bench/agenda.h"
 #include "bench/simulation.h"
+#include "device_options.h"
 #include "scenario_options.h"
 #include "text/time_text.h"
 
@@ -16,6 +17,7 @@ constexpr Duration progress_period = 100ms;
 
 struct Options {
   ScenarioOptions scenario;
+  DeviceOptions devices;
   std::string cluster_file;
   std::string dataset;
   bool json = false;
@@ -54,7 +56,11 @@ Result<> follow(Simulation& simulation, const bench::Interruptions& interruption
   return simulation.finish();
 }
 
-Result<> run(const Options& options) {
+Result<> run(Options& options) {
+  if (!options.devices.address.empty()) return options.devices.run(options.scenario.seconds);
+  if (options.cluster_file.empty()) {
+    return fail(ErrorCode::usage, "give --cluster, or set FREEZEFRAME_CLUSTER");
+  }
   const bench::Interruptions interruptions;
   const auto simulation =
       TRY(Simulation::start(TRY(scenario_for(options)), options.cluster_file, options.dataset));
@@ -87,6 +93,8 @@ Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->scenario.add_to(app, "100 sensors at 1,000 records a second for 30 s");
   add_cluster_option(app, options->cluster_file);
+  app.get_option("--cluster")->required(false);
+  options->devices.add_to(app);
   add_dataset_option(app, options->dataset);
   app.add_flag("--json", options->json, "Print the report as one JSON object");
   return [options] { return run(*options); };

@@ -29,8 +29,8 @@ struct Outage {
 // A gateway's grace, less a margin.
 constexpr Duration stream_may_close_after = 400ms;
 
-// If the stream may have closed, the outage also takes in the batches that were not yet acked, and
-// the time to open a new stream.
+// If the stream may have closed, the outage also takes in the time to open a new one, and all
+// earlier records that have no verdict yet. So tell the checker as it starts, and no sooner.
 Outage outage_of(std::uint32_t gateway, Elapsed from, Elapsed until);
 
 // In order of their starts. A draw prefers groups that have no fault, and never leaves a majority
