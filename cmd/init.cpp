@@ -51,7 +51,7 @@ void say_what_comes_next(const ClusterFile& cluster, const InitOptions& options)
 Result<ClusterFile> write_files(const InitOptions& options) {
   const std::vector<NodeEntry> listed =
       TRY(parse_host_list(TRY(read_whole_file(options.hosts)), options.hosts, options.port));
-  const Result<ClusterFile> existing = read_cluster_file(options.cluster);
+  Result<ClusterFile> existing = read_cluster_file(options.cluster);
   if (!existing && existing.error().code != ErrorCode::not_found) return existing;
   ClusterFile cluster = existing.value_or(
       ClusterFile{.path = std::filesystem::absolute(options.cluster).lexically_normal(),
@@ -64,8 +64,8 @@ Result<ClusterFile> write_files(const InitOptions& options) {
   }
   add_listed_nodes(cluster, listed);
   if (cluster.nodes.size() < replicas_per_group + options.spares) {
-    return fail(ErrorCode::invalid, "{} lists {} nodes; a cluster needs {} and its {} spares",
-                options.hosts, cluster.nodes.size(), replicas_per_group, options.spares);
+    return fail(ErrorCode::invalid, "a cluster needs at least {} nodes, and {} lists {}",
+                replicas_per_group + options.spares, options.hosts, cluster.nodes.size());
   }
   TRY(make_folders(cluster.folder()));
   if (cluster.uses_tls()) TRY(issue_missing_credentials(cluster));

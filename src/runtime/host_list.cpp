@@ -1,6 +1,7 @@
 #include "runtime/host_list.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -15,19 +16,27 @@ namespace {
 constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
 
 // Without the spaces and quotes that spreadsheets leave around a cell.
-std::string_view trimmed(std::string_view cell, std::string_view clutter = " \t\r\",;") {
+std::string_view trimmed(std::string_view cell, std::string_view clutter = " \t\",;") {
   const std::size_t first = cell.find_first_not_of(clutter);
   if (first == cell.npos) return {};
   return cell.substr(first, cell.find_last_not_of(clutter) + 1 - first);
 }
 
+std::vector<std::string> lines_of(std::string_view text) {
+  return absl::StrSplit(absl::StrReplaceAll(std::string(text), {{"\r\n", "\n"}, {"\r", "\n"}}),
+                        '\n');
+}
+
 bool is_heading(const NodeEntry& node) {
-  return (node.address.host == "host" || node.address.host == "address") &&
-         absl::AsciiStrToLower(node.rack) == "rack";
+  const std::string& host = node.address.host;
+  return (host == "host" || host == "hostname" || host == "address") &&
+         (node.rack == host || absl::AsciiStrToLower(node.rack) == "rack");
 }
 
 Result<NodeEntry> parse_line(std::string_view line, std::uint16_t default_port,
                              std::map<std::string, std::uint16_t>& times_listed) {
+  if (std::ranges::count(line, '"') % 2 != 0)
+    return fail(ErrorCode::invalid, "a quote is not closed");
   const std::size_t gap = std::min(line.find_first_of(" \t,;"), line.size());
   const std::string written = absl::AsciiStrToLower(std::string(trimmed(line.substr(0, gap))));
   const auto port = static_cast<std::uint16_t>(default_port + times_listed[written]++);
@@ -51,13 +60,16 @@ Result<std::vector<NodeEntry>> parse_host_list(std::string_view text, std::strin
   std::map<std::string, std::uint16_t> times_listed;
   std::set<std::string> addresses;
   int number = 0;
-  for (const std::string& whole :
-       std::vector<std::string>(absl::StrSplit(std::string(text), '\n'))) {
+  for (const std::string& whole : lines_of(text)) {
     ++number;
-    const std::string_view line = trimmed(std::string_view(whole).substr(0, whole.find('#')));
+    const std::string_view line =
+        trimmed(std::string_view(whole).substr(0, whole.find('#')), " \t,;");
     if (line.empty()) continue;
     Result<NodeEntry> node = parse_line(line, default_port, times_listed);
-    if (node && nodes.empty() && is_heading(*node)) continue;
+    if (node && is_heading(*node)) {
+      if (nodes.empty()) continue;
+      node = fail(ErrorCode::invalid, "the lines above this heading would be taken for hosts");
+    }
     if (node && !addresses.insert(node->address.text()).second) {
       node = fail(ErrorCode::invalid, "{} is listed twice", node->address.text());
     }

@@ -13,7 +13,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("FREEZEFRAME_PROGRAM", ROOT / "build" / "freezeframe"))
@@ -23,10 +23,8 @@ PATIENCE_S = 120.0
 
 FLOCK = struct.Struct("hhqqi4x")  # type, whence, start, length, pid
 
-T = TypeVar("T")
 
-
-def eventually(check: Callable[[], T], timeout: float = 60.0) -> T:
+def eventually(check: Callable[[], Any], timeout: float = 60.0) -> Any:
     """Repeats `check` until it returns something true and raises no AssertionError."""
     deadline = time.monotonic() + timeout
     while True:
@@ -74,9 +72,9 @@ class Program:
 
     def spawn(self, *args: object, **options: Any) -> subprocess.Popen[Any]:
         """Starts a command with text pipes. It is killed when the test ends."""
-        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-        process = subprocess.Popen([PROGRAM, *map(str, args)],
-                                   **{**pipes, "text": True, "env": self.env, **options})
+        defaults: dict[str, Any] = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        defaults.update(text=True, env=self.env)
+        process = subprocess.Popen([str(PROGRAM), *map(str, args)], **(defaults | options))
         self._spawned.append(process)
         return process
 

@@ -58,7 +58,7 @@ def test_a_node_that_waits_for_its_peers_is_not_healthy(cluster: Cluster) -> Non
         except ConnectionRefusedError:
             return None
 
-    status, cause = eventually(answer) or (0, "")
+    status, cause = eventually(answer)
     assert status == 503 and "group 1 is recovering" in cause
 
 
