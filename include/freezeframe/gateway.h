@@ -30,9 +30,12 @@ struct GatewayOptions {
   // keys. Whichever is not writing takes over once the other has been silent for `takeover_after`.
   // It drops, with no verdict, the records that the other has dealt with.
   bool standby = false;
-  Duration takeover_after = std::chrono::milliseconds(8);
+  Duration takeover_after = std::chrono::milliseconds(10);
 
+  // How often batches are cut while a reader, an effect or a script waits for them, and while
+  // nobody does. Most of the system's work is for each batch, however small.
   Duration batch_period = std::chrono::milliseconds(1);
+  Duration unawaited_period = std::chrono::milliseconds(4);
 
   // The largest error that is corrected in a tracked clock. By default, the dataset's `max_skew`.
   std::optional<Duration> correction_max;

@@ -64,11 +64,12 @@ void Grid::add_site(std::size_t site) {
   }
 
   GatewayOptions options{.batch_period = random_.any_scale(1ms, 8ms)};
+  options.unawaited_period = options.batch_period * (random_.one_in(2) ? 4 : 1);
   // A script's stream is never taken over, and in an archive nothing else would close it.
   if (dataset().archive || !random_.one_in(6)) {
     options.slot = fmt::format("site-{}", site);
     options.standby = !dataset().archive && random_.one_in(3);
-    options.takeover_after = 8 * options.batch_period;
+    options.takeover_after = 10 * options.batch_period;
   }
   if (!only_storage_fails_) options.grace = random_.any_scale(30ms, 500ms);
   if (random_.one_in(8) && cause_odds_ == 0) options.buffer_bytes = 64 << 10;

@@ -51,7 +51,7 @@ Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
   std::unique_ptr<SimulatedGateway> self(new SimulatedGateway(fleet, index, clock));
   const ClusterShape& cluster = fleet.scenario().cluster;
   options.slot = fmt::format("{}-gateway-{}", fleet.scenario().sensors.front().name, index);
-  options.batch_period = cluster.batch_period.value_or(options.batch_period);
+  if (cluster.batch_period) options.batch_period = options.unawaited_period = *cluster.batch_period;
   options.takeover_after = std::max(options.takeover_after, 4 * options.batch_period);
   options.grace = std::max<Duration>(500ms, 4 * options.batch_period);
   options.on_verdicts = std::bind_front(&SimulatedGateway::on_verdicts, self.get());

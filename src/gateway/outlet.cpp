@@ -249,24 +249,45 @@ Instant Outlet::furthest_seal() {
   return std::max(seal_, std::min({reached, context_.clock, hold - 1ns, pin_}));
 }
 
-// A batch is cut when the seal can gain about a period. So aligned sensors get one batch for each
-// round, as soon as the last has reported. Failing that, records wait a period and a half.
+// While nobody waits, batches are larger and fewer. Their lengths vary at random, so that groups
+// whose sensors all report at one instant do not all send at one instant.
+Duration Outlet::regular_period() const {
+  const GatewayOptions& options = context_.setup.options;
+  if (drafts_.unacked_batches() >= unacked_batches_many) return options.batch_period * slow_periods;
+  const bool prompt = context_.is_script() || archive_ || finishing_ || !queued_.empty() ||
+                      !lookups_.empty() || !noted_moves_.empty();
+  if (prompt) return options.batch_period;
+  return std::max(options.batch_period, options.unawaited_period * sixteenths_ / 16);
+}
+
+// A batch is cut when the seal can gain about a period, or can reach an instant that someone waits
+// for. So aligned sensors get their batch as soon as the last has reported. Failing that, records
+// wait a little over a period.
 Uptime Outlet::cut_if_due() {
   const Uptime now = context_.now.steady;
   const bool has_content = !drafts_.open().empty();
-  const bool behind = drafts_.unacked_batches() >= unacked_batches_many;
-  const Duration period = context_.setup.options.batch_period * (behind ? slow_periods : 1);
-  const Duration step = period * 15 / 16;
-  const Instant seal = archive_ ? seal_ : furthest_seal();
-  const Duration wait = urgent_ ? period / 8 : has_content ? period * 3 / 2 : period * 2;
   if (archive_ && !has_content) return never;
-  const bool gains = seal >= seal_ + step;
-  const bool cuts = gains || now >= cut_at_ + wait;
-  if (cuts) cut(seal);
-  Uptime due = cut_at_ + (cuts ? period * 2 : wait);
-  if (archive_) return due;
-  const Instant wanted = seal_ + step;
-  const Instant by_clock = reported_least_ >= wanted ? wanted : wanted + lateness();
+  const Duration shortest = context_.setup.options.batch_period;
+  const Duration period = regular_period();
+  const auto overdue_at = [&] { return cut_at_ + (urgent_ ? shortest / 8 : period + shortest); };
+  // Readers must not drive an overloaded group harder, so each unacked batch slows the next.
+  const auto free_at = [&] {
+    const auto unacked =
+        static_cast<int>(std::min(drafts_.unacked_batches(), unacked_batches_many));
+    return cut_at_ + shortest * (2 + 2 * unacked) / 5;
+  };
+  const auto target = [&](bool free) {
+    return std::min(seal_ + period - shortest / 16, free ? writer_->awaited() : end_of_time);
+  };
+
+  const Instant seal = archive_ ? seal_ : furthest_seal();
+  if (seal >= target(now >= free_at()) || now >= overdue_at()) cut(seal);
+  if (archive_) return overdue_at();
+
+  const bool free = now >= free_at();
+  Uptime due = overdue_at();
+  if (!free && writer_->awaited() != end_of_time) due = std::min(due, free_at());
+  const Instant by_clock = target(free) + (reported_least_ >= target(free) ? 0ns : lateness());
   if (by_clock > context_.clock) due = std::min(due, now + (by_clock - context_.clock));
   return due;
 }
@@ -278,6 +299,7 @@ void Outlet::cut(Instant seal) {
   seal_ = seal;
   if (lookups_.empty()) lookups_.raise_hold(seal);
   cut_at_ = context_.now.steady;
+  sixteenths_ = 9 + static_cast<int>(context_.random() % 8);
   urgent_ = false;
   ++context_.counts.batches;
 }
@@ -285,7 +307,7 @@ void Outlet::cut(Instant seal) {
 // Each batch looks after a few sensors, so that all have had their turn within a second.
 void Outlet::tend_some_sensors() {
   const Uptime now = context_.now.steady;
-  for (std::size_t left = (sensors_.size() + 999) / 1000; left > 0; --left) {
+  for (std::size_t left = (sensors_.size() + 249) / 250; left > 0; --left) {
     tend_next_ = (tend_next_ + 1) % sensors_.size();
     SensorState& sensor = sensors_[tend_next_];
     SensorAffairs& affairs = *sensor.affairs;

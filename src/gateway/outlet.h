@@ -150,6 +150,7 @@ class Outlet {
   void take_acks();
   Duration lateness() const;
   Instant furthest_seal();
+  Duration regular_period() const;
   Uptime cut_if_due();
   void cut(Instant seal);
   void tend_some_sensors();
@@ -222,6 +223,7 @@ class Outlet {
   std::size_t frontier_asks_ = 0;
   Uptime repeated_at_ = long_ago;
   Uptime cut_at_ = long_ago;
+  int sixteenths_ = 15;  // Of an unawaited period, until the next batch.
   Uptime active_at_;
   Uptime reopen_at_ = long_ago;
   std::optional<Error> trouble_;

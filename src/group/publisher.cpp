@@ -39,7 +39,7 @@ void Publisher::on_poll(Peer from, const Poll& poll) {
 // to it too.
 void Publisher::on_row_wanted(NodeId from, Now now) {
   if (!contains(owed_an_answer_, from)) owed_an_answer_.push_back(from);
-  direct_until_ = now.steady + timing::relay_overdue;
+  direct_until_ = now.steady + timing::direct_for;
 }
 
 void Publisher::tell_config(Peer to) const {
@@ -48,18 +48,18 @@ void Publisher::tell_config(Peer to) const {
   }
 }
 
-Uptime Publisher::on_turn(bool ask, Instant wanted, Now now) {
+Uptime Publisher::on_turn(bool ask, Awaited awaited, Now now) {
   const Row* row = delivery_.row();
   const bool new_epoch = row != nullptr && row->epoch != epoch_told_;
   if (new_epoch) {
     epoch_told_ = row->epoch;
     waiting_since_ = now.steady;
   }
-  tell_writers(row, new_epoch, now);
-  return row != nullptr ? tell_peers(*row, ask || new_epoch, wanted, now) : never;
+  tell_writers(row, new_epoch, awaited.held, now);
+  return row != nullptr ? tell_peers(*row, ask || new_epoch, awaited.delivered, now) : never;
 }
 
-void Publisher::tell_writers(const Row* row, bool new_epoch, Now now) {
+void Publisher::tell_writers(const Row* row, bool new_epoch, Instant awaited, Now now) {
   std::erase_if(writers_,
                 [&](const Writer& each) { return now.steady > each.heard_at + writer_lifetime; });
   const bool new_config = config_told_ != state_.committed_term();
@@ -68,8 +68,10 @@ void Publisher::tell_writers(const Row* row, bool new_epoch, Now now) {
     if (new_config) state_.send(writer.peer, Committed{*state_.committed});
     if (row == nullptr || writer.stream == StreamId{}) continue;
     const std::uint64_t held = row->held(writer.stream);
-    if (std::exchange(writer.told, held) != held || new_epoch)
-      state_.send(writer.peer, RowUpdate{*row});
+    if (held == writer.told && awaited >= writer.told_awaited && !new_epoch) continue;
+    state_.send(writer.peer, RowUpdate{.row = *row, .awaited = awaited});
+    writer.told = held;
+    writer.told_awaited = awaited;
   }
 }
 
@@ -91,7 +93,7 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
   ask = ask || now.steady >= ask_at();
   if (ask) {
     asked_at_ = now.steady;
-    direct_until_ = now.steady + timing::relay_overdue;
+    direct_until_ = now.steady + timing::direct_for;
   }
   const bool untold = row_changes_told_ != delivery_.row_changes();
   if (ask || now.steady >= told_peers_at_ + timing::heartbeat ||

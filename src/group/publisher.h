@@ -24,8 +24,14 @@ class Publisher {
   // Sends the committed config, unless a later term is under way and will bring another.
   void tell_config(Peer to) const;
 
-  // `ask` calls for a trade of rows at once. `wanted` is the least instant that a reader waits for.
-  Uptime on_turn(bool ask, Instant wanted, Now now);
+  // The least instants that someone here waits for: to be delivered, and to be held at all.
+  struct Awaited {
+    Instant delivered = end_of_time;
+    Instant held = end_of_time;
+  };
+
+  // `ask` calls for a trade of rows at once.
+  Uptime on_turn(bool ask, Awaited awaited, Now now);
 
  private:
   struct Writer {
@@ -33,9 +39,10 @@ class Publisher {
     StreamId stream{};
     std::uint64_t told = 0;
     Uptime heard_at;
+    Instant told_awaited = end_of_time;
   };
 
-  void tell_writers(const Row* row, bool new_epoch, Now now);
+  void tell_writers(const Row* row, bool new_epoch, Instant awaited, Now now);
   Uptime tell_peers(const Row& row, bool ask, Instant wanted, Now now);
   bool has_relay() const;
 

@@ -105,13 +105,12 @@ void Replica::advance(Now now) {
 
 Uptime Replica::on_turn(Now now) {
   if (stopped_) return never;
-  const Instant hurried = std::exchange(hurried_, end_of_time);
-  const Instant expected = std::exchange(expected_, end_of_time);
+  const Publisher::Awaited awaited = std::exchange(awaited_, {});
   const Uptime next = std::min({
-      publisher_.on_turn(advice_.ask, hurried, now),
+      publisher_.on_turn(advice_.ask, awaited, now),
       intake_.on_turn(now),
       fetcher_.on_turn(now),
-      raise_clock_stream(state_, roll_, expected, now),
+      raise_clock_stream(state_, roll_, awaited.held, now),
       terms_.on_turn(now),
       roll_.on_turn(now),
       now.steady + advice_.review_in,
@@ -130,13 +129,13 @@ std::optional<Row> Replica::provisional_row(Instant at) const {
 }
 
 void Replica::hurry(Instant at) {
-  if (at > frontier()) hurried_ = std::min(hurried_, at);
+  if (at > frontier()) awaited_.delivered = std::min(awaited_.delivered, at);
   expect(at);
 }
 
 void Replica::expect(Instant at) {
   const Row* row = delivery_.row();
-  if (row != nullptr && at > row->sealed) expected_ = std::min(expected_, at);
+  if (row != nullptr && at > row->sealed) awaited_.held = std::min(awaited_.held, at);
 }
 
 ReplicaStatus Replica::status(Now now) const {

@@ -65,8 +65,7 @@ class Replica final : public Standing {
 
   std::optional<Error> stopped_;
   Pace::Advice advice_;
-  Instant hurried_ = end_of_time;
-  Instant expected_ = end_of_time;
+  Publisher::Awaited awaited_;
   Uptime started_at_;
   Uptime last_turn_;
   Uptime next_turn_;

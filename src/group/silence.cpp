@@ -22,8 +22,11 @@ void Silence::count(bool reachable) {
     Entry& entry = found->second;
     if (added || batches != entry.batches) {
       entry = {batches};
-    } else if (working && state_.rows.delivered(stream.id) == batches) {
-      // Otherwise the group is behind, not the writer, whose buffer may be full because of it.
+    } else if (state_.rows.delivered(stream.id) < batches &&
+               (entry.undelivered_for += elapsed) > timing::outage) {
+      // The group is behind, not the writer, whose buffer may be full because of it.
+      entry.silent_for = {};
+    } else if (working) {
       entry.silent_for += elapsed;
     }
   }

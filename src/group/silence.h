@@ -20,6 +20,7 @@ class Silence {
   struct Entry {
     std::uint64_t batches = 0;
     Duration silent_for{};
+    Duration undelivered_for{};
   };
 
   const ReplicaState& state_;

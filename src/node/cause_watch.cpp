@@ -67,6 +67,10 @@ void CauseWatch::on_turn(Now now) {
   }
   const Instant frontier = context_.replica.frontier();
   context_.replica.hurry(frontier + 1ns);
+  // The cause may still be in its gateway, which cuts batches early only when asked to.
+  if (const std::optional<Row> row = context_.replica.provisional_row(frontier)) {
+    context_.replica.expect(row->sealed + 1ns);
+  }
   if (const std::uint64_t delivered = delivered_in_all(); looked_at_ != delivered) {
     looked_at_ = delivered;
     std::vector<Key> keys;

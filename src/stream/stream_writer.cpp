@@ -36,7 +36,7 @@ StreamWriter::StreamWriter(Network& network, Options options)
 
 void StreamWriter::on_message(NodeId from, const GroupMessage& message, Now now) {
   if (const auto* update = std::get_if<RowUpdate>(&message)) {
-    on_row(update->row, now);
+    on_row(*update, now);
   } else if (const auto* committed = std::get_if<Committed>(&message)) {
     on_committed(from, committed->config);
   } else if (const auto* refused = std::get_if<Refused>(&message)) {
@@ -111,8 +111,9 @@ void StreamWriter::resend_to(Follower& follower, Now now) {
   network_.send(peer_of(follower.node), {group_, Poll{stream_, config_->term}});
 }
 
-void StreamWriter::on_row(const Row& row, Now now) {
+void StreamWriter::on_row(const RowUpdate& update, Now now) {
   if (state_ != State::open) return;
+  const Row& row = update.row;
   rows_.add(row);
   const std::uint64_t delivered = std::min(rows_.delivered(stream_), sent_.count);
   if (delivered > acked_) {
@@ -126,6 +127,15 @@ void StreamWriter::on_row(const Row& row, Now now) {
   follower->held = held;  // It falls if the replica lost its disk.
   follower->answered = true;
   follower->row_to_relay = row;
+  follower->awaited = update.awaited;
+}
+
+Instant StreamWriter::awaited() const {
+  Instant least = end_of_time;
+  for (const Follower& follower : followers_) {
+    if (follower.awaited > sent_.seal) least = std::min(least, follower.awaited);
+  }
+  return least;
 }
 
 void StreamWriter::on_committed(NodeId from, const Config& config) {

@@ -57,6 +57,9 @@ class StreamWriter {
   // The last batch sent. At first its seal is the floor. Every new stamp must be above that seal.
   Prefix sent() const { return sent_; }
 
+  // The least instant past that seal for which someone waits at a replica, or `end_of_time`.
+  Instant awaited() const;
+
   // Encodes the next batch, sends it to the whole roster, and keeps it until it is acked. The
   // owner bounds `unacked_bytes`, and keeps the body within `batch_size_max`.
   void send(Instant seal, const BatchContent& content, Now now);
@@ -90,9 +93,10 @@ class StreamWriter {
     bool answered = false;     // Since batches were last sent to it again.
     Uptime resend_at = never;  // Put off whenever `held` rises.
     std::optional<Row> row_to_relay;
+    Instant awaited = end_of_time;
   };
 
-  void on_row(const Row& row, Now now);
+  void on_row(const RowUpdate& update, Now now);
   void on_committed(NodeId from, const Config& config);
   void follow(const Nodes& replicas);
   void judge_opening();

@@ -61,6 +61,7 @@ struct Hello {
 struct RowUpdate {
   Row row;
   bool answer_wanted = false;
+  Instant awaited = end_of_time;  // For a writer: someone waits for a seal that reaches this.
 };
 
 struct Fetch {
@@ -123,7 +124,8 @@ struct Amend {
   struct Replace {
     NodeId leaving{};
     NodeId joining{};
-    // `replacements` of the config that the asker saw. A late repeat then cannot undo a later change.
+    // `replacements` of the config that the asker saw. A late repeat then cannot undo a later
+    // change.
     std::optional<std::uint64_t> after;
   };
 
