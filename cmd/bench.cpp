@@ -55,6 +55,11 @@ Result<> run(const Options& options) {
   bench::Scenario scenario =
       TRY(options.scenario.load(sized_by_guess ? bench::largest_even_load() : bench::Scenario{}));
   scenario.cluster.tls |= options.tls;
+  for (const bench::Event& event : scenario.events) {
+    if (event.at < scenario.duration) continue;
+    fmt::print(stderr, "the run ends before the {} at {}\n", name_of(event.fault),
+               format_duration(event.at));
+  }
   if (options.dry_run) return describe(scenario);
   std::ofstream plot;
   if (!options.plot_file.empty()) plot.open(options.plot_file);

@@ -1,6 +1,8 @@
 // Watches a run from the side: the replicas' counters, and the processes' memory and traces.
 #pragma once
 
+#include <set>
+
 #include "bench/report.h"
 #include "client/admin.h"
 

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <set>
 
 #include "bench/cpu_time.h"
 #include "bench/fault_plan.h"

@@ -290,8 +290,8 @@ void Judge::retire_before(Elapsed time) {
 Findings Judge::finish() {
   for (Entry& entry : entries_) {
     retire_hops(entry, forever);
-    findings_.stored_unacked += std::ranges::count_if(
-        entry.ledger.unacked(), [&](Number number) { return entry.measures(number); });
+    findings_.stored_unacked +=
+        entry.ledger.unacked().count_in(entry.measured_first, entry.measured_end);
   }
   return findings_;
 }

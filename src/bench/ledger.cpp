@@ -5,28 +5,6 @@
 
 namespace freezeframe::bench {
 
-using NumberRun = std::pair<Number, Number>;
-
-bool Ledger::NumberSet::covers(Number first, Number end) const {
-  if (runs_.empty() || runs_.back().second <= first) return false;
-  const auto run = std::ranges::upper_bound(runs_, first, {}, &NumberRun::second);
-  return run->first <= first && end <= run->second;
-}
-
-void Ledger::NumberSet::add(Number number) {
-  auto run = std::ranges::lower_bound(runs_, number, {}, &NumberRun::second);
-  if (run == runs_.end() || run->second != number) run = runs_.emplace(run, number, number);
-  ++run->second;
-  if (const auto next = run + 1; next != runs_.end() && next->first == run->second) {
-    run->second = next->second;
-    runs_.erase(next);
-  }
-}
-
-void Ledger::NumberSet::forget_before(Number number) {
-  runs_.erase(runs_.begin(), std::ranges::upper_bound(runs_, number, {}, &NumberRun::second));
-}
-
 Ledger::RunIterator Ledger::run_at_or_after(Number number) const {
   if (stored_.empty() || stored_.back().end <= number) return stored_.end();
   return std::ranges::upper_bound(stored_, number, {}, &Run::end);
@@ -41,18 +19,17 @@ std::optional<Moment> Ledger::stamp_of(Number number) const {
 Fit Ledger::on_saved(Number number, Lift lift, bool& is_news) {
   const auto run = run_at_or_after(number);
   if (run != stored_.end() && run->first <= number) {
-    is_news = unacked_.erase(number) > 0;
+    is_news = unacked_.remove(number);
     return run->lift == lift ? Fit{} : Objection{Objection::restamped, number, run->lift, lift};
   }
   is_news = true;
   if (number >= forgotten_end_) return store(number, lift);
-  unacked_.erase(number);
+  unacked_.remove(number);
   return {};
 }
 
 Fit Ledger::on_not_stored(Number number, bool& is_news) {
-  is_news = !known_not_stored(number);
-  if (is_news) refused_.add(number);
+  is_news = refused_.add(number);
   return stamp_of(number) ? Objection{Objection::two_fates, number} : Fit{};
 }
 
@@ -64,7 +41,7 @@ Fit Ledger::on_shown(Number number, Lift lift) {
   // What is forgotten lies beneath a stored record that the answer should have shown instead.
   if (number < forgotten_end_) return Objection{Objection::missing, stored_.front().first};
   const Fit objection = store(number, lift);
-  if (!objection) unacked_.insert(number);
+  if (!objection) unacked_.add(number);
   return objection;
 }
 

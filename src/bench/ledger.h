@@ -5,9 +5,8 @@
 // or not; but the first answer settles it, and every later fact must agree.
 #pragma once
 
-#include <set>
-
 #include "bench/fates.h"
+#include "bench/number_set.h"
 
 namespace freezeframe::bench {
 
@@ -57,10 +56,10 @@ class Ledger {
 
   std::optional<Moment> stamp_of(Number number) const;
   std::vector<std::pair<Number, Lift>> stored_in(Elapsed from, Elapsed through) const;
-  bool known_not_stored(Number number) const { return refused_.covers(number, number + 1); }
+  bool known_not_stored(Number number) const { return refused_.contains(number); }
 
   // Records that answers showed, and of which no gateway has reported an ack.
-  const std::set<Number>& unacked() const { return unacked_; }
+  const NumberSet& unacked() const { return unacked_; }
 
   // Keeps memory level. Facts about earlier stamps can no longer be judged.
   void forget_before(Elapsed time);
@@ -71,16 +70,6 @@ class Ledger {
     Number first;
     Number end;
     Lift lift;
-  };
-
-  class NumberSet {
-   public:
-    bool covers(Number first, Number end) const;
-    void add(Number number);
-    void forget_before(Number number);
-
-   private:
-    std::vector<std::pair<Number, Number>> runs_;
   };
 
   using RunIterator = std::vector<Run>::const_iterator;
@@ -102,7 +91,7 @@ class Ledger {
   Number doubts_end_ = 0;
   std::vector<Gap> doubts_;  // Gaps over records whose fate was unknown at the time.
   NumberSet refused_;
-  std::set<Number> unacked_;
+  NumberSet unacked_;
 };
 
 }  // namespace freezeframe::bench

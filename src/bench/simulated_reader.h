@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "bench/checker.h"
 #include "bench/lags.h"
