@@ -9,6 +9,7 @@ import numpy as np
 
 from . import _native
 from .channels import dtype_of
+from .errors import Unavailable
 from .table import Array, Column, Labels, Sparse
 
 _RESERVED = {"sensor", "stamp", "time", "state", "reason", "flags"}
@@ -23,7 +24,7 @@ def as_array(buffer: _native.Buffer, dtype: Any) -> Array:
 def _common_type(types: set[np.dtype[Any]]) -> np.dtype[Any] | None:
     """One that holds all of these exactly, if there is one."""
     kinds = {dtype.kind for dtype in types}
-    if len(types) > 1 and ("V" in kinds or {"i", "f"} <= kinds):
+    if len(types) > 1 and kinds != {"S"} and (kinds & {"S", "V"} or {"i", "f"} <= kinds):
         return None
     return np.result_type(*types)
 
@@ -54,6 +55,8 @@ class Catalog:
     ) -> dict[str, Column]:
         """With the channels of `schemas`, or else of the sensors that are there."""
         sensors = as_array(records["sensor"], np.uint32)
+        if len(sensors) > 0 and sensors.max() >= len(self.names):
+            raise Unavailable(f"the directory could not give the name of sensor {sensors.max()}")
         columns: dict[str, Column] = {
             "sensor": Labels(sensors, self.names),
             "stamp": as_array(records["stamp"], "M8[ns]"),
@@ -83,7 +86,8 @@ class Catalog:
             rows = np.flatnonzero(schema_of_row == index)
             # A record starting at every byte, of which the offsets pick the real ones.
             starts = max(len(values) - dtype.itemsize + 1, 0)
-            picked: Array = np.ndarray(starts, dtype, values, strides=(1,))[offsets[rows]]
+            anywhere: Array = np.ndarray(starts, f"V{dtype.itemsize}", values, strides=(1,))
+            picked: Array = np.ndarray(len(rows), dtype, anywhere[offsets[rows]])
             for name in dtype.names or ():
                 common = _common_type(types[name])
                 heading = _heading(name) + (f":{dtype[name].name}" if common is None else "")

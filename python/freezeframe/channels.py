@@ -18,23 +18,33 @@ _TYPES = {np.dtype(code): name for name, code in _FORMATS.items()}
 
 
 def dtype_of(channels: Sequence[Channel]) -> np.dtype[np.void]:
-    return np.dtype([(name, _FORMATS.get(kind, f"V{size}")) for name, kind, size in channels])
+    return np.dtype([
+        (name, _FORMATS.get(kind, f"S{size}" if kind == "text" else f"V{size}"))
+        for name, kind, size in channels
+    ])
 
 
 def channel_of(name: str, dtype: npt.DTypeLike) -> Channel:
     """The narrowest channel that holds any value of `dtype`."""
     given = np.dtype(dtype).newbyteorder("=")
+    if given.kind == "U":
+        return name, "text", given.itemsize // 4  # A byte for each character.
     if given.kind in "SV" and given.names is None:
         return name, "blob", given.itemsize
     if given not in _TYPES and given.kind in "iuf":
         given = np.dtype("f4" if given == np.float16 else "f8" if given.kind == "f" else "i8")
     if given not in _TYPES:
-        raise Invalid(f"channel {name!r} is of type {given}, not a number, a boolean or bytes")
+        raise Invalid(f"channel {name!r} is of type {given}, not a number, text or bytes")
     return name, _TYPES[given], given.itemsize
 
 
 def _convert(name: str, values: Array, target: np.dtype[Any]) -> Array:
     """Only a float is ever rounded, and only for a channel that was declared float32."""
+    if target.kind == "S":
+        encoded = np.char.encode(values) if values.dtype.kind == "U" else None
+        if encoded is None or encoded.itemsize > target.itemsize:
+            raise Invalid(f"channel {name!r} takes text of up to {target.itemsize} bytes")
+        return encoded
     if target.kind == "V":
         if values.dtype.kind not in "SV" or values.itemsize != target.itemsize:
             raise Invalid(f"channel {name!r} takes exactly {target.itemsize} bytes")

@@ -100,11 +100,16 @@ def _rows_by_sensor(names: Array) -> Iterator[tuple[str, Array]]:
 def _channel_values(name: str, column: _Column, rows: Array | slice) -> Array:
     """A record cannot hold null, so a gap becomes NaN, and its channel a float."""
     values, null = column.values[rows], column.null[rows]
-    if values.dtype.kind == "O" and not null.any() and {type(v) for v in values} == {bytes}:
-        if len({len(value) for value in values}) == 1:
-            return values.astype(bytes)
+    if values.dtype.kind == "O":
+        distinct = set(values[~null])
+        if all(isinstance(value, str) for value in distinct):
+            size = max(1, *(len(word.encode()) for word in distinct))
+            return np.where(null, "", values).astype(f"U{size}")
+        if all(isinstance(value, bytes) for value in distinct) and not null.any():
+            if len(set(map(len, distinct))) == 1:
+                return values.astype(bytes)
     if values.dtype.kind not in "biuf":
-        raise Invalid(f"column {name!r} does not hold numbers or booleans; drop it or convert it")
+        raise Invalid(f"column {name!r} is not all numbers, booleans or text; drop or convert it")
     if not null.any():
         return values
     if values.dtype.kind != "f":

@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     import pandas
     import pyarrow
 
+_PARQUET_GROUP_ROWS = 1 << 20
+
 _SUMMARY_ROW = np.dtype(
     [("sensor", "u4"), ("channel", "u4"), ("from", "M8[ns]"), ("to", "M8[ns]"), ("count", "i8"),
      ("min", "f8"), ("mean", "f8"), ("max", "f8")]
@@ -96,7 +98,7 @@ class Range:
         self._schemas = self._catalog.schemas_among(selected)
         self._options = options.with_sensors(selected) if globs or tags else options
 
-    def for_each_chunk(self, each: Callable[[Table], object], rows: int = 1 << 20) -> None:
+    def for_each_chunk(self, each: Callable[[Table], object], rows: int = 1 << 18) -> None:
         """Streams it in bounded memory, about `rows` at a time. The last chunk may be empty."""
 
         def convert(records: Mapping[str, _native.Buffer]) -> None:
@@ -137,7 +139,7 @@ class Range:
                     writers.append(stack.enter_context(writer))
                 writers[0].write_table(table)
 
-            self.for_each_chunk(write)
+            self.for_each_chunk(write, _PARQUET_GROUP_ROWS)
 
 
 def read_summary(

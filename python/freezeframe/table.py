@@ -44,12 +44,21 @@ class Sparse:
 Column = Union[Array, Labels, Sparse]
 
 
+def _decoded(values: Array) -> Array:
+    """Text is stored as UTF-8, and mostly repeats a few words."""
+    if values.dtype.kind != "S":
+        return values
+    words, codes = np.unique(values, return_inverse=True)
+    return np.array([word.decode(errors="replace") for word in words], object).take(codes)
+
+
 def _for_numpy(column: Column) -> Array:
     if isinstance(column, Labels):
         return column.names.take(column.codes)
     if isinstance(column, Sparse):
-        return np.ma.MaskedArray(column.values, column.missing)  # type: ignore[no-untyped-call]
-    return column
+        values = _decoded(column.values)
+        return np.ma.MaskedArray(values, column.missing)  # type: ignore[no-untyped-call]
+    return _decoded(column)
 
 
 def _for_pandas(column: Column) -> Any:
@@ -59,8 +68,8 @@ def _for_pandas(column: Column) -> Any:
         values, missing = column.values, column.missing
         if values.dtype.kind == "f":
             return np.where(missing, values.dtype.type("nan"), values)
-        if values.dtype.kind == "V":
-            return np.where(missing, np.array(None), values.astype(object))
+        if values.dtype.kind in "SV":
+            return np.where(missing, np.array(None), _decoded(values).astype(object))
         masked = pandas.arrays.BooleanArray if values.dtype == bool else pandas.arrays.IntegerArray
         return masked(values.copy(), missing.copy())
     array = _for_numpy(column)
@@ -78,6 +87,8 @@ def _for_arrow(column: Column) -> pyarrow.Array:
             return pyarrow.array(_for_numpy(column), pyarrow.string())
         return pyarrow.array(column.names, pyarrow.string()).take(column.codes)
     values, mask = (column.values, column.missing) if isinstance(column, Sparse) else (column, None)
+    if values.dtype.kind == "S":
+        return pyarrow.array(_decoded(values), pyarrow.string(), mask=mask)
     if values.dtype.kind == "V":
         return pyarrow.array(values.astype(object), pyarrow.binary(values.itemsize), mask=mask)
     kind = pyarrow.timestamp("ns", "UTC") if values.dtype.kind == "M" else None

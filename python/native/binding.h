@@ -51,6 +51,9 @@ struct Buffer {
   }
 };
 
+// Records: their sensor, stamp, time, flags, offset and values.
+using Columns = std::map<std::string, Buffer>;
+
 // A contiguous Python buffer, seen as items of one type for as long as this lives.
 template <class T>
 class Items {

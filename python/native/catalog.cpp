@@ -25,13 +25,18 @@ auto describe(const Dataset& dataset) {
   std::vector<double> rates;
   std::vector<std::uint32_t> indexes;
   std::vector<std::vector<ChannelTuple>> schemas;
-  std::map<const Schema*, std::uint32_t> seen;
+  std::map<std::vector<ChannelTuple>, std::uint32_t> seen;
+  const Schema* last = nullptr;
+  std::uint32_t index = 0;
   for (const Sensor& sensor : dataset.sensors) {
-    const auto [schema, fresh] = seen.try_emplace(sensor.schema.get(), schemas.size());
-    if (fresh) schemas.push_back(channels_of(*sensor.schema));
+    if (std::exchange(last, sensor.schema.get()) != sensor.schema.get()) {
+      const auto [schema, fresh] = seen.try_emplace(channels_of(*last), schemas.size());
+      if (fresh) schemas.push_back(schema->first);
+      index = schema->second;
+    }
     names.emplace_back(sensor.name);
     rates.push_back(sensor.timing.rate);
-    indexes.push_back(schema->second);
+    indexes.push_back(index);
   }
   return std::tuple(names, Buffer::of(std::move(rates)), Buffer::of(std::move(indexes)), schemas);
 }

@@ -1,11 +1,10 @@
 #include "freezeframe/reader.h"
 
 #include "binding.h"
+#include "chunk.h"
 
 namespace freezeframe::python {
 namespace {
-
-using Columns = std::map<std::string, Buffer>;
 
 Columns columns_of(const std::shared_ptr<const Records>& records) {
   const auto view = [&](const auto& column) {
@@ -31,32 +30,32 @@ void check_signals() {
 void read_range(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options,
                 std::size_t rows, const py::function& each) {
   constexpr std::size_t pages_between_checks = 256;
-  auto chunk = std::make_shared<Records>();
+  Chunk chunk;
   std::size_t pages = 0;
   without_gil([&] {
     return reader.range(instant(from), instant(to), options, [&](const Records& page) -> Result<> {
-      chunk->append(page, 0, page.size());
+      chunk.append(page);
       if (++pages % pages_between_checks == 0) check_signals();
-      if (chunk->size() >= rows) {
+      if (chunk.rows() >= rows) {
         const py::gil_scoped_acquire held;
-        each(columns_of(std::exchange(chunk, std::make_shared<Records>())));
+        each(chunk.take());
       }
       return {};
     });
   });
-  each(columns_of(chunk));
+  each(chunk.take());
 }
 
 auto read_rejected(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options) {
-  const auto all = std::make_shared<Records>();
+  Chunk all;
   std::vector<std::string_view> reasons;
   const auto keep = [&](const Records& page, std::span<const Verdict> verdicts) -> Result<> {
-    all->append(page, 0, page.size());
+    all.append(page);
     for (const Verdict verdict : verdicts) reasons.push_back(name_of(verdict));
     return {};
   };
   without_gil([&] { return reader.rejected(instant(from), instant(to), options, keep); });
-  return std::pair(columns_of(all), reasons);
+  return std::pair(all.take(), reasons);
 }
 
 // One row for each sensor, window and channel. The Python side has the same layout.

@@ -222,10 +222,16 @@ void Scan::copy_runs(Page& out, std::size_t rows, std::size_t bytes) const {
   for (const auto& [feed, run] : runs_) {
     const Cursor& cursor = cursors_[feed];
     const Records& from = cursor.page.records;
-    const std::size_t shift = written - from.offset[run.first];
-    for (std::size_t i = 0; i < run.count; ++i) {
-      to.layout[run.target + i] = cursor.layouts[from.layout[run.first + i]];
-      to.offset[run.target + i] = from.offset[run.first + i] + shift;
+    const auto offsets = std::span(from.offset).subspan(run.first, run.count);
+    std::ranges::transform(
+        offsets, &to.offset[run.target],
+        [shift = written - offsets[0]](std::size_t offset) { return offset + shift; });
+    if (cursor.layouts.size() == 1) {
+      std::fill_n(&to.layout[run.target], run.count, cursor.layouts[0]);
+    } else {
+      std::ranges::transform(std::span(from.layout).subspan(run.first, run.count),
+                             &to.layout[run.target],
+                             [&](std::uint32_t own) { return cursor.layouts[own]; });
     }
     const ByteSpan values = values_of(from, run);
     std::ranges::copy(values, to.values.data() + written);

@@ -57,11 +57,12 @@ std::vector<std::string> RecordPrinter::headings() const {
 
 Result<> RecordPrinter::print_picture(std::string& out, Instant at, const Records& records) {
   at_ = at;
+  at_text_ = format_instant(at);
   if (notation_ == Notation::json) {
-    out += fmt::format(R"({{"at":"{}","token":"{}","records":[)", format_instant(at),
+    out += fmt::format(R"({{"at":"{}","token":"{}","records":[)", at_text_,
                        format_token(Token::of_read(at)));
   } else if (notation_ == Notation::table) {
-    out += fmt::format("at {}: {} sensor{}\n", format_instant(at), records.size(),
+    out += fmt::format("at {}: {} sensor{}\n", at_text_, records.size(),
                        records.size() == 1 ? "" : "s");
     if (records.empty()) return {};
     table_.reset();
@@ -106,6 +107,16 @@ Result<> RecordPrinter::print_rows(std::string& out, const Records& records,
   return {};
 }
 
+// Most records have the same stamp and time as the one before.
+const std::string& RecordPrinter::text_of(Instant instant) {
+  auto& [last, text] = last_instant_;
+  if (std::exchange(last, instant) != instant || text.empty()) {
+    text.clear();
+    append_instant(text, instant);
+  }
+  return text;
+}
+
 const std::string& RecordPrinter::quoted(const Sensor& sensor) {
   std::string& name = quoted_names_[raw(sensor.id)];
   if (name.empty()) append_text(name, sensor.name, notation_);
@@ -124,9 +135,9 @@ const std::vector<std::string>& RecordPrinter::json_keys(const Schema& schema) {
 
 void RecordPrinter::print_json(std::string& out, const Row& row) {
   out.append(R"({"sensor":)").append(quoted(row.sensor)).append(R"(,"stamp":")");
-  append_instant(out, row.record.stamp.instant);
+  out += text_of(row.record.stamp.instant);
   out += R"(","time":")";
-  append_instant(out, as_instant(row.record.time));
+  out += text_of(as_instant(row.record.time));
   out.append(kind_ == Kind::rejected ? R"(","reason":")" : R"(","state":")").append(row.state);
   out += R"(","flags":[)";
   if (row.record.flags != 0) {
@@ -146,27 +157,28 @@ void RecordPrinter::print_json(std::string& out, const Row& row) {
 
 void RecordPrinter::print_csv(std::string& out, const Row& row) {
   if (kind_ == Kind::picture) {
-    append_instant(out, at_);
+    out += at_text_;
     out += ',';
   }
   out.append(quoted(row.sensor)) += ',';
-  append_instant(out, row.record.stamp.instant);
+  out += text_of(row.record.stamp.instant);
   out += ',';
-  append_instant(out, as_instant(row.record.time));
+  out += text_of(as_instant(row.record.time));
   out += ',';
   if (kind_ != Kind::range) out.append(row.state) += ',';
   if (row.record.flags != 0) out += fmt::format("{}", fmt::join(flag_names(row.record.flags), " "));
   const auto& sources = *columns_.sources(row.sensor.schema);
   for (const auto& source : sources) {
     out += ',';
-    if (source) append_value(out, source->field, row.record.values.subspan(source->offset), notation_);
+    if (source)
+      append_value(out, source->field, row.record.values.subspan(source->offset), notation_);
   }
   out.append(columns_.headings().size() - sources.size(), ',') += '\n';
 }
 
 void RecordPrinter::add_to_table(const Row& row) {
   const Instant stamp = row.record.stamp.instant;
-  std::vector<std::string> cells{row.sensor.name, format_instant(stamp)};
+  std::vector<std::string> cells{row.sensor.name, text_of(stamp)};
   if (kind_ == Kind::picture) cells.push_back(describe_duration(at_ - stamp));
   if (kind_ != Kind::range) cells.emplace_back(row.state);
 

@@ -39,6 +39,7 @@ class RecordPrinter {
   void print_json(std::string& out, const Row& row);
   void print_csv(std::string& out, const Row& row);
   void add_to_table(const Row& row);
+  const std::string& text_of(Instant instant);
   const std::string& quoted(const Sensor& sensor);
   const std::vector<std::string>& json_keys(const Schema& schema);
 
@@ -49,6 +50,8 @@ class RecordPrinter {
   std::optional<Table> table_;
   bool headed_ = false;
   Instant at_;  // Of the picture being printed.
+  std::string at_text_;
+  std::pair<Instant, std::string> last_instant_;
   std::vector<std::string> quoted_names_;
   std::map<const Schema*, std::vector<std::string>> json_keys_;
 };

@@ -166,7 +166,7 @@ Result<Instant> parse_nanos(std::string_view text) {
 
 Zone zone_at(Duration offset) { return absl::FixedTimeZone(static_cast<int>(offset / 1s)); }
 
-void put_digits(char* end, std::int64_t value, int width) {
+void put_digits(char* end, std::uint32_t value, int width) {
   for (int i = 0; i < width; ++i, value /= 10) *--end = static_cast<char>('0' + value % 10);
 }
 

@@ -39,6 +39,7 @@ def mixed_table(rows: int) -> pd.DataFrame:
         "sensor": "south/relay",
         "count": pd.array(random.integers(2**62, 2**63 - 1, rows), "Int64"),
         "open": pd.array(random.random(rows) < 0.5, "boolean"),
+        "mode": random.choice(["Störung", "auto"], rows),
     })
     table = pd.concat([pmu.astype({"hz": "Float32"}), relay], ignore_index=True)
     table["t"] = pd.to_datetime(FAULT + random.integers(1, 10 * rows, 2 * rows), utc=True)
@@ -141,6 +142,7 @@ def test_an_imported_table_comes_back_unchanged(store: ff.Store) -> None:
     assert frame["stamp"].equals(expected["t"])
     assert list(frame["sensor"]) == list(expected["sensor"])
     assert frame["count"].equals(expected["count"]) and frame["open"].equals(expected["open"])
+    assert list(frame["mode"].fillna("none")) == list(expected["mode"].fillna("none"))
     assert np.array_equal(frame["hz"], expected["hz"].to_numpy("f4", na_value=np.nan), True)
 
     sizes: list[int] = []
@@ -160,7 +162,7 @@ def test_an_imported_table_comes_back_unchanged(store: ff.Store) -> None:
 def test_a_bad_table_leaves_no_trace(store: ff.Store) -> None:
     good = pd.DataFrame({"time": pd.to_datetime(["2026-11-01 00:30", "2026-11-01 03:30"]), "v": 1})
     for table, cause in [
-        (good.assign(note="text"), "'note'"),
+        (good.assign(note=["text", 1]), "'note'"),
         (good.assign(time=[good["time"][0], pd.NaT]), "row 1"),
         (good.assign(time=good["time"] + pd.Timedelta(hours=1)), "twice"),
         (good.rename(columns={"time": "when"}), "no column 'time'"),
