@@ -1,46 +1,21 @@
 #include "runtime/cluster_file.h"
 
-#include <toml++/toml.h>
-
 #include <algorithm>
 #include <set>
 #include <sstream>
 
 #include "base/fail.h"
 #include "runtime/clock.h"
+#include "runtime/toml_fields.h"
 #include "runtime/whole_file.h"
 
 namespace freezeframe {
 namespace {
 
+using namespace toml_fields;
+
 constexpr std::int64_t format_version = 1;
 constexpr std::size_t id_size_max = 100;  // It must fit in a greeting.
-
-tl::unexpected<Error> fail_at(const toml::source_region& place, std::string_view cause) {
-  return fail(ErrorCode::invalid, "{}:{}: {}", place.path ? *place.path : "cluster file",
-              std::max(place.begin.line, 1U), cause);
-}
-
-Result<> check_keys(const toml::table& table, std::initializer_list<std::string_view> known) {
-  for (const auto& [key, value] : table) {
-    if (std::ranges::find(known, key.str()) != known.end()) continue;
-    return fail_at(value.source(), fmt::format("unknown key \"{}\"", key.str()));
-  }
-  return {};
-}
-
-template <class T>
-Result<T> field(const toml::table& table, std::string_view key,
-                std::optional<T> otherwise = std::nullopt) {
-  const toml::node* node = table.get(key);
-  if (node == nullptr && otherwise) return *otherwise;
-  if (node == nullptr) return fail_at(table.source(), fmt::format("\"{}\" is missing", key));
-  if (const std::optional<T> value = node->value_exact<T>()) return *value;
-  const char* kind = std::is_same_v<T, bool>          ? "true or false"
-                     : std::is_same_v<T, std::string> ? "text in quotes"
-                                                      : "a whole number";
-  return fail_at(node->source(), fmt::format("\"{}\" must be {}", key, kind));
-}
 
 Result<NodeEntry> parse_node(const toml::table& table) {
   TRY(check_keys(table, {"id", "address", "rack"}));
@@ -115,13 +90,9 @@ const NodeEntry* ClusterFile::find(NodeId node) const {
 }
 
 Result<ClusterFile> parse_cluster_file(std::string_view text, const std::filesystem::path& path) {
-  try {
-    ClusterFile cluster = TRY(parse_top(toml::parse(text, path.string())));
-    cluster.path = std::filesystem::absolute(path).lexically_normal();
-    return cluster;
-  } catch (const toml::parse_error& error) {
-    return fail_at(error.source(), error.description());
-  }
+  ClusterFile cluster = TRY(parse_top(TRY(parse_table(text, path))));
+  cluster.path = std::filesystem::absolute(path).lexically_normal();
+  return cluster;
 }
 
 Result<ClusterFile> read_cluster_file(const std::filesystem::path& path) {
