@@ -15,6 +15,7 @@ namespace {
 constexpr Duration measuring_time = 1s;
 constexpr Duration start_wait_max = 4s;  // For devices that say nothing. They may join later.
 constexpr Duration retry_after = 2s;
+constexpr Duration log_rejections_every = 10s;
 
 // What makes a PMU the same sensor as one in the catalogue. The rate is part of it, since keys
 // count reports.
@@ -220,13 +221,18 @@ SensorSpec DeviceGateway::sensor_for(const Dataset& dataset, const Candidate& ca
   }
 }
 
-void DeviceGateway::log_rejections(const Verdicts& verdicts) const {
-  const auto first = std::ranges::find_if(
-      verdicts.verdicts, [](Verdict verdict) { return verdict != Verdict::saved; });
-  if (first == verdicts.verdicts.end()) return;
-  log_event(Level::warning, "record_rejected",
-            {{"verdict", std::string(name_of(*first))},
-             {"why", gateway_->explain(verdicts, first - verdicts.verdicts.begin())}});
+// Once in a while for each sensor and verdict, so that one bad device does not drown out the rest.
+void DeviceGateway::log_rejections(const Verdicts& verdicts) {
+  for (std::size_t row = 0; row < verdicts.size(); ++row) {
+    const Verdict verdict = verdicts.verdicts[row];
+    if (verdict == Verdict::saved) continue;
+    Uptime& quiet_until = quiet_until_[{verdicts.records.sensor[row], verdict}];
+    if (steady_now() < quiet_until) continue;
+    quiet_until = steady_now() + log_rejections_every;
+    log_event(
+        Level::warning, "record_rejected",
+        {{"verdict", std::string(name_of(verdict))}, {"why", gateway_->explain(verdicts, row)}});
+  }
 }
 
 Result<DeviceGateway::Totals> DeviceGateway::finish() {

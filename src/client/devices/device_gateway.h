@@ -45,12 +45,11 @@ class DeviceGateway {
   Result<> admit(const std::vector<Candidate>& candidates);
   Result<> fit_lateness(const Dataset& dataset, const Candidate& candidate);
   SensorSpec sensor_for(const Dataset& dataset, const Candidate& candidate, const c37::Pmu& pmu);
-  void log_rejections(const Verdicts& verdicts) const;
+  void log_rejections(const Verdicts& verdicts);
 
   GatewaySettings settings_;
   std::unique_ptr<Admin> admin_;
   std::unique_ptr<Feed> feed_;
-  std::unique_ptr<Gateway> gateway_;  // After the feed, which it polls until it is destroyed.
 
   std::map<std::string, std::size_t> owners_;  // The device of each sensor.
   std::map<std::string, SensorSpec> specs_;    // Of those sensors.
@@ -59,6 +58,9 @@ class DeviceGateway {
   Duration lateness_{};
   Uptime opened_;
   std::optional<Instant> ready_at_;
+  std::map<std::pair<SensorId, Verdict>, Uptime> quiet_until_;  // The gateway's thread owns it.
+
+  std::unique_ptr<Gateway> gateway_;  // Last, since its thread uses the rest until it is destroyed.
 };
 
 }  // namespace freezeframe::devices

@@ -1,0 +1,106 @@
+"""`import` and `export`, on files that the tests make."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from harness import Cluster, eventually
+from pmu import RATE, Layout
+
+START = 1_509_950_000_799_999_969
+ALL_TIME = ("1990-01-01T00:00:00Z", "2030-01-01T00:00:00Z")
+
+
+def table(path: Path, rows: range, header: str = ",L1-Mag [Vrms],Sag [-]") -> Path:
+    path.parent.mkdir(exist_ok=True)
+    lines = (f"{START + row * 8_333_333},{row / 7!r},{row % 2 == 1}\n" for row in rows)
+    path.write_text(header + "\n" + "".join(lines))
+    return path
+
+
+def records(cluster: Cluster, dataset: str) -> list[Any]:
+    done = cluster("range", *ALL_TIME, "--dataset", dataset, "--json", "--wait", "60s")
+    return [json.loads(line) for line in done.stdout.splitlines()]
+
+
+def test_a_picture_has_the_files_values_for_ever(cluster: Cluster, tmp_path: Path) -> None:
+    files = [table(tmp_path / "north.csv", range(100)), table(tmp_path / "south.csv", range(99, 0, -3))]
+    cluster("import", *files, "--dataset", "sag")
+    read = ("at", f"@{START + 50 * 8_333_333}", "--dataset", "sag", "--wait", "60s")
+    assert [(row["sensor"], row["values"]) for row in cluster.json(*read, "--json")["records"]] == [
+        ("north", {"L1-Mag [Vrms]": 50 / 7, "Sag [-]": False}),
+        ("south", {"L1-Mag [Vrms]": 48 / 7, "Sag [-]": False})]
+    before = cluster(*read, "--format", "raw", text=False).stdout
+    cluster.down()
+    cluster.up()
+    for replica in range(3):
+        assert cluster(*read, "--format", "raw", "--replica", replica, text=False).stdout == before
+    assert "--keep-open" in cluster("import", *files, "--dataset", "sag", expect=8).stderr
+    assert "live" in cluster("import", *files, "--dataset", "live", expect=8).stderr
+
+
+def test_rows_that_share_a_time_are_all_kept_in_order(cluster: Cluster, tmp_path: Path) -> None:
+    path = tmp_path / "phases.csv"
+    path.write_text("Time;v;state\n" + "".join(
+        f"25.11.2017 10:00:0{row % 2};{row},5;=Zu\n" for row in range(6)))
+    report = cluster("import", path, "--dataset", "a", "--tz", "Europe/Berlin").stdout
+    assert "4 rows share a time" in report and "Europe/Berlin" in report
+    rows = records(cluster, "a")
+    assert [row["values"]["v"] for row in rows] == [0.5, 2.5, 4.5, 1.5, 3.5, 5.5]
+    assert (rows[0]["stamp"], rows[0]["values"]["state"]) == ("2017-11-25T09:00:00.000000000Z", "=Zu")
+    assert ",'=Zu" in cluster("range", *ALL_TIME, "--dataset", "a", "--format", "csv").stdout
+
+
+def test_a_bad_file_leaves_the_archive_as_it_was(cluster: Cluster, tmp_path: Path) -> None:
+    good, bad = table(tmp_path / "good.csv", range(5)), table(tmp_path / "bad.csv", range(5))
+    bad.write_text(bad.read_text() + f"{START},oops,True\n")
+    assert "bad.csv: line 7" in cluster("import", good, bad, "--dataset", "event", expect=1).stderr
+    assert "event" not in cluster("dataset", "list").stdout
+
+    cluster("import", table(tmp_path / "kept.csv", range(10, 20)), "--dataset", "event", "--keep-open")
+    cluster("at", f"@{START}", "--dataset", "event", "--wait", "0", expect=3)
+    cluster("import", good, bad, "--dataset", "event", expect=1)
+    renamed = table(tmp_path / "other" / "kept.csv", range(5), header="t,volts,Sag [-]")
+    assert "no channel" in cluster("import", good, renamed, "--dataset", "event", expect=1).stderr
+    cluster("import", table(tmp_path / "kept.csv", range(10)), "--dataset", "event")
+    assert [(row["sensor"], row["values"]["L1-Mag [Vrms]"]) for row in records(cluster, "event")] == [
+        ("kept", row / 7) for row in range(20)]
+
+
+def test_a_rerun_after_a_kill_doubles_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    first = table(tmp_path / "first.csv", range(20_000))
+    second = table(tmp_path / "second.csv", range(300_000))
+    cluster("import", first, "--dataset", "torn", "--keep-open")
+
+    def stored_bytes() -> int:
+        return sum(path.stat().st_blocks for path in cluster.dir.rglob("*") if path.is_file()) * 512
+
+    before = stored_bytes()
+    importer = cluster.spawn("import", first, second, "--dataset", "torn", "--keep-open")
+    eventually(lambda: importer.poll() is not None or stored_bytes() > before + 3_000_000)
+    importer.kill()
+    report = cluster.json("import", first, second, "--dataset", "torn", "--json")
+    assert report["rows"] == 320_000 and report["already_saved"] >= 20_000
+
+    cluster("import", first, second, "--dataset", "whole")
+    torn, whole = (cluster.json("digest", ALL_TIME[1], "--dataset", name, "--json")
+                   for name in ("torn", "whole"))
+    assert torn["records"] == 320_000 and torn["digest"] == whole["digest"]
+
+
+def test_a_capture_exported_as_comtrade_imports_the_same(cluster: Cluster, tmp_path: Path) -> None:
+    layout = Layout(station="../North", analogs=1)
+    numbers = [1_509_950_000 * RATE + step for step in (0, 1, 2, 7)]
+    capture = tmp_path / "capture.bin"
+    capture.write_bytes(layout.config() + b"".join(map(layout.data, numbers)))
+    cluster("import", capture, "--dataset", "heard")
+    heard = records(cluster, "heard")
+    assert [(row["sensor"], row["values"]["VA.mag"]) for row in heard] == [
+        ("../North", number % 0x10000) for number in numbers]
+
+    export = ("export", *ALL_TIME, "--dataset", "heard", "--out", tmp_path / "out")
+    cluster(*export)
+    assert "exists already" in cluster(*export, expect=8).stderr
+    cluster("import", *(tmp_path / "out").iterdir(), "--dataset", "again")
+    assert [(row["stamp"], row["values"]) for row in records(cluster, "again")] == [
+        (row["stamp"], row["values"]) for row in heard]

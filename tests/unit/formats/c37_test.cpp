@@ -1,0 +1,264 @@
+#include <boost/algorithm/hex.hpp>
+
+#include "expectations.h"
+#include "formats/c37/capture.h"
+#include "formats/c37/data.h"
+#include "formats/characters.h"
+
+namespace freezeframe::formats::c37 {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+
+constexpr std::uint32_t some_second = 1'217'606'730;  // 2008-08-01T16:05:30Z
+constexpr std::uint32_t new_year = 1'483'228'800;     // 2017, which followed a leap second.
+
+Bytes hex(std::string digits) {
+  std::erase(digits, ' ');
+  Bytes bytes;
+  boost::algorithm::unhex(digits, std::back_inserter(bytes));
+  return bytes;
+}
+
+// With one integer analog, so that its data is STAT, FREQ, DFREQ and that.
+Pmu small_pmu(double scale = 1) {
+  return {.station = "North",
+          .float_analogs = false,
+          .float_frequency = false,
+          .analogs = {{"v", scale}}};
+}
+
+struct Capture {
+  Capture& config(const StreamConfig& config, std::size_t fragment_size = 1000) {
+    append_config(bytes, config, {}, fragment_size);
+    return *this;
+  }
+
+  Capture& data(const std::string& body, Frame frame) {
+    const Bytes payload = hex(body);
+    frame.body = payload;
+    append_frame(bytes, frame);
+    return *this;
+  }
+
+  Capture& data(const std::string& body) {
+    return data(body, {.second = some_second, .fraction = next++});
+  }
+  Result<Contents> read() const { return read_capture(bytes, {}); }
+
+  Bytes bytes;
+  std::uint32_t next = 0;
+};
+
+std::string decoded(const Pmu& pmu, const std::string& body, FrameKind kind = FrameKind::config2) {
+  const auto contents = Capture().config({.kind = kind, .pmus = {pmu}}, 7).data(body).read();
+  return contents ? values_in(contents->recordings[0], 0) : contents.error().message;
+}
+
+TEST(C37, ChecksumAndCommandHaveTheirKnownBytes) {
+  EXPECT_EQ(crc_of(as_bytes("123456789")), 0x29B1);
+  Bytes command;
+  append_command(command, 241, CommandCode::config2, Instant());
+  EXPECT_EQ(Bytes(command.begin(), command.end() - 2),
+            hex("AA41 0012 00F1 00000000 00000000 0005"));
+}
+
+TEST(C37, OnlyAnIntegerFrequencyIsADeviation) {
+  EXPECT_EQ(decoded({}, "0000 42700000 3F000000"), "60 0.5");
+  EXPECT_EQ(decoded({.float_frequency = false, .nominal_hertz = 50}, "0000 FFC4 FFCE"),
+            "49.94 -0.5");
+}
+
+TEST(C37, OnlyIntegerPhasorsAreScaledByTheirUnit) {
+  Pmu pmu{.float_phasors = false, .float_frequency = false, .phasors = {{"VA", false, 2.5}}};
+  EXPECT_EQ(decoded(pmu, "0000 8000 C568 0000 0000"), "81920 -1.5 60 0");
+  EXPECT_EQ(decoded(pmu, "0000 8000 8000 8000 8000"), "NaN NaN NaN NaN");
+  pmu.polar = false;
+  EXPECT_EQ(decoded(pmu, "0000 FFFE 0004 0000 0000"), "-5 10 60 0");
+  pmu.float_phasors = true;
+  EXPECT_EQ(decoded(pmu, "0000 C0000000 40800000 0000 0000"), "-2 4 60 0");
+}
+
+TEST(C37, Config3ComesInFragmentsWithScalesAndLongNames) {
+  const Pmu pmu{.station = "Estação de Medição do Norte",
+                .float_phasors = false,
+                .float_analogs = false,
+                .float_frequency = false,
+                .phasors = {{"IA", true, 0.5, 0.25}},
+                .analogs = {{"heat", 2, -1}}};
+  EXPECT_EQ(decoded(pmu, "0000 0008 2710 0000 0000 0003", FrameKind::config3), "4 0.75 60 0 5");
+  const auto contents = Capture()
+                            .config({.kind = FrameKind::config3, .pmus = {pmu}})
+                            .data("0000 0008 2710 0000 0000 0003")
+                            .read();
+  EXPECT_EQ(contents->recordings[0].sensor.name, pmu.station);
+  EXPECT_EQ(contents->recordings[0].sensor.channels[0].unit, "A");
+}
+
+TEST(C37, EachPmuOfAFrameHasItsOwnFormatAndName) {
+  Pmu second{.id = 7, .bits = {"", "trip", "trip"}};
+  second.bits.resize(16);
+  const auto contents = Capture()
+                            .config({.pmus = {small_pmu(), second}})
+                            .data("0000 0001 0000 0009  0000 42480000 00000000 0005")
+                            .read();
+  EXPECT_THAT(rows_in(contents), ElementsAre(says("60.001 0 9"), says("50 0 5 false true")));
+  EXPECT_EQ(contents->recordings[1].sensor.name, "pmu-7");
+  EXPECT_THAT(names_in(contents->recordings[1]),
+              ElementsAre("frequency", "rocof", "digital1", "trip", "trip (2)"));
+}
+
+TEST(C37, EveryStatWordIsAcceptedAndKept) {
+  for (std::uint32_t word = 0; word <= 0xFFFF; ++word)
+    ASSERT_EQ(flags_of(word) >> flag::device_shift, word);
+  EXPECT_EQ(flags_of(0x21F0) & 0xFFFF, flag::unlocked);
+  EXPECT_EQ(flags_of(0x4800) & 0xFFFF, flag::bad_data | flag::trigger);
+  EXPECT_EQ(time_of({.quality = 0x0F}, 1).flags, flag::unlocked);
+}
+
+TEST(C37, TimeIsComputedInIntegersFromAnyBase) {
+  EXPECT_EQ(time_of({.second = some_second, .fraction = 2'348'810}, 16'777'215)
+                .time.time_since_epoch()
+                .count(),
+            1'217'606'730'139'999'994);
+  EXPECT_EQ(time_of({.second = UINT32_MAX}, 1).time.time_since_epoch(),
+            std::chrono::seconds(UINT32_MAX));
+}
+
+TEST(C37, ALeapSecondIsKeptButACopyIsNot) {
+  using namespace quality;
+  for (const Frame& leap : {Frame{.second = new_year, .quality = leap_pending},
+                            Frame{.second = new_year - 1, .quality = leap_occurred}}) {
+    Capture capture;
+    capture.config({.pmus = {small_pmu()}});
+    for (const Frame& frame : {Frame{.second = new_year - 1, .quality = leap_pending}, leap, leap,
+                               Frame{.second = new_year, .quality = leap_occurred}}) {
+      capture.data("0000 0000 0000 0001", frame);
+    }
+    const auto contents = capture.read();
+    EXPECT_THAT(rows_in(contents),
+                ElementsAre(says("23:59:59"), says("23:59:59"), says("00:00:00")));
+    EXPECT_THAT(contents->recordings[0].flags, ElementsAre(0, flag::leap_second, 0));
+  }
+  EXPECT_EQ(time_of({.second = new_year + 86'399, .quality = leap_occurred}, 1).flags, 0);
+}
+
+std::vector<std::uint32_t> cut(ByteSpan bytes, std::size_t piece) {
+  std::vector<std::uint32_t> fractions;
+  FrameCutter cutter;
+  for (std::size_t at = 0; at < bytes.size(); at += piece) {
+    cutter.feed(bytes.subspan(at, std::min(piece, bytes.size() - at)));
+    while (const auto frame = cutter.next()) fractions.push_back(frame->fraction);
+  }
+  return fractions;
+}
+
+TEST(C37, FramesAreCutHoweverTheBytesArrive) {
+  Capture capture;
+  for (int i = 0; i < 4; ++i) capture.data("AA01 FFFF AAAA AA02");
+  for (std::size_t piece = 1; piece <= capture.bytes.size(); ++piece)
+    EXPECT_THAT(cut(capture.bytes, piece), ElementsAre(0, 1, 2, 3)) << piece;
+}
+
+TEST(C37, DamageToAnyBitCostsOneFrameAndNoWait) {
+  Capture capture;
+  for (int i = 0; i < 4; ++i) capture.data("AA01 FFFF AAAA AA02");
+  const std::size_t size = capture.bytes.size() / 4;
+  for (std::size_t bit = 8 * size; bit < 16 * size; ++bit) {
+    Bytes damaged = capture.bytes;
+    damaged[bit / 8] ^= 1U << bit % 8;
+    for (const std::size_t piece : {1, 1000})
+      ASSERT_THAT(cut(damaged, piece), ElementsAre(0, 2, 3)) << bit;
+  }
+}
+
+TEST(C37, DataWaitsForItsConfiguration) {
+  Capture capture;
+  capture.data("0000 0000 0000 0001");
+  EXPECT_THAT(error_of(capture.read()), says("no CFG-2"));
+  EXPECT_THAT(rows_in(capture.config({.pmus = {small_pmu()}}).read()), ElementsAre(says("60 0 1")));
+}
+
+TEST(C37, FramesAfterAnAnnouncedChangeAreReadByTheNewConfiguration) {
+  Capture capture;
+  capture.config({.kind = FrameKind::config3, .pmus = {small_pmu(1)}})
+      .data("0000 0000 0000 0001")
+      .data("0400 0000 0000 0002");
+  capture.data("0000 0000 0000 0003");
+  EXPECT_THAT(capture.read()->notes, Contains(says("a change was announced")));
+  capture.config({.kind = FrameKind::config3, .pmus = {small_pmu(10)}});
+  EXPECT_THAT(rows_in(capture.read()), ElementsAre(says(" 0 1"), says(" 0 2"), says(" 0 30")));
+}
+
+TEST(C37, NewChannelsMakeANewSensor) {
+  Capture capture;
+  capture.config({.pmus = {small_pmu()}})
+      .data("0000 0000 0000 0001")
+      .data("0000 42700000 00000000")
+      .config({.pmus = {{.station = "North"}}});
+  const auto recordings = capture.read()->recordings;
+  ASSERT_EQ(recordings.size(), 2);
+  EXPECT_EQ(recordings[1].sensor.name, "North~2");
+}
+
+TEST(C37, RefusesUnknownVersionsAndCutConfigurations) {
+  EXPECT_THAT(error_of(Capture().data("0000", {.version = 3}).read()), says("version 3"));
+  for (const FrameKind kind : {FrameKind::config2, FrameKind::config3}) {
+    const Bytes bytes = Capture().config({.kind = kind, .pmus = {small_pmu()}}).bytes;
+    const ByteSpan body =
+        frame_at(bytes).value_or(Frame()).body.subspan(kind == FrameKind::config3 ? 2 : 0);
+    EXPECT_EQ(parse_config(kind, body).value().pmus, std::vector{small_pmu()});
+    for (std::size_t size = 0; size < body.size(); ++size)
+      EXPECT_FALSE(parse_config(kind, body.first(size))) << size;
+  }
+}
+
+// A big-endian pcap of Ethernet with a VLAN tag.
+struct Pcap {
+  void add(std::uint8_t protocol, ByteSpan segment, std::uint16_t fragment = 0) {
+    Bytes packet = hex("000000000001 000000000002 8100 0001 0800 4500");
+    append_big<std::uint16_t>(packet, 20 + segment.size());
+    append_big<std::uint32_t>(packet, fragment);
+    append_big<std::uint32_t>(packet, protocol << 16);
+    append_big<std::uint64_t>(packet, 0x7F000001'7F000002);
+    packet.insert(packet.end(), segment.begin(), segment.end());
+    packet.resize(packet.size() + 4);  // Padding, which is no part of the payload.
+    for (const std::size_t word : {0UL, 0UL, packet.size(), packet.size()})
+      append_big<std::uint32_t>(bytes, word);
+    bytes.insert(bytes.end(), packet.begin(), packet.end());
+  }
+
+  void add_tcp(ByteSpan stream, std::size_t first, std::size_t last) {
+    Bytes segment = hex("1268 C000");
+    append_big<std::uint32_t>(segment, 0xFFFF'FFF0 + first);
+    for (const ByteSpan part : {ByteSpan(tcp_rest), stream.subspan(first, last - first)})
+      segment.insert(segment.end(), part.begin(), part.end());
+    add(6, segment);
+  }
+
+  const Bytes tcp_rest = hex("00000000 5010 0000 00000000");
+  Bytes bytes = hex("A1B2C3D4 0002 0004 00000000 00000000 0000FFFF 00000001");
+};
+
+TEST(Pcap, PutsTcpBackTogetherAndJoinsItWithUdp) {
+  Capture capture;
+  const Bytes stream = capture.config({.pmus = {small_pmu()}}).data("0000 0000 0000 0001").bytes;
+  Pcap pcap;
+  pcap.add_tcp(stream, 0, 10);
+  pcap.add_tcp(stream, 40, stream.size());
+  pcap.add_tcp(stream, 0, 20);
+  pcap.add_tcp(stream, 15, 45);
+  capture.bytes = hex("1269 C000 0000 0000");
+  const Bytes datagram = capture.data("0000 0000 0000 0002").bytes;
+  pcap.add(17, ByteSpan(datagram).subspan(16), 2);
+  pcap.add(17, ByteSpan(datagram).first(16), 0x2000);
+  const auto contents = read_capture(pcap.bytes, {});
+  ASSERT_THAT(rows_in(contents), ElementsAre(says(" 0 1"), says(" 0 2")));
+  EXPECT_THAT(contents->notes, testing::IsEmpty());
+  pcap.bytes.pop_back();
+  EXPECT_THAT(error_of(read_capture(pcap.bytes, {})), says("packet 6", "cut short"));
+}
+
+}  // namespace
+}  // namespace freezeframe::formats::c37
