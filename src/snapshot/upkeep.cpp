@@ -212,7 +212,7 @@ void Upkeep::commit(Change change, bool adopted) {
   Base& next = change.base;
   next.moves.insert(next.moves.end(), holdings_.moves.begin(), holdings_.moves.end());
   std::ranges::sort(next.moves);
-  next.moves.erase(std::ranges::unique(next.moves).begin(), next.moves.end());
+  next.moves.erase(std::unique(next.moves.begin(), next.moves.end()), next.moves.end());
   holdings_.describe_log(next);
   // The new files with the old spans: the difference is what can be deleted.
   auto grown = std::make_shared<Base>();
