@@ -21,13 +21,15 @@ void OperatorOptions::print(const nlohmann::ordered_json& as_json, std::string_v
 CLI::App& Verbs::add(const char* name, const char* summary, const char* example, Action action) {
   CLI::App& verb = *app_->add_subcommand(name, summary);
   verb.footer(fmt::format("Example:\n  {}", example));
-  options_->add_to(verb);
-  actions_[name] = std::move(action);
+  verbs_[name] = {std::make_shared<OperatorOptions>(), std::move(action)};
+  verbs_[name].options->add_to(verb);
   return verb;
 }
 
 Result<> Verbs::operator()() const {
-  return actions_.at(app_->get_subcommands().front()->get_name())();
+  const Verb& verb = verbs_.at(app_->get_subcommands().front()->get_name());
+  *options_ = *verb.options;
+  return verb.action();
 }
 
 Result<CatalogPtr> fetch_catalog(Admin& admin) {

@@ -31,9 +31,16 @@ class Verbs {
   Result<> operator()() const;
 
  private:
+  // Each has options of its own: the verbs that were not given still read the environment, and
+  // would overwrite a shared --cluster.
+  struct Verb {
+    std::shared_ptr<OperatorOptions> options;
+    Action action;
+  };
+
   CLI::App* app_;
   OperatorOptions* options_;
-  std::map<std::string, Action> actions_;
+  std::map<std::string, Verb> verbs_;
 };
 
 // The catalogue, with a warning on standard error if it may be out of date.

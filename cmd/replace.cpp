@@ -43,8 +43,8 @@ Result<> await_copy(Admin& admin, GroupId id, NodeId leaving) {
     const CatalogPtr catalog = TRY(admin.catalog());
     const Group& group = catalog->groups.at(id);
     if (std::ranges::count(group.roster, leaving) == 0) return {};
-    if (!group.replacement) {
-      return fail(ErrorCode::unavailable, "{} still has node {}, because the newcomer died",
+    if (!group.replacement || group.replacement->leaving != leaving) {
+      return fail(ErrorCode::unavailable, "{} still has node {}, because another of its nodes died",
                   describe_group(id), raw(leaving));
     }
     if (checks % checks_per_message == 0) tell_progress(admin, group);

@@ -40,7 +40,9 @@ std::string describe_group(GroupId group) {
 }
 
 Result<> check_can_replace(const Group& group, const GroupStatus& status, NodeId leaving) {
-  if (group.replacement && group.replacement->leaving != leaving) {
+  // A replacement under way cannot end while a replica that stays is silent, so that one goes
+  // first.
+  if (group.replacement && group.replacement->leaving != leaving && status.contains(leaving)) {
     return fail(ErrorCode::unsafe,
                 "{} is still replacing node {}; wait until `status` shows it done",
                 describe_group(group.id), raw(group.replacement->leaving));

@@ -46,7 +46,8 @@ std::optional<Amend> amendment_for(const Dataset* dataset, const Group& group,
     amend.finish = dataset->state == Dataset::State::finishing && !config.finished();
   }
   const std::optional<NodeId> joiner = joiner_in(config);
-  if (joiner && (!group.replacement || group.replacement->joining != *joiner)) {
+  if (joiner && (!group.replacement || group.replacement->joining != *joiner ||
+                 contains(config.next_roster, group.replacement->leaving))) {
     amend.cancel_joining = joiner;
   } else if (group.replacement) {
     amend.replace = {group.replacement->leaving, group.replacement->joining, config.replacements};
@@ -201,8 +202,11 @@ Edits Steward::replace_the_dead(const Catalog& catalog, const Group& group, cons
            found->second > *catalog.replace_after;
   };
   if (group.replacement) {
-    if (!is_dead(group.replacement->joining)) return {};
-    RARE_PATH("directory: a joining replica died");
+    // It ends only when the whole new roster is up, so any death there must be dealt with first.
+    const bool stayer_died =
+        !is_dead(group.replacement->leaving) && std::ranges::any_of(group.roster, is_dead);
+    if (!stayer_died && !is_dead(group.replacement->joining)) return {};
+    RARE_PATH("directory: a replacement is given up");
     Group without = group;
     without.replacement.reset();
     return {PutGroup{std::move(without)}};

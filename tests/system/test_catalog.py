@@ -52,6 +52,12 @@ def test_an_archive_is_unstable_until_it_is_finished(cluster: Cluster) -> None:
     cluster.run("sensors", "more", "--add", "x", "--dataset", "event", expect=8)
 
 
+def test_the_cluster_option_outranks_the_environment(cluster: Cluster) -> None:
+    for command in ("dataset create west", "dataset list", "hold list", "sensors", "status"):
+        cluster.run(*command.split(), "--cluster", cluster.file,
+                    env={"FREEZEFRAME_CLUSTER": "other"})
+
+
 def test_mistakes_are_named(cluster: Cluster) -> None:
     cases = [
         (1, "exists already", "dataset create live"),

@@ -149,6 +149,30 @@ TEST(Faults, OneReplicaAloneStillGivesANewClientTheCatalogue) {
   EXPECT_EQ(directory.fetch(100ms)->find("live")->sensors.size(), 30'000U);
 }
 
+TEST(Faults, NobodySeesAChangeThatOnlyACutOffWriterHeld) {
+  SimulatedDirectory directory(1, 1, 0);
+  for (const std::uint32_t peer : {1, 2}) {
+    directory.fabric().block({.from = &directory.node(0), .to = &directory.node(peer)});
+  }
+  sim::Process& client = directory.add_client();
+  SimulatedDirectory::client_in(client).ask(
+      AskChange{RegisterSensors{"live", make_specs("ghost", 1, 50)}}, client.now());
+  client.post([] {});
+  directory.world().run_for(100ms);
+  client.kill();
+  ASSERT_GT(directory.status(NodeId{0}, directory_group).streams.at(0).held,
+            directory.status(NodeId{1}, directory_group).streams.at(0).held);
+  EXPECT_TRUE(directory.fetch(50ms)->find("live")->sensors.empty());
+
+  directory.node(0).pause();
+  ASSERT_TRUE(directory.change(RegisterSensors{"live", make_specs("real", 1, 50)}));
+  directory.fabric().lift_all();
+  directory.node(0).resume();
+  directory.world().run_for(2s);
+  for (const std::uint32_t peer : {1, 2}) directory.node(peer).kill();
+  EXPECT_EQ(directory.fetch(100ms)->find("live")->sensors.at(0).name, "real-0");
+}
+
 bool has_roster(const Catalog& catalog, GroupId id, const std::vector<std::uint32_t>& nodes) {
   const Group& group = *catalog.find(id);
   return !group.replacement && std::ranges::equal(group.roster, nodes, {}, raw<NodeId>);
@@ -193,6 +217,23 @@ TEST(Steward, TakesAnotherSpareWhenTheNewcomerDies) {
   EXPECT_TRUE(directory.run_until_catalog([](const Catalog& catalog) {
     return has_roster(catalog, GroupId{1}, {7, 4, 5});
   }));
+}
+
+TEST(Steward, ReplacesAReplicaThatDiesWhileAnotherIsLeaving) {
+  for (const bool unasked : {true, false}) {
+    SimulatedDirectory directory(1, 2, 1);
+    ASSERT_TRUE(
+        directory.change(SetReplaceAfter{unasked ? std::optional<Duration>(1s) : std::nullopt}));
+    directory.node(5).kill();
+    ASSERT_TRUE(directory.change(ReplaceReplica{GroupId{1}, NodeId{4}, NodeId{6}}));
+    directory.world().run_for(500ms);
+    if (!unasked) {
+      ASSERT_TRUE(directory.change(ReplaceReplica{GroupId{1}, NodeId{5}, NodeId{6}}));
+    }
+    EXPECT_TRUE(directory.run_until_catalog([](const Catalog& catalog) {
+      return has_roster(catalog, GroupId{1}, {3, 4, 6});
+    })) << directory.describe();
+  }
 }
 
 TEST(Steward, NeverMakesAGroupAgainThatHasLostEveryDisk) {
