@@ -1,6 +1,9 @@
 // Reading TOML strictly: every error names its file and line, and no key is ignored.
 #pragma once
 
+// The library asserts on some malformed text, such as "[[!", that it would go on to refuse in the
+// usual way. So include it only through this header.
+#define TOML_ASSERT(condition) static_assert(true)
 #include <toml++/toml.h>
 
 #include <algorithm>

@@ -140,7 +140,8 @@ def test_a_change_of_configuration_mid_stream(patient: Cluster, make_device: Mak
     device = make_device()
     gateway = start(patient, f'devices = ["{device.address}"]')
     since = len(device.sent)
-    for state in [(Layout(), CHANGING), (Layout(volts_per_bit=2), 0), (Layout(analogs=1), SYNC_LOST)]:
+    for state in [(Layout(), CHANGING), (Layout(volts_per_bit=2), 0),
+                  (Layout(analogs=1), SYNC_LOST)]:
         device.state = state
         wait_for_frames(device)
     eventually(lambda: "North~2" in patient("sensors").stdout)
@@ -151,7 +152,8 @@ def test_a_change_of_configuration_mid_stream(patient: Cluster, make_device: Mak
     assert_none_missing(before + after, device, since, until)
     changed = max(i for i, record in enumerate(before) if "device=0x0400" in record["flags"])
     for i, record in enumerate(before):
-        assert record["values"]["VA.mag"] == number_of(record) % 0x10000 * (1 if i <= changed else 2)
+        scale = 1 if i <= changed else 2
+        assert record["values"]["VA.mag"] == number_of(record) % 0x10000 * scale
     assert all(record["values"]["A0"] == 1.5 and "unlocked" in record["flags"] for record in after)
 
 
@@ -200,6 +202,7 @@ def test_refuses_two_devices_that_cannot_be_told_apart(cluster: Cluster,
     ('devices = []', "gateway.toml:1: there must be a list"),
     ('\ndevices = ["a:4712/x"]', "gateway.toml:2: 'a:4712/x' is not"),
     ('[[devices]]\nadress = "a"', 'gateway.toml:2: unknown key "adress"'),
+    ('[[!', "gateway.toml:1"),
     ('devices = ["a", "tcp://a:4712"]', "listed twice"),
 ])
 def test_bad_settings_name_their_line(freezeframe: Program, tmp_path: Path, text: str,

@@ -24,7 +24,8 @@ def records(cluster: Cluster, dataset: str) -> list[Any]:
 
 
 def test_a_picture_has_the_files_values_for_ever(cluster: Cluster, tmp_path: Path) -> None:
-    files = [table(tmp_path / "north.csv", range(100)), table(tmp_path / "south.csv", range(99, 0, -3))]
+    files = [table(tmp_path / "north.csv", range(100)),
+             table(tmp_path / "south.csv", range(99, 0, -3))]
     cluster("import", *files, "--dataset", "sag")
     read = ("at", f"@{START + 50 * 8_333_333}", "--dataset", "sag", "--wait", "60s")
     assert [(row["sensor"], row["values"]) for row in cluster.json(*read, "--json")["records"]] == [
@@ -47,7 +48,8 @@ def test_rows_that_share_a_time_are_all_kept_in_order(cluster: Cluster, tmp_path
     assert "4 rows share a time" in report and "Europe/Berlin" in report
     rows = records(cluster, "a")
     assert [row["values"]["v"] for row in rows] == [0.5, 2.5, 4.5, 1.5, 3.5, 5.5]
-    assert (rows[0]["stamp"], rows[0]["values"]["state"]) == ("2017-11-25T09:00:00.000000000Z", "=Zu")
+    assert rows[0]["stamp"] == "2017-11-25T09:00:00.000000000Z"
+    assert rows[0]["values"]["state"] == "=Zu"
     assert ",'=Zu" in cluster("range", *ALL_TIME, "--dataset", "a", "--format", "csv").stdout
 
 
@@ -57,13 +59,15 @@ def test_a_bad_file_leaves_the_archive_as_it_was(cluster: Cluster, tmp_path: Pat
     assert "bad.csv: line 7" in cluster("import", good, bad, "--dataset", "event", expect=1).stderr
     assert "event" not in cluster("dataset", "list").stdout
 
-    cluster("import", table(tmp_path / "kept.csv", range(10, 20)), "--dataset", "event", "--keep-open")
+    kept = table(tmp_path / "kept.csv", range(10, 20))
+    cluster("import", kept, "--dataset", "event", "--keep-open")
     cluster("at", f"@{START}", "--dataset", "event", "--wait", "0", expect=3)
     cluster("import", good, bad, "--dataset", "event", expect=1)
     renamed = table(tmp_path / "other" / "kept.csv", range(5), header="t,volts,Sag [-]")
     assert "no channel" in cluster("import", good, renamed, "--dataset", "event", expect=1).stderr
     cluster("import", table(tmp_path / "kept.csv", range(10)), "--dataset", "event")
-    assert [(row["sensor"], row["values"]["L1-Mag [Vrms]"]) for row in records(cluster, "event")] == [
+    rows = records(cluster, "event")
+    assert [(row["sensor"], row["values"]["L1-Mag [Vrms]"]) for row in rows] == [
         ("kept", row / 7) for row in range(20)]
 
 

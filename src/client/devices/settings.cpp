@@ -49,8 +49,10 @@ Result<std::vector<Tag>> parse_tags(const toml::table& device) {
   const toml::table* table = device["tags"].as_table();
   if (table == nullptr)
     return fail_at(device.get("tags")->source(), R"(tags are written { region = "north" })");
-  for (const auto& [key, value] : *table)
-    tags.push_back({std::string(key.str()), TRY(field<std::string>(*table, key.str()))});
+  for (const auto& [key, value] : *table) {
+    std::string text = TRY(field<std::string>(*table, key.str()));
+    tags.push_back({std::string(key.str()), std::move(text)});
+  }
   return tags;
 }
 

@@ -70,8 +70,8 @@ class ConfigParser {
       if (fields_.size() > 13 && !field(13).empty())
         return refuse("an analog channel has at most 13 fields");
       const double scale = TRY(real(5));
-      config_.analogs.push_back(
-          {name(1), name(4), scale, TRY(real(6)), boost::iequals(field(12), "s")});
+      const double offset = TRY(real(6));
+      config_.analogs.push_back({name(1), name(4), scale, offset, boost::iequals(field(12), "s")});
     }
     while (config_.statuses.size() < statuses) {
       TRY(next("a status channel", 3));

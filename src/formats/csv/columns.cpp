@@ -180,8 +180,9 @@ Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& opti
     return fail(ErrorCode::invalid, "it has {} columns, and the limit is {}",
                 header.headings.size(), fields_max);
   }
-  CsvColumns columns{.time = TRY(find_time(header, options)),
-                     .sensor = TRY(find_sensor(header, options))};
+  CsvColumns columns;
+  columns.time = TRY(find_time(header, options));
+  columns.sensor = TRY(find_sensor(header, options));
   const Indexes skipped = TRY(find_given(header, options.skipped_columns));
   const Indexes text = TRY(find_given(header, options.text_columns));
   std::erase_if(columns.sensor, [&](std::size_t column) { return has(skipped, column); });
