@@ -68,13 +68,12 @@ class RealFile final : public File {
           ::posix_fallocate(file_.get(), static_cast<off_t>(old), static_cast<off_t>(wanted - old));
     } while (errno == EINTR);
     if (errno != 0) return fail_errno("extend", path_);
-    const bool fills = !in_memory_ && std::getenv("FREEZEFRAME_FILL_SEGMENTS") != nullptr;
-    return fills ? fill_with_zeros(old, wanted) : Result<>();
+    return in_memory_ ? Result<>() : fill_with_zeros(old, wanted);
   }
 
  private:
-  // The first write to space that is only reserved changes the file's metadata, and so does its
-  // sync. In small pieces, so that a live sync never finds much of this ahead of it.
+  // The first write to space that is only reserved changes the file's metadata, which doubles the
+  // time of its sync. Small pieces, so that a live sync never finds much of this ahead of it.
   Result<> fill_with_zeros(std::uint64_t from, std::uint64_t to) {
     const Bytes zeros(256 << 10);
     for (std::uint64_t at = from; at < to; at += zeros.size()) {
