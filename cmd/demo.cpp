@@ -149,7 +149,7 @@ Result<> run() {
   const ClusterFile cluster = TRY(plan_local_cluster(
       scratch->path(), {.nodes = 3 * group_count, .host = private_loopback_host()}));
   TRY(start_local_nodes(cluster, Lifetime::with_parent));
-  const Result<> toured = Tour(cluster, interruptions).run();
+  Result<> toured = Tour(cluster, interruptions).run();
   stop_local_nodes(cluster);
   if (!toured) return toured;
   say(R"(

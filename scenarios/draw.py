@@ -77,8 +77,9 @@ def some_of(dice: random.Random, choices: dict[str, list[Any]], share: float = 0
 def draw_event(dice: random.Random) -> Table:
     do = dice.choice(list(EVENTS))
     targets, keys = EVENTS[do]
-    event = {"do": do, "target": dice.choice(targets), "at": f"{dice.randrange(2000)}ms",
-             "for": dice.choice(["5ms", "100ms", "700ms", "1500ms"]), **some_of(dice, keys, 0.6)}
+    event: Table = {
+        "do": do, "target": dice.choice(targets), "at": f"{dice.randrange(2000)}ms",
+        "for": dice.choice(["5ms", "100ms", "700ms", "1500ms"]), **some_of(dice, keys, 0.6)}
     if event["target"] == "group":
         event["count"] = dice.choice([2, 3])
     return event

@@ -82,7 +82,9 @@ void Checker::retire_before(Elapsed time) {
 void Checker::submit(std::shared_ptr<const Answer> answer, std::shared_ptr<const Answer> earlier) {
   const Uptime due = steady_now() + (answer->digest ? wait_for_read_back : wait_for_verdicts);
   const Elapsed oldest = answer->from.value_or(answer->through);
-  auto next = std::make_unique<Case>(std::move(answer), std::move(earlier));
+  auto next = std::make_unique<Case>();
+  next->answer = std::move(answer);
+  next->earlier = std::move(earlier);
   const std::lock_guard lock(mutex_);
   if (oldest < retire_before_) {
     ++report_.too_old_to_check;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <ranges>
 #include <thread>
 
 #include "base/fail.h"
@@ -57,7 +56,8 @@ class FaultyDisk::FaultyFile : public File {
   // Half the time all unsynced changes are gone; otherwise each sector of each fares by itself.
   Result<> lose_power(Dice& dice) {
     const bool all = dice.below(2) == 0;
-    for (const Change& change : unsynced_ | std::views::reverse) {
+    for (std::size_t left = unsynced_.size(); left > 0; --left) {
+      const Change& change = unsynced_[left - 1];
       for (std::uint64_t done = 0, length = 0; done < change.former.size(); done += length) {
         length = std::min(sector_size - (change.offset + done) % sector_size,
                           change.former.size() - done);
@@ -172,18 +172,18 @@ Result<> FaultyDisk::remove(const std::string& path) {
 Result<> FaultyDisk::sync_folder(const std::string& folder) {
   wait_as_a_sync();
   const std::shared_lock powered(power_);
-  std::list<NameChange> synced;
+  NameChange synced;
   {
     const std::lock_guard lock(mutex_);
     const fs::path wanted = (fs::path(folder) / "any").parent_path();
     std::erase_if(name_changes_, [&](NameChange& change) {
       if (fs::path(change.back().path).parent_path() != wanted) return false;
-      synced.push_back(std::move(change));
+      synced.insert(synced.end(), change.begin(), change.end());
       return true;
     });
   }
   std::error_code ignored;
-  for (const FormerName& name : synced | std::views::join) {
+  for (const FormerName& name : synced) {
     if (name.kept) fs::remove(*name.kept, ignored);
   }
   return real_->sync_folder(folder);

@@ -1,7 +1,8 @@
 #include "bench/ledger.h"
 
 #include <algorithm>
-#include <ranges>
+
+#include "bench/bisect.h"
 
 namespace freezeframe::bench {
 
@@ -106,9 +107,8 @@ Number Ledger::first_stamped_after(Elapsed time) const {
   const auto run = std::ranges::partition_point(
       stored_, [&](const Run& each) { return stamp(each.end - 1, each.lift).time <= time; });
   if (run == stored_.end()) return Gap::open_end;
-  return *std::ranges::partition_point(std::views::iota(run->first, run->end), [&](Number number) {
-    return stamp(number, run->lift).time <= time;
-  });
+  return bisect(run->first, run->end,
+                [&](Number number) { return stamp(number, run->lift).time > time; });
 }
 
 std::vector<std::pair<Number, Lift>> Ledger::stored_in(Elapsed from, Elapsed through) const {

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
-#include <numeric>
 
 #include "text/time_text.h"
 
@@ -16,7 +16,7 @@ using Json = nlohmann::ordered_json;
 constexpr Duration simulator_delay_max = 100ms;
 
 double ms(Duration span) { return static_cast<double>(span / 1us) / 1e3; }
-double megabytes(std::uint64_t bytes) { return static_cast<double>(bytes / 100'000) / 10; }
+double megabytes(std::uint64_t bytes) { return std::round(static_cast<double>(bytes) / 1e5) / 10; }
 
 double ratio(std::uint64_t part, std::uint64_t whole) {
   return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);

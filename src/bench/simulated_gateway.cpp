@@ -29,6 +29,7 @@ Result<std::vector<SensorId>> register_fleet(Admin& admin, const std::string& da
   for (std::uint32_t gateway = 0; gateway < fleet.gateways(); ++gateway) {
     const std::vector<SensorIndex>& sensors = fleet.sensors_of(gateway);
     std::vector<SensorSpec> specs;
+    specs.reserve(sensors.size());
     for (const SensorIndex sensor : sensors) specs.push_back(spec_of(fleet, sensor));
     const std::vector<SensorId> given =
         TRY(admin.register_sensors(dataset, specs, fleet.scenario().records_per_second()));

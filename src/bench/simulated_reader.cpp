@@ -6,6 +6,7 @@
 
 #include "base/fail.h"
 #include "runtime/clock.h"
+#include "runtime/scheduling.h"
 
 namespace freezeframe::bench {
 namespace {
@@ -65,13 +66,16 @@ void SimulatedReader::close(const Read& read) {
 }
 
 void SimulatedReader::run(const std::stop_token& stop) {
+  // A read that is sent late would be charged to the store.
   ::prctl(PR_SET_TIMERSLACK, 1);
+  runtime::LivePriority priority;
   const Duration lead = kind_.live() ? kind_.ahead : 0ns;
   const std::chrono::duration<double> period(1 / kind_.rate);
   for (double slot = 0; !stop.stop_requested(); ++slot) {
     // Anywhere in its slot, so that reads fall at every phase of the sensors' ticks.
     const auto due = std::chrono::duration_cast<Elapsed>((slot + dice_.uniform()) * period);
     if (due >= context_.fleet.scenario().end()) break;
+    priority.review(steady_now());
     next_due_ = due;
     Read read = draw(due);
     while (!stop.stop_requested() && context_.now() < due - lead) {
@@ -109,6 +113,7 @@ Selection SimulatedReader::draw_sensors() {
     while (!ranks.insert(first_free).second) ++first_free;
   }
   std::vector<SensorIndex> sensors;
+  sensors.reserve(ranks.size());
   for (const std::size_t rank : ranks) sensors.push_back((*matching_)[rank]);
   return std::make_shared<std::vector<SensorIndex>>(std::move(sensors));
 }

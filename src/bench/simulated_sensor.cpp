@@ -2,10 +2,10 @@
 #include <array>
 #include <bit>
 #include <limits>
-#include <ranges>
 
 #include "base/bytes.h"
 #include "base/fail.h"
+#include "bench/bisect.h"
 #include "bench/fleet.h"
 
 namespace freezeframe::bench {
@@ -58,8 +58,8 @@ Number first_at_or_after(Elapsed time, const TimeOf& time_of) {
   std::uint64_t bound = 1;
   constexpr std::uint64_t bound_max = std::numeric_limits<Number>::max();
   while (bound < bound_max && time_of(static_cast<Number>(bound)) < time) bound *= 2;
-  const auto numbers = std::views::iota(Number{0}, static_cast<Number>(std::min(bound, bound_max)));
-  return *std::ranges::lower_bound(numbers, time, {}, time_of);
+  return bisect(Number{0}, static_cast<Number>(std::min(bound, bound_max)),
+                [&](Number number) { return time_of(number) >= time; });
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 #include "bench/trace.h"
 
 #include <algorithm>
-#include <ranges>
 
+#include "bench/bisect.h"
 #include "runtime/clock.h"
 #include "wire/message.h"
 
@@ -27,11 +27,11 @@ void Trace::add(const Mark& mark) {
 std::optional<Trace::Mark> Trace::first_to_pass(Instant instant) const {
   // The oldest quarter is left to the writer.
   const std::uint64_t end = count_.load(std::memory_order_acquire);
-  const auto kept = std::views::iota(end - std::min(end, capacity * 3 / 4), end);
-  const auto found = std::ranges::partition_point(
-      kept, [&](std::uint64_t index) { return marks_[index % capacity].seal < instant; });
-  if (found == kept.begin() || found == kept.end()) return {};
-  return marks_[*found % capacity];
+  const std::uint64_t first = end - std::min(end, capacity * 3 / 4);
+  const std::uint64_t found = bisect(
+      first, end, [&](std::uint64_t index) { return marks_[index % capacity].seal >= instant; });
+  if (found == first || found == end) return {};
+  return marks_[found % capacity];
 }
 
 void Tracer::on_received(const Message& message) {
@@ -47,7 +47,9 @@ void Tracer::on_sent(const Message& message) {
   const auto* append = body_of<Append>(message);
   if (append == nullptr || append->batch.seal <= sent_[message.group]) return;
   sent_[message.group] = append->batch.seal;
-  mark(std::ranges::min(sent_ | std::views::values));
+  Instant least = end_of_time;
+  for (const auto& [group, seal] : sent_) least = std::min(least, seal);
+  mark(least);
 }
 
 void Tracer::mark(Instant seal) {

@@ -2,6 +2,7 @@
 
 import json
 import signal
+from operator import attrgetter
 from pathlib import Path
 from typing import Any
 from xml.etree import ElementTree
@@ -172,7 +173,8 @@ def test_gateways_that_others_start_join_a_running_cluster(cluster: Cluster,
     assert "has sensors already" in cluster.run(*command, expect=8).stderr
 
 
-@pytest.mark.parametrize("path", sorted((ROOT / "scenarios").glob("*.toml")), ids=lambda p: p.stem)
+@pytest.mark.parametrize("path", sorted((ROOT / "scenarios").glob("*.toml")),
+                         ids=attrgetter("stem"))
 def test_each_scenario_in_the_repository_is_valid(freezeframe: Program, path: Path) -> None:
     assert "sensors" in freezeframe.run("bench", path, "--groups", 1, "--dry-run").stdout
 
@@ -194,7 +196,7 @@ def test_a_run_that_cannot_keep_its_rate_fails(freezeframe: Program, tmp_path: P
 def test_an_interrupted_run_cleans_up(freezeframe: Program, tmp_path: Path) -> None:
     folder = tmp_path / "run"
     run = freezeframe.spawn("bench", scenario(tmp_path), "--dir", folder, "--seconds", 600)
-    eventually(lambda: list(folder.glob("*/gateway-1.log")))
+    eventually(lambda: any(folder.glob("*/gateway-1.log")))
     run.send_signal(signal.SIGINT)
     assert run.wait(PATIENCE_S) == 1
     assert list(folder.iterdir()) == []
