@@ -104,11 +104,14 @@ void Office::check(const Catalog& catalog, std::size_t confirmed_before) {
 
 std::string Office::unsettled() const {
   for (const auto& [id, group] : latest_.groups) {
+    const auto stopped = [this](NodeId node) { return cluster_.node(node).paused(); };
+    // A new group needs its whole roster.
+    if (group.state == Group::State::forming && std::ranges::any_of(group.roster, stopped))
+      continue;
     if (group.state != Group::State::ready || group.replacement ||
         !std::ranges::equal(group.roster, cluster_.ledger(id).latest().replicas())) {
       return fmt::format("group {} to be as the catalogue says", raw(id));
     }
-    const auto stopped = [this](NodeId node) { return cluster_.node(node).paused(); };
     const auto can_join = [&](NodeId node) {
       return !stopped(node) && std::ranges::count(group.roster, node) == 0;
     };

@@ -31,8 +31,7 @@ class Office final : public Workload {
   Random& random_;
   std::vector<std::string> confirmed_;
   std::uint64_t errands_ = 0;
-  bool growing_ =
-      true;  // A new group needs its whole roster, so none is added once a node may stay down.
+  bool growing_ = true;  // Until the faults end.
   Catalog latest_;
 };
 

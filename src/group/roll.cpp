@@ -36,8 +36,10 @@ Uptime Roll::on_turn(Now now) {
 }
 
 void Roll::greet(NodeId node, bool answer_wanted) const {
-  state_.send(peer_of(node), Hello{state_.incarnation, state_.committed_term(), state_.verified,
-                                   state_.intact(), answer_wanted});
+  const bool proposes = state_.latest() != nullptr && may_propose(*state_.latest(), state_.self);
+  state_.send(peer_of(node),
+              Hello{state_.incarnation, state_.committed_term(), state_.verified, state_.intact(),
+                    answer_wanted, proposes ? Term{} : state_.vote.promised});
 }
 
 Nodes Roll::replicas() const {
@@ -85,7 +87,8 @@ bool Roll::has_stranger(const Config& config, Now now) const {
          std::ranges::any_of(peers_, [&](const auto& entry) {
            const auto& [node, peer] = entry;
            return contains(replicas, node) && now.steady < peer.hello_at + timing::presence &&
-                  !has_name(config.names, node, peer.hello.incarnation);
+                  (!has_name(config.names, node, peer.hello.incarnation) ||
+                   peer.hello.awaited > config.term);
          });
 }
 

@@ -31,7 +31,8 @@ class Roll {
   // T1: the latest incarnation known of each replica.
   Names names() const;
 
-  // Whether a replica that is up has an incarnation which the config does not name (T8).
+  // Whether a replica that is up cannot take part in the config, which does not name its
+  // incarnation or lies beneath its promise (T8).
   bool has_stranger(const Config& config, Now now) const;
 
   Uptime heard_at(NodeId node) const;

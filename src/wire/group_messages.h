@@ -55,6 +55,8 @@ struct Hello {
   bool verified = false;
   bool intact = false;  // As in a Report.
   bool answer_wanted = false;
+  // Its promise, if it may not propose. Should that term have died, another must start the next.
+  Term awaited;
 };
 
 // Also a replica's ack to a writer.

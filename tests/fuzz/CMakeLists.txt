@@ -1,5 +1,5 @@
 # One libFuzzer program for each file here. `run` configures the build that they need.
-set(parsers runtime/cluster_file runtime/address text/time_text bench/scenario bench/scenario_file)
+set(parsers runtime/cluster_file runtime/address runtime/whole_file  text/time_text bench/scenario bench/scenario_file)
 list(TRANSFORM parsers REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0.cpp")
 add_library(fuzz-support STATIC EXCLUDE_FROM_ALL ${parsers} ../support/memory_disk.cpp)
 target_compile_options(fuzz-support PRIVATE -ffunction-sections)
