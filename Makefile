@@ -37,3 +37,8 @@ part-%: $(BUILD)/build.ninja
 unit-%: $(BUILD)/build.ninja
 	@$(NINJA) $@
 	$(BUILD)/tests/$@ --gtest_brief=1
+
+.PHONY: deb
+deb: all
+	@$(NINJA) client
+	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)

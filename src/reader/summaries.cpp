@@ -1,5 +1,6 @@
 #include "reader/summaries.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/fail.h"
