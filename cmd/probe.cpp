@@ -147,10 +147,9 @@ void print_text(const Device& device) {
              describe_duration(measured.delay(0.5)));
   fmt::print("Jitter:   {}\n", describe_duration(measured.delay(1) - measured.delay(0)));
   fmt::print("Clock:    {}\n", describe_clock(measured));
-  if (measured.lateness_advised() > 0s) {
-    fmt::print("Lateness: {} suits it; `gateway` sets that unless an operator has chosen one\n",
-               format_duration(measured.lateness_advised()));
-  }
+
+  fmt::print("Lateness: {} suits it; `gateway` sets that unless an operator has chosen one\n",
+             format_duration(measured.lateness_advised()));
   fmt::print("\nSettings for `freezeframe gateway`:\n\n{}", advised_settings(device));
 }
 

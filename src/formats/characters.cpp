@@ -11,7 +11,6 @@
 namespace freezeframe::formats {
 namespace {
 
-constexpr std::string_view replacement = "\uFFFD";
 constexpr std::string_view no_break_space = "\u00A0";
 constexpr std::string_view byte_order_mark = "\uFEFF";
 
@@ -35,8 +34,7 @@ Result<std::string> to_utf8(std::string_view bytes, const std::string& encoding)
         iconv(converter, &in, &in_left, &out, &out_left) == SIZE_MAX && errno != E2BIG;
     text.append(piece.data(), out);
     if (stuck && in_left > 0) {
-      text += replacement;
-      ++in;
+      text += fmt::format("\\x{:02X}", static_cast<std::uint8_t>(*in++));
       --in_left;
     }
   }
@@ -56,7 +54,7 @@ Result<std::string_view> text_of_file(std::string_view bytes, const std::string&
   return bytes;
 }
 
-bool is_garbled(std::string_view utf8) { return utf8.find(replacement) != std::string_view::npos; }
+bool is_garbled(std::string_view utf8) { return utf8.find("\\x") != std::string_view::npos; }
 
 std::string quote(std::string_view value) {
   constexpr std::size_t size_max = 60;

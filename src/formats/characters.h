@@ -9,8 +9,9 @@
 
 namespace freezeframe::formats {
 
-// Always valid UTF-8: a byte that `encoding` (UTF-8 if empty) does not have becomes U+FFFD. Fails
-// only if there is no such encoding.
+// Always valid UTF-8. A byte that `encoding` (UTF-8 if empty) does not have is spelled as "\xE7",
+// so that nothing is lost and names that differ stay apart. Fails only if there is no such
+// encoding.
 Result<std::string> to_utf8(std::string_view bytes, const std::string& encoding = {});
 
 // A whole file as text, less any byte-order mark and a closing 0x1A. UTF-8 is neither copied nor
@@ -18,10 +19,10 @@ Result<std::string> to_utf8(std::string_view bytes, const std::string& encoding 
 Result<std::string_view> text_of_file(std::string_view bytes, const std::string& encoding,
                                       std::string& storage);
 
-// Whether `to_utf8` had to replace a byte, and what a report then says.
+// Whether `to_utf8` had to spell out a byte, and what a report then says.
 bool is_garbled(std::string_view utf8);
 constexpr std::string_view garbled_note =
-    "some names are not valid UTF-8, and have U+FFFD for those bytes (--encoding windows-1252, "
+    "some text is not valid UTF-8, and those bytes are spelled as \\xE7 (--encoding windows-1252, "
     "for one, reads them)";
 
 // A value as an error shows it: valid, short and with no control characters.

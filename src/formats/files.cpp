@@ -136,7 +136,8 @@ Result<Contents> read_file(const fs::path& path, const FileOptions& options) {
   const std::string origin = TRY(to_utf8(path.string()));
   Result<Contents> contents = read_any(path, options);
   if (!contents) return fail(contents.error().code, "{}: {}", origin, contents.error().message);
-  if (std::ranges::any_of(contents->recordings, has_garbled_name))
+  if (std::ranges::any_of(contents->recordings, has_garbled_name) &&
+      std::ranges::count(contents->notes, garbled_note) == 0)
     contents->notes.emplace_back(garbled_note);
   for (Recording& recording : contents->recordings) recording.origin = origin;
   for (std::string& note : contents->notes) note.insert(0, origin + ": ");

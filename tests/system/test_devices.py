@@ -184,6 +184,17 @@ def test_a_wild_clock_is_named_and_harms_nobody(patient: Cluster, make_device: M
     assert len(numbers) >= 15 and numbers[-1] > good.sent[-1] - 60 * RATE
 
 
+def test_the_settings_from_probe_correct_a_clock_years_behind(patient: Cluster,
+                                                              make_device: MakeDevice) -> None:
+    device = make_device()
+    device.clock_error = -500_000_000
+    report = patient.json("probe", device.address, "--seconds", 0.3, "--json")
+    gateway = start(patient, report["settings"])
+    wait_for_frames(device, 150)
+    stop(gateway)
+    assert "corrected" in stored(patient, "North")[-1]["flags"]
+
+
 def test_refuses_a_lateness_that_an_operator_set_too_short(cluster: Cluster,
                                                            make_device: MakeDevice) -> None:
     cluster("dataset", "set", "live", "--lateness", "10ms")

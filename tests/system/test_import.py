@@ -23,6 +23,10 @@ def records(cluster: Cluster, dataset: str) -> list[Any]:
     return [json.loads(line) for line in done.stdout.splitlines()]
 
 
+def stored_bytes(cluster: Cluster) -> int:
+    return sum(path.stat().st_blocks for path in cluster.dir.rglob("*") if path.is_file()) * 512
+
+
 def test_a_picture_has_the_files_values_for_ever(cluster: Cluster, tmp_path: Path) -> None:
     files = [table(tmp_path / "north.csv", range(100)),
              table(tmp_path / "south.csv", range(99, 0, -3))]
@@ -75,13 +79,9 @@ def test_a_rerun_after_a_kill_doubles_nothing(cluster: Cluster, tmp_path: Path) 
     first = table(tmp_path / "first.csv", range(20_000))
     second = table(tmp_path / "second.csv", range(300_000))
     cluster("import", first, "--dataset", "torn", "--keep-open")
-
-    def stored_bytes() -> int:
-        return sum(path.stat().st_blocks for path in cluster.dir.rglob("*") if path.is_file()) * 512
-
-    before = stored_bytes()
+    before = stored_bytes(cluster)
     importer = cluster.spawn("import", first, second, "--dataset", "torn", "--keep-open")
-    eventually(lambda: importer.poll() is not None or stored_bytes() > before + 3_000_000)
+    eventually(lambda: importer.poll() is not None or stored_bytes(cluster) > before + 3_000_000)
     importer.kill()
     report = cluster.json("import", first, second, "--dataset", "torn", "--json")
     assert report["rows"] == 320_000 and report["already_saved"] >= 20_000
@@ -90,6 +90,21 @@ def test_a_rerun_after_a_kill_doubles_nothing(cluster: Cluster, tmp_path: Path) 
     torn, whole = (cluster.json("digest", ALL_TIME[1], "--dataset", name, "--json")
                    for name in ("torn", "whole"))
     assert torn["records"] == 320_000 and torn["digest"] == whole["digest"]
+
+
+def test_an_import_goes_on_when_replicas_die(cluster: Cluster, tmp_path: Path) -> None:
+    path = table(tmp_path / "long.csv", range(300_000))
+    cluster("import", path, "--dataset", "calm")
+    cluster("dataset", "create", "rough", "--archive")
+    before = stored_bytes(cluster)
+    importer = cluster.spawn("import", path, "--dataset", "rough")
+    eventually(lambda: importer.poll() is not None or stored_bytes(cluster) > before + 1_000_000)
+    cluster.kill(0)
+    cluster.kill(3)
+    assert importer.wait() == 0, importer.communicate()
+    cluster.up()
+    calm = cluster.json("digest", ALL_TIME[1], "--dataset", "calm", "--json")["digest"]
+    cluster("verify", ALL_TIME[1], calm, "--dataset", "rough", "--wait", "60s")
 
 
 def test_a_capture_exported_as_comtrade_imports_the_same(cluster: Cluster, tmp_path: Path) -> None:

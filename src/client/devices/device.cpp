@@ -12,9 +12,10 @@ constexpr std::size_t offers_at_once = 256;
 //
 // A leap second repeats a second's numbers, so it is a session of its own, between those of its two
 // days. A time far ahead goes to the lowest session, lest every later key seem to be an old one.
-std::uint32_t session_of(const c37::FrameTime& when, Instant arrival) {
+std::uint32_t session_of(const c37::FrameTime& when, Instant arrival, ClockKind clock) {
   const Duration time = when.time.time_since_epoch();
-  if (time > arrival.time_since_epoch() + Measurement::delay_max) return 0;
+  const bool far_ahead = time > arrival.time_since_epoch() + Measurement::delay_max;
+  if (far_ahead && clock == ClockKind::trusted) return 0;
   return 2 * (time / 24h + 1) + ((when.flags & flag::leap_second) != 0 ? 1 : 0);
 }
 
@@ -71,7 +72,7 @@ std::optional<Instant> Device::offer_waiting() {
 
 void Device::offer(const c37::Frame& frame, Instant arrival) {
   const c37::FrameTime when = time_of(frame, config->time_base);
-  const std::uint32_t session = session_of(when, arrival);
+  const std::uint32_t session = session_of(when, arrival, settings.clock);
   const std::uint64_t number = report_number(when.time, config->data_rate);
   const std::uint8_t* from = frame.body.data();
   auto target = admission_.targets.begin();

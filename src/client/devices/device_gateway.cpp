@@ -172,13 +172,14 @@ Result<> DeviceGateway::fit_lateness(const Dataset& dataset, const Candidate& ca
   const Measurement& measured = candidate.measurement;
   const std::string device = settings_.devices[candidate.device].label();
   const Duration middle = measured.delay(0.5);
-  if (middle > Measurement::delay_max || middle < -dataset.max_skew) {
+  if (!settings_.correction_max && (measured.wild() || middle < -dataset.max_skew)) {
     log_event(Level::warning, "clock_wild",
               {{"device", device},
                {"why", fmt::format("its clock is {} {}, so its records will be rejected: mend it, "
                                    "or set clock = \"tracked\" and correction_max",
                                    describe_duration(std::chrono::abs(middle)),
                                    middle > 0s ? "behind" : "ahead")}});
+    return {};  // One bad device must not hold everyone's frontier back.
   }
   const Duration advised = measured.lateness_advised();
   if (advised <= lateness_) return {};

@@ -15,6 +15,7 @@ constexpr std::size_t held_bytes_max = 8 << 20;
 // As much as a socket can hold, so that all that has arrived is read, but a flood ends the turn.
 constexpr std::size_t bytes_per_turn_max = 8 << 20;
 constexpr std::size_t read_cost_min = 512;
+constexpr std::size_t garbage_cost = 128;  // Times its size: one full read of it ends the turn.
 
 constexpr Duration ask_again_after = 500ms;
 constexpr Duration silence_max = 3s;
@@ -124,6 +125,7 @@ void Link::read(const Descriptor& socket, c37::FrameCutter& cutter) {
     if (!is_tcp) cutter.end();
     while (const auto frame = cutter.next()) take(*frame, arrival);
     if (is_tcp && size < buffer.size()) return;
+    if (!cutter.in_step()) spent += garbage_cost * size;
     spent += std::max(size, read_cost_min);
   }
 }

@@ -41,8 +41,11 @@ Duration Measurement::delay(double share) const {
 }
 
 Duration Measurement::lateness_needed() const {
+  const Duration error = wild() ? delay(0.01) : 0s;
   Duration needed{};
-  for (const Duration delay : delays_) needed = std::max(needed, delay <= delay_max ? delay : 0s);
+  for (const Duration delay : delays_) {
+    if (delay - error <= delay_max) needed = std::max(needed, delay - error);
+  }
   return needed;
 }
 
@@ -50,7 +53,7 @@ Duration Measurement::lateness_needed() const {
 // as every device has reported, and waits out the lateness only while one is behind.
 Duration Measurement::lateness_advised() const {
   using Step = std::chrono::duration<std::int64_t, std::centi>;
-  if (std::chrono::abs(delay(0.5)) > delay_max) return {};
+
   const Duration needed = lateness_needed();
   return std::chrono::ceil<Step>(needed + std::max<Duration>(needed, 100ms));
 }

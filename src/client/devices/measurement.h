@@ -13,7 +13,7 @@ std::uint64_t report_number(SensorTime time, std::int16_t data_rate);
 
 class Measurement {
  public:
-  // No path is this slow, so a larger delay, or one below zero, is an error of the clock.
+  // No path is this slow, so a larger delay is an error of the clock.
   static constexpr Duration delay_max = 2s;
 
   void add(SensorTime time, Instant arrival, bool unlocked,
@@ -29,8 +29,10 @@ class Measurement {
   // Of arrival minus sensor time, which includes the error of the clock. `share` is from 0 to 1.
   Duration delay(double share) const;
 
-  // The least `lateness` that would have taken every frame, and one with room to spare. Both are
-  // zero if the clock is wild: one bad device must not hold everyone's frontier back.
+  bool wild() const { return std::chrono::abs(delay(0.5)) > delay_max; }
+
+  // The least `lateness` that would have taken every frame, and one with room to spare. A wild
+  // clock is of use only if it is corrected, and then only its jitter counts.
   Duration lateness_needed() const;
   Duration lateness_advised() const;
 

@@ -1,5 +1,6 @@
 #include "formats/c37/frame.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/check.h"
@@ -90,13 +91,12 @@ void FrameCutter::feed(ByteSpan bytes) {
 }
 
 std::optional<Frame> FrameCutter::next() {
-  for (; start_ < buffer_.size(); ++start_, searched_ = 0) {
+  for (; start_ < buffer_.size(); pass(1)) {
     const ByteSpan rest = ByteSpan(buffer_).subspan(start_);
-    if (const auto frame = frame_at(rest)) {
+    if (const auto frame = check(rest)) {
       const std::size_t size = frame->body.size() + frame_overhead;
       if (frame->kind == FrameKind::data) data_size_ = size;
-      start_ += size;
-      searched_ = 0;
+      pass(size);
       in_step_ = true;
       return frame;
     }
@@ -107,14 +107,27 @@ std::optional<Frame> FrameCutter::next() {
   return std::nullopt;
 }
 
+std::optional<Frame> FrameCutter::check(ByteSpan bytes) {
+  const std::size_t size = bytes.size() < frame_overhead ? 0 : claimed_size(bytes.data());
+  if (size == 0 || size > bytes.size() || size > credit_) return std::nullopt;
+  const std::optional<Frame> frame = frame_at(bytes);
+  if (!frame) credit_ -= size;
+  return frame;
+}
+
+void FrameCutter::pass(std::size_t size) {
+  start_ += size;
+  searched_ -= std::min(searched_, size);
+  credit_ = std::min(credit_ + credit_per_byte * size, credit_max);
+}
+
 // A damaged size, or an 0xAA in the data, may promise 64 KB. To wait for it would make seconds of
 // good frames late, so the wait ends once a whole data frame of the usual size is seen further on.
 bool FrameCutter::good_frame_follows() {
   const ByteSpan rest = ByteSpan(buffer_).subspan(start_);
   if (data_size_ == 0 || rest.size() <= data_size_) return false;
   for (; searched_ + data_size_ <= rest.size(); ++searched_) {
-    if (claimed_size(&rest[searched_]) == data_size_ && frame_at(rest.subspan(searched_)))
-      return true;
+    if (claimed_size(&rest[searched_]) == data_size_ && check(rest.subspan(searched_))) return true;
   }
   return false;
 }

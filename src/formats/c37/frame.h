@@ -75,9 +75,18 @@ class FrameCutter {
 
   // Runs of bytes that were part of no good frame.
   std::uint64_t damaged() const { return damaged_; }
+  bool in_step() const { return in_step_; }
 
  private:
+  std::optional<Frame> check(ByteSpan bytes);
   bool good_frame_follows();
+  void pass(std::size_t size);
+
+  // Each false start costs a checksum of up to 64 KB, and garbage may have one every four bytes.
+  // So they are paid for from a credit, which grows with the bytes passed.
+  static constexpr std::size_t credit_max = 1 << 20;
+  static constexpr std::size_t credit_per_byte = 4;
+  std::size_t credit_ = credit_max;
 
   Bytes buffer_;
   std::size_t start_ = 0;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint16_t last_fragment = 0xFFFF;
 constexpr std::size_t fragments_bytes_max = 4 << 20;
+constexpr std::chrono::seconds reordering_max{2};
 
 // A device may send both kinds of frame for one configuration, with names of different lengths.
 bool retells(const StreamConfig& known, const StreamConfig& other) {
@@ -66,15 +67,16 @@ Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body) {
   in_doubt_ = true;
   StreamConfig config = TRY(parse_config(kind, body, encoding_));
   if (!config_ || (config != *config_ && !retells(*config_, config))) {
+    changed_ = config_ != nullptr;
     stat_offsets_ = {0};
     for (const Pmu& pmu : config.pmus)
       stat_offsets_.push_back(stat_offsets_.back() + pmu.data_size());
     config_ = std::make_shared<const StreamConfig>(std::move(config));
+    just_configured_ = true;
     listener_.on_config(config_);
   }
   release_held();
   in_doubt_ = false;
-  just_configured_ = true;
   return {};
 }
 
@@ -96,8 +98,18 @@ void StreamDecoder::take_data(const Frame& frame, Instant arrival) {
   if (in_doubt_) {
     dropped_ += held_.add(frame, arrival);
   } else {
-    listener_.on_data(frame, arrival);
+    give(frame, arrival);
   }
+}
+
+void StreamDecoder::give(const Frame& frame, Instant arrival) {
+  if (changed_ || changed_at_ != SensorTime::min()) {
+    const SensorTime time = time_of(frame, config_->time_base).time;
+    if (std::exchange(changed_, false)) changed_at_ = time;
+    if (time < changed_at_ && time > changed_at_ - reordering_max) return void(++dropped_);
+    if (std::chrono::abs(time - changed_at_) > reordering_max) changed_at_ = SensorTime::min();
+  }
+  listener_.on_data(frame, arrival);
 }
 
 std::size_t StreamDecoder::release_held() {
@@ -105,7 +117,8 @@ std::size_t StreamDecoder::release_held() {
   held_.release([&](const Frame& frame, Instant arrival) {
     if (config_ && frame.body.size() == stat_offsets_.back()) {
       changing_ = says_changing(frame);
-      listener_.on_data(frame, arrival);
+      just_configured_ = false;
+      give(frame, arrival);
       ++released;
     } else {
       ++dropped_;

@@ -81,6 +81,7 @@ class StreamDecoder {
   Result<> take_config(FrameKind kind, ByteSpan body);
   void take_data(const Frame& frame, Instant arrival);
   bool says_changing(const Frame& frame) const;
+  void give(const Frame& frame, Instant arrival);
 
   Listener& listener_;
   std::string encoding_;
@@ -88,8 +89,12 @@ class StreamDecoder {
   ConfigPtr config_;
   std::vector<std::size_t> stat_offsets_;  // Of each PMU, and then the size of them all.
   bool in_doubt_ = true;
-  bool just_configured_ = false;  // No data frame has come since the last configuration.
+  bool just_configured_ = false;  // No data frame has come since a new configuration did.
   bool changing_ = false;         // What the last data frame said.
+
+  // UDP reorders, so a frame from before a change may come just after it.
+  bool changed_ = false;  // No data frame has been given since the configuration changed.
+  SensorTime changed_at_ = SensorTime::min();
 
   Bytes fragments_;
   std::uint16_t fragment_count_ = 0;

@@ -192,6 +192,10 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   Contents contents{.notes = notes_on(header, columns)};
   if (std::ranges::any_of(pieces, &CsvPiece::assumed_zone))
     contents.notes.push_back(options.zone_note());
+  const auto has_garbled_word = [](const CsvPiece& piece) {
+    return std::ranges::any_of(piece.words.all(), is_garbled);
+  };
+  if (std::ranges::any_of(pieces, has_garbled_word)) contents.notes.emplace_back(garbled_note);
   Recording all = join(pieces, {name, std::move(channels)});
   if (all.size() == 0) return fail(ErrorCode::invalid, "the file has a header but no rows");
   if (columns.sensor.empty()) {

@@ -191,6 +191,26 @@ TEST(C37, FramesAfterAnAnnouncedChangeAreReadByTheNewConfiguration) {
   EXPECT_THAT(rows_in(capture.read()), ElementsAre(says(" 0 1"), says(" 0 2"), says(" 0 30")));
 }
 
+TEST(C37, AStragglerFromBeforeAChangeIsNotReadByTheNewConfiguration) {
+  Capture capture;
+  capture.config({.kind = FrameKind::config3, .pmus = {small_pmu(1)}});
+  capture.config({.kind = FrameKind::config3, .pmus = {small_pmu(10)}});
+  for (const std::uint32_t fraction : {2, 1, 3}) {
+    capture.data("0000 0000 0000 0001", {.second = some_second, .fraction = fraction});
+  }
+  EXPECT_THAT(rows_in(capture.read()), ElementsAre(says("002000Z"), says("003000Z")));
+  EXPECT_THAT(capture.read()->notes, Contains(says("left out: 1")));
+}
+
+// Were every false start checked, this would take minutes.
+TEST(C37, FramesAreFoundAfterMegabytesOfFalseStarts) {
+  Capture capture;
+  capture.config({.pmus = {small_pmu()}});
+  for (int i = 0; i < 4'000'000; ++i) append_big<std::uint32_t>(capture.bytes, 0xAA01'FFFF);
+  for (int i = 0; i < 10; ++i) capture.data("0000 0000 0000 0001");
+  EXPECT_THAT(rows_in(capture.read()), Contains(says("009000Z 60 0 1")));
+}
+
 TEST(C37, NewChannelsMakeANewSensor) {
   Capture capture;
   capture.config({.pmus = {small_pmu()}})

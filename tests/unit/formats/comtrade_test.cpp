@@ -111,7 +111,7 @@ TEST(Comtrade, DecodingNamesLeavesBinaryDataAlone) {
       "--- file type: CFG ---\r\n" + cfg.text() +
       "--- file type: HDR ---\r\nany text\r\n--- File Type: DAT BINARY: 24 ---\r\n" + dat + "\r\n";
   for (const auto& [encoding, station] :
-       {std::pair("", "Esta\uFFFD\uFFFDo"), {"latin1", "Estação"}}) {
+       {std::pair("", R"(Esta\xE7\xE3o)"), {"latin1", "Estação"}}) {
     const auto contents = read_combined(cff, "x", {.encoding = encoding});
     ASSERT_THAT(rows_in(contents), ElementsAre(says(" 1396.5 "), says(" 3335.5 ")));
     EXPECT_THAT(contents->recordings[0].sensor.tags, Contains(Tag{"station", station}));

@@ -50,7 +50,7 @@ TEST(Csv, ReadsUtf16AndNamedEncodings) {
   for (const char c : std::string("t\t\xB0\n1509950000\t1\n")) utf16 += {c, '\0'};
   EXPECT_THAT(names_in(read(utf16)->recordings[0]), ElementsAre("°"));
   const std::string latin1 = "t,Esta\xE7\xE3o\n1509950000,1\n";
-  EXPECT_THAT(names_in(read(latin1)->recordings[0]), ElementsAre("Esta\uFFFD\uFFFDo"));
+  EXPECT_THAT(names_in(read(latin1)->recordings[0]), ElementsAre(R"(Esta\xE7\xE3o)"));
   EXPECT_THAT(names_in(read(latin1, {.encoding = "latin1"})->recordings[0]),
               ElementsAre("Estação"));
 }
