@@ -9,61 +9,61 @@
 namespace freezeframe {
 namespace {
 
-using Mode = Read::Mode;
 using Outcome = ReadReply::Outcome;
 
 // A reader that waits for longer repeats its read, so one that vanished is soon forgotten.
 constexpr Duration wait_max = 10s;
 
+constexpr Duration slack_max = 10ms;
+
 }  // namespace
 
 void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
   Read* read = std::get_if<Read>(&message);
-  if (read == nullptr || raw(read->mode) >= queues_.size()) return;
+  if (read == nullptr) return;
   const Ticket ticket{instant_needed(read->query), from, read->id};
   if (!context_.replica.verified()) {
     return refuse(ticket, ErrorCode::unavailable, "it is catching up after a restart");
   }
-  for (Queue& queue : queues_) {
-    const auto earlier = queue.find(ticket);
-    if (earlier == queue.end()) continue;
+  for (Queue* queue : {&plain_, &provisional_}) {
+    const auto earlier = queue->find(ticket);
+    if (earlier == queue->end()) continue;
     // Messages may be reordered, so the request for more is the one that stands.
-    if (earlier->second.read.mode == Mode::plain) read->mode = Mode::plain;
+    read->provisional = read->provisional && earlier->second.read.provisional;
     if (read->notice_only && !earlier->second.read.notice_only) {
       read->notice_only = false;
       read->query = std::move(earlier->second.read.query);
     }
-    unpark(queue, earlier);
+    unpark(*queue, earlier);
   }
   if (!answer_if_ready(ticket, *read)) park(ticket, std::move(*read), now);
 }
 
 void ReadService::on_disconnect(Peer peer, Now /*now*/) {
   if (!parked_bytes_of_.contains(peer)) return;
-  for (Queue& queue : queues_) {
-    for (auto parked = queue.begin(); parked != queue.end();) {
-      parked = parked->first.peer == peer ? unpark(queue, parked) : std::next(parked);
+  for (Queue* queue : {&plain_, &provisional_}) {
+    for (auto parked = queue->begin(); parked != queue->end();) {
+      parked = parked->first.peer == peer ? unpark(*queue, parked) : std::next(parked);
     }
   }
 }
 
 Uptime ReadService::on_turn(Now now) {
-  bool more = false;
-  for (Queue& queue : queues_) more = release(queue) || more;
-  if (more) return now.steady;
+  const bool more_provisional = release(provisional_);
+  if (release(plain_) || more_provisional) return now.steady;
   if (now.steady >= next_expiry_) {
     next_expiry_ = never;
-    for (Queue& queue : queues_) expire(queue, now);
+    expire(plain_, now);
+    expire(provisional_, now);
   }
-  for (const Queue& queue : queues_) {
-    if (queue.empty()) continue;
-    const auto& [ticket, first] = *queue.begin();
-    if (first.read.mode == Mode::plain) {
-      context_.replica.hurry(ticket.at);
-    } else {
-      context_.replica.expect(ticket.at);
-    }
+  if (!plain_.empty()) context_.replica.hurry(plain_.begin()->first.at);
+  Instant expected = end_of_time;
+  for (auto next = provisional_.begin(); next != provisional_.end() && next->first.at < expected;
+       ++next) {
+    expected = std::min(
+        expected, next->first.at + std::clamp(next->second.read.slack, Duration{}, slack_max));
   }
+  if (expected != end_of_time) context_.replica.expect(expected);
   return parked_bytes_ == 0 ? never : next_expiry_;
 }
 
@@ -71,7 +71,7 @@ bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
   const Standing& replica = context_.replica;
   if (!replica.verified()) return false;
   const bool final = ticket.at <= replica.frontier();
-  if (!final && read.mode != Mode::provisional) return false;
+  if (!final && !read.provisional) return false;
   std::optional<Row> row = replica.provisional_row(ticket.at);
   if (!final && !row) return false;
 
@@ -118,13 +118,13 @@ void ReadService::park(const Ticket& ticket, Read&& read, Now now) {
   parked_bytes_ += bytes;
   parked_bytes_of_[ticket.peer] += bytes;
 
-  // The other modes are there to save time or messages, so they get no receipt.
+  // The fast path costs one message each way, so it gets no receipt.
   const Uptime until = now.steady + std::clamp(read.wait, Duration{}, wait_max);
-  if (until > now.steady && (read.mode == Mode::plain || read.repeated)) {
+  if (until > now.steady && (!read.provisional || read.repeated)) {
     send(ticket.peer, reply_to(ticket, Outcome::parked));
   }
   next_expiry_ = std::min(next_expiry_, until);
-  Queue& queue = queues_.at(raw(read.mode));
+  Queue& queue = read.provisional ? provisional_ : plain_;
   queue.emplace(ticket, Parked{std::move(read), until, bytes});
 }
 

@@ -1,7 +1,6 @@
 // Answers reads for one replica (D7), and parks those whose instant it has not reached (P6).
 #pragma once
 
-#include <array>
 #include <map>
 #include <set>
 
@@ -52,7 +51,8 @@ class ReadService {
   void send(Peer to, ReadReply&& reply);
 
   ServiceContext context_;
-  std::array<Queue, 3> queues_;  // By mode.
+  Queue plain_;
+  Queue provisional_;
   Uptime next_expiry_ = never;
   std::size_t parked_bytes_ = 0;
   std::map<Peer, std::size_t> parked_bytes_of_;

@@ -7,12 +7,15 @@ namespace freezeframe::reads {
 namespace {
 
 // Five questions a millisecond are 30,000 messages a second on the fast path, which take about half
-// a core here and as much again at the nodes. Beyond that, messages matter more than a millisecond.
+// a core here and as much again at the nodes. Beyond that, messages matter more than a little lag.
 constexpr Duration window = 20ms;
 constexpr std::size_t busy_starts_in_window = 100;
 
 // A busy reader holds questions whose instant is yet to come, so that several share a system call.
 constexpr Duration hold_max = 4ms;
+
+// And it lets a gateway put several of its instants in one batch, whose replies share one too.
+constexpr Duration busy_slack = 2ms;
 
 }  // namespace
 
@@ -65,7 +68,7 @@ Uptime Asker::start_waiting(Now now) {
   Uptime when = busy(now) ? last_start_ + hold_max : now.steady;
   for (const Task& task : waiting_) {
     const Duration ahead = std::min(instant_needed(task.question.query) - now.wall, hold_max);
-    when = std::min({when, now.steady + ahead, task.terms.deadline});
+    when = std::min({when, now.steady + ahead, task.terms.deadline - hold_max});
   }
   if (when > now.steady) return when;
 
@@ -83,10 +86,10 @@ void Asker::start(Task task, Now now) {
   const ReadId id{next_id_++};
   GroupLink& link = links_.try_emplace(group, next_id_).first->second;
   link.hint(task.question.roster);
-  Running running{
-      GroupRead(id, std::move(task.question), task.terms, link, network_, busy(now), now),
-      std::move(task.done)};
-  if (running.read.is_live() && ++started_in_window_ > busy_starts_in_window) {
+  Running running{GroupRead(id, std::move(task.question), task.terms, link, network_,
+                            busy(now) ? busy_slack : 0ms, now),
+                  std::move(task.done)};
+  if (running.read.is_fast() && ++started_in_window_ > busy_starts_in_window) {
     busy_until_ = window_start_ + 3 * window;
   }
   advance(reads_.emplace_hint(reads_.end(), id, std::move(running)), now);

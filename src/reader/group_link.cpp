@@ -8,9 +8,6 @@ namespace {
 constexpr Duration hedge_delay_min = 1500us;
 constexpr Duration hedge_delay_max = 100ms;
 
-// The most that one answer's lag counts for, above the usual: a stall is not the new normal.
-constexpr Duration lag_step_max = 2ms;
-
 }  // namespace
 
 void GroupLink::hint(const Nodes& roster) {
@@ -58,10 +55,6 @@ Duration GroupLink::hedge_delay() const {
 // than twice the present delay.
 void GroupLink::note_round_trip(Duration taken) {
   round_trip_ += (std::min(taken, 2 * hedge_delay()) - round_trip_) / 8;
-}
-
-void GroupLink::note_lag(Duration lag) {
-  usual_lag_ += (std::clamp(lag, Duration{}, usual_lag_ + lag_step_max) - usual_lag_) / 16;
 }
 
 }  // namespace freezeframe::reads

@@ -33,10 +33,6 @@ class GroupLink {
   Duration hedge_delay() const;
   void note_round_trip(Duration taken);
 
-  // How long after its instant a live read is usually answered.
-  Duration usual_lag() const { return usual_lag_; }
-  void note_lag(Duration lag);
-
  private:
   void set_rosters(const Nodes& roster, const Nodes& next_roster);
 
@@ -49,7 +45,6 @@ class GroupLink {
   Instant frontier_ = beginning_of_time;
   std::optional<NodeId> favourite_;
   Duration round_trip_{};
-  Duration usual_lag_{};
 };
 
 }  // namespace freezeframe::reads

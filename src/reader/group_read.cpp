@@ -17,9 +17,6 @@ constexpr Duration live_age_max = 50ms;
 // Members hold an instant at about the same time, so one that trails by this much may be paused.
 constexpr Duration straggle_max = 1ms;
 
-// On the thrifty path, an answer is overdue this long after the usual time.
-constexpr Duration overdue_after = 2ms;
-
 // Any message may be lost, so a request is repeated, at intervals that double.
 constexpr Duration backoff_min = 20ms;
 constexpr Duration backoff_max = 250ms;
@@ -43,27 +40,24 @@ bool is_permanent(ErrorCode code) { return code == ErrorCode::expired || code ==
 }  // namespace
 
 GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link,
-                     Network& network, bool thrifty, Now now)
+                     Network& network, Duration slack, Now now)
     : id_(id),
       question_(std::move(question)),
       terms_(terms),
       at_(terms.frontier_only ? beginning_of_time : instant_needed(question_.query)),
       link_(link),
       network_(network),
+      fast_(!terms.replica && terms.deadline > now.steady && at_ > link.frontier() &&
+            at_ > now.wall - live_age_max),
+      slack_(slack),
       data_source_(link.favourite()),
-      last_progress_(now.steady) {
-  if (!terms.replica && terms.deadline > now.steady && at_ > link.frontier() &&
-      at_ > now.wall - live_age_max) {
-    path_ = thrifty ? Mode::patient : Mode::provisional;
-    lag_from_ = std::min(now.steady + std::max(at_ - now.wall, Duration{}), terms.deadline);
-  }
-}
+      last_progress_(now.steady) {}
 
 void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   const auto found = std::ranges::find(legs_, from, &Leg::node);
   if (found == legs_.end() || found->state == Leg::State::idle) return;
   Leg& leg = *found;
-  if (leg.mode == Mode::plain && leg.silent_since != never) {
+  if (!leg.provisional && leg.silent_since != never) {
     link_.note_round_trip(now.steady - leg.silent_since);
   }
   leg.silent_since = never;
@@ -74,14 +68,12 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
     leg.state = reply.outcome == Outcome::parked ? Leg::State::parked : Leg::State::working;
     if (leg.state == Leg::State::working) {
       last_progress_ = now.steady;
-      if (leg.mode != Mode::plain)
-        leg.repeat_at = std::min(leg.repeat_at, now.steady + backoff_min);
+      if (leg.provisional) leg.repeat_at = std::min(leg.repeat_at, now.steady + backoff_min);
     }
   } else if (reply.outcome == Outcome::provisional || reply.outcome == Outcome::final) {
     first_reply_ = std::min(first_reply_, now.steady);
     const bool final = reply.outcome == Outcome::final;
-    if (leg.mode == Mode::provisional || (final && leg.notice_only))
-      leg.state = Leg::State::replied;
+    if (leg.provisional || (final && leg.notice_only)) leg.state = Leg::State::replied;
     if (!reply.answer) return;
     Answer answer{from, std::move(*reply.answer), reply.frontier, std::move(reply.groups)};
     if (final) {
@@ -115,10 +107,6 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
   }
   if (outcome_) {
     if (*outcome_ && !terms_.replica) link_.favour((*outcome_)->from);
-    // An answer that came as soon as the shortcut was given up only shows when that was.
-    const bool waited =
-        left_shortcut_ == never || now.steady > left_shortcut_ + link_.hedge_delay();
-    if (*outcome_ && is_live() && waited) link_.note_lag(now.steady - lag_from_);
     return std::move(outcome_);
   }
 
@@ -131,13 +119,11 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
     advance_each({link_.roster()[*terms_.replica]}, now);
   } else if (terms_.frontier_only) {
     advance_each(link_.roster(), now);
-  } else if (path_ != Mode::plain && !shortcut_failed(now)) {
-    advance_shortcut(now);
+  } else if (fast_ && !fast_path_failed(now)) {
+    advance_fast(now);
     return std::nullopt;
   } else {
-    if (path_ == Mode::provisional) RARE_PATH("read: left the fast path");
-    if (path_ == Mode::patient) RARE_PATH("read: left the thrifty path");
-    if (std::exchange(path_, Mode::plain) != Mode::plain) left_shortcut_ = now.steady;
+    if (std::exchange(fast_, false)) RARE_PATH("read: left the fast path");
     advance_plain(now);
   }
   if (terms_.frontier_only && enough_frontiers(now)) return Answer{.frontier = link_.frontier()};
@@ -158,32 +144,34 @@ bool GroupRead::reached(Uptime when, Now now) {
 }
 
 // Does nothing if the same request was made too recently to repeat it.
-void GroupRead::ask(Leg& leg, Mode mode, bool notice_only, Now now) {
-  const bool repeated =
-      leg.state != Leg::State::idle && leg.mode == mode && leg.notice_only == notice_only;
+void GroupRead::ask(Leg& leg, bool provisional, bool notice_only, Now now) {
+  const bool repeated = leg.state != Leg::State::idle && leg.provisional == provisional &&
+                        leg.notice_only == notice_only;
   if (repeated && (leg.state == Leg::State::replied || !reached(leg.repeat_at, now))) return;
 
   leg.backoff = repeated ? std::min(2 * leg.backoff, backoff_max) : backoff_min;
-  // On a shortcut, silence nearly always means that the instant has not come, or a gateway is late.
-  if (mode != Mode::plain) leg.backoff = backoff_max;
+  // On the fast path, silence nearly always means that the instant is ahead, or a gateway is late.
+  if (provisional) leg.backoff = backoff_max;
   leg.repeat_at = now.steady + leg.backoff;
   due_ = std::min(due_, leg.repeat_at);
   leg.silent_since = repeated ? std::min(leg.silent_since, now.steady) : now.steady;
   leg.state = Leg::State::asked;
-  leg.mode = mode;
+  leg.provisional = provisional;
   leg.notice_only = notice_only;
 
   Read read{.id = id_,
             .query = notice_only ? Query(PictureQuery{at_}) : question_.query,
             .wait = std::max(terms_.deadline, now.steady) - now.steady,
-            .mode = mode,
+            .provisional = provisional,
             .notice_only = notice_only,
             .repeated = repeated,
-            .groups_known = notice_only ? UINT32_MAX : question_.groups_known};
+            .groups_known = notice_only ? UINT32_MAX : question_.groups_known,
+            .slack = slack_};
   network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read))});
 }
 
-bool GroupRead::shortcut_failed(Now now) {
+bool GroupRead::fast_path_failed(Now now) {
+  if (legs_.empty()) return false;
   if (!unconfirmed_ && !link_.is_member(data_source_)) return true;
   const bool blocked = std::ranges::any_of(
       legs_, [this](const Leg& leg) { return leg.refusal && link_.is_member(leg.node); });
@@ -191,39 +179,37 @@ bool GroupRead::shortcut_failed(Now now) {
 
   // If all that is missing is the disk's work, a second replica would only double it.
   const Epoch* epoch = link_.rows().latest_epoch();
-  const bool stable = path_ == Mode::patient || (epoch && link_.rows().stable(epoch->term) >= at_);
+  const bool stable = epoch != nullptr && link_.rows().stable(epoch->term) >= at_;
   if (stable && leg_of(data_source_).state == Leg::State::working) return false;
-  if (path_ == Mode::patient) return reached(lag_from_ + link_.usual_lag() + overdue_after, now);
   return first_reply_ != never && reached(first_reply_ + straggle_max, now);
 }
 
-void GroupRead::advance_shortcut(Now now) {
-  ask(leg_of(data_source_), path_, false, now);
+void GroupRead::advance_fast(Now now) {
+  ask(leg_of(data_source_), true, false, now);
   for (const NodeId node : link_.replicas()) {
-    if (path_ == Mode::provisional && node != data_source_ && link_.is_member(node)) {
-      ask(leg_of(node), path_, true, now);
-    }
+    if (node != data_source_ && link_.is_member(node)) ask(leg_of(node), true, true, now);
   }
+  due_ = std::min(due_, terms_.deadline);
 }
 
 void GroupRead::advance_plain(Now now) {
   int promise = 0;
   for (const NodeId node : link_.replicas()) {
     Leg& leg = leg_of(node);
-    if (leg.state == Leg::State::idle || leg.mode != Mode::plain) continue;
-    ask(leg, Mode::plain, false, now);
+    if (leg.state == Leg::State::idle || leg.provisional) continue;
+    ask(leg, false, false, now);
     promise += promise_of(leg, now);
   }
   while (promise < promise_needed) {
     Leg* next = best_unasked();
     if (next == nullptr) break;
-    ask(*next, Mode::plain, false, now);
+    ask(*next, false, false, now);
     promise += promise_of(*next, now);
   }
 }
 
 void GroupRead::advance_each(const Nodes& nodes, Now now) {
-  for (const NodeId node : nodes) ask(leg_of(node), Mode::plain, terms_.frontier_only, now);
+  for (const NodeId node : nodes) ask(leg_of(node), false, terms_.frontier_only, now);
 }
 
 // How much a replica that was asked for a final answer can be counted on.
@@ -246,7 +232,7 @@ GroupRead::Leg* GroupRead::best_unasked() {
   };
   Leg* best = nullptr;
   for (Leg& leg : legs_) {
-    if ((leg.state == Leg::State::idle || leg.mode != Mode::plain) &&
+    if ((leg.state == Leg::State::idle || leg.provisional) &&
         contains(link_.replicas(), leg.node) && (best == nullptr || merit(leg) > merit(*best))) {
       best = &leg;
     }

@@ -4,11 +4,8 @@
 // soon as it holds the instant, and one of them with the data too. That data is accepted once the
 // rows show that the term it was built in is stable at the instant (D4, D5).
 //
-// A busy reader takes the thrifty path instead. One replica alone is asked, and answers when the
-// others' rows reach it in the next batch: a batch period later, for a third of the messages.
-//
-// Every other read, and one of those that is held up, takes the plain path. One replica is asked
-// for a final answer. If it has to wait, so does a second; and if it is silent, another is asked.
+// Every other read, and a fast one that is held up, takes the plain path. One replica is asked for
+// a final answer. If it has to wait, so does a second; and if it is silent, another is asked.
 #pragma once
 
 #include "reader/group_link.h"
@@ -17,8 +14,9 @@ namespace freezeframe::reads {
 
 class GroupRead {
  public:
+  // `slack` is as in a Read.
   GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link, Network& network,
-            bool thrifty, Now now);
+            Duration slack, Now now);
 
   // The link has already learned from the reply.
   void on_reply(NodeId from, ReadReply&& reply, Now now);
@@ -31,18 +29,16 @@ class GroupRead {
   std::optional<Result<Answer>> advance(Now now);
   Uptime due() const { return due_; }
 
-  bool is_live() const { return lag_from_ != never; }
+  bool is_fast() const { return fast_; }
 
  private:
-  using Mode = Read::Mode;
-
   // This read's dealings with one replica.
   struct Leg {
     enum class State : std::uint8_t { idle, asked, parked, working, replied, refused, cut_off };
 
     NodeId node{};
     State state = State::idle;
-    Mode mode = Mode::plain;
+    bool provisional = false;
     bool notice_only = false;
     Uptime silent_since = never;  // The first request that it has not replied to.
     Uptime repeat_at = never;
@@ -56,11 +52,11 @@ class GroupRead {
   };
 
   Leg& leg_of(NodeId node);
-  void ask(Leg& leg, Mode mode, bool notice_only, Now now);
+  void ask(Leg& leg, bool provisional, bool notice_only, Now now);
   bool reached(Uptime when, Now now);
 
-  bool shortcut_failed(Now now);
-  void advance_shortcut(Now now);
+  bool fast_path_failed(Now now);
+  void advance_fast(Now now);
   void advance_plain(Now now);
   void advance_each(const Nodes& nodes, Now now);
   int promise_of(const Leg& leg, Now now);
@@ -77,11 +73,10 @@ class GroupRead {
   GroupLink& link_;
   Network& network_;
 
-  Mode path_ = Mode::plain;  // Provisional is the fast path, and patient the thrifty one.
-  NodeId data_source_;       // On either of those.
-  Uptime lag_from_ = never;  // For a live read: its instant, or its start if that is later.
+  bool fast_;
+  Duration slack_;
+  NodeId data_source_;  // On the fast path.
   boost::container::small_vector<Leg, 4> legs_;
-  Uptime left_shortcut_ = never;
   Uptime first_reply_ = never;
   Uptime last_progress_;
   Uptime due_ = never;

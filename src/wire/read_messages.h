@@ -13,19 +13,14 @@ enum class ReadId : std::uint64_t {};
 
 // A replica parks this until it can answer, or for `wait`. Repeating it is harmless.
 struct Read {
-  enum class Mode : std::uint8_t {
-    plain,        // Answer once the instant is stable here, and hurry it along.
-    provisional,  // Answer as soon as it is held here, with your row.
-    patient,      // Answer once it is stable here, but send no message to bring that about.
-  };
-
   ReadId id{};
   Query query;
   Duration wait{};
-  Mode mode = Mode::plain;
+  bool provisional = false;  // Answer as soon as the instant is held here, with your row.
   bool notice_only = false;  // Say when you could answer, and leave out the answer.
   bool repeated = false;     // The reader has not heard for a while, and wants a sign of life.
   std::uint32_t groups_known = 0;  // How much of the anchor's list the reader has seen.
+  Duration slack{};  // A provisional read can do with being held this much later than it could be.
 };
 
 struct ReadReply {

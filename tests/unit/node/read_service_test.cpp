@@ -10,7 +10,6 @@
 namespace freezeframe {
 namespace {
 
-using Mode = Read::Mode;
 using Outcome = ReadReply::Outcome;
 using Outcomes = std::vector<Outcome>;
 
@@ -40,7 +39,7 @@ class ReadServiceTest : public testing::Test, Standing, Network, Store::Listener
     return at <= held ? std::optional(Row{.sealed = held}) : std::nullopt;
   }
   void hurry(Instant at) override { hurried = at; }
-  void expect(Instant /*at*/) override {}
+  void expect(Instant at) override { expected = at; }
   void send(Peer /*to*/, const Message& message) override {
     replies.push_back(std::get<ReadReply>(std::get<ReadMessage>(message.body)));
   }
@@ -52,6 +51,7 @@ class ReadServiceTest : public testing::Test, Standing, Network, Store::Listener
   Instant stable = start;
   Instant held = start;
   std::optional<Instant> hurried;
+  std::optional<Instant> expected;
   Now now{start, Uptime(1h)};
   Uptime due;
   std::uint64_t ids = 0;
@@ -79,28 +79,25 @@ TEST_F(ReadServiceTest, APlainReadWaitsForTheFrontierNotForWhatIsHeld) {
 }
 
 TEST_F(ReadServiceTest, AProvisionalReadGetsOneReplyWithTheRow) {
-  ask({.query = PictureQuery{start + 1ms},
-       .wait = 1s,
-       .mode = Mode::provisional,
-       .notice_only = true});
+  ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .provisional = true, .notice_only = true});
   EXPECT_EQ(turn(), Outcomes{});
   held = start + 1ms;
   EXPECT_EQ(turn(), Outcomes{Outcome::provisional});
   EXPECT_TRUE(replies.back().row && !replies.back().answer && !hurried);
 }
 
-TEST_F(ReadServiceTest, APatientReadIsFinalAndCostsNoOtherMessage) {
-  held = start + 1s;
-  ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .mode = Mode::patient});
-  EXPECT_EQ(turn(), Outcomes{});
-  EXPECT_FALSE(hurried);
-  stable = held;
-  EXPECT_EQ(turn(), Outcomes{Outcome::final});
+TEST_F(ReadServiceTest, OneReadersSlackDoesNotSlowAnother) {
+  ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .provisional = true, .slack = 2ms});
+  turn();
+  EXPECT_EQ(expected, start + 3ms);
+  ask({.query = PictureQuery{start + 2ms}, .wait = 1s, .provisional = true}, client_peer(2));
+  turn();
+  EXPECT_EQ(expected, start + 2ms);
 }
 
 TEST_F(ReadServiceTest, ARequestForMoreStandsWhicheverComesFirst) {
   const Read plain{ReadId{7}, DigestQuery{start + 1ms}, 1s};
-  const Read notice{ReadId{7}, PictureQuery{start + 1ms}, 1s, Mode::provisional, true};
+  const Read notice{ReadId{7}, PictureQuery{start + 1ms}, 1s, true, true};
   ask(plain);
   ask(notice);
   turn();

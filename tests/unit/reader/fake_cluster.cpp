@@ -79,6 +79,7 @@ void FakeCluster::add(std::uint32_t group, std::uint32_t sensor, std::uint64_t s
 void FakeCluster::send(Peer to, const Message& message) {
   Replica& replica = node(raw(node_of(to)));
   ++replica.requests;
+  replica.bursts += std::exchange(replica.last_request, now_.steady) != now_.steady ? 1 : 0;
   if (replica.drop_next > 0) {
     --replica.drop_next;
     return;
@@ -87,7 +88,7 @@ void FakeCluster::send(Peer to, const Message& message) {
   std::erase_if(replica.parked, [&](const auto& parked) { return parked.first.id == read.id; });
   replica.parked.emplace_back(read, now_.steady + read.wait);
   if (!replica.paused && !replica.refusal && instant_needed(read.query) > replica.frontier &&
-      read.wait > 0s && read.mode == Read::Mode::plain) {
+      read.wait > 0s && !read.provisional) {
     const ReadReply parked{read.id, ReadReply::Outcome::parked};
     replies_.emplace_back(node_of(to), Message{message.group, ReadMessage(parked)});
   }
@@ -123,8 +124,7 @@ bool FakeCluster::serve(NodeId id, const Read& read, Uptime until) {
                   shard.roster};
   if (replica.refusal) {
     reply.error = {*replica.refusal, "planted"};
-  } else if (at <= replica.frontier ||
-             (read.mode == Read::Mode::provisional && at <= replica.held)) {
+  } else if (at <= replica.frontier || (read.provisional && at <= replica.held)) {
     reply.outcome =
         at <= replica.frontier ? ReadReply::Outcome::final : ReadReply::Outcome::provisional;
     reply.row = Row{id, replica.epoch, {}, replica.held};

@@ -20,6 +20,8 @@ class FakeCluster final : public Network {
     std::optional<ErrorCode> refusal;
     std::size_t drop_next = 0;  // Requests that are lost on the way.
     std::size_t requests = 0;
+    std::size_t bursts = 0;  // Of requests sent in one turn.
+    Uptime last_request;
     std::size_t answers = 0;
     std::vector<std::pair<Read, Uptime>> parked;
   };

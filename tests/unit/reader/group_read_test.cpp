@@ -105,7 +105,7 @@ TEST_F(OneGroup, APausedReplicaCostsNothingBeyondItsEviction) {
   }
 }
 
-TEST(BusyReader, AsksOneReplicaAndStillGetsPastAPause) {
+TEST(BusyReader, SendsSeveralRequestsAtOnceButNoneLate) {
   constexpr std::uint32_t groups = 10;
   FakeCluster cluster(groups);
   Duration worst_lag{};
@@ -120,20 +120,15 @@ TEST(BusyReader, AsksOneReplicaAndStillGetsPastAPause) {
                                        });
       for (std::uint32_t id = 0; id < 3 * groups; ++id) {
         cluster.node(id).held = FakeCluster::start + cluster.elapsed();
-        cluster.node(id).frontier = cluster.node(id).held - 1ms;
       }
     }
   };
   read_for(100);
-  for (std::uint32_t id = 0; id < 3; ++id) cluster.node(id).requests = 0;
+  const std::size_t bursts = cluster.node(0).bursts;
   read_for(100);
-  EXPECT_NEAR(cluster.node(0).requests + cluster.node(1).requests + cluster.node(2).requests, 100,
-              4);
-  EXPECT_LT(worst_lag, 1500us);
-  for (std::uint32_t id = 0; id < 3; ++id) cluster.node(id).paused = cluster.node(id).requests > 0;
-  read_for(100);
-  EXPECT_GE(answered, 295);
-  EXPECT_LT(worst_lag, 4ms);
+  EXPECT_LE(cluster.node(0).bursts - bursts, 34);
+  EXPECT_GE(answered, 196);
+  EXPECT_LT(worst_lag, 300us);
 }
 
 TEST_F(OneGroup, AReadOfThePastAsksOneReplicaAndHedgesIfItIsSilent) {
