@@ -80,7 +80,7 @@ Result<> Admin::bootstrap(std::size_t groups, const DatasetOptions& live) {
   }
   if (cached()->find("live") == nullptr) {
     const std::set<NodeId> first = first_of(nodes, groups * roster_size);
-    const Result<> made =
+    Result<> made =
         change(CreateDataset{"live", false, live, choose_rosters(*cached(), first, groups)});
     // Someone else may be doing the same.
     if (!made && cached()->find("live") == nullptr) return made;

@@ -63,6 +63,8 @@ def test_pages_give_the_bytes_that_the_commands_give(site: Site) -> None:
     chosen = json.loads(site.get("at", t=end, sensors=["north/relay 7", "s*"], replica=2))
     assert {record["sensor"] for record in chosen["records"]} == {"north/relay 7", "south/meter"}
     assert json.loads(site.get("status")).keys() == site.cluster.json("status", "--json").keys()
+    site.cluster.run("sensors", "south/meter", "--rename", "renamed")
+    eventually(lambda: b'"renamed"' in site.get("at", t=end))
     assert site.request("/healthz") == (200, b"ok\n")
     assert b"freezeframe_http_requests_total" in site.request("/metrics")[1]
 

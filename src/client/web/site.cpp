@@ -16,6 +16,10 @@ namespace {
 // However many consoles are open, the nodes are asked at most this often.
 constexpr Duration survey_every = 250ms;
 
+// This process may outlive a sensor's name. While the directory is down, only one request in this
+// long waits for it.
+constexpr Duration names_every = 1s;
+
 // Each has threads and a catalogue of its own.
 constexpr std::size_t readers_max = 8;
 
@@ -96,9 +100,9 @@ Result<> Site::at(const Request& request, Exchange& exchange) {
     return exchange.respond(200, "application/octet-stream",
                             {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
   }
-  // Fetched anew, because this process may outlive a sensor's name.
-  std::shared_ptr<const Dataset> dataset = read.reader->fetch_dataset();
-  if (!records.empty()) dataset = TRY(read.reader->dataset_with(records.sensor.back()));
+  const std::shared_ptr<const Dataset> dataset =
+      records.empty() ? read.reader->dataset()
+                      : TRY(read.reader->dataset_with(records.sensor.back()));
   RecordPrinter printer(RecordPrinter::Kind::picture, read.notation(), dataset, records.sensor);
   std::string text;
   TRY(printer.print_picture(text, picture.at, records));
@@ -160,16 +164,21 @@ Result<> Site::metrics(Exchange& exchange) {
 
 Result<std::shared_ptr<Reader>> Site::reader_of(const std::string& dataset) {
   std::unique_lock lock(readers_mutex_);
-  const auto found = std::ranges::find(readers_, dataset, &decltype(readers_)::value_type::first);
+  const auto found = std::ranges::find(readers_, dataset, &OpenReader::dataset);
   if (found != readers_.end()) {
     std::rotate(found, found + 1, readers_.end());
-    return readers_.back().second;
+    const std::shared_ptr<Reader> reader = readers_.back().reader;
+    if (steady_now() < readers_.back().names_due) return reader;
+    readers_.back().names_due = steady_now() + names_every;
+    lock.unlock();
+    reader->fetch_dataset();
+    return reader;
   }
   lock.unlock();
   const std::shared_ptr<Reader> reader = TRY(Reader::connect(admin_->cluster().path, dataset));
   lock.lock();
   if (readers_.size() == readers_max) readers_.erase(readers_.begin());
-  readers_.emplace_back(dataset, reader);
+  readers_.push_back({dataset, reader, steady_now() + names_every});
   return reader;
 }
 

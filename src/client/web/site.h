@@ -35,8 +35,14 @@ class Site {
   std::unique_ptr<Admin> admin_;
   std::string dataset_;
 
+  struct OpenReader {
+    std::string dataset;
+    std::shared_ptr<Reader> reader;
+    Uptime names_due;
+  };
+
   std::mutex readers_mutex_;
-  std::vector<std::pair<std::string, std::shared_ptr<Reader>>> readers_;  // The last used last.
+  std::vector<OpenReader> readers_;  // The last used last.
 
   std::mutex survey_mutex_;
   Result<std::shared_ptr<const Survey>> survey_;
