@@ -6,6 +6,7 @@
 
 #include "readings.h"
 #include "real_files.h"
+#include "snapshot/planes.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage_bench {
@@ -137,6 +138,34 @@ void live(const Options& options) {
   std::filesystem::remove(options.folder);
 }
 
+// What compressing each batch on the live path would gain, and cost.
+void squeeze(const Options& options) {
+  Readings readings(options.sensors, !options.phases, options.spread_ms);
+  std::vector<Duration> packing;
+  std::vector<Duration> expanding;
+  double plain_bytes = 0;
+  double packed_bytes = 0;
+  BatchContent content;
+  for (std::uint64_t number = 1; number <= 2000; ++number) {
+    const Batch batch = readings.batch(number, options.period_ms);
+    CHECK(decode_batch(batch, content), "no batch");
+    const Records& records = content.saved;
+    std::vector<std::uint32_t> rows(records.size());
+    std::iota(rows.begin(), rows.end(), 0);
+    Bytes packed;
+    Bytes values;
+    packing.push_back(timed([&] { packed = storage::compress_values(records, rows); }));
+    expanding.push_back(timed(
+        [&] { values = must(storage::expand_values(packed, records.layouts[0], rows.size())); }));
+    CHECK(values == records.values, "the values changed");
+    plain_bytes += static_cast<double>(batch.body.size());
+    packed_bytes += static_cast<double>(batch.body.size() - values.size() + packed.size());
+  }
+  report("compress", packing);
+  report("expand", expanding);
+  fmt::print("{:.2f} of the size\n", packed_bytes / plain_bytes);
+}
+
 void time_reads(LoneReplica& replica, const Readings& readings, Duration span, bool cold) {
   std::mt19937_64 random(std::random_device{}());
   const auto any_instant = [&] {
@@ -206,6 +235,7 @@ int main(int argc, char** argv) {
   app.add_subcommand("files", "The stored size of real recordings")
       ->callback([&] { compare_sizes(options.folder, paths); })
       ->add_option("paths", paths);
+  app.add_subcommand("squeeze", "Compression of a live batch")->callback([&] { squeeze(options); });
   app.add_subcommand("live", "The cost of a batch and of a recent picture")
       ->callback([&] { live(options); })
       ->add_option("--replicas", options.replicas);

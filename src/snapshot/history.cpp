@@ -146,10 +146,11 @@ class StoredHistory final : public History {
     // A live checkpoint rides along with a batch, so that it never costs a sync of its own.
     if (holdings_.log.waiting() || lane_ == Lane::archive) holdings_.save_checkpoint();
     holdings_.log.flush(lane_);
-    const bool more = holdings_.advance();
+    const bool behind = holdings_.advance();
+    const bool answered = queries_.resume();
     source_.on_turn();
     const Uptime due = std::min({copier_.on_turn(now), scrubber_.on_turn(now), keep_up(now)});
-    return more ? now.steady : due;
+    return behind || answered ? now.steady : due;
   }
 
  private:
@@ -258,6 +259,7 @@ HistoryShape HistoryShape::tiny() {
           .pending_bytes = 8 << 10,
           .checkpoint_bytes = 4 << 10,
           .checkpoint_spacing = 0,
+          .backlog_bytes = 64 << 10,
           .log_bytes = 24 << 10,
           .brief_log_bytes = 64 << 10,
           .block_bytes = 8 << 10,

@@ -21,6 +21,8 @@ struct HistoryShape {
   // and this many times the size of a checkpoint.
   std::size_t checkpoint_bytes = 512 << 10;
   std::size_t checkpoint_spacing = 32;
+  // A picture or digest further than this above the newest checkpoint waits for that to catch up.
+  std::size_t backlog_bytes = 1 << 20;
   // The log is rewritten into blocks beyond this size. One sensor is sought in it in 10 ms.
   std::size_t log_bytes = 24 << 20;
   // The same when retention is a minute or less, and rewriting would mostly be wasted.
@@ -46,8 +48,8 @@ struct HistoryShape {
 };
 
 // One thread makes all calls, and none blocks. A query's callback runs once: inside the call if
-// the answer was in memory, and otherwise from the `done` of a job. It never runs after the History
-// is destroyed. Queries go on after a write has failed. The errors are:
+// the answer was in memory, and otherwise from the `done` of a job or in `on_turn`. It never runs
+// after the History is destroyed. Queries go on after a write has failed. The errors are:
 //
 //   expired       past retention, and not kept by a hold
 //   damaged       or missing here, so ask another replica; a repair has been started

@@ -184,7 +184,7 @@ bool Holdings::advance_edge() {
   }
   RARE_PATH("the edge catches up from the log");
   // An archive's batches may all overlap, and then short steps would read them again and again.
-  const std::size_t weight = std::max(weight_of(batches), shape.checkpoint_bytes);
+  const std::size_t weight = std::max(weight_of(batches), 4 * shape.checkpoint_bytes);
   to = std::min(settled, index.cut(edge->at, weight).value_or(settled));
   batches = index.overlapping(edge->at, to);
   edge_job_ = true;

@@ -26,6 +26,7 @@ class Holdings {
   BatchReader reader;  // For this thread, so it stays in memory.
 
   std::shared_ptr<const Base> base;
+  std::uint64_t adoptions = 0;  // Of a peer's base.
   Instant settled;
   std::set<MovedSensor> moves;
 
@@ -42,6 +43,11 @@ class Holdings {
   Result<> append(const Batch& batch);
   void discard(const EndEntry& entry);
   void forget(StreamId stream);
+
+  // Whether a job that started at that count of adoptions may just have had the file deleted.
+  bool may_have_dropped(const FileRef& file, std::uint64_t adoptions_then) const {
+    return adoptions != adoptions_then || !base->keeps(file);
+  }
 
   Tree tree() const { return {tree_folder, base}; }
   Sources sources_at(Instant at) const;

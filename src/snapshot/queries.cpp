@@ -13,6 +13,9 @@ constexpr std::size_t inline_bytes_max = 512 << 10;
 // Each pins some of the log, and a longer queue would outlast any caller's patience.
 constexpr std::size_t jobs_max = 256;
 
+// The rest wait here and not in the lane, which the edge and urgent work must get through quickly.
+constexpr std::size_t started_max = 2;
+
 // The most of the log that one page of a range looks at.
 constexpr std::size_t page_log_bytes_max = 16 << 20;
 
@@ -66,44 +69,76 @@ std::vector<SensorTail> tails_in(const Ledger& ledger, const std::vector<SensorI
   return tails;
 }
 
+tl::unexpected<Error> too_many() {
+  return fail(ErrorCode::overloaded, "{} queries are waiting for the disk", jobs_max);
+}
+
 // For work that reads only the log, where no file can vanish.
 constexpr auto never_again = [](auto&&) { CHECK(false, "a read of the log blamed the tree"); };
 
 }  // namespace
 
 template <class T, class Work, class Again>
-void Queries::run(Sources sources, Work work, Again again, Done<T> done) {
+void Queries::run(Priority priority, Sources sources, Work work, Again again, Done<T> done) {
   holdings_.reader.stay_in_memory(inline_bytes_max);
   if (Result<T> result = work(sources, holdings_.reader);
       result || result.error().code != ErrorCode::overloaded) {
     return done(std::move(result));
   }
-  if (waiting_ == jobs_max) {
-    return done(fail(ErrorCode::overloaded, "{} queries are waiting for the disk", jobs_max));
+  const bool urgent = priority == Priority::urgent;
+  if ((urgent ? started_ : queued_.size()) >= jobs_max) return done(too_many());
+  auto job = [sources = std::move(sources), work = std::move(work)]() mutable {
+    BatchReader reader;
+    Result<T> result = work(sources, reader);
+    return std::pair(std::move(result), sources.tree.damaged());
+  };
+  auto finish = [this, adoptions = holdings_.adoptions, again = std::move(again),
+                 done = std::move(done)](std::pair<Result<T>, std::optional<FileRef>> outcome) {
+    --started_;
+    start_jobs();
+    auto& [result, damaged] = outcome;
+    if (result || result.error().code != ErrorCode::damaged) return done(std::move(result));
+    if (damaged && holdings_.may_have_dropped(*damaged, adoptions)) {
+      RARE_PATH("a query's file is deleted under it");
+      return again(done);
+    }
+    const Error error = result.error();
+    done(std::move(result));
+    if (damaged) return on_damaged_(*damaged);
+    RARE_PATH("a read finds the log damaged");
+    holdings_.on_failed(error);
+  };
+  auto start = [this, job = std::move(job), finish = std::move(finish)]() mutable {
+    ++started_;
+    jobs_.run(Lane::query, std::move(job), std::move(finish));
+  };
+  if (urgent) return start();
+  queued_.emplace_back(std::move(start));
+  start_jobs();
+}
+
+void Queries::start_jobs() {
+  for (; started_ < started_max && !queued_.empty(); queued_.pop_front()) queued_.front()();
+}
+
+// After a stall, each of a hundred live reads a second would scan the same backlog, more slowly
+// than it grows. The edge scans it once. Until the frontier gets near, no answer can be final.
+bool Queries::is_far_ahead(const Query& query) const {
+  if (!std::holds_alternative<PictureQuery>(query) && !std::holds_alternative<DigestQuery>(query)) {
+    return false;
   }
-  ++waiting_;
-  jobs_.run(
-      Lane::query,
-      [sources = std::move(sources), work = std::move(work)]() mutable {
-        BatchReader reader;
-        Result<T> result = work(sources, reader);
-        return std::pair(std::move(result), sources.tree.damaged());
-      },
-      [this, base = holdings_.base, again = std::move(again),
-       done = std::move(done)](std::pair<Result<T>, std::optional<FileRef>> outcome) mutable {
-        --waiting_;
-        auto& [result, damaged] = outcome;
-        if (result || result.error().code != ErrorCode::damaged) return done(std::move(result));
-        if (damaged && base != holdings_.base) {
-          RARE_PATH("a query's file is deleted under it");
-          return again(std::move(done));
-        }
-        const Error error = result.error();
-        done(std::move(result));
-        if (damaged) return on_damaged_(*damaged);
-        RARE_PATH("a read finds the log damaged");
-        holdings_.on_failed(error);
-      });
+  return holdings_.index.weight_between(holdings_.edge->at, instant_needed(query)) >
+         holdings_.shape.backlog_bytes;
+}
+
+bool Queries::resume() {
+  if (parked_.empty() || std::exchange(parked_at_, holdings_.edge->at) == holdings_.edge->at) {
+    return false;
+  }
+  for (Parked& parked : std::exchange(parked_, {})) {
+    query(std::move(parked.query), std::move(parked.done));
+  }
+  return true;
 }
 
 Result<> Queries::check_kept(Instant from, Instant to) const {
@@ -160,11 +195,19 @@ void Queries::infer_delivery() { holdings_.index.deliver_through(holdings_.below
 void Queries::query(Query query, Done<QueryAnswer> done) {
   if (Result<> safe = make_safe(query); !safe) return done(fail(safe.error()));
   if (std::holds_alternative<LateQuery>(query)) infer_delivery();
+  if (is_far_ahead(query)) {
+    RARE_PATH("a query waits for the edge");
+    parked_.push_back({std::move(query), std::move(done)});
+    if (parked_.size() <= jobs_max) return;
+    const Parked oldest = std::move(parked_.front());
+    parked_.pop_front();
+    return oldest.done(too_many());
+  }
   Result<Sources> gathered = std::visit([this](const auto& kind) { return gather(kind); }, query);
   if (!gathered) return done(fail(gathered.error()));
   auto shared = std::make_shared<const Query>(std::move(query));
   run(
-      std::move(*gathered),
+      Priority::ordinary, std::move(*gathered),
       [shared, moves = moves_for(*shared)](Sources& sources,
                                            BatchReader& reader) -> Result<QueryAnswer> {
         const auto answer_it = [&](const auto& kind) { return answer(sources, reader, kind); };
@@ -177,7 +220,7 @@ void Queries::query(Query query, Done<QueryAnswer> done) {
 void Queries::tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) {
   infer_delivery();
   run(
-      holdings_.sources_of(holdings_.unledgered()),
+      Priority::urgent, holdings_.sources_of(holdings_.unledgered()),
       [ledger = holdings_.ledger, sensors = std::move(sensors)](
           Sources& sources, BatchReader& reader) -> Result<std::vector<SensorTail>> {
         if (sources.batches.empty()) return tails_in(*ledger, sensors);
@@ -200,7 +243,7 @@ void Queries::find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> do
   }
   if (keys.empty()) return done(FoundKeys());
   run(
-      holdings_.sources_of(holdings_.index.delivered_since(since)),
+      Priority::urgent, holdings_.sources_of(holdings_.index.delivered_since(since)),
       [keys, since](Sources& sources, BatchReader& reader) {
         return search_keys(sources, reader, keys, since);
       },
@@ -216,6 +259,7 @@ void Queries::read_batches(StreamId stream, std::uint64_t first, std::size_t byt
         fail(ErrorCode::expired, "batch {} of stream {} is beneath the base", first, raw(stream)));
   }
   run(
+      Priority::urgent,
       holdings_.sources_of(holdings_.index.slice(stream, first, state.held.count, bytes_max)),
       [](Sources& sources, BatchReader& reader) -> Result<std::vector<Batch>> {
         std::vector<Batch> batches;

@@ -20,11 +20,25 @@ class Queries {
   void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
                     Done<std::vector<Batch>> done);
 
+  // Takes up the queries that were waiting for the edge. Returns whether there were any.
+  bool resume();
+
  private:
+  // Writers and lagging peers wait for `urgent` work, so it goes ahead of reads of history.
+  enum class Priority { ordinary, urgent };
+
+  struct Parked {
+    Query query;
+    Done<QueryAnswer> done;
+  };
+
   // Gives `done` the result of `work(sources, reader)`. If a file of the tree fails because the
   // base has changed meanwhile, it calls `again(done)` instead.
   template <class T, class Work, class Again>
-  void run(Sources sources, Work work, Again again, Done<T> done);
+  void run(Priority priority, Sources sources, Work work, Again again, Done<T> done);
+
+  void start_jobs();
+  bool is_far_ahead(const Query& query) const;
 
   Result<> check_kept(Instant from, Instant to) const;
   Result<Sources> gather(const PictureQuery& query) const;
@@ -38,7 +52,10 @@ class Queries {
   Holdings& holdings_;
   Jobs jobs_;  // Its own, since the others are abandoned when a write fails.
   const std::function<void(const FileRef&)> on_damaged_;
-  std::size_t waiting_ = 0;
+  std::size_t started_ = 0;
+  std::deque<std::function<void()>> queued_;  // Each starts a job.
+  std::deque<Parked> parked_;
+  Instant parked_at_;  // The edge, when they were last looked at.
 };
 
 }  // namespace freezeframe::storage

@@ -80,11 +80,10 @@ void Scrubber::check_next_file() {
   holdings_.jobs.run(
       Lane::upkeep,
       [tree = holdings_.tree(), after = checked_through_] { return check_after(tree, after); },
-      [this, base = holdings_.base](const FileCheck& check) {
+      [this, adoptions = holdings_.adoptions](const FileCheck& check) {
         job_ = false;
         pause_ = time_for(check.bytes);
-        // Under another base the file may just have been deleted, so it is looked for again.
-        if (check.damaged && base != holdings_.base) return;
+        if (check.damaged && holdings_.may_have_dropped(*check.damaged, adoptions)) return;
         checked_through_ = check.through;
         if (!check.damaged) return;
         RARE_PATH("the scrubber finds a damaged file");

@@ -11,7 +11,9 @@ constexpr std::size_t page_cells_max = 1 << 16;
 
 class Summarizer {
  public:
-  Summarizer(Tree& tree, const SummaryQuery& query) : tree_(tree), query_(query) {}
+  // `stored` are the sensors that have a record beneath the base.
+  Summarizer(Tree& tree, const SummaryQuery& query, const std::vector<SensorId>& stored)
+      : tree_(tree), query_(query), candidates_(query.sensors ? *query.sensors : stored) {}
 
   Result<> add_files(const std::vector<FileRef>& files, const std::vector<bool>& needed) {
     for (std::size_t i = 0; i < files.size(); ++i) {
@@ -59,10 +61,10 @@ class Summarizer {
            selects(query_.sensors, sensor);
   }
 
+  // Only this page's, so that a page need not read the bands of all the others.
   Selection selection() const {
-    if (!query_.sensors) return {};
     std::vector<SensorId> sensors;
-    std::ranges::copy_if(*query_.sensors, std::back_inserter(sensors),
+    std::ranges::copy_if(candidates_, std::back_inserter(sensors),
                          [this](SensorId sensor) { return wants(sensor); });
     return sensors;
   }
@@ -135,6 +137,7 @@ class Summarizer {
 
   Tree& tree_;
   const SummaryQuery& query_;
+  const std::vector<SensorId>& candidates_;
   std::map<SensorId, Grid> grids_;
   std::size_t cells_ = 0;
   std::optional<SensorId> ceiling_;  // It and those above it wait for another page.
@@ -145,7 +148,7 @@ class Summarizer {
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const SummaryQuery& query) {
   if (!reader.may_block()) return would_block();
   const Base& base = sources.tree.base();
-  Summarizer summarizer(sources.tree, query);
+  Summarizer summarizer(sources.tree, query, sources.before.loaded->latest.rows().sensor);
   if (query.from < query.to) {
     TRY(summarizer.add_files(base.roots, std::vector<bool>(base.roots.size(), true)));
   }

@@ -233,7 +233,10 @@ void Upkeep::commit(Change change, bool adopted) {
       [this, base, adopted,
        checkpoint = std::move(change.checkpoint)](std::pair<Result<>, Doomed> saved) mutable {
         if (!saved.first) return stop(saved.first.error());
-        if (adopted) holdings_.ledger = std::make_shared<Ledger>(base->ledger);
+        if (adopted) {
+          holdings_.ledger = std::make_shared<Ledger>(base->ledger);
+          ++holdings_.adoptions;
+        }
         swept_ &= !adopted && saved.second;
         trouble_.clear();
         holdings_.install(base, std::move(checkpoint));

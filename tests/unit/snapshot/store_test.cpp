@@ -78,6 +78,40 @@ TEST(Store, AnswersALivePictureInsideTheCallEvenAboveTheFrontier) {
   EXPECT_EQ(seqs_at(rig, start + 3ms), Seqs{3});
 }
 
+TEST(Store, LiveReadsAfterAStallShareOneScanOfTheBacklog) {
+  Rig rig;
+  append(rig, one, 1, 2000);
+  rig.run();
+  rig.restart();
+  const std::uint64_t before = rig.disk.bytes_read();
+  int answers = 0;
+  for (int i = 0; i < 100; ++i) {
+    rig->query(PictureQuery{start + 2s}, [&](const auto& answer) { answers += !!answer; });
+  }
+  rig.run();
+  EXPECT_EQ(answers, 0);
+  rig->settle(start + 2s);
+  rig.run();
+  EXPECT_EQ(answers, 100);
+  EXPECT_LT(rig.disk.bytes_read() - before, 6 * rig->usage().stored_bytes);
+}
+
+TEST(Store, AFloodOfReadsIsRefusedAndDoesNotHoldUpAFetch) {
+  Rig rig;
+  append(rig, one, 1, 10);
+  rig.run();
+  rig.restart();
+  std::map<bool, int> answers;
+  for (int i = 0; i < 1000; ++i) {
+    rig->query(RangeQuery{start, start + 1s}, [&](const auto& answer) { ++answers[!!answer]; });
+  }
+  EXPECT_GT(answers[false], 700);
+  EXPECT_TRUE(fetch(rig, 1, 1));
+  EXPECT_LE(answers[true], 2);
+  rig.run();
+  EXPECT_EQ(answers[false] + answers[true], 1000);
+}
+
 TEST(Store, DiscardsPastAnEndAtOnceAndForGood) {
   Rig rig;
   append(rig, one, 1, 4);

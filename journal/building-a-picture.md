@@ -1,0 +1,44 @@
+# Building a live picture
+
+## The problem
+
+300 replicas on one machine each take 400 records a millisecond, so each microsecond spent on a batch is 0.3 cores. A picture can be
+built from the log when it is asked for, or kept ready. Figures are from `storage-bench live`, with ten replicas taking turns on one core so
+that caches are cold. The machine was busy; medians are given.
+
+## On demand is not an option
+
+The digest covers records that retention has deleted, and a quiet sensor's last record outlives its batch. So every record has to be looked at
+once in any case. We do it as the frontier passes, into one checkpoint in memory, the **edge**. A live picture is a copy of that and
+the batch or two above it, 2 µs. From the log, a second back, it takes 20 µs and a hop to a worker.
+
+Going back has a trick. Scanning batches backwards can stop only when it knows that no other sensor will turn up, so it starts from the
+checkpoint *after* the instant, which names them all.
+
+## What we missed: wide batches
+
+We took a batch to cover a millisecond. When paths differ in delay, it covers the whole difference, and each instant has records in that
+many batches. Each step of the edge then decoded them all again. Tests of correctness could not see it. Commit 9e1f687 is that design.
+
+Now such a batch is copied once into a ring of 2 ms tables, by stamp:
+
+| Paths differ by | From the batches | With the ring | Live picture with the ring |
+|---|---|---|---|
+| 0 | 14 µs a batch | not used | 2 µs |
+| 25 ms | 98 µs | 28 µs | 10 µs |
+| 90 ms | 30 µs, and 370 µs on a worker | 37 µs | 12 µs |
+
+## The hash
+
+XXH3 of each record, 11 ns, was 29% of all that storage did. Batching its loads and stores did not help, since the time was in its
+multiplications. Having the gateway hash once for all three replicas would have put it on the path of the answer, and made digests depend on trusting the writer.
+Instead the hash is two chains of SplitMix64's finaliser, which the compiler runs down columns eight records at a time, with the instruction
+set chosen at start-up. A batch fell from 14 to 10 µs. The first version gained half of that: it built each record's words on the stack and
+read them back as one vector, which stalls.
+
+## A collapse that fed itself
+
+On a starved machine, a run with faults answered 38 reads of 5,040, with "256 queries are waiting for the disk". The code had a way to stay
+there. Once the edge was behind, each live read scanned the whole backlog on the worker; the edge's own catching up waited in the same
+queue, behind those reads; so the backlog grew. Now a read far above the edge waits for it, and reads of history are fed to the worker two at a time,
+so that the edge, a peer's fetch and a gateway's takeover never queue behind hundreds.

@@ -1,0 +1,35 @@
+# Telling a torn tail from damage
+
+## The problem
+
+After a crash the log may have a hole. If it was never synced, nobody was promised anything. If it was, the replica has lost a batch that it
+acked, and must not be counted as intact. Stopping at the first bad checksum treats both alike, and throws away all that follows.
+
+Segments are also recycled, since writing over a file needs no new pages and no sync of its size. So the bytes after the tail are not zeros, but
+old entries with good checksums.
+
+## What we chose
+
+Each entry has a number, and the number of entries that were synced when it was made. The first tells old entries from new. The second makes any
+later entry a witness: a hole beneath its count is damage. It costs 8 bytes and no extra write.
+
+- *A commit record after each sync* would also cover the last write, but needs a second sync before the ack. The protocol already
+  distrusts a replica that has restarted, so the last write can stay in doubt.
+- *Renaming a segment on reuse* needs a sync of the folder every 0.4 s, on the path of an ack. With numbered entries, names mean nothing, and reuse is just a
+  write at offset 0.
+- *Two slots for the vote* would save a sync, but a bad newer slot could be torn or damaged. Writing a new file and renaming it leaves no doubt, and votes are
+  rare.
+
+Two details came from thinking about the *second* crash. Entries written after a restart would testify against a torn hole from before it, so holes that have been
+judged are recorded beside the vote. And after a failed sync Linux may keep showing pages that it will never write, so a start writes the doubtful tail again
+before it syncs.
+
+## A full disk
+
+A replica that cannot write its vote cannot be verified, and so cannot answer reads. So it refuses batches while 64 MB are still free, and a start needs no
+free space at all.
+
+## How it is tested
+
+A cut and a flipped bit at every offset of a segment, of the vote, and of blocks and indexes; and random histories in which the disk fails at a random write and then
+loses power, with every kind of answer compared with a slow model.
