@@ -9,12 +9,15 @@ namespace {
 // A replica answers unasked once the cause is delivered, so this only covers lost messages.
 constexpr Duration ask_every = 20ms;
 
-// A cause may be `lateness` on its way to its gateway, and then be parked behind causes of its
-// own. An effect that waits holds its group's frontier, so the bound cannot be generous.
+// A cause may be `lateness` on its way to its gateway. An effect that waits holds its group's
+// frontier, so the bound cannot be generous.
 constexpr Duration patience = 250ms;
 
-// An outcome is kept until the effects that waited for it, and their near kin, have seen it.
-constexpr Duration outcome_kept = 2s;
+// While the frontier of the cause's group stands still, the cause may itself be parked there. But
+// so may an effect that waits in vain, so there has to be a bound all the same.
+constexpr Duration parked_patience = 2s;
+
+constexpr Duration outcome_kept = 1s;
 
 }  // namespace
 
@@ -34,25 +37,36 @@ Causes::Outcome Causes::outcome_of(const Token& token) {
 
 void Causes::start(const Token& token) {
   Inquiry& inquiry = waiting_[*token.key];
-  inquiry.token = token;
-  inquiry.missed_for[token.group] = Duration::zero();
-  for (const GroupId group : context_.groups_of(token.key->sensor)) {
-    inquiry.missed_for[group] = Duration::zero();
-  }
+  inquiry = {.not_before = token.instant, .ask_at = long_ago};
+  inquiry.groups[token.group];
+  for (const GroupId group : context_.groups_of(token.key->sensor)) inquiry.groups[group];
   if (context_.roster_of(token.group).empty()) context_.log({Event::Kind::catalog_needed});
-  ask_at_ = long_ago;
+  to_ask_.emplace_front(inquiry.ask_at, *token.key);
 }
 
 void Causes::settle(const Key& key, Outcome outcome) {
   if (waiting_.erase(key) == 0) return;
   settled_[key] = outcome;
-  settled_order_.emplace_back(context_.now.steady + outcome_kept, key);
+  settled_order_.emplace_back(context_.now.steady, key);
   news_ = true;
 }
 
-bool Causes::has_run_out(const Inquiry& inquiry) const {
-  return std::ranges::all_of(inquiry.missed_for, [&](const auto& entry) {
-    return entry.second >= patience + context_.limits.lateness;
+void Causes::forget_before(Uptime oldest_pending) {
+  const Uptime before = std::min(oldest_pending, context_.now.steady) - outcome_kept;
+  for (; has_outcomes() && settled_order_.front().first < before; settled_order_.pop_front()) {
+    settled_.erase(settled_order_.front().second);
+  }
+}
+
+bool Causes::has_run_out(const Key& key, Inquiry& inquiry) const {
+  const auto everywhere = [&](auto holds) {
+    return std::ranges::all_of(inquiry.groups, [&](const auto& each) { return holds(each.second); });
+  };
+  const Duration bound = patience + context_.limits.lateness;
+  if (!everywhere([&](const Absence& absence) { return absence.delivering >= bound; })) return false;
+  if (!std::exchange(inquiry.searched_here, true) && is_absent_(key)) return true;
+  return everywhere([&](const Absence& absence) {
+    return absence.sealing >= bound || absence.delivering >= bound + parked_patience;
   });
 }
 
@@ -65,41 +79,41 @@ void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
   }
   const Uptime now = context_.now.steady;
   for (const CauseNews::Missing& cause : news.missing) {
-    const auto found = waiting_.find(cause.key);
-    if (found == waiting_.end()) continue;
-    Inquiry& inquiry = found->second;
-    Witness& witness =
-        inquiry.witnesses.try_emplace({group, from}, Witness{cause.progress, now}).first->second;
-    if (witness.progress != cause.progress) {
+    const auto inquiry = waiting_.find(cause.key);
+    if (inquiry == waiting_.end() || !inquiry->second.groups.contains(group)) continue;
+    Absence& absence = inquiry->second.groups[group];
+    Witness& witness = absence.witnesses.try_emplace(from, Witness{cause, now}).first->second;
+    if (witness.said.progress != cause.progress) {
       // The three replicas tell of the same stretch of time, and an outage is not part of it.
-      Uptime& counted_to = inquiry.counted_to[group];
-      inquiry.missed_for[group] += std::min(now - std::max(witness.at, counted_to), 2 * ask_every);
-      counted_to = now;
+      const Duration span = std::min(now - std::max(witness.at, absence.counted_to), 2 * ask_every);
+      absence.delivering += span;
+      if (witness.said.sealing != cause.sealing) absence.sealing += span;
+      absence.counted_to = now;
     }
-    witness = {cause.progress, now};
+    witness = {cause, now};
   }
 }
 
 Uptime Causes::on_turn() {
   const Uptime now = context_.now.steady;
-  for (; !settled_order_.empty() && settled_order_.front().first <= now;
-       settled_order_.pop_front()) {
-    settled_.erase(settled_order_.front().second);
-  }
-  if (now < ask_at_) return ask_at_;
-  ask_at_ = never;
   std::map<GroupId, AwaitCauses> requests;
-  std::vector<Key> lost;
-  for (auto& [key, inquiry] : waiting_) {
-    if (now >= inquiry.ask_at) {
-      inquiry.ask_at = now + ask_every;
-      if (has_run_out(inquiry)) lost.push_back(key);
-      for (auto& [group, missed_for] : inquiry.missed_for) {
-        if (context_.roster_of(group).empty()) missed_for += ask_every;
-        requests[group].causes.push_back({key, inquiry.token.instant});
-      }
+  for (; !to_ask_.empty(); to_ask_.pop_front()) {
+    const auto [due, key] = to_ask_.front();
+    const auto entry = waiting_.find(key);
+    if (entry == waiting_.end() || entry->second.ask_at != due) continue;
+    if (due > now) break;
+    Inquiry& inquiry = entry->second;
+    if (has_run_out(key, inquiry)) {
+      RARE_PATH("gateway: a cause never came");
+      settle(key, {Outcome::State::failed});
+      continue;
     }
-    ask_at_ = std::min(ask_at_, inquiry.ask_at);
+    for (auto& [group, absence] : inquiry.groups) {
+      if (context_.roster_of(group).empty()) absence.sealing = absence.delivering += ask_every;
+      requests[group].causes.push_back({key, inquiry.not_before});
+    }
+    inquiry.ask_at = now + ask_every;
+    to_ask_.emplace_back(inquiry.ask_at, key);
   }
   for (auto& [group, request] : requests) {
     const Message message{group, KeyMessage{std::move(request)}};
@@ -107,11 +121,8 @@ Uptime Causes::on_turn() {
       context_.network.send(peer_of(node), message);
     }
   }
-  for (const Key& key : lost) {
-    RARE_PATH("gateway: a cause never came");
-    settle(key, {Outcome::State::failed});
-  }
-  return lost.empty() ? ask_at_ : now;
+  if (news_) return now;
+  return to_ask_.empty() ? never : to_ask_.front().first;
 }
 
 }  // namespace freezeframe::gateway

@@ -17,7 +17,11 @@ class Causes {
     Stamp least{beginning_of_time};  // That an effect may have.
   };
 
-  explicit Causes(Context& context) : context_(context) {}
+  // Whether the key's sensor is this gateway's, and yet the key is nowhere in it.
+  using IsAbsent = std::function<bool(const Key&)>;
+
+  Causes(Context& context, IsAbsent is_absent)
+      : context_(context), is_absent_(std::move(is_absent)) {}
 
   // The first call about a record starts the inquiry.
   Outcome outcome_of(const Token& token);
@@ -28,30 +32,41 @@ class Causes {
   void on_news(NodeId from, GroupId group, const CauseNews& news);
   Uptime on_turn();
 
+  // An outcome is kept for every record that was offered before it, or soon after.
+  bool has_outcomes() const { return !settled_.empty(); }
+  void forget_before(Uptime oldest_pending);
+
  private:
   struct Witness {
-    std::uint64_t progress = 0;
+    CauseNews::Missing said;
     Uptime at;
   };
 
+  // For how long one group has gone on without the cause.
+  struct Absence {
+    Duration delivering{};
+    Duration sealing{};  // The part of that in which its frontier moved too.
+    Uptime counted_to;
+    std::map<NodeId, Witness> witnesses;
+  };
+
   struct Inquiry {
-    Token token;
-    Uptime ask_at = long_ago;
-    // For how long each group has gone on delivering without it. The least counts.
-    std::map<GroupId, Duration> missed_for;
-    std::map<std::pair<GroupId, NodeId>, Witness> witnesses;
-    std::map<GroupId, Uptime> counted_to;
+    Instant not_before;
+    std::map<GroupId, Absence> groups;
+    Uptime ask_at;
+    bool searched_here = false;
   };
 
   void start(const Token& token);
   void settle(const Key& key, Outcome outcome);
-  bool has_run_out(const Inquiry& inquiry) const;
+  bool has_run_out(const Key& key, Inquiry& inquiry) const;
 
   Context& context_;
+  IsAbsent is_absent_;
   std::map<Key, Inquiry> waiting_;
+  std::deque<std::pair<Uptime, Key>> to_ask_;  // By time.
   std::map<Key, Outcome> settled_;
   std::deque<std::pair<Uptime, Key>> settled_order_;
-  Uptime ask_at_ = never;
   bool news_ = false;
 };
 

@@ -146,6 +146,8 @@ void ClockTracker::follow(const ClockLimits& limits) {
   }
   // Times far in the future say that the clock is wild, not that it drifts.
   if (path_delay() - lowest_ > 2 * limits.correction_max) return;
+  // Arrivals far below the line show that the clock stepped, and earlier ones are of no more use.
+  if (path_delay() - lowest_ > 2 * rhythm_slack) past_->envelope.clear();
   past_->envelope.add(least_sample());
   const Duration current = line_.at(last_time_) + excess_at(last_time_);
   const Duration highest =

@@ -7,6 +7,7 @@
 #include "base/host.h"
 #include "freezeframe/gateway.h"
 #include "gateway/clock_tracker.h"
+#include "gateway/draft.h"
 #include "wire/message.h"
 
 namespace freezeframe::gateway {
@@ -50,6 +51,13 @@ struct Context {
 
   // Every group that may hold records of the sensor, as far as the catalogue shows.
   std::vector<GroupId> groups_of(SensorId sensor) const;
+
+  // The seal has to stay below this while the record waits.
+  Instant hold_for(const Held& held, Instant seal) const {
+    if ((held.flags & flag::untimed) == 0) return held.base > seal ? held.base : end_of_time;
+    // It cannot be late, but the other of a pair drops what the frontier has passed.
+    return setup.options.standby ? std::max(held.base, seal + 1ns) : end_of_time;
+  }
 
   void report(const Verdicts& verdicts);
 

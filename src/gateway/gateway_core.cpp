@@ -9,6 +9,11 @@ namespace {
 // A standby holds this much more than it must, and has to go through it when it takes over.
 constexpr Duration trim_every = 5ms;
 
+constexpr Duration forget_every = 200ms;
+
+// Moved back by less than this, corrections drain, so that no record falls beneath the seal.
+constexpr Duration drained_move_max = 50ms;
+
 // A source is asked again this soon after the buffer was full.
 constexpr Duration full_poll_after = 1ms;
 
@@ -22,7 +27,7 @@ bool is_in_span(SensorTime time) {
 }  // namespace
 
 Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
-    : context_(network, std::move(setup), std::move(catalog)), clock_(now), causes_(context_) {
+    : context_(network, std::move(setup), std::move(catalog)), clock_(now), causes_(context_, [this](const Key& key) { return is_absent(key); }) {
   read_clock(now);
   context_.drained = context_.clock;
 }
@@ -111,6 +116,15 @@ void Core::refuse(const Offer& offer) {
                                          : "its time is not between 1824 and 2115");
 }
 
+bool Core::is_absent(const Key& key) const {
+  if (raw(key.sensor) >= places_.size()) return false;
+  const Place& place = places_[raw(key.sensor)];
+  if (place.outlet == nullptr || !place.outlet->holds(place.index)) return false;
+  const SensorState& sensor = place.outlet->sensors()[place.index];
+  return sensor.stamper.surely_new(key) &&
+         std::ranges::count(sensor.affairs->queue, key, &Held::key) == 0;
+}
+
 std::size_t Core::buffered_bytes() const {
   std::size_t bytes = context_.held_bytes;
   for (const auto& [group, outlet] : outlets_) bytes += outlet.buffered_bytes();
@@ -130,8 +144,7 @@ void Core::read_clock(Now now) {
   context_.log({.kind = Event::Kind::own_clock_moved, .by = reading.moved});
   context_.drained = std::min(context_.drained, context_.clock);
   for (Polled& polled : sources_) polled.drained = std::min(polled.drained, context_.clock);
-  // Moved back, corrected records would fall beneath the seal. Their corrections drain instead.
-  if (reading.moved < Duration::zero() && !reading.leap) return;
+  if (reading.moved < 0ns && reading.moved > -drained_move_max) return;
   for (auto& [group, outlet] : outlets_) outlet.shift_clocks(reading.moved);
 }
 
@@ -180,6 +193,10 @@ Uptime Core::on_turn(Now now) {
     outlet.release_queued();
   }
   if (!moves_.empty()) advance_moves();
+  if (causes_.has_outcomes() && now.steady >= forget_at_) {
+    forget_at_ = now.steady + forget_every;
+    causes_.forget_before(oldest_pending());
+  }
   next = std::min(next, causes_.on_turn());
   for (auto& [group, outlet] : outlets_) next = std::min(next, outlet.on_turn());
   return context_.setup.options.standby ? std::min(next, stand_by()) : next;

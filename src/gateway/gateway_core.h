@@ -66,6 +66,7 @@ class Core final : public Machine, private Intake {
 
   void offer(std::span<const Offer> offers) override;
   void refuse(const Offer& offer);
+  bool is_absent(const Key& key) const;
   void read_clock(Now now);
   Uptime poll_sources();
   Uptime stand_by();
@@ -87,6 +88,7 @@ class Core final : public Machine, private Intake {
   std::vector<Polled> sources_;
   std::map<SensorId, Move> moves_;
   Uptime trim_at_ = long_ago;
+  Uptime forget_at_ = long_ago;
   std::optional<Error> fatal_;
   bool finishing_ = false;
 };

@@ -14,16 +14,12 @@ constexpr std::size_t round_bytes_max = 4 << 20;
 constexpr Duration ask_again_after = 4ms;
 constexpr std::size_t slowdown_max = 50;
 
-bool may_hold_seal(const Held& held, Instant seal) {
-  return (held.flags & flag::untimed) == 0 && held.base > seal;
-}
-
 }  // namespace
 
 void Lookups::add(Held held, Instant not_before, Instant arrived_after) {
   RARE_PATH("gateway: a key is looked up");
   arrived_after_ = std::max(arrived_after_, arrived_after);
-  if (may_hold_seal(held, seal_)) hold_ = std::min(hold_, held.base);
+  hold_ = std::min(hold_, context_.hold_for(held, seal_));
   context_.held_bytes += held.bytes();
   Sought& sought = asking_[held.key];
   // If it was rejected, it is in the late log at its own base time.
@@ -49,7 +45,7 @@ void Lookups::raise_hold(Instant seal) {
   hold_ = end_of_time;
   for (const auto& [key, sought] : asking_) {
     for (const Held& held : sought.offers) {
-      if (may_hold_seal(held, seal)) hold_ = std::min(hold_, held.base);
+      hold_ = std::min(hold_, context_.hold_for(held, seal));
     }
   }
 }

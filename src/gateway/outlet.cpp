@@ -12,7 +12,7 @@ using Presence = SensorAffairs::Presence;
 // A script that has had nothing to write for this long lets go of its sensors.
 constexpr Duration script_idle_max = 1s;
 
-// After a refusal, such as for a sensor that another writer has.
+// After a refusal, such as for too many writers.
 constexpr Duration reopen_after = 20ms;
 
 // A group that is this far behind gains nothing from small batches.
@@ -69,7 +69,7 @@ void Outlet::start_stream() {
   for (const NodeId node : replicas_) {
     if (!contains(stream.roster, node)) stream.roster.push_back(node);
   }
-  for (const std::uint32_t index : unsettled_) stream.claims.push_back(sensors_[index].id);
+  stream.claims = sensors_to_claim();
   if (options.standby) {
     stream.after_silence = options.takeover_after;
   } else if (last_stream_ != StreamId{} && !context_.is_script()) {
@@ -109,9 +109,8 @@ void Outlet::follow_writer() {
   if (writer_->state() == State::closed) return on_closed();
   if (writer_->state() == State::refused) {
     trouble_ = writer_->trouble();
-    tend_rivals();
+    reopen_at_ = context_.now.steady + (tend_rivals() ? 0ms : reopen_after);
     writer_.reset();
-    reopen_at_ = context_.now.steady + reopen_after;
   } else if (standing_by() && !context_.setup.options.standby) {
     fatal_ =
         Error{ErrorCode::denied, fmt::format("{} has taken this gateway's place in group {}",
@@ -330,11 +329,16 @@ void Outlet::ask_frontier() {
 }
 
 void Outlet::trim(Instant frontier) {
-  // A record from the far future would keep all those behind it for ever.
-  const Instant wild = context_.clock + context_.dataset->max_skew;
+  const Duration skew = context_.dataset->max_skew;
+  const auto is_passed = [&](const Held& held) {
+    // A record with no time may have reached the other gateway later. One from the far future
+    // would keep all those behind it for ever.
+    const Duration margin = (held.flags & flag::untimed) != 0 ? skew : 0ns;
+    return held.base + margin <= frontier || held.base > context_.clock + skew;
+  };
   for (const std::uint32_t index : queued_) {
     auto& queue = sensors_[index].affairs->queue;
-    while (!queue.empty() && (queue.front().base <= frontier || queue.front().base > wild)) {
+    while (!queue.empty() && is_passed(queue.front())) {
       context_.held_bytes -= queue.front().bytes();
       ++context_.answered;
       queue.pop_front();

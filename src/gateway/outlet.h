@@ -158,6 +158,7 @@ class Outlet {
   // outlet_claims.cpp
   void want(std::uint32_t index);
   Uptime tend_claims();
+  std::vector<SensorId> sensors_to_claim() const;
   bool tend_rivals();
   void deny(std::uint32_t index, std::string why);
   void start_loading();

@@ -97,11 +97,24 @@ void Outlet::deny(std::uint32_t index, std::string why) {
   refuse_queue(index, affairs.denial);
 }
 
-// Returns whether it gave up any sensor.
+// One that has a rival would keep the stream from opening, so it is asked for afterwards.
+std::vector<SensorId> Outlet::sensors_to_claim() const {
+  std::vector<SensorId> wanted;
+  for (const std::uint32_t index : unsettled_) {
+    const SensorState& sensor = sensors_[index];
+    if (open_ ? !writer_->holds(sensor.id) : sensor.affairs->rival_since == never) {
+      wanted.push_back(sensor.id);
+    }
+  }
+  return wanted;
+}
+
+// Returns whether it found a new rival.
 bool Outlet::tend_rivals() {
   const Config* config = writer_->config();
   if (config == nullptr || standing_by()) return false;
   std::vector<std::pair<std::uint32_t, std::string>> lost;
+  bool found = false;
   for (const std::uint32_t index : unsettled_) {
     SensorAffairs& affairs = *sensors_[index].affairs;
     const Stream* rival = claimant_of(*config, sensors_[index].id);
@@ -109,6 +122,7 @@ bool Outlet::tend_rivals() {
       if (std::exchange(affairs.rival_since, never) != never) update_flow(index);
       continue;
     }
+    found = found || affairs.rival_since == never;
     affairs.rival_since = std::min(affairs.rival_since, context_.now.steady);
     if (context_.now.steady >= affairs.rival_since + rival->grace + rival_slack) {
       lost.emplace_back(index, fmt::format("it is being written by {}", rival->owner));
@@ -118,7 +132,7 @@ bool Outlet::tend_rivals() {
     RARE_PATH("gateway: a sensor has another writer");
     deny(index, std::move(why));
   }
-  return !lost.empty();
+  return found;
 }
 
 Uptime Outlet::tend_claims() {
@@ -127,13 +141,10 @@ Uptime Outlet::tend_claims() {
   if (std::exchange(claims_changed_, false) || now >= claim_at_) {
     const bool asks = now >= claim_at_;
     if (asks) claim_at_ = standing_by() ? now + look_for_moves_every : now + ask_every;
-    // The same nonce makes it the same request, less the sensors given up.
+    // The same nonce makes it the same request, less the sensors with a rival.
     if (tend_rivals() && !open_) start_stream();
-    std::vector<SensorId> wanted;
-    for (const std::uint32_t index : unsettled_) {
-      if (!writer_->holds(sensors_[index].id)) wanted.push_back(sensors_[index].id);
-    }
-    if (asks && !wanted.empty()) writer_->claim(wanted);
+    const std::vector<SensorId> wanted = asks ? sensors_to_claim() : std::vector<SensorId>();
+    if (!wanted.empty()) writer_->claim(wanted);
     if (!loading_ && (open_ || (asks && standing_by()))) start_loading();
   }
   if (!loading_) return claim_at_;

@@ -72,8 +72,7 @@ void Outlet::admit(std::uint32_t index, Offer offer, std::uint32_t flags, Instan
 void Outlet::enqueue(std::uint32_t index, Held held, bool in_front) {
   SensorState& sensor = sensors_[index];
   SensorAffairs& affairs = *sensor.affairs;
-  if (!is_untimed(held.flags) && held.base > seal_)
-    affairs.hold = std::min(affairs.hold, held.base);
+  affairs.hold = std::min(affairs.hold, context_.hold_for(held, seal_));
   context_.held_bytes += held.bytes();
   if (in_front) {
     affairs.queue.push_front(std::move(held));
@@ -99,9 +98,7 @@ void Outlet::update_flow(std::uint32_t index) {
   sensor.flowing = holds(index) && affairs.presence == Presence::here && affairs.queue.empty();
   affairs.hold = end_of_time;
   for (const Held& held : affairs.queue) {
-    if (!is_untimed(held.flags) && held.base > seal_) {
-      affairs.hold = std::min(affairs.hold, held.base);
-    }
+    affairs.hold = std::min(affairs.hold, context_.hold_for(held, seal_));
   }
   if (!affairs.queue.empty() && !std::exchange(affairs.listed, true)) queued_.push_back(index);
 }

@@ -49,7 +49,6 @@ OwnClock::Reading OwnClock::read(Now now) {
       abs(reading.instant - midnight) < leap_slack) {
     RARE_PATH("gateway: leap second");
     leap_midnight_ = midnight;
-    reading.leap = true;
     reading.moved = wall_offset - offset_;
     heard_ = {};
   } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min) {

@@ -14,7 +14,6 @@ class OwnClock {
   struct Reading {
     Instant instant;
     Duration moved{};   // By this reading.
-    bool leap = false;  // The move is an inserted leap second.
   };
 
   explicit OwnClock(Now now);

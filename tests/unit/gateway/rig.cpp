@@ -109,13 +109,14 @@ void Rig::move_sensor(SensorId id, std::uint32_t group) {
 Station& Rig::add_gateway(const std::vector<SensorId>& sensors, GatewayOptions options, bool wait) {
   Seat& seat = seats_.emplace_back(*this, client_peer(stations_.size() + 1));
   seat_of_[seat.peer] = &seat;
+  seat.clock_error = clock_error_of_next_gateway;
   Station& station = stations_.emplace_back(*this, seat, std::move(options));
   EXPECT_TRUE(station.core().adopt(sensors, seat.now()));
   const auto ready = [&] {
     const GatewayStatus status = station.core().status();
     return status.groups_writing + status.groups_standing_by == status.groups;
   };
-  if (wait) EXPECT_TRUE(run_until(ready)) << "the gateway never got ready";
+  EXPECT_TRUE(!wait || run_until(ready)) << "the gateway never got ready";
   return station;
 }
 

@@ -115,6 +115,8 @@ class Rig {
 
   void carry(Peer from, Peer to, const Message& message);
 
+  Duration clock_error_of_next_gateway{};
+
  private:
   struct Flight {
     Peer from{};

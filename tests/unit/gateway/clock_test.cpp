@@ -1,0 +1,222 @@
+// Sensors' clocks, and the gateway's own.
+#include <gtest/gtest.h>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using std::chrono::abs;
+
+// One sensor at 1,000 records a second, straight into a tracker.
+class Tracked : public testing::Test {
+ protected:
+  // Gives the worst error of a base time against true time.
+  Duration run(Duration span) {
+    Duration worst{};
+    for (const Instant end = now + span; now < end; now += 1ms) {
+      offset += Duration{static_cast<std::int64_t>(drift * 1e6)};
+      const Instant arrival = std::max<Instant>(now + delay + 1us * (random() % jitter_us), held_until);
+      const Instant base = tracker.observe(SensorTime{now.time_since_epoch() + offset}, ++seq,
+                                           unlocked, arrival, {2ms, 100ms});
+      worst = std::max(worst, abs(base - now));
+    }
+    return worst;
+  }
+
+  ClockTracker tracker{{.rate = 1000}, 0};
+  std::mt19937_64 random{1};
+  Instant now{1'900'000'000s};
+  Instant held_until;
+  std::uint64_t seq = 0;
+  Duration offset{};
+  Duration delay{};
+  std::uint64_t jitter_us = 300;
+  double drift = 0;
+  bool unlocked = true;
+};
+
+TEST_F(Tracked, ALockedClockIsTakenAtItsWord) {
+  unlocked = false;
+  offset = -10ms;
+  EXPECT_EQ(run(2s), 10ms);
+  EXPECT_LT(abs(tracker.estimate().value().offset + 10ms), 50us);
+}
+
+TEST_F(Tracked, OffsetAndDriftAreFoundAndFollowedPastTheLimit) {
+  offset = -90ms;
+  drift = -200e-6;
+  run(10ms);
+  EXPECT_LT(run(3s), 250us);
+  EXPECT_LT(run(120s), 20us);
+  EXPECT_NEAR(tracker.estimate().value().drift, drift, 5e-6);
+}
+
+TEST_F(Tracked, ThePathDelayIsLearnedWhileLocked) {
+  unlocked = false;
+  delay = 1500us;
+  run(1s);
+  unlocked = true;
+  drift = 100e-6;
+  EXPECT_LT(run(10s), 100us);
+}
+
+TEST_F(Tracked, AnUnknownPathDelayIsTheError) {
+  delay = 1500us;
+  run(1s);
+  EXPECT_LT(abs(run(1s) - delay), 20us);
+}
+
+TEST_F(Tracked, AStepEitherWayIsTakenOutAtOnce) {
+  run(1s);
+  for (const Duration step : {-10ms, 25ms, -1ms, -3'600'000ms}) {
+    offset += step;
+    EXPECT_LT(run(1s), 20us) << step.count();
+  }
+}
+
+TEST_F(Tracked, ABacklogIsNotStampedNow) {
+  held_until = now + 5s;
+  offset = 1ms;
+  EXPECT_EQ(run(4s), offset);
+  run(2s);
+  held_until = now + 5s;
+  EXPECT_LT(run(10s), 50us);
+}
+
+TEST_F(Tracked, ASlowerPathMovesItNoFasterThanAClockDrifts) {
+  run(5s);
+  delay = 20ms;
+  EXPECT_LT(run(1500ms), 20us);
+  EXPECT_LT(run(4s), 2500us);
+}
+
+TEST_F(Tracked, AClockDaysOffIsNotCorrected) {
+  offset = -72h;
+  run(3s);
+  EXPECT_FALSE(tracker.corrects());
+}
+
+TEST_F(Tracked, AfterAQuietHourItIsMeasuredAgain) {
+  drift = 20e-6;
+  run(10s);
+  now += 1h;
+  offset += 90ms;  // The drift rose to 25 ppm meanwhile.
+  run(10ms);
+  EXPECT_LT(run(1s), 100us);
+}
+
+TEST_F(Tracked, WithNoRhythmAStepTakesAFreshEstimate) {
+  tracker = ClockTracker({}, 0);
+  run(1s);
+  offset -= 10ms;
+  run(1500ms);
+  EXPECT_LT(run(1s), 20us);
+  offset += 10ms;
+  run(500ms);
+  EXPECT_LT(run(1s), 20us);
+}
+
+class Clocks : public testing::Test {
+ protected:
+  explicit Clocks(const Rig::Plan& plan = {}) : rig(plan) {}
+
+  // The locked sensor is right. The other is 10 ms slow, and says that it is unlocked.
+  void run(int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      gateway->send({loose, seq, rig.now() - 10ms, 0, {}, flag::unlocked});
+      gateway->send({locked, seq, rig.now()});
+    });
+  }
+
+  std::size_t rejected() const { return gateway->answers.size() - gateway->count(Verdict::saved); }
+
+  Rig rig;
+  SensorId locked = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  SensorId loose = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  Station* gateway = &rig.add_gateway({locked, loose});
+};
+
+TEST_F(Clocks, ATrackedSensorCostsNoWaitButItsDelayedRecordIsStillLate) {
+  run(300);
+  EXPECT_LE(rejected(), 8U);
+  EXPECT_GE(rig.frontier(), rig.now() - 2ms);
+  const Instant taken = rig.now();
+  const Answer corrected = gateway->write({loose, 301, taken - 10ms, 0, {}, flag::unlocked});
+  EXPECT_EQ(corrected.stamp, Stamp{taken});
+  EXPECT_EQ(corrected.flags, flag::unlocked | flag::corrected);
+  rig.run_for(10ms);
+  EXPECT_EQ(gateway->write({loose, 302, taken - 9ms, 0, {}, flag::unlocked}).verdict, Verdict::late);
+}
+
+TEST_F(Clocks, ARestartInheritsTheCorrection) {
+  run(300);
+  gateway->kill();
+  gateway = &rig.add_gateway({locked, loose}, {.slot = "north"}, false);
+  run(100);
+  EXPECT_EQ(gateway->count(Verdict::saved), 200U);
+}
+
+TEST_F(Clocks, AStepOfTheWallClockRejectsNothingAndRaisesAnAlarm) {
+  run(300);
+  const std::size_t before = rejected();
+  for (const Duration error : {10ms, -10ms, 3'600'000ms, -3'600'000ms, 0ms}) {
+    gateway->seat.clock_error = error;
+    run(600);
+    EXPECT_EQ(gateway->core().wall_clock_error(), error);
+    EXPECT_GE(rig.frontier(), rig.now() - 2ms);
+  }
+  EXPECT_EQ(rejected(), before);
+}
+
+TEST_F(Clocks, OneWildNodeMovesNothing) {
+  rig.node(1).clock_error = 12h;
+  rig.node(2).paused = true;
+  rig.run_for(1s);
+  EXPECT_EQ(gateway->core().wall_clock_error(), 0ns);
+  EXPECT_LE(rig.frontier(), rig.now());
+}
+
+TEST(OwnClock, OneThatIsWrongFromTheStartIsOutvoted) {
+  for (const Duration error : {10ms, -10ms, 5000ms, -5000ms}) {
+    Rig rig({});
+    const SensorId sensor = rig.add_sensor(0, {.rate = 1000, .rising = true});
+    rig.clock_error_of_next_gateway = error;
+    Station& gateway = rig.add_gateway({sensor});
+    const auto round = [&](std::uint64_t seq) { gateway.send({sensor, seq, rig.now()}); };
+    rig.run_rounds(1000, round);
+    gateway.answers.clear();
+    rig.run_rounds(100, round);
+    EXPECT_EQ(gateway.count(Verdict::saved), 100U) << error.count();
+    EXPECT_GE(rig.frontier(), rig.now() - 3ms) << error.count();
+    EXPECT_LT(abs(gateway.core().wall_clock_error() - error), 200us);
+  }
+}
+
+class LeapSecond : public Clocks {
+ protected:
+  static constexpr Instant midnight{std::chrono::sys_days{std::chrono::year{2030} / 7 / 1}};
+  LeapSecond() : Clocks({.start = midnight - 500ms}) {}
+};
+
+// Every wall clock repeats the last second of the day. A free-running sensor counts straight on.
+TEST_F(LeapSecond, IsStampedAtMidnightAndNothingIsRejected) {
+  run(300);
+  const std::size_t before = rejected();
+  rig.run_rounds(1600, [&](std::uint64_t seq) {
+    const Duration leap = rig.now() >= midnight ? -1s : 0s;
+    for (Seat* seat : {&gateway->seat, &rig.node(0), &rig.node(1), &rig.node(2)}) {
+      seat->clock_error = leap;
+    }
+    const bool inside = rig.now() >= midnight && rig.now() < midnight + 1s;
+    gateway->send({loose, seq, rig.now() - 10ms, 0, {}, flag::unlocked});
+    gateway->send({locked, seq, rig.now() + leap, 0, {}, inside ? flag::leap_second : 0});
+  });
+  EXPECT_EQ(rejected(), before);
+  EXPECT_GE(rig.frontier(), rig.now() - 1s - 3ms);
+  const Records stored = rig.stored();
+  EXPECT_NEAR(static_cast<double>(std::ranges::count(stored.stamp, midnight)), 2000, 4);
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway

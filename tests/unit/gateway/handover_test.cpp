@@ -1,0 +1,136 @@
+// Standby gateways, and sensors that move between groups.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+constexpr Timing rising{.rate = 1000, .rising = true};
+const GatewayOptions paired{.slot = "north", .standby = true};
+
+// Sends every sensor's record to every gateway, swapping some neighbours on the way.
+class Handover : public testing::Test {
+ protected:
+  void run(int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      std::vector<Reading> arriving;
+      for (const SensorId sensor : sensors) {
+        const Reading reading{sensor, seq, rig.now()};
+        ((seq + raw(sensor)) % 3 == 0 ? delayed : arriving).push_back(reading);
+      }
+      const auto due = [&](const Reading& reading) { return reading.seq < seq; };
+      std::ranges::copy_if(delayed, std::back_inserter(arriving), due);
+      std::erase_if(delayed, due);
+      send(arriving);
+      sent += sensors.size();
+      stall = std::max(stall, rig.now() - std::min(rig.frontier(0), rig.frontier(1)));
+    });
+  }
+
+  void send(const std::vector<Reading>& readings) {
+    for (Station* gateway : gateways) {
+      for (const Reading& reading : readings) gateway->send(reading);
+    }
+  }
+
+  Station& start(const GatewayOptions& options, bool wait = true) {
+    return *gateways.emplace_back(&rig.add_gateway(sensors, options, wait));
+  }
+
+  void expect_each_stored_once() {
+    send(std::exchange(delayed, {}));
+    rig.run_for(20ms);
+    std::set<Key> keys;
+    std::size_t rows = 0;
+    for (const std::uint32_t group : {0, 1}) {
+      const Records stored = rig.stored(group);
+      for (std::size_t row = 0; row < stored.size(); ++row) keys.insert(stored[row].key);
+      rows += stored.size();
+    }
+    EXPECT_EQ(keys.size(), sent);
+    EXPECT_EQ(rows, sent);
+  }
+
+  Rig rig{{.groups = 2}};
+  std::vector<SensorId> sensors{rig.add_sensor(0, rising), rig.add_sensor(0, rising),
+                                rig.add_sensor(1, rising)};
+  std::vector<Station*> gateways;
+  std::vector<Reading> delayed;
+  std::size_t sent = 0;
+  Duration stall{};
+};
+
+TEST_F(Handover, AStandbyTakesOverFromADeadGatewayWithinTwentyMilliseconds) {
+  Station& primary = start(paired);
+  Station& standby = start(paired);
+  run(300);
+  EXPECT_TRUE(standby.answers.empty());
+  EXPECT_LT(standby.core().status().pending, 100U);
+  stall = {};
+  primary.kill();
+  run(100);
+  EXPECT_LE(stall, 20ms);
+  expect_each_stored_once();
+}
+
+TEST_F(Handover, AFrozenPrimaryBecomesTheStandbyAndTakesOverInTurn) {
+  Station& primary = start(paired);
+  Station& standby = start(paired);
+  run(50);
+  primary.seat.paused = true;
+  run(200);
+  primary.seat.paused = false;
+  run(100);
+  EXPECT_EQ(primary.core().status().groups_standing_by, 2U);
+  standby.kill();
+  run(100);
+  EXPECT_EQ(primary.core().status().groups_writing, 2U);
+  expect_each_stored_once();
+}
+
+TEST_F(Handover, ASensorMovesThereAndBackWithNoRecordLate) {
+  Station& gateway = start({.slot = "north"});
+  run(50);
+  stall = {};
+  for (const std::uint32_t group : {1, 0, 1}) {
+    rig.move_sensor(sensors[0], group);
+    run(50);
+  }
+  EXPECT_LE(stall, 10ms);
+  expect_each_stored_once();
+  EXPECT_GT(std::ranges::count(rig.stored(1).sensor, sensors[0]), 80);
+  EXPECT_EQ(gateway.count(Verdict::saved), sent);
+}
+
+TEST_F(Handover, TheNextWriterFollowsTheMovesAndFindsOldKeys) {
+  Station& first = start({.slot = "north"});
+  const Reading old{sensors[0], 1, rig.now() + 60ms};
+  first.write(old);
+  rig.move_sensor(sensors[0], 1);
+  rig.run_for(20ms);
+  first.kill();
+  Station& next = rig.add_gateway(sensors);
+  EXPECT_EQ(next.write({sensors[0], 2, rig.now()}).stamp, (Stamp{*old.time, 1}));
+  EXPECT_EQ(rig.stored(1).seq, std::vector<std::uint64_t>{2});
+  const Answer again = next.write(old);
+  EXPECT_TRUE(again.repeat);
+  EXPECT_EQ(again.stamp, Stamp{*old.time});
+}
+
+TEST_F(Handover, AStandbyFollowsAMoveAndThenTakesOver) {
+  Station& primary = start(paired);
+  start(paired);
+  run(50);
+  rig.move_sensor(sensors[0], 1);
+  rig.move_sensor(sensors[1], 1);
+  run(200);
+  primary.kill();
+  run(100);
+  expect_each_stored_once();
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway

@@ -1,0 +1,192 @@
+// Seals, batches, streams and back-pressure.
+#include <gtest/gtest.h>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+constexpr Timing rising{.rate = 1000, .rising = true};
+
+TEST(Seal, ARecordIsLateOnlyOnceItsInstantIsSealed) {
+  Rig rig({.lateness = 5ms});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  rig.run_for(20ms);
+  const Instant on_time = rig.now() - 4900us;
+  EXPECT_EQ(gateway.write({sensor, 1, on_time}).stamp, Stamp{on_time});
+  EXPECT_EQ(gateway.write({sensor, 2, rig.frontier()}).verdict, Verdict::late);
+  EXPECT_EQ(gateway.write({sensor, 3, rig.now() + 101ms}).verdict, Verdict::future);
+  EXPECT_EQ(gateway.write({sensor, 4, rig.now() + 99ms}).verdict, Verdict::saved);
+  EXPECT_EQ(rig.stored().seq, (std::vector<std::uint64_t>{1, 4}));
+}
+
+TEST(Seal, RisingSensorsGetOneBatchARoundWithNoWaitForLateness) {
+  Rig rig({.lateness = 50ms});
+  const std::vector sensors{rig.add_sensor(0, rising), rig.add_sensor(0, rising)};
+  Station& gateway = rig.add_gateway(sensors);
+  const auto round = [&](std::uint64_t seq) {
+    for (const SensorId sensor : sensors) gateway.send({sensor, seq, rig.now()});
+  };
+  rig.run_rounds(100, round);
+  const std::uint64_t before = gateway.core().status().batches;
+  rig.run_rounds(100, round);
+  EXPECT_EQ(gateway.core().status().batches - before, 100U);
+  EXPECT_EQ(gateway.answers.size(), 400U);
+  EXPECT_GE(rig.frontier(), rig.now() - 2ms);
+}
+
+TEST(Seal, AGapHoldsTheSealUntilItIsFilledOrLatenessHasPassed) {
+  Rig rig({.lateness = 20ms});
+  const SensorId sensor = rig.add_sensor(0, rising);
+  Station& gateway = rig.add_gateway({sensor});
+  std::vector<Reading> skipped;
+  rig.run_rounds(60, [&](std::uint64_t seq) {
+    const Reading reading{sensor, seq, rig.now()};
+    if (seq == 45 || seq == 50) return skipped.push_back(reading);
+    gateway.send(reading);
+  });
+  EXPECT_LT(rig.frontier(), *skipped[0].time);
+  EXPECT_EQ(gateway.write(skipped[0]).stamp, Stamp{*skipped[0].time});
+  rig.run_for(3ms);
+  EXPECT_EQ(rig.frontier(), *skipped[1].time - 1ms);
+  rig.run_for(20ms);
+  EXPECT_EQ(gateway.write(skipped[1]).verdict, Verdict::late);
+  EXPECT_EQ(rig.lookups(), 0U);
+}
+
+TEST(Seal, ASensorWhoseTimesFallStopsAdvancingIt) {
+  Rig rig({.lateness = 5ms});
+  const SensorId sensor = rig.add_sensor(0, rising);
+  Station& gateway = rig.add_gateway({sensor});
+  rig.run_rounds(200, [&](std::uint64_t seq) {
+    gateway.send({sensor, seq, rig.now() - (seq % 20 == 0 ? 3ms : 0ms)});
+  });
+  rig.run_for(5ms);
+  EXPECT_EQ(gateway.count(Verdict::late), 1U);
+  EXPECT_EQ(gateway.count(Verdict::saved), 199U);
+}
+
+TEST(Seal, NeitherAPauseNorAStorageFaultMakesARecordLate) {
+  Rig rig({});
+  const std::vector sensors{rig.add_sensor(0, rising), rig.add_sensor(0)};
+  Station& gateway = rig.add_gateway(sensors, {.slot = "north", .buffer_bytes = 8 << 10});
+  std::size_t most_buffered = 0;
+  rig.run_rounds(1500, [&](std::uint64_t seq) {
+    gateway.seat.paused = seq > 100 && seq < 400;
+    rig.pause_group(0, seq > 500 && seq < 1400);
+    for (const SensorId sensor : sensors) gateway.send({sensor, seq, rig.now()});
+    most_buffered = std::max(most_buffered, gateway.core().status().buffered_bytes);
+  });
+  rig.run_for(100ms);
+  EXPECT_EQ(gateway.count(Verdict::saved), 3000U);
+  EXPECT_LT(most_buffered, 12U << 10);
+}
+
+TEST(Seal, RecordsPushedIntoAFullBufferAreOverloaded) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor}, {.slot = "north", .buffer_bytes = 1 << 10});
+  const Bytes values(8);
+  for (std::uint64_t seq = 1; seq <= 100; ++seq) {
+    const Offer offer{{sensor, 1, seq}, {}, flag::untimed, values, {}, seq};
+    gateway.core().offer({&offer, 1}, gateway.seat.now());
+  }
+  rig.run_for(10ms);
+  EXPECT_GT(gateway.count(Verdict::overloaded), 70U);
+  EXPECT_EQ(gateway.count(Verdict::overloaded) + rig.stored().size(), 100U);
+}
+
+TEST(Stream, WhatAClosedStreamDidNotDeliverIsJudgedAgain) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor}, {.slot = "north", .grace = 50ms});
+  gateway.seat.mute = true;
+  const Instant sent_at = rig.now();
+  const std::uint64_t timed = gateway.send({sensor, 1, sent_at});
+  const std::uint64_t untimed = gateway.send({sensor, 2});
+  rig.run_for(300ms);
+  gateway.seat.mute = false;
+  EXPECT_EQ(gateway.answer(timed).verdict, Verdict::late);
+  EXPECT_GT(gateway.answer(untimed).stamp.instant, sent_at + 300ms);
+  EXPECT_EQ(rig.stored().seq, std::vector<std::uint64_t>{2});
+}
+
+TEST(Stream, ARestartTakesOverAndTheFormerSelfStops) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& former = rig.add_gateway({sensor});
+  const Stamp first = former.write({sensor, 1, rig.now() + 50ms}).stamp;
+  Station& latter = rig.add_gateway({sensor});
+  EXPECT_EQ(latter.write({sensor, 2, rig.now()}).stamp, successor_of(first));
+  EXPECT_NE(former.write({sensor, 3}).why.find("gateway 2 has taken"), std::string::npos);
+  EXPECT_TRUE(former.core().status().stopped);
+  EXPECT_EQ(latter.write({sensor, 3}).verdict, Verdict::saved);
+}
+
+TEST(Stream, ASecondWriterIsToldOfTheFirstAndKeepsItsOtherSensors) {
+  Rig rig({});
+  const SensorId shared = rig.add_sensor(0);
+  const SensorId own = rig.add_sensor(0);
+  Station& first = rig.add_gateway({shared});
+  Station& second = rig.add_gateway({shared, own}, {}, false);
+  const Answer refused = second.write({shared, 1});
+  EXPECT_EQ(refused.verdict, Verdict::invalid);
+  EXPECT_NE(refused.why.find("gateway 1"), std::string::npos);
+  EXPECT_EQ(second.write({own, 1}).verdict, Verdict::saved);
+  first.core().finish();
+  rig.run_for(1100ms);
+  EXPECT_TRUE(first.core().finished());
+  EXPECT_EQ(second.write({shared, 1}).verdict, Verdict::saved);
+}
+
+TEST(Stream, ARivalForOneSensorDelaysNoOther) {
+  Rig rig({});
+  const SensorId shared = rig.add_sensor(0);
+  const SensorId own = rig.add_sensor(0);
+  rig.add_gateway({shared});
+  Station& second = rig.add_gateway({shared, own}, {.slot = "south"}, false);
+  const Instant start = rig.now();
+  EXPECT_EQ(second.write({own, 1}).verdict, Verdict::saved);
+  EXPECT_LT(rig.now() - start, 50ms);
+}
+
+TEST(Stream, AnIdleScriptLetsGoAndComesBack) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& script = rig.add_gateway({sensor}, {});
+  EXPECT_EQ(script.write({sensor, 1}).verdict, Verdict::saved);
+  rig.run_for(1100ms);
+  Station& other = rig.add_gateway({sensor}, {});
+  EXPECT_EQ(other.write({sensor, 2, {}, 7}).verdict, Verdict::saved);
+  other.kill();
+  EXPECT_EQ(script.write({sensor, 2, {}, 8}).verdict, Verdict::conflict);
+  EXPECT_EQ(script.write({sensor, 3}).verdict, Verdict::saved);
+}
+
+TEST(Stream, AnArchiveKeepsTimesAsGivenInAnyOrder) {
+  Rig rig({.archive = true});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& import = rig.add_gateway({sensor});
+  const std::vector<Instant> times{Instant{5s}, Instant{-3s}, Instant{-3s}, rig.now() + 1h};
+  for (std::uint64_t seq = 0; seq < times.size(); ++seq) {
+    EXPECT_EQ(import.write({sensor, seq, times[seq], 0, {}, flag::unlocked}).stamp,
+              Stamp{times[seq]});
+  }
+  EXPECT_EQ(rig.frontier(), beginning_of_time);
+}
+
+TEST(Stream, BadOffersAreInvalid) {
+  Rig rig({});
+  const SensorId narrow = rig.add_sensor(0, {}, {field_of(ChannelType::float32)});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({narrow, sensor});
+  EXPECT_EQ(gateway.write({narrow, 1}).verdict, Verdict::invalid);
+  EXPECT_EQ(gateway.write({SensorId{77}, 1}).verdict, Verdict::invalid);
+  EXPECT_EQ(gateway.write({sensor, 1, Instant::max()}).verdict, Verdict::invalid);
+  EXPECT_EQ(gateway.write({sensor, 1, Instant::min()}).verdict, Verdict::invalid);
+  EXPECT_EQ(gateway.core().status().pending, 0U);
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
