@@ -54,10 +54,12 @@ struct Context {
 
   // The seal has to stay below this while the record waits.
   Instant hold_for(const Held& held, Instant seal) const {
-    if ((held.flags & flag::untimed) == 0) return held.base > seal ? held.base : end_of_time;
-    // It cannot be late, but the other of a pair drops what the frontier has passed.
-    return setup.options.standby ? std::max(held.base, seal + 1ns) : end_of_time;
+    // The other of a pair drops what the frontier has passed, so there every record holds it.
+    if (setup.options.standby) return std::max(held.base, seal + 1ns);
+    return (held.flags & flag::untimed) == 0 && held.base > seal ? held.base : end_of_time;
   }
+
+  Instant arrival_of(const Held& held) const { return clock - (now.steady - held.since); }
 
   void report(const Verdicts& verdicts);
 

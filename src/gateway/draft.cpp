@@ -66,7 +66,8 @@ void Draft::keep_causes(const Key& key, std::span<const Token> causes) {
   other_bytes_ += causes.size() * sizeof causes_[0];
 }
 
-const BatchContent& Draft::close() {
+const BatchContent& Draft::close(Uptime now) {
+  closed_at_ = now;
   for (RowWriter* rows : {&saved_, &rejected_, &repeats_}) rows->close();
   return content_;
 }
@@ -149,6 +150,12 @@ const Draft* Drafts::draft_of(Link link) const {
   const std::uint32_t back = static_cast<std::uint32_t>(open_->number()) - link.batch;
   if (!link.valid || back > sent_.size()) return nullptr;
   return back == 0 ? open_.get() : sent_[sent_.size() - back].get();
+}
+
+std::optional<Uptime> Drafts::sent_at(std::uint64_t number) const {
+  const std::uint64_t back = open_->number() - number;
+  if (back == 0 || back > sent_.size()) return std::nullopt;
+  return sent_[sent_.size() - back]->closed_at();
 }
 
 std::optional<Judged> Drafts::find(Link latest, const Key& key) const {

@@ -20,6 +20,7 @@ struct Held {
   std::uint32_t flags = 0;
   bool cleared = false;  // A look-up has shown that the key has no verdict.
   bool suspect = false;  // It may have been delivered by a stream whose end is forgotten.
+  bool overheard = false;  // While standing by. If it has a verdict, that is recent.
   std::uint64_t ticket = 0;
   Uptime since;
   boost::container::small_vector<std::uint8_t, 32> values;
@@ -62,9 +63,10 @@ class Draft {
   void age_to(Uptime since) { since_ = std::min(since_, since); }
 
   // Nothing may be added afterwards.
-  const BatchContent& close();
+  const BatchContent& close(Uptime now);
 
   std::uint64_t number() const { return number_; }
+  Uptime closed_at() const { return closed_at_; }
   Uptime since() const { return since_; }
   std::size_t offers() const { return saved_.size() + rejected_.size() + repeats_.size(); }
   bool empty() const { return offers() == 0 && content_.notes.empty(); }
@@ -93,6 +95,7 @@ class Draft {
   RowWriter repeats_{repeated_};
   Instant seal_before_;
   Uptime since_;  // None of its records was offered before this.
+  Uptime closed_at_;
   std::vector<Verdict> repeat_verdicts_;
   std::vector<std::pair<Key, Token>> causes_;
   std::vector<Verdict> all_saved_;
@@ -127,6 +130,9 @@ class Drafts {
 
   std::size_t unacked_batches() const { return sent_.size() - acked_; }
   std::size_t unacked_bytes() const { return unacked_bytes_ + open_->bytes(); }
+
+  // When that batch was sent, if it is still kept.
+  std::optional<Uptime> sent_at(std::uint64_t number) const;
 
   // No record without a verdict was offered before this.
   Uptime oldest() const;

@@ -28,6 +28,10 @@ constexpr std::size_t acked_kept_max = 48;
 // A correction in the stream need not be fresh, since it includes the drift.
 constexpr Duration note_every = 5s;
 
+// A record may reach the other gateway of a pair this much later. It is in that one's batches once
+// the frontier has passed its arrival there, even if it was late.
+constexpr Duration pair_arrivals_apart = 5ms;
+
 // A sensor whose times fell is taken for rising again after this long.
 constexpr Duration distrust_for = 10s;
 
@@ -76,6 +80,7 @@ void Outlet::start_stream() {
     // Only a gateway's first stream may push another aside (G3).
     stream.after_silence = context_.grace();
   }
+  if (!writer_) asked_at_ = context_.now.steady;
   writer_.emplace(context_.network, std::move(stream));
   claims_changed_ = true;
 }
@@ -142,8 +147,12 @@ void Outlet::on_closed() {
   std::vector<Held> offers = drafts_.unpack_unacked();
   if (!offers.empty()) RARE_PATH("gateway: records are judged again");
   for (Held& held : offers) {
-    if ((held.flags & flag::lifted) != 0 && (held.flags & flag::untimed) == 0) {
-      held.base = sensors_[index_of_.at(held.key.sensor)].clock.base_of(held.time);
+    if ((held.flags & (flag::leap_second | flag::untimed)) == flag::leap_second && !archive_) {
+      held.base = std::chrono::round<std::chrono::minutes>(held.base);
+    } else if ((held.flags & (flag::lifted | flag::untimed)) == flag::lifted) {
+      const ClockTracker& clock = sensors_[index_of_.at(held.key.sensor)].clock;
+      const bool corrected = (held.flags & flag::corrected) != 0;
+      held.base = corrected ? clock.base_of(held.time) : Instant{held.time.time_since_epoch()};
     }
     held.flags &= ~flag::lifted;
     held.suspect = !writer_->end_known();
@@ -293,7 +302,7 @@ Uptime Outlet::cut_if_due() {
 
 void Outlet::cut(Instant seal) {
   if (!archive_) tend_some_sensors();
-  writer_->send(seal, drafts_.open().close(), context_.now);
+  writer_->send(seal, drafts_.open().close(context_.now.steady), context_.now);
   drafts_.cut(seal, context_.layouts, context_.now.steady);
   seal_ = seal;
   if (lookups_.empty()) lookups_.raise_hold(seal);
@@ -331,10 +340,9 @@ void Outlet::ask_frontier() {
 void Outlet::trim(Instant frontier) {
   const Duration skew = context_.dataset->max_skew;
   const auto is_passed = [&](const Held& held) {
-    // A record with no time may have reached the other gateway later. One from the far future
-    // would keep all those behind it for ever.
-    const Duration margin = (held.flags & flag::untimed) != 0 ? skew : 0ns;
-    return held.base + margin <= frontier || held.base > context_.clock + skew;
+    if (context_.arrival_of(held) + pair_arrivals_apart > frontier) return false;
+    // One from the far future would keep all those behind it for ever.
+    return held.base <= frontier || held.base > context_.clock + skew;
   };
   for (const std::uint32_t index : queued_) {
     auto& queue = sensors_[index].affairs->queue;
@@ -347,6 +355,12 @@ void Outlet::trim(Instant frontier) {
 }
 
 // ---- State ----
+
+Uptime Outlet::made_after(const Row& row) const {
+  const auto entry = std::ranges::find(row.entries, last_stream_, &Row::Entry::stream);
+  if (!open_ || entry == row.entries.end()) return long_ago;
+  return drafts_.sent_at(entry->held).value_or(asked_at_);
+}
 
 std::size_t Outlet::buffered_bytes() const {
   return drafts_.unacked_bytes() + (writer_ ? writer_->unacked_bytes() : 0);

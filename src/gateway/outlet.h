@@ -100,6 +100,9 @@ class Outlet {
 
   GroupId group() const { return group_; }
   Instant seal() const { return seal_; }
+
+  // The row was made no earlier than this.
+  Uptime made_after(const Row& row) const;
   bool has_sensors() const { return present_ > 0; }
   bool writing() const { return is_open() && unsettled_.empty(); }
   bool closed() const { return !writer_; }
@@ -163,6 +166,7 @@ class Outlet {
   void deny(std::uint32_t index, std::string why);
   void start_loading();
   void load(std::uint32_t index, const SensorTail* tail);
+  void drop_what_was_sealed(SensorState& sensor);
   void inherit_correction(SensorState& sensor, const ClockTracker::Memory& memory);
   bool follow_move(std::uint32_t index, const SensorTail& tail);
   void write_note(SensorState& sensor, std::optional<SensorNote::Move> move);
@@ -223,6 +227,7 @@ class Outlet {
   Instant frontier_ = beginning_of_time;
   std::size_t frontier_asks_ = 0;
   Uptime repeated_at_ = long_ago;
+  Uptime asked_at_;  // For the latest stream.
   Uptime cut_at_ = long_ago;
   int sixteenths_ = 15;  // Of an unawaited period, until the next batch.
   Uptime active_at_;

@@ -218,20 +218,28 @@ void Outlet::load(std::uint32_t index, const SensorTail* tail) {
     if (const auto correction = legacy_in(*tail).correction)
       inherit_correction(sensor, *correction);
   }
-  if (stood_by_) {
-    const auto theirs = [&](const Held& held) {
-      const bool dealt_with = held.base <= floor_ && !sensor.stamper.surely_new(held.key);
-      if (dealt_with) context_.held_bytes -= held.bytes();
-      context_.answered += dealt_with ? 1 : 0;
-      return dealt_with;
-    };
-    auto& queue = affairs.queue;
-    queue.erase(std::remove_if(queue.begin(), queue.end(), theirs), queue.end());
-  }
+  if (stood_by_) drop_what_was_sealed(sensor);
   affairs.claim = Claim::held;
   affairs.rival_since = never;
   may_release_ = true;
   update_flow(index);
+}
+
+// The former writer's seal shows that it saved what came on time. Anything else is looked up.
+void Outlet::drop_what_was_sealed(SensorState& sensor) {
+  const Duration on_time = lateness();
+  const auto was_saved = [&](const Held& held) {
+    return held.base <= floor_ && held.base + on_time >= context_.arrival_of(held) &&
+           (held.flags & flag::untimed) == 0 && !sensor.stamper.surely_new(held.key);
+  };
+  auto& queue = sensor.affairs->queue;
+  for (Held& held : queue) {
+    held.overheard = true;
+    if (!was_saved(held)) continue;
+    context_.held_bytes -= held.bytes();
+    ++context_.answered;
+  }
+  queue.erase(std::remove_if(queue.begin(), queue.end(), was_saved), queue.end());
 }
 
 void Outlet::inherit_correction(SensorState& sensor, const ClockTracker::Memory& memory) {

@@ -158,8 +158,11 @@ bool Outlet::judge(std::uint32_t index, const Offer& offer, Instant base, const 
     repeat(sensor, offer, *first);
   } else {
     if (held != nullptr && held->suspect) sensor.stamper.pass(offer.key);
+    const Instant not_before = held != nullptr && held->overheard
+                                   ? std::min(base, context_.clock) - context_.dataset->max_skew
+                                   : sensor.stamper.not_before(offer.key);
     lookups_.add(held != nullptr ? *held : Held(offer, base, context_.now.steady),
-                 sensor.stamper.not_before(offer.key), sensor.affairs->arrived_after);
+                 std::max(not_before, beginning_of_time), sensor.affairs->arrived_after);
   }
   if (drafts_.open().bytes() >= draft_bytes_max) cut(seal_);
   return true;
@@ -244,8 +247,11 @@ void Outlet::update_reported(std::uint32_t index, std::uint32_t flags) {
 }
 
 void Outlet::repeat(SensorState& sensor, const Offer& offer, const Judged& first) {
-  const Verdict verdict = is_same(offer, first.record) ? first.verdict : Verdict::conflict;
-  drafts_.open().repeat(offer, first.record.stamp, verdict, sensor.layout);
+  const bool same = is_same(offer, first.record);
+  Offer shown = offer;
+  if (same) std::tie(shown.time, shown.flags) = std::tie(first.record.time, first.record.flags);
+  drafts_.open().repeat(shown, first.record.stamp, same ? first.verdict : Verdict::conflict,
+                        sensor.layout);
   drafts_.open().keep_causes(offer.key, offer.causes);
 }
 

@@ -13,7 +13,7 @@ using std::chrono::abs;
 // The wall clock is followed through changes smaller than this.
 constexpr Duration step_min = 200us;
 
-// Witnesses are heard over a path, so they may seem this much behind when they are not.
+// An error below this is left alone.
 constexpr Duration disagreement_min = 1ms;
 
 // The nodes alone outvote the gateway only when they would soon refuse its seals.
@@ -66,38 +66,42 @@ OwnClock::Reading OwnClock::read(Now now) {
 
 // The offset to go on with: the middle one of its own, the nodes' and the sensors'.
 Duration OwnClock::verdict(Duration wall_offset) const {
-  std::vector<Duration> offsets;
-  for (const auto& [node, offset] : heard_.nodes) offsets.push_back(offset);
-  std::ranges::sort(offsets);
   // One wild node must not move this clock, or it would then accept the wild seals that follow.
-  if (offsets.size() < 2) return offset_;
-  const Duration nodes_low = offsets[(offsets.size() - 1) / 2];
-  const Duration nodes_high = offsets[offsets.size() / 2];
-  const Duration low = std::min(nodes_low, heard_.sensors.value_or(nodes_low));
-  const Duration high = std::max(nodes_high, heard_.sensors.value_or(nodes_high));
-  const Duration wanted = std::clamp(offset_, low, high);
-  const Duration error = abs(wanted - offset_);
-  const Duration wall_clock_error = abs(std::clamp(wall_offset, low, high) - wall_offset);
-  if (error <= disagreement_min) {
-    // Back to the wall clock as soon as it is as believable, and that cannot make a record late.
-    return wall_offset < offset_ && wall_clock_error <= step_min && low >= wall_offset - step_min
-               ? wall_offset
-               : offset_;
+  const std::size_t count = heard_.nodes.size();
+  if (count < 2) return offset_;
+  std::vector<Duration> least;
+  std::vector<Duration> most;
+  for (const auto& [node, bounds] : heard_.nodes) {
+    least.push_back(bounds.least);
+    most.push_back(bounds.most);
   }
-  if (abs(wall_offset - wanted) <= disagreement_min ||
-      (wall_clock_error == 0ns && high - low < error)) {
-    return wall_offset;
+  std::ranges::sort(least);
+  std::ranges::sort(most);
+  const Duration nodes = least[(count - 1) / 2];
+  const Duration low = std::min(nodes, heard_.sensors.value_or(nodes));
+  const Duration latest = std::max(nodes, heard_.sensors.value_or(nodes));
+  const Duration high = std::max(latest, most[count / 2]);
+  const auto error_of = [&](Duration offset) { return abs(std::clamp(offset, low, high) - offset); };
+  const bool wall_is_believable = error_of(wall_offset) <= disagreement_min;
+  if (error_of(offset_) <= disagreement_min) {
+    // Once all agree, it follows the wall clock again.
+    const bool all_agree = error_of(wall_offset) == 0ns && high - low <= disagreement_min &&
+                           abs(wall_offset - offset_) <= disagreement_min;
+    return all_agree ? wall_offset : offset_;
   }
-  if (!heard_.sensors && error < nodes_alone_min) return offset_;
+  // Being a little behind makes no record late.
+  const Duration wanted = offset_ < low ? low : std::max(latest, high - disagreement_min);
+  if (wall_is_believable && abs(wall_offset - wanted) < error_of(offset_)) return wall_offset;
+  if (!heard_.sensors && error_of(offset_) < nodes_alone_min) return offset_;
   RARE_PATH("gateway: its clock is outvoted");
   return wanted;
 }
 
-void OwnClock::hear_node(NodeId node, Instant its_clock, Uptime now) {
+void OwnClock::hear_node(NodeId node, Instant its_clock, Uptime not_before, Uptime now) {
   if (its_clock <= beginning_of_time || its_clock >= end_of_time) return;
-  const Duration offset = offset_of(its_clock, now);
-  Duration& greatest = heard_.nodes.try_emplace(node, offset).first->second;
-  greatest = std::max(greatest, offset);
+  Bounds& bounds = heard_.nodes[node];
+  bounds.least = std::max(bounds.least, offset_of(its_clock, now));
+  bounds.most = std::min(bounds.most, offset_of(its_clock, not_before));
   ++heard_.rows;
 }
 

@@ -20,8 +20,8 @@ class OwnClock {
 
   Reading read(Now now);
 
-  // What others' clocks showed when they sent something that has now arrived.
-  void hear_node(NodeId node, Instant its_clock, Uptime now);
+  // What others' clocks showed at some time before `now`; for a node, also after `not_before`.
+  void hear_node(NodeId node, Instant its_clock, Uptime not_before, Uptime now);
   void hear_sensor(Instant its_clock, Uptime now);
 
   // The wall clock minus this one. Zero unless the wall clock has stepped or is wrong.
@@ -31,10 +31,15 @@ class OwnClock {
   std::optional<Instant> leap_midnight() const { return leap_midnight_; }
 
  private:
-  // Offsets from the monotonic clock. A delay only lowers one, so the greatest is the truest.
+  // Another clock's offset from the monotonic one. A delay widens these, but cannot shift them.
+  struct Bounds {
+    Duration least = Duration::min();
+    Duration most = Duration::max();
+  };
+
   struct Testimony {
-    boost::container::flat_map<NodeId, Duration> nodes;
-    std::optional<Duration> sensors;
+    boost::container::flat_map<NodeId, Bounds> nodes;
+    std::optional<Duration> sensors;  // The greatest, since a delay can only lower it.
     std::size_t rows = 0;
   };
 

@@ -36,20 +36,22 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
     if (awaited.past == Past::unknown) looked_at_.reset();
     if (repeated && awaited.past == Past::put_off) awaited.past = Past::due;
     if (repeated && awaited.past == Past::searched) {
-      news.missing.push_back({cause.key, progress_of(cause.key.sensor, now)});
+      news.missing.push_back(missing(cause.key, now));
     }
   }
   if (!news.missing.empty()) context_.network.send(from, {context_.group, KeyMessage{news}});
 }
 
 // With no writer, nothing but time will bring the record.
-std::uint64_t CauseWatch::progress_of(SensorId sensor, Now now) const {
-  const Stream* writer = claimant_of(*context_.replica.current(), sensor);
-  if (writer != nullptr && !writer->closed &&
-      context_.replica.current()->settings.kind == DatasetKind::live) {
-    return context_.replica.delivered(writer->id);
+CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
+  const Standing& replica = context_.replica;
+  const Stream* writer = claimant_of(*replica.current(), key.sensor);
+  if (writer != nullptr && replica.current()->settings.kind == DatasetKind::live) {
+    return {key, replica.delivered(writer->id),
+            static_cast<std::uint64_t>(replica.frontier().time_since_epoch().count())};
   }
-  return static_cast<std::uint64_t>(now.steady.time_since_epoch().count());
+  const auto time = static_cast<std::uint64_t>(now.steady.time_since_epoch().count());
+  return {key, time, time};
 }
 
 std::uint64_t CauseWatch::delivered_in_all() const {

@@ -28,7 +28,7 @@ class CauseWatch {
   };
 
   std::uint64_t delivered_in_all() const;
-  std::uint64_t progress_of(SensorId sensor, Now now) const;
+  CauseNews::Missing missing(const Key& key, Now now) const;
   void on_tails(const std::vector<SensorTail>& tails, const std::vector<Key>& keys, Instant since);
   void search_past();
   void announce(const FoundKeys& found);
