@@ -13,9 +13,9 @@ constexpr Duration ask_every = 20ms;
 // frontier, so the bound cannot be generous.
 constexpr Duration patience = 250ms;
 
-// While the frontier of the cause's group stands still, the cause may itself be parked there. But
+// While the seal of the cause's gateway stands still, the cause may itself be parked there. But
 // so may an effect that waits in vain, so there has to be a bound all the same.
-constexpr Duration parked_patience = 2s;
+constexpr Duration parked_patience = 750ms;
 
 constexpr Duration outcome_kept = 1s;
 

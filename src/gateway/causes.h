@@ -17,7 +17,7 @@ class Causes {
     Stamp least{beginning_of_time};  // That an effect may have.
   };
 
-  // Whether the key's sensor is this gateway's, and yet the key is nowhere in it.
+  // Whether the key's sensor is this gateway's, and yet the record is not parked here.
   using IsAbsent = std::function<bool(const Key&)>;
 
   Causes(Context& context, IsAbsent is_absent)
@@ -45,7 +45,7 @@ class Causes {
   // For how long one group has gone on without the cause.
   struct Absence {
     Duration delivering{};
-    Duration sealing{};  // The part of that in which its frontier moved too.
+    Duration sealing{};  // The part of that in which its writer's seal moved too.
     Uptime counted_to;
     std::map<NodeId, Witness> witnesses;
   };

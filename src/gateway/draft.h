@@ -20,7 +20,7 @@ struct Held {
   std::uint32_t flags = 0;
   bool cleared = false;  // A look-up has shown that the key has no verdict.
   bool suspect = false;  // It may have been delivered by a stream whose end is forgotten.
-  bool overheard = false;  // While standing by. If it has a verdict, that is recent.
+  bool overheard = false;  // While standing by, and late by now. Its search may be short.
   std::uint64_t ticket = 0;
   Uptime since;
   boost::container::small_vector<std::uint8_t, 32> values;

@@ -120,9 +120,8 @@ bool Core::is_absent(const Key& key) const {
   if (raw(key.sensor) >= places_.size()) return false;
   const Place& place = places_[raw(key.sensor)];
   if (place.outlet == nullptr || !place.outlet->holds(place.index)) return false;
-  const SensorState& sensor = place.outlet->sensors()[place.index];
-  return sensor.stamper.surely_new(key) &&
-         std::ranges::count(sensor.affairs->queue, key, &Held::key) == 0;
+  const auto& queue = place.outlet->sensors()[place.index].affairs->queue;
+  return std::ranges::count(queue, key, &Held::key) == 0;
 }
 
 std::size_t Core::buffered_bytes() const {

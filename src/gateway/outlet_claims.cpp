@@ -234,7 +234,7 @@ void Outlet::drop_what_was_sealed(SensorState& sensor) {
   };
   auto& queue = sensor.affairs->queue;
   for (Held& held : queue) {
-    held.overheard = true;
+    held.overheard = held.base <= floor_ && (held.flags & flag::untimed) == 0;
     if (!was_saved(held)) continue;
     context_.held_bytes -= held.bytes();
     ++context_.answered;

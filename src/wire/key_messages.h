@@ -65,7 +65,7 @@ struct CauseNews {
   struct Missing {
     Key key;
     std::uint64_t progress = 0;  // It changes while the sensor's writer, if any, gets acks.
-    std::uint64_t sealing = 0;   // And this while the frontier moves, or there is no writer.
+    std::uint64_t sealing = 0;   // And this while its seal moves too, or there is no writer.
   };
 
   std::vector<Delivered> delivered;
