@@ -175,10 +175,19 @@ bool ClockTracker::estimate_afresh(const ClockLimits& limits) {
   return true;
 }
 
+// What was measured against the old clock moves with it. What came from elsewhere, and did not fit
+// the old clock, stays.
 void ClockTracker::shift(Duration by) {
-  past_->envelope.shift(Duration::zero(), by);
-  if (corrects_) line_.offset += by;
-  if (past_->locked_delay && !corrects_) *past_->locked_delay += by;
+  const auto fitted = [&](Duration delay) {
+    return std::chrono::abs(delay) <= std::chrono::abs(delay + by);
+  };
+  std::optional<Duration>& locked_delay = past_->locked_delay;
+  if (locked_delay && !fitted(*locked_delay)) *locked_delay += by;
+  if (corrects_ && last_arrival_ != Instant{} &&
+      fitted(last_arrival_ - base_of(last_time_) - path_delay())) {
+    line_.offset += by;
+  }
+  past_->envelope.clear();
   last_arrival_ += by;
   window_end_ = beginning_of_time;
   count_ = 0;

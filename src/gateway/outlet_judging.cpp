@@ -12,11 +12,27 @@ using CauseState = Causes::Outcome::State;
 // For this long, more records of a sensor that another writer has are refused without asking.
 constexpr Duration denial_lasts = 1s;
 
+// A second of records at 1,000 a second.
+constexpr int reorder_steps_max = 1024;
+
 bool is_untimed(std::uint32_t flags) { return (flags & flag::untimed) != 0; }
 
 bool is_same(const Offer& offer, const Record& first) {
   const bool timed = !is_untimed(offer.flags) && !is_untimed(first.flags);
   return std::ranges::equal(offer.values, first.values) && (!timed || offer.time == first.time);
+}
+
+// A record that was overtaken must not wait behind one of higher number, whose cause it may be.
+HeldQueue::iterator place_for(HeldQueue& queue, const Key& key, bool in_front) {
+  auto place = in_front ? queue.begin() : queue.end();
+  for (int steps = 0; steps < reorder_steps_max; ++steps) {
+    if (place == (in_front ? queue.end() : queue.begin())) break;
+    const Key& other = (in_front ? place : std::prev(place))->key;
+    if (other.session != key.session || !(in_front ? other.seq < key.seq : other.seq > key.seq))
+      break;
+    place += in_front ? 1 : -1;
+  }
+  return place;
 }
 
 }  // namespace
@@ -74,11 +90,9 @@ void Outlet::enqueue(std::uint32_t index, Held held, bool in_front) {
   SensorAffairs& affairs = *sensor.affairs;
   affairs.hold = std::min(affairs.hold, context_.hold_for(held, seal_));
   context_.held_bytes += held.bytes();
-  if (in_front) {
-    affairs.queue.push_front(std::move(held));
-  } else {
-    affairs.queue.push_back(std::move(held));
-  }
+  const auto place = place_for(affairs.queue, held.key, in_front);
+  may_release_ = may_release_ || (place == affairs.queue.begin() && !affairs.queue.empty());
+  affairs.queue.insert(place, std::move(held));
   sensor.flowing = false;
   if (!std::exchange(affairs.listed, true)) queued_.push_back(index);
 }

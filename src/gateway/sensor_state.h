@@ -9,6 +9,8 @@
 
 namespace freezeframe::gateway {
 
+using HeldQueue = boost::container::deque<Held>;  // It allocates nothing while empty.
+
 // What the usual record does not touch, kept apart so that the rest packs tightly.
 struct SensorAffairs {
   enum class Claim {
@@ -31,9 +33,9 @@ struct SensorAffairs {
   Uptime denied_at = long_ago;
   std::string denial;
 
-  boost::container::deque<Held> queue;  // Not yet judged, in order of arrival.
-  Instant hold = end_of_time;           // The least base time in it that is above the seal.
-  bool listed = false;                  // Among its outlet's sensors with a queue.
+  HeldQueue queue;             // Not yet judged, in order of arrival or, in one session, of number.
+  Instant hold = end_of_time;  // The least base time in it that is above the seal.
+  bool listed = false;         // Among its outlet's sensors with a queue.
 
   bool declared_rising = false;
   Uptime distrusted_at = long_ago;  // When its times last failed to rise.

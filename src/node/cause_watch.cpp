@@ -1,5 +1,7 @@
 #include "node/cause_watch.h"
 
+#include <utility>
+
 #include "base/check.h"
 #include "snapshot/history.h"
 #include "stream/opening.h"
@@ -18,6 +20,8 @@ constexpr Duration recent = 20ms;
 // A key this near to its sensor's last has probably been overtaken, and is still on its way.
 constexpr std::uint64_t overtaken_max = 256;
 
+constexpr std::uint32_t looks_in_a_row = 16;
+
 }  // namespace
 
 void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
@@ -29,12 +33,13 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
     Awaited& awaited = entry->second;
     awaited.expires_at = now.steady + await_lasts;
     const bool repeated = !awaited.peers.insert(from).second;
-    if (cause.not_before < awaited.not_before) {
+    if (is_new || cause.not_before < awaited.not_before) {
       awaited.not_before = cause.not_before;
+      awaited.missing_at = std::min(awaited.missing_at, context_.replica.frontier());
       awaited.past = Past::unknown;
+      fresh_.push_back(cause.key);
     }
-    if (awaited.past == Past::unknown) looked_at_.reset();
-    if (repeated && awaited.past == Past::put_off) awaited.past = Past::due;
+    if (repeated && awaited.past == Past::put_off) due_.push_back(cause.key);
     if (repeated && awaited.past == Past::searched) {
       news.missing.push_back(missing(cause.key, now));
     }
@@ -74,64 +79,75 @@ void CauseWatch::on_turn(Now now) {
   if (const std::optional<Row> row = context_.replica.provisional_row(frontier)) {
     context_.replica.expect(row->sealed + 1ns);
   }
-  if (const std::uint64_t delivered = delivered_in_all(); looked_at_ != delivered) {
+  if (const std::uint64_t delivered = delivered_in_all();
+      looked_at_ != delivered || !fresh_.empty()) {
     looked_at_ = delivered;
-    std::vector<Key> keys;
-    std::vector<SensorId> sensors;
-    bool any_known = false;
-    for (const auto& [key, awaited] : awaited_) {
-      keys.push_back(key);
-      if (sensors.empty() || sensors.back() != key.sensor) sensors.push_back(key.sensor);
-      any_known = any_known || awaited.past != Past::unknown;
-    }
-    // What was not delivered at the last look is stamped after the frontier of that time.
-    Instant since = std::max(frontier, beginning_of_time + recent) - recent;
-    if (any_known) since = std::min(since, looked_through_);
-    looked_through_ = frontier;
-    context_.history.tails(std::move(sensors), [this, keys = std::move(keys), since](
-                                                   const Result<std::vector<SensorTail>>& tails) {
-      if (tails) on_tails(*tails, keys, since);
-    });
+    look(frontier);
   }
   search_past();
 }
 
-void CauseWatch::on_tails(const std::vector<SensorTail>& tails, const std::vector<Key>& keys,
-                          Instant since) {
-  std::vector<Key> candidates;
-  for (const Key& key : keys) {
-    const auto entry = awaited_.find(key);
-    if (entry == awaited_.end()) continue;
-    const auto tail = std::ranges::lower_bound(tails, key.sensor, {}, &SensorTail::sensor);
-    const bool may_be_here =
-        tail != tails.end() && tail->sensor == key.sensor && tail->last_key >= key;
-    if (may_be_here) candidates.push_back(key);
-    Past& past = entry->second.past;
-    if (past != Past::unknown) continue;
-    if (!may_be_here || entry->second.not_before >= since) {
-      past = Past::searched;
-      continue;
-    }
-    const bool near = tail->last_key->session == key.session &&
-                      tail->last_key->seq - key.seq <= overtaken_max && tail->latest &&
-                      tail->latest->stamp.instant >= since;
-    past = near ? Past::put_off : Past::due;
+// It costs little for a key that is past its sensor's last, as most awaited keys are.
+void CauseWatch::look(Instant frontier) {
+  std::vector<SensorId> sensors;
+  for (auto entry = awaited_.begin(); entry != awaited_.end();) {
+    sensors.push_back(entry->first.sensor);
+    entry = awaited_.upper_bound({sensors.back(), ~0U, ~std::uint64_t{0}});
   }
-  if (candidates.empty()) return;
-  context_.history.find_keys(candidates, since, [this, candidates](const Result<FoundKeys>& found) {
+  const Instant since = std::max(frontier, beginning_of_time + recent) - recent;
+  context_.history.tails(std::move(sensors), [this, since, fresh = std::exchange(fresh_, {})](
+                                                 const Result<std::vector<SensorTail>>& tails) {
+    if (!tails) return awaited_.clear();
+    for (const Key& key : fresh) judge_past(key, *tails, since);
+    search_recent(*tails, since);
+  });
+}
+
+void CauseWatch::judge_past(const Key& key, const std::vector<SensorTail>& tails, Instant since) {
+  const auto entry = awaited_.find(key);
+  if (entry == awaited_.end()) return;
+  const auto tail = std::ranges::lower_bound(tails, key.sensor, {}, &SensorTail::sensor);
+  if (tail == tails.end() || tail->sensor != key.sensor || tail->last_key < key ||
+      entry->second.not_before >= since) {
+    entry->second.past = Past::searched;
+    return;
+  }
+  const bool near = tail->last_key->session == key.session &&
+                    tail->last_key->seq - key.seq <= overtaken_max && tail->latest &&
+                    tail->latest->stamp.instant >= since;
+  entry->second.past = Past::put_off;
+  if (!near) due_.push_back(key);
+}
+
+void CauseWatch::search_recent(const std::vector<SensorTail>& tails, Instant since) {
+  std::vector<Key> keys;
+  for (const SensorTail& tail : tails) {
+    auto entry = awaited_.lower_bound({tail.sensor});
+    for (; entry != awaited_.end() && entry->first <= tail.last_key; ++entry) {
+      Awaited& awaited = entry->second;
+      // A key that keeps not being found is probably lost, and is sought ever less often.
+      const std::uint32_t looks = awaited.looks++;
+      if (looks >= looks_in_a_row && looks % looks_in_a_row != 0) continue;
+      keys.push_back(entry->first);
+      since = std::min(since, std::exchange(awaited.missing_at, context_.replica.frontier()));
+    }
+  }
+  if (keys.empty()) return;
+  context_.history.find_keys(keys, since, [this, keys](const Result<FoundKeys>& found) {
     if (found) return announce(*found);
-    for (const Key& key : candidates) awaited_.erase(key);
+    for (const Key& key : keys) awaited_.erase(key);
   });
 }
 
 void CauseWatch::search_past() {
   std::vector<Key> keys;
   Instant since = end_of_time;
-  for (auto& [key, awaited] : awaited_) {
-    if (awaited.past != Past::due) continue;
-    awaited.past = Past::searching;
+  for (const Key& key : std::exchange(due_, {})) {
+    const auto entry = awaited_.find(key);
+    if (entry == awaited_.end() || entry->second.past != Past::put_off) continue;
+    entry->second.past = Past::searching;
     keys.push_back(key);
-    since = std::min(since, awaited.not_before);
+    since = std::min(since, entry->second.not_before);
   }
   if (keys.empty()) return;
   RARE_PATH("keys: a cause is sought in the past");

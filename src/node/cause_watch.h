@@ -18,25 +18,30 @@ class CauseWatch {
 
  private:
   // The newest batches are searched as they come. The past is searched once, if need be.
-  enum class Past { unknown, put_off, due, searching, searched };
+  enum class Past { unknown, put_off, searching, searched };
 
   struct Awaited {
     std::set<Peer> peers;
     Instant not_before;
     Uptime expires_at;
     Past past = Past::unknown;
+    Instant missing_at = end_of_time;  // If it comes, it is stamped after this frontier.
+    std::uint32_t looks = 0;
   };
 
   std::uint64_t delivered_in_all() const;
   CauseNews::Missing missing(const Key& key, Now now) const;
-  void on_tails(const std::vector<SensorTail>& tails, const std::vector<Key>& keys, Instant since);
+  void look(Instant frontier);
+  void judge_past(const Key& key, const std::vector<SensorTail>& tails, Instant since);
+  void search_recent(const std::vector<SensorTail>& tails, Instant since);
   void search_past();
   void announce(const FoundKeys& found);
 
   ServiceContext context_;
   std::map<Key, Awaited> awaited_;
-  std::optional<std::uint64_t> looked_at_;  // What had been delivered at the last look.
-  Instant looked_through_ = beginning_of_time;
+  std::vector<Key> fresh_;       // Not looked for yet.
+  std::vector<Key> due_;         // To be sought in the past.
+  std::uint64_t looked_at_ = 0;  // What had been delivered at the last look.
   Uptime sweep_at_ = long_ago;
 };
 

@@ -16,7 +16,8 @@ class Tracked : public testing::Test {
     Duration worst{};
     for (const Instant end = now + span; now < end; now += 1ms) {
       offset += Duration{static_cast<std::int64_t>(drift * 1e6)};
-      const Instant arrival = std::max<Instant>(now + delay + 1us * (random() % jitter_us), held_until);
+      const Instant arrival =
+          std::max<Instant>(now + delay + 1us * (random() % jitter_us), held_until);
       const Instant base = tracker.observe(SensorTime{now.time_since_epoch() + offset}, ++seq,
                                            unlocked, arrival, {2ms, 100ms});
       worst = std::max(worst, abs(base - now));
@@ -146,7 +147,8 @@ TEST_F(Clocks, ATrackedSensorCostsNoWaitButItsDelayedRecordIsStillLate) {
   EXPECT_EQ(corrected.stamp, Stamp{taken});
   EXPECT_EQ(corrected.flags, flag::unlocked | flag::corrected);
   rig.run_for(10ms);
-  EXPECT_EQ(gateway->write({loose, 302, taken - 9ms, 0, {}, flag::unlocked}).verdict, Verdict::late);
+  EXPECT_EQ(gateway->write({loose, 302, taken - 9ms, 0, {}, flag::unlocked}).verdict,
+            Verdict::late);
 }
 
 TEST_F(Clocks, ARestartInheritsTheCorrection) {
@@ -181,7 +183,7 @@ TEST(OwnClock, OneThatIsWrongFromTheStartIsOutvoted) {
   for (const Duration error : {10ms, -10ms, 5000ms, -5000ms}) {
     Rig rig({});
     const SensorId sensor = rig.add_sensor(0, {.rate = 1000, .rising = true});
-    rig.clock_error_of_next_gateway = error;
+    rig.gateway_clock_error = error;
     Station& gateway = rig.add_gateway({sensor});
     const auto round = [&](std::uint64_t seq) { gateway.send({sensor, seq, rig.now()}); };
     rig.run_rounds(1000, round);

@@ -37,6 +37,7 @@ class Handover : public testing::Test {
   }
 
   Station& start(const GatewayOptions& options, bool wait = true) {
+    rig.on_demand = true;
     return *gateways.emplace_back(&rig.add_gateway(sensors, options, wait));
   }
 

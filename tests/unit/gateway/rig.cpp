@@ -27,6 +27,7 @@ Station::Station(Rig& rig, Seat& its_seat, GatewayOptions options) : seat(its_se
       EXPECT_TRUE(answers.emplace(verdicts.tickets[row], answer).second) << "a second verdict";
     }
   };
+  if (!rig.on_demand) options.unawaited_period = options.batch_period;
   Setup setup{options, fmt::format("gateway {}", raw(seat.peer) & 0xFF), raw(seat.peer),
               [this](const Event& event) { events.push_back(event); }};
   seat.machine = std::make_unique<Core>(seat, std::move(setup), rig.catalog(), seat.now());
@@ -109,7 +110,7 @@ void Rig::move_sensor(SensorId id, std::uint32_t group) {
 Station& Rig::add_gateway(const std::vector<SensorId>& sensors, GatewayOptions options, bool wait) {
   Seat& seat = seats_.emplace_back(*this, client_peer(stations_.size() + 1));
   seat_of_[seat.peer] = &seat;
-  seat.clock_error = clock_error_of_next_gateway;
+  seat.clock_error = gateway_clock_error;
   Station& station = stations_.emplace_back(*this, seat, std::move(options));
   EXPECT_TRUE(station.core().adopt(sensors, seat.now()));
   const auto ready = [&] {

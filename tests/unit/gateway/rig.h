@@ -115,7 +115,9 @@ class Rig {
 
   void carry(Peer from, Peer to, const Message& message);
 
-  Duration clock_error_of_next_gateway{};
+  // These apply to gateways added later.
+  Duration gateway_clock_error{};
+  bool on_demand = false;  // Otherwise batches are cut as if somebody always waited.
 
  private:
   struct Flight {

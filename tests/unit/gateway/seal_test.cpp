@@ -36,6 +36,16 @@ TEST(Seal, RisingSensorsGetOneBatchARoundWithNoWaitForLateness) {
   EXPECT_GE(rig.frontier(), rig.now() - 2ms);
 }
 
+TEST(Seal, BatchesAreFewerWhileNobodyWaits) {
+  Rig rig({});
+  rig.on_demand = true;
+  const SensorId sensor = rig.add_sensor(0, rising);
+  Station& gateway = rig.add_gateway({sensor});
+  rig.run_rounds(400, [&](std::uint64_t seq) { gateway.send({sensor, seq, rig.now()}); });
+  EXPECT_NEAR(static_cast<double>(gateway.core().status().batches), 115, 15);
+  EXPECT_GE(gateway.count(Verdict::saved), 395U);
+}
+
 TEST(Seal, AGapHoldsTheSealUntilItIsFilledOrLatenessHasPassed) {
   Rig rig({.lateness = 20ms});
   const SensorId sensor = rig.add_sensor(0, rising);

@@ -99,7 +99,8 @@ TEST(Retry, ALowerSessionIsLookedUpAndThenTakenAsNew) {
   const SensorId sensor = rig.add_sensor(0);
   Station& gateway = rig.add_gateway({sensor});
   gateway.write({.sensor = sensor, .seq = 9, .session = 5});
-  for (const std::uint64_t seq : {1, 2, 1}) gateway.send({.sensor = sensor, .seq = seq, .session = 3});
+  for (const std::uint64_t seq : {1, 2, 1})
+    gateway.send({.sensor = sensor, .seq = seq, .session = 3});
   gateway.write({.sensor = sensor, .seq = 9, .session = 5});
   rig.run_for(20ms);
   EXPECT_EQ(rig.stored().seq, (std::vector<std::uint64_t>{9, 1, 2}));
@@ -171,6 +172,24 @@ TEST_F(Cause, OneFromLongAgoIsFound) {
   north.write(trip);
   rig.run_rounds(400, [&](std::uint64_t round) { north.send({relay, round + 1}); });
   EXPECT_EQ(south.write({breaker, 1, rig.now(), 0, {rig.token(trip)}}).verdict, Verdict::saved);
+}
+
+TEST_F(Cause, OneThatItsEffectOvertookIsNotParkedBehindIt) {
+  const Reading cause{breaker, 1, rig.now()};
+  const std::uint64_t effect = south.send({breaker, 2, rig.now() + 1ms, 0, {rig.token(cause)}});
+  rig.run_for(1ms);
+  south.send(cause);
+  EXPECT_EQ(south.answer(effect).verdict, Verdict::saved);
+}
+
+TEST_F(Cause, OneThatIsItselfParkedIsWaitedForLonger) {
+  const Reading first{relay, 1, rig.now(), 0, {rig.token({bystander, 99})}};
+  const Reading second{relay, 2, rig.now() + 1ms};
+  const std::uint64_t effect = south.send({breaker, 1, {}, 0, {rig.token(second)}});
+  rig.run_for(1ms);
+  north.send(first);
+  north.send(second);
+  EXPECT_EQ(south.answer(effect).verdict, Verdict::saved);
 }
 
 TEST_F(Cause, AReadLiftsToTheNextNanosecond) {
