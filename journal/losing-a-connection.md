@@ -17,9 +17,9 @@ Three ways to notice a machine that has vanished:
   connection to a *paused* process once that one's window is full, and throws away what was queued for it.
 - **Heartbeats.** They cost a message for each of a reader's thousand connections, and cannot tell paused from gone either.
 - **Asking TCP.** The peer's kernel acknowledges even while its process is stopped. So if we have sent, heard nothing for
-  45 ms, and `TCP_INFO` shows no acknowledgement either, the machine is unreachable. A busy connection never makes that call.
+  70 ms, and `TCP_INFO` shows no acknowledgement either, the machine is unreachable. A busy connection never makes that call.
 
-We built the third. Virtual machines freeze for 100 to 250 ms and come back with their connections whole, so the old
+We built the third. (Its wait was 45 ms at first, which a healthy kernel's delayed acknowledgement can just reach.) Virtual machines freeze for 100 to 250 ms and come back with their connections whole, so the old
 connection is not closed on suspicion. A new one is dialled beside it, and takes over only if the old one is still silent then.
 
 With two network namespaces and cuts of 0.3, 0.7, 2.5, 3.3 and 7 s, the ten connections (two a cut) were working again 0 to

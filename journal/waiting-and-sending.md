@@ -73,6 +73,11 @@ shrinks its window to four packets, which is less than one batch on an ordinary 
 Unix sockets between processes on one machine would be cheaper than TCP. We left them out: no real deployment would
 gain, and a figure from one machine would no longer say anything about many.
 
+## Page faults
+
+They were 13% of one profile, nearly all in threads that build ranges: the allocator gave each large buffer back to the kernel. A
+node now keeps up to 16 MiB. At 15 groups that took 5.6, 5.5 and 5.8 cores to 5.1, 5.3 and 5.4, for under 1 MB more a node.
+
 ## What TLS costs
 
 `bench --groups 15 --seconds 4`, 6 million records a second on tmpfs, in three alternating pairs at 5ce5720:

@@ -7,8 +7,8 @@
 namespace freezeframe::runtime {
 namespace {
 
-// A kernel may hold back an acknowledgement for 40 ms.
-constexpr Duration ack_patience = 45ms;
+// A kernel may hold back an acknowledgement for 40 ms, and its timer may be a tick or two late.
+constexpr Duration ack_patience = 70ms;
 constexpr Duration check_every = 10ms;
 
 // Long, since the node may only be paused, and each new connection waits in its backlog.
