@@ -148,8 +148,10 @@ void Cluster::amend(GroupId group, const Amend& amend, std::function<bool(const 
 
 void Cluster::replace(GroupId group, NodeId leaving, NodeId joining) {
   world_.note("{} is to replace {} in group {}", show(joining), show(leaving), raw(group));
-  amend(group, {.replace = Amend::Replace{leaving, joining, ledger(group).latest().replacements}},
-        [=](const Config& config) { return contains(config.roster, joining); });
+  const std::uint64_t after = ledger(group).latest().replacements;
+  amend(group, {.replace = Amend::Replace{leaving, joining, after}}, [after](const Config& config) {
+    return config.replacements > after && config.next_roster.empty();
+  });
 }
 
 std::string Cluster::survey() {

@@ -270,8 +270,14 @@ void Faults::damage_disk(Process& victim) {
 void Faults::replace_replica(Process& victim) {
   const auto& [group, ledger] = random_.pick(cluster_.ledgers());
   const Config& config = ledger.latest();
-  if (!victim.node() || contains(config.replicas(), *victim.node()) || cluster_.amending()) return;
-  cluster_.replace(group, random_.pick(config.roster), *victim.node());
+  if (!victim.node() || contains(config.roster, *victim.node())) return;
+  if (contains(config.next_roster, *victim.node())) {
+    world_.note("{} is not to join group {} after all", victim.name(), raw(group));
+    cluster_.amend(group, {.cancel_joining = victim.node()},
+                   [](const Config& later) { return later.next_roster.empty(); });
+  } else if (!cluster_.amending()) {
+    cluster_.replace(group, random_.pick(config.roster), *victim.node());
+  }
 }
 
 void Faults::change_settings(Process& /*victim*/) {

@@ -61,7 +61,7 @@ bool apply_open(Config& config, const Open& open, const Circumstances& circumsta
 
 bool begin_replacement(Config& config, Amend::Replace replace, const Circumstances& circumstances) {
   if (replace.after.value_or(config.replacements) != config.replacements ||
- !config.next_roster.empty() || !contains(config.roster, replace.leaving) ||
+      !config.next_roster.empty() || !contains(config.roster, replace.leaving) ||
       contains(config.roster, replace.joining) || circumstances.proposer == replace.leaving) {
     return false;
   }
@@ -87,6 +87,7 @@ bool advance_replacement(Config& config, const Circumstances& circumstances) {
 bool amend_roster(Config& config, const Amend& amend, const Circumstances& circumstances) {
   if (amend.cancel_joining && contains(config.next_roster, *amend.cancel_joining) &&
       !contains(config.roster, *amend.cancel_joining)) {
+    RARE_PATH("term: replacement cancelled");
     config.next_roster.clear();
     config.joint = false;
     return true;

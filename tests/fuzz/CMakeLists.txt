@@ -1,10 +1,13 @@
 # One libFuzzer program for each file here. `run` configures the build that they need.
 set(parsers runtime/cluster_file runtime/address runtime/whole_file  text/time_text bench/scenario bench/scenario_file)
 list(TRANSFORM parsers REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0.cpp")
-add_library(fuzz-support STATIC EXCLUDE_FROM_ALL ${parsers} ../support/memory_disk.cpp)
+file(GLOB world CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/sim/world/*.cpp)
+add_library(fuzz-support STATIC EXCLUDE_FROM_ALL ${parsers} ${world} ../support/memory_disk.cpp)
 target_compile_options(fuzz-support PRIVATE -ffunction-sections)
+# toml++ 3.3 marks as unreachable a case that it does reach: an accented letter outside any string.
+set_source_files_properties(${parsers} PROPERTIES COMPILE_OPTIONS -fno-sanitize=unreachable)
 target_link_options(fuzz-support INTERFACE -fsanitize=fuzzer -Wl,--gc-sections)
-target_include_directories(fuzz-support PUBLIC ..)
+target_include_directories(fuzz-support PUBLIC .. ${PROJECT_SOURCE_DIR}/sim)
 target_link_libraries(fuzz-support PUBLIC core)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
