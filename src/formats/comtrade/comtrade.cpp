@@ -163,7 +163,7 @@ Result<Instant> start_of(const RecordConfig& config, const FileOptions& options,
   } else {
     notes.push_back(options.zone_note());
   }
-  const Result<Instant> start = instant_of(config.start, config.start_fraction, zone);
+  Result<Instant> start = instant_of(config.start, config.start_fraction, zone);
   if (!start)
     return fail(ErrorCode::invalid, "the time of the first sample: {} (see --tz)",
                 start.error().message);

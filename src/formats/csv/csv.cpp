@@ -1,6 +1,7 @@
 #include "formats/csv/csv.h"
 
 #include <sched.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <atomic>
@@ -109,6 +110,16 @@ void pack(const CsvPiece& piece, const Layout& layout, std::uint8_t* to) {
   }
 }
 
+// Faults on small pages would take a third of the time that a large file does.
+template <class T>
+void prefer_huge_pages(std::vector<T>& items) {
+  constexpr std::size_t huge_page_size = 2 << 20;
+  void* start = items.data();
+  std::size_t size = items.capacity() * sizeof(T);
+  if (std::align(huge_page_size, huge_page_size, start, size) != nullptr)
+    madvise(start, size, MADV_HUGEPAGE);
+}
+
 Recording join(std::vector<CsvPiece>& pieces, SensorSpec sensor) {
   Recording all{.sensor = std::move(sensor)};
   std::vector<std::size_t> starts{0};
@@ -116,6 +127,8 @@ Recording join(std::vector<CsvPiece>& pieces, SensorSpec sensor) {
   const Layout layout = layout_of(all.sensor.channels);
   all.times.reserve(starts.back());
   all.values.reserve(starts.back() * size_of(layout));
+  prefer_huge_pages(all.times);
+  prefer_huge_pages(all.values);
   for (CsvPiece& piece : pieces) {
     for (const std::size_t row : piece.leap_rows) {
       all.flags.resize(starts.back());

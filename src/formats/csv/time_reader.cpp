@@ -109,7 +109,40 @@ std::optional<WrittenTime> TimeReader::scan(const Cells& row) const {
 
 Result<TimeReader::Reading> TimeReader::read(const Cells& row) {
   if (row[columns_[0]].empty()) return fail(ErrorCode::invalid, "the row has values but no time");
+  if (const auto time = read_in_known_minute(row)) return Reading{*time};
   return unit_ ? read_number(row) : read_written(row);
+}
+
+void TimeReader::remember_minute(const Cells& row, SensorTime start) {
+  const std::string_view cell = row[columns_.back()];
+  const std::size_t colon = cell.find(':');
+  if (colon == cell.npos || cell.size() < colon + 6 || cell[colon + 3] != ':') return;
+  const std::string_view before = cell.substr(0, colon + 4);
+  const std::size_t end =
+      std::min(cell.find_first_not_of("0123456789.,", before.size()), cell.size());
+  known_minute_ = {columns_.size() > 1 ? row[columns_[0]] : "", before, cell.substr(end), start};
+}
+
+// Takes "SS" or "SS.fffffffff", and leaves all else to the general way.
+std::optional<SensorTime> TimeReader::read_in_known_minute(const Cells& row) const {
+  if (!known_minute_) return std::nullopt;
+  const auto& [date, before, after, start] = *known_minute_;
+  std::string_view seconds = row[columns_.back()];
+  if (seconds.size() < before.size() + 2 + after.size() || !seconds.starts_with(before) ||
+      !seconds.ends_with(after) || (columns_.size() > 1 && row[columns_[0]] != date)) {
+    return std::nullopt;
+  }
+  seconds = seconds.substr(before.size(), seconds.size() - before.size() - after.size());
+  std::int64_t nanos = 0;
+  std::int64_t weight = 10 * second;
+  for (std::size_t i = 0; i < seconds.size(); ++i) {
+    if (i == 2 && (seconds[i] == '.' || seconds[i] == ',')) continue;
+    if (i == 2 || !is_digit(seconds[i]) || weight == 0) return std::nullopt;
+    nanos += (seconds[i] - '0') * weight;
+    weight /= 10;
+  }
+  const Result<SensorTime> time = time_of_nanos(start.time_since_epoch().count() + nanos);
+  return nanos < 60 * second && time ? std::optional(*time) : std::nullopt;
 }
 
 Result<Int128> TimeReader::read_fraction(std::string_view cell) const {
@@ -193,7 +226,9 @@ Result<TimeReader::Reading> TimeReader::read_written(const Cells& row) {
   } else {
     nanos += TRY(nanos_of_local(absl::CivilMinute(*date) + written->minute_of_day));
   }
-  return Reading{TRY(time_of_nanos(nanos)), leap_second};
+  const SensorTime time = TRY(time_of_nanos(nanos));
+  if (!leap_second) remember_minute(row, time - written->within_minute);
+  return Reading{time, leap_second};
 }
 
 }  // namespace freezeframe::formats

@@ -37,6 +37,8 @@ class TimeReader {
   Result<Reading> read_number(const Cells& row);
   Result<Reading> read_written(const Cells& row);
   Result<Int128> nanos_of_local(absl::CivilMinute minute);
+  void remember_minute(const Cells& row, SensorTime start);
+  std::optional<SensorTime> read_in_known_minute(const Cells& row) const;
 
   const FileOptions* options_ = nullptr;
   std::vector<std::size_t> columns_;
@@ -47,6 +49,15 @@ class TimeReader {
   // A look-up in a zone is slow, and most rows share their minute with the last.
   std::optional<absl::CivilMinute> last_minute_;
   Int128 last_minute_nanos_ = 0;
+
+  // So is reading a date. This is all of the last written time but its seconds.
+  struct KnownMinute {
+    std::string_view date;  // The first cell, if there are two.
+    std::string_view before;
+    std::string_view after;
+    SensorTime start;
+  };
+  std::optional<KnownMinute> known_minute_;
 };
 
 }  // namespace freezeframe::formats

@@ -66,6 +66,25 @@ TEST(Csv, TimesNeverPassThroughAFloat) {
   EXPECT_EQ(time_of("636455468007999999"), "2017-11-06T06:33:20.799999900Z");
 }
 
+TEST(Csv, ATimeDoesNotDependOnTheRowBefore) {
+  const Lines cells{
+      "2017-11-05 10:00:01.5",   "2017-11-05 10:00:59,999999999",  "2017-11-05 10:00:02",
+      "2017-11-05 10:00:2",      "2017-11-05 10:00:02.0000000019", "2017-11-05 10:00:60",
+      "2017-11-05 10:00:03 PM",  "2017-11-05 10:00:03+01:00",      "2017-11-05 10:00:04.25+01:00",
+      "2017-11-05 10:00+01:00:", "2017-11-05 10:00:123",           "2017-11-06 10:00:01.5"};
+  for (const std::string& first : cells) {
+    if (!time_of(first).starts_with("2017")) continue;
+    for (const std::string& second : cells) {
+      const auto both = read(fmt::format("time\tv\n{}\t1\n{}\t1\n", first, second));
+      const std::string alone = time_of(second);
+      EXPECT_EQ(both ? time_in(both->recordings[0], 1) : "", alone.starts_with("2017") ? alone : "")
+          << first << ", " << second;
+    }
+  }
+  EXPECT_THAT(rows_in(read("d,t,v\n2017-11-05,10:00:01,1\n2017-11-06,10:00:02,1\n"))[1],
+              says("11-06T10:00:02"));
+}
+
 TEST(Csv, ReadsTimesInTwoColumns) {
   const Lines expected{"2017-11-06T06:33:20.250000000Z 1"};
   EXPECT_EQ(rows_in(read("Date,Time,v\n2017-11-06,06:33:20.25,1\n")), expected);
