@@ -1,5 +1,7 @@
 #include "cluster.h"
 
+#include <algorithm>
+
 #include "node/hosted_group.h"
 #include "node/node.h"
 #include "world/describe.h"

@@ -1,5 +1,6 @@
 // The deterministic simulation. docs/testing.md explains it.
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <thread>
 
 #include "campaign.h"

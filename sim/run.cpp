@@ -1,5 +1,7 @@
 #include "run.h"
 
+#include <algorithm>
+
 #include "actors/analyst.h"
 #include "actors/batch_writer.h"
 #include "actors/grid.h"

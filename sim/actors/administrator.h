@@ -1,6 +1,8 @@
 // Stands in for the operator's commands: it repeats each request until it has had its effect.
 #pragma once
 
+#include <algorithm>
+
 #include "wire/message.h"
 #include "world/process.h"
 

@@ -1,5 +1,7 @@
 #include "actors/analyst.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace freezeframe::sim {

@@ -1,5 +1,7 @@
 #include "actors/batch_writer.h"
 
+#include <algorithm>
+
 #include "wire/message.h"
 
 namespace freezeframe::sim {

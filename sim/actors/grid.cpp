@@ -1,5 +1,7 @@
 #include "actors/grid.h"
 
+#include <algorithm>
+
 namespace freezeframe::sim {
 namespace {
 

@@ -1,5 +1,7 @@
 #include "actors/office.h"
 
+#include <algorithm>
+
 #include "directory/directory_client.h"
 #include "directory/placement.h"
 

@@ -1,5 +1,7 @@
 #include "actors/substation.h"
 
+#include <algorithm>
+
 #include "gateway/gateway_core.h"
 
 namespace freezeframe::sim {

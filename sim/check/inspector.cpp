@@ -1,5 +1,7 @@
 #include "check/inspector.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "world/describe.h"
 

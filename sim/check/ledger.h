@@ -2,6 +2,7 @@
 // that something is delivered or stable. It fails as soon as two of these contradict each other.
 #pragma once
 
+#include <algorithm>
 #include <set>
 
 #include "check/truth.h"

@@ -1,5 +1,7 @@
 #include "world/fabric.h"
 
+#include <algorithm>
+
 #include "world/describe.h"
 
 namespace freezeframe::sim {

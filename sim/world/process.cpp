@@ -1,5 +1,7 @@
 #include "world/process.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "world/fabric.h"
 

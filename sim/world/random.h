@@ -2,6 +2,7 @@
 // not replay on another machine if they were used.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <initializer_list>
 #include <iterator>

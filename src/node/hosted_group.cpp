@@ -38,7 +38,9 @@ void refuse_if_read(const Node::Host& host, Peer from, const Message& message,
   const std::string why =
       status.trouble.empty() ? "it has no replica of that group" : status.trouble;
   ReadReply reply{.id = read->id, .outcome = ReadReply::Outcome::refused};
-  reply.error = {ErrorCode::unavailable, fmt::format("node {}: {}", raw(host.id), why)};
+  // If the whole roster says `not_found`, the reader calls the group lost.
+  const bool absent = status.role == ReplicaStatus::Role::absent;
+  reply.error = {absent ? ErrorCode::not_found : ErrorCode::unavailable, why};
   if (status.config) {
     reply.term = status.config->term;
     reply.roster = status.config->roster;
@@ -163,7 +165,9 @@ void HostedGroup::close() {
     // What a failed wipe leaves behind is an old or damaged disk, which is retired again.
     after(
         Lane::upkeep,
-        [&disk = host_.disk, folder = folder_of(group_)] { std::ignore = History::erase(disk, folder); },
+        [&disk = host_.disk, folder = folder_of(group_)] {
+          std::ignore = History::erase(disk, folder);
+        },
         [this] { phase_ = Phase::closed; });
   };
   for (const Lane lane : lanes) {
