@@ -57,8 +57,9 @@ judges take no lock that a reader needs, and free nothing of theirs.
 ## Reading back
 
 Reading every record from all three replicas would be 120 million records a second through the query path,
-three times the ingest. So the read-back has a budget, a million records a second from each position, spent
-on short slots of one group at a time. Around a fault it reads everything in the groups concerned. Small runs
+three times the ingest. So the read-back has a budget, spent on short slots of one group at a time. At a
+million records a second from each position it and the second reads cost the nodes about 1.4 cores and showed
+in the p99, so it is now a quarter of that. Around a fault it reads everything in the groups concerned. Small runs
 are read back in full.
 
 ## True time on several machines

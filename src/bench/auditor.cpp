@@ -8,6 +8,11 @@ namespace freezeframe::bench {
 namespace {
 
 constexpr unsigned roster_size = 3;
+
+// In records a second. Past the first, reading everything back would disturb what is measured.
+constexpr double whole_load_max = 1e6;
+constexpr double sampling_rate = 250e3;
+
 constexpr double records_per_task = 10'000;
 constexpr double sampled_slots_per_second_max = 200;
 constexpr Duration around_a_fault = 50ms;
@@ -36,9 +41,11 @@ Auditor::Auditor(std::unique_ptr<Reader> reader, std::vector<Selection> groups, 
   group_rate_ = scenario.records_per_second() / group_count;
   slot_ = seconds(std::clamp(records_per_task / group_rate_, 0.005, 0.2));
   const double slots_per_second = group_count / std::chrono::duration<double>(slot_).count();
-  share_ = std::min({1.0, scenario.read_back_rate / scenario.records_per_second(),
-                     sampled_slots_per_second_max / slots_per_second});
-  planned_until_ = -slot_;
+  const double load = scenario.records_per_second();
+  const double rate =
+      scenario.read_back_rate.value_or(load <= whole_load_max ? load : sampling_rate);
+  share_ = std::min({1.0, rate / load, sampled_slots_per_second_max / slots_per_second});
+  planned_until_ = (scenario.first_read() / slot_ - 1) * slot_;
   thread_ = std::jthread(std::bind_front(&Auditor::run, this));
 }
 

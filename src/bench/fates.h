@@ -53,14 +53,14 @@ struct Fates {
   std::vector<Fate> fate;
   std::vector<std::int64_t> lifts;  // One for each record of the lifted runs.
 
-  void add(SensorIndex sensor, Number of, Fate what) {
+  void add(SensorIndex sensor, Number of, Fate what, std::uint32_t sensors = 1) {
     if (!fate.empty() && fate.back() == what && number.back() == of &&
         first_sensor.back() + sensor_count.back() == sensor) {
-      ++sensor_count.back();
+      sensor_count.back() += sensors;
       return;
     }
     first_sensor.push_back(sensor);
-    sensor_count.push_back(1);
+    sensor_count.push_back(sensors);
     number.push_back(of);
     fate.push_back(what);
   }

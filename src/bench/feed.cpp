@@ -14,10 +14,18 @@ constexpr std::size_t records_at_once = 1 << 13;
 }  // namespace
 
 Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed from, Elapsed until)
-    : fleet_(fleet), from_(from), until_(until) {
+    : fleet_(fleet),
+      from_(from),
+      until_(until),
+      turns_max_(std::max<std::size_t>(records_at_once / sensors.size(), 1)) {
   for (const SensorIndex index : sensors) {
     const SimulatedSensor& sensor = fleet[index];
-    Cursor& cursor = cursors_.emplace_back(Cursor{index, 0, {}});
+    if (!cursors_.empty() && cursors_.back().sensor + cursors_.back().sensors == index &&
+        sensor.in_step_with(fleet[index - 1])) {
+      ++cursors_.back().sensors;
+      continue;
+    }
+    Cursor& cursor = cursors_.emplace_back(Cursor{index, 1, 0, {}});
     due_.push_back(move_to(cursor, sensor.count_before(from - sensor.latest_arrival(0s))));
     next_due_ = std::min(next_due_, due_.back());
   }
@@ -36,8 +44,7 @@ Elapsed Feed::move_to(Cursor& cursor, Number number) const {
 
 // A backlog goes in short steps, so that records come in about the order of their arrival.
 void Feed::take(Elapsed now, std::vector<Arrival>& arrived, std::vector<Arrival>& lost) {
-  const std::size_t enough = arrived.size() + lost.size() + records_at_once;
-  while (next() <= now && arrived.size() + lost.size() < enough) {
+  for (given_ = 0; next() <= now && given_ < records_at_once;) {
     step(std::min(now, next() + step_length - 1ns), arrived, lost);
   }
 }
@@ -46,11 +53,11 @@ void Feed::step(Elapsed horizon, std::vector<Arrival>& arrived, std::vector<Arri
   if (next_in_flight_ <= horizon) land(horizon, arrived);
   if (next_due_ > horizon) return;
 
-  const std::size_t each_max = std::max<std::size_t>(records_at_once / cursors_.size(), 1);
   Elapsed next_due = forever;
   for (std::size_t index = 0; index < due_.size(); ++index) {
     Cursor& cursor = cursors_[index];
-    for (std::size_t given = 0; due_[index] <= horizon && given < each_max; ++given) {
+    for (std::size_t turn = 0; due_[index] <= horizon && turn < turns_max_; ++turn) {
+      given_ += cursor.sensors;
       dispatch(cursor, horizon, arrived, lost);
       due_[index] = move_to(cursor, cursor.number + 1);
     }
@@ -62,7 +69,7 @@ void Feed::step(Elapsed horizon, std::vector<Arrival>& arrived, std::vector<Arri
 void Feed::dispatch(const Cursor& cursor, Elapsed horizon, std::vector<Arrival>& arrived,
                     std::vector<Arrival>& lost) {
   const SimulatedSensor& sensor = fleet_[cursor.sensor];
-  Arrival record{cursor.sensor, cursor.number, cursor.taken,
+  Arrival record{cursor.sensor, cursor.sensors, cursor.number, cursor.taken,
                  sensor.arrival(cursor.number, cursor.taken)};
   const bool held_past_the_end = record.arrival > sensor.latest_arrival(until_);
   if (held_past_the_end || sensor.lost(cursor.number)) return lost.push_back(record);

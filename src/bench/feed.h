@@ -7,8 +7,10 @@
 
 namespace freezeframe::bench {
 
+// One record of each of some consecutive sensors that are in step.
 struct Arrival {
   SensorIndex sensor = 0;
+  std::uint32_t sensors = 1;
   Number number = 0;
   Elapsed taken{};
   Elapsed arrival{};
@@ -30,6 +32,7 @@ class Feed {
  private:
   struct Cursor {
     SensorIndex sensor;
+    std::uint32_t sensors;
     Number number;
     Elapsed taken;
   };
@@ -47,6 +50,8 @@ class Feed {
   std::vector<Cursor> cursors_;
   std::vector<Elapsed> due_;  // For each cursor, the earliest that its record can arrive.
   Elapsed next_due_ = forever;
+  std::size_t turns_max_;  // Of each cursor, in one step.
+  std::size_t given_ = 0;
 
   // Records delayed by jitter, and duplicates, in slots of time.
   std::deque<std::vector<Arrival>> in_flight_;

@@ -24,7 +24,7 @@ struct Hop {
   bool has_effect = false;
 };
 
-class SimulatedSensor {
+class alignas(64) SimulatedSensor {
  public:
   SimulatedSensor(const SensorClass& kind, std::uint32_t gateway, Dice dice, const Script* script,
                   std::span<const float> poisson_patterns);
@@ -35,6 +35,9 @@ class SimulatedSensor {
   bool clock_steps() const { return script_ != nullptr && script_->clock_steps(); }
   bool always_locked() const { return kind_->locked && script_ == nullptr; }
   bool times_rise() const { return script_ == nullptr || !script_->clock_steps_back(); }
+
+  // Whether each record of the two is taken, and arrives, at the same time and exactly once.
+  bool in_step_with(const SimulatedSensor& other) const;
 
   // When the record is taken, in true time. It rises with `number`.
   Elapsed taken(Number number) const {
@@ -101,17 +104,18 @@ class SimulatedSensor {
   double poisson_periods(Number index) const;
   Elapsed taken_among_hops(Number number) const;
 
+  // All that a record's contents need is in the first cache line.
   const SensorClass* kind_;
-  const Script* script_;   // Null if no event aims at this sensor.
-  const float* patterns_;  // Null unless its timing is Poisson.
+  const Script* script_;  // Null if no event aims at this sensor.
   std::uint64_t seed_;
-  double period_ns_;
-  double phase_;
   Duration offset_;
   double drift_;
+  std::vector<Hop> hops_;
+  const float* patterns_;  // Null unless its timing is Poisson.
+  double period_ns_;
+  double phase_;
   Duration delay_;
   std::uint32_t gateway_;
-  std::vector<Hop> hops_;
 };
 
 // Immutable, so any thread may use it. Sensors are in order of class, then of name.

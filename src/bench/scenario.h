@@ -150,7 +150,7 @@ struct Scenario {
   std::uint64_t seed = 1;
   Duration warmup = 3s;
   Duration duration = 30s;
-  double read_back_rate = 1e6;  // Records a second from each replica position, away from faults.
+  std::optional<double> read_back_rate;  // Records a second from each position, away from faults.
   ClusterShape cluster;
   std::vector<SensorClass> sensors{1};
   std::vector<ChainClass> chains;
@@ -158,6 +158,7 @@ struct Scenario {
   std::vector<Event> events;
 
   Elapsed end() const { return warmup + duration; }
+  Elapsed first_read() const { return warmup / 2; }  // Gateways first get over their start.
   bool measures(Elapsed time) const { return time >= warmup && time < end(); }
   double records_per_second() const;
   bool has(Fault fault) const;

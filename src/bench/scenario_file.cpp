@@ -1,6 +1,5 @@
 // Reads a scenario from TOML.
 #include <fmt/ranges.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <array>
@@ -10,6 +9,7 @@
 
 #include "base/fail.h"
 #include "bench/scenario.h"
+#include "runtime/toml_fields.h"
 #include "text/time_text.h"
 
 namespace freezeframe::bench {
@@ -278,7 +278,7 @@ void read_scenario(Keys& keys, Scenario& scenario) {
   keys.get("seed", scenario.seed, {0, std::numeric_limits<std::int64_t>::max()});
   keys.get("warmup", scenario.warmup, not_negative);
   keys.get("duration", scenario.duration, positive);
-  keys.get("read_back_rate", scenario.read_back_rate, {0, 1e12});
+  keys.get("read_back_rate", scenario.read_back_rate, Between<double>{0, 1e12});
   keys.table("cluster", scenario.cluster, read_cluster);
   keys.tables("sensors", scenario.sensors, read_sensors);
   keys.tables("chains", scenario.chains, read_chains);
@@ -299,13 +299,7 @@ void read_scenario(Keys& keys, Scenario& scenario) {
 std::string_view name_of(Fault fault) { return fault_names.at(raw(fault)); }
 
 Result<Scenario> parse_scenario(std::string_view text, const std::string& origin) {
-  toml::table table;
-  try {
-    table = toml::parse(text);
-  } catch (const toml::parse_error& error) {
-    return fail(ErrorCode::invalid, "{}:{}: {}", origin, error.source().begin.line,
-                error.description());
-  }
+  const toml::table table = TRY(toml_fields::parse_table(text, origin));
   Scenario scenario;
   std::optional<Error> error;
   Keys keys(table, origin, error);

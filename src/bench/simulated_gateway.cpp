@@ -8,7 +8,7 @@
 namespace freezeframe::bench {
 namespace {
 
-constexpr std::size_t offers_at_once = 256;
+constexpr std::size_t offers_at_once = 128;
 
 // Unaligned sensors would ask for a wake-up for every record. A real gateway's reads gather too.
 constexpr Duration wake_up_step = 250us;
@@ -85,11 +85,8 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
 
   arrived_.clear();
   feed_->take(elapsed, arrived_, lost_);
-  for (std::span<const Arrival> left = arrived_; !left.empty();) {
-    const std::size_t count = std::min(left.size(), offers_at_once);
-    offer(left.first(count), elapsed, intake);
-    left = left.subspan(count);
-  }
+  for (const Arrival& arrival : arrived_) add_offers(arrival, elapsed, intake);
+  if (offers_filled_ > 0) hand_over(intake);
   if (!lost_.empty()) note_lost();
 
   const Elapsed next = feed_->next();
@@ -100,49 +97,76 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
   return {.due = now + (wake_up - elapsed)};
 }
 
-void SimulatedGateway::offer(std::span<const Arrival> records, Elapsed now, Intake& intake) {
-  std::uint8_t* values = values_.data();
-  for (std::size_t row = 0; row < records.size(); ++row) {
-    const Arrival& record = records[row];
-    const SimulatedSensor& sensor = fleet_[record.sensor];
-    const std::size_t size = sensor.kind().values_size();
-    sensor.values(record.number, values);
-    offers_[row] = {.key = roll_->key(record.sensor, record.number),
-                    .time = roll_->sensor_time(sensor.clock_at(record.taken)),
-                    .flags = sensor.flags_at(record.taken),
-                    .values = {values, size},
-                    .ticket = static_cast<std::uint64_t>(record.arrival.count()),
-                    .waited = now - record.arrival};
-    values += size;
-
-    const Hop* hop = sensor.hops().empty() ? nullptr : sensor.hop(record.number);
-    if (hop == nullptr || !hop->has_cause) continue;
-    causes_[row] = gateway_->token(roll_->key(hop->cause_sensor, hop->cause_number));
-    offers_[row].causes = {&causes_[row], 1};
+void SimulatedGateway::add_offers(const Arrival& arrival, Elapsed now, Intake& intake) {
+  const SimulatedSensor& first = fleet_[arrival.sensor];
+  const std::size_t size = first.kind().values_size();
+  Offer shared{.key = roll_->key(arrival.sensor, arrival.number),
+               .flags = first.flags_at(arrival.taken),
+               .ticket = static_cast<std::uint64_t>(arrival.arrival.count()),
+               .waited = now - arrival.arrival};
+  const Hop* hop = first.hops().empty() ? nullptr : first.hop(arrival.number);
+  if (hop != nullptr && hop->has_cause) {
+    causes_[offers_filled_] = gateway_->token(roll_->key(hop->cause_sensor, hop->cause_number));
+    shared.causes = {&causes_[offers_filled_], 1};
   }
-  intake.offer(std::span(offers_).first(records.size()));
+  for (SensorIndex index = arrival.sensor; index < arrival.sensor + arrival.sensors; ++index) {
+    const SimulatedSensor& sensor = fleet_[index];
+    std::uint8_t* values = &values_[offers_filled_ * values_size_max_];
+    sensor.values(arrival.number, values);
+    Offer& offer = offers_[offers_filled_] = shared;
+    offer.key.sensor = roll_->ids()[index];
+    offer.time = roll_->sensor_time(sensor.clock_at(arrival.taken));
+    offer.values = {values, size};
+    if (++offers_filled_ == offers_.size()) hand_over(intake);
+  }
+}
+
+void SimulatedGateway::hand_over(Intake& intake) {
+  intake.offer(std::span(offers_).first(std::exchange(offers_filled_, 0)));
 }
 
 void SimulatedGateway::note_lost() {
   const std::lock_guard lock(mutex_);
-  for (const Arrival& record : lost_) {
-    news_.fates.add(record.sensor, record.number, Fate::lost_on_the_way);
+  for (const Arrival& lost : lost_) {
+    news_.fates.add(lost.sensor, lost.number, Fate::lost_on_the_way, lost.sensors);
   }
   lost_.clear();
+}
+
+// How many rows from `first` on are saved as they came, with one number, of consecutive sensors.
+std::uint32_t SimulatedGateway::plain_run(const Verdicts& verdicts, std::size_t first) const {
+  const Records& records = verdicts.records;
+  const SensorIndex sensor = roll_->index_of(records.sensor[first]);
+  const std::span<const SensorId> ids = std::span(roll_->ids()).subspan(sensor);
+  const std::size_t most = std::min(ids.size(), records.size() - first);
+  std::uint32_t length = 0;
+  for (std::size_t row = first; length < most; ++length, ++row) {
+    if (records.sensor[row] != ids[length] || records.seq[row] != records.seq[first] ||
+        verdicts.verdicts[row] != Verdict::saved || Lift(records, row) != Lift{}) {
+      break;
+    }
+  }
+  return length;
 }
 
 void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
   const Records& records = verdicts.records;
   const std::lock_guard lock(mutex_);
-  for (std::size_t row = 0; row < records.size(); ++row) {
+  for (std::size_t row = 0; row < records.size();) {
     const SensorIndex sensor = roll_->index_of(records.sensor[row]);
     const auto number = static_cast<Number>(records.seq[row]);
-    if (verdicts.verdicts[row] == Verdict::saved) {
-      news_.fates.add_saved(sensor, number, Lift(records, row));
-      continue;
+    const Verdict verdict = verdicts.verdicts[row];
+    std::uint32_t length = 1;
+    if (verdict != Verdict::saved) {
+      news_.fates.add(sensor, number, fate_of(verdict));
+      if (news_.rejection.empty()) news_.rejection = gateway_->explain(verdicts, row);
+    } else if (const Lift lift(records, row); lift != Lift{}) {
+      news_.fates.add_saved(sensor, number, lift);
+    } else {
+      length = plain_run(verdicts, row);
+      news_.fates.add(sensor, number, fate_of(verdict), length);
     }
-    news_.fates.add(sensor, number, fate_of(verdicts.verdicts[row]));
-    if (news_.rejection.empty()) news_.rejection = gateway_->explain(verdicts, row);
+    row += length;
   }
   time_acks(verdicts);
 }

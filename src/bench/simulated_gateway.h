@@ -54,9 +54,11 @@ class SimulatedGateway : private Source {
       : fleet_(fleet), index_(index), clock_(clock) {}
 
   Progress poll(Instant now, Intake& intake) override;
-  void offer(std::span<const Arrival> records, Elapsed now, Intake& intake);
+  void add_offers(const Arrival& arrival, Elapsed now, Intake& intake);
+  void hand_over(Intake& intake);
   void note_lost();
   void on_verdicts(const Verdicts& verdicts);
+  std::uint32_t plain_run(const Verdicts& verdicts, std::size_t first) const;
   void time_acks(const Verdicts& verdicts);
 
   const Fleet& fleet_;
@@ -71,6 +73,7 @@ class SimulatedGateway : private Source {
   std::vector<Arrival> arrived_;
   std::vector<Arrival> lost_;
   std::vector<Offer> offers_;
+  std::size_t offers_filled_ = 0;
   std::vector<Token> causes_;
   Bytes values_;
 

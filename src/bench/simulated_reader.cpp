@@ -75,6 +75,7 @@ void SimulatedReader::run(const std::stop_token& stop) {
     // Anywhere in its slot, so that reads fall at every phase of the sensors' ticks.
     const auto due = std::chrono::duration_cast<Elapsed>((slot + dice_.uniform()) * period);
     if (due >= context_.fleet.scenario().end()) break;
+    if (due < context_.fleet.scenario().first_read()) continue;
     priority.review(steady_now());
     next_due_ = due;
     Read read = draw(due);

@@ -41,7 +41,8 @@ void fill_channel(std::uint64_t noise, std::uint8_t* circuit) {
 }
 
 // Returns the draw for whatever follows.
-std::uint64_t fill_circuit(std::uint64_t voltages, std::uint8_t* circuit) {
+[[gnu::always_inline]] inline std::uint64_t fill_circuit(std::uint64_t voltages,
+                                                         std::uint8_t* circuit) {
   const std::uint64_t currents = mix(voltages);
   fill_channel<0>(voltages, circuit);
   fill_channel<1>(voltages, circuit);
@@ -49,7 +50,7 @@ std::uint64_t fill_circuit(std::uint64_t voltages, std::uint8_t* circuit) {
   fill_channel<3>(currents, circuit);
   fill_channel<4>(currents, circuit);
   fill_channel<5>(currents, circuit);
-  return mix(currents);
+  return currents + voltages;
 }
 
 // The least number whose time is at least `time`.
@@ -97,14 +98,20 @@ SimulatedSensor::SimulatedSensor(const SensorClass& kind, std::uint32_t gateway,
                                  const Script* script, std::span<const float> poisson_patterns)
     : kind_(&kind),
       script_(script),
-      patterns_(kind.timing == Cadence::poisson ? poisson_patterns.data() : nullptr),
       seed_(dice.bits()),
-      period_ns_(1e9 / kind.rate),
-      phase_(kind.timing == Cadence::offset ? dice.uniform() : 0),
       offset_(kind.clock_offset.at(dice.uniform())),
       drift_(kind.clock_drift_ppm.at(dice.uniform()) * 1e-6),
+      patterns_(kind.timing == Cadence::poisson ? poisson_patterns.data() : nullptr),
+      period_ns_(1e9 / kind.rate),
+      phase_(kind.timing == Cadence::offset ? dice.uniform() : 0),
       delay_(kind.delay.at(dice.uniform())),
       gateway_(gateway) {}
+
+bool SimulatedSensor::in_step_with(const SimulatedSensor& other) const {
+  return kind_ == other.kind_ && script_ == other.script_ && delay_ == other.delay_ &&
+         kind_->timing == Cadence::aligned && kind_->jitter.least == kind_->jitter.most &&
+         kind_->loss == 0 && kind_->duplicates == 0 && hops_.empty() && other.hops_.empty();
+}
 
 double SimulatedSensor::poisson_periods(Number index) const {
   const Number block = index / pattern_length;

@@ -100,6 +100,19 @@ TEST(Feed, GivesEachRecordWhenItArrivesAndNeverBefore) {
               100);
 }
 
+TEST(Feed, GivesSensorsThatAreInStepTogether) {
+  const Fleet fleet(scenario_of(R"(
+    sensors = [{count = 5}]
+    events = [{at = "1s", do = "burst", target = "*2"}]
+  )"));
+  std::vector<Arrival> arrived;
+  std::vector<Arrival> lost;
+  Feed(fleet, fleet.sensors_of(0), 0s, 1s).take(0s, arrived, lost);
+  std::vector<std::uint32_t> lengths(arrived.size());
+  std::ranges::transform(arrived, lengths.begin(), &Arrival::sensors);
+  EXPECT_EQ(lengths, (std::vector<std::uint32_t>{2, 1, 2}));
+}
+
 TEST(Histogram, QuantilesAreWithinOnePercentAndFailuresAreSlowest) {
   Histogram histogram;
   for (int value = 1; value <= 980; ++value) histogram.add(value * 10us);

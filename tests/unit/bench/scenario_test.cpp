@@ -31,6 +31,7 @@ TEST(Scenario, ErrorsNameTheLineAndTheKey) {
       {"[[events]]\ndo = 'nap'", "f:2: do: expected \"pause\""},
       {"[[events]]\ndo = 'wipe'\ntarget = 'gateway'", "f:3: target: wipe is for replicas"},
       {"[[events]]\ndo = 'kill'\nfactor = 2.0", "f:3: factor: unknown key"},
+      {"[[!", "f:1: "},
       {"seed = ", "f:1: "}};
   for (const auto& [text, message] : cases) {
     const Result<Scenario> scenario = parse_scenario(text, "f");
