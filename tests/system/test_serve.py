@@ -168,3 +168,13 @@ def test_the_console_shows_groups_a_picture_and_waveforms(site: Site, browser: A
     loaded = browser.execute_script(
         "return performance.getEntriesByType('resource').map(entry => entry.name)")
     assert loaded and all(url.startswith(site.url) for url in loaded)
+
+
+def test_the_console_opens_an_archive_at_its_last_record(site: Site, browser: Any) -> None:
+    file = site.cluster.dir / "event.csv"
+    file.write_text("time,volts\n2020-01-01T00:00:00Z,1\n2020-01-01T00:00:00.1Z,2\n")
+    site.cluster.run("import", file, "--dataset", "event")
+    browser.get(site.url)
+    eventually(lambda: browser.find_elements("css selector", "option[value=event]"))[0].click()
+    eventually(lambda: "00:00:00.100000000Z" in browser.find_element("id", "picture-note").text)
+    eventually(lambda: browser.find_elements("css selector", "#waveforms .trace"))

@@ -100,6 +100,8 @@ function chart(points, { from, to, height, floor, label }) {
 
 // ---- Status ----
 
+const isFinished = (status) => status?.lateness_ms === null && status.frontier !== null;
+
 function showLag(status) {
   const now = Date.parse(status.now);
   if (status.lag_ms !== null) state.lags.push({ at: now, lag: status.lag_ms });
@@ -142,8 +144,8 @@ function showStatus(status) {
     byId("dataset").replaceChildren(...status.datasets.map((name) => new Option(name, name)));
     byId("dataset").value = status.dataset;
   }
-  const finished = status.lateness_ms === null && status.frontier !== null;
-  say("frontier", finished ? "A finished archive" : `Stable up to ${status.frontier ?? "no instant"}`);
+  say("frontier",
+    isFinished(status) ? "A finished archive" : `Stable up to ${status.frontier ?? "no instant"}`);
   if (status.held_by) say("verdict", `Held back: ${status.held_by.why}.`, "bad");
   else say("verdict", "Nothing holds the frontier back.", "good");
   byId("warnings").replaceChildren(...status.warnings.map((warning) => html("li", {}, warning)));
@@ -193,12 +195,16 @@ function showPicture(picture) {
   refreshWaveforms();
 }
 
+async function fetchPicture(t = byId("instant").value.trim()) {
+  const sensors = byId("sensors").value.trim();
+  const picture = JSON.parse(await fetchText("at", { t, ...(sensors && { sensors }) }), keepDigits);
+  // A finished archive is stable to the end of time, but its last record is what is wanted.
+  const last = picture.records.reduce((most, { stamp }) => (stamp > most ? stamp : most), "");
+  return t === "stable" && last && isFinished(state.status) ? fetchPicture(last) : picture;
+}
+
 const refreshPicture = latestOnly(
-  async () => {
-    const sensors = byId("sensors").value.trim();
-    const text = await fetchText("at", { t: byId("instant").value.trim(), ...(sensors && { sensors }) });
-    return JSON.parse(text, keepDigits);
-  },
+  fetchPicture,
   showPicture,
   (error) => {
     showPicture({ records: [] });
