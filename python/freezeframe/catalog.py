@@ -34,6 +34,7 @@ class Catalog:
         names, rates, schema_indexes, schemas = dataset.describe()
         self.dataset = dataset
         self.names = np.array(names, object)
+        self.names.flags.writeable = False
         self.rates = as_array(rates, np.float64)
         self.schema_of = as_array(schema_indexes, np.uint32)
         self.schemas = [dtype_of(channels) for channels in schemas]
@@ -46,9 +47,12 @@ class Catalog:
             return [0]
         return [int(index) for index in np.flatnonzero(np.bincount(self.schema_of[sensors]))]
 
-    def states(self, sensors: Array, stamps: Array, at: int) -> Labels:
-        periods = (at - stamps.view(np.int64)) * self.rates.take(sensors)
-        return Labels((periods > _STALE_AFTER_PERIODS * 1e9).view(np.uint8), _STATES)
+    def states(self, sensors: Array, stamps: Array, at: int) -> Column:
+        rates = self.rates if len(sensors) == len(self.rates) else self.rates.take(sensors)
+        stale = (at - stamps) * rates > _STALE_AFTER_PERIODS * 1e9
+        if len(stale) > 0 and not stale.any():
+            return np.broadcast_to(_STATES[:1], len(stale))
+        return Labels(stale.view(np.uint8), _STATES)
 
     def columns(
         self, records: Mapping[str, _native.Buffer], schemas: Sequence[int] | None = None

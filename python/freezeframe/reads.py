@@ -65,7 +65,10 @@ class Picture(Table):
         sensors = as_array(records["sensor"], np.uint32)
         catalog = source.catalog_with(sensors[-1:])
         states = catalog.states(sensors, as_array(records["stamp"], np.int64), at)
-        super().__init__(_with_column(catalog.columns(records), "state", states))
+        columns = _with_column(catalog.columns(records), "state", states)
+        if 0 < len(sensors) == len(catalog.names):  # All of them, in order: no need to pick.
+            columns["sensor"] = catalog.names
+        super().__init__(columns)
         self._at = at
 
     @property

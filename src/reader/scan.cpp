@@ -8,10 +8,10 @@
 namespace freezeframe::reads {
 namespace {
 
-// Each group has one page being merged and up to two ahead. With 500,000 records in one page of
-// every group, at 76 bytes a Tidewater record, that is 115 MB.
-constexpr std::size_t pages_ahead = 2;
-constexpr std::size_t records_in_all_pages = 1 << 19;
+// Each group has one page being merged and the next on its way. At 76 bytes a Tidewater record,
+// that is 240 MB for 100 groups. With smaller pages a node decodes each slice of a block many
+// times.
+constexpr std::size_t records_in_all_pages = 3 << 19;
 constexpr std::size_t page_records_min = 1 << 10;
 constexpr std::size_t page_records_most = 1 << 16;
 
@@ -68,11 +68,7 @@ Result<> Scan::take(std::size_t part, const Answer& answer) {
   std::unique_lock lock(mutex_);
   Feed& feed = feeds_[part];
   const bool late = std::holds_alternative<LateQuery>(feed.question.query);
-  Page page;
-  if (!feed.spare.empty()) {
-    page = std::move(feed.spare.back());
-    feed.spare.pop_back();
-  }
+  Page page = std::move(feed.spare);
   lock.unlock();
   const auto* range = std::get_if<RangeAnswer>(&answer.content.body);
   if (range == nullptr || !decode_records(range->records.span(), page.records) ||
@@ -81,7 +77,7 @@ Result<> Scan::take(std::size_t part, const Answer& answer) {
   }
   page.reasons = range->reasons;
   lock.lock();
-  if (!page.records.empty()) feed.ready.push_back(std::move(page));
+  if (!page.records.empty()) feed.ready = std::move(page);
   range_of(feed.question.query).after = range->next;
   feed.more = range->next.has_value();
   feed.asking = false;
@@ -114,7 +110,7 @@ void Scan::on_page(std::size_t feed, const Result<Answer>& answer) {
 
 void Scan::top_up(std::size_t feed, std::vector<Asker::Task>& tasks) {
   Feed& from = feeds_[feed];
-  if (error_ || !from.more || from.asking || from.ready.size() >= pages_ahead) return;
+  if (error_ || !from.more || from.asking || from.ready) return;
   from.asking = true;
   // A scan that nobody holds any more stops asking.
   const auto done = [weak = weak_from_this(), feed](const Result<Answer>& answer) {
@@ -148,7 +144,7 @@ Result<bool> Scan::refill(std::function<void()>& wake) {
   }
   std::vector<Asker::Task> tasks;
   std::erase_if(drained_, [&](std::uint32_t feed) {
-    if (feeds_[feed].ready.empty()) return !feeds_[feed].more;
+    if (!feeds_[feed].ready) return !feeds_[feed].more;
     open_page(feed);
     top_up(feed, tasks);
     return true;
@@ -164,8 +160,8 @@ Result<bool> Scan::refill(std::function<void()>& wake) {
 void Scan::open_page(std::uint32_t feed) {
   Cursor& cursor = cursors_[feed];
   Feed& from = feeds_[feed];
-  from.spare.push_back(std::exchange(cursor.page, std::move(from.ready.front())));
-  from.ready.pop_front();
+  from.spare = std::exchange(cursor.page, std::move(*from.ready));
+  from.ready.reset();
   cursor.row = 0;
   cursor.layouts.clear();
   for (const Layout& layout : cursor.page.records.layouts) {

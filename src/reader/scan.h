@@ -2,8 +2,6 @@
 // A group is asked for more only as its pages are used, so a slow consumer costs nobody memory.
 #pragma once
 
-#include <deque>
-
 #include "reader/gatherer.h"
 #include "reader/run.h"
 
@@ -38,8 +36,8 @@ class Scan final : public Collector, public std::enable_shared_from_this<Scan> {
     Question question;  // For its next page.
     bool more = true;
     bool asking = false;
-    std::deque<Page> ready;
-    std::vector<Page> spare;
+    std::optional<Page> ready;
+    Page spare;  // Only its memory.
   };
 
   // The consumer's place in one group's records.

@@ -82,7 +82,7 @@ TEST(Assembly, AScanThatIsNotReadStopsAsking) {
   const auto scan = Scan::start(cluster.reader().gatherer(), RangeQuery{early, early + 1ms},
                                 [&] { return cluster.within(0s); });
   cluster.run(100ms);
-  EXPECT_EQ(cluster.node(0).answers + cluster.node(1).answers + cluster.node(2).answers, 2);
+  EXPECT_EQ(cluster.node(0).answers + cluster.node(1).answers + cluster.node(2).answers, 1);
 }
 
 TEST(Assembly, OneUnstableGroupRefusesTheWholeReadButNotOneOfOtherSensors) {
