@@ -22,7 +22,7 @@ bool ReplicaState::intact() const {
            (count == 0 && store.base() > stream.cut.seal);
   };
   return vote.accepted && !store.damaged() &&
-         std::ranges::all_of(vote.accepted->streams, accounted_for);
+         (vote.overruled || std::ranges::all_of(vote.accepted->streams, accounted_for));
 }
 
 bool ReplicaState::holds_cuts(const Config& config) const {

@@ -12,6 +12,8 @@ namespace freezeframe::protocol {
 struct Vote {
   Term promised;
   std::optional<Config> accepted;
+  // A later config has committed and ended a stream, perhaps short of its cut in `accepted`.
+  bool overruled = false;
 };
 
 // Only `Terms` changes the vote, the configs and `verified`. Only `Delivery` adds rows.

@@ -75,6 +75,13 @@ void Terms::on_committed(const Config& config, Now now) {
   for (const Stream& stream : config.streams) {
     if (!stream.closed || state_.store.appended(stream.id).count <= stream.cut.count) continue;
     RARE_PATH("commit: batches past an end discarded");
+    const Stream* accepted = state_.vote.accepted ? state_.vote.accepted->find(stream.id) : nullptr;
+    if (accepted != nullptr && accepted->cut.count > stream.cut.count) {
+      // Noted first, or after a restart the batches would seem to be missing through damage.
+      RARE_PATH("commit: an accepted cut is overruled");
+      state_.vote.overruled = true;
+      save_vote();
+    }
     state_.store.discard_after(stream.id, stream.cut);
   }
   on_install(config);
