@@ -1,0 +1,71 @@
+# The deterministic simulation
+
+## The problem
+
+The models check the rules, and the system tests a few dozen faults. Neither covers the code under a third fault that
+lands in the middle of the recovery from two others. That needs millions of runs, so each must cost milliseconds.
+
+## Choices
+
+**Whom to believe.** The first idea was to ask each replica for its picture after every event and compare them. That
+costs a query for each event, and three replicas can agree on a wrong answer. Instead a ledger reads the wire, works
+out from the rows what is delivered, and turns each claim into a constraint on the future: once anyone has called T
+stable, a later delivery at or beneath T fails at once. Pictures are then only spot checks of the store.
+
+**Check the pledge, not only the loss.** An ack before the sync loses a record only if two disks then lose power at the
+right moment. So the ledger also remembers what each replica said that it held or promised, and checks that after each
+restart. One power loss is then enough.
+
+**Few kinds of fault in a run.** Each seed leaves out about half the kinds, and draws its pace and durations on a
+logarithmic scale. A change of term lasts about a millisecond, so a third of the faults arm another that fires just
+after some kind of message, and one kind of message can be held back on one link. We did not measure these
+choices one by one; the planted bugs measure them together.
+
+**Processes, not threads.** A failed check aborts, as in the product. Children run 25 seeds each, and the parent reports
+the seed at which one died. So a crash, a sanitizer's report and a broken promise all look alike.
+
+The protocol was ready ten minutes before the store, so its first 30,000 seeds ran on a throwaway store of sixty lines.
+
+## What it found
+
+No seed showed the group protocol or the store giving a wrong answer or losing a record. Their rules had been
+model-checked, and the models have no liveness. Every bug in them was a way to stay stuck, and three were of one kind:
+a healthy disk counted as a bad one, so that one truly bad disk made a majority.
+
+| Bug | About one seed in | Fix |
+|---|---|---|
+| The empty newcomer of a replacement counted as a bad disk. A power loss and one wiped replica ended the group. | 150 | It catches up with no vote first, which adds a term. A dead replica that stays no longer stalls the group for the whole copy, either. |
+| The store drops a closed clock stream. A replica whose accepted config still listed it looked damaged. | 3,000 | Such a stream is not required. |
+| A replica accepted a cut that never committed, then dropped those batches as a later commit told it to, and looked damaged. | 50,000 | It notes that in its vote first. |
+| A replica that had not heard that it was leaving proposed for ever, and always first. | 10,000 | After a failed term, replicas take turns. |
+| A newcomer had promised a term that died, above the one that committed. It may not propose, and nobody else knew. | 30,000 | Its Hello says so. |
+| A stale request undid a later replacement, and two replicas wiped each other in turn. | 12,000 | A request names the replacement that it follows. |
+| A copy of a base ran at a fixed pace, and never caught a group that ingested faster. | 150 | It speeds up while it is not gaining. |
+| If a replica that stays died during a replacement, the directory waited for it for ever. | 4,000 | It gives the replacement up. |
+
+The gateway had no model, and its bugs were worse.
+
+| Bug | About one seed in |
+|---|---|
+| One node's wild clock could outvote the gateway's, and that node then accepted the seal: the group was sealed 12 hours ahead. | 3,000 |
+| A sensor that moved while its records waited had them rejected as late. | 500 |
+| A standby pair dropped an on-time record that both had heard, with no verdict. | 6,000 |
+| A correction learnt under a wild gateway clock made a sensor's records `future` for ever. | 10,000 |
+| A rejected key was judged again, and got a second verdict. | 10,000 |
+| Waits for causes piled up, and one stream's seal fell ever further behind. | 12,000 |
+
+Most of those rates rest on one or two seeds.
+
+## Where the simulator was wrong
+
+- It took a provisional reply's row, sent after a slow query, for a replica that was active after a promise.
+- It held a replica to its pledges while damage lay undetected on its disk, and after it had been replaced and had wiped itself.
+- It stopped one node for good while another had undetected damage, which is two faults.
+- It expected a new group to form while one of its roster was stopped. The first term needs them all.
+- A planted bug once counted as caught by a seed that failed without it too. Each catch is now replayed on the sound code.
+
+## Fuzzing
+
+The wire, the batch and the log survived. The cluster file did not: toml++ 3.3 asserts on `[#` just before it would
+report the error, so its assertions are now off. It also reaches a `__builtin_unreachable` on an accented letter
+outside a string. Built with g++ that gives the right error, and we left it, with that one check off in the fuzzer.
