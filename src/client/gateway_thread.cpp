@@ -181,6 +181,9 @@ GatewayReport CoreThread::report(const Dataset& dataset) {
     rejections = rejections_;
     wall_error = core_.wall_clock_error();
   });
+  for (std::optional next = SensorId{0}; next;) {
+    next = loop_->call([&] { return core_.report_clocks(*next, report.clocks); });
+  }
   report.rejections = rejections.report(dataset);
   if (std::chrono::abs(wall_error) >= wall_error_max) {
     report.alarms.push_back(fmt::format(

@@ -88,8 +88,15 @@ void ClockTracker::turn_window(SensorTime time, bool unlocked, Instant arrival,
   window_end_ = acquiring_ ? beginning_of_time : past_->first_arrival + past_->window_length;
 }
 
+// While a clock is locked, its envelope is the path's delay.
+void ClockTracker::learn_path_delay() {
+  if (corrects_ || acquiring_ || past_->envelope.empty()) return;
+  past_->locked_delay = past_->envelope.fit(last_time_, 0).offset;
+}
+
 void ClockTracker::change_lock(SensorTime time, bool unlocked) {
   unlocked_ = unlocked;
+  learn_path_delay();
   if (past_->timing.clock == ClockKind::tracked) return;
   if (unlocked && past_->inherited) return;
   if (unlocked && count_ > 0 && !past_->locked_delay) past_->locked_delay = lowest_;
@@ -118,8 +125,6 @@ bool ClockTracker::end_window(const ClockLimits& limits) {
     follow(limits);
   } else {
     past_->envelope.add(least_sample());
-    line_ = past_->envelope.fit(last_time_, 0);
-    past_->locked_delay = line_.offset;
   }
   return true;
 }
@@ -181,6 +186,7 @@ void ClockTracker::shift(Duration by) {
   const auto fitted = [&](Duration delay) {
     return std::chrono::abs(delay) <= std::chrono::abs(delay + by);
   };
+  learn_path_delay();
   std::optional<Duration>& locked_delay = past_->locked_delay;
   if (locked_delay && !fitted(*locked_delay)) *locked_delay += by;
   if (corrects_ && last_arrival_ != Instant{} &&

@@ -113,6 +113,7 @@ class ClockTracker {
   void consider_step(SensorTime time, std::uint64_t seq, Instant arrival,
                      const ClockLimits& limits);
   void turn_window(SensorTime time, bool unlocked, Instant arrival, const ClockLimits& limits);
+  void learn_path_delay();
   void change_lock(SensorTime time, bool unlocked);
   bool end_window(const ClockLimits& limits);
   void follow(const ClockLimits& limits);

@@ -9,6 +9,12 @@ namespace {
 // A standby holds this much more than it must, and has to go through it when it takes over.
 constexpr Duration trim_every = 5ms;
 
+// Records ahead whose sensors are fetched: about the time that memory takes.
+constexpr std::size_t prefetch_ahead = 12;
+
+// About a tenth of a millisecond of work.
+constexpr std::size_t clocks_at_once = 100;
+
 constexpr Duration forget_every = 200ms;
 
 // Moved back by less than this, corrections drain, so that no record falls beneath the seal.
@@ -27,7 +33,9 @@ bool is_in_span(SensorTime time) {
 }  // namespace
 
 Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
-    : context_(network, std::move(setup), std::move(catalog)), clock_(now), causes_(context_, [this](const Key& key) { return is_absent(key); }) {
+    : context_(network, std::move(setup), std::move(catalog)),
+      clock_(now),
+      causes_(context_, [this](const Key& key) { return is_absent(key); }) {
   read_clock(now);
   context_.drained = context_.clock;
 }
@@ -93,7 +101,14 @@ void Core::offer(std::span<const Offer> offers) {
   }
   const Place* const places = places_.data();
   const std::size_t known = places_.size();
-  for (const Offer& each : offers) {
+  const auto prefetch = [&](std::size_t at) __attribute__((always_inline)) {
+    const std::uint32_t id = at < offers.size() ? raw(offers[at].key.sensor) : ~0U;
+    if (id < known && places[id].outlet != nullptr) places[id].outlet->prefetch(places[id].index);
+  };
+  for (std::size_t at = 1; at < prefetch_ahead; ++at) prefetch(at);
+  for (std::size_t at = 0; at < offers.size(); ++at) {
+    prefetch(at + prefetch_ahead);
+    const Offer& each = offers[at];
     const std::uint32_t id = raw(each.key.sensor);
     if (id < known && places[id].outlet != nullptr && is_in_span(each.time)) [[likely]] {
       places[id].outlet->take(places[id].index, each);
@@ -158,8 +173,8 @@ void Core::on_message(Peer from, Message&& message, Now now) {
   if (body != nullptr && outlet != outlets_.end()) {
     const auto* update = std::get_if<RowUpdate>(body);
     if (update != nullptr && !context_.dataset->archive) {
-      clock_.hear_node(update->row.from, update->row.clock,
- outlet->second.made_after(update->row), now.steady);
+      clock_.hear_node(update->row.from, update->row.clock, outlet->second.made_after(update->row),
+                       now.steady);
     }
     outlet->second.on_message(node_of(from), *body);
   }
@@ -289,16 +304,24 @@ GatewayStatus Core::status() const {
 GatewayReport Core::report() const {
   GatewayReport report{context_.dataset->name, context_.setup.owner};
   for (const auto& [group, outlet] : outlets_) {
-    if (outlet.standing_by()) continue;
     if (auto laggard = outlet.laggard()) report.laggards.push_back(std::move(*laggard));
-    for (const SensorState& sensor : outlet.sensors()) {
-      if (const auto estimate = sensor.clock.estimate()) {
-        report.clocks.push_back({sensor.id, sensor.clock.corrects(), estimate->offset,
-                                 estimate->drift * 1e6, estimate->uncertainty});
-      }
-    }
   }
   return report;
+}
+
+std::optional<SensorId> Core::report_clocks(SensorId next, std::vector<ClockReport>& clocks) const {
+  std::uint32_t id = raw(next);
+  for (std::size_t left = clocks_at_once; id < places_.size() && left > 0; ++id) {
+    const Place& place = places_[id];
+    if (place.outlet == nullptr || place.outlet->standing_by()) continue;
+    --left;
+    const ClockTracker& clock = place.outlet->sensors()[place.index].clock;
+    if (const auto estimate = clock.estimate()) {
+      clocks.push_back({SensorId{id}, clock.corrects(), estimate->offset, estimate->drift * 1e6,
+                        estimate->uncertainty});
+    }
+  }
+  return id < places_.size() ? std::optional(SensorId{id}) : std::nullopt;
 }
 
 }  // namespace freezeframe::gateway

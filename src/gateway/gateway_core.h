@@ -42,8 +42,12 @@ class Core final : public Machine, private Intake {
   std::optional<Error> denial() const;
   GatewayStatus status() const;
 
-  // Clocks and laggards. The rest of the report is the caller's to fill.
+  // The laggards. The rest of the report is the caller's to fill.
   GatewayReport report() const;
+
+  // Adds the clocks of a few sensors from id `next` on, since all at once would delay a seal.
+  // Gives the id to go on from, if there are more.
+  std::optional<SensorId> report_clocks(SensorId next, std::vector<ClockReport>& clocks) const;
   const std::optional<Error>& fatal() const { return fatal_; }
   Instant clock() const { return context_.clock; }
   Duration wall_clock_error() const { return clock_.wall_error(); }

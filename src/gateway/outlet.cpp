@@ -35,7 +35,9 @@ constexpr Duration pair_arrivals_apart = 5ms;
 // A sensor whose times fell is taken for rising again after this long.
 constexpr Duration distrust_for = 10s;
 
-VECTORISED Instant least_of(const std::vector<Instant>& instants) {
+constexpr std::size_t search_step = 128;
+
+VECTORISED Instant least_of(std::span<const Instant> instants) {
   auto least = end_of_time.time_since_epoch().count();
   for (const Instant instant : instants) {
     least = std::min(least, instant.time_since_epoch().count());
@@ -246,8 +248,24 @@ Instant Outlet::safe_through(std::uint32_t index) const {
   return std::max(seal_, std::min(reached, hold - 1ns));
 }
 
+// One sensor that is no further than the seal gets anyway makes the others irrelevant. The search
+// for one resumes where the last was found, so thousands of slow sensors cost a step or two.
+Instant Outlet::least_reported() {
+  const Instant anyway = std::max(seal_, context_.drained - lateness());
+  Instant least = end_of_time;
+  for (std::size_t seen = 0; seen < reported_.size();) {
+    if (search_from_ >= reported_.size()) search_from_ = 0;
+    const std::size_t count = std::min(search_step, reported_.size() - search_from_);
+    least = std::min(least, least_of(std::span(reported_).subspan(search_from_, count)));
+    if (least <= anyway) return beginning_of_time;
+    search_from_ += count;
+    seen += count;
+  }
+  return least;
+}
+
 Instant Outlet::furthest_seal() {
-  if (touched_) reported_least_ = least_of(reported_);
+  if (touched_) reported_least_ = least_reported();
   Instant hold = lookups_.hold();
   for (const std::uint32_t index : queued_) {
     const SensorAffairs& affairs = *sensors_[index].affairs;
@@ -323,6 +341,7 @@ void Outlet::tend_some_sensors() {
     sensor.rising = affairs.declared_rising && now >= affairs.distrusted_at + distrust_for;
     const std::optional<Duration> jump = sensor.clock.take_jump();
     if (jump) context_.log({Event::Kind::sensor_clock_estimated, group_, sensor.id, jump});
+    any_corrected_ = any_corrected_ || sensor.clock.corrects();
     if (sensor.clock.corrects() && (jump || now >= affairs.noted_at + note_every)) {
       write_note(sensor, std::nullopt);
     }

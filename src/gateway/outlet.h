@@ -44,6 +44,13 @@ class Outlet {
       cut(seal_);
   }
 
+  [[gnu::always_inline]] void prefetch(std::uint32_t index) const {
+    const auto* state = reinterpret_cast<const char*>(sensors_.data() + index);
+    __builtin_prefetch(state, 1);
+    __builtin_prefetch(state + 64, 1);
+    if (any_corrected_) __builtin_prefetch(state + 128, 1);
+  }
+
   // ---- Events ----
 
   void on_message(NodeId from, const GroupMessage& message);
@@ -152,6 +159,7 @@ class Outlet {
   void on_closed();
   void take_acks();
   Duration lateness() const;
+  Instant least_reported();
   Instant furthest_seal();
   Duration regular_period() const;
   Uptime cut_if_due();
@@ -197,7 +205,9 @@ class Outlet {
   Instant seal_ = beginning_of_time;
   Drafts drafts_;
   bool touched_ = false;  // A record was offered since `reported_least_` was worked out.
+  bool any_corrected_ = false;
   Instant reported_least_ = beginning_of_time;
+  std::size_t search_from_ = 0;
   Instant pin_ = end_of_time;
 
   std::map<SensorId, std::uint32_t> index_of_;

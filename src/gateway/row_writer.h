@@ -32,6 +32,7 @@ class RowWriter {
     bytes_ += offer.values.size();
     if (rows_ > rows_room_ || bytes_ > bytes_room_) [[unlikely]]
       grow();
+    if (row % 8 == 0) prefetch(row + 24, at + 24 * offer.values.size());
     table_.sensor[row] = offer.key.sensor;
     table_.session[row] = offer.key.session;
     table_.seq[row] = offer.key.seq;
@@ -68,6 +69,17 @@ class RowWriter {
     } else if (size > 0) {
       std::memcpy(to, from.data(), size);
     }
+  }
+
+  // The processor follows too few streams at once to see these coming.
+  [[gnu::always_inline]] void prefetch(std::size_t row, std::size_t at) const {
+    if (row >= rows_room_ || at + 128 >= bytes_room_) return;
+    const auto fetch = [row](const auto&... columns) {
+      (__builtin_prefetch(&columns[row], 1), ...);
+    };
+    fetch(table_.sensor, table_.session, table_.seq, table_.stamp, table_.logical, table_.time,
+          table_.flags, table_.layout, table_.offset, tickets_, earlier_);
+    for (const std::size_t line : {0, 64, 128}) __builtin_prefetch(&table_.values[at + line], 1);
   }
 
   void grow();

@@ -46,7 +46,9 @@ struct SensorAffairs {
   std::optional<SensorTail> carried;
 };
 
-struct SensorState {
+// With thousands of sensors these are out of the cache each time round, so their size is the cost
+// of a record. A trusted sensor's usual record touches the first two lines, a tracked one's three.
+struct alignas(64) SensorState {
   SensorId id{};
   std::uint32_t layout = 0;
   std::uint32_t values_size = 0;
@@ -57,6 +59,8 @@ struct SensorState {
   Stamper stamper;
   ClockTracker clock;
 };
+
+static_assert(sizeof(SensorState) <= 192);
 
 // The `clock` of a SensorNote.
 struct Legacy {

@@ -27,30 +27,30 @@ bool Stamper::continues(const Key& key) const {
 }
 
 std::vector<Stamper::Gap>::const_iterator Stamper::gap_of(const Key& key) const {
-  const auto gap = std::ranges::lower_bound(gaps_, key.seq, {}, &Gap::last);
-  return gap != gaps_.end() && gap->first <= key.seq && continues(key) ? gap : gaps_.end();
+  const auto gap = std::ranges::lower_bound(gaps(), key.seq, {}, &Gap::last);
+  return gap != gaps().end() && gap->first <= key.seq && continues(key) ? gap : gaps().end();
 }
 
 bool Stamper::surely_new(const Key& key) const {
   if (smooth_ && key.session == session_ && key.seq <= seq_) {
-    // What the hot path took since `seen_` was last told lies above its greatest key.
-    return key < seen_.greatest(key.sensor) && seen_.surely_new(key);
+    // What the hot path took since `seen` was last told lies above its greatest key.
+    return key < seen().greatest(key.sensor) && seen().surely_new(key);
   }
-  return seen_.surely_new(key);
+  return seen().surely_new(key);
 }
 
 Instant Stamper::not_before(const Key& key) const {
   const auto gap = gap_of(key);
-  return gap != gaps_.end() ? gap->below.instant : beginning_of_time;
+  return gap != gaps().end() ? gap->below.instant : beginning_of_time;
 }
 
 void Stamper::roughen() {
-  if (std::exchange(smooth_, false) && !seen_.is_greatest(latest({}))) seen_.cover(latest({}));
+  if (std::exchange(smooth_, false) && !seen().is_greatest(latest({}))) seen().cover(latest({}));
 }
 
 void Stamper::pass(const Key& key) {
   roughen();
-  seen_.add(key);
+  seen().add(key);
 }
 
 std::optional<Stamp> Stamper::place(const Key& key, Instant base, Stamp least) {
@@ -62,14 +62,14 @@ std::optional<Stamp> Stamper::place(const Key& key, Instant base, Stamp least) {
 
 void Stamper::advance(const Key& key, Instant base, Stamp stamp) {
   const bool same_count = continues(key);
-  if (!same_count) gaps_.clear();
+  if (!same_count) gaps().clear();
   const std::uint64_t first = same_count ? seq_ + 1 : 0;
   if (key.seq > first && !is_automatic(key)) {
-    if (gaps_.size() >= gaps_max) {
-      gaps_[1].base_below = gaps_[0].base_below;
-      gaps_.erase(gaps_.begin());
+    if (gaps().size() >= gaps_max) {
+      gaps()[1].base_below = gaps()[0].base_below;
+      gaps().erase(gaps().begin());
     }
-    gaps_.push_back({first, key.seq - 1, stamp_, stamp, base_});
+    gaps().push_back({first, key.seq - 1, stamp_, stamp, base_});
   }
   any_saved_ = true;
   session_ = key.session;
@@ -80,15 +80,15 @@ void Stamper::advance(const Key& key, Instant base, Stamp stamp) {
 
 std::optional<Stamp> Stamper::fill_gap(const Key& key, Instant base, Stamp least) {
   const auto found = gap_of(key);
-  if (found == gaps_.end()) return std::nullopt;
+  if (found == gaps().end()) return std::nullopt;
   const Gap gap = *found;
   const Stamp stamp = std::max(least, successor_of(gap.below));
   if (stamp >= gap.above) return std::nullopt;
-  auto next = gaps_.erase(found);
+  auto next = gaps().erase(found);
   if (key.seq < gap.last)
-    next = gaps_.insert(next, {key.seq + 1, gap.last, stamp, gap.above, base});
+    next = gaps().insert(next, {key.seq + 1, gap.last, stamp, gap.above, base});
   if (key.seq > gap.first) {
-    gaps_.insert(next, {gap.first, key.seq - 1, gap.below, stamp, gap.base_below});
+    gaps().insert(next, {gap.first, key.seq - 1, gap.below, stamp, gap.base_below});
   }
   return stamp;
 }
@@ -97,27 +97,27 @@ Instant Stamper::reported(Instant seal) {
   roughen();
   // Stamps rise with sequence numbers, so the gaps that are passed come first.
   const auto open =
-      std::ranges::find_if(gaps_, [&](const Gap& gap) { return gap.above.instant > seal; });
-  gaps_.erase(gaps_.begin(), open);
+      std::ranges::find_if(gaps(), [&](const Gap& gap) { return gap.above.instant > seal; });
+  gaps().erase(gaps().begin(), open);
   smooth_ =
-      any_saved_ && gaps_.empty() && seen_.is_greatest(latest({})) && !is_automatic(latest({}));
-  return gaps_.empty() ? base_ : gaps_.front().base_below;
+      any_saved_ && gaps().empty() && seen().is_greatest(latest({})) && !is_automatic(latest({}));
+  return gaps().empty() ? base_ : gaps().front().base_below;
 }
 
 void Stamper::inherit(const Key& key, Stamp stamp) {
   roughen();
-  seen_.cover(key);
+  seen().cover(key);
   if (stamp > stamp_) advance(key, beginning_of_time, stamp);
 }
 
 void Stamper::inherit(const SensorTail& tail) {
   roughen();
   if (tail.latest) inherit(tail.latest->key, tail.latest->stamp);
-  if (tail.last_key) seen_.cover(*tail.last_key);
+  if (tail.last_key) seen().cover(*tail.last_key);
 }
 
 SensorTail Stamper::tail(SensorId sensor) const {
-  SensorTail tail{sensor, seen_.greatest(sensor)};
+  SensorTail tail{sensor, seen().greatest(sensor)};
   if (any_saved_) tail.latest = {latest(sensor), stamp_};
   return tail;
 }

@@ -1,6 +1,7 @@
 // The hybrid logical clock of one sensor: it keeps stamps in the order of sequence numbers.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -66,6 +67,14 @@ class Stamper {
     Instant base_below;
   };
 
+  // Apart, since the usual record needs neither.
+  struct Irregular {
+    std::vector<Gap> gaps;  // In the latest session, rising.
+    SeenKeys seen;
+  };
+
+  std::vector<Gap>& gaps() const { return irregular_->gaps; }
+  SeenKeys& seen() const { return irregular_->seen; }
   Key latest(SensorId sensor) const { return {sensor, session_, seq_}; }
   std::vector<Gap>::const_iterator gap_of(const Key& key) const;
   bool continues(const Key& key) const;
@@ -78,11 +87,10 @@ class Stamper {
   Instant base_ = beginning_of_time;
   std::uint32_t session_ = 0;
   bool any_saved_ = false;
-  // No gap is open, and no higher key has a verdict. Meanwhile `seen_` is not kept up to date.
+  // No gap is open, and no higher key has a verdict. Meanwhile `seen` is not kept up to date.
   bool smooth_ = false;
 
-  std::vector<Gap> gaps_;  // In the latest session, rising.
-  SeenKeys seen_;
+  std::unique_ptr<Irregular> irregular_ = std::make_unique<Irregular>();
 };
 
 }  // namespace freezeframe::gateway

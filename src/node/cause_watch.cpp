@@ -40,7 +40,7 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
       fresh_.push_back(cause.key);
     }
     if (repeated && awaited.past == Past::put_off) due_.push_back(cause.key);
-    if (repeated && awaited.past == Past::searched) {
+    if (repeated && awaited.past == Past::searched && !awaited.sought) {
       news.missing.push_back(missing(cause.key, now));
     }
   }
@@ -125,17 +125,24 @@ void CauseWatch::search_recent(const std::vector<SensorTail>& tails, Instant sin
     auto entry = awaited_.lower_bound({tail.sensor});
     for (; entry != awaited_.end() && entry->first <= tail.last_key; ++entry) {
       Awaited& awaited = entry->second;
+      if (awaited.sought) continue;
       // A key that keeps not being found is probably lost, and is sought ever less often.
       const std::uint32_t looks = awaited.looks++;
       if (looks >= looks_in_a_row && looks % looks_in_a_row != 0) continue;
       keys.push_back(entry->first);
+      awaited.sought = true;
       since = std::min(since, std::exchange(awaited.missing_at, context_.replica.frontier()));
     }
   }
   if (keys.empty()) return;
   context_.history.find_keys(keys, since, [this, keys](const Result<FoundKeys>& found) {
-    if (found) return announce(*found);
-    for (const Key& key : keys) awaited_.erase(key);
+    if (found) announce(*found);
+    for (const Key& key : keys) {
+      const auto entry = awaited_.find(key);
+      if (entry == awaited_.end()) continue;
+      entry->second.sought = false;
+      if (!found) awaited_.erase(entry);
+    }
   });
 }
 

@@ -27,6 +27,7 @@ class CauseWatch {
     Past past = Past::unknown;
     Instant missing_at = end_of_time;  // If it comes, it is stamped after this frontier.
     std::uint32_t looks = 0;
+    bool sought = false;  // The newest batches are being searched for it.
   };
 
   std::uint64_t delivered_in_all() const;
