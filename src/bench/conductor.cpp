@@ -2,13 +2,13 @@
 
 #include <malloc.h>
 #include <sys/resource.h>
+#include "bench/placement.h"
 
 #include "bench/cpu_time.h"
 #include "bench/gauges.h"
 #include "bench/saboteur.h"
 #include "runtime/data_folder.h"
 #include "runtime/local_cluster.h"
-#include "runtime/scheduling.h"
 #include "text/time_text.h"
 
 namespace freezeframe::bench {
@@ -222,12 +222,7 @@ Result<Switchboard> make_switchboard(const Fleet& fleet, const std::filesystem::
   for (ProcessIndex process = 0; process < processes; ++process) {
     board[process].clock_offset_ns = scenario.cluster.clock_offset.at(dice.uniform()).count();
   }
-  // A gateway runs beside the first of the nodes that it feeds, and its standby among the rest.
-  const std::size_t nodes = scenario.cluster.nodes();
-  for (std::size_t index = 0; index < 2 * fleet.gateways(); ++index) {
-    const std::size_t halves = 2 * (index % fleet.gateways()) + index / fleet.gateways();
-    board[nodes + index].cpu = runtime::core_for(halves * nodes / (2 * fleet.gateways()), nodes);
-  }
+  share_out_cores(fleet, board);
   return board;
 }
 

@@ -26,7 +26,7 @@ struct Switches {
   std::array<std::atomic<int>, party_count> mute_to;
   std::atomic<int> disk_full;
   sem_t power_fails;
-  std::optional<int> cpu;  // Of a gateway. Nodes choose their own.
+  std::optional<int> cpu;
   Trace trace;
 };
 
