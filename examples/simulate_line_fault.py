@@ -9,7 +9,7 @@ import pandas as pd
 
 import freezeframe
 
-KILOMETRES = {"alder": 0, "birch": 38, "cedar": 71, "dogwood": 115, "elm": 160}
+KILOMETRES = {"alder": 0, "birch": 38, "cedar": 71, "dogwood": 115, "elm": 185}
 FAULT_KILOMETRE, FAULT_MS, CLEARED_MS = 80, 100, 190
 START = pd.Timestamp("2027-01-04T14:02:06.900Z")
 

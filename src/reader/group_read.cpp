@@ -110,6 +110,8 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
     return std::move(outcome_);
   }
 
+  // After a pause of its own, the reader cannot blame the replicas for the silence.
+  if (now.steady - last_word_of_two > due_) last_progress_ = now.steady;
   due_ = never;
   if (terms_.replica) {
     if (*terms_.replica >= link_.roster().size()) {

@@ -51,6 +51,9 @@ class FakeCluster final : public Network {
   // Each hop takes one step of 50 us.
   void run(Duration duration);
 
+  // Time passes, and nobody runs.
+  void freeze(Duration duration) { now_ = {now_.wall + duration, now_.steady + duration}; }
+
   template <class T>
   Result<T>& await(std::optional<Result<T>>& result) {
     for (const Duration began = elapsed(); !result && elapsed() < began + 30s;) run(50us);

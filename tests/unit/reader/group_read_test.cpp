@@ -162,6 +162,14 @@ TEST_F(OneGroup, LostRequestsAreRepeated) {
   EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
 }
 
+TEST_F(OneGroup, TheReadersOwnPauseIsNotTakenForSilence) {
+  cluster.reader().pictures().read({past}, cluster.within(0s),
+                                   [this](auto picture) { result = picture; });
+  cluster.run(50us);
+  cluster.freeze(5s);
+  EXPECT_TRUE(cluster.await(result));
+}
+
 TEST_F(OneGroup, SilenceEndsInUnavailable) {
   for_nodes({0, 1, 2}, [](auto& replica) { replica.paused = true; });
   EXPECT_EQ(failure(past, cluster.within(0s)), ErrorCode::unavailable);
