@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration slot_length = 250us;
 constexpr Duration step_length = 1ms;
+constexpr std::size_t block_size = 32;
 
 // Bounds a turn of the gateway when seconds of records arrive at once.
 constexpr std::size_t records_at_once = 1 << 13;
@@ -25,21 +26,24 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
       ++cursors_.back().sensors;
       continue;
     }
-    Cursor& cursor = cursors_.emplace_back(Cursor{index, 1, 0, {}});
-    due_.push_back(move_to(cursor, sensor.count_before(from - sensor.latest_arrival(0s))));
-    next_due_ = std::min(next_due_, due_.back());
+    move_to(cursors_.emplace_back(Cursor{index, 1}),
+            sensor.count_before(from - sensor.latest_arrival(0s)));
   }
+  std::ranges::stable_sort(cursors_, {}, &Cursor::due);
+  for (std::size_t first = 0; first < cursors_.size(); first += block_size) {
+    block_due_.push_back(cursors_[first].due);
+  }
+  next_due_ = block_due_.front();
 }
 
-// Returns when the record is due.
-Elapsed Feed::move_to(Cursor& cursor, Number number) const {
+void Feed::move_to(Cursor& cursor, Number number) const {
   const SimulatedSensor& sensor = fleet_[cursor.sensor];
   cursor.number = number;
   cursor.taken = sensor.taken(number);
-  if (cursor.taken >= until_) return forever;
-  const Elapsed due = sensor.earliest_arrival(cursor.taken);
-  const bool held_past_the_end = due > sensor.latest_arrival(until_);
-  return held_past_the_end ? cursor.taken + sensor.delay() : due;
+  cursor.due = sensor.earliest_arrival(cursor.taken);
+  const bool held_past_the_end = cursor.due > sensor.latest_arrival(until_);
+  if (held_past_the_end) cursor.due = cursor.taken + sensor.delay();
+  if (cursor.taken >= until_) cursor.due = forever;
 }
 
 // A backlog goes in short steps, so that records come in about the order of their arrival.
@@ -53,17 +57,33 @@ void Feed::step(Elapsed horizon, std::vector<Arrival>& arrived, std::vector<Arri
   if (next_in_flight_ <= horizon) land(horizon, arrived);
   if (next_due_ > horizon) return;
 
-  Elapsed next_due = forever;
-  for (std::size_t index = 0; index < due_.size(); ++index) {
-    Cursor& cursor = cursors_[index];
-    for (std::size_t turn = 0; due_[index] <= horizon && turn < turns_max_; ++turn) {
+  next_due_ = forever;
+  for (std::size_t block = 0; block < block_due_.size(); ++block) {
+    if (block_due_[block] <= horizon) {
+      const std::span<Cursor> rest = std::span(cursors_).subspan(block * block_size);
+      block_due_[block] =
+          advance(rest.first(std::min(rest.size(), block_size)), horizon, arrived, lost);
+    }
+    next_due_ = std::min(next_due_, block_due_[block]);
+  }
+}
+
+// Returns when the block is next due.
+Elapsed Feed::advance(std::span<Cursor> block, Elapsed horizon, std::vector<Arrival>& arrived,
+                      std::vector<Arrival>& lost) {
+  for (const Cursor& cursor : block) {
+    if (cursor.due <= horizon) fleet_[cursor.sensor].prefetch();
+  }
+  Elapsed due = forever;
+  for (Cursor& cursor : block) {
+    for (std::size_t turn = 0; cursor.due <= horizon && turn < turns_max_; ++turn) {
       given_ += cursor.sensors;
       dispatch(cursor, horizon, arrived, lost);
-      due_[index] = move_to(cursor, cursor.number + 1);
+      move_to(cursor, cursor.number + 1);
     }
-    next_due = std::min(next_due, due_[index]);
+    due = std::min(due, cursor.due);
   }
-  next_due_ = next_due;
+  return due;
 }
 
 void Feed::dispatch(const Cursor& cursor, Elapsed horizon, std::vector<Arrival>& arrived,

@@ -35,10 +35,13 @@ class Feed {
     std::uint32_t sensors;
     Number number;
     Elapsed taken;
+    Elapsed due;  // The earliest that the record can arrive.
   };
 
   void step(Elapsed horizon, std::vector<Arrival>& arrived, std::vector<Arrival>& lost);
-  Elapsed move_to(Cursor& cursor, Number number) const;
+  Elapsed advance(std::span<Cursor> block, Elapsed horizon, std::vector<Arrival>& arrived,
+                  std::vector<Arrival>& lost);
+  void move_to(Cursor& cursor, Number number) const;
   void dispatch(const Cursor& cursor, Elapsed horizon, std::vector<Arrival>& arrived,
                 std::vector<Arrival>& lost);
   void fly(const Arrival& record);
@@ -47,8 +50,9 @@ class Feed {
   const Fleet& fleet_;
   Elapsed from_;
   Elapsed until_;
+  // In order of their phases, so that a step can pass over most blocks of them unseen.
   std::vector<Cursor> cursors_;
-  std::vector<Elapsed> due_;  // For each cursor, the earliest that its record can arrive.
+  std::vector<Elapsed> block_due_;
   Elapsed next_due_ = forever;
   std::size_t turns_max_;  // Of each cursor, in one step.
   std::size_t given_ = 0;

@@ -36,6 +36,11 @@ class alignas(64) SimulatedSensor {
   bool always_locked() const { return kind_->locked && script_ == nullptr; }
   bool times_rise() const { return script_ == nullptr || !script_->clock_steps_back(); }
 
+  void prefetch() const {
+    __builtin_prefetch(&kind_);
+    __builtin_prefetch(&gateway_);
+  }
+
   // Whether each record of the two is taken, and arrives, at the same time and exactly once.
   bool in_step_with(const SimulatedSensor& other) const;
 
