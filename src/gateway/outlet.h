@@ -189,6 +189,7 @@ class Outlet {
   void update_flow(std::uint32_t index);
   bool judge(std::uint32_t index, const Offer& offer, Instant base, const Held* held);
   void judge_new(std::uint32_t index, const Offer& offer, Instant base, Causes::Outcome causes);
+  void look_up(SensorState& sensor, Held held);
   void repeat(SensorState& sensor, const Offer& offer, const Judged& first);
   Causes::Outcome outcome_of(std::span<const Token> causes);
   std::optional<Verdict> fault_in_time(const SensorState& sensor, std::uint32_t flags,

@@ -171,15 +171,20 @@ bool Outlet::judge(std::uint32_t index, const Offer& offer, Instant base, const 
   } else if (const std::optional<Judged> first = drafts_.find(sensor.latest, offer.key)) {
     repeat(sensor, offer, *first);
   } else {
-    if (held != nullptr && held->suspect) sensor.stamper.pass(offer.key);
-    const Instant not_before = held != nullptr && held->overheard
-                                   ? std::min(base, context_.clock) - context_.dataset->max_skew
-                                   : sensor.stamper.not_before(offer.key);
-    lookups_.add(held != nullptr ? *held : Held(offer, base, context_.now.steady),
-                 std::max(not_before, beginning_of_time), sensor.affairs->arrived_after);
+    look_up(sensor, held != nullptr ? *held : Held(offer, base, context_.now.steady));
   }
   if (drafts_.open().bytes() >= draft_bytes_max) cut(seal_);
   return true;
+}
+
+void Outlet::look_up(SensorState& sensor, Held held) {
+  if (held.suspect) sensor.stamper.pass(held.key);
+  Instant not_before = held.overheard ? held.base : sensor.stamper.not_before(held.key);
+  // The first attempt may have had another base time.
+  if (held.overheard || (held.flags & (flag::unlocked | flag::corrected | flag::untimed)) != 0) {
+    not_before = std::max(std::min(not_before, held.base) - context_.dataset->max_skew, beginning_of_time);
+  }
+  lookups_.add(std::move(held), not_before, sensor.affairs->arrived_after);
 }
 
 // A cause earlier in this stream needs no wait: a stream is delivered in order, or not at all.
