@@ -1,6 +1,7 @@
 // A gateway's way into one group: its sensors there, and one stream after another.
 //
-//   outlet.cpp          streams, seals and batches
+//   outlet.cpp          opening and closing streams, and standing by
+//   outlet_sealing.cpp  seals and batches
 //   outlet_claims.cpp   taking sensors on (G1), and handing them over
 //   outlet_judging.cpp  from an offer to a verdict
 #pragma once
@@ -158,6 +159,8 @@ class Outlet {
   void on_opened();
   void on_closed();
   void take_acks();
+
+  // outlet_sealing.cpp
   Duration lateness() const;
   Instant least_reported();
   Instant furthest_seal();
