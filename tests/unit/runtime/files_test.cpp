@@ -75,6 +75,7 @@ TEST(ClusterFiles, ReadBackAsWritten) {
 TEST(ClusterFiles, ErrorsNameTheLineAndTheCause) {
   const std::string head = "id = 'c'\n[[nodes]]\nid = 0\n";
   const std::map<std::string, std::string> expected{
+      {"[# x", "f:1: "},
       {"", "f:1: \"id\" is missing"},
       {"id = 'c'", "f:1: there must be a [[nodes]] table"},
       {"id = 'c'\nversion = 2", "f:2: this program reads only version 1"},
