@@ -84,13 +84,20 @@ BatchRef* BatchIndex::find(StreamId stream, std::uint64_t number) {
   return &state.batches[number - state.base.count - 1];
 }
 
-void BatchIndex::add(const BatchEntry& entry, const EntryPlace& place, bool in_ring) {
+BatchRef& BatchIndex::add(const BatchEntry& entry, const EntryPlace& place) {
   BatchRef& added = push(entry, place);
-  added.in_ring = in_ring;
   added.recent = entry.batch;
   unsynced_.push_back({place.ordinal, {added.stream, entry.batch.prefix()}});
   recent_.push_back({added.stream, added.number, added.weight()});
   recent_bytes_ += added.weight();
+  return added;
+}
+
+void BatchIndex::supersede(std::uint64_t number, const BatchRef& by) {
+  if (BatchRef* batch = find(by.stream, number)) {
+    batch->superseded_by = by.number;
+    batch->superseded_at = by.stamps.greatest;
+  }
 }
 
 void BatchIndex::leave_ring() {
@@ -114,6 +121,11 @@ void BatchIndex::discard(const EndEntry& entry) {
   for (; !state.batches.empty() && state.batches.back().number > entry.end.count;
        state.batches.pop_back()) {
     weight_ -= state.batches.back().weight();
+  }
+  for (BatchRef& batch : state.batches) {
+    if (batch.superseded_by <= entry.end.count) continue;
+    batch.superseded_by = UINT64_MAX;
+    batch.superseded_at = Instant::max();
   }
   state.appended = entry.end;
   state.held = std::min(state.held, entry.end);
@@ -140,12 +152,14 @@ void BatchIndex::deliver_through(Instant instant) {
   for (const auto& [stream, prefix] : prefixes_through(instant)) deliver(stream, prefix.count);
 }
 
-void BatchIndex::evict(Instant final_through, std::size_t final_bytes, std::size_t bytes_max) {
+void BatchIndex::evict(Instant edge, Instant settled, std::size_t final_bytes,
+                       std::size_t bytes_max) {
   for (; recent_bytes_ > final_bytes; recent_.pop_front()) {
     const Recent& oldest = recent_.front();
     if (BatchRef* batch = find(oldest.stream, oldest.number)) {
       if (batch->number > streams_[batch->stream].held.count) return;
-      if (batch->stamps.greatest > final_through && recent_bytes_ <= bytes_max) return;
+      const bool needed = batch->stamps.greatest > edge && batch->matters_for(edge, settled);
+      if (needed && recent_bytes_ <= bytes_max) return;
       batch->recent.reset();
     }
     recent_bytes_ -= oldest.bytes;
@@ -190,9 +204,10 @@ std::vector<BatchRef> BatchIndex::with_rejections(Instant after, Instant through
                       [&](const BatchRef& batch) { return batch.rejected.meets(after, through); });
 }
 
-std::vector<BatchRef> BatchIndex::delivered_since(Instant since) const {
-  return delivered_if(since - 1ns, [&](const BatchRef& batch) {
-    return std::max(batch.stamps.greatest, batch.rejected.greatest) >= since;
+std::vector<BatchRef> BatchIndex::delivered_in(TimeSpan span) const {
+  const Instant after = span.least - 1ns;
+  return delivered_if(after, [&](const BatchRef& batch) {
+    return batch.stamps.meets(after, span.greatest) || batch.rejected.meets(after, span.greatest);
   });
 }
 
@@ -206,6 +221,20 @@ std::vector<BatchRef> BatchIndex::slice(StreamId stream, std::uint64_t first, st
     found.push_back(state.batches[number - state.base.count - 1]);
     bytes += found.back().place.size;
     if (bytes >= bytes_max) break;
+  }
+  return found;
+}
+
+std::vector<BatchRef> BatchIndex::unsuperseded(StreamId stream, std::uint64_t count,
+                                               std::size_t bytes_max) const {
+  const StreamState& state = (*this)[stream];
+  std::vector<BatchRef> found;
+  std::size_t bytes = 0;
+  for (std::size_t i = count - std::min(count, state.base.count);
+       i < state.batches.size() && state.base.count + i < state.delivered && bytes < bytes_max;
+       ++i) {
+    if (state.batches[i].superseded_by <= state.delivered) continue;
+    bytes += found.emplace_back(state.batches[i]).weight();
   }
   return found;
 }

@@ -22,6 +22,20 @@ struct BatchRef {
   EntryPlace place;
   std::optional<Batch> recent;  // Kept at least until it is synced.
 
+  // Known only of a batch that was skimmed in this run: its digest, and which later batch of the
+  // stream has a later record of each of its sensors, with the greatest stamp of that one.
+  std::optional<DigestSum> digest;
+  std::uint64_t superseded_by = UINT64_MAX;
+  Instant superseded_at = Instant::max();
+
+  bool has_digest_for(Instant after, Instant through) const {
+    return digest && stamps.least > after && stamps.greatest <= through;
+  }
+  // Whether a checkpoint that moves from `after` to `through` must look at its records.
+  bool matters_for(Instant after, Instant through) const {
+    return superseded_at > through || !has_digest_for(after, through);
+  }
+
   // Its size; but even an empty batch costs memory here, and time at a start.
   std::size_t weight() const { return std::max<std::size_t>(place.size, weight_min); }
   static constexpr std::size_t weight_min = 1024;
@@ -52,7 +66,8 @@ class BatchIndex {
   const StreamState& operator[](StreamId stream) const;
   std::size_t weight() const { return weight_; }
 
-  void add(const BatchEntry& entry, const EntryPlace& place, bool in_ring);
+  BatchRef& add(const BatchEntry& entry, const EntryPlace& place);
+  void supersede(std::uint64_t number, const BatchRef& by);
   void leave_ring();
   void skip(const SkipEntry& entry, const EntryPlace& place);
   void discard(const EndEntry& entry);
@@ -62,23 +77,28 @@ class BatchIndex {
   // A seal beneath the frontier proves delivery, even in a stream that the config has forgotten.
   void deliver_through(Instant instant);
 
-  // Lets go of the oldest bodies that are synced: final ones while more than `final_bytes` are in
-  // memory, and any while more than `bytes_max` are.
-  void evict(Instant final_through, std::size_t final_bytes, std::size_t bytes_max);
+  // Lets go of the oldest bodies that are synced: while more than `final_bytes` are in memory,
+  // those that a checkpoint at `edge` will not need to reach `settled`; and any while more than
+  // `bytes_max` are.
+  void evict(Instant edge, Instant settled, std::size_t final_bytes, std::size_t bytes_max);
 
   // Those with a saved record in (after, through].
   std::vector<BatchRef> overlapping(Instant after, Instant through) const;
   std::vector<BatchRef> outside_ring(Instant after, Instant through) const;
   // Those that are delivered and have a rejected record in (after, through].
   std::vector<BatchRef> with_rejections(Instant after, Instant through) const;
-  // Those that are delivered and have a record, saved or rejected, at or after this instant.
-  std::vector<BatchRef> delivered_since(Instant since) const;
+  // Those that are delivered and have a record, saved or rejected, in this span.
+  std::vector<BatchRef> delivered_in(TimeSpan span) const;
   // Those of a stream from number `first` to `last`, but none after `bytes_max` is reached.
   std::vector<BatchRef> slice(StreamId stream, std::uint64_t first, std::uint64_t last,
                               std::size_t bytes_max = SIZE_MAX) const;
 
   // Of the batches whose reach is in (after, through].
   std::size_t weight_between(Instant after, Instant through) const;
+
+  // The delivered batches after the first `count`, less any that another of them supersedes.
+  std::vector<BatchRef> unsuperseded(StreamId stream, std::uint64_t count,
+                                     std::size_t bytes_max) const;
 
   // The first instant by which batches reaching past `after` weigh this much. If that instant is
   // final, every replica finds the same one.

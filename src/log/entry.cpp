@@ -16,43 +16,56 @@ constexpr std::size_t checksum_at = 8;
 constexpr std::size_t ordinal_at = 16;
 constexpr std::size_t synced_at = 24;
 constexpr std::size_t payload_at = 32;
+constexpr std::size_t fields_at = payload_at + 5;  // After the kind of entry, and their length.
 
 // The frame at the start of `bytes`, which come from `offset` of a segment.
 std::optional<EntryFrame> frame_at(ByteSpan bytes, std::size_t offset) {
   if (bytes.size() < payload_at || !std::ranges::equal(bytes.first(magic.size()), magic)) return {};
   const std::size_t size = load<std::uint32_t>(&bytes[size_at]);
-  if (size < payload_at || size > bytes.size()) return {};
+  if (size < fields_at || size > bytes.size()) return {};
   bytes = bytes.first(size);
-  if (load<std::uint64_t>(&bytes[checksum_at]) != checksum(bytes.subspan(ordinal_at), offset)) {
+  const std::size_t body_at = fields_at + load<std::uint32_t>(&bytes[fields_at - 4]);
+  if (body_at > size || load<std::uint64_t>(&bytes[checksum_at]) !=
+                            checksum(bytes.first(body_at).subspan(ordinal_at), offset)) {
+    return {};
+  }
+  Result<LogEntry> entry = deserialize<LogEntry>(bytes.first(body_at).subspan(payload_at));
+  if (auto* held = entry ? std::get_if<BatchEntry>(&*entry) : nullptr) {
+    if (body_at < size) held->batch.body = SharedBytes(bytes.subspan(body_at));
+    if (!checksum_matches(held->batch)) return {};
+  } else if (entry && body_at < size) {
     return {};
   }
   return EntryFrame{load<std::uint64_t>(&bytes[ordinal_at]), load<std::uint64_t>(&bytes[synced_at]),
-                    bytes.subspan(payload_at), offset, size};
+                    std::move(entry), offset, size};
 }
 
 Result<LogEntry> read_unnamed(const EntryPlace& place) {
   Bytes bytes(place.size);
   TRY(read_exactly(*place.segment->file, place.offset, bytes));
-  const std::optional<EntryFrame> frame = frame_at(bytes, place.offset);
+  std::optional<EntryFrame> frame = frame_at(bytes, place.offset);
   if (!frame || frame->ordinal != place.ordinal) {
     return fail(ErrorCode::damaged, "its checksum does not match");
   }
-  return deserialize<LogEntry>(frame->payload);
+  return std::move(frame->entry);
 }
 
 }  // namespace
 
-void frame_entry(const LogEntry& entry, std::uint64_t ordinal, std::uint64_t synced,
-                 std::uint64_t offset, Bytes& out) {
+SharedBytes frame_entry(LogEntry entry, std::uint64_t ordinal, std::uint64_t synced,
+                        std::uint64_t offset, Bytes& out) {
+  auto* held = std::get_if<BatchEntry>(&entry);
+  SharedBytes body = held != nullptr ? std::exchange(held->batch.body, {}) : SharedBytes();
   const std::size_t start = out.size();
   out.resize(start + payload_at);
   codec::Writer(out).put(entry);
   const std::span<std::uint8_t> frame = std::span(out).subspan(start);
   std::ranges::copy(magic, frame.begin());
-  store(&frame[size_at], static_cast<std::uint32_t>(frame.size()));
+  store(&frame[size_at], static_cast<std::uint32_t>(frame.size() + body.size()));
   store(&frame[ordinal_at], ordinal);
   store(&frame[synced_at], synced);
   store(&frame[checksum_at], checksum(frame.subspan(ordinal_at), offset));
+  return body;
 }
 
 std::optional<EntryFrame> next_frame(ByteSpan segment, std::size_t offset) {

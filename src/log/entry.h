@@ -58,14 +58,15 @@ struct EntryFrame {
   // All entries before this one were synced when the frame was made. So a hole beneath it is
   // damage, and any other is a torn write.
   std::uint64_t synced = 0;
-  ByteSpan payload;
+  Result<LogEntry> entry;  // An error if it comes from a later version.
   std::size_t offset = 0;  // In its segment.
   std::size_t size = 0;
 };
 
-// Appends the frame to `out`. It is valid only at that offset of a segment.
-void frame_entry(const LogEntry& entry, std::uint64_t ordinal, std::uint64_t synced,
-                 std::uint64_t offset, Bytes& out);
+// Appends the frame to `out`, all but a batch's body, which it returns and which must follow. So
+// the body need be neither copied nor hashed again. The frame is valid only at that offset.
+SharedBytes frame_entry(LogEntry entry, std::uint64_t ordinal, std::uint64_t synced,
+                        std::uint64_t offset, Bytes& out);
 
 // The first valid frame that starts at or after `offset` in a segment's bytes.
 std::optional<EntryFrame> next_frame(ByteSpan segment, std::size_t offset);

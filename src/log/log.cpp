@@ -7,8 +7,11 @@
 namespace freezeframe::storage {
 namespace {
 
-// Rewriting one block frees three segments at once.
-constexpr std::size_t spares_max = 4;
+// Retention frees ten at once after a stall of four seconds, and new pages are costly.
+constexpr std::size_t spares_max = 10;
+
+// A longer body is cheaper to write with a system call of its own than to copy.
+constexpr std::size_t copied_body_max = 8 << 10;
 
 // Each segment holds a file open, so those of a long log grow: one step for every 16 of them.
 constexpr std::size_t segments_per_step = 16;
@@ -34,18 +37,25 @@ Log::Log(Folder folder, Jobs& jobs, std::size_t segment_bytes, RecoveredLog& rec
       next_ordinal_(recovered.next_ordinal),
       synced_ordinal_(recovered.next_ordinal) {}
 
-EntryPlace Log::append(const LogEntry& entry) {
+EntryPlace Log::append(LogEntry entry) {
   if (vote_is_stale_) queue_vote();
   if (offset_ >= capacity_) start_segment();
   SegmentUse& last = segments_.back();
-  if (waiting_.empty() || waiting_.back().segment != last.segment) {
-    waiting_.push_back({last.segment, offset_, std::exchange(idle_buffer_, {}), {}});
+  if (waiting_.empty() || waiting_.back().segment != last.segment ||
+      !waiting_.back().tail.empty()) {
+    waiting_.push_back({last.segment, offset_, std::exchange(idle_buffer_, {})});
   }
-  Bytes& bytes = waiting_.back().bytes;
-  const std::size_t start = bytes.size();
-  frame_entry(entry, next_ordinal_, synced_ordinal_, offset_, bytes);
+  Write& write = waiting_.back();
+  const std::size_t start = write.bytes.size();
+  SharedBytes body =
+      frame_entry(std::move(entry), next_ordinal_, synced_ordinal_, offset_, write.bytes);
   EntryPlace place{last.segment, next_ordinal_, static_cast<std::uint32_t>(offset_),
-                   static_cast<std::uint32_t>(bytes.size() - start)};
+                   static_cast<std::uint32_t>(write.bytes.size() - start + body.size())};
+  if (body.size() > copied_body_max) {
+    write.tail = std::move(body);
+  } else {
+    write.bytes.insert(write.bytes.end(), body.span().begin(), body.span().end());
+  }
   offset_ += place.size;
   written_bytes_ += place.size;
   last.end_ordinal = ++next_ordinal_;
@@ -74,11 +84,7 @@ void Log::flush(Lane lane) {
   flushing_ = true;
   auto writes = std::make_shared<std::vector<Write>>(std::exchange(waiting_, {}));
   jobs_.run(
-      lane,
-      [folder = folder_, writes]() -> Result<> {
-        for (const Write& write : *writes) TRY(perform(*folder, write));
-        return {};
-      },
+      lane, [folder = folder_, writes] { return perform(*folder, *writes); },
       [this, writes, ordinal = next_ordinal_, bytes = written_bytes_](Result<> result) {
         if (result) {
           flushing_ = false;
@@ -96,15 +102,24 @@ void Log::flush(Lane lane) {
       });
 }
 
-Result<> Log::perform(const Folder& folder, const Write& write) {
-  if (write.vote) return folder.save(vote_name, *write.vote);
-  Segment& segment = *write.segment;
-  if (!segment.file) {
-    segment.file = TRY(folder.disk->create(segment.path));
-    TRY(folder.disk->sync_folder(folder.path));
+Result<> Log::perform(const Folder& folder, const std::vector<Write>& writes) {
+  for (auto write = writes.begin(); write != writes.end(); ++write) {
+    if (write->vote) {
+      TRY(folder.save(vote_name, *write->vote));
+      continue;
+    }
+    Segment& segment = *write->segment;
+    if (!segment.file) {
+      segment.file = TRY(folder.disk->create(segment.path));
+      TRY(folder.disk->sync_folder(folder.path));
+    }
+    TRY(segment.file->write(write->offset, write->bytes));
+    if (!write->tail.empty()) {
+      TRY(segment.file->write(write->offset + write->bytes.size(), write->tail.span()));
+    }
+    if (write + 1 == writes.end() || write[1].segment != write->segment) TRY(segment.file->sync());
   }
-  TRY(segment.file->write(write.offset, write.bytes));
-  return segment.file->sync();
+  return {};
 }
 
 std::size_t Log::segment_size() const {

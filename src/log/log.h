@@ -14,7 +14,7 @@ class Log {
   Log(Folder folder, Jobs& jobs, std::size_t segment_bytes, RecoveredLog& recovered,
       std::function<void(Result<>)> on_flushed);
 
-  EntryPlace append(const LogEntry& entry);
+  EntryPlace append(LogEntry entry);
 
   // As last synced.
   const Bytes& vote() const { return synced_vote_; }
@@ -48,9 +48,10 @@ class Log {
     std::uint64_t offset = 0;
     Bytes bytes;
     std::optional<VoteFile> vote;
+    SharedBytes tail;  // Follows `bytes`.
   };
 
-  static Result<> perform(const Folder& folder, const Write& write);
+  static Result<> perform(const Folder& folder, const std::vector<Write>& writes);
 
   void queue_vote();
   void start_segment();

@@ -58,8 +58,8 @@ class Recovery {
     return {};
   }
 
-  Result<> take(const EntryFrame& frame, SegmentUse& use) {
-    Result<LogEntry> entry = deserialize<LogEntry>(frame.payload);
+  Result<> take(EntryFrame& frame, SegmentUse& use) {
+    Result<LogEntry>& entry = frame.entry;
     if (!entry) {
       return fail(ErrorCode::invalid, "{}: the entry at byte {} is from a later version",
                   use.segment->path, frame.offset);

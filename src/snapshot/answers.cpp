@@ -64,6 +64,8 @@ Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQ
     }));
     return picture;
   }
+  std::erase_if(sources.batches,
+                [&](const BatchRef& batch) { return batch.superseded_at <= query.at; });
   // Newest first, so that most records of the other batches lose at a glance.
   std::ranges::sort(sources.batches, std::greater(),
                     [](const BatchRef& batch) { return batch.stamps.greatest; });

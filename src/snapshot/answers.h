@@ -29,6 +29,6 @@ Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const SummaryQu
 
 // `keys` are sorted and distinct.
 Result<FoundKeys> search_keys(Sources& sources, BatchReader& reader, const std::vector<Key>& keys,
-                              Instant since);
+                              TimeSpan span);
 
 }  // namespace freezeframe::storage

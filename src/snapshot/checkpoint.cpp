@@ -25,12 +25,17 @@ CheckpointEntry Checkpoint::entry() const {
 
 Result<> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
                              const Ring::Tables& tables, BatchReader& reader) {
-  const auto add = [&](const Records& records) {
-    digest += digest_of(records, at, to);
+  for (const BatchRef& batch : batches) {
+    if (batch.has_digest_for(at, to)) digest += *batch.digest;
+    if (!batch.matters_for(at, to)) continue;
+    const Records& records = TRY(reader.read(batch))->saved;
+    if (!batch.has_digest_for(at, to)) digest += digest_of(records, at, to);
     latest.offer(records, to);
-  };
-  for (const BatchRef& batch : batches) add(TRY(reader.read(batch))->saved);
-  for (const auto& table : tables) add(*table);
+  }
+  for (const auto& table : tables) {
+    digest += digest_of(*table, at, to);
+    latest.offer(*table, to);
+  }
   at = to;
   return {};
 }

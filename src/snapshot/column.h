@@ -6,10 +6,10 @@
 
 namespace freezeframe::storage {
 
-// Calls `use` with a zero of the unsigned type that holds the field, unless it is a blob.
+// Calls `use` with a zero of the unsigned type that holds the field, unless it is a blob or text.
 template <class Use>
 void with_bits_of(const Field& field, Use use) {
-  if (field.type == ChannelType::blob) return;
+  if (is_bytes(field.type)) return;
   if (field.size == 1) use(std::uint8_t{});
   if (field.size == 2) use(std::uint16_t{});
   if (field.size == 4) use(std::uint32_t{});

@@ -104,8 +104,9 @@ class StoredHistory final : public History {
     holdings_.index.deliver(stream, count);
   }
   void settle(Instant frontier) override {
-    if (frontier <= holdings_.settled) return;
-    holdings_.settled = frontier;
+    if (frontier <= holdings_.frontier) return;
+    holdings_.frontier = frontier;
+    holdings_.settled = std::max(holdings_.settled, frontier);
     upkeep_is_due_ = true;
   }
   Instant settled() const override { return holdings_.settled; }
@@ -123,8 +124,9 @@ class StoredHistory final : public History {
   void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) override {
     queries_.tails(std::move(sensors), std::move(done));
   }
-  void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done) override {
-    queries_.find_keys(std::move(keys), since, std::move(done));
+  void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done,
+                 Instant until) override {
+    queries_.find_keys(std::move(keys), {since, until}, std::move(done));
   }
   Instant horizon() const override { return holdings_.base->horizon; }
 

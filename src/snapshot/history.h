@@ -75,8 +75,9 @@ class History : public Store {
   // The tails of those of `sensors` that this group has heard of, in the order asked.
   virtual void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) = 0;
 
-  // Searches newest first. The caller knows that none was stamped, or rejected, before `since`.
-  virtual void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done) = 0;
+  // Searches newest first. The caller knows that all were stamped, or rejected, in [since, until].
+  virtual void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done,
+                         Instant until = end_of_time) = 0;
 
   // Every instant from here on can be read. Earlier ones have expired, unless a hold keeps them.
   virtual Instant horizon() const = 0;

@@ -23,11 +23,16 @@ std::size_t weight_of(const std::vector<BatchRef>& batches) {
   return weight;
 }
 
-// Whether they can be decoded here without holding up the next batch.
-bool at_hand(const std::vector<BatchRef>& batches) {
-  return weight_of(batches) <= 4 * step_bytes &&
-         std::ranges::all_of(batches,
-                             [](const BatchRef& batch) { return batch.recent.has_value(); });
+// Whether those that matter can be decoded here without holding up the next batch.
+template <class Matters>
+bool at_hand(const std::vector<BatchRef>& batches, Matters matters) {
+  std::size_t weight = 0;
+  for (const BatchRef& batch : batches) {
+    if (!matters(batch)) continue;
+    if (!batch.recent) return false;
+    weight += batch.weight();
+  }
+  return weight <= 3 * step_bytes;
 }
 
 }  // namespace
@@ -66,16 +71,27 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
 }
 
 Result<> Holdings::append(const Batch& batch) {
-  const BatchContent& content = *TRY(reader.decode(batch));
-  const LogEntry entry = entry_for(batch, content);
-  const auto& added = std::get<BatchEntry>(entry);
-  index.add(added, log.append(entry), ring_.add(batch, content.saved));
-  moves.insert(added.moves.begin(), added.moves.end());
+  const auto skim = Ring::is_wide(batch) ? std::nullopt : skimmer_.skim(batch);
+  if (skim) {
+    const BatchEntry entry{batch, skim->saved};
+    BatchRef& added = index.add(entry, log.append(entry));
+    added.digest = skim->digest;
+    index.supersede(skim->supersedes, added);
+  } else {
+    const BatchContent& content = *TRY(reader.decode(batch));
+    const BatchEntry entry = entry_for(batch, content);
+    index.add(entry, log.append(entry)).in_ring = ring_.add(batch, content.saved);
+    moves.insert(entry.moves.begin(), entry.moves.end());
+  }
+  if (!batch.body.empty() && (!skim || skim->supersedes == 0)) {
+    eager_until_ = std::max({eager_until_, batch.greatest, batch.seal + 1ns});
+  }
   return {};
 }
 
 void Holdings::discard(const EndEntry& entry) {
   index.discard(entry);
+  skimmer_.forget(entry.stream);
   log.append(entry);
   empty_ring();
 }
@@ -83,6 +99,7 @@ void Holdings::discard(const EndEntry& entry) {
 void Holdings::forget(StreamId stream) {
   if (!index[stream].batches.empty()) empty_ring();
   index.forget(stream);
+  skimmer_.forget(stream);
   std::erase_if(unshared(ledger).progress,
                 [&](const Ledger::Progress& progress) { return progress.stream == stream; });
 }
@@ -129,27 +146,35 @@ std::vector<BatchRef> Holdings::unledgered(std::size_t bytes_max) const {
   std::vector<BatchRef> batches;
   for (const auto& [stream, state] : index.streams()) {
     if (state.batches.empty()) continue;
-    std::ranges::move(index.slice(stream, ledger->count(stream) + 1, state.delivered, bytes_max),
+    std::ranges::move(index.unsuperseded(stream, ledger->count(stream), bytes_max),
                       std::back_inserter(batches));
   }
   return batches;
 }
 
 bool Holdings::advance() {
-  reader.stay_in_memory(SIZE_MAX);
-  const bool more_for_ledger = advance_ledger();
-  const bool more_for_edge = advance_edge();
+  if (edge->at < eager_until_ || settled == end_of_time ||
+      index.weight_between(edge->at, settled) >= shape.checkpoint_bytes / 2) {
+    const bool more_for_ledger = advance_ledger();
+    if (advance_edge() || more_for_ledger) return true;
+  }
   ring_.drop_through(edge->at);
-  index.evict(edge->at, shape.recent_bytes, shape.pending_bytes);
-  return more_for_ledger || more_for_edge;
+  index.evict(edge->at, settled, shape.recent_bytes, shape.pending_bytes);
+  return false;
+}
+
+void Holdings::infer_delivery() {
+  index.deliver_through(below_frontier());
+  advance_ledger();
 }
 
 bool Holdings::advance_ledger() {
+  reader.stay_in_memory(SIZE_MAX);
   if (ledger_job_) return false;
   std::vector<BatchRef> batches = unledgered(step_bytes);
   if (batches.empty()) return false;
-  if (at_hand(batches)) {
-    CHECK(unshared(ledger).add(batches, reader), "a batch that was decoded once no longer is");
+  if (at_hand(batches, [](const BatchRef&) { return true; })) {
+    CHECK(unshared(ledger).add(batches, reader), "a batch that was checked does not decode");
     return !unledgered(1).empty();
   }
   ledger_job_ = true;
@@ -174,19 +199,28 @@ bool Holdings::advance_edge() {
   // Part of a table costs as much to hash as all of it.
   const Instant goal = ring_.boundary_by(settled);
   if (edge_job_ || edge->at >= goal) return false;
-  Instant to = goal;
-  if (index.weight_between(edge->at, to) > step_bytes) to = *index.cut(edge->at, step_bytes);
-  std::vector<BatchRef> batches = index.outside_ring(edge->at, to);
-  if (at_hand(batches)) {
+  // All the way, if that needs few batches; or else one step.
+  for (const std::size_t weight : {16 * step_bytes, step_bytes}) {
+    const Instant to =
+        index.weight_between(edge->at, goal) > weight ? *index.cut(edge->at, weight) : goal;
+    const std::vector<BatchRef> batches = index.outside_ring(edge->at, to);
+    const auto matters = [&](const BatchRef& batch) { return batch.matters_for(edge->at, to); };
+    if (!at_hand(batches, matters)) continue;
     CHECK(unshared(edge).advance(to, batches, ring_.through(to), reader),
-          "a batch that was decoded once no longer is");
+          "a batch that was checked does not decode");
     return to < goal;
   }
+  advance_edge_in_job();
+  return false;
+}
+
+void Holdings::advance_edge_in_job() {
   RARE_PATH("the edge catches up from the log");
   // An archive's batches may all overlap, and then short steps would read them again and again.
-  const std::size_t weight = std::max(weight_of(batches), 4 * shape.checkpoint_bytes);
-  to = std::min(settled, index.cut(edge->at, weight).value_or(settled));
-  batches = index.overlapping(edge->at, to);
+  const std::size_t weight =
+      std::max(weight_of(index.overlapping(edge->at, edge->at + 1ns)), 4 * shape.checkpoint_bytes);
+  const Instant to = std::min(settled, index.cut(edge->at, weight).value_or(settled));
+  std::vector<BatchRef> batches = index.overlapping(edge->at, to);
   edge_job_ = true;
   jobs.run(
       Lane::query,
@@ -201,7 +235,6 @@ bool Holdings::advance_edge() {
         if (!next) return on_failed(next.error());
         if (next->at > edge->at) edge = std::make_shared<Checkpoint>(std::move(*next));
       });
-  return false;
 }
 
 void Holdings::save_checkpoint() {

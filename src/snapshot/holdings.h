@@ -6,6 +6,7 @@
 #include "log/log.h"
 #include "snapshot/answers.h"
 #include "snapshot/history.h"
+#include "snapshot/skimmer.h"
 
 namespace freezeframe::storage {
 
@@ -28,6 +29,9 @@ class Holdings {
   std::shared_ptr<const Base> base;
   std::uint64_t adoptions = 0;  // Of a peer's base.
   Instant settled;
+  // As the protocol last gave it. A peer's base raises `settled` but proves nothing about our own
+  // batches, which may lie past an end that we have not heard of.
+  Instant frontier = beginning_of_time;
   std::set<MovedSensor> moves;
 
   // The newest checkpoint, which follows `settled`, and the ledger, which follows delivery. They
@@ -37,7 +41,7 @@ class Holdings {
 
   // Every batch that reaches no further is delivered. One whose seal equals the frontier may not
   // be.
-  Instant below_frontier() const { return settled == end_of_time ? settled : settled - 1ns; }
+  Instant below_frontier() const { return frontier == end_of_time ? frontier : frontier - 1ns; }
 
   // The batch is the next of its stream. Fails, and stores nothing, if it does not decode.
   Result<> append(const Batch& batch);
@@ -62,6 +66,9 @@ class Holdings {
   // Brings the edge and the ledger a step forward. Returns whether another step can follow at once.
   bool advance();
 
+  // Delivers what the frontier proves, and brings the ledger forward even if it could wait.
+  void infer_delivery();
+
   // Appends the edge to the log, if the last checkpoint there is far enough back.
   void save_checkpoint();
 
@@ -73,10 +80,15 @@ class Holdings {
 
  private:
   void empty_ring();
-  bool advance_edge();
   bool advance_ledger();
+  bool advance_edge();
+  void advance_edge_in_job();
 
+  Skimmer skimmer_;
   Ring ring_;
+  // The edge and the ledger wait for many batches at a time, since only the last will be decoded.
+  // But they keep up with every step until they have passed a batch that superseded nothing.
+  Instant eager_until_ = beginning_of_time;
   CheckpointRef base_checkpoint_;
   std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
   std::size_t checkpoint_size_ = 0;

@@ -13,11 +13,12 @@ Key key_of(const Records& records, std::size_t row) {
 
 class KeySearch {
  public:
-  KeySearch(Sources& sources, BatchReader& reader, const std::vector<Key>& keys, Instant since)
+  KeySearch(Sources& sources, BatchReader& reader, const std::vector<Key>& keys, TimeSpan span)
       : sources_(sources),
         reader_(reader),
         sought_(keys.begin(), keys.end()),
-        after_(since - 1ns) {}
+        after_(span.least - 1ns),
+        through_(span.greatest) {}
 
   Result<FoundKeys> run() {
     std::ranges::sort(sources_.batches, std::greater(), &BatchRef::reach);
@@ -41,7 +42,7 @@ class KeySearch {
   Result<> search_log(TimeSpan BatchRef::*span, Take take) {
     for (const BatchRef& batch : sources_.batches) {
       if (sought_.empty()) break;
-      if ((batch.*span).meets(after_, end_of_time)) take(*TRY(reader_.read(batch)));
+      if ((batch.*span).meets(after_, through_)) take(*TRY(reader_.read(batch)));
     }
     return {};
   }
@@ -78,7 +79,7 @@ class KeySearch {
 
   Result<> search_files(const std::vector<FileRef>& files) {
     for (auto ref = files.rbegin(); ref != files.rend() && !sought_.empty(); ++ref) {
-      if (ref->to <= after_ || !sources_.tree.base().keeps(*ref)) continue;
+      if (ref->to <= after_ || ref->from >= through_ || !sources_.tree.base().keeps(*ref)) continue;
       if (!reader_.may_block()) return would_block();
       TRY(sources_.tree.open(*ref, [&](TreeFile& file) {
         return ref->level == 0 ? search_block(file) : search_index(file);
@@ -88,7 +89,7 @@ class KeySearch {
   }
 
   Result<> search_block(TreeFile& file) {
-    TRY(Block(file).scan(after_, end_of_time, sensors(), [this](const Records& records) {
+    TRY(Block(file).scan(after_, through_, sensors(), [this](const Records& records) {
       take_saved(records);
       return !sought_.empty();
     }));
@@ -109,7 +110,7 @@ class KeySearch {
 
   Result<> search_late_parts() {
     const auto wanted = [this](const FileRef& ref) {
-      return !sought_.empty() && ref.rejected.meets(after_, end_of_time);
+      return !sought_.empty() && ref.rejected.meets(after_, through_);
     };
     if (std::ranges::none_of(sources_.tree.base().roots, wanted)) return {};
     if (!reader_.may_block()) return would_block();
@@ -143,6 +144,7 @@ class KeySearch {
   BatchReader& reader_;
   std::set<Key> sought_;
   const Instant after_;
+  const Instant through_;
   FoundKeys found_;
   Records conflicts_;
   std::map<Key, std::size_t> conflict_rows_;
@@ -151,8 +153,8 @@ class KeySearch {
 }  // namespace
 
 Result<FoundKeys> search_keys(Sources& sources, BatchReader& reader, const std::vector<Key>& keys,
-                              Instant since) {
-  return KeySearch(sources, reader, keys, since).run();
+                              TimeSpan span) {
+  return KeySearch(sources, reader, keys, span).run();
 }
 
 }  // namespace freezeframe::storage

@@ -22,7 +22,7 @@ Bytes compress_values(const Records& records, std::span<const std::uint32_t> row
   for (const Field& field : layout) {
     std::uint8_t* to = planes.data() + at * count;
     const auto value_of = [&](std::size_t i) { return records.values_of(rows[i]).subspan(at); };
-    if (field.type == ChannelType::blob) {
+    if (is_bytes(field.type)) {
       for (std::size_t i = 0; i < count; ++i) {
         std::ranges::copy(value_of(i).first(field.size), to + i * field.size);
       }
@@ -58,7 +58,7 @@ Result<Bytes> expand_values(ByteSpan compressed, const Layout& layout, std::size
   for (const Field& field : layout) {
     const std::uint8_t* from = planes.data() + at * count;
     std::uint8_t* to = values.data() + at;
-    if (field.type == ChannelType::blob) {
+    if (is_bytes(field.type)) {
       for (std::size_t i = 0; i < count; ++i) {
         std::copy_n(from + i * field.size, field.size, to + i * size);
       }

@@ -190,11 +190,9 @@ std::vector<MovedSensor> Queries::moves_for(const Query& query) const {
   return moves;
 }
 
-void Queries::infer_delivery() { holdings_.index.deliver_through(holdings_.below_frontier()); }
-
 void Queries::query(Query query, Done<QueryAnswer> done) {
   if (Result<> safe = make_safe(query); !safe) return done(fail(safe.error()));
-  if (std::holds_alternative<LateQuery>(query)) infer_delivery();
+  if (std::holds_alternative<LateQuery>(query)) holdings_.infer_delivery();
   if (is_far_ahead(query)) {
     RARE_PATH("a query waits for the edge");
     parked_.push_back({std::move(query), std::move(done)});
@@ -218,7 +216,7 @@ void Queries::query(Query query, Done<QueryAnswer> done) {
 }
 
 void Queries::tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) {
-  infer_delivery();
+  holdings_.infer_delivery();
   run(
       Priority::urgent, holdings_.sources_of(holdings_.unledgered()),
       [ledger = holdings_.ledger, sensors = std::move(sensors)](
@@ -231,9 +229,9 @@ void Queries::tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>>
       never_again, std::move(done));
 }
 
-void Queries::find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done) {
-  infer_delivery();
-  since = std::clamp(since, beginning_of_time, end_of_time);
+void Queries::find_keys(std::vector<Key> keys, TimeSpan span, Done<FoundKeys> done) {
+  holdings_.infer_delivery();
+  span.least = std::clamp(span.least, beginning_of_time, end_of_time);
   if (holdings_.unledgered(1).empty()) {
     // A key above its sensor's last would otherwise be sought all the way back.
     std::erase_if(keys, [this](const Key& key) {
@@ -243,11 +241,11 @@ void Queries::find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> do
   }
   if (keys.empty()) return done(FoundKeys());
   run(
-      Priority::urgent, holdings_.sources_of(holdings_.index.delivered_since(since)),
-      [keys, since](Sources& sources, BatchReader& reader) {
-        return search_keys(sources, reader, keys, since);
+      Priority::urgent, holdings_.sources_of(holdings_.index.delivered_in(span)),
+      [keys, span](Sources& sources, BatchReader& reader) {
+        return search_keys(sources, reader, keys, span);
       },
-      [this, keys, since](Done<FoundKeys> done) { find_keys(keys, since, std::move(done)); },
+      [this, keys, span](Done<FoundKeys> done) { find_keys(keys, span, std::move(done)); },
       std::move(done));
 }
 

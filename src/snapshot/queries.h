@@ -16,7 +16,7 @@ class Queries {
   // As in a History.
   void query(Query query, Done<QueryAnswer> done);
   void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done);
-  void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done);
+  void find_keys(std::vector<Key> keys, TimeSpan span, Done<FoundKeys> done);
   void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
                     Done<std::vector<Batch>> done);
 
@@ -47,7 +47,6 @@ class Queries {
   Result<Sources> gather(const LateQuery& query) const;
   Result<Sources> gather(const SummaryQuery& query) const;
   std::vector<MovedSensor> moves_for(const Query& query) const;
-  void infer_delivery();
 
   Holdings& holdings_;
   Jobs jobs_;  // Its own, since the others are abandoned when a write fails.

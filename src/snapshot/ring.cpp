@@ -24,10 +24,14 @@ std::size_t bytes_of(const Records& records) {
 
 }  // namespace
 
+bool Ring::is_wide(const Batch& batch) {
+  return batch.least <= batch.greatest && batch.seal != beginning_of_time &&
+         batch.greatest - std::max(batch.least, batch.seal) >= width_min &&
+         batch.greatest - batch.least <= width_max;
+}
+
 bool Ring::add(const Batch& batch, const Records& records) {
-  if (records.empty() || batch.seal == beginning_of_time || bytes_ > bytes_max_) return false;
-  if (batch.greatest - std::max(batch.least, batch.seal) < width_min) return false;
-  if (batch.greatest - batch.least > width_max) return false;
+  if (!is_wide(batch) || bytes_ > bytes_max_) return false;
   const Instant first = table_of(batch.least);
   const std::size_t tables = ((batch.greatest - first).count() >> table_bits) + 1;
   if (rows_.size() < tables) rows_.resize(tables);

@@ -17,6 +17,8 @@ class Ring {
 
   explicit Ring(std::size_t bytes_max) : bytes_max_(bytes_max) {}
 
+  static bool is_wide(const Batch& batch);
+
   // Returns whether it took the records. It takes none of a narrow batch, or when it is full.
   bool add(const Batch& batch, const Records& records);
 

@@ -163,7 +163,7 @@ bool Upkeep::start_next(bool thorough) {
   }
   if (!step) return true;
   // The new base's ledger must cover all that goes beneath it.
-  if (step->to > base.at()) holdings_.index.deliver_through(step->to);
+  holdings_.infer_delivery();
   const auto is_beneath = [&](const BatchRef& batch) { return batch.reach <= step->to; };
   if (std::ranges::none_of(holdings_.unledgered(1), is_beneath)) build(*step);
   return false;

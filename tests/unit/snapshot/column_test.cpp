@@ -51,11 +51,11 @@ TEST(Column, HasTheDocumentedBytes) {
 
 TEST(Run, ALongOneOfFewDistinctValuesGoesIntoPlanesAndComesBack) {
   using enum ChannelType;
-  const Layout layout{field_of(float64), field_of(blob, 4), field_of(uint16), field_of(boolean),
-                      field_of(float32)};
+  const Layout layout{field_of(float64), field_of(blob, 4), field_of(text, 3),
+                      field_of(uint16),  field_of(boolean), field_of(float32)};
   std::mt19937_64 random(1);
   std::array<Bytes, 3> choices;
-  for (Bytes& values : choices) std::generate_n(std::back_inserter(values), 19, std::ref(random));
+  for (Bytes& values : choices) std::generate_n(std::back_inserter(values), 22, std::ref(random));
   Records records;
   std::vector<std::uint32_t> rows;
   for (std::uint32_t row = 0; row < 1000; ++row) {

@@ -110,7 +110,10 @@ TEST_F(Damage, InAFileThatNoPeerHasIsRepairedByTakingAPeersBase) {
   peer.shape.slice_records = 50;
   peer.restart();
   fill(100);
-  flip(tree_of(rig).begin()->first, 0);
+  Files only_here = tree_of(rig);
+  for (const auto& [path, bytes] : tree_of(peer)) only_here.erase(path);
+  ASSERT_FALSE(only_here.empty());
+  flip(only_here.begin()->first, 0);
   rig.run_with({&peer}, 10s);
   EXPECT_EQ(tree_of(rig), tree_of(peer));
   traffic.check_all(rig);
@@ -178,9 +181,9 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   fill(100);
   std::uint64_t sum = checksum(wrap(serialize(Base())));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
-  EXPECT_EQ(sum, 14631348852455614151U);
+  EXPECT_EQ(sum, 11744004565173771487U);
   const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
-  EXPECT_EQ(digest.low, 9166418641738689499U);
+  EXPECT_EQ(digest.low, 7957433480148055075U);
 }
 
 }  // namespace

@@ -157,6 +157,36 @@ TEST(Store, ForgetsWhatLiesPastAnEndThatItNeverHeardOf) {
   EXPECT_EQ(seqs_at(stale, start + 100ms), (Seqs{1, 100}));
 }
 
+TEST(Store, APeersBaseDoesNotDeliverWhatLiesPastAnEnd) {
+  Rig peer(NodeId{0});
+  Rig stale(NodeId{1});
+  for (Rig* rig : {&peer, &stale}) rig->configure({.settings = {.retention = 10ms}});
+  append(stale, one, 1, 2);
+  append(peer, one, 1, 1);
+  append(peer, two, 1, 100);
+  peer.run();
+  peer->settle(start + 100ms);
+  peer.run(1s);
+  stale->copy_base(peer.node);
+  stale.run_with({&peer}, 100ms);
+  ASSERT_GT(stale->settled(), start + 2ms);
+  const auto tails =
+      stale.await<std::vector<SensorTail>>([&](auto done) { stale->tails({SensorId{1}}, done); });
+  EXPECT_EQ(tails->at(0).last_key->seq, 1);
+  stale->discard_after(one, {1, start + 1ms});
+  EXPECT_EQ(stale->held(one).count, 1);
+}
+
+TEST(Store, ADiscardedBatchNoLongerSupersedesTheOneBefore) {
+  Rig rig;
+  append(rig, one, 1, 3);
+  rig.run();
+  rig->discard_after(one, {2, start + 2ms});
+  rig->settle(start + 9ms);
+  rig.run();
+  EXPECT_EQ(seqs_at(rig, start + 9ms), Seqs{2});
+}
+
 TEST(Store, AnIdleGroupsLogStaysSmall) {
   Rig rig;
   rig.configure({});
@@ -249,11 +279,16 @@ TEST(Store, RetentionKeepsTheDiskLevelAndADroppedHoldFreesIt) {
 }
 
 TEST(Store, AStartAndAPictureReadLittleMoreAtTenTimesTheHistory) {
-  Traffic traffic(1, DatasetKind::live);
   Rig rig;
-  rig.configure(traffic.config);
+  rig.configure({});
+  std::int64_t number = 0;
   const auto bytes_read_after = [&](int rounds) {
-    for (int round = 0; round < rounds; ++round, traffic.feed(rig)) traffic.grow(10);
+    for (int round = 0; round < rounds; ++round, number += 20) {
+      append(rig, one, number + 1, number + 20);
+      rig.run();
+      rig->settle(rig->held(one).seal);
+      rig.run(40ms);
+    }
     const std::uint64_t before = rig.disk.bytes_read();
     rig.restart();
     EXPECT_TRUE(rig.ask(DigestQuery{start + 100ms}));

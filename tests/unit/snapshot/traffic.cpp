@@ -72,9 +72,15 @@ void Traffic::add_batch(std::size_t stream) {
   const bool live = config.settings.kind == DatasetKind::live;
   const Instant floor = live ? start : beginning_of_time;
   const Instant seal = batches.empty() ? floor : batches.back().seal;
-  const Instant next_seal = live ? seal + 500us * below(5) : seal;
+  const Instant next_seal = live ? seal + 500us * (steady_ ? 3 + below(2) : below(5)) : seal;
   BatchContent content;
+  if (live && below(30) == 0) steady_ = !steady_;
   for (std::uint32_t index = stream; index < sensors; index += stream_count) {
+    if (steady_) {
+      const bool reports = &layout_of(index) == &layout_of(stream) && index < 9 && below(8) != 0;
+      for (std::int64_t i = reports ? below(2) : 2; i < 2; ++i) add_record(index, seal, content);
+      continue;
+    }
     // The last few sensors are nearly always quiet.
     const std::int64_t count = index < 9 ? below(3) : below(60) / 59;
     for (std::int64_t i = 0; i < count; ++i) add_record(index, seal, content);
@@ -106,7 +112,7 @@ void Traffic::add_record(std::uint32_t index, Instant seal, BatchContent& conten
   const SensorTime time{stamp.instant.time_since_epoch() - 1ns * below(3)};
   Record record{key,   stamp, time, static_cast<std::uint32_t>(below(30) / 29), &layout_of(index),
                 values};
-  if (below(25) == 0) {
+  if (below(steady_ ? 200 : 25) == 0) {
     record.stamp.instant += 1ms * below(40) - 20ms;
     for (Records* table : {&content.rejected, &rejected_}) table->push_back(record);
     reasons_.push_back(content.reasons.emplace_back(static_cast<Verdict>(1 + below(5))));
@@ -301,8 +307,10 @@ void Traffic::check_keys(Rig& rig) {
   const Key unused{saved.key.sensor, 7, 1 << 30};
   const Instant since =
       below(2) == 0 ? Instant::min() : std::min(saved.stamp.instant, rejected.stamp.instant);
+  const Instant until =
+      below(2) == 0 ? end_of_time : std::max(saved.stamp.instant, rejected.stamp.instant);
   const auto found = rig.await<FoundKeys>([&](auto done) {
-    rig->find_keys({unused, saved.key, rejected.key}, since, done);
+    rig->find_keys({unused, saved.key, rejected.key}, since, done, until);
   });
   ASSERT_TRUE(found) << found.error().message;
   EXPECT_EQ(std::ranges::count(found->expired, unused), 0);

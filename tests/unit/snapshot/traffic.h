@@ -58,6 +58,7 @@ class Traffic {
 
   std::mt19937_64 random_;
   bool finished_ = false;
+  bool steady_ = false;  // For a while: plain batches, most of which supersede the one before.
   Instant end_ = start;
   Records saved_;
   Records rejected_;

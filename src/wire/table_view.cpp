@@ -1,0 +1,95 @@
+#include "wire/table_view.h"
+
+#include "base/codec.h"
+#include "base/vectorised.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe {
+namespace {
+
+// Sensor, session, seq, stamp, logical, time and flags.
+constexpr std::array<std::uint8_t, 7> widths_max{4, 4, 8, 8, 4, 8, 4};
+
+template <class Packed, class T, class Make>
+void unpack_as(const TableView::Column& column, std::size_t first, std::span<T> into, Make make) {
+  const std::uint8_t* __restrict from = column.distances + first * sizeof(Packed);
+  T* __restrict to = into.data();
+  for (std::size_t i = 0, base = column.base; i < into.size(); ++i) {
+    to[i] = make(i, base + load<Packed>(from + i * sizeof(Packed)));
+  }
+}
+
+template <class T, class Make>
+void unpack(const TableView::Column& column, std::size_t first, std::size_t count,
+            std::vector<T>& into, Make make) {
+  into.resize(count);
+  const std::span<T> to(into);
+  if (column.width == 1) return unpack_as<std::uint8_t>(column, first, to, make);
+  if (column.width == 2) return unpack_as<std::uint16_t>(column, first, to, make);
+  if (column.width == 4) return unpack_as<std::uint32_t>(column, first, to, make);
+  if (column.width == 8) return unpack_as<std::uint64_t>(column, first, to, make);
+  for (std::size_t i = 0, base = column.base; i < count; ++i) to[i] = make(i, base);
+}
+
+VECTORISED void unpack_all(const std::array<TableView::Column, 7>& columns, std::size_t first,
+                           std::size_t count, std::size_t row_size, Records& records) {
+  const auto plain = [&]<class T>(std::size_t column, std::vector<T>& into) {
+    unpack(columns[column], first, count, into,
+           [](std::size_t, std::uint64_t bits) { return static_cast<T>(bits); });
+  };
+  plain(0, records.sensor);
+  plain(1, records.session);
+  plain(2, records.seq);
+  unpack(columns[3], first, count, records.stamp,
+         [](std::size_t, std::uint64_t bits) { return Instant{Duration(bits)}; });
+  plain(4, records.logical);
+  unpack(columns[5], first, count, records.time,
+         [stamps = records.stamp.data()](std::size_t i, std::uint64_t bits) {
+           return SensorTime{Duration(bits + stamps[i].time_since_epoch().count())};
+         });
+  plain(6, records.flags);
+  unpack({}, 0, count, records.layout, [](std::size_t, std::uint64_t) { return 0U; });
+  unpack({}, 0, count, records.offset, [=](std::size_t i, std::uint64_t) { return i * row_size; });
+}
+
+}  // namespace
+
+std::optional<TableView> TableView::of(ByteSpan bytes) {
+  codec::Reader in(bytes);
+  TableView view;
+  view.count_ = in.next<std::uint32_t>();
+  if (view.count_ == 0 || view.count_ > std::min(table_records_max, bytes.size())) return {};
+  for (std::size_t i = 0; i < view.columns_.size(); ++i) {
+    Column& column = view.columns_.at(i);
+    in.get(column.width);
+    in.get(column.base);
+    column.distances = in.take(view.count_ * column.width).data();
+    if (column.width > widths_max.at(i) || std::popcount(column.width) > 1) return {};
+  }
+  if (in.next<std::uint32_t>() != 1) return {};
+  const auto fields = in.next<std::uint32_t>();
+  if (fields > fields_max) return {};
+  view.layout_.reserve(fields);
+  while (view.layout_.size() < fields) {
+    const auto type = in.next<ChannelType>();
+    if (!in.ok() || type > ChannelType::text) return {};
+    view.layout_.push_back(field_of(type, is_bytes(type) ? in.next<std::uint32_t>() : 0));
+  }
+  // The column of layout numbers is all zeros.
+  if (in.next<std::uint8_t>() != 0 || in.next<std::uint64_t>() != 0) return {};
+  if (size_of(view.layout_) > values_size_max) return {};
+  view.values_ = in.take(view.count_ * size_of(view.layout_));
+  if (!in.ok() || !in.at_end()) return {};
+  return view;
+}
+
+void TableView::get_rows(std::size_t first, std::size_t count, Records& records) const {
+  const std::size_t row_size = values_.size() / count_;
+  unpack_all(columns_, first, count, row_size, records);
+  records.layouts.resize(1);
+  records.layouts[0] = layout_;
+  const ByteSpan values = values_.subspan(first * row_size, count * row_size);
+  records.values.assign(values.begin(), values.end());
+}
+
+}  // namespace freezeframe

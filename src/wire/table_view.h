@@ -1,0 +1,38 @@
+// An encoded table of records, read where it lies. Decoding a whole batch writes three times its
+// size to memory that a busy machine no longer has in cache; a few rows at a time stay there.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "freezeframe/records.h"
+
+namespace freezeframe {
+
+class TableView {
+ public:
+  // Safe on any bytes, which must outlive the view. Gives nothing unless `decode_records` would
+  // accept them, and they have records of exactly one layout.
+  static std::optional<TableView> of(ByteSpan bytes);
+
+  std::size_t size() const { return count_; }
+
+  // Replaces `records` with rows [first, first + count), reusing its memory.
+  void get_rows(std::size_t first, std::size_t count, Records& records) const;
+
+  struct Column {
+    std::uint8_t width = 0;
+    std::uint64_t base = 0;
+    const std::uint8_t* distances = nullptr;
+  };
+  const Column& sensors() const { return columns_[0]; }
+  const Column& sessions() const { return columns_[1]; }
+
+ private:
+  std::size_t count_ = 0;
+  std::array<Column, 7> columns_;
+  Layout layout_;
+  ByteSpan values_;
+};
+
+}  // namespace freezeframe
