@@ -35,8 +35,8 @@ These are single runs on a busy machine. The limit now is the one merging thread
 
 ## Into Python
 
-Streaming a range into NumPy first ran at 42 M values/s, a sixth of the command's rate. We blamed growing vectors, and
-replacing them changed nothing. The profile then showed two other causes. The catalogue held six equal lists of
+Streaming a range into NumPy first ran at 32 M values/s, a quarter of the command's rate. We blamed growing vectors, and
+replacing them gave only 42. The profile then showed two other causes. The catalogue held six equal lists of
 channels as six schemas, so every read took the slow path for mixed sensors. And every chunk was fresh memory, which
 the kernel had to clear. With schemas compared by content, and a chunk's memory used again once Python drops it, the
 rate is 240 to 280 M values/s.
