@@ -146,7 +146,7 @@ Result<> CoreThread::finish() {
   loop_->call([&] {
     while (!sources_.empty()) drop(*sources_.back());
   });
-  const Result<> flushed = flush();
+  Result<> flushed = flush();
   if (!flushed && flushed.error().code == ErrorCode::unavailable) return flushed;
   loop_->call([&] { core_.finish(); });
   // Every verdict is in by now. A stream that cannot be closed closes after its grace.

@@ -99,9 +99,9 @@ void Outlet::enqueue(std::uint32_t index, Held held, bool in_front) {
 
 // They came before whatever is queued.
 void Outlet::requeue(std::vector<Held> offers) {
-  for (auto held = offers.rbegin(); held != offers.rend(); ++held) {
-    const std::uint32_t index = index_of_.at(held->key.sensor);
-    enqueue(index, std::move(*held), true);
+  for (; !offers.empty(); offers.pop_back()) {
+    const std::uint32_t index = index_of_.at(offers.back().key.sensor);
+    enqueue(index, std::move(offers.back()), true);
     may_release_ = true;
   }
 }
@@ -182,7 +182,8 @@ void Outlet::look_up(SensorState& sensor, Held held) {
   Instant not_before = held.overheard ? held.base : sensor.stamper.not_before(held.key);
   // The first attempt may have had another base time.
   if (held.overheard || (held.flags & (flag::unlocked | flag::corrected | flag::untimed)) != 0) {
-    not_before = std::max(std::min(not_before, held.base) - context_.dataset->max_skew, beginning_of_time);
+    not_before =
+        std::max(std::min(not_before, held.base) - context_.dataset->max_skew, beginning_of_time);
   }
   lookups_.add(std::move(held), not_before, sensor.affairs->arrived_after);
 }

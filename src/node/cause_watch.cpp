@@ -1,5 +1,6 @@
 #include "node/cause_watch.h"
 
+#include <bitset>
 #include <utility>
 
 #include "base/check.h"
@@ -20,12 +21,18 @@ constexpr Duration recent = 20ms;
 // A key this near to its sensor's last has probably been overtaken, and is still on its way.
 constexpr std::uint64_t overtaken_max = 256;
 
-constexpr std::uint32_t looks_in_a_row = 16;
+constexpr std::size_t scan_bytes_max = 256 << 10;
 
 }  // namespace
 
 void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
   if (!context_.replica.verified()) return;
+  if (awaited_.empty()) {
+    scanned_.clear();
+    for (const Stream& stream : context_.replica.current()->streams) {
+      scanned_[stream.id] = context_.replica.delivered(stream.id);
+    }
+  }
   CauseNews news;
   for (const AwaitCauses::Cause& cause : request.causes) {
     if (awaited_.size() >= awaited_max && !awaited_.contains(cause.key)) continue;
@@ -35,12 +42,11 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
     const bool repeated = !awaited.peers.insert(from).second;
     if (is_new || cause.not_before < awaited.not_before) {
       awaited.not_before = cause.not_before;
-      awaited.missing_at = std::min(awaited.missing_at, context_.replica.frontier());
       awaited.past = Past::unknown;
       fresh_.push_back(cause.key);
     }
     if (repeated && awaited.past == Past::put_off) due_.push_back(cause.key);
-    if (repeated && awaited.past == Past::searched && !awaited.sought) {
+    if (repeated && awaited.past == Past::searched && scans_under_way_ == 0) {
       news.missing.push_back(missing(cause.key, now));
     }
   }
@@ -60,13 +66,6 @@ CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
   return {key, time, time};
 }
 
-std::uint64_t CauseWatch::delivered_in_all() const {
-  const Config& config = *context_.replica.current();
-  std::uint64_t count = config.term.counter << 40U;
-  for (const Stream& stream : config.streams) count += context_.replica.delivered(stream.id);
-  return count;
-}
-
 void CauseWatch::on_turn(Now now) {
   if (awaited_.empty() || !context_.replica.verified()) return;
   if (now.steady >= sweep_at_) {
@@ -79,106 +78,103 @@ void CauseWatch::on_turn(Now now) {
   if (const std::optional<Row> row = context_.replica.provisional_row(frontier)) {
     context_.replica.expect(row->sealed + 1ns);
   }
-  if (const std::uint64_t delivered = delivered_in_all();
-      looked_at_ != delivered || !fresh_.empty()) {
-    looked_at_ = delivered;
-    look(frontier);
+  for (const Stream& stream : context_.replica.current()->streams) {
+    const std::uint64_t delivered = context_.replica.delivered(stream.id);
+    std::uint64_t& scanned = scanned_[stream.id];
+    if (delivered <= scanned || stream.slot == clock_slot) continue;
+    scan(stream.id, std::exchange(scanned, delivered) + 1, delivered);
   }
-  search_past();
+  if (!fresh_.empty()) {
+    std::set<SensorId> sensors;
+    for (const Key& key : fresh_) sensors.insert(key.sensor);
+    context_.history.tails({sensors.begin(), sensors.end()},
+                           [this, keys = std::exchange(fresh_, {})](const auto& tails) {
+                             tails ? look_back(keys, *tails) : awaited_.clear();
+                           });
+  }
+  if (!due_.empty()) {
+    RARE_PATH("keys: a cause is sought in the past");
+    search(std::exchange(due_, {}), beginning_of_time, Past::searched);
+  }
 }
 
-// It costs little for a key that is past its sensor's last, as most awaited keys are.
-void CauseWatch::look(Instant frontier) {
-  std::vector<SensorId> sensors;
-  for (auto entry = awaited_.begin(); entry != awaited_.end();) {
-    sensors.push_back(entry->first.sensor);
-    entry = awaited_.upper_bound({sensors.back(), ~0U, ~std::uint64_t{0}});
-  }
-  const Instant since = std::max(frontier, beginning_of_time + recent) - recent;
-  context_.history.tails(std::move(sensors), [this, since, fresh = std::exchange(fresh_, {})](
-                                                 const Result<std::vector<SensorTail>>& tails) {
-    if (!tails) return awaited_.clear();
-    for (const Key& key : fresh) judge_past(key, *tails, since);
-    search_recent(*tails, since);
-  });
-}
-
-void CauseWatch::judge_past(const Key& key, const std::vector<SensorTail>& tails, Instant since) {
-  const auto entry = awaited_.find(key);
-  if (entry == awaited_.end()) return;
-  const auto tail = std::ranges::lower_bound(tails, key.sensor, {}, &SensorTail::sensor);
-  if (tail == tails.end() || tail->sensor != key.sensor || tail->last_key < key ||
-      entry->second.not_before >= since) {
-    entry->second.past = Past::searched;
-    return;
-  }
-  const bool near = tail->last_key->session == key.session &&
-                    tail->last_key->seq - key.seq <= overtaken_max && tail->latest &&
-                    tail->latest->stamp.instant >= since;
-  entry->second.past = Past::put_off;
-  if (!near) due_.push_back(key);
-}
-
-void CauseWatch::search_recent(const std::vector<SensorTail>& tails, Instant since) {
-  std::vector<Key> keys;
-  for (const SensorTail& tail : tails) {
-    auto entry = awaited_.lower_bound({tail.sensor});
-    for (; entry != awaited_.end() && entry->first <= tail.last_key; ++entry) {
-      Awaited& awaited = entry->second;
-      if (awaited.sought) continue;
-      // A key that keeps not being found is probably lost, and is sought ever less often.
-      const std::uint32_t looks = awaited.looks++;
-      if (looks >= looks_in_a_row && looks % looks_in_a_row != 0) continue;
-      keys.push_back(entry->first);
-      awaited.sought = true;
-      since = std::min(since, std::exchange(awaited.missing_at, context_.replica.frontier()));
+// After an error the watch starts afresh, with the requests that the gateways repeat.
+void CauseWatch::scan(StreamId stream, std::uint64_t first, std::uint64_t last) {
+  ++scans_under_way_;
+  const auto take = [this, stream, last](const Result<std::vector<Batch>>& batches) {
+    --scans_under_way_;
+    if (!batches || batches->empty()) return awaited_.clear();
+    for (const Batch& batch : *batches) {
+      if (batch.number > last || awaited_.empty()) return;
+      if (!decode_batch(batch, decoded_)) return awaited_.clear();
+      announce(decoded_.saved, decoded_.rejected, decoded_.reasons);
     }
-  }
-  if (keys.empty()) return;
-  context_.history.find_keys(keys, since, [this, keys](const Result<FoundKeys>& found) {
-    if (found) announce(*found);
-    for (const Key& key : keys) {
-      const auto entry = awaited_.find(key);
-      if (entry == awaited_.end()) continue;
-      entry->second.sought = false;
-      if (!found) awaited_.erase(entry);
-    }
-  });
+    if (batches->back().number < last) scan(stream, batches->back().number + 1, last);
+  };
+  context_.history.read_batches(stream, first, scan_bytes_max, take);
 }
 
-void CauseWatch::search_past() {
-  std::vector<Key> keys;
+void CauseWatch::look_back(const std::vector<Key>& keys, const std::vector<SensorTail>& tails) {
+  std::vector<Key> near;
   Instant since = end_of_time;
-  for (const Key& key : std::exchange(due_, {})) {
+  for (const Key& key : keys) {
+    const auto entry = awaited_.find(key);
+    if (entry == awaited_.end()) continue;
+    const auto tail = std::ranges::lower_bound(tails, key.sensor, {}, &SensorTail::sensor);
+    const bool passed = tail != tails.end() && tail->sensor == key.sensor && tail->last_key >= key;
+    entry->second.past = passed ? Past::put_off : Past::searched;
+    if (!passed) continue;
+    if (tail->last_key->session == key.session && tail->last_key->seq - key.seq <= overtaken_max &&
+        tail->latest && tail->latest->stamp.instant > context_.replica.frontier() - recent) {
+      near.push_back(key);
+      since = std::min(since,
+                       std::max(tail->latest->stamp.instant, beginning_of_time + recent) - recent);
+    } else {
+      due_.push_back(key);
+    }
+  }
+  search(near, since, Past::put_off);
+}
+
+void CauseWatch::search(const std::vector<Key>& keys, Instant since, Past afterwards) {
+  std::vector<Key> sought;
+  Instant hinted = end_of_time;
+  for (const Key& key : keys) {
     const auto entry = awaited_.find(key);
     if (entry == awaited_.end() || entry->second.past != Past::put_off) continue;
     entry->second.past = Past::searching;
-    keys.push_back(key);
-    since = std::min(since, entry->second.not_before);
+    sought.push_back(key);
+    hinted = std::min(hinted, entry->second.not_before);
   }
-  if (keys.empty()) return;
-  RARE_PATH("keys: a cause is sought in the past");
-  context_.history.find_keys(keys, since, [this, keys](const Result<FoundKeys>& found) {
-    if (found) announce(*found);
-    for (const Key& key : keys) {
-      const auto entry = awaited_.find(key);
-      if (entry != awaited_.end()) entry->second.past = found ? Past::searched : Past::put_off;
-    }
-  });
+  if (sought.empty()) return;
+  context_.history.find_keys(sought, std::max(since, hinted),
+                             [this, sought, afterwards](const Result<FoundKeys>& found) {
+                               if (found) announce(found->saved, found->rejected, found->reasons);
+                               for (const Key& key : sought) {
+                                 const auto entry = awaited_.find(key);
+                                 if (entry != awaited_.end())
+                                   entry->second.past = found ? afterwards : Past::put_off;
+                               }
+                             });
 }
 
-void CauseWatch::announce(const FoundKeys& found) {
+void CauseWatch::announce(const Records& saved, const Records& rejected,
+                          const std::vector<Verdict>& reasons) {
+  // Most rows are of sensors that nobody waits for.
+  std::bitset<4096> wanted;
+  for (const auto& [key, awaited] : awaited_) wanted.set(raw(key.sensor) % wanted.size());
   std::map<Peer, CauseNews> news;
-  const auto add = [&](const Record& record, Verdict verdict) {
-    const auto entry = awaited_.extract(record.key);
-    if (entry.empty()) return;
-    for (const Peer peer : entry.mapped().peers) {
-      news[peer].delivered.push_back({record.key, verdict, record.stamp});
+  for (const Records* table : {&saved, &rejected}) {
+    for (std::size_t row = 0; row < table->size(); ++row) {
+      if (!wanted[raw(table->sensor[row]) % wanted.size()]) continue;
+      const Record record = (*table)[row];
+      const auto entry = awaited_.extract(record.key);
+      if (entry.empty()) continue;
+      const Verdict verdict = table == &saved ? Verdict::saved : reasons[row];
+      for (const Peer peer : entry.mapped().peers) {
+        news[peer].delivered.push_back({record.key, verdict, record.stamp});
+      }
     }
-  };
-  for (std::size_t row = 0; row < found.saved.size(); ++row) add(found.saved[row], Verdict::saved);
-  for (std::size_t row = 0; row < found.rejected.size(); ++row) {
-    add(found.rejected[row], found.reasons[row]);
   }
   for (auto& [peer, message] : news) {
     context_.network.send(peer, {context_.group, KeyMessage{std::move(message)}});

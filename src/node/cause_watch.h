@@ -17,7 +17,7 @@ class CauseWatch {
   void on_turn(Now now);
 
  private:
-  // The newest batches are searched as they come. The past is searched once, if need be.
+  // Batches are scanned as they are delivered. Those from before the request are searched once.
   enum class Past { unknown, put_off, searching, searched };
 
   struct Awaited {
@@ -25,24 +25,21 @@ class CauseWatch {
     Instant not_before;
     Uptime expires_at;
     Past past = Past::unknown;
-    Instant missing_at = end_of_time;  // If it comes, it is stamped after this frontier.
-    std::uint32_t looks = 0;
-    bool sought = false;  // The newest batches are being searched for it.
   };
 
-  std::uint64_t delivered_in_all() const;
   CauseNews::Missing missing(const Key& key, Now now) const;
-  void look(Instant frontier);
-  void judge_past(const Key& key, const std::vector<SensorTail>& tails, Instant since);
-  void search_recent(const std::vector<SensorTail>& tails, Instant since);
-  void search_past();
-  void announce(const FoundKeys& found);
+  void scan(StreamId stream, std::uint64_t first, std::uint64_t last);
+  void look_back(const std::vector<Key>& keys, const std::vector<SensorTail>& tails);
+  void search(const std::vector<Key>& keys, Instant since, Past afterwards);
+  void announce(const Records& saved, const Records& rejected, const std::vector<Verdict>& reasons);
 
   ServiceContext context_;
   std::map<Key, Awaited> awaited_;
-  std::vector<Key> fresh_;       // Not looked for yet.
-  std::vector<Key> due_;         // To be sought in the past.
-  std::uint64_t looked_at_ = 0;  // What had been delivered at the last look.
+  std::vector<Key> fresh_;  // Their past is unknown.
+  std::vector<Key> due_;    // Their whole past is to be searched.
+  std::map<StreamId, std::uint64_t> scanned_;
+  std::size_t scans_under_way_ = 0;
+  BatchContent decoded_;
   Uptime sweep_at_ = long_ago;
 };
 

@@ -1,0 +1,25 @@
+# Standby gateways
+
+A dead gateway holds the whole frontier for its grace. A standby that hears the same sensors should cut that to 20 ms, and store
+nothing twice.
+
+**The pair is symmetric.** We first thought of a primary and a standby. But a primary that restarts and takes its slot back at
+once lacks the records that arrived before it started, which the standby had not yet stored. So both only ever take over from
+silence, group by group, and one that was taken over just opens another stream in the same way.
+
+**It uses no new mechanism.** A standby is a gateway whose stream has not opened yet, so its records wait in the same queues as
+any that cannot be judged. On takeover it reads the sensors' tails like any new writer. It also reads the records stamped above
+the new floor, since a record that was overtaken on its way may have to fit between two that the other gateway stored.
+
+**What it may drop was wrong twice.** The first rule dropped a record once the frontier had passed its base time. The simulator
+then lost records with no time of their own: the writer had them parked behind a cause, and those do not hold the seal. Random
+scenarios on real processes lost 18,162 late records in one run: they are beneath the frontier from the moment they arrive,
+before any late log has them. Now, in a pair, every waiting record holds the seal, and a record is dropped only once the frontier
+has passed its *arrival* by 5 ms. At a takeover, those that came on time and are beneath the floor are known to be stored; the
+rest are looked up.
+
+To keep those look-ups short we then searched only the recent past for everything that a standby held. A delayed duplicate of an
+untimed record was missed, and got a second verdict. The short search is now only for records that are late in any case.
+
+With 20 groups at 8 million records a second and a gateway killed, the longest stall was 13.0 ms (one run of 8 s), of which 10
+are the wait for silence.
