@@ -10,7 +10,7 @@ that caches are cold. The machine was busy; medians are given.
 
 The digest covers records that retention has deleted, and a quiet sensor's last record outlives its batch. So every record has to be looked at
 once in any case. We do it as the frontier passes, into one checkpoint in memory, the **edge**. A live picture is a copy of that and
-the batch or two above it, 2 µs. From the log, a second back, it takes 20 µs and a hop to a worker.
+the batch or two above it. From the log, a second back, it takes 20 µs and a hop to a worker.
 
 Going back has a trick. Scanning batches backwards can stop only when it knows that no other sensor will turn up, so it starts from the
 checkpoint *after* the instant, which names them all.
@@ -35,6 +35,23 @@ multiplications. Having the gateway hash once for all three replicas would have 
 Instead the hash is two chains of SplitMix64's finaliser, which the compiler runs down columns eight records at a time, with the instruction
 set chosen at start-up. A batch fell from 14 to 10 µs. The first version gained half of that: it built each record's words on the stack and
 read them back as one vector, which stalls.
+
+## Not decoding at all
+
+Ten replicas on a core were kinder than the real thing. In the full cluster, decoding, hashing and the two tables took half of all the nodes' time, about
+60 ns a record, because each pass found the last one's 76 bytes a record already gone from cache.
+
+But in a steady stream each batch has a later record of every sensor in the one before. The earlier batch is then needed for nothing but its digest. So a batch is
+skimmed as it arrives, 128 rows at a time through a buffer that stays in cache, for its digest and its set of sensors, and the edge decodes one batch in every
+256 kB. Its body also goes to the log as it lies, under its own checksum. Commit 7504b92 decodes every batch. With 30 replicas on a core:
+
+| Records in a batch | Decoding each | Skimming | A live picture, before and after |
+|---|---|---|---|
+| 400 | 10.3 µs | 9.7 µs | 3 and 14 µs |
+| 1,600 | 42 µs | 23 µs | 2 and 19 µs |
+
+Pictures pay for it, since they now decode a batch, but only one replica in three builds each, and there are fewer of them than batches. A batch with rejections, several
+layouts or sessions, or stamps that overlap the last one's takes the longer way.
 
 ## A collapse that fed itself
 

@@ -20,6 +20,10 @@ later entry a witness: a hole beneath its count is damage. It costs 8 bytes and 
 - *Two slots for the vote* would save a sync, but a bad newer slot could be torn or damaged. Writing a new file and renaming it leaves no doubt, and votes are
   rare.
 
+The base was at first replaced in the same way, four times a second. On a real disk each rename committed the file system's journal, and the log's syncs went
+from 0.5 ms to 4 to 6 ms meanwhile. It is now two copies of the *same* contents, each written over in place, so there is still no doubt: one good copy is
+enough, and none is damage.
+
 Two details came from thinking about the *second* crash. Entries written after a restart would testify against a torn hole from before it, so holes that have been
 judged are recorded beside the vote. And after a failed sync Linux may keep showing pages that it will never write, so a start writes the doubtful tail again
 before it syncs.

@@ -1,6 +1,7 @@
 #include "snapshot/history.h"
 
 #include "base/check.h"
+#include "log/twin_file.h"
 #include "snapshot/copier.h"
 #include "snapshot/queries.h"
 #include "snapshot/scrubber.h"
@@ -21,8 +22,17 @@ struct Recovered {
   std::uint64_t free_bytes = 0;
 };
 
+Result<Base> load_base(const TwinFile& file) {
+  const Bytes bytes = TRY(file.recover());
+  codec::Reader reader(bytes);
+  Base base = reader.next<Base>();
+  if (!reader.ok()) return fail(ErrorCode::invalid, "the base is from a later version");
+  return base;
+}
+
 Result<Recovered> recover(const Folder& folder) {
-  Result<Base> base = folder.load<Base>(base_name);
+  const TwinFile base_file(folder, base_name);
+  Result<Base> base = load_base(base_file);
   const bool damaged = !base && base.error().code == ErrorCode::damaged;
   if (!base && !damaged && base.error().code != ErrorCode::not_found) return fail(base.error());
   Recovered recovered{std::move(base).value_or(Base())};
@@ -33,7 +43,7 @@ Result<Recovered> recover(const Folder& folder) {
     RARE_PATH("the base is damaged");
     recovered.log.vote.damaged = true;
     TRY(folder.save(vote_name, recovered.log.vote));
-    TRY(folder.disk->remove(folder.path_of(base_name)));
+    TRY(base_file.remove());
   }
   recovered.free_bytes = TRY(folder.disk->free_bytes());
   return recovered;
@@ -285,9 +295,9 @@ Result<std::unique_ptr<History>> History::open(Disk& disk, Workers& workers, Net
 
 Result<> History::erase(Disk& disk, const std::string& folder) {
   // The vote and the base go first: without them, what a crash leaves here is an old disk.
-  for (const std::string_view name : {storage::vote_name, storage::base_name}) {
-    std::ignore = disk.remove(fmt::format("{}/{}", folder, name));
-  }
+  const storage::Folder place{&disk, folder};
+  std::ignore = disk.remove(place.path_of(storage::vote_name));
+  TRY(storage::TwinFile(place, storage::base_name).remove());
   TRY(disk.sync_folder(folder));
   for (const std::string& path : {fmt::format("{}/{}", folder, storage::tree_name), folder}) {
     const std::vector<std::string> names = TRY(disk.list(path));

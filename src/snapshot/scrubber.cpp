@@ -1,6 +1,7 @@
 #include "snapshot/scrubber.h"
 
 #include "base/check.h"
+#include "log/twin_file.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -38,7 +39,8 @@ FileCheck check_after(const Tree& tree, Instant after) {
 }
 
 Result<> check_small_files(const Folder& folder) {
-  for (const std::string_view name : {vote_name, base_name}) {
+  const auto [twin, base] = TwinFile(folder, base_name).names();
+  for (const std::string& name : {std::string(vote_name), twin, base}) {
     const Result<Bytes> bytes = folder.read(name);
     if (bytes && !unwrap(*bytes)) {
       return fail(ErrorCode::damaged, "{}: its checksum does not match", folder.path_of(name));

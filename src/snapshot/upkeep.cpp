@@ -1,6 +1,7 @@
 #include "snapshot/upkeep.h"
 
 #include "base/check.h"
+#include "log/twin_file.h"
 #include "snapshot/block_writer.h"
 
 namespace freezeframe::storage {
@@ -228,11 +229,11 @@ void Upkeep::commit(Change change, bool adopted) {
           base->tree_bytes -= std::min(base->tree_bytes, ref.size);
         }
         std::erase_if(base->roots, [&](const FileRef& ref) { return !base->keeps(ref); });
-        return std::pair(folder.save(base_name, *base), std::move(doomed));
+        return std::pair(TwinFile(folder, base_name).save(serialize(*base)), std::move(doomed));
       },
       [this, base, adopted,
        checkpoint = std::move(change.checkpoint)](std::pair<Result<>, Doomed> saved) mutable {
-        if (!saved.first) return stop(saved.first.error());
+        if (!saved.first) return holdings_.on_failed(saved.first.error());
         if (adopted) {
           holdings_.ledger = std::make_shared<Ledger>(base->ledger);
           ++holdings_.adoptions;

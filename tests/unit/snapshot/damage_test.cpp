@@ -150,6 +150,7 @@ TEST_F(Damage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
     Bytes flipped = bytes;
     for (std::size_t offset = 20; offset < bytes.size(); offset += 500) flipped[offset] ^= 1;
     hurt.disk.put(path, flipped);
+    if (path == "group/base") hurt.disk.put("group/base.twin", flipped);
     hurt.restart();
     hurt.configure(traffic.config);
     const auto state = [](const Rig& of) {

@@ -263,7 +263,7 @@ TEST(Store, RetentionKeepsTheDiskLevelAndADroppedHoldFreesIt) {
   const auto bytes_after = [&](int rounds) {
     for (int round = 0; round < rounds; ++round, traffic.feed(rig)) traffic.grow(10);
     EXPECT_EQ(rig->usage().stored_bytes,
-              rig.disk.used_bytes() - rig.disk.files()["group/base"].size());
+              rig.disk.used_bytes() - 2 * rig.disk.files()["group/base"].size());
     return rig.disk.used_bytes();
   };
   const std::uint64_t held = bytes_after(150);
