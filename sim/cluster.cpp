@@ -156,6 +156,12 @@ void Cluster::replace(GroupId group, NodeId leaving, NodeId joining) {
   });
 }
 
+void Cluster::cancel(GroupId group, NodeId joining) {
+  world_.note("{} is not to join group {} after all", show(joining), raw(group));
+  amend(group, {.cancel_joining = joining},
+        [](const Config& config) { return config.next_roster.empty(); });
+}
+
 std::string Cluster::survey() {
   std::string text;
   for (const auto& [group, ledger] : ledgers_) {

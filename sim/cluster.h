@@ -50,6 +50,7 @@ class Cluster {
   // Asks for a change until a committed config shows it.
   void amend(GroupId group, const Amend& amend, std::function<bool(const Config&)> done);
   void replace(GroupId group, NodeId leaving, NodeId joining);
+  void cancel(GroupId group, NodeId joining);
   bool has_directory() const { return ledgers_.contains(directory_group); }
   bool amending() { return !administrator().idle(); }
 

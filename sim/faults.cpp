@@ -272,9 +272,7 @@ void Faults::replace_replica(Process& victim) {
   const Config& config = ledger.latest();
   if (!victim.node() || contains(config.roster, *victim.node())) return;
   if (contains(config.next_roster, *victim.node())) {
-    world_.note("{} is not to join group {} after all", victim.name(), raw(group));
-    cluster_.amend(group, {.cancel_joining = victim.node()},
-                   [](const Config& later) { return later.next_roster.empty(); });
+    cluster_.cancel(group, *victim.node());
   } else if (!cluster_.amending()) {
     cluster_.replace(group, random_.pick(config.roster), *victim.node());
   }

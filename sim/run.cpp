@@ -111,6 +111,7 @@ class Run {
     REQUIRE(world_.run_until([&] { return awaited().empty(); }, patience),
             "stuck: waited in vain for {} {}\n{}", awaited(), when, cluster_.survey());
     for (const auto& [group, ledger] : cluster_.ledgers()) {
+      if (ledger.latest().term == Term()) continue;  // The directory is still making it.
       demand("the frontier " + when,
              [&, &ledger = ledger] { return !is_live(ledger) || ledger.stable() >= now; });
     }

@@ -132,6 +132,8 @@ class Stage {
     } else if (verb == "replace") {
       const NodeId leaving = node(line);
       cluster_.replace(the_group, leaving, node(line));
+    } else if (verb == "cancel") {
+      cluster_.cancel(the_group, node(line));
     } else if (verb == "trust-disks") {
       const Term term = ledger().latest().term;
       cluster_.amend(the_group, {.trust_disks = true},

@@ -105,7 +105,9 @@ void Office::check(const Catalog& catalog, std::size_t confirmed_before) {
 }
 
 std::string Office::unsettled() const {
-  for (const auto& [id, group] : latest_.groups) {
+  for (const auto& entry : latest_.groups) {
+    const Group& group = entry.second;
+    const GroupId id = group.id;
     const auto stopped = [this](NodeId node) { return cluster_.node(node).paused(); };
     // A new group needs its whole roster.
     if (group.state == Group::State::forming && std::ranges::any_of(group.roster, stopped))

@@ -111,6 +111,10 @@ bool Fetcher::shows(NodeId node, Fetch fetch) const {
 
 NodeId Fetcher::pick_source(const Config& config, Fetch fetch) {
   Nodes peers = config.replicas();
+  // A term that drops a replica may have a cut which, so far, only that replica holds.
+  for (const Name& name : config.names) {
+    if (state_.offered && !contains(peers, name.node)) peers.push_back(name.node);
+  }
   peers.erase(std::remove(peers.begin(), peers.end(), state_.self), peers.end());
   if (std::ranges::all_of(peers, [this](NodeId node) { return contains(failed_sources_, node); })) {
     failed_sources_.clear();

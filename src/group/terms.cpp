@@ -12,7 +12,8 @@ Terms::Terms(ReplicaState& state, Roll& roll, const Silence& silence, Proposer& 
 }
 
 void Terms::on_create(const Config& config) {
-  const bool blank = state_.latest() == nullptr && state_.vote.promised == Term{};
+  // The first term's Wedge may have come first. Its promise stands.
+  const bool blank = state_.latest() == nullptr;
   if (!blank || config.term != Term{} || !contains(config.roster, state_.self)) return;
   state_.vote.accepted = config;
   save_vote();
