@@ -40,7 +40,9 @@ same keys. Two ways were weighed:
 - **Key by content**: the session is the file's first second, and the sequence number a hash of its rows plus the row's number. Nothing
   can clash, and files in time order have rising keys, which need no look-up. A file that has grown counts as new.
 
-We took the second.
+We took the second. It had a cost that we did not foresee: a rerun of 6 million rows ran at 40,000 a second, because a look-up had no
+upper bound in time, and each round scanned to the end of the log. Bounding every archive's look-ups would have let a key that is reused at
+another time be stored twice. So only a writer that promises not to do that gets the bound (`keys_fix_times`), and the rerun takes 6 s.
 
 ## Speed
 

@@ -32,6 +32,10 @@ struct GatewayOptions {
   bool standby = false;
   Duration takeover_after = std::chrono::milliseconds(10);
 
+  // For an archive: a promise that each key is only ever offered with one time and no causes. A
+  // retry is then sought at that time alone, however much the archive holds.
+  bool keys_fix_times = false;
+
   // How often batches are cut while a reader, an effect or a script waits for them, and while
   // nobody does. Most of the system's work is for each batch, however small.
   Duration batch_period = std::chrono::milliseconds(1);

@@ -27,6 +27,7 @@ inline void take_value(Result<>&& /*result*/) {}
 }  // namespace freezeframe
 
 // The value of a Result; or, if it is an error, returns that from the enclosing function.
+// Not inside a braced initialiser: the members already built would never be destroyed.
 #define TRY(...)                                                      \
   __extension__({                                                     \
     auto tried = (__VA_ARGS__);                                       \

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <numeric>
 #include <set>
 
 #include "base/bytes.h"
@@ -125,11 +126,12 @@ class Import {
     const auto gateway = TRY(Gateway::open(
         cluster_file, {.dataset = options_.dataset,
                        .slot = slot,
+                       .keys_fix_times = true,
                        .buffer_bytes = unsaved_bytes_max,
                        .on_verdicts = [this](const Verdicts& verdicts) { tally(verdicts); }}));
     const std::vector<SensorId> ids = TRY(gateway->declare(sensors_));
     TRY(gateway->wait_until_ready());
-    for (std::size_t i = 0; i < inputs_.size(); ++i) {
+    for (const std::size_t i : in_time_order()) {
       std::vector<Recording> recordings = TRY(take_recordings(i));
       for (std::size_t j = 0; j < recordings.size(); ++j) {
         const Part& part = inputs_[i].parts[j];
@@ -203,6 +205,16 @@ class Import {
     }
     sensor.channels = std::move(*common);
     return found->second;
+  }
+
+  // Indexes into `inputs_`. Keys that rise need no look-up.
+  std::vector<std::size_t> in_time_order() const {
+    std::vector<std::size_t> order(inputs_.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {}, [&](std::size_t i) {
+      return inputs_[i].parts.empty() ? Fingerprint() : inputs_[i].parts.front().fingerprint;
+    });
+    return order;
   }
 
   Result<std::vector<Recording>> take_recordings(std::size_t index) {

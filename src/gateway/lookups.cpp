@@ -22,6 +22,7 @@ void Lookups::add(Held held, Instant not_before, Instant arrived_after) {
   hold_ = std::min(hold_, context_.hold_for(held, seal_));
   context_.held_bytes += held.bytes();
   Sought& sought = asking_[held.key];
+  if (times_are_fixed()) not_before = held.base;
   // If it was rejected, it is in the late log at its own base time.
   sought.not_before = std::min({sought.not_before, not_before, held.base});
   sought.offers.push_back(std::move(held));
@@ -43,6 +44,7 @@ std::vector<Held> Lookups::withdraw(std::optional<SensorId> sensor) {
 void Lookups::raise_hold(Instant seal) {
   seal_ = seal;
   hold_ = end_of_time;
+  if (context_.dataset->archive) return;  // It has no seal to hold, and may have many keys here.
   for (const auto& [key, sought] : asking_) {
     for (const Held& held : sought.offers) {
       hold_ = std::min(hold_, context_.hold_for(held, seal));
@@ -60,11 +62,13 @@ void Lookups::start_round(const StreamWriter& writer, std::uint64_t count) {
   Round round{context_.random()};
   std::size_t bytes = 0;
   Instant since = end_of_time;
+  Instant until = times_are_fixed() ? beginning_of_time : end_of_time;
   for (const auto& [key, sought] : asking_) {
     if (round.keys.size() == round_keys_max || bytes > round_bytes_max) break;
     round.keys.push_back(key);
     bytes += sought.offers[0].values.size();
     since = std::min(since, sought.not_before);
+    until = std::max(until, sought.offers[0].base);
     if (arrived_after_ == beginning_of_time) continue;
     for (const GroupId group : context_.groups_of(key.sensor)) {
       // A frontier past the move shows that all the sensor's batches there are delivered.
@@ -76,7 +80,10 @@ void Lookups::start_round(const StreamWriter& writer, std::uint64_t count) {
   }
   round.unanswered[group_] = {round.request, writer.config()->term, writer.stream(),
                               count,         beginning_of_time,     round.keys};
-  for (auto& [group, ask] : round.unanswered) ask.since = since;
+  for (auto& [group, ask] : round.unanswered) {
+    ask.since = since;
+    ask.until = until;
+  }
   round_ = std::move(round);
   found_.clear();
   expired_.clear();

@@ -54,6 +54,9 @@ class Lookups {
     Uptime ask_at = long_ago;
   };
 
+  bool times_are_fixed() const {
+    return context_.dataset->archive && context_.setup.options.keys_fix_times;
+  }
   void start_round(const StreamWriter& writer, std::uint64_t count);
   std::vector<Answer> end_round();
 

@@ -89,11 +89,12 @@ void KeyService::reply(RequestKey request, KeyMessage message) {
 
 // After an error nothing is sent: the gateway asks again, and asks the other replicas.
 void KeyService::answer(RequestKey request, const AskVerdicts& ask) {
-  context_.history.find_keys(ask.keys, ask.since, [this, request](Result<FoundKeys> found) {
+  const auto done = [this, request](Result<FoundKeys> found) {
     if (!found) return void(requests_.erase(request));
     reply(request, FoundVerdicts{request.second, encoded(found->saved), encoded(found->rejected),
                                  std::move(found->reasons), std::move(found->expired)});
-  });
+  };
+  context_.history.find_keys(ask.keys, ask.since, done, ask.until);
 }
 
 void KeyService::answer(RequestKey request, const AskTails& ask) {

@@ -35,6 +35,7 @@ struct AskVerdicts {
   Instant frontier = beginning_of_time;
   std::vector<Key> keys;
   Instant since = beginning_of_time;  // None was stamped, or rejected, before this.
+  Instant until = end_of_time;        // Or after this.
 };
 
 struct FoundVerdicts {

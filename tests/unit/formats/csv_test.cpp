@@ -32,8 +32,7 @@ TEST(Csv, ReadsEveryWayOfSavingOneTable) {
            "sep=|\nTIME|v|on\n{0}|1.5|true\n{1}|\u22122 500.25|false\n",
            "time\tv\ton\t\n{0}\t+1.5\ttrue\t\n\t\t\t\n\n{1}\t-2.50025E+03\tfalse\t\n\n",
            "\"time\", \"v\", \"on\"\n\"{0}\", \"1.5\", true \n{1}, \"-2,500.25\", false\n",
-           "Sag, north "
-           "feeder\nExported,2024-01-05\n\ntime,v,on\n{0},1.5,true\n{1},-2500.25,false\n",
+           "Sag, north\nSaved,2024-01-05\n\ntime,v,on\n{0},1.5,true\n{1},-2500.25,false\n",
            "Sag,,\n,,\n,v,on\n,[V],[-]\n{0},1.5,true\n{1},-2500.25,false\n",
            "# time,v,on\n{0},1.5,true\n# a remark\n{1},-2500.25,false\n",
            "time,v,on\n{0},1.5,true\ntime,v,on\n{1},-2500.25,false\n",
