@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <fstream>
 
 #include "bench/conductor.h"
@@ -72,6 +74,7 @@ Result<> run(const Options& options) {
     report = TRY(run_once(scenario, options));
   }
   fmt::print("{}", options.json ? as_json(report) : as_text(report));
+  std::fflush(stdout);
   if (plot.is_open() && !(plot << as_svg(report)).flush()) {
     return fail_errno("write", options.plot_file);
   }

@@ -13,7 +13,7 @@ void Findings::merge(const Findings& other) {
   for (const auto count :
        {&Findings::taken, &Findings::lost_on_the_way, &Findings::stored_unacked,
         &Findings::saved_bytes, &Findings::on_time_rejected,
-        &Findings::on_time_rejected_by_wrong_clock, &Findings::rejected_in_outage,
+        &Findings::on_time_rejected_with_reason, &Findings::rejected_in_outage,
         &Findings::records_checked, &Findings::records_read_back, &Findings::lost_saved,
         &Findings::wrong_verdicts, &Findings::links_checked, &Findings::effects_without_cause}) {
     this->*count += other.*count;

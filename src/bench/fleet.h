@@ -32,7 +32,6 @@ class alignas(64) SimulatedSensor {
   const SensorClass& kind() const { return *kind_; }
   std::uint32_t gateway() const { return gateway_; }
   Duration delay() const { return delay_; }
-  bool clock_steps() const { return script_ != nullptr && script_->clock_steps(); }
   bool always_locked() const { return kind_->locked && script_ == nullptr; }
   bool times_rise() const { return script_ == nullptr || !script_->clock_steps_back(); }
 

@@ -155,13 +155,19 @@ void Judge::judge_timeliness(const Entry& entry, Number number, Verdict verdict)
     return;
   }
   ++findings_.on_time_rejected;
-  if (wrong_clock_[sensor.gateway()] || !locked || sensor.clock_steps()) {
-    ++findings_.on_time_rejected_by_wrong_clock;
-  } else if (findings_.on_time_rejected - findings_.on_time_rejected_by_wrong_clock == 1) {
-    findings_.note(fmt::format("record {} of {}, taken at {}, was on time but rejected as {}",
-                               number, fleet_.name(entry.sensor),
-                               format_instant(roll_.origin() + taken), name_of(verdict)));
-  }
+  // A gateway cannot know true time better than the clocks do. And a record that must be lifted
+  // may find that a later one of its sensor, which overtook it, is already stamped lower.
+  const bool overtaken = verdict == Verdict::out_of_order && sensor.kind().jitter.most > 0ns &&
+                         (!sensor.hops().empty() || !sensor.times_rise());
+  const bool with_reason = wrong_clock_[sensor.gateway()] || !locked || overtaken;
+  const std::uint64_t of_its_kind =
+      with_reason ? ++findings_.on_time_rejected_with_reason
+                  : findings_.on_time_rejected - findings_.on_time_rejected_with_reason;
+  if (of_its_kind > 1) return;
+  findings_.note(fmt::format("record {} of {}, taken at {}, was on time but rejected as {}{}",
+                             number, fleet_.name(entry.sensor),
+                             format_instant(roll_.origin() + taken), name_of(verdict),
+                             with_reason ? ", which no promise forbids" : ""));
 }
 
 void Judge::blame_verdict(const Entry& entry, Number number, std::string_view why) {

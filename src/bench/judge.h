@@ -43,7 +43,7 @@ struct Findings {
   std::uint64_t stored_unacked = 0;
   std::uint64_t saved_bytes = 0;
   std::uint64_t on_time_rejected = 0;
-  std::uint64_t on_time_rejected_by_wrong_clock = 0;  // Among those.
+  std::uint64_t on_time_rejected_with_reason = 0;  // Among those: no promise was broken.
   std::uint64_t rejected_in_outage = 0;
 
   std::uint64_t records_checked = 0;

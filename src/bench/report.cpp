@@ -139,8 +139,9 @@ std::string describe_writes(const Report& report) {
     text += fmt::format("         such as: {}\n", report.writes.rejection);
   if (report.unaccounted() + findings.stored_unacked + findings.rejected_in_outage > 0) {
     text += fmt::format(
-        "         while a gateway was down: {} missed, {} rejected, {} stored with no ack\n",
-        report.unaccounted(), findings.rejected_in_outage, findings.stored_unacked);
+        "         {} got no verdict, {} were stored with no ack, {} rejected in a gateway's "
+        "outage\n",
+        report.unaccounted(), findings.stored_unacked, findings.rejected_in_outage);
   }
   return text;
 }
@@ -190,7 +191,7 @@ std::string describe_checks(const Report& report) {
       "Checked  {} answers, {} second reads, {} records; {:.1f}% read back from each replica\n",
       checks.checked[raw(Errand::measured)], checks.checked[raw(Errand::recheck)],
       checks.findings.records_checked, 100 * read_back_share(report));
-  if (!report.scenario.chains.empty()) {
+  if (checks.findings.links_checked > 0) {
     text += fmt::format("         {} causal links, {} broken\n", checks.findings.links_checked,
                         checks.findings.effects_without_cause);
   }
@@ -234,7 +235,7 @@ std::vector<std::string> Report::failures() const {
   };
   fail_on(wrong_answers(*this), "answers or verdicts were wrong");
   fail_on(findings.lost_saved, "saved records were lost");
-  fail_on(findings.on_time_rejected - findings.on_time_rejected_by_wrong_clock,
+  fail_on(findings.on_time_rejected - findings.on_time_rejected_with_reason,
           "on-time records were rejected");
   fail_on(checks.too_old_to_check, "answers came too late to be checked");
   if (writes.interruptions == 0 && !may_strand_records(scenario)) {

@@ -1,6 +1,8 @@
 // What a run found. docs/benchmarks.md defines each figure.
 #pragma once
 
+#include <set>
+
 #include "bench/checker.h"
 #include "bench/crew.h"
 #include "bench/hearing.h"
@@ -36,7 +38,7 @@ struct Report {
   Memory memory;                     // Its total is the greatest seen.
   std::uint64_t early_memory = 0;    // The greatest total in the first half of the run.
   std::vector<std::string> mishaps;  // Whatever kept the run from going as the scenario says.
-  std::vector<std::string> refused_operations;
+  std::set<std::string> refused_operations;
 
   std::uint64_t offered() const;
 

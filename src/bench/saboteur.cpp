@@ -213,11 +213,11 @@ void Saboteur::operate(std::function<Result<>()> operation) {
   operations_.push_back(std::async(std::launch::async, std::move(operation)));
 }
 
-std::vector<std::string> Saboteur::finish() {
-  std::vector<std::string> refusals;
+std::set<std::string> Saboteur::finish() {
+  std::set<std::string> refusals;
   for (; !operations_.empty(); operations_.pop_front()) {
     if (const Result<> done = operations_.front().get(); !done) {
-      refusals.push_back(done.error().message);
+      refusals.insert(done.error().message);
     }
   }
   return refusals;

@@ -34,7 +34,7 @@ class Saboteur {
   const std::set<NodeId>& struck() const { return struck_; }
 
   // Waits for the operations under way, and gives the reasons for any that were refused.
-  std::vector<std::string> finish();
+  std::set<std::string> finish();
 
  private:
   using Processes = std::vector<ProcessIndex>;

@@ -52,7 +52,6 @@ void Script::follow_with(Phase next) {
   const Phase& last = phases_.back();
   next.unhurried_start = last.unhurried_start + times(next.start - last.start, last.pace);
   const Duration step = next.clock_error - last.clock_error_at(next.start);
-  clock_steps_ |= std::chrono::abs(step) > rounding;
   clock_steps_back_ |= step < -rounding;
   phases_.push_back(next);
 }

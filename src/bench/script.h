@@ -22,7 +22,6 @@ class Script {
   // When a record that would arrive at `time` does arrive.
   Elapsed release(Elapsed time) const { return std::max(time, phase_at(time).held_until); }
 
-  bool clock_steps() const { return clock_steps_; }
   bool clock_steps_back() const { return clock_steps_back_; }
 
  private:
@@ -44,7 +43,6 @@ class Script {
   void follow_with(Phase next);
 
   std::vector<Phase> phases_{1};
-  bool clock_steps_ = false;
   bool clock_steps_back_ = false;
 };
 

@@ -217,6 +217,7 @@ TEST_F(JudgeTest, BlamesAnOnTimeRejectionUnlessItsGatewayWasDown) {
   tell(3, 6, Verdict::late);
   const Findings findings = judge_.finish();
   EXPECT_EQ(findings.on_time_rejected, 3);
+  EXPECT_EQ(findings.on_time_rejected_with_reason, 0);
   EXPECT_EQ(findings.rejected_in_outage, 2);
 }
 
