@@ -19,10 +19,10 @@ microseconds / on-time records called late / late records let in. The run is det
 | Path | Mean | Least | Envelope | Envelope and rhythm |
 |---|---|---|---|---|
 | Jitter only | 597 / 0 / 0 | 84 / 0 / 0 | 4 / 0 / 0 | 4 / 0 / 0 |
-| 30 records a second | 639 / 0 / 0 | 155 / 0 / 0 | 126 / 0 / 0 | 126 / 0 / 0 |
+| 30 records a second | 639 / 0 / 0 | 155 / 0 / 0 | 158 / 0 / 0 | 158 / 0 / 0 |
 | The clock steps back 10 ms | 1,035 / 64,840 / 0 | 84 / 40,018 / 0 | 6 / 33,574 / 0 | 4 / 0 / 0 |
-| It steps forward 10 ms | 8,135 / 0 / 0 | 84 / 0 / 0 | 13 / 0 / 0 | 4 / 0 / 0 |
-| The path is 20 ms slower for 3 s | 19,233 / 0 / 27,564 | 20,010 / 0 / 80,006 | 20,005 / 0 / 87,231 | 96 / 0 / 0 |
+| It steps forward 10 ms | 8,135 / 0 / 0 | 84 / 0 / 0 | 1,750 / 0 / 0 | 4 / 0 / 0 |
+| The path is 20 ms slower for 3 s | 19,233 / 0 / 27,564 | 20,010 / 0 / 80,006 | 20,005 / 0 / 87,231 | 676 / 0 / 0 |
 | Records are held for 5 s | 3,180,527 / 0 / 128,360 | 4,730,999 / 0 / 199,880 | 5 / 22 / 0 | 5 / 22 / 0 |
 
 The mean carries half the jitter as error. Both simple estimators stamp a five-second backlog "now".
@@ -41,6 +41,12 @@ microseconds decides. We did not trace them.
 
 Arrivals can prove a correction too large at any moment. Dropping it at once would send base times backwards, beneath a seal
 that this same sensor had advanced. So the excess drains at a quarter of the time that passes, and base times never fall.
+
+We had also assumed that an early arrival is proof. It is not: the gateway reads its clock before it polls, and a pause between
+the two makes arrivals look earlier than they were. In a run with a paused gateway, stamps were 7 ms early and 4 million on-time
+records were `late`, with no way back, since the sensors' rhythm said that their clocks had not stepped. Now a fall counts only as
+far as two windows show it, and a line that has jumped stays in doubt until a window fits it. That has a price in the table, whose
+second, fourth and fifth rows were 126, 13 (with no rhythm) and 96 before.
 
 ## The gateway's own clock
 

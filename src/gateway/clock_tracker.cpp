@@ -25,6 +25,8 @@ constexpr Duration silence_max = 10s;
 // A correction that proves too large falls by this share of the time that passes.
 constexpr int excess_drain_ratio = 4;
 
+constexpr Duration fall_max = 50us;
+
 constexpr std::uint8_t beats_for_a_step = 8;
 
 }  // namespace
@@ -60,7 +62,7 @@ void ClockTracker::consider_step(SensorTime time, std::uint64_t seq, Instant arr
   const bool fits_as_it_is = delay >= -rhythm_slack && delay <= usual;
   const bool fits_as_step = delay + step >= -rhythm_slack && delay + step <= likely_max;
   if (!had_rhythm || fits_as_it_is || !fits_as_step) {
-    past_->rhythm_broke = true;
+    past_->in_doubt = true;
     return;
   }
   RARE_PATH("gateway: a tracked clock stepped");
@@ -120,6 +122,7 @@ bool ClockTracker::end_window(const ClockLimits& limits) {
     return (spell && arrivals_are_steady() && estimate_afresh(limits)) || whole;
   }
   if (count_ < window_records_min) return false;
+  discount_outlier();
   past_->spread = highest_ - lowest_;
   if (corrects_) {
     follow(limits);
@@ -127,6 +130,14 @@ bool ClockTracker::end_window(const ClockLimits& limits) {
     past_->envelope.add(least_sample());
   }
   return true;
+}
+
+// A gateway that is paused between reading its clock and polling takes arrivals for earlier than
+// they were. So a sharp fall counts only as far as two windows in a row show it.
+void ClockTracker::discount_outlier() {
+  const Duration before = std::exchange(past_->last_lowest, lowest_).value_or(highest_);
+  const Duration expected = corrects_ ? std::min(before, path_delay()) : before;
+  if (lowest_ < expected - fall_max) lowest_ = expected;
 }
 
 Envelope::Point ClockTracker::least_sample() const {
@@ -144,15 +155,19 @@ bool ClockTracker::arrivals_are_steady() const {
 void ClockTracker::follow(const ClockLimits& limits) {
   const bool late = lowest_ - path_delay() > limits.lateness / 2;
   past_->late_windows = late && arrivals_are_steady() ? past_->late_windows + 1 : 0;
-  past_->rhythm_broke = past_->rhythm_broke && late;
+  past_->in_doubt = past_->in_doubt && late;
   // While the sensor's times keep their rhythm its clock has not stepped: the path is slow.
-  if (past_->late_windows >= late_windows_max && past_->rhythm_broke && estimate_afresh(limits)) {
+  if (past_->late_windows >= late_windows_max && past_->in_doubt && estimate_afresh(limits)) {
     return;
   }
   // Times far in the future say that the clock is wild, not that it drifts.
   if (path_delay() - lowest_ > 2 * limits.correction_max) return;
   // Arrivals far below the line show that the clock stepped, and earlier ones are of no more use.
-  if (path_delay() - lowest_ > 2 * rhythm_slack) past_->envelope.clear();
+  if (path_delay() - lowest_ > 2 * rhythm_slack) {
+    past_->envelope.clear();
+    past_->last_lowest.reset();
+    past_->in_doubt = true;
+  }
   past_->envelope.add(least_sample());
   const Duration current = line_.at(last_time_) + excess_at(last_time_);
   const Duration highest =
@@ -177,6 +192,8 @@ bool ClockTracker::estimate_afresh(const ClockLimits& limits) {
   past_->granted += change;
   past_->jump = change;
   past_->late_windows = 0;
+  past_->in_doubt = true;
+  past_->last_lowest.reset();
   return true;
 }
 
@@ -194,6 +211,7 @@ void ClockTracker::shift(Duration by) {
     line_.offset += by;
   }
   past_->envelope.clear();
+  past_->last_lowest.reset();
   last_arrival_ += by;
   window_end_ = beginning_of_time;
   count_ = 0;

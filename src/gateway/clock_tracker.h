@@ -90,7 +90,8 @@ class ClockTracker {
     Duration granted{};  // The sum of fresh estimates.
     std::optional<Duration> jump;
     int late_windows = 0;
-    bool rhythm_broke = false;  // Since the last window that was on time.
+    bool in_doubt = false;  // The rhythm broke, or the line jumped, since a window was on time.
+    std::optional<Duration> last_lowest;
     bool inherited = false;
   };
 
@@ -114,6 +115,7 @@ class ClockTracker {
                      const ClockLimits& limits);
   void turn_window(SensorTime time, bool unlocked, Instant arrival, const ClockLimits& limits);
   void learn_path_delay();
+  void discount_outlier();
   void change_lock(SensorTime time, bool unlocked);
   bool end_window(const ClockLimits& limits);
   void follow(const ClockLimits& limits);

@@ -285,6 +285,8 @@ void Outlet::on_found(GroupId from, const FoundVerdicts& found) {
       if (answer.judged && sensor.affairs->presence == Presence::here) {
         drafts_.open().age_to(held.since);
         repeat(sensor, held.offer(), *answer.judged);
+      } else if (answer.expired && !answer.judged && context_.setup.options.standby) {
+        ++context_.answered;  // The other of the pair got past it long ago.
       } else if (answer.expired && !answer.judged) {
         context_.refuse(held.offer(), Verdict::invalid,
                         "its key is older than the dataset's retention, so it may be a retry");

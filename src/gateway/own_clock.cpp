@@ -19,7 +19,7 @@ constexpr Duration disagreement_min = 1ms;
 // The nodes alone outvote the gateway only when they would soon refuse its seals.
 constexpr Duration nodes_alone_min = 50ms;
 
-// The first hearings are short, so that a gateway that starts with a wrong clock soon knows.
+// Hearings are short at first and while in doubt, so that a wrong clock is soon set right.
 constexpr Duration hearing_first = 4ms;
 constexpr Duration hearing_max = 256ms;
 constexpr std::size_t rows_min = 12;
@@ -52,9 +52,12 @@ OwnClock::Reading OwnClock::read(Now now) {
     reading.moved = wall_offset - offset_;
     heard_ = {};
   } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min) {
-    reading.moved = verdict(wall_offset) - offset_;
+    // A pause of the gateway can mislead one hearing, so the next has to bear it out.
+    const Duration wanted = verdict(wall_offset) - offset_;
+    const Duration before = std::exchange(proposed_, wanted);
+    if (abs(wanted - before) <= abs(wanted) / 2) reading.moved = std::exchange(proposed_, 0ns);
     heard_ = {};
-    hearing_length_ = std::min(2 * hearing_length_, hearing_max);
+    hearing_length_ = wanted != 0ns ? hearing_first : std::min(2 * hearing_length_, hearing_max);
     hearing_end_ = now.steady + hearing_length_;
   }
   offset_ += reading.moved;
@@ -81,7 +84,9 @@ Duration OwnClock::verdict(Duration wall_offset) const {
   const Duration low = std::min(nodes, heard_.sensors.value_or(nodes));
   const Duration latest = std::max(nodes, heard_.sensors.value_or(nodes));
   const Duration high = std::max(latest, most[count / 2]);
-  const auto error_of = [&](Duration offset) { return abs(std::clamp(offset, low, high) - offset); };
+  const auto error_of = [&](Duration offset) {
+    return abs(std::clamp(offset, low, high) - offset);
+  };
   const bool wall_is_believable = error_of(wall_offset) <= disagreement_min;
   if (error_of(offset_) <= disagreement_min) {
     // Once all agree, it follows the wall clock again.

@@ -13,7 +13,7 @@ class OwnClock {
  public:
   struct Reading {
     Instant instant;
-    Duration moved{};   // By this reading.
+    Duration moved{};  // By this reading.
   };
 
   explicit OwnClock(Now now);
@@ -47,6 +47,7 @@ class OwnClock {
 
   Duration offset_;  // This clock minus the monotonic one.
   Duration wall_error_{};
+  Duration proposed_{};  // The move that the last hearing called for.
   bool differed_ = false;
   std::optional<Instant> leap_midnight_;
   Testimony heard_;

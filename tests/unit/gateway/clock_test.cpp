@@ -76,6 +76,14 @@ TEST_F(Tracked, AStepEitherWayIsTakenOutAtOnce) {
   }
 }
 
+TEST_F(Tracked, APauseBetweenTheClockAndThePollMovesNothing) {
+  run(2s);
+  delay = -7ms;
+  run(7ms);
+  delay = 0ms;
+  EXPECT_LT(run(3s), 20us);
+}
+
 TEST_F(Tracked, ABacklogIsNotStampedNow) {
   held_until = now + 5s;
   offset = 1ms;
