@@ -53,7 +53,7 @@ Result<Bytes> TwinFile::recover() const {
 
 Result<> TwinFile::remove() const {
   for (const std::string& name : names()) {
-    const Result<> removed = folder_.disk->remove(folder_.path_of(name));
+    Result<> removed = folder_.disk->remove(folder_.path_of(name));
     if (!removed && removed.error().code != ErrorCode::not_found) return removed;
   }
   return {};

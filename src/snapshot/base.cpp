@@ -29,6 +29,18 @@ Spans common(const Spans& a, const Spans& b) {
   return spans;
 }
 
+void Base::add_lapsed(const Records& rejected) {
+  for (std::size_t row = 0; row < rejected.size(); ++row) {
+    const Key key = rejected[row].key;
+    const auto place = std::ranges::lower_bound(lapsed, key.sensor, {}, &Key::sensor);
+    if (place == lapsed.end() || place->sensor != key.sensor) {
+      lapsed.insert(place, key);
+    } else {
+      *place = std::max(*place, key);
+    }
+  }
+}
+
 bool Base::keeps(Instant from, Instant to) const {
   return std::ranges::any_of(kept, [&](Hold span) { return span.from <= from && to <= span.to; });
 }

@@ -33,6 +33,12 @@ struct Base {
   std::uint64_t first_ordinal = 0;   // The log before this entry is no longer needed.
   std::vector<StreamPrefix> clocks;  // What its skips came to.
 
+  // By sensor: the greatest key whose rejection has expired. A rejected record goes with its batch,
+  // whatever its own time, so the picture at the horizon cannot tell.
+  std::vector<Key> lapsed;
+
+  void add_lapsed(const Records& rejected);
+
   Instant at() const { return checkpoint.at; }
   bool keeps(Instant from, Instant to) const;
 

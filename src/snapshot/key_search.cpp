@@ -104,6 +104,7 @@ class KeySearch {
       if (key != sought_.end() && *key <= totals.greatest_key) likely.insert(totals.child);
     }
     std::vector<FileRef> children;
+    children.reserve(likely.size());
     for (const std::uint32_t child : likely) children.push_back(file.contents().children[child]);
     return search_files(children);
   }
@@ -124,8 +125,16 @@ class KeySearch {
     return {};
   }
 
+  void expire_through(Key last) {
+    const auto first = sought_.lower_bound({last.sensor});
+    const auto end = sought_.upper_bound(last);
+    found_.expired.insert(found_.expired.end(), first, end);
+    sought_.erase(first, end);
+  }
+
   // A key has expired if its sensor had got past it by the horizon.
   Result<> find_expired() {
+    for (const Key& last : sources_.tree.base().lapsed) expire_through(last);
     const Instant horizon = sources_.tree.base().horizon;
     if (sought_.empty() || after_ >= horizon || horizon == beginning_of_time) return {};
     // The horizon is never above the base, so the picture there needs no batch.
@@ -134,8 +143,7 @@ class KeySearch {
     sources_.batches = std::move(batches);
     const Records picture = TRY(std::move(taken));
     for (std::size_t row = 0; row < picture.size(); ++row) {
-      found_.expired.insert(found_.expired.end(), sought_.lower_bound({picture.sensor[row]}),
-                            sought_.upper_bound(key_of(picture, row)));
+      expire_through(key_of(picture, row));
     }
     return {};
   }

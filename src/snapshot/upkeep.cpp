@@ -59,6 +59,9 @@ Result<Upkeep::Change> make_change(Work& work) {
     TRY(index_roots(tree, work.shape.fanout, change));
   } else {
     change.checkpoint = TRY(checkpoint_at(work.sources, reader, work.step.to));
+    for (const BatchRef& batch : work.rejections) {
+      if (batch.reach <= work.step.to) change.base.add_lapsed(TRY(reader.read(batch))->rejected);
+    }
   }
   change.base.checkpoint = change.checkpoint.entry();
   change.base.horizon = std::min(work.step.horizon, change.checkpoint.at);
@@ -75,6 +78,18 @@ Result<std::vector<FileRef>> doomed_by(const Base& next, Tree& tree) {
   }));
   std::erase_if(files, [&](const FileRef& ref) { return next.keeps(ref); });
   return files;
+}
+
+// A block that cannot be read has expired all the same.
+void note_lapsed(Tree& tree, const FileRef& ref, Base& next) {
+  if (ref.level > 0 || ref.rejected == TimeSpan()) return;
+  std::ignore = tree.open(ref, [&](TreeFile& file) -> Result<> {
+    Records rejected;
+    std::vector<Verdict> reasons;
+    TRY(Block(file).late(rejected, reasons));
+    next.add_lapsed(rejected);
+    return {};
+  });
 }
 
 // Removes every file that is not in the tree.
@@ -179,7 +194,7 @@ void Upkeep::build(const Step& step) {
             {},
             holds_};
   work.sources.after.reset();
-  if (step.rewrite)
+  if (step.to > base.at())
     work.rejections = holdings_.index.with_rejections(Instant::min(), Instant::max());
   busy_ = true;
   holdings_.jobs.run(
@@ -226,6 +241,7 @@ void Upkeep::commit(Change change, bool adopted) {
       [folder = holdings_.folder, grown = Tree(holdings_.tree_folder, grown), base]() mutable {
         Doomed doomed = doomed_by(*base, grown);
         for (const FileRef& ref : doomed.value_or(std::vector<FileRef>())) {
+          note_lapsed(grown, ref, *base);
           base->tree_bytes -= std::min(base->tree_bytes, ref.size);
         }
         std::erase_if(base->roots, [&](const FileRef& ref) { return !base->keeps(ref); });

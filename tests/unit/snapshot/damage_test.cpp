@@ -182,7 +182,7 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   fill(100);
   std::uint64_t sum = checksum(wrap(serialize(Base())));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
-  EXPECT_EQ(sum, 11744004565173771487U);
+  EXPECT_EQ(sum, 5246912962578216736U);
   const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
   EXPECT_EQ(digest.low, 7957433480148055075U);
 }

@@ -187,6 +187,36 @@ TEST(Store, ADiscardedBatchNoLongerSupersedesTheOneBefore) {
   EXPECT_EQ(seqs_at(rig, start + 9ms), Seqs{2});
 }
 
+// One sensor's records, each with its stamp in milliseconds for its sequence number.
+Batch batch_with(std::uint64_t number, const std::vector<std::int64_t>& stamps) {
+  BatchContent first;
+  EXPECT_TRUE(decode_batch(batch_of(one, 1), first));
+  BatchContent content;
+  for (const std::int64_t stamp : stamps) {
+    Record record = first.saved[0];
+    record.key.seq = stamp;
+    record.stamp.instant = start + 1ms * stamp;
+    content.saved.push_back(record);
+  }
+  return encode_batch(one, number, start, content);
+}
+
+TEST(Store, ARecordThatArrivesOutOfOrderSupersedesNothing) {
+  Rig rig;
+  ASSERT_TRUE(rig->append(batch_with(1, {3})));
+  ASSERT_TRUE(rig->append(batch_with(2, {2})));
+  EXPECT_EQ(seqs_at(rig, start + 3ms), Seqs{3});
+}
+
+TEST(Store, ADiscardedBatchLeavesTheRing) {
+  Rig rig;
+  ASSERT_TRUE(rig->append(batch_with(1, {1, 20})));
+  ASSERT_TRUE(rig->append(batch_with(2, {2, 30})));
+  EXPECT_EQ(seqs_at(rig, start + 30ms), Seqs{30});
+  rig->discard_after(one, {1, start});
+  EXPECT_EQ(seqs_at(rig, start + 30ms), Seqs{20});
+}
+
 TEST(Store, AnIdleGroupsLogStaysSmall) {
   Rig rig;
   rig.configure({});

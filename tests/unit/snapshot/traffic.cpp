@@ -324,6 +324,7 @@ void Traffic::check_keys(Rig& rig) {
   }
   if (found->rejected.empty()) {
     EXPECT_LE(rejected.stamp.instant, rig->horizon() + 50ms);
+    EXPECT_EQ(std::ranges::count(found->expired, rejected.key), 1);
   } else {
     EXPECT_EQ(found->rejected[0].key, rejected.key);
     EXPECT_EQ(found->reasons, std::vector{reasons_[row]});
