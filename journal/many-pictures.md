@@ -37,7 +37,17 @@ removes batches as well as replies, and needs no estimate of lag and no third ki
 
 ## What is still wrong
 
-When the cores run out, members trail each other by more than the fixed 1 ms, so reads leave the fast path and add
-load just when there is none to spare. Reads that fall behind the batches in memory then queue for the disk's worker,
-and are refused as `overloaded`. One cause is removed: a read whose replica says that it is working on the answer is
-no longer hedged. A hedge delay that widens under load has not been tried.
+When the cores run out, reading does not degrade gently. With 20 groups confined to six shared cores, which is about
+what they need, 3 of 7 runs answered every picture (p99 26 to 84 ms) and the other 4 answered none. No answer was
+wrong. Reads that fall behind the batches in memory queue for the disk's worker, cost more there, and are refused as
+`overloaded`, while replicas spend half their time evicted.
+
+We tried three remedies, three runs each, and kept none, since none broke the pattern:
+
+| Change | Pictures answered, of 3,000 |
+|---|---|
+| The 1 ms allowed to a straggling member widens with the usual spread | 1,087, 3,000, 835 |
+| A replica that is overloaded or working is asked again much later | 538, 1, 6 |
+| A replica's catch-up of its latest picture does not queue behind reads | 358, 0, 0 |
+
+Shedding the oldest reads, so that new ones are served from memory again, has not been tried.
