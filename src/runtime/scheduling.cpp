@@ -82,9 +82,13 @@ void LivePriority::set(bool wanted) {
   if (sched_setscheduler(0, policy, &priority) != 0) return;
   held_ = wanted;
   if (!cpu_) return;
-  cpu_set_t only{};
-  CPU_SET(*cpu_, &only);
-  run_on(held_ ? only : allowed_cores());
+  // On one core, a long turn holds up every process there. On more than two, the kernel spends more
+  // on moving real-time threads about than that saves.
+  cpu_set_t pair{};
+  CPU_SET(*cpu_, &pair);
+  CPU_SET(*cpu_ ^ 1, &pair);
+  CPU_AND(&pair, &pair, &allowed_cores());
+  run_on(held_ ? pair : allowed_cores());
 }
 
 void schedule_as_lane(Lane lane) {

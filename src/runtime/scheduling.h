@@ -15,7 +15,7 @@ namespace freezeframe::runtime {
 // starting the process under any scheduling policy but the ordinary one.
 class LivePriority {
  public:
-  // While it has the priority, the thread stays on `cpu`.
+  // While it has the priority, the thread stays on `cpu` and its neighbour.
   explicit LivePriority(std::optional<int> cpu = std::nullopt);
   LivePriority(const LivePriority&) = delete;
   LivePriority& operator=(const LivePriority&) = delete;
