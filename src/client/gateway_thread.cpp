@@ -65,7 +65,9 @@ void CoreThread::on_message(Peer from, Message&& message, Now now) {
   core_.on_message(from, std::move(message), now);
 }
 
-Uptime CoreThread::on_turn(Now now) {
+// The clock is read afresh, since arrivals are timed by it.
+Uptime CoreThread::on_turn(Now /*at_start*/) {
+  const Now now = loop_->now();
   const bool was_stopped = core_.fatal().has_value();
   const Uptime next = core_.on_turn(now);
   if (core_.fatal() && !was_stopped) inbox_.close(*core_.fatal());

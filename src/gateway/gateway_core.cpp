@@ -196,15 +196,15 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
 Uptime Core::on_turn(Now now) {
   // Sealing by a clock that was read after the sources would make late what came in between.
   read_clock(now);
+  // And work done between the two would make arrivals seem earlier than they were.
+  Uptime next = poll_sources();
   const bool news = causes_.take_news();
   for (auto& [group, outlet] : outlets_) {
     if (outlet.fatal() && !fatal_) fatal_ = outlet.fatal();
-    if (news) outlet.on_cause_news();
-    outlet.release_queued();
   }
-  Uptime next = poll_sources();
   for (auto& [group, outlet] : outlets_) {
     if (fatal_) outlet.stop(fatal_->message);
+    if (news) outlet.on_cause_news();
     outlet.release_queued();
   }
   if (!moves_.empty()) advance_moves();
