@@ -1,5 +1,6 @@
 #include "bench/simulated_gateway.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/fail.h"
@@ -78,9 +79,16 @@ Result<> SimulatedGateway::start(const Roll& roll, Elapsed until) {
   return gateway_->add_source(*this);
 }
 
+// The gateway's clock may be wrong, and the thread may have been held up since it was read. Taking
+// that for time that records had waited would make their clocks look fast.
+Instant SimulatedGateway::true_time_of(Instant gateway_clock) {
+  std::shift_left(clock_errors_.begin(), clock_errors_.end(), 1);
+  clock_errors_.back() = clock_.now() - gateway_clock;
+  return gateway_clock + std::ranges::min(clock_errors_);
+}
+
 Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
-  // `now` is the gateway's own clock, which may be wrong.
-  const Elapsed elapsed = clock_.now() - roll_->origin();
+  const Elapsed elapsed = true_time_of(now) - roll_->origin();
   if (!feed_) feed_.emplace(fleet_, fleet_.sensors_of(index_), elapsed, until_);
 
   arrived_.clear();

@@ -53,6 +53,7 @@ class SimulatedGateway : private Source {
   SimulatedGateway(const Fleet& fleet, std::uint32_t index, const TrueClock& clock)
       : fleet_(fleet), index_(index), clock_(clock) {}
 
+  Instant true_time_of(Instant gateway_clock);
   Progress poll(Instant now, Intake& intake) override;
   void add_offers(const Arrival& arrival, Elapsed now, Intake& intake);
   void hand_over(Intake& intake);
@@ -69,6 +70,7 @@ class SimulatedGateway : private Source {
   std::size_t values_size_max_ = 0;
 
   // Of the gateway's thread.
+  std::array<Duration, 3> clock_errors_{forever, forever, forever};  // At the last few polls.
   std::optional<Feed> feed_;
   std::vector<Arrival> arrived_;
   std::vector<Arrival> lost_;
