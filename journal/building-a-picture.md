@@ -59,3 +59,6 @@ On a starved machine, a run with faults answered 38 reads of 5,040, with "256 qu
 there. Once the edge was behind, each live read scanned the whole backlog on the worker; the edge's own catching up waited in the same
 queue, behind those reads; so the backlog grew. Now a read far above the edge waits for it, and reads of history are fed to the worker two at a time,
 so that the edge, a peer's fetch and a gateway's takeover never queue behind hundreds.
+
+The same run on the same starved machine then had 26 reads refused as `overloaded`, in place of 3,860, though it still answered only half in time. With
+real-time scheduling it answered them all.

@@ -37,3 +37,6 @@ free space at all.
 
 A cut and a flipped bit at every offset of a segment, of the vote, and of blocks and indexes; and random histories in which the disk fails at a random write and then
 loses power, with every kind of answer compared with a slow model.
+
+Of seven bugs planted in the storage code, two first got past those tests: a batch that superseded another whose stamps it overlapped, and a discarded batch
+that stayed in the ring. Each now has a test of its own.
