@@ -69,7 +69,7 @@ class Line {
 
 Cluster::Plan read_plan(Line& line) {
   REQUIRE(line.word() == "cluster", "{}: a story begins with 'cluster'", line.place());
-  Cluster::Plan plan{.spot_check_odds = 2};
+  Cluster::Plan plan{.spot_check_odds = 8};
   plan.nodes = line.number(line.option("nodes").value_or("3"));
   if (line.option("shape") == "tiny") plan.shape = HistoryShape::tiny();
   if (line.option("kind") == "archive") plan.settings.kind = DatasetKind::archive;
