@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "stream/trial.h"
 
 namespace freezeframe::protocol {
 
@@ -66,7 +67,10 @@ Pace::Advice Delivery::advance() {
       adopt(latest.view);  // V2
     }
     if (state_.working()) advice = pace_.review(row_);
-    if (advice.members) adopt({row_.epoch.view.number + 1, *advice.members});  // V1
+    const bool evicts =
+        advice.members && !std::ranges::includes(*advice.members, row_.epoch.view.members);
+    if (advice.members && !(evicts && (on_trial("term") || on_trial("majority"))))
+      adopt({row_.epoch.view.number + 1, *advice.members});  // V1
     if (!contains(row_.epoch.view.members, state_.self)) time_as_learner_ += elapsed;
   }
   if (state_.current) raise_frontier();
