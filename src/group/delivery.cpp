@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "stream/trial.h"
 
 namespace freezeframe::protocol {
 
@@ -67,10 +66,7 @@ Pace::Advice Delivery::advance() {
       adopt(latest.view);  // V2
     }
     if (state_.working()) advice = pace_.review(row_);
-    const bool evicts =
-        advice.members && !std::ranges::includes(*advice.members, row_.epoch.view.members);
-    if (advice.members && !(evicts && (on_trial("term") || on_trial("majority"))))
-      adopt({row_.epoch.view.number + 1, *advice.members});  // V1
+    if (advice.members) adopt({row_.epoch.view.number + 1, *advice.members});  // V1
     if (!contains(row_.epoch.view.members, state_.self)) time_as_learner_ += elapsed;
   }
   if (state_.current) raise_frontier();

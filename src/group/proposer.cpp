@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "stream/trial.h"
 
 namespace freezeframe::protocol {
 
@@ -16,7 +15,6 @@ void Proposer::on_promised(Now now) {
 }
 
 void Proposer::on_committed(Now now) {
-  forced_ = false;
   roll_.hear_of({});
   if (state_.committed_term() >= state_.vote.promised) {
     if (std::exchange(promises_since_commit_, 0) > 0) {
@@ -88,7 +86,6 @@ bool Proposer::has_quorum(Now now) const {
 
 bool Proposer::needs_a_term(Now now) const {
   if (!state_.committed || state_.vote.promised > state_.committed->term) return true;
-  if (forced_) return true;
   if (roll_.has_stranger(*state_.committed, now)) return true;
   if (!state_.working()) return false;  // It is catching up, and the others see the same requests.
   Config changed = *state_.committed;

@@ -28,10 +28,6 @@ class Proposer {
   void on_promised(Now now);
   void on_committed(Now now);
 
-  void force() {
-    if (!std::exchange(forced_, true)) review_soon();
-  }
-
   void on_nack(const Nack& nack);
 
   // Gives the config to install, once for each term.
@@ -55,7 +51,6 @@ class Proposer {
   const Silence& silence_;
   std::mt19937_64 random_;
   Requests requests_;
-  bool forced_ = false;
 
   std::optional<Wedge> proposal_;
   Reports reports_;

@@ -4,7 +4,6 @@
 
 #include "group/timing.h"
 #include "stream/opening.h"
-#include "stream/trial.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -85,8 +84,7 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
 
   // The longer a wait has lasted, the less another question is likely to end it.
   const auto ask_at = [&] {
-    if (row.sealed >= wanted && !on_trial("mesh") && !on_trial("gateway"))
-      return asked_at_ + timing::clock_step;
+    if (row.sealed >= wanted) return asked_at_ + timing::clock_step;
     if (!waiting) return never;
     const Duration pause = std::clamp<Duration>((asked_at_ - waiting_since_) / 4,
                                                 timing::relay_overdue, timing::urgent_heartbeat);
@@ -112,7 +110,6 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
 
 // Only a live gateway can be counted on to send another batch soon.
 bool Publisher::has_relay() const {
-  if (on_trial("mesh")) return false;
   const Config& config = *state_.vote.accepted;
   return config.settings.kind == DatasetKind::live && config.latest_in(clock_slot) == nullptr;
 }

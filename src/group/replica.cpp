@@ -4,7 +4,6 @@
 
 #include "base/overloaded.h"
 #include "group/clock_stream.h"
-#include "stream/trial.h"
 
 namespace freezeframe::protocol {
 
@@ -101,9 +100,6 @@ void Replica::advance(Now now) {
   delivery_.update_row(now);
   terms_.advance(now);
   advice_ = delivery_.advance();
-  if (on_trial("term") && advice_.members && delivery_.row() != nullptr &&
-      *advice_.members != delivery_.row()->epoch.view.members)
-    proposer_.force();
   silence_.count(state_.verified && roll_.hears_majority(now));
 }
 
@@ -133,8 +129,6 @@ std::optional<Row> Replica::provisional_row(Instant at) const {
 }
 
 void Replica::hurry(Instant at) {
-  const Row* row = delivery_.row();
-  if (on_trial("gateway") && row != nullptr) expect(std::max(at, row->sealed + 1ns));
   if (at > frontier()) awaited_.delivered = std::min(awaited_.delivered, at);
   expect(at);
 }

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/fail.h"
-#include "stream/trial.h"
 #include "wire/message.h"
 
 namespace freezeframe::reads {
@@ -48,8 +47,8 @@ GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, Group
       at_(terms.frontier_only ? beginning_of_time : instant_needed(question_.query)),
       link_(link),
       network_(network),
-      fast_(!on_trial("mesh") && !on_trial("gateway") && !terms.replica &&
-            terms.deadline > now.steady && at_ > link.frontier() && at_ > now.wall - live_age_max),
+      fast_(!terms.replica && terms.deadline > now.steady && at_ > link.frontier() &&
+            at_ > now.wall - live_age_max),
       slack_(slack),
       data_source_(link.favourite()),
       last_progress_(now.steady) {}

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include "stream/trial.h"
 
 namespace freezeframe {
 namespace {
@@ -70,13 +69,6 @@ std::uint64_t RowTable::delivered(StreamId stream) const {
     for (const NodeId member : page.epoch.view.members) {
       least = std::min(least, page.find(member)->held(stream));
     }
-    if (on_trial("majority")) {
-      for (const Row& a : page.rows) {
-        for (const Row& b : page.rows) {
-          if (&a != &b) least = std::max(least, std::min(a.held(stream), b.held(stream)));
-        }
-      }
-    }
     delivered = std::max(delivered, least);
   }
   return delivered;
@@ -89,13 +81,6 @@ Instant RowTable::stable(const Term& term) const {
     Instant least = end_of_time;
     for (const NodeId member : page.epoch.view.members) {
       least = std::min(least, page.find(member)->sealed);
-    }
-    if (on_trial("majority")) {
-      for (const Row& a : page.rows) {
-        for (const Row& b : page.rows) {
-          if (&a != &b) least = std::max(least, std::min(a.sealed, b.sealed));
-        }
-      }
     }
     stable = std::max(stable, least);
   }
