@@ -13,9 +13,9 @@ constexpr Duration ask_every = 20ms;
 // frontier, so the bound cannot be generous.
 constexpr Duration patience = 250ms;
 
-// While the seal of the cause's gateway stands still, the cause may itself be parked there. But
-// so may an effect that waits in vain, so there has to be a bound all the same.
-constexpr Duration parked_patience = 750ms;
+// Until the cause's gateway has sealed past the effect's arrival, the cause may be in its backlog
+// or parked there. But a seal that stands still may be held by an effect that waits in vain.
+constexpr Duration stuck_patience = 1s;
 
 constexpr Duration outcome_kept = 1s;
 
@@ -37,7 +37,7 @@ Causes::Outcome Causes::outcome_of(const Token& token) {
 
 void Causes::start(const Token& token) {
   Inquiry& inquiry = waiting_[*token.key];
-  inquiry = {.not_before = token.instant, .ask_at = long_ago};
+  inquiry = {.not_before = token.instant, .started = context_.clock, .ask_at = long_ago};
   inquiry.groups[token.group];
   for (const GroupId group : context_.groups_of(token.key->sensor)) inquiry.groups[group];
   if (context_.roster_of(token.group).empty()) context_.log({Event::Kind::catalog_needed});
@@ -60,13 +60,15 @@ void Causes::forget_before(Uptime oldest_pending) {
 
 bool Causes::has_run_out(const Key& key, Inquiry& inquiry) const {
   const auto everywhere = [&](auto holds) {
-    return std::ranges::all_of(inquiry.groups, [&](const auto& each) { return holds(each.second); });
+    return std::ranges::all_of(inquiry.groups,
+                               [&](const auto& each) { return holds(each.second); });
   };
   const Duration bound = patience + context_.limits.lateness;
-  if (!everywhere([&](const Absence& absence) { return absence.delivering >= bound; })) return false;
+  if (!everywhere([&](const Absence& absence) { return absence.delivering >= bound; }))
+    return false;
   if (!std::exchange(inquiry.searched_here, true) && is_absent_(key)) return true;
   return everywhere([&](const Absence& absence) {
-    return absence.sealing >= bound || absence.delivering >= bound + parked_patience;
+    return absence.seal >= inquiry.started || absence.stuck >= stuck_patience;
   });
 }
 
@@ -87,8 +89,12 @@ void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
       // The three replicas tell of the same stretch of time, and an outage is not part of it.
       const Duration span = std::min(now - std::max(witness.at, absence.counted_to), 2 * ask_every);
       absence.delivering += span;
-      if (witness.said.sealing != cause.sealing) absence.sealing += span;
+      absence.stuck += span;
       absence.counted_to = now;
+    }
+    if (cause.seal > absence.seal || absence.seal == end_of_time) {
+      absence.seal = cause.seal;
+      absence.stuck = {};
     }
     witness = {cause, now};
   }
@@ -109,7 +115,10 @@ Uptime Causes::on_turn() {
       continue;
     }
     for (auto& [group, absence] : inquiry.groups) {
-      if (context_.roster_of(group).empty()) absence.sealing = absence.delivering += ask_every;
+      if (context_.roster_of(group).empty()) {
+        absence.delivering += ask_every;
+        absence.seal = end_of_time;
+      }
       requests[group].causes.push_back({key, inquiry.not_before});
     }
     inquiry.ask_at = now + ask_every;

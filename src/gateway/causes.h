@@ -45,7 +45,8 @@ class Causes {
   // For how long one group has gone on without the cause.
   struct Absence {
     Duration delivering{};
-    Duration sealing{};  // The part of that in which its writer's seal moved too.
+    Instant seal = beginning_of_time;  // Of the cause's writer there.
+    Duration stuck{};                  // The part of `delivering` since that last moved.
     Uptime counted_to;
     std::map<NodeId, Witness> witnesses;
   };
@@ -53,6 +54,7 @@ class Causes {
   struct Inquiry {
     Instant not_before;
     std::map<GroupId, Absence> groups;
+    Instant started;
     Uptime ask_at;
     bool searched_here = false;
   };

@@ -58,12 +58,9 @@ CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
   const Standing& replica = context_.replica;
   const Stream* writer = claimant_of(*replica.current(), key.sensor);
   if (writer != nullptr && replica.current()->settings.kind == DatasetKind::live) {
-    const Instant seal = context_.history.held(writer->id).seal;
-    return {key, replica.delivered(writer->id),
-            static_cast<std::uint64_t>(seal.time_since_epoch().count())};
+    return {key, replica.delivered(writer->id), context_.history.held(writer->id).seal};
   }
-  const auto time = static_cast<std::uint64_t>(now.steady.time_since_epoch().count());
-  return {key, time, time};
+  return {key, static_cast<std::uint64_t>(now.steady.time_since_epoch().count())};
 }
 
 void CauseWatch::on_turn(Now now) {

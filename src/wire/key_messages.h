@@ -66,7 +66,7 @@ struct CauseNews {
   struct Missing {
     Key key;
     std::uint64_t progress = 0;  // It changes while the sensor's writer, if any, gets acks.
-    std::uint64_t sealing = 0;   // And this while its seal moves too, or there is no writer.
+    Instant seal = end_of_time;  // That writer's.
   };
 
   std::vector<Delivered> delivered;
