@@ -48,6 +48,10 @@ records were `late`, with no way back, since the sensors' rhythm said that their
 far as two windows show it, and a line that has jumped stays in doubt until a window fits it. That has a price in the table, whose
 second, fourth and fifth rows were 126, 13 (with no rhythm) and 96 before.
 
+That cut the rejections to between 58,000 and 346,000, so it was not the whole story. The gateway had been using the event loop's
+reading from before the turn's messages, and releasing parked records before it polled: under a backlog, milliseconds, in window
+after window. With the clock read just before the poll, three runs rejected no on-time record.
+
 ## The gateway's own clock
 
 The first version took the median of the nodes' clocks as heard one way. Two things were wrong, and neither showed in the
