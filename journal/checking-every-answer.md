@@ -62,6 +62,24 @@ million records a second from each position it and the second reads cost the nod
 in the p99, so it is now a quarter of that. Around a fault it reads everything in the groups concerned. Small runs
 are read back in full.
 
+## Does it catch real bugs?
+
+Beside the unit tests, two bugs were planted in the store itself and run on real processes.
+
+| Planted | Scenario | With the bug | Without |
+|---|---|---|---|
+| No lift above a cause | Locked clocks 20 ms apart, 200 chains a second | 772 of 1,598 links broken | none |
+| No sync of the log | A power loss of every node, on tmpfs | 600 saved records lost, 354 wrong answers | none |
+
+Random scenarios (`scenarios/draw.py`) then found faults in the gateway that no written scenario had: a
+duplicate's verdict with the wrong flags, on-time records rejected as `future` while disks were slow, and a
+standby that dropped late records without a verdict.
+
+They also found two mistakes of the benchmark's own. It failed runs in which an on-time effect was rejected as
+`out_of_order`, which is the rule when a later record has overtaken it. And it told the gateway how long each
+record had waited by a second reading of the clock: a pause between the two readings made records seem early,
+and put tracked stamps out by the length of the pause (20 ms at p99 with a stuttering gateway; 6 µs since).
+
 ## True time on several machines
 
 Virtual machines' clocks differ by tens of milliseconds, ten times the lag being measured. Correcting the

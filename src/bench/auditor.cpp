@@ -126,7 +126,7 @@ void Auditor::on_result(const Task& task, Answer answer, Result<Records> records
   const Scenario& scenario = context_.fleet.scenario();
   const bool worth_a_retry =
       !records && records.error().code != ErrorCode::expired &&
-      records.error().code != ErrorCode::lost && now < scenario.end() + 1s &&
+      records.error().code != ErrorCode::lost &&
       now - task.from < std::min(age_max, scenario.cluster.retention.value_or(age_max));
   const std::lock_guard lock(mutex_);
   if (worth_a_retry) {

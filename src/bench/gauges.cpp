@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration period = 250ms;
 constexpr Duration weighing_period = 1s;
+constexpr Duration last_reading_patience = 3s;
 
 // What the replica has counted since `first`, or since it restarted.
 ReplicaStatus since(const ClusterStatus& first, GroupId group, NodeId node, ReplicaStatus last) {
@@ -41,6 +42,12 @@ void Gauges::watch(const std::stop_token& stop) {
     return !stopped.wait_until(lock, stop, origin_ + time, [&] { return stop.stop_requested(); });
   };
   if (sleep_until(scenario_.warmup)) first_ = admin_.status();
+  // A reading that a busy machine delayed would hide what the first events did.
+  for (auto& [group, replicas] : first_) {
+    std::erase_if(replicas, [this](const auto& replica) {
+      return replica.second.clock > origin_ + scenario_.warmup + period;
+    });
+  }
   for (Elapsed time = scenario_.warmup; crew_ != nullptr && sleep_until(time); time += period) {
     for (const LiveAnswer& answer : lags_.take_samples()) break_down(answer);
     if ((time - scenario_.warmup) % weighing_period != 0s) continue;
@@ -89,7 +96,7 @@ void Gauges::finish(const std::set<NodeId>& struck, Report& report) {
   report.memory = memory_;
   report.early_memory = early_memory_;
   GroupFigures& figures = report.groups;
-  for (const auto& [group, replicas] : admin_.status()) {
+  for (const auto& [group, replicas] : admin_.status(last_reading_patience)) {
     if (group == directory_group) continue;
     std::uint64_t epoch_changes = 0;
     std::uint64_t written_bytes = 0;
