@@ -1,0 +1,1 @@
+"""Checks the promises from outside: it knows only the commands, and shares no code with them."""

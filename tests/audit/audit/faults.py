@@ -1,0 +1,202 @@
+"""Each fault does its harm, lasts a while, and ends. None goes beyond what is promised."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from .record import Record
+from .site import DISK_BYTES, FAKETIME, HUB, Site
+from .writers import MS, Writer
+
+
+@dataclass
+class Scene:
+    """What a fault may act on. The faults of one round aim at one group, so that they meet."""
+
+    site: Site
+    record: Record
+    writers: list[Writer]
+    roster: list[str]
+    groups: int
+    draw: random.Random
+
+    def node(self) -> str:
+        return self.draw.choice(self.roster)
+
+    def lasts(self, what: str) -> None:
+        seconds = self.draw.choice([0.01, 0.05, 0.2, 0.6, 1.5, 3]) * self.draw.uniform(0.7, 1.3)
+        self.site.note(f"{what}, for {seconds:.3f} s")
+        time.sleep(seconds)
+
+
+def pause_node(scene: Scene) -> None:
+    scene.site.signal(node := scene.node(), signal.SIGSTOP)
+    scene.lasts(f"{node} is paused")
+    scene.site.signal(node, signal.SIGCONT)
+
+
+def _kill(scene: Scene, nodes: list[str]) -> None:
+    for node in nodes:  # So that they all stop at nearly the same instant.
+        scene.site.signal(node, signal.SIGSTOP)
+    for node in nodes:
+        scene.site.kill(node)
+    scene.lasts(f"{nodes} are dead")
+    for node in nodes:
+        scene.site.start(node)
+        time.sleep(scene.draw.choice([0, 0, 0.1]))
+
+
+def kill_nodes(scene: Scene) -> None:
+    _kill(scene, scene.draw.sample(scene.roster, scene.draw.choice([1, 1, 2, 3])))
+
+
+def kill_cluster(scene: Scene) -> None:
+    _kill(scene, scene.draw.sample(scene.site.nodes, len(scene.site.nodes)))
+
+
+def kill_writer(scene: Scene) -> None:
+    writer = scene.draw.choice(scene.writers)
+    scene.site.note(f"{writer.host} is killed")
+    writer.pipes[-1].process.kill()
+
+
+def pause_writer(scene: Scene) -> None:
+    writer = scene.draw.choice(scene.writers)
+    (process := writer.pipes[-1].process).send_signal(signal.SIGSTOP)
+    scene.lasts(f"{writer.host} is paused")
+    process.send_signal(signal.SIGCONT)
+
+
+def revive_writer(scene: Scene) -> None:
+    """A writer is given up for dead, and wakes after its successor has sent the same keys."""
+    writer = scene.draw.choice([writer for writer in scene.writers if writer.keyed])
+    writer.abandoned = pipe = writer.pipes[-1]
+    pipe.process.send_signal(signal.SIGSTOP)
+    scene.lasts(f"{writer.host} is paused and succeeded")
+    pipe.process.send_signal(signal.SIGCONT)
+
+
+def _empty(disk: Path) -> None:
+    for entry in disk.iterdir():
+        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+
+
+def wipe_disk(scene: Scene) -> None:
+    with scene.site.stopped(node := scene.node()) as disk:
+        _empty(disk)
+        scene.lasts(f"{node} is wiped")
+
+
+def roll_back_disk(scene: Scene) -> None:
+    backup = scene.site.folder / f"{(node := scene.node())}.backup"
+    if not backup.exists():
+        with scene.site.stopped(node) as disk:
+            shutil.copytree(disk, backup)
+        time.sleep(1)
+    with scene.site.stopped(node) as disk:
+        _empty(disk)
+        shutil.copytree(backup, disk, dirs_exist_ok=True)
+        scene.lasts(f"{node} is put back from an old copy")
+
+
+def damage_disk(scene: Scene) -> None:
+    draw = scene.draw
+    with scene.site.stopped(node := scene.node()) as disk:
+        files = sorted(path for path in disk.glob("*/**/*") if path.is_file())
+        for path in draw.sample(files, min(len(files), draw.randint(1, 3))):
+            data = bytearray(path.read_bytes())
+            at = draw.randrange(len(data.rstrip(b"\0")) or 1)
+            how = draw.choice(["flipped", "flipped", "zeroed", "cut", "deleted"])
+            if how == "flipped" and data:
+                data[at] ^= 1 << draw.randrange(8)
+            elif how == "zeroed":
+                data[at:at + 4096] = bytes(len(data[at:at + 4096]))
+            path.unlink() if how == "deleted" else path.write_bytes(
+                data[:at] if how == "cut" else data)
+            scene.site.note(f"{path.relative_to(disk)} of {node} is {how} at {at}")
+    time.sleep(3)  # Older history is only found to be damaged once the scrubber has read it.
+
+
+def fill_disks(scene: Scene) -> None:
+    nodes = scene.draw.sample(scene.roster, scene.draw.choice([1, 1, 2, 3]))
+    room = scene.draw.choice([0, 0, 1 << 20, 65 << 20])
+    for node in nodes:
+        disk = os.statvfs(scene.site.disk(node))
+        scene.site.resize_disk(node, (disk.f_blocks - disk.f_bfree + 8) * disk.f_frsize + room)
+    scene.lasts(f"{nodes} have {room} bytes free")
+    for node in nodes:
+        scene.site.resize_disk(node, DISK_BYTES)
+
+
+def cut_links(scene: Scene) -> None:
+    """Splits the hosts in two: both ways or one way, wholly or in part."""
+    draw, site = scene.draw, scene.site
+    others = [HUB, *(writer.host for writer in scene.writers)]
+    few = draw.sample(scene.roster, draw.randint(0, 1)) + draw.sample(others, draw.randint(0, 2))
+    few = few or [scene.node()]
+    rest = [host for host in draw.choice([scene.roster, [HUB, *site.hosts]]) if host not in few]
+    ways = draw.choice([[(few, rest)], [(rest, few)], [(few, rest), (rest, few)]])
+    percent = draw.choice([100, 100, 100, 30, 5])
+    with contextlib.ExitStack() as cuts:
+        for hosts, senders in ways:
+            for host in hosts:
+                cuts.enter_context(site.deaf(host, senders, percent))
+        scene.lasts(f"{percent}% is lost, in (to, from) {ways}")
+
+
+def step_clock(scene: Scene) -> None:
+    host = scene.draw.choice([scene.node(), scene.draw.choice(scene.writers).host])
+    offset = scene.draw.choice([0.005, 0.02, 0.09, 0.5, 30, 86400]) * scene.draw.choice([-1, 1])
+    scene.site.set_clock(host, offset)
+    time.sleep(1)  # A process looks at its offset once a second.
+    scene.lasts(f"the clock of {host} is {offset} s off")
+    scene.site.set_clock(host, 0)
+
+
+def replace_node(scene: Scene) -> None:
+    scene.site.operate("replace", scene.site.nodes.index(scene.node()), "--no-wait")
+
+
+def move_sensors(scene: Scene) -> None:
+    draw = scene.draw
+    glob = draw.choice([f"w{draw.randrange(len(scene.writers))}/*", f"*/{draw.randrange(4)}"])
+    scene.site.operate("sensors", glob, "--move-to", draw.randrange(scene.groups))
+    time.sleep(1)  # Writers hear of it within a second.
+
+
+def rebalance(scene: Scene) -> None:
+    scene.site.operate("rebalance", *(["--add-groups", 1] if scene.groups < 3 else []))
+
+
+def change_lateness(scene: Scene) -> None:
+    lateness = scene.draw.choice(["2ms", "10ms", "50ms", "300ms"])
+    scene.site.operate("dataset", "set", "live", "--lateness", lateness)
+
+
+def add_hold(scene: Scene) -> None:
+    end = time.time_ns() - scene.draw.randint(0, 5000 * MS)
+    start = end - scene.draw.randint(1, 1000 * MS)
+    if scene.site.operate("hold", "add", f"@{start}", f"@{end}", "--why", "audit"):
+        scene.record.holds.append((start, end))
+
+
+Fault = Callable[[Scene], None]
+
+# A group survives one of these at a time, so each is followed by a wait for the repair.
+BAD_DISKS: list[Fault] = [wipe_disk, roll_back_disk, damage_disk]
+
+
+def possible_faults(site: Site) -> list[Fault]:
+    faults: list[Fault] = [
+        *BAD_DISKS, pause_node, kill_nodes, kill_cluster, kill_writer, pause_writer, revive_writer,
+        replace_node, move_sensors, rebalance, change_lateness, add_hold]
+    faults += [step_clock] if FAKETIME else []
+    faults += [fill_disks] if site.isolated else []
+    faults += [cut_links] * 3 if site.isolated and shutil.which("nft") else []
+    return faults

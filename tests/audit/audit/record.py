@@ -1,0 +1,74 @@
+"""What clients sent and what they got back. The checker sees nothing else.
+
+Instants are nanoseconds since 1970. `sent`, `began` and `ended` are by the monotonic clock.
+"""
+
+import pickle
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+REJECTIONS = ("late", "future", "out_of_order", "cause_rejected")
+UNSTABLE, EXPIRED, UNAVAILABLE = 3, 4, 5
+
+
+@dataclass
+class Write:
+    """One sending of a record. A retry is another Write with the same `number`."""
+
+    number: int  # Unique, rising within a sensor, and stored as the record's first value.
+    sensor: str
+    seq: int | None = None
+    time: int | None = None
+    causes: tuple[int, ...] = ()  # Numbers of records.
+    after_read: int | None = None  # The instant of a read that is named as a cause.
+    reuses_key: bool = False  # Its key has a verdict already, for other values.
+    rivalled: bool = False  # Its writer ran at the same time as another of that sensor.
+    sent: float = 0
+    status: str | None = None  # None if no answer came.
+    stamp: int | None = None
+    error: str = ""
+
+
+class Row(NamedTuple):
+    number: int
+    sensor: str
+    stamp: int
+    time: int
+    intact: bool  # Its other values are those that were sent with that number.
+
+
+@dataclass
+class Read:
+    kind: str  # picture, raw, range, digest, summary or late
+    end: int
+    start: int = 0
+    prefix: str = ""  # Of the sensors asked for.
+    replica: int | None = None
+    wait_s: float = 0
+    final: bool = False  # Made after every fault had ended.
+    began: float = 0
+    ended: float = 0
+    ended_wall: int = 0
+    code: int = 0
+    error: str = ""
+    printed: int = 0  # Bytes on standard output.
+    fingerprint: str = ""  # Of those bytes.
+    rows: list[Row] = field(default_factory=list)
+    counts: dict[str, int] = field(default_factory=dict)  # By sensor; a digest has only "".
+
+    def __str__(self) -> str:
+        return (f"{self.kind} of ({self.start}, {self.end}] for '{self.prefix}*' "
+                f"from replica {self.replica}")
+
+
+@dataclass
+class Record:
+    writes: list[Write] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    retention: int | None = None
+    holds: list[tuple[int, int]] = field(default_factory=list)
+    troubles: list[str] = field(default_factory=list)  # Crashes, hangs and failures to recover.
+
+    def save(self, path: Path) -> None:
+        path.write_bytes(pickle.dumps(self))

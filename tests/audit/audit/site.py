@@ -1,0 +1,189 @@
+"""The machines of an audit: their processes, disks, links and clocks."""
+
+import contextlib
+import http.client
+import json
+import os
+import signal
+import subprocess
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+PATIENCE_S = 90.0
+DISK_BYTES = 2 << 30
+FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+PORT = 7400
+HUB = "hub"  # Where readers and the operator run.
+
+Process = subprocess.Popen[bytes]
+
+
+def shell(words: str, script: str = "") -> None:
+    subprocess.run(words.split(), input=script, text=True, check=True)
+
+
+class Client:
+    """Runs commands against a cluster."""
+
+    def __init__(self, program: Path, cluster_file: Path, folder: Path) -> None:
+        self.program = program
+        self.folder = folder
+        self.env = {"FREEZEFRAME_REALTIME": "0", **os.environ,
+                    "FREEZEFRAME_CLUSTER": str(cluster_file)}
+
+    def note(self, what: str) -> None:
+        with open(self.folder / "events.log", "a") as events:
+            print(time.time_ns(), time.strftime("%T"), what, file=events)
+
+    def launcher(self, host: str) -> list[str]:
+        """What goes before a command to run it on that host."""
+        return []
+
+    def spawn(self, host: str, *args: object, **options: Any) -> Process:
+        words = [*self.launcher(host), str(self.program), *map(str, args)]
+        with open(self.folder / f"{host}.log", "ab") as log:
+            return subprocess.Popen(words, env=self.env, stderr=log, **options)
+
+    def run(self, *args: object) -> subprocess.CompletedProcess[bytes]:
+        return subprocess.run([self.program, *map(str, args)], env=self.env, capture_output=True,
+                              stdin=subprocess.DEVNULL, timeout=3 * PATIENCE_S)
+
+    def operate(self, *args: object) -> Any:
+        """Gives a command's report, or None if it was refused, as any may be during a fault."""
+        done = self.run(*args, "--json")
+        self.note(f"{' '.join(map(str, args))}: exit {done.returncode} {done.stderr[-300:]!r}")
+        return json.loads(done.stdout) if done.returncode == 0 else None
+
+    def status(self) -> Any:
+        done = self.run("status", "--json")
+        return json.loads(done.stdout) if done.returncode == 0 else None
+
+
+class Site(Client):
+    """A cluster whose nodes are our own children.
+
+    If `isolated`, this process has network and mount namespaces to itself. Each host then gets
+    its own network stack, and each node its own disk.
+    """
+
+    def __init__(self, program: Path, folder: Path, nodes: int, writers: int,
+                 isolated: bool) -> None:
+        super().__init__(program, folder / "cluster.toml", folder)
+        self.nodes = [f"node-{n}" for n in range(nodes)]
+        self.hosts = [*self.nodes, *(f"writer-{n}" for n in range(writers))]
+        self.isolated = isolated
+        self.crashes: list[str] = []
+        self._running: dict[str, Process] = {}
+        self._locks: dict[str, threading.RLock] = defaultdict(threading.RLock)
+        subnet = "10.0.0" if isolated else f"127.{os.urandom(1)[0] % 250 + 1}.{os.urandom(1)[0]}"
+        self.addresses = {host: f"{subnet}.{n}" for n, host in enumerate([HUB, *self.hosts], 1)}
+        for host in self.hosts:
+            self.set_clock(host, 0)
+        for node in self.nodes:
+            self.disk(node).mkdir()
+        if isolated:
+            self._build_machines()
+
+    def _build_machines(self) -> None:
+        shell("mount -t tmpfs run /run")
+        shell("ip -batch -", "link set lo up\nlink add switch type bridge\nlink set switch up\n"
+              f"address add {self.addresses[HUB]}/24 dev switch\n")
+        for host in self.hosts:
+            shell("ip -batch -", f"netns add {host}\n"
+                  f"link add {host} master switch up type veth peer name wire netns {host}\n")
+            shell(f"ip -n {host} -batch -", "link set lo up\nlink set wire up\n"
+                  f"address add {self.addresses[host]}/24 dev wire\n")
+        for node in self.nodes:
+            shell(f"mount -t tmpfs -o size={DISK_BYTES} disk {self.disk(node)}")
+
+    def create(self, spares: int) -> None:
+        hosts = self.folder / "hosts.txt"
+        hosts.write_text("".join(f"{self.addresses[node]}:{PORT} rack-{n % 3}\n"
+                                 for n, node in enumerate(self.nodes)))
+        self.run("init", hosts, "--insecure").check_returncode()
+        for node in self.nodes:
+            self.start(node)
+        self.run("init", hosts, "--create", "--spares", spares).check_returncode()
+
+    def launcher(self, host: str) -> list[str]:
+        if host == HUB:
+            return []
+        clock = ["env", f"LD_PRELOAD={FAKETIME}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                 "FAKETIME_FORCE_MONOTONIC_FIX=0", "FAKETIME_DISABLE_SHM=1", "NO_FAKE_STAT=1",
+                 "FAKETIME_CACHE_DURATION=1", f"FAKETIME_TIMESTAMP_FILE={self.folder}/{host}.clock"]
+        return [*(self._enter(host).split() if self.isolated else []), *(clock if FAKETIME else [])]
+
+    @staticmethod
+    def _enter(host: str) -> str:
+        return "" if host == HUB else f"nsenter --net=/run/netns/{host}"
+
+    def disk(self, node: str) -> Path:
+        return self.folder / node
+
+    def start(self, node: str) -> None:
+        with self._locks[node]:
+            if node not in self._running:
+                self._running[node] = self.spawn(
+                    node, "node", "--id", self.nodes.index(node), "--dir", self.disk(node))
+
+    def signal(self, node: str, which: signal.Signals) -> None:
+        with self._locks[node]:
+            if node in self._running:
+                self._running[node].send_signal(which)
+
+    def kill(self, node: str) -> None:
+        with self._locks[node]:
+            if process := self._running.pop(node, None):
+                process.kill()
+                if process.wait() != -signal.SIGKILL:
+                    self.crashes.append(f"{node} ended by itself, with {process.returncode}")
+
+    @contextlib.contextmanager
+    def stopped(self, node: str) -> Iterator[Path]:
+        """Gives the node's disk, while no other fault can start it."""
+        with self._locks[node]:
+            self.kill(node)
+            yield self.disk(node)
+            self.start(node)
+
+    def restart_crashed(self) -> None:
+        for node, process in list(self._running.items()):
+            if process.poll() is not None:
+                self.kill(node)
+                self.start(node)
+
+    def is_healthy(self, node: str) -> bool:
+        connection = http.client.HTTPConnection(self.addresses[node], PORT, timeout=5)
+        with contextlib.closing(connection), contextlib.suppress(OSError):
+            connection.request("GET", "/healthz")
+            return connection.getresponse().status == 200
+        return False
+
+    def set_clock(self, host: str, offset_s: float) -> None:
+        draft = self.folder / f"{host}.clock-{threading.get_ident()}"
+        draft.write_text(f"{offset_s:+f}\n")
+        draft.replace(self.folder / f"{host}.clock")
+
+    def resize_disk(self, node: str, size: int) -> None:
+        subprocess.run(["mount", "-o", f"remount,size={size}", self.disk(node)], check=False)
+
+    @contextlib.contextmanager
+    def deaf(self, host: str, senders: list[str], percent: int = 100) -> Iterator[None]:
+        """Drops that share of the packets that reach `host` from `senders`."""
+        table = f"ip cut{os.urandom(4).hex()}"
+        sources = ", ".join(self.addresses[sender] for sender in senders)
+        shell(f"{self._enter(host)} nft -f -",
+              f"table {table} {{ chain input {{ type filter hook input priority 0; "
+              f"ip saddr {{ {sources} }} numgen random mod 100 <= {percent - 1} drop; }}; }}")
+        try:
+            yield
+        finally:
+            shell(f"{self._enter(host)} nft delete table {table}")
+
+    def close(self) -> None:
+        for node in self.nodes:
+            self.kill(node)

@@ -1,0 +1,84 @@
+#!/usr/bin/python3
+"""Records what clients send and get back while things fail, and checks it against each promise.
+
+A seed fixes the choice of faults, but not their timing. A run that fails keeps its folder.
+"""
+
+import argparse
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+from audit.checker import check
+from audit.record import Record
+from audit.site import Client, Site
+from audit.trial import NODES, WRITERS, Trial, load
+
+# Whatever a run starts or mounts ends with it, and none of its packets can leave.
+UNSHARE = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+
+
+def parse_options() -> argparse.Namespace:
+    built = Path(__file__).resolve().parents[2] / "build" / "freezeframe"
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
+    parser.add_argument("--seconds", type=float, default=60, help="of faults, at least")
+    parser.add_argument("--period", type=float, default=0.005, help="between a sensor's records")
+    parser.add_argument("--program", type=Path, default=built)
+    parser.add_argument("--dir", type=Path, help="where to make the run's folder")
+    parser.add_argument("--cluster", type=Path,
+                        help="load this new, empty cluster, and leave the faults to the caller")
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def make_record(options: argparse.Namespace, folder: Path) -> Record:
+    if options.cluster:
+        record = Record()
+        client = Client(options.program, options.cluster, folder)
+        with load(client, record, options.seed, options.period):
+            time.sleep(options.seconds)
+        return record
+    site = Site(options.program, folder, NODES, WRITERS, options.isolated)
+    trial = Trial(site, options.seed)
+    try:
+        trial.run(options.seconds, options.period)
+    finally:
+        site.close()
+    trial.record.troubles += site.crashes
+    return trial.record
+
+
+def main() -> int:
+    options = parse_options()
+    if not options.cluster and not options.isolated:
+        if subprocess.run([*UNSHARE, "true"]).returncode == 0:
+            os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv, "--isolated"])
+        print("With no namespaces, no link is cut and no disk is filled.")
+    folder = Path(tempfile.mkdtemp(prefix=f"audit-{options.seed}-", dir=options.dir))
+    record = make_record(options, folder)
+    breaches = check(record)
+    print("writes:", dict(Counter(write.status for write in record.writes)))
+    print("reads, by exit code:", dict(Counter(read.code for read in record.reads)))
+    for promise, count in Counter(breach.promise for breach in breaches).items():
+        for breach in [breach for breach in breaches if breach.promise == promise][:3]:
+            print(f"BROKEN {promise} ({count} times): {breach.what}")
+    if breaches:
+        record.save(folder / "record.pickle")
+        print(f"seed {options.seed} failed; see {folder}")
+        return 1
+    for disk in filter(os.path.ismount, folder.iterdir()):
+        subprocess.run(["umount", disk], check=True)
+    shutil.rmtree(folder)
+    print(f"seed {options.seed} kept every promise")
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,111 @@
+"""A short audit, and the faults that its checker must notice. docs/promises.md describes both."""
+
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from harness import PROGRAM, ROOT
+
+AUDIT = ROOT / "tests" / "audit"
+sys.path.insert(0, str(AUDIT))
+from audit.checker import check  # noqa: E402
+from audit.record import Read, Record, Row, Write  # noqa: E402
+
+
+def test_every_promise_holds_through_every_kind_of_fault(tmp_path: Path) -> None:
+    subprocess.run([sys.executable, AUDIT / "run_audit.py", "--program", PROGRAM,
+                    "--dir", tmp_path, "--seconds", "0", "--period", "0.025"], check=True)
+
+
+class Example(Record):
+    """A small record in which every promise holds."""
+
+    def __init__(self) -> None:
+        super().__init__(retention=None, holds=[(10, 20)])
+        self.cause = Write(1, "a", seq=1, time=10, sent=1, status="saved", stamp=10)
+        self.effect = Write(2, "b", causes=(1,), sent=2, status="saved", stamp=20)
+        self.late = Write(3, "a", seq=2, time=5, sent=3, status="late")
+        self.in_doubt = Write(4, "b", sent=4)
+        self.retry = Write(1, "a", seq=1, time=10, sent=5, status="saved", stamp=10)
+        self.conflict = Write(5, "a", seq=1, reuses_key=True, sent=6, status="conflict")
+        self.timed = Write(6, "a", seq=3, time=40, after_read=35, sent=8, status="saved", stamp=40)
+        self.writes = [self.cause, self.effect, self.late, self.in_doubt, self.retry,
+                       self.conflict, self.timed]
+        rows = [Row(1, "a", 10, 10, True), Row(2, "b", 20, 20, True), Row(4, "b", 30, 30, True),
+                Row(6, "a", 40, 40, True)]
+        self.late_row = Row(3, "a", 5, 5, True)
+        self.picture = Read("picture", 35, ended=7, rows=[rows[0], rows[2]])
+        self.all = Read("range", 50, replica=0, final=True, ended=9, fingerprint="x", rows=rows)
+        self.again = Read("range", 50, replica=1, ended=9, fingerprint="x", rows=list(rows))
+        self.digest = Read("digest", 25, ended=9, counts={"": 2})
+        self.summary = Read("summary", 50, 10, ended=9, counts={"a": 1, "b": 2})
+        self.late_log = Read("late", 50, rows=[self.late_row])
+        self.refused = Read("picture", 15, wait_s=1, began=1, ended=2, ended_wall=10**9, code=3)
+        self.reads = [self.picture, self.all, self.again, self.digest, self.summary, self.late_log,
+                      self.refused]
+
+
+def change(*targets: object, **fields: object) -> None:
+    for target in targets:
+        vars(target).update(fields)
+
+
+def alter_row(read: Read, **fields: int) -> None:
+    read.rows[0] = read.rows[0]._replace(**fields)  # type: ignore[arg-type]
+
+
+def expire_a_held_instant(record: Example) -> None:
+    record.retention = 1
+    change(record.refused, code=4, error="expired")
+
+
+PLANTED: list[tuple[str, Callable[[Example], object]]] = [
+    ("lacks 1", lambda r: r.again.rows.pop()),
+    ("lacks 1", lambda r: (r.all.rows.pop(), r.again.rows.pop())),
+    ("lacks 1", lambda r: change(r.picture, rows=r.all.rows[:2])),
+    ("lacks 1", lambda r: alter_row(r.picture, stamp=11)),
+    ("1 too many", lambda r: r.again.rows.append(r.again.rows[-1])),
+    ("1 too many", lambda r: r.picture.rows.append(r.all.rows[-1])),
+    ("out of order", lambda r: r.again.rows.reverse()),
+    ("nobody sent", lambda r: alter_row(r.picture, intact=False)),
+    ("nobody sent", lambda r: alter_row(r.picture, number=99)),
+    ("nobody sent", lambda r: alter_row(r.picture, time=11)),
+    ("counts 1", lambda r: r.digest.counts.update({"": 1})),
+    ("counts 3", lambda r: r.summary.counts.update(b=3)),
+    ("differs", lambda r: change(r.again, fingerprint="y")),
+    ("a rejected record is in", lambda r: r.all.rows.insert(0, r.late_row)),
+    ("a rejected record is in", lambda r: change(r.in_doubt, status="invalid")),
+    ("two verdicts", lambda r: change(r.retry, stamp=11)),
+    ("a second record", lambda r: change(r.conflict, status="saved", stamp=60)),
+    ("called a conflict", lambda r: change(r.retry, status="conflict")),
+    ("without", lambda r: change(r.effect, causes=(3,))),
+    ("without", lambda r: change(r.effect, causes=(6,))),
+    ("that caused it", lambda r: change(r.timed, after_read=40)),
+    ("is stamped after", lambda r: change(r.cause, seq=9)),
+    ("of saved causes", lambda r: change(r.late, status="cause_rejected", causes=(1,))),
+    ("was moved", lambda r: change(r.timed, time=37)),
+    ("stable already", lambda r: change(r.in_doubt, sent=8)),
+    ("no time of its own", lambda r: change(r.late, time=None)),
+    ("only writer", lambda r: change(r.conflict, status="invalid")),
+    ("lacks [3]", lambda r: r.late_log.rows.clear()),
+    ("saved: [3]", lambda r: r.late_log.rows.append(r.late_row)),
+    ("printed", lambda r: change(r.refused, printed=1)),
+    ("refused before", lambda r: change(r.refused, ended=1.5)),
+    ("exited 3", lambda r: change(r.refused, final=True)),
+    ("exited -6", lambda r: change(r.refused, code=-6)),
+    ("still be kept", lambda r: change(r.refused, code=4, error="expired")),
+    ("still be kept", expire_a_held_instant),
+    ("a crash", lambda r: r.troubles.append("a crash")),
+]
+
+
+def test_the_checker_passes_a_sound_record() -> None:
+    assert check(Example()) == []
+
+
+@pytest.mark.parametrize("words, plant", PLANTED)
+def test_the_checker_notices(words: str, plant: Callable[[Example], object]) -> None:
+    plant(record := Example())
+    assert any(words in breach.what for breach in check(record)), check(record)
