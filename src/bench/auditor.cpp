@@ -66,6 +66,11 @@ Elapsed Auditor::oldest_wanted() const {
 
 bool Auditor::done() const { return oldest_wanted() > context_.fleet.scenario().end() + slot_; }
 
+std::uint64_t Auditor::missed() const {
+  const std::lock_guard lock(mutex_);
+  return given_up_ + unfinished_.size();
+}
+
 void Auditor::run(const std::stop_token& stop) {
   const Duration spacing =
       std::max(task_spacing_min,
@@ -132,6 +137,7 @@ void Auditor::on_result(const Task& task, Answer answer, Result<Records> records
   if (worth_a_retry) {
     queue_.emplace(now + retry_pause, task);
   } else {
+    if (!records) ++given_up_;
     unfinished_.erase(unfinished_.find(task.from));
   }
 }

@@ -19,6 +19,9 @@ class Auditor {
   Elapsed oldest_wanted() const;
   bool done() const;
 
+  // Reads that it planned, but that no replica answered in time.
+  std::uint64_t missed() const;
+
  private:
   // One slot of one group's records, from one replica.
   struct Task {
@@ -40,6 +43,7 @@ class Auditor {
 
   mutable std::mutex mutex_;
   Elapsed planned_until_{};
+  std::uint64_t given_up_ = 0;
   std::multimap<Elapsed, std::size_t> faults_;
   std::multimap<Elapsed, Task> queue_;  // By when they are due.
   std::multiset<Elapsed> unfinished_;   // The start of each task, queued or in flight.

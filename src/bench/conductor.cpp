@@ -186,6 +186,7 @@ class Conductor {
   Report finish() {
     if (saboteur_) report_.refused_operations = saboteur_->finish();
     readers_.clear();
+    report_.read_backs_missed = auditor_->missed();
     auditor_.reset();
     report_.scenario = scenario_;
     report_.gateways = fleet_.gateways();

@@ -191,6 +191,10 @@ std::string describe_checks(const Report& report) {
       "Checked  {} answers, {} second reads, {} records; {:.1f}% read back from each replica\n",
       checks.checked[raw(Errand::measured)], checks.checked[raw(Errand::recheck)],
       checks.findings.records_checked, 100 * read_back_share(report));
+  if (report.read_backs_missed > 0) {
+    text += fmt::format("         {} read-backs were missed: a replica was down, or too slow\n",
+                        report.read_backs_missed);
+  }
   if (checks.findings.links_checked > 0) {
     text += fmt::format("         {} causal links, {} broken\n", checks.findings.links_checked,
                         checks.findings.effects_without_cause);
@@ -309,6 +313,7 @@ std::string as_json(const Report& report) {
                   {"read_ahead_ms", ms(sent_ahead(scenario))},
                   {"clock_error_bound_ms", ms(report.writes.clock_error_bound)},
                   {"read_back_share", read_back_share(report)},
+                  {"read_backs_missed", report.read_backs_missed},
                   {"epoch_changes", report.groups.epoch_changes},
                   {"false_evictions", report.groups.false_evictions},
                   {"two_member_share", two_member_share(report)},

@@ -30,6 +30,7 @@ struct Report {
   CheckerReport checks;
   GatewayFigures writes;
   LagFigures reads;
+  std::uint64_t read_backs_missed = 0;
   Stages stages;
   GroupFigures groups;
   Usage usage;
