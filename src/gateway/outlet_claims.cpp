@@ -219,6 +219,10 @@ void Outlet::load(std::uint32_t index, const SensorTail* tail) {
       inherit_correction(sensor, *correction);
   }
   if (stood_by_) drop_what_was_sealed(sensor);
+  // A standby has asked about no cause. Those that never come must run out together, not in turn.
+  for (const Held& held : affairs.queue) {
+    if (!held.causes.empty()) outcome_of(held.causes);
+  }
   affairs.claim = Claim::held;
   affairs.rival_since = never;
   may_release_ = true;

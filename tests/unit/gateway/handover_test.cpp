@@ -92,6 +92,19 @@ TEST_F(Handover, AFrozenPrimaryBecomesTheStandbyAndTakesOverInTurn) {
   expect_each_stored_once();
 }
 
+TEST_F(Handover, CausesThatAStandbyOverheardRunOutTogether) {
+  Station& primary = start(paired);
+  Station& standby = start(paired);
+  primary.kill();
+  std::uint64_t last = 0;
+  for (std::uint64_t seq = 1; seq <= 8; ++seq) {
+    last = standby.send({sensors[0], seq, rig.now(), 0, {rig.token({sensors[2], 100 + seq})}});
+  }
+  const Instant start = rig.now();
+  EXPECT_EQ(standby.answer(last).verdict, Verdict::cause_rejected);
+  EXPECT_LT(rig.now() - start, 400ms);
+}
+
 TEST_F(Handover, ASensorMovesThereAndBackWithNoRecordLate) {
   Station& gateway = start({.slot = "north"});
   run(50);
