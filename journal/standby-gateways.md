@@ -21,5 +21,5 @@ rest are looked up.
 To keep those look-ups short we then searched only the recent past for everything that a standby held. A delayed duplicate of an
 untimed record was missed, and got a second verdict. The short search is now only for records that are late in any case.
 
-With 20 groups at 8 million records a second and a gateway killed, the longest stall was 13.0 ms (one run of 8 s), of which 10
-are the wait for silence.
+With 20 groups at 8 million records a second and a gateway killed, the worst answer at the kill took 13.0, 13.4 and 12.8 ms in
+three short runs, of which 10 are the wait for silence.

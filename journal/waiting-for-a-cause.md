@@ -23,5 +23,10 @@ hold both seals for ever. So a seal that stands still for a second ends the wait
 other seal moved, with a longer bound otherwise. That put a second or two on each invented cause, and the simulator's frontier
 never caught up.
 
+One case is still poor. With 20 groups, 1,000 chains a second and a gateway paused for 400 ms every 3 s, two later runs stalled for
+5.9 s and 2.5 s, and the first rejected 16 real effects. In a traced run the late gateway's seal stood still for the whole of its backlog, which looks
+to others like a seal that is held in vain. A source can only say that it has a backlog, not how far it has got, so one sensor
+that is not counted as rising stops the seal until all of it is gone. Letting a source give that instant is the next thing to try.
+
 An invented cause on a record with its own time still stalls the frontier for a quarter of a second. We know of no way round that
 which also lets a real cause be a little late.
