@@ -18,8 +18,8 @@ struct Held {
   SensorTime time;
   Instant base;  // For a record with no time, its arrival.
   std::uint32_t flags = 0;
-  bool cleared = false;  // A look-up has shown that the key has no verdict.
-  bool suspect = false;  // It may have been delivered by a stream whose end is forgotten.
+  bool cleared = false;    // A look-up has shown that the key has no verdict.
+  bool suspect = false;    // It may have been delivered by a stream whose end is forgotten.
   bool overheard = false;  // While standing by, and late by now. Its search may be short.
   std::uint64_t ticket = 0;
   Uptime since;
