@@ -1,6 +1,8 @@
 // The options with which `bench` and `simulate` choose a scenario and override it.
 #pragma once
 
+#include <cmath>
+
 #include "bench/scenario.h"
 #include "command.h"
 
@@ -25,6 +27,7 @@ struct ScenarioOptions {
   Result<bench::Scenario> load(bench::Scenario scenario) const {
     if (!file.empty()) scenario = TRY(bench::load_scenario(file));
     if (groups) scenario.scale_to(*groups);
+    if (seconds && std::isnan(*seconds)) return fail(ErrorCode::usage, "--seconds needs a number");
     if (seconds) {
       scenario.duration = std::chrono::round<Duration>(std::chrono::duration<double>(*seconds));
     }

@@ -1,4 +1,4 @@
-// The checker's own reckoning of digests, written from their definition in docs/formats.md.
+// The checker's own reckoning of digests. docs/storage.md defines them.
 #pragma once
 
 #include <map>
