@@ -3,6 +3,7 @@
 import json
 import threading
 import time
+from collections.abc import Container, Iterable
 from types import TracebackType
 from typing import Any
 
@@ -18,8 +19,9 @@ class SteadyLoad:
     failed or showed anything but the latest saved record of each sensor.
     """
 
-    def __init__(self, cluster: Program) -> None:
+    def __init__(self, cluster: Program, others: Container[str] = ()) -> None:
         self._cluster = cluster
+        self._others = others  # Sensors that the test writes itself.
         self._stopping = threading.Event()
         self._writer = cluster.spawn("write")
         self._sent = 0
@@ -81,7 +83,8 @@ class SteadyLoad:
         for replica in range(3):
             lines = self._cluster.run("range", "@0", max(saved.values()), "--format", "json",
                                       "--replica", replica, "--wait", "60s").stdout.splitlines()
-            stored = sorted((int(r["values"]["n"]), r["stamp"]) for r in map(json.loads, lines))
+            ours = self._ours(map(json.loads, lines))
+            stored = sorted((int(r["values"]["n"]), r["stamp"]) for r in ours)
             assert stored == sorted(saved.items()), f"replica {replica}"
 
     def _check_pictures(self) -> None:
@@ -90,4 +93,8 @@ class SteadyLoad:
             picture = json.loads(read.stdout)
             latest = {n % SENSORS: n for n, answer in enumerate(self._answers)
                       if answer["stamp"] <= picture["at"]}
-            assert sorted(r["values"]["n"] for r in picture["records"]) == sorted(latest.values())
+            shown = sorted(r["values"]["n"] for r in self._ours(picture["records"]))
+            assert shown == sorted(latest.values())
+
+    def _ours(self, records: Iterable[Any]) -> list[Any]:
+        return [record for record in records if record["sensor"] not in self._others]

@@ -14,8 +14,9 @@ from audit.checker import check  # noqa: E402
 from audit.record import Read, Record, Row, Write  # noqa: E402
 
 
-def test_every_promise_holds_through_every_kind_of_fault(tmp_path: Path) -> None:
-    subprocess.run([sys.executable, AUDIT / "run_audit.py", "--program", PROGRAM,
+@pytest.mark.parametrize("seed", ["1", "6"])  # The second has a retention, and replaces unasked.
+def test_every_promise_holds_through_every_kind_of_fault(tmp_path: Path, seed: str) -> None:
+    subprocess.run([sys.executable, AUDIT / "run_audit.py", "--program", PROGRAM, "--seed", seed,
                     "--dir", tmp_path, "--seconds", "0", "--period", "0.025"], check=True)
 
 

@@ -173,10 +173,13 @@ def test_a_hold_keeps_an_event_past_retention(cluster: Cluster) -> None:
     before = raw_picture(cluster, event)
     hold = cluster.json("hold", "add", event, event, "--why", "line 7", "--json")
     assert cluster.json("hold", "list", "--json")["holds"] == [hold]
+    load = cluster.spawn("simulate", "--seconds", 600)
+    eventually(lambda: len(cluster.json("at", "now", "--json", *LONG)["records"]) > 1)
     later = save(cluster, "relay", amps=3)
     cluster.run("dataset", "set", "live", "--retention", "100ms")
     eventually(lambda: save(cluster, "relay", amps=4) and is_expired(later) and is_expired(unheld))
     assert raw_picture(cluster, event) == before
+    assert load.poll() is None
 
     cluster.run("hold", "add", later, later, "--why", "too late", expect=4)
     cluster.run("hold", "drop", hold["id"])

@@ -116,7 +116,9 @@ def test_status_names_a_rejected_sensor_and_the_remedy(cluster: Cluster) -> None
 def test_replace_under_load_takes_a_spare_of_the_same_rack(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(spares=3)
     cluster.run("dataset", "create", "other")
-    with SteadyLoad(cluster) as load:
+    quiet_stamp, quiet = save_in_each_group(cluster)
+    with SteadyLoad(cluster, others=("a", "b")) as load:
+        assert 0 in {s["group"] for s in cluster.json("sensors", "load-*", "--json")["sensors"]}
         stamp, before = take_picture(cluster)
         for node in (1, 0, 2):
             done = cluster.json("replace", node, "--json")
@@ -124,6 +126,7 @@ def test_replace_under_load_takes_a_spare_of_the_same_rack(make_cluster: MakeClu
             cluster.kill(node)
             load.wait_for_progress()
     assert rosters(cluster) == [[6, 7, 8], [3, 4, 5], [6, 7, 8]]
+    assert all(raw_picture(cluster, quiet_stamp, "--replica", n) == quiet for n in range(3))
     assert all(raw_picture(cluster, stamp, "--replica", n) == before for n in range(3))
     cluster.down()
     cluster.up()
@@ -133,13 +136,15 @@ def test_replace_under_load_takes_a_spare_of_the_same_rack(make_cluster: MakeClu
 def test_a_replica_that_stays_dead_is_replaced_unasked(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(spares=2)
     cluster.run("replace", "--after", "3s")
-    with SteadyLoad(cluster):
+    quiet_stamp, quiet = save_in_each_group(cluster)
+    with SteadyLoad(cluster, others=("a", "b")):
         cluster.run("sensors", "load-1*", "--move-to", 1)
         eventually(lambda: status(cluster)["nodes"][4]["stored_bytes"] > 50_000)
         stamp, before = take_picture(cluster)
         cluster.kill(0)
         cluster.kill(4)
         eventually(lambda: rosters(cluster) == [[1, 2, 6], [3, 5, 7], [1, 2, 6]])
+    assert all(raw_picture(cluster, quiet_stamp, "--replica", n) == quiet for n in range(3))
     assert all(raw_picture(cluster, stamp, "--replica", n) == before for n in range(3))
     cluster.up()
     eventually(lambda: [status(cluster)["nodes"][n]["state"] for n in (0, 4)] == ["spare"] * 2)

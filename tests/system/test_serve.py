@@ -61,7 +61,7 @@ def test_pages_give_the_bytes_that_the_commands_give(site: Site) -> None:
         assert site.get("summary", t0="@0", t1=end, points=3, format=form) == command(
             "summary", "@0", end, "--points", 3, "--format", form)
     chosen = json.loads(site.get("at", t=end, sensors=["north/relay 7", "s*"], replica=2))
-    assert {record["sensor"] for record in chosen["records"]} == {"north/relay 7", "south/meter"}
+    assert sorted(each["sensor"] for each in chosen["records"]) == ["north/relay 7", "south/meter"]
     assert json.loads(site.get("status")).keys() == site.cluster.json("status", "--json").keys()
     site.cluster.run("sensors", "south/meter", "--rename", "renamed")
     eventually(lambda: b'"renamed"' in site.get("at", t=end))

@@ -42,9 +42,9 @@ class History:
             self.by_sensor[self.sendings[number][0].sensor].append((stamp, number))
         # Unless all was read back, a record with no answer may be stored and yet never seen.
         whole = any(r.kind == "range" and r.final and r.code == r.start == 0 for r in record.reads)
-        self.unseen = 0 if whole else sum(
-            number not in self.stamps and any(write.status is None for write in writes)
-            for number, writes in self.sendings.items())
+        self.unseen = [] if whole else [
+            writes[0] for number, writes in self.sendings.items()
+            if number not in self.stamps and any(write.status is None for write in writes)]
 
     def span(self, start: int, end: int, prefix: str) -> Iterator[tuple[str, range]]:
         """For each sensor with records in (start, end], where they are in `by_sensor`."""
@@ -84,13 +84,20 @@ def check_reasons(record: Record, history: History) -> Breaches:
     for write in record.writes:
         if write.status in ("late", "future") and write.time is None:
             yield Breach("P10", f"a record with no time of its own was rejected: {write}")
-        if write.status == "cause_rejected" and all(n in history.stamps for n in write.causes):
+        if write.status == "cause_rejected" and all(
+                was_there(history.sendings[n], write, record.retention) for n in write.causes):
             yield Breach("P5", f"an effect of saved causes was rejected: {write}")
         too_old = record.retention is not None and "retention" in write.error
         if write.status == "invalid" and not write.rivalled and not too_old:
             yield Breach("P10", f"a sound record of a sensor's only writer was refused: {write}")
         if write.status == "conflict" and not write.reuses_key:
             yield Breach("retry", f"a true retry was called a conflict: {write}")
+
+
+def was_there(cause: list[Write], effect: Write, retention: int | None) -> bool:
+    """An effect waits only so long for a cause, and cannot find one that has expired."""
+    return (any(each.status == "saved" and each.answered < effect.sent for each in cause)
+            and (retention is None or (effect.answered - cause[0].sent + 1) * 1e9 < retention))
 
 
 def check_causes(history: History) -> Breaches:
@@ -106,7 +113,8 @@ def check_causes(history: History) -> Breaches:
 
 def check_stamps(history: History) -> Breaches:
     """A sensor's records keep their order, and are lifted no further than they must be."""
-    for records in history.by_sensor.values():
+    unseen_times = {(write.sensor, write.time) for write in history.unseen}
+    for sensor, records in history.by_sensor.items():
         before: tuple[int, Write | None] = (0, None)
         for stamp, number in records:
             write = history.sendings[number][0]
@@ -115,6 +123,8 @@ def check_stamps(history: History) -> Breaches:
             if write.time is not None:
                 least = max(write.time, before[0], (write.after_read or 0) + 1,
                             *(history.stamps.get(cause, 0) for cause in write.causes))
+                if (sensor, stamp) in unseen_times:  # It may follow a record that nobody saw.
+                    least = stamp
                 if not write.time <= stamp <= least + 1:
                     yield Breach("P7", f"{write} was moved to {stamp}, and not to {least}")
             before = stamp, write
@@ -185,7 +195,8 @@ def check_answer(read: Read, history: History) -> Breaches:
         return
     spans = dict(history.span(read.start, read.end, read.prefix))
     if read.kind in ("digest", "summary"):
-        yield from check_counts(read, {s: len(span) for s, span in spans.items()}, history.unseen)
+        counts = {sensor: len(span) for sensor, span in spans.items()}
+        yield from check_counts(read, counts, len(history.unseen))
         return
     wanted = Counter(history.by_sensor[sensor][index] for sensor, span in spans.items()
                      for index in (span if read.kind == "range" else span[-1:]))

@@ -4,11 +4,12 @@ import dataclasses
 import hashlib
 import json
 import random
-import subprocess
+import signal
+import tempfile
 import threading
 import time
 
-from .record import Read, Record
+from .record import EXPIRED, UNAVAILABLE, Read, Record
 from .site import HUB, PATIENCE_S, Client
 from .values import nanos, row_of
 from .writers import MS, Tokens
@@ -29,7 +30,7 @@ def perform(client: Client, read: Read) -> Read:
     read = dataclasses.replace(
         read, began=began, ended=time.monotonic(), ended_wall=time.time_ns(), code=done.returncode,
         error=done.stderr.decode()[-400:] if done.returncode else "", printed=len(done.stdout),
-        fingerprint=hashlib.sha1(done.stdout).hexdigest(), rows=[], counts={})
+        fingerprint=hashlib.sha1(done.stdout).hexdigest(), rows=[], counts={}, token="")
     for line in done.stdout.splitlines() if read.kind != "raw" else ():
         take_line(read, line)
     return read
@@ -39,6 +40,7 @@ def take_line(read: Read, line: bytes) -> None:
     printed = json.loads(line)
     if read.kind == "picture":
         read.rows = [row_of(each) for each in printed["records"]]
+        read.token = printed["token"]
     elif read.kind == "digest":
         read.counts[""] = printed["records"]
     elif read.kind != "summary":
@@ -66,6 +68,8 @@ class Readers:
             self._record.reads.append(read := perform(self._client, read))
             if read.code == 0 and not again:
                 self._answered.append(read)
+            if read.token and not again:
+                self._tokens.of_read = read.end, read.token
 
     def _new(self, draw: random.Random) -> Read:
         kind = draw.choice(["picture", "picture", "raw", "range", "digest", "summary"])
@@ -75,25 +79,36 @@ class Readers:
         prefix = draw.choice(self._prefixes) if kind != "digest" and draw.random() < 0.3 else ""
         return Read(kind, end, start, prefix)
 
-    def watch(self, stopping: threading.Event, period_s: float) -> None:
-        """One long-lived reader, which asks ahead of time and whose map grows old."""
-        process = self._client.spawn(HUB, "watch", "--every", f"{round(period_s * 1000)}ms",
-                                     "--json", stdout=subprocess.PIPE)
-        assert process.stdout
-        for line in process.stdout:
-            printed = json.loads(line)
-            read = Read("picture", nanos(printed["at"]), ended=time.monotonic(),
-                        rows=[row_of(each) for each in printed["records"]])
+    def watch(self, stopping: threading.Event, period_s: float, lifetime_s: float) -> None:
+        """Asks ahead of time. A long life makes its map old, and a short one keeps it live."""
+        while not stopping.wait(0.1):
+            code = self._watch_until(stopping, period_s, time.monotonic() + lifetime_s)
+            # It skips no picture, so a long stall may leave its next one past retention.
+            if code not in (-signal.SIGKILL, UNAVAILABLE, self._record.retention and EXPIRED):
+                self._record.troubles.append(f"`watch` exited {code}")
+
+    def _watch_until(self, stopping: threading.Event, period_s: float, deadline: float) -> int:
+        with tempfile.TemporaryFile(dir=self._client.folder) as pictures:
+            process = self._client.spawn(HUB, "watch", "--every", f"{round(period_s * 1000)}ms",
+                                         "--json", stdout=pictures)
+            while process.poll() is None and time.monotonic() < deadline and not stopping.is_set():
+                time.sleep(0.1)
+            process.kill()
+            process.wait()
+            pictures.seek(0)
+            for printed in (json.loads(line) for line in pictures if line.endswith(b"\n")):
+                self._record.reads.append(Read(
+                    "picture", nanos(printed["at"]), ended=time.monotonic(),
+                    rows=[row_of(each) for each in printed["records"]]))
+        return process.returncode
+
+    def follow(self, stopping: threading.Event) -> None:
+        """Reads every span once, before retention takes it."""
+        start = self._began
+        while not stopping.wait(1):
+            read = perform(self._client, Read("range", time.time_ns(), start, wait_s=1))
             self._record.reads.append(read)
-            self._tokens.of_read = read.end, printed["token"]
-            if stopping.is_set():
-                process.kill()
-                break
-        # It skips no picture, so a long stall may leave its next one past retention.
-        if process.wait() == 4 and self._record.retention:
-            self.watch(stopping, period_s)
-        elif not stopping.is_set():
-            self._record.troubles.append(f"`watch` exited {process.returncode}")
+            start = read.end if read.code in (0, EXPIRED) else start
 
     def read_back(self, repeats: int) -> None:
         """Reads all that is kept from each replica, and repeats some earlier questions."""
@@ -107,5 +122,5 @@ class Readers:
             for replica in range(3):
                 record.reads.append(perform(self._client, dataclasses.replace(
                     read, replica=replica, wait_s=PATIENCE_S / 3, final=True)))
-                if record.reads[-1].code not in (0, 4):
+                if record.reads[-1].code not in (0, EXPIRED):
                     return

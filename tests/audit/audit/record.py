@@ -1,6 +1,6 @@
 """What clients sent and what they got back. The checker sees nothing else.
 
-Instants are nanoseconds since 1970. `sent`, `began` and `ended` are by the monotonic clock.
+Instants are nanoseconds since 1970. The floats are seconds by the monotonic clock.
 """
 
 import pickle
@@ -25,6 +25,7 @@ class Write:
     reuses_key: bool = False  # Its key has a verdict already, for other values.
     rivalled: bool = False  # Its writer ran at the same time as another of that sensor.
     sent: float = 0
+    answered: float = 0
     status: str | None = None  # None if no answer came.
     stamp: int | None = None
     error: str = ""
@@ -54,6 +55,7 @@ class Read:
     error: str = ""
     printed: int = 0  # Bytes on standard output.
     fingerprint: str = ""  # Of those bytes.
+    token: str = ""
     rows: list[Row] = field(default_factory=list)
     counts: dict[str, int] = field(default_factory=dict)  # By sensor; a digest has only "".
 

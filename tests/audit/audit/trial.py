@@ -1,6 +1,7 @@
 """One run: load, rounds of faults, recovery, and a last reading of everything."""
 
 import contextlib
+import math
 import random
 import threading
 import time
@@ -8,6 +9,7 @@ import traceback
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from .chains import write_chains
 from .faults import BAD_DISKS, Fault, Scene, possible_faults
 from .readers import Readers
 from .record import Record
@@ -49,7 +51,10 @@ def load(client: Client, record: Record, seed: int, period_s: float) -> Iterator
     wait_for(record, "the first answers", lambda: all(w.pipes[-1].answered for w in writers))
     readers = Readers(client, record, tokens, WRITERS)
     threads += [start(record, readers.ask, stopping, f"{seed} {n}", period_s) for n in range(3)]
-    threads += [start(record, readers.watch, stopping, 2 * period_s)]
+    threads += [start(record, readers.watch, stopping, 20 * period_s, math.inf),
+                start(record, readers.watch, stopping, 2 * period_s, 2),
+                start(record, write_chains, client, record, tokens, stopping, seed, period_s)]
+    threads += [start(record, readers.follow, stopping)] if record.retention else []
     try:
         yield writers
     finally:

@@ -23,16 +23,22 @@ def is_wide(sensor: str) -> bool:
     return sensor.endswith("/wide")
 
 
+def values_of(sensor: str, number: int) -> dict[str, int]:
+    rest = BALLAST[number % len(BALLAST)] if is_wide(sensor) else {"x": number * 7919}
+    return {"n": number, **rest}
+
+
 def values_json(sensor: str, number: int) -> str:
-    rest = BALLAST_JSON[number % len(BALLAST)] if is_wide(sensor) else f'"x": {number * 7919}'
-    return f'{{"n": {number}, {rest}}}'
+    if not is_wide(sensor):
+        return json.dumps(values_of(sensor, number))
+    return f'{{"n": {number}, {BALLAST_JSON[number % len(BALLAST)]}}}'
 
 
 def row_of(printed: Any) -> Row:
     sensor, values = printed["sensor"], printed["values"]
-    number = int(values.pop("n"))
-    rest = BALLAST[number % len(BALLAST)] if is_wide(sensor) else {"x": number * 7919}
-    return Row(number, sensor, nanos(printed["stamp"]), nanos(printed["time"]), values == rest)
+    number = int(values["n"])
+    return Row(number, sensor, nanos(printed["stamp"]), nanos(printed["time"]),
+               intact=values == values_of(sensor, number))
 
 
 def nanos(instant: str) -> int:

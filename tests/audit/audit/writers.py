@@ -65,7 +65,7 @@ class Pipe:
             answer = json.loads(text)
             write, line = self.unanswered.popleft()
             write.status, write.error = answer["status"], answer.get("error", "")
-            write.rivalled = self.rivalled
+            write.answered, write.rivalled = time.monotonic(), self.rivalled
             write.stamp = nanos(answer["stamp"]) if "stamp" in answer else None
             if write.status in ("saved", *REJECTIONS):
                 self.answered.append((write, line))
