@@ -1,5 +1,6 @@
 #include "reader/asker.h"
 
+#include "base/check.h"
 #include "base/fail.h"
 #include "wire/message.h"
 
@@ -17,22 +18,28 @@ constexpr Duration hold_max = 4ms;
 // And it lets a gateway put several of its instants in one batch, whose replies share one too.
 constexpr Duration busy_slack = 2ms;
 
+// However short its wait, a held read of a stable instant gets this long for its turn to come.
+constexpr Duration shed_after = 250ms;
+
 }  // namespace
 
 void Asker::abandon(const Error& error) {
   while (!reads_.empty() || !waiting_.empty()) {
-    for (auto& [id, running] : std::exchange(reads_, {})) running.done(fail(error));
+    for (auto& [id, running] : std::exchange(reads_, {})) {
+      running.group.window.remove({running.read.at(), id});
+      running.done(fail(error));
+    }
     for (Task& task : std::exchange(waiting_, {})) task.done(fail(error));
   }
 }
 
 void Asker::on_message(Peer from, Message&& message, Now now) {
   auto* reply = std::get_if<ReadReply>(std::get_if<ReadMessage>(&message.body));
-  const auto link = links_.find(message.group);
-  if (reply == nullptr || link == links_.end() || !is_node(from)) return;
-  link->second.learn(*reply);
+  const auto group = groups_.find(message.group);
+  if (reply == nullptr || group == groups_.end() || !is_node(from)) return;
+  group->second.link.learn(*reply);
   const auto running = reads_.find(reply->id);
-  if (running == reads_.end()) return;
+  if (running == reads_.end() || running->second.held_since != never) return;
   running->second.read.on_reply(node_of(from), std::move(*reply), now);
   advance(running, now);
 }
@@ -56,8 +63,13 @@ Uptime Asker::on_turn(Now now) {
     alarms_.pop();
     if (!current) continue;
     running->second.alarm = never;
-    advance(running, now);
+    if (running->second.held_since == never) {
+      advance(running, now);
+    } else {
+      review_held(running, now);
+    }
   }
+  release_held(now);
   if (waiting_.size() > held) return now.steady;
   return std::min(held_until, alarms_.empty() ? never : alarms_.top().first);
 }
@@ -82,31 +94,81 @@ Uptime Asker::start_waiting(Now now) {
 }
 
 void Asker::start(Task task, Now now) {
-  const GroupId group = task.question.group;
   const ReadId id{next_id_++};
-  GroupLink& link = links_.try_emplace(group, next_id_).first->second;
-  link.hint(task.question.roster);
-  Running running{GroupRead(id, std::move(task.question), task.terms, link, network_,
-                            busy(now) ? busy_slack : 0ms, now),
-                  std::move(task.done)};
-  if (running.read.is_fast() && ++started_in_window_ > busy_starts_in_window) {
+  auto known = groups_.find(task.question.group);
+  if (known == groups_.end())
+    known = groups_.emplace(task.question.group, Group{GroupLink(next_id_)}).first;
+  Group& group = known->second;
+  group.link.hint(task.question.roster);
+  const auto running =
+      reads_.emplace_hint(reads_.end(), id,
+                          Running{GroupRead(id, std::move(task.question), task.terms, group.link,
+                                            network_, busy(now) ? busy_slack : 0ms, now),
+                                  std::move(task.done), group});
+  const GroupRead& read = running->second.read;
+  if (read.is_fast() && ++started_in_window_ > busy_starts_in_window) {
     busy_until_ = window_start_ + 3 * window;
   }
-  advance(reads_.emplace_hint(reads_.end(), id, std::move(running)), now);
+  if (!read.is_fast() || group.window.admit({read.at(), id}, now)) {
+    advance(running, now);
+  } else {
+    running->second.held_since = now.steady;
+    set_alarm(running, read.deadline());
+    stirred_.push_back(&group);
+  }
 }
 
 // Gives the next read, since this one may be gone.
 Asker::Reads::iterator Asker::advance(Reads::iterator running, Now now) {
-  auto& [read, done, alarm] = running->second;
-  if (auto outcome = read.advance(now)) {
-    done(std::move(*outcome));
-    return reads_.erase(running);
-  }
-  if (read.due() != alarm) {
-    alarm = read.due();
-    alarms_.emplace(alarm, running->first);
-  }
+  GroupRead& read = running->second.read;
+  running->second.held_since = never;
+  if (auto outcome = read.advance(now)) return finish(running, std::move(*outcome), now);
+  if (running->second.group.window.holds_any()) stirred_.push_back(&running->second.group);
+  set_alarm(running, read.due());
   return std::next(running);
+}
+
+Asker::Reads::iterator Asker::finish(Reads::iterator running, Result<Answer> outcome, Now now) {
+  Group& group = running->second.group;
+  const ReadWindow::Entry entry{running->second.read.at(), running->first};
+  if (outcome) group.window.move_past(entry.at, now);
+  group.window.remove(entry);
+  if (group.window.holds_any()) stirred_.push_back(&group);
+  running->second.done(std::move(outcome));
+  return reads_.erase(running);
+}
+
+void Asker::set_alarm(Reads::iterator running, Uptime when) {
+  if (std::exchange(running->second.alarm, when) != when) alarms_.emplace(when, running->first);
+}
+
+// Its wait is over. Only the replicas can tell that the instant is still unstable (P6).
+void Asker::review_held(Reads::iterator running, Now now) {
+  const Running& held = running->second;
+  if (held.read.at() > held.group.link.frontier()) {
+    held.group.window.remove({held.read.at(), running->first});
+    advance(running, now);
+  } else if (now.steady < held.held_since + shed_after) {
+    set_alarm(running, held.held_since + shed_after);
+  } else {
+    RARE_PATH("read: shed");
+    finish(running,
+           fail(ErrorCode::overloaded,
+                "group {} cannot keep up with the reads, and newer ones went first",
+                raw(held.read.group())),
+           now);
+  }
+}
+
+void Asker::release_held(Now now) {
+  while (!stirred_.empty()) {
+    Group& group = *stirred_.back();
+    if (const std::optional<ReadId> id = group.window.release(group.link.frontier(), now)) {
+      advance(reads_.find(*id), now);
+    } else {
+      stirred_.pop_back();
+    }
+  }
 }
 
 }  // namespace freezeframe::reads

@@ -6,6 +6,7 @@
 #include <queue>
 
 #include "reader/group_read.h"
+#include "reader/read_window.h"
 
 namespace freezeframe::reads {
 
@@ -33,9 +34,15 @@ class Asker final : public Machine {
   Uptime on_turn(Now now) override;
 
  private:
+  struct Group {
+    GroupLink link;
+    ReadWindow window;
+  };
   struct Running {
     GroupRead read;
     Done done;
+    Group& group;
+    Uptime held_since = never;  // While its group's window holds it.
     Uptime alarm = never;
   };
   using Reads = std::map<ReadId, Running>;
@@ -45,10 +52,15 @@ class Asker final : public Machine {
   Uptime start_waiting(Now now);
   void start(Task task, Now now);
   Reads::iterator advance(Reads::iterator running, Now now);
+  Reads::iterator finish(Reads::iterator running, Result<Answer> outcome, Now now);
+  void set_alarm(Reads::iterator running, Uptime when);
+  void review_held(Reads::iterator running, Now now);
+  void release_held(Now now);
 
   Network& network_;
   std::uint64_t next_id_;
-  std::map<GroupId, GroupLink> links_;
+  std::map<GroupId, Group> groups_;
+  std::vector<Group*> stirred_;  // Their windows may have reads to release.
   std::vector<Task> waiting_;
   Uptime last_start_ = long_ago;
   Uptime window_start_ = long_ago;

@@ -50,7 +50,6 @@ GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, Group
       fast_(!terms.replica && terms.deadline > now.steady && at_ > link.frontier() &&
             at_ > now.wall - live_age_max),
       slack_(slack),
-      data_source_(link.favourite()),
       last_progress_(now.steady) {}
 
 void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
@@ -108,6 +107,11 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
   if (outcome_) {
     if (*outcome_ && !terms_.replica) link_.favour((*outcome_)->from);
     return std::move(outcome_);
+  }
+
+  if (legs_.empty()) {  // Much may have happened while it was held.
+    fast_ = fast_ && terms_.deadline > now.steady && at_ > link_.frontier();
+    data_source_ = link_.favourite();
   }
 
   // After a pause of its own, the reader cannot blame the replicas for the silence.

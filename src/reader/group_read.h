@@ -29,6 +29,9 @@ class GroupRead {
   std::optional<Result<Answer>> advance(Now now);
   Uptime due() const { return due_; }
 
+  GroupId group() const { return question_.group; }
+  Instant at() const { return at_; }
+  Uptime deadline() const { return terms_.deadline; }
   bool is_fast() const { return fast_; }
 
  private:
@@ -75,7 +78,7 @@ class GroupRead {
 
   bool fast_;
   Duration slack_;
-  NodeId data_source_;  // On the fast path.
+  NodeId data_source_{};  // On the fast path.
   boost::container::small_vector<Leg, 4> legs_;
   Uptime first_reply_ = never;
   Uptime last_progress_;

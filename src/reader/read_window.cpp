@@ -1,0 +1,61 @@
+#include "reader/read_window.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace freezeframe::reads {
+namespace {
+
+// How far past the oldest unanswered instant reads are sent. It covers a read that is asked ahead,
+// and an eviction.
+constexpr Duration span = 16ms;
+
+// A replica runs two queries at a time, so more would only queue there.
+constexpr std::size_t overtaken_max = 2;
+
+// A read whose instant is stable may be waiting for a slow disk, which newer reads do not need.
+constexpr Duration stuck_after = 50ms;
+
+}  // namespace
+
+bool ReadWindow::admit(Entry read, Now now) {
+  const bool first_in_line = held_.empty() || read < *held_.begin();
+  if (first_in_line && try_to_await(read, now)) return true;
+  RARE_PATH("read: held behind older ones");
+  held_.insert(read);
+  return false;
+}
+
+std::optional<ReadId> ReadWindow::release(Instant frontier, Now now) {
+  if (now.steady >= moved_at_ + stuck_after) move_past(frontier, now);
+  auto next = held_.upper_bound({frontier, ReadId{UINT64_MAX}});
+  if (next != held_.end() && try_to_await(*next, now)) return held_.extract(next).value().id;
+  if (next == held_.begin() || overtaken_.size() >= overtaken_max) return std::nullopt;
+  RARE_PATH("read: overtaken while it was held");
+  return overtaken_.emplace_back(held_.extract(--next).value()).id;
+}
+
+void ReadWindow::remove(Entry read) {
+  held_.erase(read);
+  std::erase(awaited_, read);
+  std::erase(overtaken_, read);
+}
+
+bool ReadWindow::try_to_await(Entry read, Now now) {
+  if (awaited_.empty()) {
+    moved_at_ = now.steady;
+  } else if (read.at > awaited_.front().at + span) {
+    return false;
+  }
+  awaited_.insert(std::ranges::upper_bound(awaited_, read), read);
+  return true;
+}
+
+void ReadWindow::move_past(Instant at, Now now) {
+  const auto rest = std::ranges::upper_bound(awaited_, at, {}, &Entry::at);
+  if (rest != awaited_.begin()) moved_at_ = now.steady;
+  awaited_.erase(awaited_.begin(), rest);
+}
+
+}  // namespace freezeframe::reads

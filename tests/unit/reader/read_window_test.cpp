@@ -1,0 +1,62 @@
+// What a reader asks of a group that is behind.
+#include <gtest/gtest.h>
+
+#include "fake_cluster.h"
+
+namespace freezeframe::reads {
+namespace {
+
+class GroupBehind : public testing::Test {
+ protected:
+  static constexpr int reads = 50;
+
+  // A live read every 10 ms, while the group stands still.
+  void pile_up(Duration wait) {
+    cluster.add(0, 0, 1, FakeCluster::start);
+    for (int index = 0; index < reads; ++index, cluster.run(10ms)) {
+      const Instant at = FakeCluster::start + cluster.elapsed() + 1ms;
+      cluster.reader().pictures().read({at}, cluster.within(wait), [this, index](auto picture) {
+        if (picture) return answered.push_back(index);
+        refused.push_back(picture.error().code);
+      });
+    }
+  }
+
+  void catch_up() {
+    for (const std::uint32_t id : {0, 1, 2}) {
+      cluster.node(id).held = cluster.node(id).frontier = FakeCluster::start + cluster.elapsed();
+    }
+  }
+
+  FakeCluster cluster{1};
+  std::vector<int> answered;
+  std::vector<ErrorCode> refused;
+};
+
+TEST_F(GroupBehind, IsNotAskedForMoreAndThenAnswersTheNewestFirst) {
+  pile_up(1s);
+  EXPECT_LT(cluster.node(0).requests, 10);
+  catch_up();
+  cluster.run(10ms);
+  ASSERT_EQ(answered.size(), reads);
+  EXPECT_EQ(answered[2], reads - 1);
+  EXPECT_EQ(answered.back(), 2);
+}
+
+TEST_F(GroupBehind, RefusesHeldReadsAsUnstableWhenTheirWaitEnds) {
+  pile_up(100ms);
+  cluster.run(100ms);
+  EXPECT_EQ(refused, std::vector(reads, ErrorCode::unstable));
+}
+
+TEST_F(GroupBehind, ShedsOvertakenReadsWhoseTurnDoesNotCome) {
+  pile_up(600ms);
+  catch_up();
+  while (answered.empty()) cluster.run(50us);
+  for (const std::uint32_t id : {0, 1, 2}) cluster.node(id).paused = true;
+  cluster.run(600ms);
+  EXPECT_GE(std::ranges::count(refused, ErrorCode::overloaded), reads - 5);
+}
+
+}  // namespace
+}  // namespace freezeframe::reads
