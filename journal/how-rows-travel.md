@@ -33,3 +33,19 @@ That fallback is what keeps the design small. The fast path sends one reply and 
 
 A relayed row is up to a millisecond old, and a gateway that pauses takes the rows with it. So a replica never evicts
 on relayed rows alone: after 1.3 ms of suspicion it asks its peers directly.
+
+## The three routes, measured
+
+Commit e28bd9f has all three behind a switch, with batches already cut on demand. Each figure is from 6 s of
+Tidewater's load at 20 groups, on a 32-core virtual machine. The three runs took turns. The host was short of CPU
+during the first two rounds and not during the third, and it shows.
+
+| Route | p50 ms | p99 ms | Cores |
+|---|---|---|---|
+| The reader combines rows | 1.9, 3.3, 1.9 | 2.9, 20.2, 2.9 | 7.6, 10.4, 7.6 |
+| Rows to both peers; a replica answers when final | 2.3, 2.3, 2.0 | 3.2, 7.5, 2.8 | 9.6, 9.3, 9.0 |
+| Rows through the gateway; a replica answers when final | 3.4, 3.3, 3.0 | 7.9, 5.0, 3.9 | 9.1, 8.5, 8.3 |
+
+The mesh is nearly as quick as the reader's route while there are cores to spare, and takes about a fifth more of
+them. At 100 groups there are none to spare. Going through the gateway alone waits for one more batch, which is a
+whole millisecond. We had expected the mesh to lose on lag as well; at this size it does not.
