@@ -16,6 +16,7 @@ void Proposer::on_promised(Now now) {
 
 void Proposer::on_committed(Now now) {
   roll_.hear_of({});
+  barred_until_ = long_ago;
   if (state_.committed_term() >= state_.vote.promised) {
     if (std::exchange(promises_since_commit_, 0) > 0) {
       usual_timeout_ = std::clamp<Duration>(2 * (now.steady - promised_at_),
@@ -34,7 +35,11 @@ void Proposer::on_nack(const Nack& nack) {
 std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
   if (!proposal_ || report.term != proposal_->term) return std::nullopt;
   reports_[from] = std::move(report);
-  if (const Config* base = base_of(reports_)) roll_.hear_of(base->replicas());
+  if (const Config* base = base_of(reports_)) {
+    roll_.hear_of(base->replicas());
+    // Each try would restart the others' timeouts, which may be far longer than this replica's.
+    if (!may_propose(*base, state_.self)) barred_until_ = now.steady + 2 * timing::term_timeout_max;
+  }
 
   // Trust stands in for replicas that are gone, never for one that is only slower to report.
   const Circumstances known = circumstances(now);
@@ -62,7 +67,7 @@ void Proposer::review(Now now) {
   requests_.expire(now);
   review_at_ = now.steady + timing::heartbeat;
   // A replica that cannot gather a quorum keeps quiet: its Wedge would only stop the others.
-  if (!has_quorum(now) || !may_propose(*state_.latest(), state_.self) || !needs_a_term(now)) {
+  if (!has_quorum(now) || now.steady < barred_until_ || !may_propose(*state_.latest(), state_.self) || !needs_a_term(now)) {
     propose_at_ = never;
   } else if (propose_at_ == never) {
     const Uptime free_at = promises_since_commit_ > 0 ? promised_at_ + timeout() : long_ago;

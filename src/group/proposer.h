@@ -58,6 +58,7 @@ class Proposer {
   unsigned promises_since_commit_ = 0;
   Uptime promised_at_ = long_ago;
   Duration usual_timeout_ = timing::term_timeout_min;
+  Uptime barred_until_ = long_ago;  // A report has shown a config in which it may not propose.
   Uptime review_at_ = long_ago;
   Uptime propose_at_ = never;
 };

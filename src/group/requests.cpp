@@ -95,10 +95,16 @@ bool amend_roster(Config& config, const Amend& amend, const Circumstances& circu
   return amend.replace && begin_replacement(config, *amend.replace, circumstances);
 }
 
+// Each is added to instants or taken from them, which must not overflow.
+bool has_sane_durations(const Settings& settings) {
+  const auto sane = [](Duration span) { return span >= 0ns && span <= end_of_time.time_since_epoch(); };
+  return sane(settings.lateness) && sane(settings.max_skew) && sane(settings.retention.value_or(0ns));
+}
+
 bool amend_dataset(Config& config, const Amend& amend) {
   bool changed = false;
   if (amend.settings && amend.settings->version > config.settings.version &&
-      amend.settings->kind == config.settings.kind) {
+      amend.settings->kind == config.settings.kind && has_sane_durations(*amend.settings)) {
     config.settings = *amend.settings;
     changed = true;
   }
