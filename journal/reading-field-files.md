@@ -38,11 +38,17 @@ same keys. Two ways were weighed:
 - **Key by time**, with a counter for ties. Overlapping files would merge by themselves. But two files with different values at one
   time would clash only after half the rows were saved, and rows that share a time are real: one public export has every time thrice.
 - **Key by content**: the session is the file's first second, and the sequence number a hash of its rows plus the row's number. Nothing
-  can clash, and files in time order have rising keys, which need no look-up. A file that has grown counts as new.
+  can clash, and files in time order have rising keys, which need no look-up.
 
 We took the second. It had a cost that we did not foresee: a rerun of 6 million rows ran at 40,000 a second, because a look-up had no
 upper bound in time, and each round scanned to the end of the log. Bounding every archive's look-ups would have let a key that is reused at
 another time be stored twice. So only a writer that promises not to do that gets the bound (`keys_fix_times`), and the rerun takes 6 s.
+
+Keys alone left two holes. A file that had grown had a new hash, so its old rows were stored again; and nobody knew that an import had
+died, so the next one could finish the archive around half a file. A hash in every row's key would close the first, but keys would no
+longer be consecutive, which costs time and space in every import. Instead the directory notes each file's count, span and hash before
+its first row is sent, and again after its last is saved. The first note lets a later file be cut into known rows and new ones, and
+the lack of the second stops a finish.
 
 ## Speed
 

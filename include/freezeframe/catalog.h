@@ -91,6 +91,19 @@ struct EventHold {
   std::string why;
 };
 
+// Rows of one sensor that an import has begun to save. It is noted before the first is sent.
+struct ImportedRows {
+  SensorId sensor{};
+  std::string origin;  // Such as the file's name.
+  std::uint32_t count = 0;
+  SensorTime first;
+  SensorTime last;
+  std::uint64_t hash = 0;        // Of the rows, in any order.
+  std::uint64_t first_hash = 0;  // Of the earliest alone.
+  std::uint32_t session = 0;     // Of their keys.
+  bool saved = false;            // Until all are, the archive cannot be finished.
+};
+
 // All of a dataset but its sensors.
 struct DatasetHead {
   enum class State : std::uint8_t {
@@ -117,6 +130,7 @@ struct Dataset : DatasetHead {
   std::vector<Sensor> sensors;  // By id, from zero, with no gaps.
   std::unordered_map<std::string, SensorId> ids_by_name;
   std::map<GroupId, std::uint64_t> loads;  // The summed `Timing::load` of each group's sensors.
+  std::map<SensorId, std::vector<ImportedRows>> imports;  // Oldest first, until it is finished.
 
   // Null if there is none.
   const Sensor* find(SensorId id) const;

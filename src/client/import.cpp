@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/fail.h"
 #include "client/admin.h"
+#include "client/import_pieces.h"
 #include "directory/names.h"
 #include "freezeframe/gateway.h"
 
@@ -20,31 +21,17 @@ using formats::Recording;
 constexpr std::size_t kept_bytes_max = std::size_t{2} << 30;
 constexpr std::size_t unsaved_bytes_max = 64 << 20;
 constexpr std::size_t offered_bytes_max = 256 << 10;
+constexpr std::size_t noted_bytes_max = 256 << 10;
 
 // An archive's stream stays open if its writer dies, so a rerun must come in the same slot.
 constexpr const char* slot = "import";
 
 Instant as_instant(SensorTime time) { return Instant(time.time_since_epoch()); }
 
-template <class T>
-ByteSpan bytes_of(const std::vector<T>& items) {
-  return {reinterpret_cast<const std::uint8_t*>(items.data()), items.size() * sizeof(T)};
-}
-
-// A recording's keys follow from its contents alone, so a rerun offers the same keys and nothing
-// is stored twice. The session is its first second, so that files in time order have rising keys.
-struct Fingerprint {
-  std::uint32_t session = 0;
-  std::uint64_t first_seq = 0;
-  auto operator<=>(const Fingerprint&) const = default;
-};
-
-Fingerprint fingerprint_of(const Recording& sorted) {
-  std::uint64_t hash = checksum(sorted.values, checksum(bytes_of(sorted.times)));
-  hash = checksum(bytes_of(sorted.flags), hash);
-  const std::int64_t second = sorted.times.front().time_since_epoch() / 1s;
-  return {static_cast<std::uint32_t>(std::clamp<std::int64_t>(second, 0, UINT32_MAX)), (hash >> 34)
-                                                                                           << 32};
+// Keys follow from the rows alone, so a rerun offers the same keys and nothing is stored twice. The
+// session is their first second, so that files in time order have rising keys.
+Key first_key_of(const ImportedRows& rows) {
+  return {rows.sensor, rows.session, (rows.hash >> 34) << 32};
 }
 
 Result<> check(const Recording& recording) {
@@ -75,7 +62,6 @@ Result<formats::Contents> load(const ImportSource& source) {
   for (Recording& recording : contents.recordings) {
     if (recording.origin.empty()) recording.origin = "the table";
     TRY(check(recording));
-    sort_by_time(recording);
   }
   return contents;
 }
@@ -108,13 +94,11 @@ class Import {
       formats::Contents contents = TRY(load(source));
       std::ranges::move(contents.notes, std::back_inserter(report_.notes));
       Input& input = inputs_.emplace_back();
-      for (const Recording& recording : contents.recordings) {
-        input.parts.push_back(TRY(survey(recording, existing)));
-        kept_bytes += recording.values.size() + bytes_of(recording.times).size();
+      for (Recording& recording : contents.recordings) {
+        kept_bytes += recording.values.size() + recording.size() * sizeof(SensorTime);
+        TRY(survey(std::move(recording), existing, input));
       }
-      if (kept_bytes <= kept_bytes_max || &source == &sources_.back()) {
-        input.recordings = std::move(contents.recordings);
-      }
+      if (kept_bytes > kept_bytes_max && &source != &sources_.back()) input.recordings.clear();
     }
     if (sensors_.empty()) return fail(ErrorCode::invalid, "there is nothing to import");
     return {};
@@ -122,7 +106,7 @@ class Import {
 
   const std::vector<SensorSpec>& sensors() const { return sensors_; }
 
-  Result<ImportReport> write(const std::string& cluster_file) {
+  Result<ImportReport> write(const std::string& cluster_file, Admin& admin) {
     const auto gateway = TRY(Gateway::open(
         cluster_file, {.dataset = options_.dataset,
                        .slot = slot,
@@ -130,6 +114,10 @@ class Import {
                        .buffer_bytes = unsaved_bytes_max,
                        .on_verdicts = [this](const Verdicts& verdicts) { tally(verdicts); }}));
     const std::vector<SensorId> ids = TRY(gateway->declare(sensors_));
+    for (Input& input : inputs_) {
+      for (Part& part : input.parts) part.rows.sensor = ids[part.sensor];
+    }
+    TRY(note(admin, false));
     TRY(gateway->wait_until_ready());
     for (const std::size_t i : in_time_order()) {
       std::vector<Recording> recordings = TRY(take_recordings(i));
@@ -137,7 +125,7 @@ class Import {
         const Part& part = inputs_[i].parts[j];
         if (part.copy) continue;
         convert(recordings[j], sensors_[part.sensor].channels);
-        TRY(offer(*gateway, recordings[j], ids[part.sensor], part.fingerprint));
+        TRY(offer(*gateway, recordings[j], first_key_of(part.rows)));
       }
     }
     TRY(gateway->finish());
@@ -148,6 +136,7 @@ class Import {
           "only {} of {} rows were saved (the first other was {}), so the archive is left open",
           saved_.load(), report_.rows, name_of(first_rejection_));
     }
+    TRY(note(admin, true));
     report_.already_saved = repeated_;
     return report_;
   }
@@ -155,7 +144,7 @@ class Import {
  private:
   struct Part {
     std::size_t sensor = 0;  // An index into `sensors_`.
-    Fingerprint fingerprint;
+    ImportedRows rows;
     bool copy = false;  // Of an earlier part.
   };
 
@@ -164,22 +153,62 @@ class Import {
     std::vector<Recording> recordings;  // One for each part, unless they were dropped.
   };
 
-  Result<Part> survey(const Recording& recording, const Dataset* existing) {
-    Part part{TRY(merge_sensor(recording, existing)), fingerprint_of(recording)};
-    const std::string& name = recording.sensor.name;
-    part.copy = !seen_.emplace(part.sensor, part.fingerprint).second;
-    if (part.copy) {
-      report_.notes.push_back(
-          fmt::format("{}: its rows of '{}' are those of an earlier file, and are stored once",
-                      recording.origin, name));
-      return part;
+  Result<> survey(Recording recording, const Dataset* existing, Input& input) {
+    const std::size_t sensor = TRY(merge_sensor(recording, existing));
+    ImportReport::Part shown{
+        recording.sensor.name, recording.origin, recording.sensor.channels.size(), 0, 0,
+        end_of_time,           beginning_of_time};
+    for (ImportPiece& piece : TRY(cut_into_pieces(std::move(recording), imports_[sensor]))) {
+      if (!piece.known) add_import(sensor, piece.rows);
+      const bool copy = !seen_.emplace(sensor, piece.rows.session, piece.rows.hash).second;
+      if (copy) {
+        report_.notes.push_back(
+            fmt::format("{}: {} rows of '{}' are those of an earlier file, and are stored once",
+                        shown.origin, piece.rows.count, shown.sensor));
+      } else {
+        shown.rows += piece.rows.count;
+        shown.shared_times += count_shared_times(piece.recording);
+        shown.first = std::min(shown.first, as_instant(piece.rows.first));
+        shown.last = std::max(shown.last, as_instant(piece.rows.last));
+      }
+      double& rate = sensors_[sensor].timing.rate;
+      if (rate == 0) rate = usual_rate(piece.recording);
+      input.parts.push_back({sensor, std::move(piece.rows), copy});
+      input.recordings.push_back(std::move(piece.recording));
     }
-    report_.rows += recording.size();
-    report_.parts.push_back({name, recording.origin, recording.sensor.channels.size(),
-                             recording.size(), count_shared_times(recording),
-                             as_instant(recording.times.front()),
-                             as_instant(recording.times.back())});
-    return part;
+    report_.rows += shown.rows;
+    if (shown.rows > 0) report_.parts.push_back(std::move(shown));
+    return {};
+  }
+
+  void add_import(std::size_t sensor, const ImportedRows& rows) {
+    std::vector<ImportedRows>& earlier = imports_[sensor];
+    const auto other = std::ranges::find_if(earlier, [&](const ImportedRows& each) {
+      return each.first <= rows.last && rows.first <= each.last;
+    });
+    if (other != earlier.end()) {
+      report_.notes.push_back(
+          fmt::format("{}: its new rows of '{}' overlap in time those from {}; all are kept",
+                      rows.origin, sensors_[sensor].name, other->origin));
+    }
+    earlier.push_back(rows);
+  }
+
+  // The directory will not finish an archive between the two notes.
+  Result<> note(Admin& admin, bool saved) const {
+    NoteImports note{options_.dataset};
+    std::size_t bytes = 0;
+    for (const Input& input : inputs_) {
+      for (const Part& part : input.parts) {
+        if (part.copy || part.rows.saved) continue;
+        note.imports.emplace_back(part.rows).saved = saved;
+        bytes += sizeof part.rows + part.rows.origin.size();
+        if (bytes < noted_bytes_max) continue;
+        TRY(admin.change(std::exchange(note, {options_.dataset})));
+        bytes = 0;
+      }
+    }
+    return note.imports.empty() ? Result<>() : admin.change(std::move(note));
   }
 
   // Several inputs may hold rows of one sensor, whose channels must then suit them all.
@@ -189,8 +218,12 @@ class Import {
     const auto [found, added] = sensor_by_name_.try_emplace(given.name, sensors_.size());
     if (added) {
       sensors_.push_back(given);
-      if (given.timing.rate == 0) sensors_.back().timing.rate = usual_rate(recording);
-      if (registered != nullptr) sensors_.back().channels = registered->schema->channels;
+      imports_.emplace_back();
+      if (registered != nullptr) {
+        sensors_.back().channels = registered->schema->channels;
+        const auto noted = existing->imports.find(registered->id);
+        if (noted != existing->imports.end()) imports_.back() = noted->second;
+      }
     }
     SensorSpec& sensor = sensors_[found->second];
     auto common = formats::common_channels(sensor.channels, given.channels);
@@ -212,7 +245,7 @@ class Import {
     std::vector<std::size_t> order(inputs_.size());
     std::iota(order.begin(), order.end(), 0);
     std::ranges::stable_sort(order, {}, [&](std::size_t i) {
-      return inputs_[i].parts.empty() ? Fingerprint() : inputs_[i].parts.front().fingerprint;
+      return inputs_[i].parts.empty() ? Key() : first_key_of(inputs_[i].parts.front().rows);
     });
     return order;
   }
@@ -220,24 +253,36 @@ class Import {
   Result<std::vector<Recording>> take_recordings(std::size_t index) {
     Input& input = inputs_[index];
     if (input.recordings.size() == input.parts.size()) return std::move(input.recordings);
-    formats::Contents contents = TRY(load(sources_[index]));
-    const auto unchanged = [&](const Recording& recording, const Part& part) {
-      const std::vector<Channel>& channels = sensors_[part.sensor].channels;
-      return fingerprint_of(recording) == part.fingerprint &&
-             formats::common_channels(channels, recording.sensor.channels) == channels;
-    };
-    if (!std::ranges::equal(contents.recordings, input.parts, unchanged)) {
+    const auto changed = [&] {
       return fail(ErrorCode::failed, "input {} changed while it was being imported", index + 1);
+    };
+    formats::Contents contents = TRY(load(sources_[index]));
+    std::vector<Recording> recordings;
+    for (Recording& recording : contents.recordings) {
+      const auto sensor = sensor_by_name_.find(recording.sensor.name);
+      if (sensor == sensor_by_name_.end()) return changed();
+      const std::vector<Channel>& channels = sensors_[sensor->second].channels;
+      if (formats::common_channels(channels, recording.sensor.channels) != channels) {
+        return changed();
+      }
+      auto pieces = TRY(cut_into_pieces(std::move(recording), imports_[sensor->second]));
+      for (ImportPiece& piece : pieces) {
+        if (recordings.size() == input.parts.size()) return changed();
+        const Part& part = input.parts[recordings.size()];
+        if (part.sensor != sensor->second || part.rows.hash != piece.rows.hash) return changed();
+        recordings.push_back(std::move(piece.recording));
+      }
     }
-    return std::move(contents.recordings);
+    if (recordings.size() != input.parts.size()) return changed();
+    return recordings;
   }
 
-  Result<> offer(Gateway& gateway, const Recording& recording, SensorId id, Fingerprint keys) {
+  Result<> offer(Gateway& gateway, const Recording& recording, Key first) {
     const std::size_t row_size = recording.row_size();
     const std::size_t rows_at_once = 1 + offered_bytes_max / (row_size + sizeof(Offer));
     std::vector<Offer> offers;
     for (std::size_t row = 0; row < recording.size(); ++row) {
-      offers.push_back({.key = {id, keys.session, keys.first_seq + row},
+      offers.push_back({.key = {first.sensor, first.session, first.seq + row},
                         .time = recording.times[row],
                         .flags = recording.flags.empty() ? 0 : recording.flags[row],
                         .values = ByteSpan(recording.values).subspan(row * row_size, row_size)});
@@ -269,7 +314,8 @@ class Import {
   std::vector<Input> inputs_;
   std::vector<SensorSpec> sensors_;
   std::unordered_map<std::string, std::size_t> sensor_by_name_;
-  std::set<std::pair<std::size_t, Fingerprint>> seen_;
+  std::vector<std::vector<ImportedRows>> imports_;  // Of each sensor, those to come included.
+  std::set<std::tuple<std::size_t, std::uint32_t, std::uint64_t>> seen_;  // Sensor, session, hash.
   ImportReport report_;
   std::atomic<std::uint64_t> saved_ = 0;
   std::atomic<std::uint64_t> repeated_ = 0;
@@ -289,7 +335,7 @@ Result<ImportReport> import_sources(const std::string& cluster_file,
   Import import(sources, options);
   TRY(import.survey(existing));
   if (existing == nullptr) TRY(admin->create_dataset(options.dataset, true));
-  ImportReport report = TRY(import.write(cluster_file));
+  ImportReport report = TRY(import.write(cluster_file, *admin));
   if (!options.keep_open) TRY(admin->finish_dataset(options.dataset));
   return report;
 }

@@ -37,7 +37,7 @@ using ImportSource = std::function<Result<formats::Contents>()>;
 
 // Blocks. Every input is read and checked before the cluster is changed, so a bad one leaves the
 // archive as it was. After any other failure, the same call again completes the import. Fails with
-// `unsafe` if the dataset is live or finished.
+// `unsafe` if the dataset is live or finished, or cannot be finished since another import is not.
 Result<ImportReport> import_sources(const std::string& cluster_file,
                                     const std::vector<ImportSource>& sources,
                                     const ImportOptions& options);

@@ -1,6 +1,7 @@
 #include "directory/decide.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/fail.h"
 #include "directory/names.h"
@@ -146,13 +147,40 @@ Result<Edits> edits_for(const Catalog& catalog, const RaiseLateness& change) {
   return with_new_settings(std::move(head));
 }
 
+Result<> check_imports_ended(const Dataset& dataset) {
+  std::set<std::string_view> origins;
+  for (const auto& [sensor, imports] : dataset.imports) {
+    for (const ImportedRows& rows : imports) {
+      if (!rows.saved) origins.insert(rows.origin);
+    }
+  }
+  if (origins.empty()) return {};
+  std::string names;
+  std::size_t left = origins.size();
+  for (auto origin = origins.begin(); left > 0 && names.size() < 500; ++origin, --left) {
+    names += fmt::format("{}{}", names.empty() ? "" : ", ", *origin);
+  }
+  if (left > 0) names += fmt::format(" and {} more", left);
+  return fail(ErrorCode::unsafe,
+              "the archive '{}' stays open, because an import was interrupted or is still running, "
+              "and may have saved only a part. Import again: {}",
+              dataset.name, names);
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const NoteImports& change) {
+  const Dataset& dataset = *TRY(open_dataset(catalog, change.dataset));
+  if (!dataset.archive) return fail(ErrorCode::unsafe, "'{}' is not an archive", dataset.name);
+  for (const ImportedRows& rows : change.imports) TRY(sensor_in(dataset, rows.sensor));
+  return Edits{change};
+}
+
 Result<Edits> edits_for(const Catalog& catalog, const FinishDataset& change) {
   DatasetHead head = *TRY(catalog.dataset(change.name));
   if (!head.archive) {
     return fail(ErrorCode::unsafe, "'{}' is live, and only an archive can be finished", head.name);
   }
   if (head.state > Dataset::State::open) return Edits();
-  TRY(open_dataset(catalog, change.name));
+  TRY(check_imports_ended(*TRY(open_dataset(catalog, change.name))));
   head.state = Dataset::State::finishing;
   return Edits{PutDataset{std::move(head)}};
 }

@@ -1,5 +1,7 @@
 #include "directory/edit.h"
 
+#include <algorithm>
+
 #include "base/fail.h"
 
 namespace freezeframe::directory {
@@ -34,7 +36,9 @@ Result<> apply_edit(const SetReplaceAfter& edit, Catalog& catalog) {
 }
 
 Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
-  static_cast<DatasetHead&>(catalog.datasets[edit.head.name]) = edit.head;
+  Dataset& dataset = catalog.datasets[edit.head.name];
+  static_cast<DatasetHead&>(dataset) = edit.head;
+  if (dataset.state == Dataset::State::finished) dataset.imports.clear();
   return {};
 }
 
@@ -72,6 +76,22 @@ Result<> apply_edit(const PutSensor& edit, Catalog& catalog) {
   if (!sensor.retired) dataset.loads[sensor.group] -= sensor.timing.load();
   if (sensor.group != edit.facts.group) sensor.former_groups.push_back(sensor.group);
   set_facts(dataset, sensor, edit.facts);
+  return {};
+}
+
+Result<> apply_edit(const NoteImports& edit, Catalog& catalog) {
+  Dataset& dataset = *TRY(dataset_to_edit(catalog, edit.dataset));
+  for (const ImportedRows& rows : edit.imports) {
+    std::vector<ImportedRows>& noted = dataset.imports[rows.sensor];
+    const auto same = std::ranges::find_if(noted, [&](const ImportedRows& each) {
+      return each.hash == rows.hash && each.session == rows.session;
+    });
+    if (same != noted.end()) {
+      same->saved = same->saved || rows.saved;
+    } else {
+      noted.push_back(rows);
+    }
+  }
   return {};
 }
 

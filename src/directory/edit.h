@@ -40,7 +40,8 @@ struct PutSensor {
 };
 
 // These are stored, so new edits go at the end.
-using Edit = std::variant<PutNodes, SetReplaceAfter, PutDataset, PutGroup, AddSensors, PutSensor>;
+using Edit = std::variant<PutNodes, SetReplaceAfter, PutDataset, PutGroup, AddSensors, PutSensor,
+                          NoteImports>;
 using Edits = std::vector<Edit>;
 
 // One batch of the directory's group. Its edits take effect together.

@@ -28,8 +28,9 @@ Role role_for(GroupId group, const GroupMessage& message) {
 Role role_for(const Change& change) {
   const auto* create = std::get_if<CreateDataset>(&change);
   if (create != nullptr && create->archive) return Role::writer;
-  return is_one_of<RegisterSensors, RaiseLateness, FinishDataset>(change) ? Role::writer
-                                                                          : Role::admin;
+  return is_one_of<RegisterSensors, RaiseLateness, FinishDataset, NoteImports>(change)
+             ? Role::writer
+             : Role::admin;
 }
 
 Role role_for(GroupId /*group*/, const DirectoryMessage& message) {

@@ -110,9 +110,15 @@ struct DropHold {
   std::uint32_t id = 0;
 };
 
+// Rows that are noted as saved stay so.
+struct NoteImports {
+  std::string dataset;
+  std::vector<ImportedRows> imports;
+};
+
 using Change = std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset,
                             RegisterSensors, RenameSensor, RetireSensors, MoveSensors, AddGroup,
-                            ReplaceReplica, AddHold, DropHold, SetReplaceAfter>;
+                            ReplaceReplica, AddHold, DropHold, SetReplaceAfter, NoteImports>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 

@@ -92,6 +92,43 @@ def test_a_rerun_after_a_kill_doubles_nothing(cluster: Cluster, tmp_path: Path) 
     assert torn["records"] == 320_000 and torn["digest"] == whole["digest"]
 
 
+def test_an_interrupted_import_keeps_its_archive_open(cluster: Cluster, tmp_path: Path) -> None:
+    long = table(tmp_path / "long.csv", range(1_000_000))
+    cluster("dataset", "create", "torn", "--archive")
+    before = stored_bytes(cluster)
+    importer = cluster.spawn("import", long, "--dataset", "torn")
+    while importer.poll() is None and stored_bytes(cluster) < before + 1_000_000:
+        pass
+    importer.kill()
+    assert importer.wait() != 0
+    cluster.down()
+    cluster.up()
+    other = table(tmp_path / "other.csv", range(10))
+    assert "long.csv" in cluster("import", other, "--dataset", "torn", expect=8).stderr
+    assert "long.csv" in cluster("dataset", "finish", "torn", expect=8).stderr
+    cluster("import", table(long, range(1_000_005)), "--dataset", "torn")
+    digest = cluster.json("digest", ALL_TIME[1], "--dataset", "torn", "--json", "--wait", "60s")
+    assert digest["records"] == 1_000_015
+
+
+def test_a_file_that_has_grown_adds_only_its_new_rows(cluster: Cluster, tmp_path: Path) -> None:
+    log, export = tmp_path / "log.csv", tmp_path / "export.csv"
+    log.write_text("time,v\n")
+    rows = [(3, 0), (5, 1), (5, 2), (4, 3), (5, 4), (1, 5), (5, 4), (9, 6)]
+    for number, (second, value) in enumerate(rows):
+        log.write_text(log.read_text() + f"2020-01-01T00:00:0{second}Z,{value}\n")
+        report = cluster.json("import", log, "--dataset", "a", "--keep-open", "--json")
+        assert (report["rows"], report["already_saved"]) == (number + 1, number)
+
+    cluster("import", table(export, range(20, 10, -1)), "--dataset", "a", "--keep-open")
+    shrunk = cluster("import", table(export, range(11, 15)), "--dataset", "a", expect=8)
+    assert "export.csv" in shrunk.stderr
+    cluster("import", table(export, range(30, 0, -1)), "--dataset", "a")
+    stored = records(cluster, "a")
+    assert [row["values"]["L1-Mag [Vrms]"] for row in stored[:30]] == [n / 7 for n in range(1, 31)]
+    assert [row["values"]["v"] for row in stored[30:]] == [5, 0, 3, 1, 2, 4, 4, 6]
+
+
 def test_an_import_goes_on_when_replicas_die(cluster: Cluster, tmp_path: Path) -> None:
     path = table(tmp_path / "long.csv", range(300_000))
     cluster("import", path, "--dataset", "calm")
