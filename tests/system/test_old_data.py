@@ -1,0 +1,48 @@
+"""Data that an earlier version wrote must give the same bytes for ever.
+
+Each archive in old_data/ is a stopped cluster of one group, with made-up values. It has a live
+dataset (blocks and a log, every channel type, rejected records and a hold), a finished archive and
+an open one. Its answers.json has the SHA-256 of what the version that wrote it printed for each
+read. Never remake one: when a format changes, add another.
+"""
+
+import hashlib
+import json
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from harness import Cluster
+
+ARCHIVES = sorted((Path(__file__).parent / "old_data").glob("*.tar.xz"))
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
+def old(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
+    cluster = Cluster(tmp_path / "old", groups=1)
+    shutil.unpack_archive(request.param, cluster.dir)
+    cluster.file.write_text(cluster.file.read_text().replace("127.0.0.1", cluster.host))
+    try:
+        cluster.up()
+        yield cluster
+    finally:
+        cluster.close()
+
+
+def test_every_replica_gives_the_same_bytes_as_it_did(old: Cluster) -> None:
+    old("dataset", "finish", "open")
+    answers = json.loads((old.dir / "answers.json").read_text())
+    assert {answer["read"][0] for answer in answers} >= {"at", "range", "digest"}
+    for answer in answers:
+        for replica in range(3):
+            output = old(*answer["read"], "--replica", replica, "--wait", "60s", text=False).stdout
+            assert hashlib.sha256(output).hexdigest() == answer["sha256"], (answer, replica)
+
+
+def test_it_takes_new_records_and_knows_old_keys(old: Cluster) -> None:
+    first = json.loads((old.dir / "retry.json").read_text())
+    assert old.json("write", input=json.dumps(first["record"]))["stamp"] == first["stamp"]
+    stamp = old.json("write", input='{"sensor": "relay", "values": {"tripped": false}}')["stamp"]
+    picture = old.json("at", stamp, "--sensors", "relay", "--json", "--wait", "60s")
+    assert picture["records"][0]["values"] == {"tripped": False}
