@@ -47,6 +47,11 @@ void say_what_comes_next(const ClusterFile& cluster, const InitOptions& options)
              options.hosts, options.cluster);
 }
 
+bool is_elsewhere(const NodeEntry& node) {
+  const std::optional<SocketAddress> address = resolve_numeric(node.address);
+  return address ? !address->is_loopback() : node.address.host != "localhost";
+}
+
 // Nodes are only ever added, and the id and the authority stay, so running it again is harmless.
 Result<ClusterFile> write_files(const InitOptions& options) {
   const std::vector<NodeEntry> listed =
@@ -60,6 +65,12 @@ Result<ClusterFile> write_files(const InitOptions& options) {
                   .insecure = options.insecure});
   if (options.insecure && cluster.uses_tls()) {
     return fail(ErrorCode::unsafe, "{} has TLS on, and `init` will not turn it off",
+                options.cluster);
+  }
+  // $FREEZEFRAME_CLUSTER may still name the cluster of a first try with `local up`.
+  if (!cluster.uses_tls() && !cluster.insecure && std::ranges::any_of(listed, is_elsewhere)) {
+    return fail(ErrorCode::unsafe,
+                "{} is a cluster on one machine, with no TLS; name a new file with --cluster",
                 options.cluster);
   }
   add_listed_nodes(cluster, listed);

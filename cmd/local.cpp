@@ -68,6 +68,12 @@ Result<> up(const LocalOptions& options) {
   const std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster, {.role = Role::admin}));
   admin->set_patience(bootstrap_patience);
   TRY(admin->bootstrap(groups));
+  const CatalogPtr catalog = admin->cached();
+  if (const Dataset* live = catalog->find("live");
+      options.groups && live != nullptr && live->groups.size() < groups) {
+    fmt::print(stderr, "`live` still has {} groups; `rebalance --add-groups {}` makes the rest.\n",
+               live->groups.size(), groups - live->groups.size());
+  }
 
   if (options.json) {
     const nlohmann::ordered_json report{

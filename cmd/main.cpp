@@ -65,6 +65,11 @@ int run(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
+    if (std::string_view(error.what()) == "--cluster is required") {
+      return report(
+          {ErrorCode::usage,
+           "give --cluster FILE, or set FREEZEFRAME_CLUSTER; `local up` makes a cluster"});
+    }
     return app.exit(error) == 0 ? 0 : exit_code(ErrorCode::usage);
   }
   for (const auto& [sub, action] : actions) {

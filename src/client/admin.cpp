@@ -69,6 +69,7 @@ Admin::~Admin() = default;
 void Admin::set_patience(Duration patience) { patience_ = patience; }
 const ClusterFile& Admin::cluster() const { return link_->cluster(); }
 CatalogPtr Admin::cached() const { return link_->cached(); }
+Error Admin::explain(Error error) const { return link_->explain(std::move(error)); }
 bool Admin::stale() const { return link_->stale(); }
 
 Result<CatalogPtr> Admin::catalog(Duration wait) {

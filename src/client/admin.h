@@ -101,6 +101,9 @@ class Admin {
 
   const ClusterFile& cluster() const;
 
+  // Puts a node's reason for refusing this client, if one gave any, in place of `unavailable`.
+  Error explain(Error error) const;
+
   // For gateways, about once a second while there is something to say. Waits up to `wait`.
   Result<> report(const GatewayReport& report, Duration wait = 200ms);
 

@@ -56,8 +56,9 @@ Result<Survey> take_survey(Admin& admin) {
   survey.status = admin.ask_replicas(asked, AskStatus{}, answer_wait);
   GroupStatus& answers = survey.status[directory_group];
   if (answers.empty()) {
-    return fail(ErrorCode::unavailable, "no node of {} answers; is the cluster running?",
-                cluster.path.string());
+    return fail(admin.explain(
+        {ErrorCode::unavailable,
+         fmt::format("no node of {} answers; is the cluster running?", cluster.path.string())}));
   }
   for (const NodeEntry& node : cluster.nodes) {
     const bool running = answers.contains(node.id);

@@ -1,6 +1,7 @@
 """`local`, `node` and `init`: starting and stopping real processes."""
 
 import os
+import re
 import signal
 import socket
 from collections.abc import Callable
@@ -85,3 +86,29 @@ def test_init_names_a_bad_line_and_writes_nothing(freezeframe: Program, tmp_path
     failed = freezeframe.run("init", hosts, "--cluster", tmp_path / "cluster.toml", expect=1)
     assert "hosts.txt:2:" in failed.stderr
     assert list(tmp_path.iterdir()) == [hosts]
+
+
+def test_init_does_not_add_other_machines_to_a_local_cluster(
+        cluster: Cluster, tmp_path: Path) -> None:
+    hosts = tmp_path / "hosts.txt"
+    hosts.write_text("a.invalid\nb.invalid\nc.invalid\n")
+    before = cluster.file.read_text()
+    assert "--cluster" in cluster("init", hosts, expect=8).stderr
+    assert cluster.file.read_text() == before
+
+
+def test_up_with_more_groups_says_how_to_use_them(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(groups=1)
+    cluster.groups = 2
+    assert "rebalance --add-groups 1" in cluster.up().stderr
+
+
+def test_a_command_with_no_cluster_says_how_to_name_one(freezeframe: Program) -> None:
+    assert "FREEZEFRAME_CLUSTER" in freezeframe("at", "now", expect=2).stderr
+
+
+def test_status_says_that_the_nodes_are_of_another_cluster(
+        cluster: Cluster, tmp_path: Path) -> None:
+    other = tmp_path / "other.toml"
+    other.write_text(re.sub('id = ".*"', 'id = "0000000000000001"', cluster.file.read_text()))
+    assert "check the cluster file" in cluster("status", "--cluster", other, expect=5).stderr
