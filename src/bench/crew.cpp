@@ -11,6 +11,7 @@
 #include "bench/cpu_time.h"
 #include "runtime/clock.h"
 #include "runtime/local_cluster.h"
+#include "text/time_text.h"
 
 namespace freezeframe::bench {
 namespace {
@@ -162,9 +163,12 @@ Result<> Crew::restart(ProcessIndex process) {
 Result<> Crew::check_alive(bool sensors_done) {
   for (ProcessIndex process = 0; process < (sensors_done ? nodes_ : members_.size()); ++process) {
     Member& member = members_[process];
-    if (member.id == 0 || !child_has_ended(member.id)) continue;
+    int status = 0;
+    if (member.id == 0 || ::waitpid(member.id, &status, WNOHANG) == 0) continue;
     member.id = 0;
-    return fail(ErrorCode::failed, "{} ended by itself, saying {}", member.name,
+    return fail(ErrorCode::failed, "{} ended by itself at {} with {} {}, saying {}", member.name,
+                format_instant(wall_now()), WIFSIGNALED(status) ? "signal" : "exit code",
+                WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status),
                 last_line_of(log_of(member)));
   }
   return {};

@@ -8,6 +8,10 @@ namespace {
 
 bool kills(Fault fault) { return fault >= Fault::kill && fault <= Fault::corrupt; }
 
+bool destroys_data(const Event& event) {
+  return event.fault >= Fault::wipe && event.fault <= Fault::corrupt;
+}
+
 void add_to_parties(std::array<std::atomic<int>, party_count>& counts, Counterpart from, int sign) {
   if (from != Counterpart::gateways) counts[raw(Party::replica)] += sign;
   if (from != Counterpart::replicas) counts[raw(Party::gateway)] += sign;
@@ -33,6 +37,10 @@ Saboteur::Saboteur(Stage stage)
     if (event_of(strike).fault == Fault::old_disk) plan_backup(strike);
     stage_.agenda.at(strike.when.from, [this, &strike] { return begin(strike); });
   }
+  stage_.agenda.every(500ms, [this] {
+    review_damage();
+    return Result<>{};
+  });
   for (std::uint32_t gateway = 0; gateway < stage_.fleet.gateways(); ++gateway) {
     if (stage_.crew.switches(stage_.crew.gateway(gateway, false)).clock_offset_ns != 0) {
       stage_.checker.on_wrong_clock(gateway);
@@ -61,13 +69,19 @@ void Saboteur::plan_backup(const Strike& strike) {
 }
 
 Saboteur::Processes Saboteur::processes_of(const Strike& strike) const {
+  const Event& event = event_of(strike);
   const CatalogPtr catalog = stage_.admin.cached();
   Processes processes;
   for (const Seat& seat : strike.seats) {
-    processes.push_back(raw(catalog->find(groups_[seat.group])->roster.at(seat.position)));
+    const std::vector<NodeId>& roster = catalog->find(groups_[seat.group])->roster;
+    // The plan allows time for recovery, but on a slow machine that may not have been enough.
+    const auto damage = damaged_.find(groups_[seat.group]);
+    const bool drawn = event.target == Target::replica || event.target == Target::rack;
+    const bool again = drawn && destroys_data(event) && damage != damaged_.end() &&
+                       std::ranges::count(roster, damage->second.node) > 0;
+    processes.push_back(raw(again ? damage->second.node : roster.at(seat.position)));
   }
-  const bool both =
-      event_of(strike).target == Target::all && stage_.fleet.scenario().cluster.standby;
+  const bool both = event.target == Target::all && stage_.fleet.scenario().cluster.standby;
   for (const std::uint32_t gateway : strike.gateways) {
     const bool standby = stage_.hearing.standby_writes(gateway);
     processes.push_back(stage_.crew.gateway(gateway, standby));
@@ -80,6 +94,10 @@ Result<> Saboteur::begin(const Strike& strike) {
   const Event& event = event_of(strike);
   const Processes processes = processes_of(strike);
   tell_the_checker(strike);
+  for (std::size_t seat = 0; destroys_data(event) && seat < strike.seats.size(); ++seat) {
+    Damage& damage = damaged_[groups_[strike.seats[seat].group]];
+    damage = {NodeId{processes[seat]}, std::max(damage.restart, strike.when.until)};
+  }
   for (const ProcessIndex process : processes) {
     if (process < stage_.fleet.scenario().cluster.nodes()) struck_.insert(NodeId{process});
     inflict(strike, process);
@@ -98,6 +116,19 @@ Result<> Saboteur::begin(const Strike& strike) {
     return {};
   });
   return {};
+}
+
+void Saboteur::review_damage() {
+  using Role = ReplicaStatus::Role;
+  if (survey_.valid() && survey_.wait_for(0s) != std::future_status::ready) return;
+  ClusterStatus status = survey_.valid() ? survey_.get() : ClusterStatus{};
+  std::erase_if(damaged_, [&](const auto& entry) {
+    const Role role = status[entry.first][entry.second.node].role;
+    return entry.second.restart < surveyed_at_ && (role == Role::member || role == Role::learner);
+  });
+  if (damaged_.empty()) return;
+  surveyed_at_ = stage_.agenda.now();
+  survey_ = std::async(std::launch::async, [&admin = stage_.admin] { return admin.status(); });
 }
 
 void Saboteur::tell_the_checker(const Strike& strike) {

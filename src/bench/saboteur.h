@@ -43,6 +43,7 @@ class Saboteur {
   void plan_backup(const Strike& strike);
   Result<> begin(const Strike& strike);
   Processes processes_of(const Strike& strike) const;
+  void review_damage();
   void tell_the_checker(const Strike& strike);
   void tell_the_auditor(const Strike& strike);
   void inflict(const Strike& strike, ProcessIndex process);
@@ -56,6 +57,16 @@ class Saboteur {
   const std::vector<Strike> strikes_;
   std::vector<GroupId> groups_;
   std::set<NodeId> struck_;
+
+  // For each group, a replica whose disk was tampered with and that has not been seen to recover.
+  struct Damage {
+    NodeId node{};
+    Elapsed restart{};
+  };
+  std::map<GroupId, Damage> damaged_;
+  Elapsed surveyed_at_{};
+  std::future<ClusterStatus> survey_;
+
   std::map<std::filesystem::path, std::shared_future<void>> backups_;
   std::list<std::future<Result<>>> operations_;
 };

@@ -60,7 +60,8 @@ void Scenario::scale_to(std::uint32_t groups) {
     count = std::max<std::uint32_t>(1, std::lround(count * ratio));
   };
   for (SensorClass& kind : sensors) scale(kind.count);
-  scale(cluster.gateways);
+  // Rounding down would give a gateway more than it had.
+  cluster.gateways = (cluster.gateways * groups + cluster.groups - 1) / cluster.groups;
   cluster.groups = groups;
 }
 
