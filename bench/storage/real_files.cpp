@@ -96,7 +96,8 @@ void compare_sizes(const std::filesystem::path& folder, const std::vector<std::s
              "file", "raw", "log", "blocks", "recipe", "ratio");
   for (const std::filesystem::path& path : formats::distinct_inputs(paths)) {
     const Records records = records_of(must(formats::read_file(path, {})).recordings);
-    LoneReplica replica(folder, {.kind = DatasetKind::archive}, {});
+    // The log is read before the archive is finished, which a replica would otherwise wait for.
+    LoneReplica replica(folder, {.kind = DatasetKind::archive}, {.backlog_bytes = SIZE_MAX});
     BatchContent content;
     for (std::size_t first = 0; first < records.size(); first += batch_records) {
       content.clear();

@@ -13,8 +13,8 @@ namespace freezeframe {
 struct HistoryShape {
   // A segment of the log. At 10 MB/s one fills in 0.4 s. A long log gets larger ones.
   std::size_t segment_bytes = 4 << 20;
-  // Batches kept in memory once they are final: 20 ms, for reads just behind live.
-  std::size_t recent_bytes = 200 << 10;
+  // Batches kept in memory once they are final: 100 ms, so that a late live read needs no worker.
+  std::size_t recent_bytes = 1 << 20;
   // The same for those that are not final yet: 0.8 s. Past that they are read back from the log.
   std::size_t pending_bytes = 8 << 20;
   // The log between checkpoints, which bounds the scan for a quiet sensor or a digest: this much,
