@@ -180,8 +180,14 @@ Result<> run_bench_gateway(const GatewayPart& part) {
                                .patience = 24h,
                                .hooks = &hooks};
   std::optional<Roll> roll;
-  const std::unique_ptr<SimulatedGateway> gateway = TRY(SimulatedGateway::open(
-      part.cluster_file, options, fleet, welcome.ids, part.gateway, witness.clock()));
+  // A gateway that restarts while the directory is down keeps trying, as its supervisor would.
+  Result<std::unique_ptr<SimulatedGateway>> opened;
+  const Uptime deadline = steady_now() + patience;
+  do {
+    opened = SimulatedGateway::open(part.cluster_file, options, fleet, welcome.ids, part.gateway,
+                                    witness.clock());
+  } while (!opened && opened.error().code == ErrorCode::unavailable && steady_now() < deadline);
+  const std::unique_ptr<SimulatedGateway> gateway = TRY(std::move(opened));
   roll.emplace(welcome.ids, TRY(witness.await_start()));
   TRY(gateway->start(*roll, fleet.scenario().end() + run_on));
   return serve(witness, *gateway, roll->origin());
