@@ -26,7 +26,7 @@ Action define(CLI::App& app) {
   const auto points = std::make_shared<std::uint32_t>(1);
   app.add_option("--points", *points, "How many windows to cut the span into")
       ->type_name("N")
-      ->check(CLI::PositiveNumber)
+      ->check(CLI::Range(1U, UINT32_MAX).description(""))
       ->capture_default_str();
   return [reading, points] { return print_summary(*reading, *points); };
 }
