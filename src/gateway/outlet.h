@@ -174,6 +174,7 @@ class Outlet {
   Uptime tend_claims();
   std::vector<SensorId> sensors_to_claim() const;
   bool tend_rivals();
+  bool is_alive(const Stream& stream, SensorAffairs::Rival& rival) const;
   void deny(std::uint32_t index, std::string why);
   void start_loading();
   void load(std::uint32_t index, const SensorTail* tail);

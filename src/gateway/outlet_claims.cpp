@@ -78,7 +78,7 @@ bool Outlet::holds(std::uint32_t index) const {
 void Outlet::want(std::uint32_t index) {
   SensorState& sensor = sensors_[index];
   sensor.affairs->claim = Claim::wanted;
-  sensor.affairs->rival_since = never;
+  sensor.affairs->rival.reset();
   sensor.latest = {};
   reported_[index] = reported_least_ = beginning_of_time;
   unsettled_.push_back(index);
@@ -102,11 +102,23 @@ std::vector<SensorId> Outlet::sensors_to_claim() const {
   std::vector<SensorId> wanted;
   for (const std::uint32_t index : unsettled_) {
     const SensorState& sensor = sensors_[index];
-    if (open_ ? !writer_->holds(sensor.id) : sensor.affairs->rival_since == never) {
+    if (open_ ? !writer_->holds(sensor.id) : !sensor.affairs->rival) {
       wanted.push_back(sensor.id);
     }
   }
   return wanted;
+}
+
+// P10. A dead writer's stream stays open for as long as its group is down, so only the time in
+// which it is seen to write counts. An archive's stream is never closed for silence.
+bool Outlet::is_alive(const Stream& stream, SensorAffairs::Rival& rival) const {
+  const Uptime now = context_.now.steady;
+  const Duration elapsed = now - std::exchange(rival.looked_at, now);
+  const std::uint64_t delivered = writer_->delivered(stream.id);
+  if (std::exchange(rival.delivered, delivered) != delivered || archive_) {
+    rival.seen_writing_for += std::min(elapsed, 2 * ask_every);
+  }
+  return rival.seen_writing_for >= stream.grace + rival_slack;
 }
 
 // Returns whether it found a new rival.
@@ -119,12 +131,12 @@ bool Outlet::tend_rivals() {
     SensorAffairs& affairs = *sensors_[index].affairs;
     const Stream* rival = claimant_of(*config, sensors_[index].id);
     if (rival == nullptr || rival->slot == context_.slot) {
-      if (std::exchange(affairs.rival_since, never) != never) update_flow(index);
+      if (std::exchange(affairs.rival, std::nullopt)) update_flow(index);
       continue;
     }
-    found = found || affairs.rival_since == never;
-    affairs.rival_since = std::min(affairs.rival_since, context_.now.steady);
-    if (context_.now.steady >= affairs.rival_since + rival->grace + rival_slack) {
+    found = found || !affairs.rival;
+    if (!affairs.rival) affairs.rival = SensorAffairs::Rival{context_.now.steady};
+    if (is_alive(*rival, *affairs.rival)) {
       lost.emplace_back(index, fmt::format("it is being written by {}", rival->owner));
     }
   }
@@ -224,7 +236,7 @@ void Outlet::load(std::uint32_t index, const SensorTail* tail) {
     if (!held.causes.empty()) outcome_of(held.causes);
   }
   affairs.claim = Claim::held;
-  affairs.rival_since = never;
+  affairs.rival.reset();
   may_release_ = true;
   update_flow(index);
 }

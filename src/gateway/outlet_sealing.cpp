@@ -63,7 +63,7 @@ Instant Outlet::furthest_seal() {
   Instant hold = lookups_.hold();
   for (const std::uint32_t index : queued_) {
     const SensorAffairs& affairs = *sensors_[index].affairs;
-    if (affairs.rival_since == never) hold = std::min(hold, affairs.hold);
+    if (!affairs.rival) hold = std::min(hold, affairs.hold);
   }
   const Instant reached = std::max(reported_least_, context_.drained - lateness());
   return std::max(seal_, std::min({reached, context_.clock, hold - 1ns, pin_}));

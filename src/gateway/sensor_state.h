@@ -27,9 +27,16 @@ struct SensorAffairs {
     gone,
   };
 
+  // Another writer's stream has the sensor. That writer may be dead, and its stream about to close.
+  struct Rival {
+    Uptime looked_at;
+    std::uint64_t delivered = 0;
+    Duration seen_writing_for{};
+  };
+
   Claim claim = Claim::wanted;
   Presence presence = Presence::here;
-  Uptime rival_since = never;
+  std::optional<Rival> rival;
   Uptime denied_at = long_ago;
   std::string denial;
 

@@ -78,6 +78,9 @@ class StreamWriter {
   bool holds(SensorId sensor) const;
   const Stream* rival(SensorId sensor) const;
 
+  // How many batches of any open stream are delivered, as far as this writer has heard.
+  std::uint64_t delivered(StreamId stream) const { return rows_.delivered(stream); }
+
   // Closes the stream once every batch is acked. Send nothing more.
   void finish();
 

@@ -150,6 +150,23 @@ TEST(Stream, ASecondWriterIsToldOfTheFirstAndKeepsItsOtherSensors) {
   EXPECT_EQ(second.write({shared, 1}).verdict, Verdict::saved);
 }
 
+TEST(Stream, ADeadWriterIsNoRivalHoweverLongItsGroupIsDown) {
+  for (const Duration outage_starts : {0ms, 1ms, 5ms, 50ms}) {
+    Rig rig({});
+    const SensorId sensor = rig.add_sensor(0);
+    Station& first = rig.add_gateway({sensor}, {});
+    EXPECT_EQ(first.write({sensor, 1}).verdict, Verdict::saved);
+    first.kill();
+    Station& second = rig.add_gateway({sensor}, {}, false);
+    const std::uint64_t ticket = second.send({sensor, 2});
+    rig.run_for(outage_starts);
+    rig.pause_group(0, true);
+    rig.run_for(2s);
+    rig.pause_group(0, false);
+    EXPECT_EQ(second.answer(ticket).verdict, Verdict::saved);
+  }
+}
+
 TEST(Stream, ARivalForOneSensorDelaysNoOther) {
   Rig rig({});
   const SensorId shared = rig.add_sensor(0);
