@@ -9,7 +9,8 @@ Result<> print_digest(Reading& reading) {
   const auto [records, hash] = TRY(reading.reader().digest(instant, reading.options()));
   const std::string at = format_instant(instant);
   if (reading.notation() == Notation::json) {
-    return emit(fmt::format(R"({{"at":"{}","digest":"{}","records":{}}})", at, hash, records) + '\n');
+    return emit(fmt::format(R"({{"at":"{}","digest":"{}","records":{}}})", at, hash, records) +
+                '\n');
   }
   if (reading.notation() == Notation::csv) {
     return emit(fmt::format("at,digest,records\n{},{},{}\n", at, hash, records));

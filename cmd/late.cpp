@@ -25,7 +25,8 @@ Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   CLI::Option* from = reading->add_instant(app, "T0", "The start, which is left out [all time]");
   from->needs(reading->add_instant(app, "T1", "The end, which is included"));
-  const CLI::Option* all = app.add_flag("--all")->description("Also records rejected for any other reason");
+  const CLI::Option* all =
+      app.add_flag("--all")->description("Also records rejected for any other reason");
   return [reading, all] { return print_rejected(*reading, !all->empty()); };
 }
 

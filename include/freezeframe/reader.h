@@ -105,9 +105,8 @@ class Reader {
 
   // The same for rejected records, with the reason for each. They are part of no snapshot, so
   // nothing is waited for, and a span may gain records later.
-  Result<> rejected(
-      Instant from, Instant to, const ReadOptions& options,
-      const std::function<Result<>(const Records&, std::span<const Verdict>)>& each);
+  Result<> rejected(Instant from, Instant to, const ReadOptions& options,
+                    const std::function<Result<>(const Records&, std::span<const Verdict>)>& each);
 
   // Cuts (from, to] into `points` windows, and gives `each` one sensor at a time, by id.
   Result<> summary(Instant from, Instant to, std::uint32_t points, const ReadOptions& options,
@@ -143,8 +142,8 @@ class Reader {
   // The same, but fetched again first, if the directory answers promptly.
   std::shared_ptr<const Dataset> fetch_dataset();
 
-  // The same, but fetched again only if it does not have this sensor. Ids have no gaps, so ask for the
-  // greatest.
+  // The same, but fetched again only if it does not have this sensor. Ids have no gaps, so ask for
+  // the greatest.
   Result<std::shared_ptr<const Dataset>> dataset_with(SensorId sensor);
 
  private:

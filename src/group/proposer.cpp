@@ -67,7 +67,8 @@ void Proposer::review(Now now) {
   requests_.expire(now);
   review_at_ = now.steady + timing::heartbeat;
   // A replica that cannot gather a quorum keeps quiet: its Wedge would only stop the others.
-  if (!has_quorum(now) || now.steady < barred_until_ || !may_propose(*state_.latest(), state_.self) || !needs_a_term(now)) {
+  if (!has_quorum(now) || now.steady < barred_until_ ||
+      !may_propose(*state_.latest(), state_.self) || !needs_a_term(now)) {
     propose_at_ = never;
   } else if (propose_at_ == never) {
     const Uptime free_at = promises_since_commit_ > 0 ? promised_at_ + timeout() : long_ago;

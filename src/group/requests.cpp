@@ -97,8 +97,11 @@ bool amend_roster(Config& config, const Amend& amend, const Circumstances& circu
 
 // Each is added to instants or taken from them, which must not overflow.
 bool has_sane_durations(const Settings& settings) {
-  const auto sane = [](Duration span) { return span >= 0ns && span <= end_of_time.time_since_epoch(); };
-  return sane(settings.lateness) && sane(settings.max_skew) && sane(settings.retention.value_or(0ns));
+  const auto sane = [](Duration span) {
+    return span >= 0ns && span <= end_of_time.time_since_epoch();
+  };
+  return sane(settings.lateness) && sane(settings.max_skew) &&
+         sane(settings.retention.value_or(0ns));
 }
 
 bool amend_dataset(Config& config, const Amend& amend) {

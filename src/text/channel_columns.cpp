@@ -4,7 +4,8 @@
 
 namespace freezeframe {
 
-ChannelColumns::ChannelColumns(std::vector<std::string> reserved) : reserved_(std::move(reserved)) {}
+ChannelColumns::ChannelColumns(std::vector<std::string> reserved)
+    : reserved_(std::move(reserved)) {}
 
 void ChannelColumns::add(const std::shared_ptr<const Schema>& schema) {
   const auto [entry, fresh] = sources_.try_emplace(schema);
@@ -14,8 +15,8 @@ void ChannelColumns::add(const std::shared_ptr<const Schema>& schema) {
     const auto [named, added] = columns_by_name_.try_emplace(channel.name, headings_.size());
     if (added) {
       // Names with the prefix get it twice, so that no two headings are the same.
-      const bool clash = std::ranges::count(reserved_, channel.name) > 0 ||
-                         channel.name.starts_with("values.");
+      const bool clash =
+          std::ranges::count(reserved_, channel.name) > 0 || channel.name.starts_with("values.");
       headings_.push_back(clash ? "values." + channel.name : channel.name);
     }
     entry->second.resize(std::max(entry->second.size(), named->second + 1));

@@ -24,7 +24,8 @@ class ChannelColumns {
   const std::vector<std::string>& headings() const { return headings_; }
 
   // By column, as far as the last that the schema uses. Null if it was never added.
-  const std::vector<std::optional<Source>>* sources(const std::shared_ptr<const Schema>& schema) const;
+  const std::vector<std::optional<Source>>* sources(
+      const std::shared_ptr<const Schema>& schema) const;
 
  private:
   std::vector<std::string> reserved_;
