@@ -52,6 +52,7 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   const StreamId stream = append.batch.stream;
   publisher_.follow(from, stream, now);
   if (const Result<> taken = intake_.offer(std::move(append.batch), now); !taken) {
+    if (taken.error().code == ErrorCode::no_space) silence_.excuse(stream);
     state_.send(from, Refused{stream, taken.error()});
   }
 }

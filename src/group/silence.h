@@ -14,6 +14,9 @@ class Silence {
   // Call on each turn. `reachable` says whether a majority of the group is up.
   void count(bool reachable);
 
+  // A batch was refused for want of space. Its writer is there, and is not to blame.
+  void excuse(StreamId stream) { streams_.erase(stream); }
+
   Duration of(StreamId stream) const;
 
  private:
