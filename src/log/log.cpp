@@ -82,6 +82,8 @@ void Log::queue_vote() {
 void Log::flush(Lane lane) {
   if (flushing_ || waiting_.empty()) return;
   flushing_ = true;
+  // New space must never queue ahead of retention, whose segments would make it unnecessary.
+  spare_lane_ = lane == Lane::log ? Lane::archive : Lane::upkeep;
   auto writes = std::make_shared<std::vector<Write>>(std::exchange(waiting_, {}));
   jobs_.run(
       lane, [folder = folder_, writes] { return perform(*folder, *writes); },
@@ -147,8 +149,9 @@ void Log::start_segment() {
 // If this fails or comes too late, the next segment merely grows as it is written.
 void Log::prepare_spare() {
   spare_requested_ = true;
+  if (std::exchange(preparing_spare_, true)) return;
   jobs_.run(
-      Lane::upkeep,
+      spare_lane_,
       [folder = folder_, spare = SegmentUse{name_segment(), 0, segment_size()}]() {
         const auto prepare = [&]() -> Result<SegmentUse> {
           spare.segment->file = TRY(folder->disk->create(spare.segment->path));
@@ -162,6 +165,7 @@ void Log::prepare_spare() {
         return prepared;
       },
       [this](Result<SegmentUse> spare) {
+        preparing_spare_ = false;
         if (spare) spares_.push_back(std::move(*spare));
       });
 }

@@ -72,9 +72,11 @@ class Log {
   std::vector<SegmentUse> spares_;
   std::uint64_t next_file_;
   std::uint64_t released_ = 0;
-  std::uint64_t offset_ = 0;    // In the last segment.
-  std::uint64_t capacity_ = 0;  // Of the last segment. Zero, at first, starts a new one.
-  bool spare_requested_ = false;
+  std::uint64_t offset_ = 0;      // In the last segment.
+  std::uint64_t capacity_ = 0;    // Of the last segment. Zero, at first, starts a new one.
+  bool spare_requested_ = false;  // For the last segment.
+  bool preparing_spare_ = false;
+  Lane spare_lane_ = Lane::upkeep;
 
   std::vector<Write> waiting_;
   Bytes idle_buffer_;

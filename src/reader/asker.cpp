@@ -21,6 +21,9 @@ constexpr Duration busy_slack = 2ms;
 // However short its wait, a held read of a stable instant gets this long for its turn to come.
 constexpr Duration shed_after = 250ms;
 
+// While older reads are parked, a frontier that was heard this recently still stands.
+constexpr Duration frontier_lasts = 100ms;
+
 }  // namespace
 
 void Asker::abandon(const Error& error) {
@@ -38,6 +41,7 @@ void Asker::on_message(Peer from, Message&& message, Now now) {
   const auto group = groups_.find(message.group);
   if (reply == nullptr || group == groups_.end() || !is_node(from)) return;
   group->second.link.learn(*reply);
+  if (reply->frontier != beginning_of_time) group->second.heard_at = now.steady;
   const auto running = reads_.find(reply->id);
   if (running == reads_.end() || running->second.held_since != never) return;
   running->second.read.on_reply(node_of(from), std::move(*reply), now);
@@ -109,11 +113,13 @@ void Asker::start(Task task, Now now) {
   if (read.is_fast() && ++started_in_window_ > busy_starts_in_window) {
     busy_until_ = window_start_ + 3 * window;
   }
-  if (!read.is_fast() || group.window.admit({read.at(), id}, now)) {
+  const ReadWindow::Entry entry{read.at(), id};
+  if (read.terms().frontier_only || read.terms().replica ||
+      (read.is_fast() ? group.window.admit_live(entry, now) : group.window.admit_past(entry))) {
     advance(running, now);
   } else {
     running->second.held_since = now.steady;
-    set_alarm(running, read.deadline());
+    set_alarm(running, read.terms().deadline);
     stirred_.push_back(&group);
   }
 }
@@ -142,12 +148,15 @@ void Asker::set_alarm(Reads::iterator running, Uptime when) {
   if (std::exchange(running->second.alarm, when) != when) alarms_.emplace(when, running->first);
 }
 
-// Its wait is over. Only the replicas can tell that the instant is still unstable (P6).
+// Its wait is over. Only the replicas can tell that the instant is still unstable (P6), but asking
+// them for each read would be the very load that holding it spared them.
 void Asker::review_held(Reads::iterator running, Now now) {
   const Running& held = running->second;
   if (held.read.at() > held.group.link.frontier()) {
     held.group.window.remove({held.read.at(), running->first});
-    advance(running, now);
+    const bool known = held.read.is_fast() &&
+                       held.group.heard_at > std::max(held.held_since, now.steady - frontier_lasts);
+    known ? finish(running, fail(held.read.unstable()), now) : advance(running, now);
   } else if (now.steady < held.held_since + shed_after) {
     set_alarm(running, held.held_since + shed_after);
   } else {

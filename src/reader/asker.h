@@ -37,6 +37,7 @@ class Asker final : public Machine {
   struct Group {
     GroupLink link;
     ReadWindow window;
+    Uptime heard_at = long_ago;  // When a replica last gave its frontier.
   };
   struct Running {
     GroupRead read;

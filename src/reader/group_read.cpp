@@ -282,6 +282,20 @@ bool GroupRead::hopeless(Now now) {
   return reached(std::max(terms_.deadline + last_word_of_two, last_progress_ + patience), now);
 }
 
+Error GroupRead::unstable() const {
+  const std::uint32_t group = raw(question_.group);
+  const Instant frontier = link_.frontier();
+  const std::chrono::duration<double, std::milli> gap = at_ - frontier;
+  if (frontier == beginning_of_time) {
+    return {ErrorCode::unstable, fmt::format("nothing is stable in group {}", group)};
+  }
+  if (frontier >= at_) {
+    return {ErrorCode::unstable, fmt::format("the replica asked in group {} is behind", group)};
+  }
+  return {ErrorCode::unstable,
+          fmt::format("the frontier of group {} is {:.3f} ms short of it", group, gap.count())};
+}
+
 Error GroupRead::failure() const {
   const auto refusal = [this](ErrorCode code) {
     return std::ranges::find_if(
@@ -293,18 +307,7 @@ Error GroupRead::failure() const {
       return {code, fmt::format("group {}: {}", group, leg->refusal->message)};
     }
   }
-  if (refusal(ErrorCode::unstable) != legs_.end()) {
-    const Instant frontier = link_.frontier();
-    const std::chrono::duration<double, std::milli> gap = at_ - frontier;
-    if (frontier == beginning_of_time) {
-      return {ErrorCode::unstable, fmt::format("nothing is stable in group {}", group)};
-    }
-    if (frontier >= at_) {
-      return {ErrorCode::unstable, fmt::format("the replica asked in group {} is behind", group)};
-    }
-    return {ErrorCode::unstable,
-            fmt::format("the frontier of group {} is {:.3f} ms short of it", group, gap.count())};
-  }
+  if (refusal(ErrorCode::unstable) != legs_.end()) return unstable();
 
   std::string message = fmt::format("no replica of group {} could answer", group);
   std::size_t without = 0;

@@ -29,9 +29,12 @@ class GroupRead {
   std::optional<Result<Answer>> advance(Now now);
   Uptime due() const { return due_; }
 
+  // What to say if the instant is not stable in time.
+  Error unstable() const;
+
   GroupId group() const { return question_.group; }
   Instant at() const { return at_; }
-  Uptime deadline() const { return terms_.deadline; }
+  const ReadTerms& terms() const { return terms_; }
   bool is_fast() const { return fast_; }
 
  private:

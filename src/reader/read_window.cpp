@@ -14,12 +14,16 @@ constexpr Duration span = 16ms;
 // A replica runs two queries at a time, so more would only queue there.
 constexpr std::size_t overtaken_max = 2;
 
+// Enough for a few long queries and the quick ones between them, and far less than fills a
+// replica's queue.
+constexpr std::size_t past_max = 32;
+
 // A read whose instant is stable may be waiting for a slow disk, which newer reads do not need.
 constexpr Duration stuck_after = 50ms;
 
 }  // namespace
 
-bool ReadWindow::admit(Entry read, Now now) {
+bool ReadWindow::admit_live(Entry read, Now now) {
   const bool first_in_line = held_.empty() || read < *held_.begin();
   if (first_in_line && try_to_await(read, now)) return true;
   RARE_PATH("read: held behind older ones");
@@ -27,10 +31,22 @@ bool ReadWindow::admit(Entry read, Now now) {
   return false;
 }
 
+bool ReadWindow::admit_past(Entry read) {
+  if (sent_past_.size() < past_max) {
+    sent_past_.push_back(read);
+    return true;
+  }
+  held_past_.insert(read);
+  return false;
+}
+
 std::optional<ReadId> ReadWindow::release(Instant frontier, Now now) {
   if (now.steady >= moved_at_ + stuck_after) move_past(frontier, now);
   auto next = held_.upper_bound({frontier, ReadId{UINT64_MAX}});
   if (next != held_.end() && try_to_await(*next, now)) return held_.extract(next).value().id;
+  if (!held_past_.empty() && sent_past_.size() < past_max) {
+    return sent_past_.emplace_back(held_past_.extract(--held_past_.end()).value()).id;
+  }
   if (next == held_.begin() || overtaken_.size() >= overtaken_max) return std::nullopt;
   RARE_PATH("read: overtaken while it was held");
   return overtaken_.emplace_back(held_.extract(--next).value()).id;
@@ -40,6 +56,8 @@ void ReadWindow::remove(Entry read) {
   held_.erase(read);
   std::erase(awaited_, read);
   std::erase(overtaken_, read);
+  held_past_.erase(read);
+  std::erase(sent_past_, read);
 }
 
 bool ReadWindow::try_to_await(Entry read, Now now) {

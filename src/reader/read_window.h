@@ -1,9 +1,10 @@
-// Decides when one group's live reads are sent, so that a group which is behind is asked for less
+// Decides when one group's reads are sent, so that a group which is behind is asked for less
 // and not for more. journal/overload.md tells what happens otherwise.
 //
 // A group answers instants in order, so a read loses nothing by waiting here until those well
 // before it are answered. If the frontier has passed it by then, it is *overtaken*: it is late
 // anyway, and must not make newer reads late too. Those are sent a few at a time, newest first.
+// So are reads of the past, which is what live reads look like once their caller has fallen behind.
 #pragma once
 
 #include <set>
@@ -20,8 +21,9 @@ class ReadWindow {
     auto operator<=>(const Entry&) const = default;
   };
 
-  // Returns whether to send the read now. If not, it is held until `release` gives it.
-  bool admit(Entry read, Now now);
+  // These return whether to send the read now. If not, it is held until `release` gives it.
+  bool admit_live(Entry read, Now now);
+  bool admit_past(Entry read);
 
   // The next held read that is to be sent, if any. Call it after each event, until it gives none.
   std::optional<ReadId> release(Instant frontier, Now now);
@@ -32,7 +34,7 @@ class ReadWindow {
   // The group has answered for this instant, so reads up to it hold no others back.
   void move_past(Instant at, Now now);
 
-  bool holds_any() const { return !held_.empty(); }
+  bool holds_any() const { return !held_.empty() || !held_past_.empty(); }
 
  private:
   bool try_to_await(Entry read, Now now);
@@ -41,6 +43,8 @@ class ReadWindow {
   std::vector<Entry> awaited_;    // Sent in their turn, and later than any that was answered.
   std::vector<Entry> overtaken_;  // Sent out of turn, and not yet over.
   Uptime moved_at_ = long_ago;
+  std::set<Entry> held_past_;
+  std::vector<Entry> sent_past_;
 };
 
 }  // namespace freezeframe::reads

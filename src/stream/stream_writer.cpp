@@ -124,8 +124,9 @@ void StreamWriter::on_row(const RowUpdate& update, Now now) {
   if (follower == followers_.end()) return;
   const std::uint64_t held = row.held(stream_);
   if (held > follower->held) follower->resend_at = now.steady + resend_after;
+  // One that is making progress is only slow, and a second copy would slow it further.
+  follower->answered = held <= follower->held;
   follower->held = held;  // It falls if the replica lost its disk.
-  follower->answered = true;
   follower->row_to_relay = row;
   follower->awaited = update.awaited;
 }

@@ -93,7 +93,7 @@ class StreamWriter {
   struct Follower {
     NodeId node{};
     std::uint64_t held = 0;
-    bool answered = false;     // Since batches were last sent to it again.
+    bool answered = false;     // With no progress, since it was last polled.
     Uptime resend_at = never;  // Put off whenever `held` rises.
     std::optional<Row> row_to_relay;
     Instant awaited = end_of_time;

@@ -58,5 +58,19 @@ TEST_F(GroupBehind, ShedsOvertakenReadsWhoseTurnDoesNotCome) {
   EXPECT_GE(std::ranges::count(refused, ErrorCode::overloaded), reads - 5);
 }
 
+TEST_F(GroupBehind, GetsAFloodOfPastReadsAFewAtATime) {
+  cluster.add(0, 0, 1, FakeCluster::start - 1s);
+  for (int index = 0; index < 1000; ++index) {
+    cluster.reader().pictures().read({FakeCluster::start - 1s + index * 1us}, cluster.within(1s),
+                                     [this, index](auto picture) {
+                                       if (picture) answered.push_back(index);
+                                     });
+  }
+  cluster.run(100us);
+  EXPECT_LE(cluster.node(0).requests + cluster.node(1).requests + cluster.node(2).requests, 64);
+  cluster.run(10ms);
+  EXPECT_EQ(answered.size(), 1000);
+}
+
 }  // namespace
 }  // namespace freezeframe::reads
