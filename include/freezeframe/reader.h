@@ -17,8 +17,8 @@
 namespace freezeframe {
 
 struct ReadOptions {
-  // Sensors by id, in any order; or else by name and tag, as the catalogue stands when the read
-  // begins. With neither, all of them. A read of some sensors waits only for their groups.
+  // Sensors by id, in any order; or else by name and tag, as the catalogue stands when the instant
+  // is stable. With neither, all of them. A read of some sensors waits only for their groups.
   std::optional<std::vector<SensorId>> sensors;
   SensorFilter filter;
 
@@ -149,6 +149,8 @@ class Reader {
  private:
   class Impl;
   explicit Reader(std::unique_ptr<Impl> impl);
+  Result<> settle_filter(Instant to, const ReadOptions& options);
+
   std::unique_ptr<Impl> impl_;
 };
 

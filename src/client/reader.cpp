@@ -43,6 +43,10 @@ ReadTerms terms_of(Duration wait, std::optional<unsigned> replica) {
 
 ReadTerms terms_of(const ReadOptions& options) { return terms_of(options.wait, options.replica); }
 
+bool is_filtered(const ReadOptions& options) {
+  return !options.sensors && !options.filter.takes_all();
+}
+
 Result<> check_instant(Instant at) {
   if (at > beginning_of_time && at < end_of_time) return {};
   return fail(ErrorCode::usage, "instants must lie between the years 1823 and 2116");
@@ -78,9 +82,8 @@ class Reader::Impl {
   // If this fails, the catalogue as last fetched has to do.
   void refresh() { std::ignore = fetch(catalog_wait); }
 
-  void refresh_for(const ReadOptions& options) {
-    if (!options.sensors && !options.filter.takes_all()) refresh();
-  }
+  // Whether the last refresh had to do without the directory.
+  bool stale() const { return admin_->stale(); }
 
   std::shared_ptr<const Dataset> dataset() const {
     const std::lock_guard lock(mutex_);
@@ -108,10 +111,12 @@ class Reader::Impl {
       error.message = fmt::format("{} cannot be read: {}", format_instant(at), error.message);
     } else if (error.code == ErrorCode::unstable) {
       const auto known = dataset();
-      const std::string remedy =
-          known->archive && known->state != Dataset::State::finished
-              ? fmt::format("an archive is readable after `dataset finish {}`", name_)
-              : "wait longer, or see what holds it back with `status`";
+      std::string remedy = "wait longer, or see what holds it back with `status`";
+      if (known->archive && known->state != Dataset::State::finished) {
+        remedy = fmt::format("an archive is readable after `dataset finish {}`", name_);
+      } else if (const Duration ahead = at - wall_now(); !known->archive && ahead > 1s) {
+        remedy = fmt::format("it is still {} in the future", describe_duration(ahead));
+      }
       error.message =
           fmt::format("{} is not stable yet: {}; {}", format_instant(at), error.message, remedy);
     }
@@ -224,14 +229,49 @@ void Reader::async_digest(Instant at, const ReadOptions& options, Done<Digest> d
   });
 }
 
+// A sensor that is registered while the read waits may have a record by `at`. So the filter is
+// matched again once the instant is stable.
 Result<Picture> Reader::at(Instant at, const ReadOptions& options) {
-  impl_->refresh_for(options);
-  return launch<Picture>([&](auto done) { async_at(at, options, done); }).get();
+  const auto read = [&](const ReadOptions& what) {
+    return launch<Picture>([&](auto done) { async_at(at, what, done); }).get();
+  };
+  if (!is_filtered(options)) return read(options);
+  if (!impl_->select(options)) impl_->refresh();
+  const Uptime deadline = terms_of(options).deadline;
+  ReadOptions first = options;
+  first.sensors = TRY(impl_->select(options));
+  Result<Picture> picture = read(first);
+  impl_->refresh();
+  if (TRY(impl_->select(options)) != first.sensors) {
+    ReadOptions again = options;
+    again.wait = deadline - steady_now();
+    picture = read(again);
+  }
+  if (picture && impl_->stale()) {
+    // Only the records themselves can show that the catalogue is out of date.
+    const Result<Picture> all = read({.wait = catalog_wait});
+    if (all && !all->records->empty()) {
+      TRY(dataset_with((*all->records)[all->records->size() - 1].key.sensor));
+      if (TRY(impl_->select(options)) != first.sensors) return read(options);
+    }
+  }
+  return picture;
+}
+
+// A stream cannot be taken back, so a picture of its end settles what the filter matches.
+Result<> Reader::settle_filter(Instant to, const ReadOptions& options) {
+  if (!is_filtered(options)) return {};
+  impl_->refresh();
+  const auto known = dataset();
+  const bool settled = known->archive ? known->state == Dataset::State::finished
+                                      : to < wall_now() - known->lateness - known->max_skew;
+  if (!settled || impl_->stale()) TRY(at(to, options));
+  return {};
 }
 
 Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
                        const std::function<Result<>(const Records&)>& each) {
-  impl_->refresh_for(options);
+  TRY(settle_filter(to, options));
   const auto scan = impl_->scan(TRY(impl_->range_query(from, to, options)), options);
   return impl_->stream(*scan, to, [&](const Scan::Page& page) { return each(page.records); });
 }
@@ -239,7 +279,7 @@ Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
 Result<> Reader::rejected(
     Instant from, Instant to, const ReadOptions& options,
     const std::function<Result<>(const Records&, std::span<const Verdict>)>& each) {
-  impl_->refresh_for(options);
+  TRY(settle_filter(to, options));
   const auto scan = impl_->scan(LateQuery{TRY(impl_->range_query(from, to, options))}, options);
   return impl_->stream(*scan, to,
                        [&](const Scan::Page& page) { return each(page.records, page.reasons); });
@@ -249,7 +289,7 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
                          const std::function<Result<>(const Summary&)>& each) {
   TRY(check_span(from, to));
   if (points == 0) return fail(ErrorCode::usage, "a summary needs at least one point");
-  impl_->refresh_for(options);
+  TRY(settle_filter(to, options));
   const SummaryQuery query{from, to, points, TRY(impl_->select(options))};
   const auto ask = [&](const Question& question) -> Result<Answer> {
     const auto start = [&](auto done) {
@@ -281,7 +321,7 @@ std::vector<Result<ReplicaDigest>> Reader::verify(Instant at, Duration wait) {
 }
 
 Result<Instant> Reader::stable(const ReadOptions& options) {
-  impl_->refresh_for(options);
+  if (is_filtered(options)) impl_->refresh();
   ReadTerms terms = terms_of(options);
   terms.frontier_only = true;
   const PictureQuery query{beginning_of_time, TRY(impl_->select(options))};

@@ -6,6 +6,7 @@ import csv
 import io
 import itertools
 import json
+import signal
 import threading
 import time
 from collections.abc import Iterator
@@ -218,6 +219,34 @@ def test_ranges_and_summaries_take_a_selection_and_exact_edges(cluster: Cluster)
         values = [n for at, name, n in wanted if name == w["sensor"] and w["from"] < at <= w["to"]]
         assert (w["count"], w["min"], w["mean"], w["max"]) == (
             len(values), min(values), sum(values) / len(values), max(values))
+
+
+@pytest.mark.parametrize("read", [("at",), ("range", "now-1m")])
+def test_a_glob_takes_in_a_sensor_that_comes_while_it_waits(
+        cluster: Cluster, read: tuple[str, ...]) -> None:
+    save(cluster, "north/old", amps=1)
+    args = (*read, f"@{time.time_ns() + 2 * 10**9}", "--sensors", "north/*", "--json", *LONG)
+    waiting = cluster.spawn(*args)
+    time.sleep(0.5)  # If it has not begun by then, the test is weaker but still right.
+    save(cluster, "north/new", amps=2)
+    assert waiting.communicate()[0] == cluster.run(*args).stdout
+
+
+def test_a_glob_is_refused_if_the_catalogue_is_known_to_be_old(cluster: Cluster) -> None:
+    cluster.run("dataset", "create", "first")
+    cluster.run("dataset", "create", "west")  # On nodes 3 to 5, away from the directory.
+    west = ("--dataset", "west")
+    cluster.run("write", *west, input='{"sensor": "north/old", "values": {"amps": 1}}')
+    watch = cluster.spawn("watch", *west, "--sensors", "north/*", "--every", "1s", "--json", *LONG)
+    assert watch.stdout is not None and watch.stdout.readline()
+    watch.send_signal(signal.SIGSTOP)
+    new = cluster.json("write", *west, input='{"sensor": "north/new", "values": {"amps": 2}}')
+    for node in range(3):
+        cluster.kill(node)
+    watch.send_signal(signal.SIGCONT)
+    for line in watch.stdout:
+        assert json.loads(line)["at"] < new["stamp"]
+    assert watch.wait() == 5
 
 
 def test_watch_skips_no_instant(cluster: Cluster) -> None:
