@@ -18,7 +18,7 @@ from harness import Cluster
 ARCHIVES = sorted((Path(__file__).parent / "old_data").glob("*.tar.xz"))
 
 
-@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
+@pytest.fixture(params=ARCHIVES, ids=[path.name for path in ARCHIVES])
 def old(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
     cluster = Cluster(tmp_path / "old", groups=1)
     shutil.unpack_archive(request.param, cluster.dir)
