@@ -122,7 +122,7 @@ void Terms::notice_commit(const std::optional<Config>& config, Now now) {
   const Epoch* epoch = state_.rows.latest_epoch();
   const bool moved_on = epoch != nullptr && epoch->term == config->term && epoch->view.number > 0;
   if (!moved_on && !state_.rows.in_force(config->term)) return;
-  const Config committed = *config;
+  const Config& committed = *config;
   on_committed(committed, now);
   for (const Name& name : committed.names) {
     if (name.node != state_.self && !contains(committed.first_members, name.node)) {

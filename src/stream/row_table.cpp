@@ -97,10 +97,11 @@ const Epoch* RowTable::latest_epoch() const {
 }
 
 const Row* RowTable::latest_row(NodeId node) const {
-  for (auto page = pages_.rbegin(); page != pages_.rend(); ++page) {
-    if (const Row* row = page->find(node)) return row;
+  const Row* latest = nullptr;
+  for (const Page& page : pages_) {
+    if (const Row* row = page.find(node)) latest = row;
   }
-  return nullptr;
+  return latest;
 }
 
 }  // namespace freezeframe

@@ -24,7 +24,7 @@ Records random_records(std::mt19937_64& random) {
     const Bytes values(size_of(layout), static_cast<std::uint8_t>(random()));
     records.push_back(
         {{static_cast<SensorId>(draw()), static_cast<std::uint32_t>(draw()), draw() * 2},
-         {at(static_cast<std::int64_t>(draw() / 2 - draw() / 2)),
+         {at(static_cast<std::int64_t>(draw() / 2 - (random() >> 2 >> (64 - bits)))),
           static_cast<std::uint32_t>(draw())},
          SensorTime{Duration{random()}},
          static_cast<std::uint32_t>(draw()),
