@@ -27,6 +27,9 @@ link of that length cost thousands of sound records. Seven of twelve runs of 100
 stream is seen to grow counts. The first checker missed it, since `invalid` breaks no promise about snapshots. It showed as a large
 count beside a passing run, and so the checker now asks of each rejection whether its reason could apply.
 
+**`status` called full nodes spare.** Just after a restart of the whole cluster no catalogue can be had, and every node outside the
+directory was shown as `spare`, which invites an operator to reuse its disk. They are now `unknown`.
+
 ## Where the auditor was wrong
 
 | It reported | In fact | Now |

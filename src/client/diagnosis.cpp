@@ -90,8 +90,11 @@ void forecast_disks(std::vector<NodeDiagnosis>& nodes, std::map<NodeId, Growth>&
 
 std::vector<NodeDiagnosis> diagnose_nodes(const Survey& survey, const std::string& dataset) {
   std::map<NodeId, NodeDiagnosis> by_id;
+  // With no catalogue, a node that seems spare may hold a group's last copy.
+  const bool has_catalog = survey.has_writer || !survey.catalog->datasets.empty();
+  const std::string_view unplaced = has_catalog ? "spare" : "unknown";
   for (const auto& [id, machine] : survey.nodes) {
-    by_id[id] = {id, machine, machine.running ? "spare" : "down"};
+    by_id[id] = {id, machine, machine.running ? unplaced : "down"};
   }
   std::map<NodeId, Growth> growth;
   for (const auto& [id, group] : survey.catalog->groups) {
@@ -101,7 +104,7 @@ std::vector<NodeDiagnosis> diagnose_nodes(const Survey& survey, const std::strin
       if (known == by_id.end()) continue;
       NodeDiagnosis& diagnosis = known->second;
       // Its part in this dataset says most, and then its part in any other.
-      if (group.dataset == dataset || diagnosis.state == "spare") {
+      if (group.dataset == dataset || diagnosis.state == unplaced) {
         diagnosis.state = state_in(group, status, node);
       }
       const auto replica = status.find(node);

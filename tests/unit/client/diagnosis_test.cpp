@@ -61,6 +61,16 @@ TEST_F(Diagnose, OneWrongClockOrOneDeadReplicaHoldsNothing) {
   EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("no answer from node 2")));
 }
 
+TEST_F(Diagnose, CallsNoNodeSpareWithoutACatalogue) {
+  survey.nodes[NodeId{3}] = {.running = true};
+  EXPECT_EQ(diagnosis().nodes[3].state, "spare");
+  const Group directory = *survey.catalog->find(directory_group);
+  survey.catalog = std::make_shared<Catalog>(Catalog{.groups{{directory_group, directory}}});
+  survey.has_writer = false;
+  EXPECT_EQ(diagnosis().nodes[0].state, "member");
+  EXPECT_EQ(diagnosis().nodes[3].state, "unknown");
+}
+
 TEST_F(Diagnose, TellsASilentGatewayFromASlowOne) {
   set_lag(200ms, 199ms);
   EXPECT_EQ(diagnosis().held_by.value().gateway, "north");
