@@ -28,8 +28,8 @@ The protocol was ready ten minutes before the store, so its first 30,000 seeds r
 
 ## What it found
 
-No seed showed the group protocol or the store giving a wrong answer or losing a record. Their rules had been
-model-checked, and the models have no liveness. Every bug in them was a way to stay stuck, and three were of one kind:
+Within the promises' model, no seed showed the group protocol or the store giving a wrong answer or losing a record. Their rules had been
+model-checked, and the models have no liveness. All but one of the bugs in them were ways to stay stuck, and four were of one kind:
 a healthy disk counted as a bad one, so that one truly bad disk made a majority.
 
 | Bug | About one seed in | Fix |
@@ -37,9 +37,12 @@ a healthy disk counted as a bad one, so that one truly bad disk made a majority.
 | The empty newcomer of a replacement counted as a bad disk. A power loss and one wiped replica ended the group. | 150 | It catches up with no vote first, which adds a term. A dead replica that stays no longer stalls the group for the whole copy, either. |
 | The store drops a closed clock stream. A replica whose accepted config still listed it looked damaged. | 3,000 | Such a stream is not required. |
 | A replica accepted a cut that never committed, then dropped those batches as a later commit told it to, and looked damaged. | 50,000 | It notes that in its vote first. |
-| A replica that had not heard that it was leaving proposed for ever, and always first. | 10,000 | After a failed term, replicas take turns. |
+| A replica that had not heard that it was leaving proposed for ever, and always first. | 10,000 | After a failed term, replicas take turns. That was not enough: a million seeds showed it restarting the others' longer timeouts, so now it also stands back. |
 | A newcomer had promised a term that died, above the one that committed. It may not propose, and nobody else knew. | 30,000 | Its Hello says so. |
 | A stale request undid a later replacement, and two replicas wiped each other in turn. | 12,000 | A request names the replacement that it follows. |
+| The term that cancelled a replacement had a cut that only the dropped newcomer held, and nobody asked it. | 10,000 | Fetch from any replica that the config names. |
+| A replica that got a Wedge before its Create ignored the Create, and counted as a bad disk. | 20,000 | It takes the Create. |
+| Replicas with full disks refused a writer's batches, then closed its stream as silent, so on-time records were late. | 200,000 | A refusal restarts the count. |
 | A copy of a base ran at a fixed pace, and never caught a group that ingested faster. | 150 | It speeds up while it is not gaining. |
 | If a replica that stays died during a replacement, the directory waited for it for ever. | 4,000 | It gives the replacement up. |
 
@@ -56,6 +59,25 @@ The gateway had no model, and its bugs were worse.
 
 Most of those rates rest on one or two seeds.
 
+## What still fails
+
+Seeds 2,000,000 to 2,999,999 on 8a89800 gave no wrong answer and lost no saved record. 47 failed in other ways.
+
+| Seeds | Failure | What we know |
+|---|---|---|
+| 29 | A replica had not caught up 10 s after the faults. | In the six that we traced it was still copying a base. With 1 KB chunks, one at a time, a copy is barely faster than the busiest writers. |
+| 7 | The directory did not replace a stopped replica, though there was a spare. | Not explained. Seed 2053929. |
+| 6 | An on-time record was late while only nodes failed (P10). | One was the full disks, fixed since. One has sensors moving under a standby pair, a [known limit](../docs/writing.md). Four were not traced. |
+| 4 | A gateway stalled: its seal, its records or one verdict. | Not explained. Seeds 2268963, 2345266 and 2015459. |
+| 1 | A group never became as the catalogue says. | In a like seed, a disk was lost before the third replica had accepted the group's first term. |
+
+Of 100,000 seeds beyond the model, on e51fd89, five ended a stream before a delivered batch. In the three that we traced,
+one disk was wiped and another had a bit flipped in its last write, which nothing can tell from a torn tail.
+Telling them apart would take a second sync for each batch.
+
+Five of 71 rare paths were never reached. Three are limits on queues; the others are a writer whose stream has been
+forgotten, and a reader that hears of a group which its catalogue lacks.
+
 ## Where the simulator was wrong
 
 - It took a provisional reply's row, sent after a slow query, for a replica that was active after a promise.
@@ -66,6 +88,7 @@ Most of those rates rest on one or two seeds.
 
 ## Fuzzing
 
-The wire, the batch and the log survived. The cluster file did not: toml++ 3.3 asserts on `[#` just before it would
+The wire, the batch and the log survived. A forged retention overflowed in a node, which now refuses it. The
+cluster file did not survive: toml++ 3.3 asserts on `[#` just before it would
 report the error, so its assertions are now off. It also reaches a `__builtin_unreachable` on an accented letter
 outside a string. Built with g++ that gives the right error, and we left it, with that one check off in the fuzzer.
