@@ -4,8 +4,6 @@ list(TRANSFORM parsers REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0.cpp")
 file(GLOB world CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/sim/world/*.cpp)
 add_library(fuzz-support STATIC EXCLUDE_FROM_ALL ${parsers} ${world} ../support/memory_disk.cpp)
 target_compile_options(fuzz-support PRIVATE -ffunction-sections)
-# toml++ 3.3 marks as unreachable a case that it does reach: an accented letter outside any string.
-set_source_files_properties(${parsers} PROPERTIES COMPILE_OPTIONS -fno-sanitize=unreachable)
 target_link_options(fuzz-support INTERFACE -fsanitize=fuzzer -Wl,--gc-sections)
 target_include_directories(fuzz-support PUBLIC .. ${PROJECT_SOURCE_DIR}/sim)
 target_link_libraries(fuzz-support PUBLIC core)

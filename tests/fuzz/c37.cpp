@@ -27,9 +27,7 @@ Bytes with_checksums_mended(ByteSpan given) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   check_contents(c37::read_capture({data, size}, {}));
   check_contents(c37::read_capture(with_checksums_mended({data, size}), {}));
-  // Only ASCII, to test our checks: on some other letters toml++ 3.3 itself trips the sanitizer.
-  std::string text(as_text({data, size}));
-  for (char& c : text) c &= 0x7F;
+  const std::string text(as_text({data, size}));
   const auto settings = devices::parse_settings(text, "gateway.toml");
   CHECK(settings || !settings.error().message.empty(), "an error says why");
   return 0;

@@ -72,10 +72,22 @@ TEST(ClusterFiles, ReadBackAsWritten) {
   EXPECT_EQ(read.find(NodeId{5}), nullptr);
 }
 
+TEST(ClusterFiles, NoLetterIsTakenForASpace) {
+  const std::string rest = "\n[[nodes]]\nid = 0\naddress = 'h:1'";
+  for (const std::string letter : {"\u00e9", "\u0416", "\u2c80", "\u3042", "\ufb01"}) {
+    EXPECT_FALSE(parse_cluster_file("id =" + letter + "'c'" + rest, "f")) << letter;
+    const std::string continued = "id = \"\"\"\\\n  " + letter + R"(""")";
+    EXPECT_EQ(parse_cluster_file(continued + rest, "f").value().id, letter);
+  }
+}
+
 TEST(ClusterFiles, ErrorsNameTheLineAndTheCause) {
   const std::string head = "id = 'c'\n[[nodes]]\nid = 0\n";
   const std::map<std::string, std::string> expected{
       {"[# x", "f:1: "},
+      {"\u00e9 = 1", "f:1: "},
+      {"id = 'c'\nid\u0416 = 1", "f:2: "},
+      {"id = \"\"\"\\\n\u00e9\"\"\"\ninsecure = 1\u00b5", "f:3: "},
       {"", "f:1: \"id\" is missing"},
       {"id = 'c'", "f:1: there must be a [[nodes]] table"},
       {"id = 'c'\nversion = 2", "f:2: this program reads only version 1"},
