@@ -29,15 +29,12 @@ Spans common(const Spans& a, const Spans& b) {
   return spans;
 }
 
-void Base::add_lapsed(const Records& rejected) {
-  for (std::size_t row = 0; row < rejected.size(); ++row) {
-    const Key key = rejected[row].key;
-    const auto place = std::ranges::lower_bound(lapsed, key.sensor, {}, &Key::sensor);
-    if (place == lapsed.end() || place->sensor != key.sensor) {
-      lapsed.insert(place, key);
-    } else {
-      *place = std::max(*place, key);
-    }
+void Base::add_lapsed(Key key) {
+  const auto place = std::ranges::lower_bound(lapsed, key.sensor, {}, &Key::sensor);
+  if (place == lapsed.end() || place->sensor != key.sensor) {
+    lapsed.insert(place, key);
+  } else {
+    *place = std::max(*place, key);
   }
 }
 

@@ -37,7 +37,7 @@ struct Base {
   // whatever its own time, so the picture at the horizon cannot tell.
   std::vector<Key> lapsed;
 
-  void add_lapsed(const Records& rejected);
+  void add_lapsed(Key key);
 
   Instant at() const { return checkpoint.at; }
   bool keeps(Instant from, Instant to) const;

@@ -8,9 +8,28 @@ namespace freezeframe::storage {
 namespace {
 
 constexpr Duration brief_retention = 1min;
+constexpr Duration leap_second = 1s;
 
 // The horizon moves in steps, so data outlives its retention by up to this.
 Duration stride_of(Duration retention) { return std::clamp<Duration>(retention / 8, 1ns, 1min); }
+
+// Notes the keys of rejections that expire. Each stands for all lower keys of its sensor too. So
+// one is left out if the sensor has since gone back to lower keys, or they would be refused for
+// ever.
+struct Lapses {
+  std::shared_ptr<const Ledger> ledger;
+  Duration stamps_ahead_max;
+
+  // Their batches reach no further than `reach`.
+  void note(const Records& rejected, Instant reach, Base& base) const {
+    for (std::size_t row = 0; row < rejected.size(); ++row) {
+      const Key key = rejected[row].key;
+      const auto latest = ledger->tail(key.sensor).value_or(SensorTail()).latest;
+      if (latest && latest->key < key && latest->stamp.instant - stamps_ahead_max > reach) continue;
+      base.add_lapsed(key);
+    }
+  }
+};
 
 struct Work {
   HistoryShape shape;
@@ -18,6 +37,7 @@ struct Work {
   Sources sources;
   std::vector<BatchRef> rejections;
   Spans holds;
+  Lapses lapses;
 };
 
 // Nothing that has expired comes back, whatever holds are added.
@@ -60,7 +80,8 @@ Result<Upkeep::Change> make_change(Work& work) {
   } else {
     change.checkpoint = TRY(checkpoint_at(work.sources, reader, work.step.to));
     for (const BatchRef& batch : work.rejections) {
-      if (batch.reach <= work.step.to) change.base.add_lapsed(TRY(reader.read(batch))->rejected);
+      if (batch.reach > work.step.to) continue;
+      work.lapses.note(TRY(reader.read(batch))->rejected, batch.reach, change.base);
     }
   }
   change.base.checkpoint = change.checkpoint.entry();
@@ -81,13 +102,13 @@ Result<std::vector<FileRef>> doomed_by(const Base& next, Tree& tree) {
 }
 
 // A block that cannot be read has expired all the same.
-void note_lapsed(Tree& tree, const FileRef& ref, Base& next) {
+void note_lapsed(Tree& tree, const FileRef& ref, const Lapses& lapses, Base& next) {
   if (ref.level > 0 || ref.rejected == TimeSpan()) return;
   std::ignore = tree.open(ref, [&](TreeFile& file) -> Result<> {
     Records rejected;
     std::vector<Verdict> reasons;
     TRY(Block(file).late(rejected, reasons));
-    next.add_lapsed(rejected);
+    lapses.note(rejected, ref.to, next);
     return {};
   });
 }
@@ -123,6 +144,7 @@ void Upkeep::configure(const Settings& settings) {
   // A finished archive's frontier is plus infinity, so any retention would expire all of it.
   retention_ = settings.kind == DatasetKind::live ? settings.retention : std::nullopt;
   holds_ = merged(settings.holds);
+  stamps_ahead_max_ = settings.lateness + settings.max_skew + leap_second;
 }
 
 std::optional<Upkeep::Step> Upkeep::plan_expiry() const {
@@ -192,7 +214,8 @@ void Upkeep::build(const Step& step) {
             step.rewrite ? holdings_.sources_of(holdings_.index.overlapping(base.at(), step.to))
                          : holdings_.sources_at(step.to),
             {},
-            holds_};
+            holds_,
+            {holdings_.ledger, stamps_ahead_max_}};
   work.sources.after.reset();
   if (step.to > base.at())
     work.rejections = holdings_.index.with_rejections(Instant::min(), Instant::max());
@@ -220,6 +243,8 @@ void Upkeep::adopt(Base offered) {
     const auto found = std::ranges::find(offered.streams, beneath.stream, &StreamPrefix::stream);
     if (found == offered.streams.end()) offered.streams.push_back(beneath);
   }
+  // The peer may still keep what has expired here, and those files were not copied.
+  for (const Key& key : own.lapsed) offered.add_lapsed(key);
   busy_ = true;
   commit({std::move(offered), std::move(*checkpoint), {}}, true);
 }
@@ -238,10 +263,11 @@ void Upkeep::commit(Change change, bool adopted) {
   using Doomed = Result<std::vector<FileRef>>;
   holdings_.jobs.run(
       Lane::upkeep,
-      [folder = holdings_.folder, grown = Tree(holdings_.tree_folder, grown), base]() mutable {
+      [folder = holdings_.folder, grown = Tree(holdings_.tree_folder, grown), base,
+       lapses = Lapses{holdings_.ledger, stamps_ahead_max_}]() mutable {
         Doomed doomed = doomed_by(*base, grown);
         for (const FileRef& ref : doomed.value_or(std::vector<FileRef>())) {
-          note_lapsed(grown, ref, *base);
+          note_lapsed(grown, ref, lapses, *base);
           base->tree_bytes -= std::min(base->tree_bytes, ref.size);
         }
         std::erase_if(base->roots, [&](const FileRef& ref) { return !base->keeps(ref); });

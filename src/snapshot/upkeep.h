@@ -51,6 +51,7 @@ class Upkeep {
   bool configured_ = false;
   std::optional<Duration> retention_;
   Spans holds_;
+  Duration stamps_ahead_max_{};  // Of the seal of their batch.
   bool busy_ = false;
   bool swept_ = false;  // Whether files that a crash or a copy left behind have been removed.
   std::string trouble_;

@@ -217,6 +217,66 @@ TEST(Store, ADiscardedBatchLeavesTheRing) {
   EXPECT_EQ(seqs_at(rig, start + 30ms), Seqs{20});
 }
 
+// The first batch: it saves the first key, and rejects this one.
+Batch batch_rejecting(std::uint64_t seq) {
+  BatchContent content;
+  EXPECT_TRUE(decode_batch(batch_of(one, 1), content));
+  Record record = content.saved[0];
+  record.key.seq = seq;
+  record.stamp.instant = start + 1h;
+  content.rejected.push_back(record);
+  content.reasons.push_back(Verdict::future);
+  return encode_batch(one, 1, start + 1ms, content);
+}
+
+void settle_all(Rig& rig) {
+  rig.run();
+  rig->settle(rig->held(one).seal);
+  rig.run(2s);
+}
+
+bool has_expired(Rig& rig, std::uint64_t seq) {
+  const auto found = rig.await<FoundKeys>([&](auto done) {
+    rig->find_keys({{SensorId{1}, 0, seq}}, start + 1h, done);
+  });
+  return !found.value().expired.empty();
+}
+
+TEST(Store, APeersBaseDoesNotForgetARejectionThatExpiredHere) {
+  Rig rig(NodeId{0});
+  Rig peer(NodeId{1});
+  rig.configure({.settings = {.retention = 1500ms}});
+  peer.configure({});
+  for (Rig* each : {&rig, &peer}) {
+    ASSERT_TRUE((*each)->append(batch_rejecting(2)));
+    append(*each, one, 2, 2000);
+    settle_all(*each);
+  }
+  ASSERT_TRUE(has_expired(rig, 2));
+  append(peer, one, 2001, 3000);
+  settle_all(peer);
+  rig->copy_base(peer.node);
+  rig.run_with({&peer}, 2s);
+  ASSERT_EQ(rig->base(), peer->base());
+  EXPECT_TRUE(has_expired(rig, 2));
+}
+
+TEST(Store, OneWildKeyDoesNotExpireAllThatFollow) {
+  for (const std::size_t log_bytes : {16 << 10, 16 << 20}) {  // From a block, and from the log.
+    Rig rig;
+    rig.shape.brief_log_bytes = log_bytes;
+    rig.restart();
+    rig.configure({.settings = {.retention = 1500ms}});
+    ASSERT_TRUE(rig->append(batch_rejecting(1'000'000)));
+    for (const int first : {2, 1002}) {
+      append(rig, one, first, first + 999);
+      settle_all(rig);
+    }
+    ASSERT_GT(rig->horizon(), start + 400ms);
+    EXPECT_FALSE(has_expired(rig, 2002)) << log_bytes;
+  }
+}
+
 TEST(Store, AnIdleGroupsLogStaysSmall) {
   Rig rig;
   rig.configure({});
@@ -318,6 +378,27 @@ TEST(Store, AStartAndAPictureReadLittleMoreAtTenTimesTheHistory) {
       rig.run();
       rig->settle(rig->held(one).seal);
       rig.run(40ms);
+    }
+    const std::uint64_t before = rig.disk.bytes_read();
+    rig.restart();
+    EXPECT_TRUE(rig.ask(DigestQuery{start + 100ms}));
+    EXPECT_TRUE(rig.ask(PictureQuery{start + 100ms}));
+    return rig.disk.bytes_read() - before;
+  };
+  const std::uint64_t small = bytes_read_after(50);
+  EXPECT_LT(bytes_read_after(450), 2 * small);
+}
+
+// The streams are kept abreast. Their seals would wander ever further apart, and what lies above
+// the frontier is not yet history: it must stay in the log.
+TEST(Store, AStartAndAPictureReadLittleMoreAtTenTimesTheUnevenHistory) {
+  Traffic traffic(1, DatasetKind::live);
+  Rig rig;
+  rig.configure(traffic.config);
+  const auto bytes_read_after = [&](int rounds) {
+    for (int round = 0; round < rounds; ++round, traffic.feed(rig)) {
+      traffic.grow(10);
+      traffic.bring_abreast();
     }
     const std::uint64_t before = rig.disk.bytes_read();
     rig.restart();

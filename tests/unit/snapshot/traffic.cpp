@@ -67,6 +67,16 @@ void Traffic::grow(int milliseconds) {
   for (int i = 0; i < milliseconds * int{stream_count}; ++i) add_batch(below(stream_count));
 }
 
+void Traffic::bring_abreast() {
+  Instant lead = start;
+  for (const std::vector<Batch>& batches : streams) {
+    if (!batches.empty()) lead = std::max(lead, batches.back().seal);
+  }
+  for (std::size_t stream = 0; stream < stream_count; ++stream) {
+    while (streams[stream].empty() || streams[stream].back().seal < lead) add_batch(stream);
+  }
+}
+
 void Traffic::add_batch(std::size_t stream) {
   std::vector<Batch>& batches = streams[stream];
   const bool live = config.settings.kind == DatasetKind::live;

@@ -18,6 +18,9 @@ class Traffic {
 
   // Adds about this many milliseconds of batches to each stream, unevenly.
   void grow(int milliseconds);
+
+  // Adds batches to each live stream until it has reached the seal of the one that leads.
+  void bring_abreast();
   void finish() { finished_ = true; }
   Instant frontier() const;
   Instant any_instant();
