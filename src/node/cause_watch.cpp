@@ -81,18 +81,22 @@ void CauseWatch::on_turn(Now now) {
     if (delivered <= scanned || stream.slot == clock_slot) continue;
     scan(stream.id, std::exchange(scanned, delivered) + 1, delivered);
   }
-  if (!fresh_.empty()) {
-    std::set<SensorId> sensors;
-    for (const Key& key : fresh_) sensors.insert(key.sensor);
-    context_.history.tails({sensors.begin(), sensors.end()},
-                           [this, keys = std::exchange(fresh_, {})](const auto& tails) {
-                             tails ? look_back(keys, *tails) : awaited_.clear();
-                           });
-  }
-  if (!due_.empty()) {
+  if (!fresh_.empty() && !reading_tails_) read_tails();
+  if (!due_.empty() && !searching_the_past_) {
     RARE_PATH("keys: a cause is sought in the past");
     search(std::exchange(due_, {}), beginning_of_time, Past::searched);
   }
+}
+
+void CauseWatch::read_tails() {
+  std::set<SensorId> sensors;
+  for (const Key& key : fresh_) sensors.insert(key.sensor);
+  reading_tails_ = true;
+  context_.history.tails({sensors.begin(), sensors.end()},
+                         [this, keys = std::exchange(fresh_, {})](const auto& tails) {
+                           reading_tails_ = false;
+                           tails ? look_back(keys, *tails) : awaited_.clear();
+                         });
 }
 
 // After an error the watch starts afresh, with the requests that the gateways repeat.
@@ -144,8 +148,10 @@ void CauseWatch::search(const std::vector<Key>& keys, Instant since, Past afterw
     hinted = std::min(hinted, entry->second.not_before);
   }
   if (sought.empty()) return;
+  if (afterwards == Past::searched) searching_the_past_ = true;
   context_.history.find_keys(sought, std::max(since, hinted),
                              [this, sought, afterwards](const Result<FoundKeys>& found) {
+                               if (afterwards == Past::searched) searching_the_past_ = false;
                                if (found) announce(found->saved, found->rejected, found->reasons);
                                for (const Key& key : sought) {
                                  const auto entry = awaited_.find(key);

@@ -29,6 +29,7 @@ class CauseWatch {
 
   CauseNews::Missing missing(const Key& key, Now now) const;
   void scan(StreamId stream, std::uint64_t first, std::uint64_t last);
+  void read_tails();
   void look_back(const std::vector<Key>& keys, const std::vector<SensorTail>& tails);
   void search(const std::vector<Key>& keys, Instant since, Past afterwards);
   void announce(const Records& saved, const Records& rejected, const std::vector<Verdict>& reasons);
@@ -39,6 +40,10 @@ class CauseWatch {
   std::vector<Key> due_;    // Their whole past is to be searched.
   std::map<StreamId, std::uint64_t> scanned_;
   std::size_t scans_under_way_ = 0;
+  // One of each at a time, for all the keys that have gathered. Each may read the whole backlog,
+  // and a queue of them would starve the very work that clears it.
+  bool reading_tails_ = false;
+  bool searching_the_past_ = false;
   BatchContent decoded_;
   Uptime sweep_at_ = long_ago;
 };
