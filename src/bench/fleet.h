@@ -106,6 +106,7 @@ class alignas(64) SimulatedSensor {
     return script_ != nullptr ? script_->hurry(time) : time;
   }
   double poisson_periods(Number index) const;
+  std::vector<Hop>::const_iterator hop_at_or_after(Number number) const;
   Elapsed taken_among_hops(Number number) const;
 
   // All that a record's contents need is in the first cache line.
@@ -115,6 +116,7 @@ class alignas(64) SimulatedSensor {
   Duration offset_;
   double drift_;
   std::vector<Hop> hops_;
+  std::vector<Number> first_hop_from_;  // An index of `hops_`, for each stretch of numbers.
   const float* patterns_;  // Null unless its timing is Poisson.
   double period_ns_;
   double phase_;

@@ -11,6 +11,8 @@
 namespace freezeframe::bench {
 namespace {
 
+constexpr Number stretch_length = 512;
+
 constexpr std::size_t pattern_count = 256;
 constexpr std::size_t pattern_length = 256;
 
@@ -120,8 +122,16 @@ double SimulatedSensor::poisson_periods(Number index) const {
          patterns_[pattern * pattern_length + index % pattern_length];
 }
 
+// A search of all the hops, for every record, was a third of a gateway's time in a long run.
+std::vector<Hop>::const_iterator SimulatedSensor::hop_at_or_after(Number number) const {
+  const std::size_t stretch = number / stretch_length;
+  if (stretch >= first_hop_from_.size()) return hops_.end();
+  return std::find_if(hops_.begin() + first_hop_from_[stretch], hops_.end(),
+                      [number](const Hop& hop) { return hop.number >= number; });
+}
+
 Elapsed SimulatedSensor::taken_among_hops(Number number) const {
-  const auto next = std::ranges::lower_bound(hops_, number, {}, &Hop::number);
+  const auto next = hop_at_or_after(number);
   if (next != hops_.end() && next->number == number) return next->taken;
   return regular(number - static_cast<Number>(next - hops_.begin()));
 }
@@ -153,7 +163,7 @@ void SimulatedSensor::values(Number number, std::uint8_t* into) const {
 }
 
 const Hop* SimulatedSensor::hop(Number number) const {
-  const auto found = std::ranges::lower_bound(hops_, number, {}, &Hop::number);
+  const auto found = hop_at_or_after(number);
   return found != hops_.end() && found->number == number ? &*found : nullptr;
 }
 
@@ -165,6 +175,7 @@ Number SimulatedSensor::add_hop(Hop hop) {
       first_at_or_after(hop.taken - clearance, [this](Number index) { return regular(index); });
   for (; regular(before) < hop.taken + clearance; ++before) hop.taken = regular(before) + clearance;
   hop.number = before + static_cast<Number>(hops_.size());
+  first_hop_from_.resize(hop.number / stretch_length + 1, static_cast<Number>(hops_.size()));
   hops_.push_back(hop);
   return hop.number;
 }
