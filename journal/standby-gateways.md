@@ -23,3 +23,20 @@ untimed record was missed, and got a second verdict. The short search is now onl
 
 With 20 groups at 8 million records a second and a gateway killed, the worst answer at the kill took 13.0, 13.4 and 12.8 ms in
 three short runs, of which 10 are the wait for silence.
+
+**"On time here" did not mean "saved there".** A record can reach the standby on time and the writer late or never, and the writer
+may seal past it and die before its late log has it. The standby dropped such a record, which then had no verdict anywhere. Now
+it reads the last 20 ms beneath the floor along with the tails, drops only the keys that it sees there, and looks up the rest. A
+frozen writer had a like fault: it dated the records that it took back by the start of their batch, which was before the freeze.
+
+**A move can be split between the two.** About one simulator seed in 40,000 had on-time records come out `late`. The writer noted
+a move at M and held the new group's seal there; the standby took that group over, knew nothing of M, and sealed on. We first
+thought of holding the seal for every sensor that the catalogue shows as moving, but the catalogue may be a second old, and in
+that seed it had already changed back. So the groups are asked instead. A pair notes a move only once the new stream is acked at
+M, which puts M at or beneath any successor's floor. A successor keeps its seal a nanosecond past that floor until each of its
+other groups is either its own or has a frontier past the floor with no move left to follow. Frontiers now come with the moves
+beneath them, which also ends the polling for moves, and stops a standby dropping records by the frontier of a group that the
+sensor has left.
+
+The test for this found a stall that was there before: a writer cut off from the old group with its note unacked held the new
+group at M until the link came back. It now falls silent there for 20 ms, so that the other takes over if it is alive.

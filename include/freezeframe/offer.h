@@ -58,6 +58,8 @@ class Source {
   struct Progress {
     Instant due = end_of_time;  // Poll again by then.
     bool backlog = false;       // Some records that had arrived by `now` are still to be offered.
+    // With a backlog: all that had arrived by this have been offered, so the seal can follow it.
+    Instant offered_through = beginning_of_time;
   };
 
   virtual ~Source() = default;

@@ -100,7 +100,9 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
   const Elapsed next = feed_->next();
   next_arrival_ = next;
   if (next == forever) return {};
-  if (next <= elapsed) return {.due = now, .backlog = true};
+  if (next <= elapsed) {
+    return {.due = now, .backlog = true, .offered_through = now - (elapsed - next) - 1ns};
+  }
   const Elapsed wake_up = (next + wake_up_step - 1ns) / wake_up_step * wake_up_step;
   return {.due = now + (wake_up - elapsed)};
 }

@@ -59,7 +59,7 @@ struct Context {
     return (held.flags & flag::untimed) == 0 && held.base > seal ? held.base : end_of_time;
   }
 
-  Instant arrival_of(const Held& held) const { return clock - (now.steady - held.since); }
+  Instant arrival_of(const Held& held) const { return clock - (now.steady - held.offered_by); }
 
   void report(const Verdicts& verdicts);
 

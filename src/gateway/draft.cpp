@@ -22,6 +22,7 @@ Held::Held(const Offer& offer, Instant base_time, Uptime now)
       flags(offer.flags),
       ticket(offer.ticket),
       since(now),
+      offered_by(now),
       values(offer.values.begin(), offer.values.end()),
       causes(offer.causes.begin(), offer.causes.end()) {}
 

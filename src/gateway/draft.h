@@ -22,7 +22,8 @@ struct Held {
   bool suspect = false;    // It may have been delivered by a stream whose end is forgotten.
   bool overheard = false;  // While standing by, and late by now. Its search may be short.
   std::uint64_t ticket = 0;
-  Uptime since;
+  Uptime since;       // It was offered no earlier than this,
+  Uptime offered_by;  // and no later than this.
   boost::container::small_vector<std::uint8_t, 32> values;
   std::vector<Token> causes;
 

@@ -190,7 +190,7 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
   const auto outlet = outlets_.find(group);
   if (outlet == outlets_.end()) return;
   if (const auto* tails = std::get_if<Tails>(&message)) outlet->second.on_tails(*tails);
-  if (const auto* at = std::get_if<Frontier>(&message)) outlet->second.on_frontier(at->frontier);
+  if (const auto* at = std::get_if<Frontier>(&message)) outlet->second.on_frontier(*at);
 }
 
 Uptime Core::on_turn(Now now) {
@@ -208,6 +208,7 @@ Uptime Core::on_turn(Now now) {
     outlet.release_queued();
   }
   if (!moves_.empty()) advance_moves();
+  if (context_.setup.options.standby) lift_guards();
   if (causes_.has_outcomes() && now.steady >= forget_at_) {
     forget_at_ = now.steady + forget_every;
     causes_.forget_before(oldest_pending());
@@ -227,7 +228,9 @@ Uptime Core::poll_sources() {
       next = std::min(next, now + full_poll_after);
     } else {
       const Source::Progress progress = polled.source->poll(context_.clock, *this);
-      if (!progress.backlog) polled.drained = context_.clock;
+      const Instant through = progress.backlog ? progress.offered_through : context_.clock;
+      polled.drained =
+          std::clamp(through, std::min(polled.drained, context_.clock), context_.clock);
       const Instant due = std::clamp(progress.due, context_.clock, context_.clock + 1h);
       next = std::min(next, progress.backlog ? now : now + (due - context_.clock));
     }
@@ -243,7 +246,7 @@ Uptime Core::stand_by() {
   trim_at_ = context_.now.steady + trim_every;
   for (auto& [group, outlet] : outlets_) {
     if (!outlet.standing_by()) continue;
-    outlet.trim(outlet.frontier());
+    outlet.trim();
     outlet.ask_frontier();
   }
   return trim_at_;

@@ -65,7 +65,7 @@ class Core final : public Machine, private Intake {
 
   struct Move {
     Place to;
-    std::optional<Instant> after;  // Once it is noted.
+    std::optional<Instant> after;  // Once it is chosen.
   };
 
   void offer(std::span<const Offer> offers) override;
@@ -82,6 +82,7 @@ class Core final : public Machine, private Intake {
   void plan_move(SensorId sensor);
   void advance_moves();
   bool advance(SensorId sensor, Move& move);
+  void lift_guards();
   void hand_over(Outlet& from);
 
   Context context_;

@@ -2,12 +2,19 @@
 //
 // The new stream claims the sensor first. Then the old one notes the move, above both seals. While
 // that note is on its way the sensor's records wait and the new seal stands still.
+//
+// The other of a pair may take the new group over at any moment, knowing nothing of the move. So a
+// pair notes a move only once the new stream's acked seal has reached it. Then it is at or beneath
+// any successor's floor, and the successor guards that floor until it has heard of such moves.
 #include "base/check.h"
 #include "gateway/gateway_core.h"
 
 namespace freezeframe::gateway {
 
 using Presence = SensorAffairs::Presence;
+
+// A group that has not acked for this many times `takeover_after` may be out of reach.
+constexpr int takeovers_waited = 5;
 
 void Core::plan_move(SensorId sensor) {
   if (context_.dataset->find(sensor)->group != places_[raw(sensor)].outlet->group()) {
@@ -19,13 +26,14 @@ void Core::advance_moves() {
   for (auto move = moves_.begin(); move != moves_.end();) {
     move = advance(move->first, move->second) ? moves_.erase(move) : std::next(move);
   }
-  for (auto& [group, outlet] : outlets_) outlet.pin_seal(end_of_time);
-  std::map<GroupId, Instant> pins;
+  for (auto& [group, outlet] : outlets_) outlet.unpin_seal();
   for (const auto& [sensor, move] : moves_) {
     if (!move.after) continue;
-    Instant& pin = pins.try_emplace(move.to.outlet->group(), *move.after).first->second;
-    pin = std::min(pin, *move.after);
-    move.to.outlet->pin_seal(pin);
+    move.to.outlet->pin_seal(*move.after);
+    const Place from = places_[raw(sensor)];
+    if (from.outlet->sensors()[from.index].affairs->presence == Presence::here) {
+      from.outlet->pin_seal(*move.after);
+    }
   }
 }
 
@@ -33,8 +41,15 @@ void Core::advance_moves() {
 bool Core::advance(SensorId sensor, Move& move) {
   const Place from = places_[raw(sensor)];
   const SensorAffairs& affairs = *from.outlet->sensors()[from.index].affairs;
-  if (affairs.presence == Presence::leaving) return false;
-  move.after.reset();
+  const GatewayOptions& options = context_.setup.options;
+  const Duration patience = takeovers_waited * options.takeover_after;
+  if (affairs.presence == Presence::leaving) {
+    // Cut off from the old group, this gateway cannot learn whether the note arrived. The other
+    // can.
+    if (options.standby && from.outlet->unacked_for(patience)) move.to.outlet->make_way();
+    return false;
+  }
+  const std::optional<Instant> chosen = std::exchange(move.after, {});
   const Sensor& listed = *context_.dataset->find(sensor);
   const bool wanted = listed.group != from.outlet->group() && !finishing_;
   // Only the sensor's writer moves it. A standby follows the note.
@@ -48,14 +63,30 @@ bool Core::advance(SensorId sensor, Move& move) {
     Outlet& outlet = outlet_of(listed.group);
     move.to = {&outlet, outlet.add(listed, Presence::expected)};
   }
-  const Outlet& to = *move.to.outlet;
+  Outlet& to = *move.to.outlet;
   const Instant after = std::max({from.outlet->seal(), to.seal(), affairs.arrived_after + 1ns});
   // The new seal may have been running ahead of this sensor. Expecting it has slowed that seal.
-  const bool safe = context_.dataset->archive || after <= from.outlet->safe_through(from.index);
+  const bool archive = context_.dataset->archive;
+  const bool safe = archive || after <= from.outlet->safe_through(from.index);
   if (!to.holds(move.to.index) || !safe) return false;
+  if (options.standby && !archive && to.acked_seal() < after) {
+    // A gateway that is cut off from the new group must not hold the old one up.
+    if (to.unacked_for(patience)) return false;
+    move.after = after;
+    if (chosen != after) to.expect_after(move.to.index, after);
+    return false;
+  }
   move.after = after;
   from.outlet->note_move(from.index, {listed.group, after});
   return false;
+}
+
+void Core::lift_guards() {
+  for (auto& [group, outlet] : outlets_) {
+    const std::optional<Instant> floor = outlet.guard();
+    const auto knows = [&](const auto& each) { return each.second.knows_moves_through(*floor); };
+    if (floor && std::ranges::all_of(outlets_, knows)) outlet.lift_guard();
+  }
 }
 
 void Core::hand_over(Outlet& from) {

@@ -111,7 +111,8 @@ void Outlet::on_opened() {
   loading_.reset();
   claims_changed_ = true;
   last_stream_ = writer_->stream();
-  floor_ = seal_ = writer_->sent().seal;
+  floor_ = acked_seal_ = seal_ = writer_->sent().seal;
+  if (context_.setup.options.standby && !archive_) guard_ = floor_;
   cut_at_ = long_ago;
   drafts_.restart(floor_, context_.layouts, context_.now.steady);
   lookups_.raise_hold(seal_);
@@ -135,6 +136,7 @@ void Outlet::on_closed() {
       held.base = corrected ? clock.base_of(held.time) : Instant{held.time.time_since_epoch()};
     }
     held.flags &= ~flag::lifted;
+    held.offered_by = context_.now.steady;
     held.suspect = !writer_->end_known();
   }
   std::ranges::move(lookups_.withdraw(), std::back_inserter(offers));
@@ -142,6 +144,7 @@ void Outlet::on_closed() {
   writer_.reset();
   nonce_ = {};
   open_ = closing_ = false;
+  guard_.reset();
   loading_.reset();
   noted_moves_.clear();
   unsettled_.clear();
@@ -156,7 +159,8 @@ void Outlet::on_closed() {
 }
 
 void Outlet::take_acks() {
-  while (writer_->take_acked()) {
+  while (const std::optional<Batch> batch = writer_->take_acked()) {
+    acked_seal_ = batch->seal;
     Draft& draft = drafts_.ack();
     draft.report(group_, [&](const Verdicts& verdicts) { context_.report(verdicts); });
     std::erase_if(noted_moves_, [&](const NotedMove& noted) {
@@ -217,15 +221,47 @@ void Outlet::stop(const std::string& why) {
 void Outlet::ask_frontier() {
   if (replicas_.empty()) return;
   context_.network.send(peer_of(replicas_[frontier_asks_++ % replicas_.size()]),
-                        {group_, KeyMessage{AskFrontier{}}});
+                        {group_, KeyMessage{AskFrontier{frontier_}}});
 }
 
-void Outlet::trim(Instant frontier) {
+// The frontier says nothing of a sensor's records past its move, so it counts only up to there.
+void Outlet::on_frontier(const Frontier& answer) {
+  if (!standing_by() || answer.since > frontier_) return;
+  Instant frontier = answer.frontier;
+  for (const MovedSensor& move : answer.moves) {
+    const auto entry = index_of_.find(move.sensor);
+    if (entry == index_of_.end()) continue;
+    SensorAffairs& affairs = *sensors_[entry->second].affairs;
+    if (affairs.presence != Presence::here || move.after <= affairs.arrived_after) continue;
+    frontier = std::min(frontier, move.after);
+    affairs.moved_away = claims_changed_ = true;
+  }
+  frontier_ = std::max(frontier_, frontier);
+}
+
+void Outlet::make_way() {
+  const Duration silence =
+      std::min(2 * context_.setup.options.takeover_after, context_.grace() / 2);
+  if (context_.now.steady >= silent_until_ + context_.grace()) {
+    silent_until_ = context_.now.steady + silence;
+  }
+}
+
+bool Outlet::knows_moves_through(Instant instant) const {
+  if (frontier_ > instant) return true;
+  // A move to this group is of no concern, and a sensor with a rival is not this pair's to move.
+  return std::ranges::none_of(unsettled_, [&](std::uint32_t index) {
+    const SensorAffairs& affairs = *sensors_[index].affairs;
+    return affairs.presence == Presence::here && !affairs.rival;
+  });
+}
+
+void Outlet::trim() {
   const Duration skew = context_.dataset->max_skew;
   const auto is_passed = [&](const Held& held) {
-    if (context_.arrival_of(held) + pair_arrivals_apart > frontier) return false;
+    if (context_.arrival_of(held) + pair_arrivals_apart > frontier_) return false;
     // One from the far future would keep all those behind it for ever.
-    return held.base <= frontier || held.base > context_.clock + skew;
+    return held.base <= frontier_ || held.base > context_.clock + skew;
   };
   for (const std::uint32_t index : queued_) {
     auto& queue = sensors_[index].affairs->queue;
@@ -238,6 +274,11 @@ void Outlet::trim(Instant frontier) {
 }
 
 // ---- State ----
+
+bool Outlet::unacked_for(Duration span) const {
+  const auto sent_at = drafts_.sent_at(drafts_.open().number() - drafts_.unacked_batches());
+  return sent_at && context_.now.steady >= *sent_at + span;
+}
 
 Uptime Outlet::made_after(const Row& row) const {
   const auto entry = std::ranges::find(row.entries, last_stream_, &Row::Entry::stream);

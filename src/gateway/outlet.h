@@ -74,11 +74,21 @@ class Outlet {
 
   bool standing_by() const;
   void ask_frontier();
-  void on_frontier(Instant frontier) { frontier_ = std::max(frontier_, frontier); }
-  Instant frontier() const { return frontier_; }
+  void on_frontier(const Frontier& answer);
 
   // Drops the queued records that the other gateway has sealed past.
-  void trim(Instant frontier);
+  void trim();
+
+  // Falls silent now and then, for long enough that the other of the pair takes over if it can.
+  void make_way();
+
+  // Whether none of the sensors here can have been moved away, unnoticed, at or before `instant`.
+  bool knows_moves_through(Instant instant) const;
+
+  // The other of the pair may have moved a sensor here, at or before the floor, that is still
+  // thought to be elsewhere. Until that is ruled out, the seal stays by this floor.
+  std::optional<Instant> guard() const { return guard_; }
+  void lift_guard() { guard_.reset(); }
 
   // ---- Sensors ----
 
@@ -101,13 +111,19 @@ class Outlet {
   void receive(std::uint32_t index, SensorState sensor);
   void give_up(std::uint32_t index);
 
-  // The seal goes no further while a move into this group is under way.
-  void pin_seal(Instant pin) { pin_ = pin; }
+  // The seal goes no further while a move into or out of this group is under way.
+  void pin_seal(Instant pin) { pin_ = std::min(pin_, pin); }
+  void unpin_seal() { pin_ = end_of_time; }
+
+  // The sensor, which is expected, will have no record here at or before `after`.
+  void expect_after(std::uint32_t index, Instant after);
 
   // ---- State ----
 
   GroupId group() const { return group_; }
   Instant seal() const { return seal_; }
+  Instant acked_seal() const { return acked_seal_; }
+  bool unacked_for(Duration span) const;
 
   // The row was made no earlier than this.
   Uptime made_after(const Row& row) const;
@@ -177,8 +193,9 @@ class Outlet {
   bool is_alive(const Stream& stream, SensorAffairs::Rival& rival) const;
   void deny(std::uint32_t index, std::string why);
   void start_loading();
+  Instant recall_after(std::span<const std::uint32_t> indexes) const;
   void load(std::uint32_t index, const SensorTail* tail);
-  void drop_what_was_sealed(SensorState& sensor);
+  void drop_if_overheard(SensorAffairs& affairs, const Key& saved);
   void inherit_correction(SensorState& sensor, const ClockTracker::Memory& memory);
   bool follow_move(std::uint32_t index, const SensorTail& tail);
   void write_note(SensorState& sensor, std::optional<SensorNote::Move> move);
@@ -239,11 +256,14 @@ class Outlet {
   bool finishing_ = false;
   bool stood_by_ = false;
   Instant floor_ = beginning_of_time;
-  Instant frontier_ = beginning_of_time;
+  Instant acked_seal_ = beginning_of_time;
+  std::optional<Instant> guard_;
+  Instant frontier_ = beginning_of_time;  // But no further than a move that is yet to be followed.
   std::size_t frontier_asks_ = 0;
   Uptime repeated_at_ = long_ago;
   Uptime asked_at_;  // For the latest stream.
   Uptime cut_at_ = long_ago;
+  Uptime silent_until_ = long_ago;
   int sixteenths_ = 15;  // Of an unawaited period, until the next batch.
   Uptime active_at_;
   Uptime reopen_at_ = long_ago;

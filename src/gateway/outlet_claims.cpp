@@ -13,11 +13,17 @@ using Presence = SensorAffairs::Presence;
 
 constexpr Duration ask_every = 20ms;
 
-// A standby asks this often whether the sensors that are due to move have done so.
-constexpr Duration look_for_moves_every = 50ms;
+// A standby's request to open waits at the replicas, so its claims are in no hurry.
+constexpr Duration standby_asks_every = 50ms;
 
 // A rival may be a writer that has just died. Its stream closes within its grace and this.
 constexpr Duration rival_slack = 200ms;
+
+// A standby that keeps up holds less than this from beneath the floor.
+constexpr Duration recall_max = 20ms;
+
+// A saved record is sought this far into its sensor's queue. Those before it were dropped in turn.
+constexpr std::size_t drop_steps_max = 32;
 
 // Bounds the size of an answer.
 constexpr std::size_t loading_sensors_max = 1 << 14;
@@ -51,6 +57,7 @@ std::uint32_t Outlet::add(const Sensor& sensor, Presence presence) {
     return index;
   }
   ++present_;
+  frontier_ = beginning_of_time;
   wake();
   if (stopped_) {
     deny(index, *stopped_);
@@ -152,12 +159,12 @@ Uptime Outlet::tend_claims() {
   if (unsettled_.empty() || closing_) return never;
   if (std::exchange(claims_changed_, false) || now >= claim_at_) {
     const bool asks = now >= claim_at_;
-    if (asks) claim_at_ = standing_by() ? now + look_for_moves_every : now + ask_every;
+    if (asks) claim_at_ = standing_by() ? now + standby_asks_every : now + ask_every;
     // The same nonce makes it the same request, less the sensors with a rival.
     if (tend_rivals() && !open_) start_stream();
     const std::vector<SensorId> wanted = asks ? sensors_to_claim() : std::vector<SensorId>();
     if (!wanted.empty()) writer_->claim(wanted);
-    if (!loading_ && (open_ || (asks && standing_by()))) start_loading();
+    if (!loading_ && (open_ || standing_by())) start_loading();
   }
   if (!loading_) return claim_at_;
   if (now >= loading_->ask_at) {
@@ -171,9 +178,10 @@ Uptime Outlet::tend_claims() {
 void Outlet::start_loading() {
   Loading loading{.authoritative = open_};
   for (const std::uint32_t index : unsettled_) {
-    const SensorId id = sensors_[index].id;
-    const bool may_have_moved = !context_.dataset->find(id)->former_groups.empty();
-    if (open_ ? writer_->holds(id) : may_have_moved) loading.indexes.push_back(index);
+    const SensorState& sensor = sensors_[index];
+    if (open_ ? writer_->holds(sensor.id) : sensor.affairs->moved_away) {
+      loading.indexes.push_back(index);
+    }
     if (loading.indexes.size() == loading_sensors_max) break;
   }
   if (loading.indexes.empty()) return;
@@ -184,8 +192,20 @@ void Outlet::start_loading() {
     if (open_) sensors_[index].affairs->claim = Claim::loading;
   }
   if (open_) loading.ask.term = writer_->config()->term;
-  if (open_ && !archive_) loading.ask.recent_after = seal_;
+  if (open_ && !archive_) loading.ask.recent_after = recall_after(loading.indexes);
   loading_ = std::move(loading);
+}
+
+// After a takeover, seeing what was saved just beneath the floor spares a look-up for each record.
+Instant Outlet::recall_after(std::span<const std::uint32_t> indexes) const {
+  if (!stood_by_) return seal_;
+  Instant after = seal_;
+  for (const std::uint32_t index : indexes) {
+    const HeldQueue& queue = sensors_[index].affairs->queue;
+    if (!queue.empty()) after = std::min(after, queue.front().base - 1ns);
+  }
+  const Duration kept = context_.dataset->retention.value_or(Duration::max());
+  return std::max(after, seal_ - std::min(recall_max, kept / 4));
 }
 
 void Outlet::on_tails(const Tails& tails) {
@@ -205,7 +225,10 @@ void Outlet::on_tails(const Tails& tails) {
     for (std::size_t row = 0; row < page.size(); ++row) {
       const auto entry = index_of_.find(page.sensor[row]);
       if (entry == index_of_.end() || !is_loading(entry->second)) continue;
-      sensors_[entry->second].stamper.inherit(page[row].key, page[row].stamp);
+      SensorState& sensor = sensors_[entry->second];
+      const Record record = page[row];
+      sensor.stamper.inherit(record.key, record.stamp);
+      if (stood_by_) drop_if_overheard(*sensor.affairs, record.key);
     }
   }
   for (const std::uint32_t index : loading.indexes) {
@@ -230,10 +253,10 @@ void Outlet::load(std::uint32_t index, const SensorTail* tail) {
     if (const auto correction = legacy_in(*tail).correction)
       inherit_correction(sensor, *correction);
   }
-  if (stood_by_) drop_what_was_sealed(sensor);
   // A standby has asked about no cause. Those that never come must run out together, not in turn.
-  for (const Held& held : affairs.queue) {
+  for (Held& held : affairs.queue) {
     if (!held.causes.empty()) outcome_of(held.causes);
+    if (stood_by_) held.overheard = held.base <= floor_ && (held.flags & flag::untimed) == 0;
   }
   affairs.claim = Claim::held;
   affairs.rival.reset();
@@ -241,21 +264,16 @@ void Outlet::load(std::uint32_t index, const SensorTail* tail) {
   update_flow(index);
 }
 
-// The former writer's seal shows that it saved what came on time. Anything else is looked up.
-void Outlet::drop_what_was_sealed(SensorState& sensor) {
-  const Duration on_time = lateness();
-  const auto was_saved = [&](const Held& held) {
-    return held.base <= floor_ && held.base + on_time >= context_.arrival_of(held) &&
-           (held.flags & flag::untimed) == 0 && !sensor.stamper.surely_new(held.key);
-  };
-  auto& queue = sensor.affairs->queue;
-  for (Held& held : queue) {
-    held.overheard = held.base <= floor_ && (held.flags & flag::untimed) == 0;
-    if (!was_saved(held)) continue;
-    context_.held_bytes -= held.bytes();
-    ++context_.answered;
-  }
-  queue.erase(std::remove_if(queue.begin(), queue.end(), was_saved), queue.end());
+// A record that came here on time may have come late to the former writer, or never. So only one
+// that is seen to be saved is dropped. Anything else is looked up.
+void Outlet::drop_if_overheard(SensorAffairs& affairs, const Key& saved) {
+  HeldQueue& queue = affairs.queue;
+  const auto end = queue.begin() + static_cast<int>(std::min(queue.size(), drop_steps_max));
+  const auto held = std::ranges::find(queue.begin(), end, saved, &Held::key);
+  if (held == end || held->base > floor_ || (held->flags & flag::untimed) != 0) return;
+  context_.held_bytes -= held->bytes();
+  ++context_.answered;
+  queue.erase(held);
 }
 
 void Outlet::inherit_correction(SensorState& sensor, const ClockTracker::Memory& memory) {
@@ -298,6 +316,11 @@ void Outlet::write_note(SensorState& sensor, std::optional<SensorNote::Move> mov
   sensor.affairs->noted_at = context_.now.steady;
 }
 
+void Outlet::expect_after(std::uint32_t index, Instant after) {
+  reported_[index] = after;
+  touched_ = urgent_ = true;
+}
+
 void Outlet::note_move(std::uint32_t index, SensorNote::Move move) {
   CHECK(holds(index) && move.after >= seal_, "a move must be noted above the seal");
   write_note(sensors_[index], move);
@@ -317,7 +340,7 @@ SensorState Outlet::release(const Departure& departure) {
           .clock = ClockTracker(sensor.clock.timing(), 0)};
   give_up(index);
   sensor.latest = {};
-  sensor.affairs->listed = false;
+  sensor.affairs->listed = sensor.affairs->moved_away = false;
   sensor.affairs->arrived_after = departure.move.after;
   sensor.affairs->carried = sensor.stamper.tail(sensor.id);
   for (Held& held : sensor.affairs->queue) held.cleared = false;
@@ -341,6 +364,7 @@ void Outlet::receive(std::uint32_t index, SensorState sensor) {
   if (seamless) sensor.stamper.inherit(sensors_[index].stamper.tail(sensor.id));
   sensor.stamper.roughen();
   sensor.affairs->presence = Presence::here;
+  frontier_ = std::min(frontier_, sensor.affairs->arrived_after);
   sensors_[index] = std::move(sensor);
   may_release_ = true;
   if (seamless) return update_flow(index);

@@ -66,7 +66,9 @@ Instant Outlet::furthest_seal() {
     if (!affairs.rival) hold = std::min(hold, affairs.hold);
   }
   const Instant reached = std::max(reported_least_, context_.drained - lateness());
-  return std::max(seal_, std::min({reached, context_.clock, hold - 1ns, pin_}));
+  // Just past the floor, so that two outlets with one floor do not wait for each other.
+  const Instant guarded = guard_ ? *guard_ + 1ns : end_of_time;
+  return std::max(seal_, std::min({reached, context_.clock, hold - 1ns, pin_, guarded}));
 }
 
 // While nobody waits, batches are larger and fewer. Their lengths vary at random, so that groups
@@ -85,6 +87,7 @@ Duration Outlet::regular_period() const {
 // wait a little over a period.
 Uptime Outlet::cut_if_due() {
   const Uptime now = context_.now.steady;
+  if (now < silent_until_) return silent_until_;
   const bool has_content = !drafts_.open().empty();
   if (archive_ && !has_content) return never;
   const Duration shortest = context_.setup.options.batch_period;

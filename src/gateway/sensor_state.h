@@ -37,6 +37,7 @@ struct SensorAffairs {
   Claim claim = Claim::wanted;
   Presence presence = Presence::here;
   std::optional<Rival> rival;
+  bool moved_away = false;  // By the other of a pair. Its tail will say where.
   Uptime denied_at = long_ago;
   std::string denial;
 

@@ -25,18 +25,20 @@ SharedBytes encoded(const Records& records) {
 }  // namespace
 
 void KeyService::on_message(Peer from, KeyMessage&& message, Now now) {
-  std::visit(Overloaded{
-                 [&](AskTails& ask) { park(from, std::move(ask), now); },
-                 [&](AskVerdicts& ask) { park(from, std::move(ask), now); },
-                 [&](AwaitCauses& ask) { causes_.await(from, ask, now); },
-                 [&](AskFrontier& /*ask*/) {
-                   if (!context_.replica.verified()) return;
-                   const Frontier answer{context_.replica.frontier()};
-                   context_.network.send(from, {context_.group, KeyMessage{answer}});
-                 },
-                 [](auto& /*answer*/) {},
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](AskTails& ask) { park(from, std::move(ask), now); },
+          [&](AskVerdicts& ask) { park(from, std::move(ask), now); },
+          [&](AwaitCauses& ask) { causes_.await(from, ask, now); },
+          [&](AskFrontier& ask) {
+            if (!context_.replica.verified()) return;
+            const Instant frontier = context_.replica.frontier();
+            const Frontier answer{frontier, ask.since, context_.history.moves(ask.since, frontier)};
+            context_.network.send(from, {context_.group, KeyMessage{answer}});
+          },
+          [](auto& /*answer*/) {},
+      },
+      message);
 }
 
 template <class Ask>

@@ -138,6 +138,13 @@ class StoredHistory final : public History {
                  Instant until) override {
     queries_.find_keys(std::move(keys), {since, until}, std::move(done));
   }
+  std::vector<MovedSensor> moves(Instant since, Instant before) const override {
+    std::vector<MovedSensor> found;
+    std::ranges::copy_if(holdings_.moves, std::back_inserter(found), [&](const MovedSensor& move) {
+      return move.after >= since && move.after < before;
+    });
+    return found;
+  }
   Instant horizon() const override { return holdings_.base->horizon; }
 
   Usage usage() const override {

@@ -79,6 +79,9 @@ class History : public Store {
   virtual void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done,
                          Instant until = end_of_time) = 0;
 
+  // The moves out of this group at instants in [since, before).
+  virtual std::vector<MovedSensor> moves(Instant since, Instant before) const = 0;
+
   // Every instant from here on can be read. Earlier ones have expired, unless a hold keeps them.
   virtual Instant horizon() const = 0;
 

@@ -74,10 +74,14 @@ struct CauseNews {
 };
 
 // A standby keeps only the records past the frontier.
-struct AskFrontier {};
+struct AskFrontier {
+  Instant since = beginning_of_time;
+};
 
 struct Frontier {
   Instant frontier;
+  Instant since = beginning_of_time;  // As asked.
+  std::vector<MovedSensor> moves;     // Out of the group, in [since, frontier).
 };
 
 using KeyMessage = std::variant<AskTails, Tails, AskVerdicts, FoundVerdicts, AwaitCauses, CauseNews,

@@ -146,5 +146,59 @@ TEST_F(Handover, AStandbyFollowsAMoveAndThenTakesOver) {
   expect_each_stored_once();
 }
 
+TEST_F(Handover, ARecordThatOnlyTheStandbyGotBeforeTheTakeoverHasAVerdict) {
+  Station& primary = rig.add_gateway(sensors, paired);
+  Station& standby = rig.add_gateway(sensors, paired);
+  std::uint64_t overtaken = 0;
+  rig.run_rounds(55, [&](std::uint64_t seq) {
+    const std::uint64_t ticket = standby.send({sensors[0], seq, rig.now()});
+    if (seq != 51) primary.send({sensors[0], seq, rig.now()});
+    if (seq == 51) overtaken = ticket;
+  });
+  primary.kill();
+  EXPECT_EQ(standby.answer(overtaken).verdict, Verdict::late);
+}
+
+TEST_F(Handover, ALateRecordInTheBacklogOfAFrozenPrimaryHasAVerdict) {
+  Station& primary = start(paired);
+  Station& standby = start(paired);
+  run(50);
+  primary.seat.paused = true;
+  primary.seat.cut_off_from = GroupId{0};
+  run(50);
+  standby.kill();
+  const std::uint64_t ticket = primary.send({sensors[0], 1, rig.now() - 1s, 0, {}, 0, 2});
+  primary.seat.paused = false;
+  run(1);
+  primary.seat.cut_off_from.reset();
+  run(50);
+  EXPECT_EQ(primary.answer(ticket).verdict, Verdict::late);
+}
+
+// The primary loses one of the two groups, so many milliseconds into a move.
+class SplitMove : public Handover,
+                  public testing::WithParamInterface<std::tuple<std::uint32_t, int>> {};
+
+TEST_P(SplitMove, MakesNoRecordLate) {
+  const auto [lost_group, after_rounds] = GetParam();
+  Station& primary = start(paired);
+  Station& standby = start(paired);
+  standby.hears_catalog = false;
+  run(50);
+  rig.move_sensor(sensors[0], 1);
+  run(after_rounds);
+  primary.seat.cut_off_from = GroupId{lost_group};
+  run(150);
+  // A primary that never hears whether its note arrived gives the new group up as well.
+  const bool in_doubt = lost_group == 0 && after_rounds == 0;
+  EXPECT_EQ(standby.core().status().groups_writing, in_doubt ? 2U : 1U);
+  EXPECT_LE(stall, 70ms);
+  EXPECT_EQ(primary.count(Verdict::late) + standby.count(Verdict::late), 0U);
+  expect_each_stored_once();
+}
+
+INSTANTIATE_TEST_SUITE_P(AtEachStep, SplitMove,
+                         testing::Combine(testing::Values(0U, 1U), testing::Range(0, 12)));
+
 }  // namespace
 }  // namespace freezeframe::gateway

@@ -9,7 +9,7 @@
 namespace freezeframe::gateway {
 
 void Seat::send(Peer to, const Message& message) {
-  if (!mute) rig.carry(peer, to, message);
+  if (!mute && cut_off_from != message.group) rig.carry(peer, to, message);
 }
 
 Now Seat::now() const {
@@ -35,14 +35,15 @@ Station::Station(Rig& rig, Seat& its_seat, GatewayOptions options) : seat(its_se
 }
 
 std::uint64_t Station::send(Reading reading) {
-  arrived_.push_back(std::move(reading));
+  arrived_.emplace_back(rig_.now(), std::move(reading));
   seat.due = long_ago;
   return sent_++;
 }
 
-Source::Progress Station::poll(Instant /*now*/, Intake& intake) {
-  for (; !arrived_.empty() && !intake.full(); arrived_.pop_front()) {
-    const Reading& reading = arrived_.front();
+Source::Progress Station::poll(Instant now, Intake& intake) {
+  for (std::size_t left = per_poll; left > 0 && !arrived_.empty() && !intake.full();
+       --left, arrived_.pop_front()) {
+    const Reading& reading = arrived_.front().second;
     std::array<std::uint8_t, sizeof(double)> values{};
     store(values.data(), reading.value);
     intake.offer({{reading.sensor, reading.session, reading.seq},
@@ -52,7 +53,8 @@ Source::Progress Station::poll(Instant /*now*/, Intake& intake) {
                   reading.causes,
                   sent_ - arrived_.size()});
   }
-  return {.backlog = !arrived_.empty()};
+  if (arrived_.empty()) return {};
+  return {.backlog = true, .offered_through = now - (rig_.now() - arrived_.front().first) - 1ns};
 }
 
 Answer Station::answer(std::uint64_t ticket) {
@@ -103,7 +105,7 @@ void Rig::move_sensor(SensorId id, std::uint32_t group) {
   sensor.former_groups.push_back(std::exchange(sensor.group, GroupId{group}));
   ++catalog_.version;
   for (Station& station : stations_) {
-    if (station.seat.machine) station.core().set_catalog(catalog());
+    if (station.seat.machine && station.hears_catalog) station.core().set_catalog(catalog());
   }
 }
 
@@ -131,6 +133,7 @@ void Rig::step() {
   for (Flight& flight : std::exchange(in_flight_, {})) {
     const auto seat = seat_of_.find(flight.to);
     if (seat == seat_of_.end() || !seat->second->machine) continue;
+    if (seat->second->cut_off_from == flight.message.group) continue;
     seat->second->inbox.emplace_back(flight.from, std::move(flight.message));
   }
   for (Seat& seat : seats_) {

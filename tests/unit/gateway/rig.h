@@ -27,6 +27,7 @@ struct Seat : Network {
   Uptime due = long_ago;
   bool paused = false;
   bool mute = false;  // What it sends is lost.
+  std::optional<GroupId> cut_off_from;
   Duration clock_error{};
 };
 
@@ -68,10 +69,12 @@ class Station final : public Source {
   Seat& seat;
   std::map<std::uint64_t, Answer> answers;  // By ticket.
   std::vector<Event> events;
+  bool hears_catalog = true;
+  std::size_t per_poll = SIZE_MAX;  // It offers no more at a time.
 
  private:
   Rig& rig_;
-  std::deque<Reading> arrived_;
+  std::deque<std::pair<Instant, Reading>> arrived_;
   std::uint64_t sent_ = 0;
 };
 

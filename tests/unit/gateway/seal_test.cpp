@@ -215,5 +215,21 @@ TEST(Stream, BadOffersAreInvalid) {
   EXPECT_EQ(gateway.core().status().pending, 0U);
 }
 
+TEST(Backlog, TheSealFollowsASourceThatIsCatchingUp) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  gateway.per_poll = 1;
+  gateway.seat.paused = true;
+  const Instant paused_at = rig.now();
+  rig.run_rounds(400, [&](std::uint64_t seq) { gateway.send({sensor, seq, rig.now() - 1ms}); });
+  gateway.seat.paused = false;
+  rig.run_for(10ms);
+  EXPECT_LT(gateway.core().status().offered, 300U);
+  EXPECT_GT(rig.frontier(), paused_at + 100ms);
+  rig.run_for(30ms);
+  EXPECT_EQ(gateway.count(Verdict::saved), 400U);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
