@@ -14,8 +14,8 @@ constexpr Duration urgent_heartbeat = 10ms;
 // which is cut into pieces sees an outage before it sees a silent gateway.
 constexpr Duration presence = 350ms;
 
-// Rows come back inside the next batch, within 5 ms. Past this, ask the peers directly.
-constexpr Duration relay_overdue = 7ms;
+// Rows come back inside the next batch, within 7 ms. Past this, ask the peers directly.
+constexpr Duration relay_overdue = 9ms;
 
 // After asking or being asked, a replica sends each new row straight to its peers for this long.
 constexpr Duration direct_for = 3ms;
