@@ -1,6 +1,7 @@
 // Damage never changes an answer, and is mended from peers.
 #include "base/codec.h"
-#include "snapshot/base.h"
+#include "log/twin_file.h"
+#include "snapshot/tree.h"
 #include "unit/snapshot/traffic.h"
 
 namespace freezeframe::storage {
@@ -24,6 +25,17 @@ class Damage : public testing::Test {
                   [](const auto& file) { return !file.first.starts_with("group/history/"); });
     return files;
   }
+
+  std::map<std::string, FileRef> refs_by_path() {
+    const Bytes bytes = TwinFile({&rig.disk, "group"}, base_name).recover().value();
+    Tree tree(tree_folder(), std::make_shared<Base>(codec::Reader(bytes).next<Base>()));
+    const std::vector<FileRef> all = tree.list([](const FileRef&) { return true; }).value();
+    std::map<std::string, FileRef> refs;
+    for (const FileRef& ref : all) refs[tree_folder().path_of(file_name(ref.name))] = ref;
+    return refs;
+  }
+
+  Folder tree_folder() { return {&rig.disk, "group/history"}; }
 
   // In place, so that a file which is open shows it.
   void flip(const std::string& path, std::size_t offset) {
@@ -54,12 +66,17 @@ TEST_F(Damage, AtAnyOffsetOfTheTreeIsNoticedAndGivesNoAnswer) {
   std::vector<Bytes> right;
   right.reserve(queries.size());
   for (const Query& query : queries) right.push_back(serialize(rig.ask(query).value()));
+  const std::map<std::string, FileRef> refs = refs_by_path();
   for (const auto& [path, whole] : files) {
+    ASSERT_TRUE(TreeFile::check(tree_folder(), refs.at(path)));
     for (std::size_t offset = 0; offset < whole.size(); ++offset) {
       Bytes flipped = whole;
       flipped[offset] ^= 1 << offset % 8;
       for (const Bytes& bytes : {flipped, Bytes(whole.data(), whole.data() + offset)}) {
         rig.disk.put(path, bytes);
+        // As the scrubber does, and as a copy does.
+        ASSERT_FALSE(TreeFile::check(tree_folder(), refs.at(path))) << path << " at " << offset;
+        ASSERT_FALSE(TreeFile::check(refs.at(path), bytes)) << path << " at " << offset;
         for (std::size_t i = 0; i < queries.size(); ++i) {
           const Result<QueryAnswer> answer = rig.ask(queries[i]);
           ASSERT_TRUE(answer ? serialize(*answer) == right[i]
@@ -132,7 +149,12 @@ TEST_F(Damage, IsNotCopied) {
   EXPECT_EQ(tree_of(empty), tree_of(peer));
 }
 
-TEST_F(Damage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
+// The parameter is how far apart the damaged bytes of a file are.
+class SpreadDamage : public Damage, public testing::WithParamInterface<std::size_t> {};
+constexpr std::size_t one_byte_only = 1 << 30;
+INSTANTIATE_TEST_SUITE_P(Bytes, SpreadDamage, testing::Values(500, one_byte_only));
+
+TEST_P(SpreadDamage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
   fill(100);
   rig->save_vote({1});
   rig.run();
@@ -148,15 +170,19 @@ TEST_F(Damage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
     hurt.stop();
     for (const auto& [other, same] : files) hurt.disk.put(other, same);
     Bytes flipped = bytes;
-    for (std::size_t offset = 20; offset < bytes.size(); offset += 500) flipped[offset] ^= 1;
+    for (std::size_t offset = 20; offset < bytes.size(); offset += GetParam()) flipped[offset] ^= 1;
     hurt.disk.put(path, flipped);
-    if (path == "group/base") hurt.disk.put("group/base.twin", flipped);
+    if (path == "group/base" && GetParam() != one_byte_only)
+      hurt.disk.put("group/base.twin", flipped);
     hurt.restart();
     hurt.configure(traffic.config);
     const auto state = [](const Rig& of) {
       return std::tuple(of->vote(), of->base(), of->held(StreamId{1}), of->held(StreamId{2}));
     };
     EXPECT_TRUE(hurt->damaged() || state(hurt) == state(rig)) << path;
+    if (path.starts_with("group/base") && GetParam() == one_byte_only) {
+      EXPECT_TRUE(!hurt->damaged() && state(hurt) == state(rig)) << path;
+    }
     losses += state(hurt) == state(rig) ? 0 : 1;
     hurt->copy_base(peer.node);
     hurt.run_with({&peer}, 200ms);
