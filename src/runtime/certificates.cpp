@@ -139,6 +139,11 @@ Result<Identity> identity_in(const X509& certificate) {
   return Identity{*role, subject_entry(certificate, NID_commonName)};
 }
 
+Result<> check_not_revoked(const ClusterFile& cluster, const std::string& name) {
+  if (std::ranges::find(cluster.revoked, name) == cluster.revoked.end()) return {};
+  return fail(ErrorCode::denied, "the credential of \"{}\" is revoked", name);
+}
+
 Instant expiry_of(const X509& certificate) {
   std::tm time{};
   ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time);

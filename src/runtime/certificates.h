@@ -23,6 +23,7 @@ struct Credential {
 };
 
 Result<Identity> identity_in(const X509& certificate);
+Result<> check_not_revoked(const ClusterFile& cluster, const std::string& name);
 Instant expiry_of(const X509& certificate);
 
 // The authority's certificate, which every process needs.

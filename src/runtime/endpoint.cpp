@@ -1,7 +1,5 @@
 #include "runtime/endpoint.h"
 
-#include <algorithm>
-
 #include "base/codec.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
@@ -79,8 +77,7 @@ void Endpoint::adopt(Result<ClusterFile> fresh) {
 }
 
 Result<> Endpoint::check_not_revoked(const Identity& identity) const {
-  if (std::ranges::find(cluster_.revoked, identity.name) == cluster_.revoked.end()) return {};
-  return fail(ErrorCode::denied, "the credential of \"{}\" is revoked", identity.name);
+  return freezeframe::check_not_revoked(cluster_, identity.name);
 }
 
 Greeting Endpoint::greeting_to(std::optional<NodeId> peer) const {

@@ -104,7 +104,8 @@ def test_garbage_and_idle_clients_disturb_nobody(site: Site) -> None:
         client.close()
 
 
-def test_with_tls_it_needs_a_certificate(make_cluster: Callable[..., Cluster]) -> None:
+def test_with_tls_it_needs_a_certificate_that_is_not_revoked(
+        make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(groups=1, tls=True)
     Site(cluster)
     context = ssl.create_default_context(cafile=cluster.dir / "certs" / "ca.pem")
@@ -119,6 +120,11 @@ def test_with_tls_it_needs_a_certificate(make_cluster: Callable[..., Cluster]) -
         ask()
     context.load_cert_chain(cluster.dir / "certs" / "reader.pem")
     assert ask() == 200
+    cluster.run("cert", "alice", "--role", "reader", "--out", str(cluster.dir / "alice.pem"))
+    context.load_cert_chain(cluster.dir / "alice.pem")
+    assert ask() == 200
+    cluster.file.write_text('revoked = ["alice"]\n' + cluster.file.read_text())
+    eventually(lambda: ask() == 403)
 
 
 @pytest.fixture

@@ -33,6 +33,7 @@ class Exchange {
   Result<> end_stream(std::string_view type);
 
   bool responding() const { return responding_; }
+  const runtime::TlsSession* tls() const { return tls_.get(); }
 
  private:
   Result<> begin(unsigned status, std::string_view type, std::string_view framing);

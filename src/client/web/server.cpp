@@ -60,6 +60,7 @@ Result<Server> Server::listen(const ClusterFile& cluster, const Address& address
   Server server;
   if (cluster.uses_tls()) {
     server.tls_ = TRY(runtime::TlsContext::create(cluster, {Role::reader}));
+    server.revocations_ = std::make_unique<Revocations>(cluster);
   } else if (!local.is_loopback() && !cluster.insecure) {
     return fail(ErrorCode::unsafe,
                 "listening at {} would let anyone on the network read the data; set `certificates` "
@@ -100,6 +101,8 @@ void Server::serve(Descriptor socket, const Handler& handler) const {
 }
 
 Result<> Server::answer(Exchange& exchange, const Request& request, const Handler& handler) const {
+  // The nodes see only this server's credential, so they cannot refuse the client's.
+  if (tls_) TRY(revocations_->check(TRY(exchange.tls()->peer()).name));
   if (!request.reads) return refuse(exchange, 405, {ErrorCode::usage, "this server only reads"});
   if (local_only_ && !names_this_machine(request.host)) {
     return fail(ErrorCode::denied, "ask for this server by its address, or as localhost");

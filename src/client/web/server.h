@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "client/web/exchange.h"
-#include "runtime/cluster_file.h"
+#include "client/web/revocations.h"
 
 namespace freezeframe::web {
 
@@ -27,6 +27,7 @@ class Server {
 
   Descriptor listener_;
   std::unique_ptr<runtime::TlsContext> tls_;
+  std::unique_ptr<Revocations> revocations_;  // With TLS.
   bool local_only_ = false;
 };
 
