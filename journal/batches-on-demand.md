@@ -2,7 +2,7 @@
 
 ## The problem
 
-The first working system cut a batch every millisecond, as designed, and could not carry its load. At 50 groups it
+The first working system cut a batch every millisecond, as first planned, and could not carry its load. At 50 groups it
 took 17 cores, so 100 groups needed more than the machine had. The profile had no villain. A node spent 77 µs on each
 batch of 400 records, spread over a wake-up, TCP, the codec, the protocol and the log, all on cold caches because
 ten nodes share each core. About two thirds of that was for each batch, whatever its size.

@@ -1,6 +1,6 @@
 # What we take from the family
 
-The request names two ancestors, the Freeze-Frame File System and Derecho. Other systems have solved
+freezeframe has two ancestors, the Freeze-Frame File System and Derecho. Other systems have solved
 parts of the same problem: making an instant final, and storing phasor data. We read their sources and
 bug reports with three questions. What makes a past instant final? What happens to a late write? What
 does one slow node cost? This page cites only what we opened. [peers.md](peers.md) has measurements.
@@ -88,7 +88,7 @@ Read: issues 11351 and 15999, pull requests 15567 and 17737.
 A leader confirms itself with its peers before it advances the time. It once waited for every reply, so one
 store that was cut off or slow held back healthy ones. The fixes were to go on at a majority and to shorten the timeout.
 
-**We take** the warning: this is the request's first failure, in a mature system. No group waits on another, and
+**We take** the warning: one slow node stalled the rest, even in a mature system. No group waits on another, and
 a reader waits at two replicas of each. **We leave** the separate round of calls: the rows that deliver a batch also
 move the frontier. By default we also leave the majority, because P1 promises every member; we shrink the membership instead.
 

@@ -12,7 +12,7 @@ machine was busy with other work, so they are good to a factor of two, which was
 
 ## The log, or columns
 
-Both are in the product, and `--keep-log` turns the rewriting off. With one minute of history:
+Both are in the product, and the benchmark's `--keep-log` turns the rewriting off. With one minute of history:
 
 | | Log | Blocks |
 |---|---|---|

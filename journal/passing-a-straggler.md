@@ -24,7 +24,7 @@ first two rounds, and the first figure for the view is from a run in which even 
 
 ## Why the view
 
-The majority frontier is the quickest, by the 3 ms that we wait before evicting. But the request says that an ack
+The majority frontier is the quickest, by the 3 ms that we wait before evicting. But P1 says that an ack
 comes from *every member of the current epoch*, and with it the words "epoch" and "member" would mean nothing. With
 views, a record saved in quiet times is on three disks, and `status` can say when it is on only two. The view meets
 the 10 ms, so we kept the wording and did not add a setting. We did not compare the two on separate machines.

@@ -23,8 +23,8 @@ The comparison leans the peers' way:
 - Each peer uses the sharding that suits it, 6 and 36 processes, and not 300.
 - The paused replica is never the one that is written to or read from.
 
-One thing leans the other way. The ClickHouse is Debian's 18.16.1, from 2018, the only server in the two
-distributions we install from. Later versions have parallel quorum inserts, which lift the limit we met below.
+One thing leans the other way. The ClickHouse is Debian's 18.16.1, from 2018, the only server that Debian
+or conda-forge packaged. Later versions have parallel quorum inserts, which lift the limit we met below.
 Do not read these figures as today's ClickHouse.
 
 ## Results

@@ -24,7 +24,7 @@ choices one by one; the planted bugs measure them together.
 **Processes, not threads.** A failed check aborts, as in the product. Children run 25 seeds each, and the parent reports
 the seed at which one died. So a crash, a sanitizer's report and a broken promise all look alike.
 
-The protocol was ready ten minutes before the store, so its first 30,000 seeds ran on a throwaway store.
+The protocol was ready before the store, so its first 30,000 seeds ran on a throwaway store.
 
 ## What it found
 

@@ -39,7 +39,7 @@ fixed, and would cost padding to whole blocks and the page cache's copy of recen
 **Filling stays.** It writes a new segment twice, but segments are reused, so only a growing log pays. Three more pairs of 8 s
 agreed: p50 1.60, 1.97 and 1.80 ms filled, against 1.82, 1.96 and 3.57.
 
-**The sync runs on the network thread while the disk is quick.** The design had it on a thread of its own, so that a slow disk
+**The sync runs on the network thread while the disk is quick.** We had planned it on a thread of its own, so that a slow disk
 could not deafen a node. But the two hand-overs cost a quarter of all the CPU, and a replica that is syncing has nothing to tell
 a live reader anyway. What a thread does buy is a node that still serves history and says what is wrong while its disk crawls. So the
 lane moves to a thread when its jobs average over 2 ms, and back under 1 ms. After an inline sync the loop reads its sockets before

@@ -1,0 +1,71 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, the wrong guesses and the choice. An entry
+tells what was true when it was measured. [The manual](../docs/architecture.md) describes the product as it is now, and
+[performance](../docs/performance.md) has the current figures.
+
+*Tidewater* is the reference load: 40,000 sensors at 1,000 records a second, on 100 groups of three nodes. *The floor*,
+in a measurement, is a program that moves the same bytes with no logic.
+
+To start, read [how rows travel](how-rows-travel.md), [batches on demand](batches-on-demand.md) and
+[getting past a straggler](passing-a-straggler.md).
+
+## Replication
+
+| Entry | Question | Answer |
+|---|---|---|
+| [How rows travel](how-rows-travel.md) | Who finds out that an instant is final? | Whoever waits. The gateway and the reader combine the replicas' rows themselves. |
+| [Batches on demand](batches-on-demand.md) | When is a batch cut? | When a reader waits for it, and otherwise every few milliseconds. |
+| [Getting past a straggler](passing-a-straggler.md) | How does a group go on when a replica pauses? | The other two evict it with a view: one round trip, no sync. |
+| [The directory](directory.md) | Who gives out ids and mends groups? | One more group, whose single writer logs outcomes and steers the rest. |
+| [Placing sensors](placement.md) | Which group gets a sensor? | A gateway fills one group before the next, so streams stay few. |
+
+## Gateways
+
+| Entry | Question | Answer |
+|---|---|---|
+| [Tracking a clock](tracking-a-clock.md) | How is a wrong clock told from a slow path? | By a lower envelope of arrivals, and the rhythm of the sensor's own times. |
+| [Waiting for a cause](waiting-for-a-cause.md) | How long does an effect wait? | Until its cause is delivered, or the cause's gateway has sealed past the effect's arrival. |
+| [Standby gateways](standby-gateways.md) | How does a second gateway take over without loss or repeats? | The pair is symmetric, and either opens a new stream when the other falls silent. |
+| [The cost of a record](cost-of-a-record.md) | How does one thread take 2 million records a second? | Five comparisons for the usual record, and two cache lines for its sensor. |
+| [Taking device streams](taking-device-streams.md) | What is a C37.118 frame's key? | Its report number since 1970, so that every gateway gives it the same one. |
+| [Reading field files](reading-field-files.md) | What does an import do with a doubtful file? | It refuses and names the flag. Keys come from the contents, so a rerun is safe. |
+
+## Storage
+
+| Entry | Question | Answer |
+|---|---|---|
+| [Syncing a batch](syncing-a-batch.md) | How is the log written? | Buffered, over filled segments, and on the network thread while the disk is quick. |
+| [Torn tails and damage](log-recovery.md) | Was a hole in the log ever promised to anyone? | Each entry counts those synced before it, so any later entry is a witness. |
+| [How history is laid out](history-layout.md) | By time or by sensor? | Recent history stays a log. The rest becomes blocks of time slices by bands of 8 sensors. |
+| [Compression](compression.md) | Where, and with what? | In the background, with the better of bit-packing and zstd for each run. |
+
+## Reading
+
+| Entry | Question | Answer |
+|---|---|---|
+| [Building a live picture](building-a-picture.md) | Is a picture kept ready or built on request? | One checkpoint trails the frontier, and most batches are only skimmed. |
+| [Assembling answers](assembling-answers.md) | How do 100 parts become one picture in time? | Each part is copied, as it arrives, to where it went in the last picture. |
+| [A thousand pictures a second](many-pictures.md) | How does a busy reader send fewer messages? | It allows 2 ms of slack, so that one batch serves several instants. |
+| [Overload](overload.md) | What happens to reads when the cores run out? | Some are shed, so that the rest are answered. |
+
+## The machine and the network
+
+| Entry | Question | Answer |
+|---|---|---|
+| [Waiting and sending](waiting-and-sending.md) | Asio, epoll or io_uring? | epoll. The cost is in TCP and the wake-up, which io_uring does not save. |
+| [Scheduling](scheduling.md) | How do 300 nodes share 32 cores? | With real-time priority and pinning, where the machine allows them. |
+| [Losing a connection](losing-a-connection.md) | How is a vanished peer told from a paused one? | By asking TCP, and dialling beside the old connection. |
+
+## Evidence
+
+| Entry | Question | Answer |
+|---|---|---|
+| [Model checking](model-checking.md) | Are the protocol's rules safe? | They had two holes, each needing three terms. Both are closed. |
+| [The simulation](simulation.md) | Does the code survive faults that overlap? | A ledger on the wire judges each seed. The entry lists what it found and what still fails. |
+| [Checking every answer](checking-every-answer.md) | How does a benchmark check 40 million records a second? | Records follow from the seed, so only runs of verdicts are kept. |
+| [Auditing from outside](independent-audit.md) | Do the real commands keep the documented promises? | One history is built from all that clients saw, and every answer is held to it. |
+| [The baseline](baseline.md) | How much faster is this than the first working version? | The two, and the floor, measured on one machine. |
+| [Real machines](real-machines.md) | Do the figures hold across a network? | The same scenarios, measured on separate machines. |
+| [Measuring two peers](peers.md) | How do others do on the same job? | Derecho is as quick until a replica pauses. ClickHouse has a hundred times the lag. |
+| [The family](family.md) | What do we take from earlier systems? | History as a log, a table of rows and closed timestamps, among others. |
