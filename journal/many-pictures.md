@@ -35,9 +35,9 @@ millisecond regardless. Once they cut on demand, the next batch, and so the rows
 result, which we did not trace, is that reads often gave up waiting and made the replicas trade rows directly. Slack
 removes batches as well as replies, and needs no estimate of lag and no third kind of read, so it stayed.
 
-## What is still wrong
+## When the cores ran out
 
-When the cores run out, reading does not degrade gently. With 20 groups confined to six shared cores, which is about
+Reading did not degrade gently. With 20 groups confined to six shared cores, which is about
 what they need, 3 of 7 runs answered every picture (p99 26 to 84 ms) and the other 4 answered none. No answer was
 wrong. Reads that fall behind the batches in memory queue for the disk's worker, cost more there, and are refused as
 `overloaded`, while replicas spend half their time evicted.
@@ -50,4 +50,9 @@ We tried three remedies, three runs each, and kept none, since none broke the pa
 | A replica that is overloaded or working is asked again much later | 538, 1, 6 |
 | A replica's catch-up of its latest picture does not queue behind reads | 358, 0, 0 |
 
-Shedding the oldest reads, so that new ones are served from memory again, has not been tried.
+What broke it was to ask for less: see [overload](overload.md).
+
+## What is still wrong
+
+Thirty groups take 12.2 cores, with a p99 of 5.1 ms, so 100 do not fit 32. No function takes more than 4% of the nodes'
+time but the kernel's waking and switching, and the kernel as a whole takes 40%.

@@ -38,7 +38,10 @@ class ReaderLoops::Shard final : public Machine {
   void on_disconnect(Peer peer, Now now) override { asker_.on_disconnect(peer, now); }
   Uptime on_turn(Now now) override {
     empty_inbox();
-    return asker_.on_turn(now);
+    const Uptime due = asker_.on_turn(now);
+    // An analyst's large answers must not hold up batches on the same machine.
+    loop_->set_on_live_path(asker_.reads_live(now));
+    return due;
   }
 
  private:

@@ -21,6 +21,8 @@ constexpr Duration busy_slack = 2ms;
 // However short its wait, a held read of a stable instant gets this long for its turn to come.
 constexpr Duration shed_after = 250ms;
 
+constexpr Duration live_lasts = 10s;
+
 // While older reads are parked, a frontier that was heard this recently still stands.
 constexpr Duration frontier_lasts = 100ms;
 
@@ -110,6 +112,7 @@ void Asker::start(Task task, Now now) {
                                             network_, busy(now) ? busy_slack : 0ms, now),
                                   std::move(task.done), group});
   const GroupRead& read = running->second.read;
+  if (read.is_fast()) live_until_ = now.steady + live_lasts;
   if (read.is_fast() && ++started_in_window_ > busy_starts_in_window) {
     busy_until_ = window_start_ + 3 * window;
   }

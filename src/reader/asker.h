@@ -26,6 +26,9 @@ class Asker final : public Machine {
   // The task starts in the next turn; or, if this is busy and its instant is yet to come, soon.
   void ask(Task task) { waiting_.push_back(std::move(task)); }
 
+  // Whether it has lately been asked about the present.
+  bool reads_live(Now now) const { return now.steady < live_until_; }
+
   // Fails every task.
   void abandon(const Error& error);
 
@@ -67,6 +70,7 @@ class Asker final : public Machine {
   Uptime window_start_ = long_ago;
   std::size_t started_in_window_ = 0;
   Uptime busy_until_ = long_ago;
+  Uptime live_until_ = long_ago;
   Reads reads_;
   // Those that no longer match a read's `alarm` are skipped when they come up.
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;

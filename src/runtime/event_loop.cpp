@@ -56,6 +56,7 @@ class EventLoop::State {
       take_input(due);
       due = take_turns();
       transport.flush();
+      priority.set_needed(on_live_path);
       priority.review(now_.steady);
       endpoint.has_live_priority = priority.held();
     }
@@ -72,6 +73,7 @@ class EventLoop::State {
   std::unique_ptr<Interposer> interposer;
   std::thread thread;
   bool stopping = false;
+  bool on_live_path = true;
 
  private:
   void read_clock() {
@@ -176,6 +178,8 @@ Network& EventLoop::network() {
 }
 
 Workers& EventLoop::workers() { return state_->workers; }
+
+void EventLoop::set_on_live_path(bool on) { state_->on_live_path = on; }
 
 Result<> EventLoop::watch(int fd, Interest interest, std::function<void()> ready) {
   return state_->poller->watch(fd, interest == Interest::readable ? EPOLLIN : EPOLLOUT,

@@ -68,10 +68,14 @@ LivePriority::LivePriority(std::optional<int> cpu)
 void LivePriority::review_now(Uptime now) {
   const Duration used = thread_cpu_time() - cpu_time_;
   const double busy = std::chrono::duration<double>(used) / (now - reviewed_);
-  set(busy < (held_ ? too_busy : quiet_enough));
+  set(needed_ && busy < (held_ ? too_busy : quiet_enough));
   cpu_time_ += used;
   reviewed_ = now;
   next_review_ = now + review_every;
+}
+
+void LivePriority::set_needed(bool needed) {
+  if (std::exchange(needed_, needed) != needed && next_review_ != never) set(needed);
 }
 
 void LivePriority::set(bool wanted) {

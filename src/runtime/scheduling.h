@@ -27,6 +27,9 @@ class LivePriority {
     if (now >= next_review_) review_now(now);
   }
 
+  // A thread that is off the live path for now gives the priority up, so as not to delay the rest.
+  void set_needed(bool needed);
+
   bool held() const { return held_; }
 
  private:
@@ -35,6 +38,7 @@ class LivePriority {
 
   std::optional<int> cpu_;
   bool held_ = false;
+  bool needed_ = true;
   Uptime reviewed_;
   Uptime next_review_ = never;
   Duration cpu_time_{};
