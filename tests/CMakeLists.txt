@@ -6,9 +6,6 @@ file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit un
 add_custom_target(unit-tests)
 foreach(folder IN LISTS folders)
   file(GLOB sources CONFIGURE_DEPENDS unit/${folder}/*.cpp)
-  if(NOT sources)
-    continue()
-  endif()
   add_executable(unit-${folder} EXCLUDE_FROM_ALL ${sources} ${support_sources})
   target_include_directories(unit-${folder} PRIVATE .)
   target_link_libraries(unit-${folder} PRIVATE $<IF:$<IN_LIST:${folder},${core_parts}>,core,outer>
