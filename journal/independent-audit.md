@@ -30,6 +30,11 @@ count beside a passing run, and so the checker now asks of each rejection whethe
 **`status` called full nodes spare.** Just after a restart of the whole cluster no catalogue can be had, and every node outside the
 directory was shown as `spare`, which invites an operator to reuse its disk. They are now `unknown`.
 
+**A node could be unwell for ever.** A replica came back from an old disk, whose roster still had a node that had since been
+replaced, and got a promise from it. After its next restart that node had a promise and no config, which counted as recovering,
+and nobody had a reason to speak to it. `/healthz` answered 503, which would stop a rolling upgrade. Health now ignores such a
+replica. Erasing the promise was the other option, but that would have been a change to the protocol for the sake of a report.
+
 ## Where the auditor was wrong
 
 | It reported | In fact | Now |

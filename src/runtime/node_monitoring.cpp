@@ -69,7 +69,9 @@ Result<> node_health(const NodeStatus& status) {
       return fail(ErrorCode::failed, "group {} has failed: {}", group_label(group),
                   replica.trouble);
     }
-    if (replica.role == Standing::recovering) {
+    // With no config it has only made a promise, perhaps to an old disk whose roster it has since
+    // left. Then no peer will ever speak to it again, and it has nothing to recover.
+    if (replica.role == Standing::recovering && replica.config) {
       return fail(ErrorCode::unavailable, "group {} is recovering{}{}", group_label(group),
                   replica.waiting_for.empty() ? "" : ", and waits for nodes ",
                   list_of(replica.waiting_for));

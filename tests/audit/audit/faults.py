@@ -105,21 +105,31 @@ def roll_back_disk(scene: Scene) -> None:
         scene.lasts(f"{node} is put back from an old copy")
 
 
-def damage_disk(scene: Scene) -> None:
+def _damage(scene: Scene, disk: Path) -> None:
     draw = scene.draw
-    with scene.site.stopped(node := scene.node()) as disk:
-        files = sorted(path for path in disk.glob("*/**/*") if path.is_file())
-        for path in draw.sample(files, min(len(files), draw.randint(1, 3))):
-            data = bytearray(path.read_bytes())
-            at = draw.randrange(len(data.rstrip(b"\0")) or 1)
-            how = draw.choice(["flipped", "flipped", "zeroed", "cut", "deleted"])
-            if how == "flipped" and data:
-                data[at] ^= 1 << draw.randrange(8)
+    files = sorted(path for path in disk.glob("*/**/*") if path.is_file())
+    for path in draw.sample(files, min(len(files), draw.randint(1, 3))):
+        how = draw.choice(["flipped", "flipped", "zeroed", "cut", "deleted"])
+        with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+            data = file.read()
+            file.seek(at := draw.randrange(len(data.rstrip(b"\0")) or 1))
+            if how == "flipped":
+                file.write(bytes(byte ^ 1 << draw.randrange(8) for byte in data[at:at + 1]))
             elif how == "zeroed":
-                data[at:at + 4096] = bytes(len(data[at:at + 4096]))
-            path.unlink() if how == "deleted" else path.write_bytes(
-                data[:at] if how == "cut" else data)
-            scene.site.note(f"{path.relative_to(disk)} of {node} is {how} at {at}")
+                file.write(bytes(len(data[at:at + 4096])))
+            else:
+                file.truncate() if how == "cut" else path.unlink()
+            scene.site.note(f"{path.relative_to(disk.parent)} is {how} at {at}")
+
+
+def damage_disk(scene: Scene) -> None:
+    node = scene.node()
+    if running := scene.draw.random() < 0.5:
+        _damage(scene, scene.site.disk(node))
+        scene.lasts(f"{node} runs on")
+    with scene.site.stopped(node) as disk:  # The next scrub would be ten minutes away.
+        if not running:
+            _damage(scene, disk)
     time.sleep(3)  # Older history is only found to be damaged once the scrubber has read it.
 
 
