@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <ctime>
 #include <optional>
 
 #include "base/fail.h"
@@ -166,6 +167,24 @@ Result<Instant> parse_nanos(std::string_view text) {
 
 Zone zone_at(Duration offset) { return absl::FixedTimeZone(static_cast<int>(offset / 1s)); }
 
+// Abseil reads only zones that have a file, and takes any other TZ for UTC without a word. The C
+// library also knows rules such as "CET-1CEST", which small systems use.
+Result<Zone> local_zone() {
+  const Zone zone = absl::LocalTimeZone();
+  if (zone != absl::UTCTimeZone()) return zone;
+  ::tzset();
+  if (::daylight == 0) return zone_at(std::chrono::seconds(-::timezone));
+  return fail(ErrorCode::invalid,
+              "TZ is a rule for summer time, not a zone's name: give a zone such as Europe/Paris");
+}
+
+// Abseil would open any path, and remembers every name that it has been asked for.
+bool may_name_a_zone(std::string_view name) {
+  constexpr std::size_t name_size_max = 64;
+  return name.size() <= name_size_max && !name.starts_with('/') &&
+         name.find_first_of(".:") == std::string_view::npos;
+}
+
 void put_digits(char* end, std::uint32_t value, int width) {
   for (int i = 0; i < width; ++i, value /= 10) *--end = static_cast<char>('0' + value % 10);
 }
@@ -173,12 +192,12 @@ void put_digits(char* end, std::uint32_t value, int width) {
 }  // namespace
 
 Result<Zone> parse_zone(std::string_view name) {
-  if (name.empty()) return absl::LocalTimeZone();
+  if (name.empty()) return local_zone();
   if (name == "UTC" || name == "utc") return absl::UTCTimeZone();
   Scanner in(name);
   if (const auto offset = scan_offset(in); offset && in.done()) return zone_at(*offset);
   Zone zone;
-  if (!absl::LoadTimeZone({name.data(), name.size()}, &zone)) {
+  if (!may_name_a_zone(name) || !absl::LoadTimeZone({name.data(), name.size()}, &zone)) {
     return fail(ErrorCode::invalid,
                 "unknown time zone '{}': use UTC, an offset such as -05:00, or a name such as "
                 "America/New_York (which needs the tzdata package)",

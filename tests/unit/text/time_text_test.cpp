@@ -63,7 +63,24 @@ TEST(Instants, TypedOnesFollowTheZoneAndTheClock) {
   EXPECT_THAT(parse_instant("2026-03-08 02:30:00", zone, fault).error().message,
               HasSubstr("never occurs"));
   EXPECT_FALSE(parse_zone("Mars/Olympus"));
+  EXPECT_FALSE(parse_zone("/usr/share/zoneinfo/UTC"));
+  EXPECT_FALSE(parse_zone("../zoneinfo/UTC"));
 }
+
+// NOLINTBEGIN(concurrency-mt-unsafe): these tests have one thread.
+TEST(Instants, ALocalZoneThatIsARuleIsNeverTakenForUtc) {
+  const auto local = [](const char* rule) {
+    ::setenv("TZ", rule, 1);
+    const Result<Zone> zone = parse_zone("");
+    ::unsetenv("TZ");
+    return zone;
+  };
+  EXPECT_EQ(parse_instant("23:02:07.00035", local("JST-9").value(), fault).value(), fault);
+  EXPECT_EQ(parse_instant("14:02:07.00035", local("UTC0").value(), fault).value(), fault);
+  EXPECT_EQ(parse_instant("15:02:07.00035", local(":Europe/Paris").value(), fault).value(), fault);
+  EXPECT_FALSE(local("CET-1CEST,M3.5.0,M10.5.0/3"));
+}
+// NOLINTEND(concurrency-mt-unsafe)
 
 TEST(Durations, AreExactBothWays) {
   const std::vector<std::pair<const char*, Duration>> cases{
