@@ -69,7 +69,9 @@ void Listener::admit(Descriptor socket, const SocketAddress& address) {
   }
   visitors_[id].visitor = std::move(visitor);
   strangers_.insert(id);
-  if (strangers_.size() > strangers_max || visitors_.size() > visitors_max) {
+  // Half the descriptors are kept for files and peers: a replica that cannot open a file stops.
+  const std::size_t room = std::min(visitors_max, descriptors_allowed() / 2);
+  if (strangers_.size() > strangers_max || visitors_.size() > room) {
     expel(*strangers_.begin(), "there are too many connections");
   }
   if (!sweep_due_) close_stale_strangers();

@@ -26,5 +26,6 @@ Delivery delivery_on(const Descriptor& socket);
 
 // Raises this process's limit on open files to the most that it may have.
 void allow_many_descriptors();
+std::size_t descriptors_allowed();
 
 }  // namespace freezeframe

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import re
+import resource
 import socket
 import struct
 import tomllib
@@ -109,6 +110,14 @@ def test_peers_that_never_read_share_one_budget(cluster: Cluster, dial: Dial) ->
     for _ in range(30):
         offer(greeted(cluster, dial), ASK_STATUS * 100_000)
     assert eventually(lambda: "too much memory" in cluster.log(0))
+
+
+def test_peers_leave_descriptors_for_the_files(cluster: Cluster, dial: Dial) -> None:
+    resource.prlimit(cluster.pid(0), resource.RLIMIT_NOFILE, (256, 256))
+    for _ in range(400):
+        dial()
+    greeted(cluster, dial)
+    assert "accept_failed" not in cluster.log(0)
 
 
 def test_silent_peers_are_closed_and_keep_nobody_out(cluster: Cluster, dial: Dial) -> None:
