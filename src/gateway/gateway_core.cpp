@@ -205,7 +205,7 @@ Uptime Core::on_turn(Now now) {
   for (auto& [group, outlet] : outlets_) {
     if (fatal_) outlet.stop(fatal_->message);
     if (news) outlet.on_cause_news();
-    outlet.release_queued();
+    if (outlet.release_queued()) next = now.steady;
   }
   if (!moves_.empty()) advance_moves();
   if (context_.setup.options.standby) lift_guards();

@@ -55,7 +55,7 @@ void Outlet::start_stream() {
   }
   stream.claims = sensors_to_claim();
   if (options.standby) {
-    stream.after_silence = options.takeover_after;
+    stream.after_silence = takeover_patience();
   } else if (last_stream_ != StreamId{} && !context_.is_script()) {
     // Only a gateway's first stream may push another aside (G3).
     stream.after_silence = context_.grace();
@@ -218,7 +218,16 @@ void Outlet::stop(const std::string& why) {
 
 // ---- Standing by ----
 
+// After an outage the writer has to reconnect and get through a backlog. Taking over then would
+// only make two backlogs, and the two would take over from each other without end.
+Duration Outlet::takeover_patience() const {
+  const Duration least = context_.setup.options.takeover_after;
+  const Duration behind = context_.clock - lateness() - std::max(frontier_, context_.clock - 1h);
+  return std::max(least, std::min(behind / 4, context_.grace() * 3 / 4));
+}
+
 void Outlet::ask_frontier() {
+  writer_->take_over_after(takeover_patience());
   if (replicas_.empty()) return;
   context_.network.send(peer_of(replicas_[frontier_asks_++ % replicas_.size()]),
                         {group_, KeyMessage{AskFrontier{frontier_}}});

@@ -60,7 +60,8 @@ class Outlet {
   void on_cause_news() { may_release_ = true; }
 
   // Judges what no longer has to wait. Causes that this brings up are asked about before `on_turn`.
-  void release_queued();
+  // True if it has left some for the next turn.
+  bool release_queued();
   Uptime on_turn();
 
   // Opens a stream even with nothing to send; or closes it for good once all is acked.
@@ -170,6 +171,7 @@ class Outlet {
   bool is_open() const { return open_ && !closing_; }
   bool wants_stream() const;
   bool is_quiet() const;
+  Duration takeover_patience() const;
   void start_stream();
   void follow_writer();
   void on_opened();
@@ -205,7 +207,7 @@ class Outlet {
   void admit(std::uint32_t index, Offer offer, std::uint32_t flags, Instant base);
   void enqueue(std::uint32_t index, Held held, bool in_front = false);
   void requeue(std::vector<Held> offers);
-  void release_queue(std::uint32_t index);
+  std::size_t release_queue(std::uint32_t index);
   void refuse_queue(std::uint32_t index, const std::string& why);
   void update_flow(std::uint32_t index);
   bool judge(std::uint32_t index, const Offer& offer, Instant base, const Held* held);

@@ -15,6 +15,9 @@ constexpr Duration denial_lasts = 1s;
 // A second of records at 1,000 a second.
 constexpr int reorder_steps_max = 1024;
 
+// A few milliseconds of work. A backlog judged in one turn would make the gateway seem silent.
+constexpr std::size_t released_per_turn_max = 1 << 14;
+
 bool is_untimed(std::uint32_t flags) { return (flags & flag::untimed) != 0; }
 
 bool is_same(const Offer& offer, const Record& first) {
@@ -117,21 +120,25 @@ void Outlet::update_flow(std::uint32_t index) {
   if (!affairs.queue.empty() && !std::exchange(affairs.listed, true)) queued_.push_back(index);
 }
 
-void Outlet::release_queued() {
+bool Outlet::release_queued() {
+  std::size_t released = 0;
   // A record that is let go may be the cause of one that was passed over.
-  while (std::exchange(may_release_, false)) {
-    for (const std::uint32_t index : queued_) release_queue(index);
+  while (released < released_per_turn_max && std::exchange(may_release_, false)) {
+    for (const std::uint32_t index : queued_) {
+      if (released < released_per_turn_max) released += release_queue(index);
+    }
     std::erase_if(queued_, [&](std::uint32_t index) {
       SensorAffairs& affairs = *sensors_[index].affairs;
       affairs.listed = !affairs.queue.empty();
       return !affairs.listed;
     });
   }
+  return may_release_;
 }
 
-void Outlet::release_queue(std::uint32_t index) {
+std::size_t Outlet::release_queue(std::uint32_t index) {
   SensorAffairs& affairs = *sensors_[index].affairs;
-  if (!holds(index) || affairs.presence != Presence::here) return;
+  if (!holds(index) || affairs.presence != Presence::here) return 0;
   const std::size_t before = affairs.queue.size();
   while (!affairs.queue.empty()) {
     const Held& held = affairs.queue.front();
@@ -141,9 +148,10 @@ void Outlet::release_queue(std::uint32_t index) {
     context_.held_bytes -= held.bytes();
     affairs.queue.pop_front();
   }
-  if (affairs.queue.size() == before) return;
+  if (affairs.queue.size() == before) return 0;
   may_release_ = touched_ = true;
   update_flow(index);
+  return before - affairs.queue.size();
 }
 
 void Outlet::refuse_queue(std::uint32_t index, const std::string& why) {

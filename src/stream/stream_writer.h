@@ -50,6 +50,9 @@ class StreamWriter {
   // Whether another writer has an open stream in this slot.
   bool taken_over() const;
 
+  // Changes `after_silence`, from the next request on.
+  void take_over_after(Duration silence) { open_.after_silence = silence; }
+
   // ---- While open ----
 
   StreamId stream() const { return stream_; }
