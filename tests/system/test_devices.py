@@ -172,6 +172,23 @@ def test_a_standby_takes_over_and_nothing_is_doubled(patient: Cluster,
         stop(first)
 
 
+def test_a_pair_loses_nothing_when_paused_during_moves(patient: Cluster,
+                                                       make_device: MakeDevice) -> None:
+    devices = [make_device(), make_device(station="South")]
+    text = f"standby = true\ndevices = {json.dumps([device.address for device in devices])}"
+    pair = [start(patient, text), start(patient, text)]
+    with checking(patient, *devices):
+        for turn in range(6):
+            patient("sensors", "North", "--move-to", (turn + 1) % 2)
+            wait_for_frames(devices[0], 1 + turn * RATE // 6)  # They hear of it within a second.
+            pair[turn % 2].send_signal(signal.SIGSTOP)
+            with patient.paused(turn):
+                wait_for_frames(devices[0], RATE // 2)
+            pair[turn % 2].send_signal(signal.SIGCONT)
+            wait_for_frames(devices[0], RATE // 2)
+    assert patient("late", "--all", "--json").stdout == ""
+
+
 def test_a_wild_clock_is_named_and_harms_nobody(patient: Cluster, make_device: MakeDevice) -> None:
     good, wild = make_device(), make_device(station="Wild")
     gateway = start(patient, f'devices = ["{good.address}", "{wild.address}"]')
