@@ -119,7 +119,7 @@ void Steward::notice(const Entry& entry, const Catalog& catalog) {
 void Steward::hasten(GroupId group) {
   Watch& watch = watches_[group];
   watch.ask_at = long_ago;
-  watch.interval = {};
+  watch.hastened = true;
   due_ = long_ago;
 }
 
@@ -258,11 +258,14 @@ void Steward::ask(const Catalog& catalog, const Group& group, Watch& watch, Now 
 
   const Config* config = config_of(watch.status);
   const GroupMessage request = request_for(catalog, group, config);
+  // A round that was cut short counts for what it lasted, or frequent changes would hide a death.
+  const Duration round = std::min(now.steady, watch.asked_at + watch.interval) - watch.asked_at;
   for (const NodeId node : replicas) {
     network_.send(peer_of(node), {group.id, request});
-    watch.silent_for[node] += watch.interval;
-    watch.dead_for[node] += watch.interval;
+    watch.silent_for[node] += round;
+    watch.dead_for[node] += round;
   }
+  if (std::exchange(watch.hastened, false)) watch.interval = {};
 
   const bool quiet = config != nullptr && group.state == Group::State::ready &&
                      std::holds_alternative<AskStatus>(request);
@@ -273,6 +276,7 @@ void Steward::ask(const Catalog& catalog, const Group& group, Watch& watch, Now 
   } else {
     watch.interval = std::clamp(watch.interval * 3 / 2, busy_interval_min, busy_interval_max);
   }
+  watch.asked_at = now.steady;
   watch.ask_at = now.steady + watch.interval;
 }
 

@@ -30,8 +30,10 @@ class Steward {
     std::map<NodeId, Duration> silent_for;  // Since each last answered.
     std::map<NodeId, Duration> dead_for;    // Since each last answered with a working disk.
     std::optional<Instant> listed_at;       // A bound of the anchor, once it lists this group.
+    Uptime asked_at = long_ago;
     Uptime ask_at = long_ago;
-    Duration interval{};  // Between the last round of asking and the next.
+    Duration interval{};  // Planned between the last round of asking and the next.
+    bool hastened = false;
     bool news = false;
   };
 
