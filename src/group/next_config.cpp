@@ -122,6 +122,9 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& reports,
   for (const auto& [node, report] : reports)
     voters.push_back({node, report.verified, report.intact});
   if (!is_quorum(*base, voters, trust_disks)) return {};
+  // A replica that missed its Create would be the one bad disk that the new group can bear.
+  const auto blank = [](const auto& each) { return !each.second.accepted; };
+  if (base->term == Term{} && !trust_disks && std::ranges::any_of(reports, blank)) return {};
 
   Config config = *base;
   trim(config, reports);

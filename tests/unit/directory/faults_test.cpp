@@ -198,6 +198,34 @@ TEST(Steward, ReplacesEachOfTheDirectorysOwnNodesFromItsRack) {
   }
 }
 
+TEST(Steward, ReplacesADeadReplicaWhileItsSettingsKeepChanging) {
+  SimulatedDirectory directory(1, 2, 1);
+  ASSERT_TRUE(directory.change(SetReplaceAfter{1s}));
+  directory.node(4).kill();
+  for (int hold = 0; hold < 30; ++hold) {
+    ASSERT_TRUE(directory.change(AddHold{"live", {}, {}, fmt::format("hold-{}", hold)}));
+    directory.world().run_for(100ms);
+  }
+  EXPECT_TRUE(has_roster(*directory.fetch(), GroupId{1}, {3, 6, 5})) << directory.describe();
+}
+
+TEST(Steward, ANewGroupOutlivesALostDiskThoughOneReplicaWasHardToReach) {
+  SimulatedDirectory directory(1, 1, 3);
+  for (const char* kind : {"Create", "Install", "Committed"}) {
+    directory.fabric().block({.to = &directory.node(5), .kind = kind});
+  }
+  ASSERT_TRUE(directory.change(AddGroup{"live", {NodeId{3}, NodeId{4}, NodeId{5}}}));
+  directory.world().run_for(1s);
+  directory.node(3).kill();
+  directory.node(3).drive().restore({});
+  directory.node(5).kill();
+  directory.fabric().lift_all();
+  for (const std::uint32_t node : {3, 5}) directory.node(node).start();
+  EXPECT_TRUE(directory.world().run_until(
+      [&] { return is_verified(directory.status(NodeId{5}, GroupId{1})); }, 10s))
+      << directory.describe();
+}
+
 TEST(Steward, LeavesAReplicaThatOnlyItCannotReach) {
   SimulatedDirectory directory(1, 2, 1);
   ASSERT_TRUE(directory.change(SetReplaceAfter{1s}));
