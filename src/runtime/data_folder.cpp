@@ -179,14 +179,26 @@ Result<> mark_owner(const fs::path& folder, const std::string& owner) {
               owner);
 }
 
+// Any folder on the way to `top` may be new, and then a power loss could take its name, and all the
+// data with it. One that is closed to us, or on another file system, was made by someone else.
+Result<> sync_path_to(const fs::path& top) {
+  struct stat own {};
+  if (::stat(top.c_str(), &own) != 0) return fail_errno("look at", top.native());
+  struct stat below = own;
+  struct stat above {};
+  for (fs::path parent = top / ".."; ::stat(parent.c_str(), &above) == 0; parent /= "..") {
+    if (above.st_dev != own.st_dev || std::exchange(below, above).st_ino == above.st_ino) break;
+    if (::access(parent.c_str(), R_OK | W_OK) == 0) TRY(sync_names_in(parent));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder) {
   const fs::path top = fs::absolute(folder);
   TRY(make_folders(top));
-  // The folder may be new. Its parent may be closed to us, but then someone else made it.
-  const Result<> synced = sync_names_in(top / "..");
-  if (!synced && ::access((top / "..").c_str(), R_OK) == 0) return fail(synced.error());
+  TRY(sync_path_to(top));
   return std::make_unique<RealDisk>(top);
 }
 
