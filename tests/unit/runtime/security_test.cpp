@@ -86,6 +86,7 @@ TEST_F(SecurityTest, EachRoleMaySendExactlyItsOwnKindsOfMessage) {
                                       "RegisterSensors",
                                       "RaiseLateness",
                                       "FinishDataset",
+                                      "NoteImports",
                                       "CreateDataset of an archive"};
   const Kinds admin =
       writer + Kinds{"Create",         "Amend",          "PutNodes",      "CreateDataset",
