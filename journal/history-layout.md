@@ -68,3 +68,13 @@ a peer's whole base.
 
 A copy was first paced at a fixed rate, to spare the live path. The simulator found seeds in which the group ingested faster than
 that, and the copy chased the base for ever. Now each further round is less polite.
+
+## Remembering rejections that have expired
+
+A retry must never get a second verdict, but a rejected record expires with its batch, whatever its own time. The first cure kept
+each sensor's greatest such key in the base, and refused everything at or below it. That was worse than the fault. One frame with a
+wild time has a wild key, and one retention later every new record of that sensor would have been refused, for ever.
+
+Keeping the exact keys would be right, but has no bound. So a key is left out if the sensor has saved a lower one since. Its retry
+is then judged afresh, which changes no picture that was already stable. A sensor that sends only wild keys for longer than the
+retention is still refused afterwards, with the reason, until it starts a higher session.
