@@ -173,8 +173,7 @@ void Core::on_message(Peer from, Message&& message, Now now) {
   if (body != nullptr && outlet != outlets_.end()) {
     const auto* update = std::get_if<RowUpdate>(body);
     if (update != nullptr && !context_.dataset->archive) {
-      clock_.hear_node(update->row.from, update->row.clock, outlet->second.made_after(update->row),
-                       now.steady);
+      clock_.hear_node(update->row.from, update->row.clock, outlet->second.made_after(update->row));
     }
     outlet->second.on_message(node_of(from), *body);
   }

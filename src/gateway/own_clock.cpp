@@ -38,6 +38,9 @@ OwnClock::OwnClock(Now now)
       hearing_end_(now.steady + hearing_first) {}
 
 OwnClock::Reading OwnClock::read(Now now) {
+  for (auto& [node, bounds] : heard_.nodes) {
+    bounds.least = std::max(bounds.least, offset_of(bounds.latest, now.steady));
+  }
   const Duration wall_offset = offset_of(now.wall, now.steady);
   const bool differs = abs(wall_offset - offset_) >= step_min;
   if (!differs) offset_ = wall_offset;
@@ -102,10 +105,10 @@ Duration OwnClock::verdict(Duration wall_offset) const {
   return wanted;
 }
 
-void OwnClock::hear_node(NodeId node, Instant its_clock, Uptime not_before, Uptime now) {
+void OwnClock::hear_node(NodeId node, Instant its_clock, Uptime not_before) {
   if (its_clock <= beginning_of_time || its_clock >= end_of_time) return;
   Bounds& bounds = heard_.nodes[node];
-  bounds.least = std::max(bounds.least, offset_of(its_clock, now));
+  bounds.latest = std::max(bounds.latest, its_clock);
   bounds.most = std::min(bounds.most, offset_of(its_clock, not_before));
   ++heard_.rows;
 }

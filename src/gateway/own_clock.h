@@ -20,8 +20,11 @@ class OwnClock {
 
   Reading read(Now now);
 
-  // What others' clocks showed at some time before `now`; for a node, also after `not_before`.
-  void hear_node(NodeId node, Instant its_clock, Uptime not_before, Uptime now);
+  // What a node's clock showed between `not_before` and the next `read`. The time that comes with
+  // a message will not do: it was read before the message was, on a busy machine long before.
+  void hear_node(NodeId node, Instant its_clock, Uptime not_before);
+
+  // What a sensor's clock showed at some time before `now`.
   void hear_sensor(Instant its_clock, Uptime now);
 
   // The wall clock minus this one. Zero unless the wall clock has stepped or is wrong.
@@ -35,6 +38,7 @@ class OwnClock {
   struct Bounds {
     Duration least = Duration::min();
     Duration most = Duration::max();
+    Instant latest = beginning_of_time;  // That it has shown.
   };
 
   struct Testimony {

@@ -203,6 +203,20 @@ TEST(OwnClock, OneThatIsWrongFromTheStartIsOutvoted) {
   }
 }
 
+TEST(OwnClock, AGatewayThatRunsBehindDoesNotTakeTheNodesForFast) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  Station& gateway = rig.add_gateway({sensor});
+  const auto round = [&](std::uint64_t seq) {
+    gateway.send({sensor, seq, rig.now(), 0, {}, flag::unlocked});
+  };
+  rig.run_rounds(500, round);
+  gateway.seat.held_up = 100ms;
+  rig.run_rounds(1000, round);
+  EXPECT_EQ(std::ranges::count(gateway.events, Event::Kind::own_clock_moved, &Event::kind), 0);
+  EXPECT_EQ(gateway.count(Verdict::late), 0U);
+}
+
 class LeapSecond : public Clocks {
  protected:
   static constexpr Instant midnight{std::chrono::sys_days{std::chrono::year{2030} / 7 / 1}};

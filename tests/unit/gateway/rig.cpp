@@ -140,7 +140,8 @@ void Rig::step() {
     const Now now = seat.now();
     if (seat.paused || !seat.machine || (seat.inbox.empty() && now.steady < seat.due)) continue;
     for (auto& [from, message] : std::exchange(seat.inbox, {})) {
-      seat.machine->on_message(from, std::move(message), now);
+      seat.machine->on_message(from, std::move(message),
+                               {now.wall - seat.held_up, now.steady - seat.held_up});
     }
     do {
       seat.due = seat.machine->on_turn(now);

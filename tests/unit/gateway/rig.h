@@ -29,6 +29,7 @@ struct Seat : Network {
   bool mute = false;  // What it sends is lost.
   std::optional<GroupId> cut_off_from;
   Duration clock_error{};
+  Duration held_up{};  // Between reading its clock and reading its messages.
 };
 
 struct Reading {
