@@ -32,6 +32,10 @@ Three details came with it.
 - **Silence had to be counted differently.** It used to start only once a stream's last batch was known to be delivered.
   That news comes with the next batch, which a dead gateway never sends, so a standby would have waited 7 ms longer.
 
+We also tried other unawaited periods, in single runs. At 3 ms the machine was too near full and the p99 was 25 ms. At 6 ms
+(commit d4beff9) it took 1.5 cores less than at 4, but the median rose by 0.3 ms, a standby's takeover missed its 20 ms,
+and the tests of a sensor's move saw the frontier stand still for 13 ms. We went back to 4.
+
 ## Wrong guesses
 
 We expected about 16 cores, and the first run took 24. The work for each record, which we had put at 5 ns on a node

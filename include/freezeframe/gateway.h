@@ -30,7 +30,7 @@ struct GatewayOptions {
   // keys. Whichever is not writing takes over once the other has been silent for `takeover_after`.
   // It drops, with no verdict, the records that the other has dealt with.
   bool standby = false;
-  Duration takeover_after = std::chrono::milliseconds(14);
+  Duration takeover_after = std::chrono::milliseconds(10);
 
   // For an archive: a promise that each key is only ever offered with one time and no causes. A
   // retry is then sought at that time alone, however much the archive holds.
@@ -39,7 +39,7 @@ struct GatewayOptions {
   // How often batches are cut while a reader, an effect or a script waits for them, and while
   // nobody does. Most of the system's work is for each batch, however small.
   Duration batch_period = std::chrono::milliseconds(1);
-  Duration unawaited_period = std::chrono::milliseconds(6);
+  Duration unawaited_period = std::chrono::milliseconds(4);
 
   // The largest error that is corrected in a tracked clock. By default, the dataset's `max_skew`.
   std::optional<Duration> correction_max;

@@ -36,6 +36,7 @@ void Fetcher::on_fetched(NodeId from, const Fetched& fetched, Now now) {
   if (stored) {
     RARE_PATH("fetch: batches stored");
     failed_sources_.clear();
+    resting_until_ = now.steady + rest_after(fetched);
     timeout_ = std::max(timeout_ * 3 / 4, timing::fetch_timeout_min);
     return;
   }
@@ -44,6 +45,19 @@ void Fetcher::on_fetched(NodeId from, const Fetched& fetched, Now now) {
     RARE_PATH("fetch: beneath the peer's base");
     state_.store.copy_base(from);
   }
+}
+
+// Only while the group is getting on without this replica.
+Duration Fetcher::rest_after(const Fetched& fetched) const {
+  const Epoch* epoch = state_.rows.latest_epoch();
+  if (!on_a_run_ || epoch == nullptr || contains(epoch->view.members, state_.self) ||
+      !state_.rows.in_force(epoch->term)) {
+    return 0ns;
+  }
+  const Row* row = state_.rows.latest_row(epoch->view.members.front());
+  const auto streams = std::max<std::int64_t>(row != nullptr ? std::ssize(row->entries) : 1, 1);
+  const Duration span = fetched.batches.back().seal - fetched.batches.front().seal;
+  return std::min(span / (timing::catch_up_speed * streams), timing::fetch_rest_max);
 }
 
 Uptime Fetcher::on_turn(Now now) {

@@ -35,6 +35,7 @@ class Fetcher {
   std::optional<Gap> earliest_gap(const Config& config);
   bool shows(NodeId node, Fetch fetch) const;
   NodeId pick_source(const Config& config, Fetch fetch);
+  Duration rest_after(const Fetched& fetched) const;
   void give_up_on(NodeId source, Now now);
 
   const ReplicaState& state_;

@@ -14,8 +14,8 @@ constexpr Duration urgent_heartbeat = 10ms;
 // which is cut into pieces sees an outage before it sees a silent gateway.
 constexpr Duration presence = 350ms;
 
-// Rows come back inside the next batch, within 7 ms. Past this, ask the peers directly.
-constexpr Duration relay_overdue = 9ms;
+// Rows come back inside the next batch, within 5 ms. Past this, ask the peers directly.
+constexpr Duration relay_overdue = 7ms;
 
 // After asking or being asked, a replica sends each new row straight to its peers for this long.
 constexpr Duration direct_for = 3ms;
@@ -33,6 +33,12 @@ constexpr Duration forgive_after = 2s;
 
 // A batch that a peer has is probably on its way here too. Fetch it only after this.
 constexpr Duration fetch_after = 1500us;
+
+// A learner catches up this many times faster than the stream was written, resting at most this
+// long between fetches. Flat out, a rack that comes back would take every core from the live path.
+constexpr int catch_up_speed = 3;
+constexpr Duration fetch_rest_max = 8ms;
+
 constexpr Duration fetch_timeout_min = 20ms;
 constexpr Duration fetch_timeout_max = 1s;
 

@@ -87,6 +87,7 @@ TEST_F(SecurityTest, EachRoleMaySendExactlyItsOwnKindsOfMessage) {
                                       "RaiseLateness",
                                       "FinishDataset",
                                       "NoteImports",
+                                      "NoteImports",
                                       "CreateDataset of an archive"};
   const Kinds admin =
       writer + Kinds{"Create",         "Amend",          "PutNodes",      "CreateDataset",
