@@ -9,9 +9,9 @@
 // reach. That header is read first, with the right answer for them.
 // clang-format off
 #if __has_include(<toml++/impl/preprocessor.hpp>)
-#define TOML_PART(name) <toml++/impl/name.hpp>
+#define TOML_PART(name) <toml++/impl/name.hpp>  // NOLINT(bugprone-macro-parentheses)
 #else
-#define TOML_PART(name) <toml++/impl/name.h>
+#define TOML_PART(name) <toml++/impl/name.h>  // NOLINT(bugprone-macro-parentheses)
 #endif
 #include <cstdint>
 #include TOML_PART(preprocessor)

@@ -71,7 +71,7 @@ TEST(Instants, TypedOnesFollowTheZoneAndTheClock) {
 TEST(Instants, ALocalZoneThatIsARuleIsNeverTakenForUtc) {
   const auto local = [](const char* rule) {
     ::setenv("TZ", rule, 1);
-    const Result<Zone> zone = parse_zone("");
+    Result<Zone> zone = parse_zone("");
     ::unsetenv("TZ");
     return zone;
   };
