@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "base/fail.h"
+
 namespace freezeframe::bench {
 namespace {
 
@@ -83,7 +85,11 @@ void Auditor::run(const std::stop_token& stop) {
     if (queue_.empty() || queue_.begin()->first > now) continue;
     const Task task = queue_.extract(queue_.begin()).mapped();
     lock.unlock();
-    send(task);
+    if (context_.checker.swamped()) {
+      on_result(task, {}, fail(ErrorCode::overloaded, "the checker is behind"));
+    } else {
+      send(task);
+    }
   }
 }
 

@@ -26,6 +26,11 @@ constexpr Duration idle_session_max = 1s;
 
 constexpr double records_per_judge_second = 10e6;
 
+// About 600 MB of answers.
+constexpr std::size_t rows_unchecked_max = 10'000'000;
+
+std::size_t rows_in(const Answer& answer) { return answer.records ? answer.records->size() : 0; }
+
 bool same_bytes(const Answer& one, const Answer& other) {
   if (one.digest) return one.digest == other.digest;
   const auto columns = [](const Records& records) {
@@ -40,6 +45,8 @@ std::uint32_t judges_for(const Fleet& fleet) {
   for (const ReaderClass& kind : fleet.scenario().readers) {
     rows += 2 * kind.count * kind.rate * (kind.subset > 0 ? kind.subset : fleet.size());
   }
+  // Around each fault, everything is read back from three replicas.
+  if (!fleet.scenario().events.empty()) rows += 4 * fleet.scenario().records_per_second();
   const auto wanted = static_cast<std::uint32_t>(std::ceil(rows / records_per_judge_second));
   return std::min(
       {wanted, fleet.gateways(), std::max(1U, std::thread::hardware_concurrency() / 2)});
@@ -89,9 +96,12 @@ void Checker::submit(std::shared_ptr<const Answer> answer, std::shared_ptr<const
   if (oldest < retire_before_) {
     ++report_.too_old_to_check;
   } else {
+    rows_unchecked_ += rows_in(*next->answer);
     waiting_.emplace(due, std::move(next));
   }
 }
+
+bool Checker::swamped() const { return rows_unchecked_ > rows_unchecked_max; }
 
 void Checker::on_refusal(const Answer& wanted, Elapsed now, const Error& error) {
   // A horizon trails the frontier by the retention, and no frontier is this far ahead of true time.
@@ -169,6 +179,7 @@ void Checker::close_cases() {
 
 void Checker::close(const Case& heard) {
   const Answer& answer = *heard.answer;
+  rows_unchecked_ -= rows_in(answer);
   HashSum expected;
   for (const HashSum& share : heard.expected) expected += share;
   const bool surplus = answer.digest && answer.digest->records > expected.records;

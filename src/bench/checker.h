@@ -28,6 +28,9 @@ class Checker {
   // If there is an `earlier` answer to the same read, they must be the same in every byte.
   void submit(std::shared_ptr<const Answer> answer, std::shared_ptr<const Answer> earlier = {});
 
+  // So much waits to be checked that whoever can wait should.
+  bool swamped() const;
+
   // Most refusals break no promise. One that says that retained data is gone does.
   void on_refusal(const Answer& wanted, Elapsed now, const Error& error);
 
@@ -61,6 +64,7 @@ class Checker {
   const Fleet& fleet_;
   const Roll& roll_;
   Links links_;
+  std::atomic<std::size_t> rows_unchecked_ = 0;
 
   std::mutex mutex_;
   std::vector<Court::Session> news_;  // For each court.

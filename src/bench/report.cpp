@@ -192,8 +192,9 @@ std::string describe_checks(const Report& report) {
       checks.checked[raw(Errand::measured)], checks.checked[raw(Errand::recheck)],
       checks.findings.records_checked, 100 * read_back_share(report));
   if (report.read_backs_missed > 0) {
-    text += fmt::format("         {} read-backs were missed: a replica was down, or too slow\n",
-                        report.read_backs_missed);
+    text += fmt::format(
+        "         {} read-backs were missed: a replica was down, or it or the checker too slow\n",
+        report.read_backs_missed);
   }
   if (checks.findings.links_checked > 0) {
     text += fmt::format("         {} causal links, {} broken\n", checks.findings.links_checked,

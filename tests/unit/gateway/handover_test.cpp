@@ -92,6 +92,25 @@ TEST_F(Handover, AFrozenPrimaryBecomesTheStandbyAndTakesOverInTurn) {
   expect_each_stored_once();
 }
 
+TEST_F(Handover, AfterAnOutageTheWriterGetsTimeToReconnect) {
+  Station& primary = start(paired);
+  Station& standby = start(paired);
+  const auto offer_for = [&](int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) { send({{sensors[0], seq, rig.now()}}); });
+    sent += rounds;
+  };
+  offer_for(50);
+  primary.seat.cut_off_from = GroupId{0};
+  rig.pause_group(0, true);
+  offer_for(1000);
+  rig.pause_group(0, false);
+  offer_for(60);
+  primary.seat.cut_off_from.reset();
+  offer_for(200);
+  EXPECT_EQ(standby.core().status().groups_standing_by, 2U);
+  expect_each_stored_once();
+}
+
 TEST_F(Handover, CausesThatAStandbyOverheardRunOutTogether) {
   Station& primary = start(paired);
   Station& standby = start(paired);
