@@ -178,11 +178,13 @@ class Stage {
   void add_writer(Line& line) {
     const std::string name = line.word();
     const auto slot = static_cast<std::uint32_t>(line.number(line.option("slot").value_or("1")));
+    const auto blob_size = static_cast<std::size_t>(line.number(line.option("blob").value_or("8")));
     const BatchWriter::Habits habits{.slot = Slot{slot},
                                      .sensors = {SensorId{2 * slot}, SensorId{2 * slot + 1}},
                                      .grace = line.duration_option("grace").value_or(1h),
                                      .period = line.duration_option("every"),
-                                     .standby = line.duration_option("standby")};
+                                     .standby = line.duration_option("standby"),
+                                     .blob_size = blob_size};
     cluster_
         .add_client(name,
                     [this, habits](Process& self) {

@@ -14,6 +14,9 @@ constexpr Duration offer_life = 500ms;
 // A file may expire at the peer in mid-copy. One that is missing each time is damaged there.
 constexpr unsigned setbacks_max = 3;
 
+// However polite, a copy takes a file this many times faster than its records were written.
+constexpr std::int64_t lead_over_ingest = 8;
+
 constexpr std::size_t lacking_max = 1024;
 constexpr std::size_t damaged_max = 64;
 constexpr Duration repair_pause = 1s;
@@ -96,8 +99,8 @@ Uptime Copier::on_turn(Now now) {
   return next_repair_;
 }
 
-void Copier::download(NodeId peer, FileName file, std::uint64_t size_max) {
-  download_.emplace(peer, file, size_max, serial_++, copy_ ? copy_->pause : chunk_pause);
+void Copier::download(NodeId peer, FileName file, std::uint64_t size_max, Duration pause) {
+  download_.emplace(peer, file, size_max, serial_++, pause);
 }
 
 void Copier::start_copy_step(Now now) {
@@ -105,10 +108,13 @@ void Copier::start_copy_step(Now now) {
   if (upkeep_.busy() || copy_->adopting) return;
   if (!copy_->offer || (copy_->offer_outdated && copy_->lacking.empty() &&
                         now.steady > copy_->offered + offer_life)) {
-    download(copy_->peer, current_base, base_size_max);
+    download(copy_->peer, current_base, base_size_max, copy_->pause);
   } else if (!copy_->lacking.empty()) {
     copy_->offer_outdated = true;
-    download(copy_->peer, copy_->lacking.back().name, copy_->lacking.back().size);
+    const FileRef& file = copy_->lacking.back();
+    const auto chunks = static_cast<std::int64_t>(file.size / holdings_.shape.chunk_bytes + 1);
+    const Duration gaining = (file.to - file.from) / chunks / lead_over_ingest;
+    download(copy_->peer, file.name, file.size, std::min(copy_->pause, gaining));
   } else {
     find_lacking();
   }
@@ -118,7 +124,8 @@ void Copier::start_repair_step(Now now) {
   while (!damaged_.empty() && !holdings_.base->keeps(damaged_.front())) damaged_.pop_front();
   if (damaged_.empty() || peers_.empty() || now.steady < next_repair_) return;
   if (peers_asked_ < peers_.size()) {
-    return download(peers_[peers_asked_++], damaged_.front().name, damaged_.front().size);
+    return download(peers_[peers_asked_++], damaged_.front().name, damaged_.front().size,
+                    chunk_pause);
   }
   RARE_PATH("no peer has a damaged file, so a whole base is copied");
   peers_asked_ = 0;

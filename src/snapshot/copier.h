@@ -45,7 +45,7 @@ class Copier {
 
   void start_copy_step(Now now);
   void start_repair_step(Now now);
-  void download(NodeId peer, FileName file, std::uint64_t size_max);
+  void download(NodeId peer, FileName file, std::uint64_t size_max, Duration pause);
   void finish_download(Now now);
   void take_offer(const Bytes& bytes, Now now);
   void find_lacking();
