@@ -3,6 +3,7 @@
 
 #include "command.h"
 #include "runtime/certificates.h"
+#include "text/json_line.h"
 
 namespace freezeframe {
 namespace {
@@ -64,7 +65,7 @@ Result<> cert(CertOptions& options) {
   }
   if (options.json) {
     const nlohmann::json report{{"written", written}};
-    fmt::print("{}\n", report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    fmt::print("{}", json_line(report));
   } else {
     for (const std::filesystem::path& file : written) fmt::print("{}\n", file.native());
   }

@@ -5,6 +5,7 @@
 #include "operator.h"
 #include "reading.h"
 #include "runtime/whole_file.h"
+#include "text/json_line.h"
 
 namespace freezeframe {
 namespace {
@@ -92,8 +93,7 @@ Result<> run(Reading& reading, const Arguments& arguments) {
                printable(recording.sensor.name));
     for (const std::string& note : record->notes) fmt::print("  {}\n", printable(note));
   }
-  if (arguments.json)
-    fmt::print("{}\n", report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  if (arguments.json) fmt::print("{}", json_line(report));
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include "command.h"
 #include "runtime/log.h"
 #include "runtime/whole_file.h"
+#include "text/json_line.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -30,7 +31,7 @@ void print_ready(const DeviceGateway& gateway, std::size_t devices, bool json) {
                                         {"devices", gateway.devices_admitted()},
                                         {"sensors", gateway.sensors()},
                                         {"lateness", lateness}};
-    fmt::print("{}\n", report.dump());
+    fmt::print("{}", json_line(report));
   } else {
     fmt::print("ready: {} sensors from {} of {} devices, with a lateness of {}; Ctrl-C stops\n",
                gateway.sensors(), gateway.devices_admitted(), devices, lateness);
@@ -45,7 +46,7 @@ void print_totals(const DeviceGateway::Totals& totals, bool json) {
                                         {"rejected", totals.records.rejected},
                                         {"damaged_frames", totals.damaged_frames},
                                         {"dropped_frames", totals.dropped_frames}};
-    fmt::print("{}\n", report.dump());
+    fmt::print("{}", json_line(report));
   } else {
     fmt::print(
         "stopped: {} records saved and {} rejected; {} frames were damaged, and {} could not be "

@@ -8,6 +8,7 @@
 #include "formats/files.h"
 #include "operator.h"
 #include "runtime/clock.h"
+#include "text/json_line.h"
 #include "text/table.h"
 
 namespace freezeframe {
@@ -94,7 +95,7 @@ void print_json(const ImportReport& report, const ImportOptions& options) {
       {"dataset", options.dataset}, {"finished", !options.keep_open},
       {"rows", report.rows},        {"already_saved", report.already_saved},
       {"sensors", sensors},         {"notes", report.notes}};
-  fmt::print("{}\n", all.dump());
+  fmt::print("{}", json_line(all));
 }
 
 void print_text(const ImportReport& report, const ImportOptions& options) {
@@ -132,12 +133,12 @@ Result<ImportReport> import_files(const Arguments& arguments) {
       return formats::read_file(paths[i], *options);
     });
   }
-  ImportOptions import = arguments.import;
-  import.on_progress = [&](std::uint64_t saved, std::uint64_t total) {
+  ImportOptions with_progress = arguments.import;
+  with_progress.on_progress = [&](std::uint64_t saved, std::uint64_t total) {
     progress.show("saving row", saved, total);
-};
-return import_sources(arguments.cluster, sources, import);
-}  // namespace
+  };
+  return import_sources(arguments.cluster, sources, with_progress);
+}
 
 void add_csv_options(CLI::App& app, Arguments& arguments) {
   formats::FileOptions& file = arguments.file;
@@ -192,5 +193,5 @@ const Command command(Section::write, "import",
                       "Load CSV, COMTRADE or C37.118 captures into an archive",
                       "freezeframe import sag/*.csv --dataset sag", define);
 
-}  // namespace freezeframe
+}  // namespace
 }  // namespace freezeframe

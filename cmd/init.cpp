@@ -5,6 +5,7 @@
 #include "runtime/certificates.h"
 #include "runtime/host_list.h"
 #include "runtime/whole_file.h"
+#include "text/json_line.h"
 #include "text/table.h"
 
 namespace freezeframe {
@@ -30,9 +31,7 @@ void report(const ClusterFile& cluster, bool json) {
     nodes.push_back({{"id", node.id}, {"address", node.address.text()}, {"rack", node.rack}});
   }
   const nlohmann::ordered_json whole{{"cluster", cluster.path}, {"nodes", nodes}};
-  fmt::print("{}", json
-                       ? whole.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
-                       : table.take());
+  fmt::print("{}", json ? json_line(whole) : table.take());
 }
 
 void say_what_comes_next(const ClusterFile& cluster, const InitOptions& options) {

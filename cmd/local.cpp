@@ -9,6 +9,7 @@
 #include "runtime/descriptor.h"
 #include "runtime/local_cluster.h"
 #include "runtime/whole_file.h"
+#include "text/json_line.h"
 
 namespace freezeframe {
 namespace {
@@ -78,7 +79,7 @@ Result<> up(const LocalOptions& options) {
   if (options.json) {
     const nlohmann::ordered_json report{
         {"cluster", cluster.path}, {"nodes", cluster.nodes.size()}, {"started", started}};
-    fmt::print("{}\n", report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    fmt::print("{}", json_line(report));
     return {};
   }
   fmt::print(stderr, "{} nodes are running, {} of them started now. To use them:\n",
@@ -90,7 +91,7 @@ Result<> up(const LocalOptions& options) {
 Result<> down(const LocalOptions& options) {
   const std::size_t stopped = stop_local_nodes(TRY(read_cluster_file(options.cluster_file())));
   if (options.json) {
-    fmt::print("{}\n", nlohmann::json{{"stopped", stopped}}.dump());
+    fmt::print("{}", json_line(nlohmann::json{{"stopped", stopped}}));
   } else {
     fmt::print(stderr, "Stopped {} nodes. Their data stays in {}.\n", stopped, options.folder);
   }

@@ -1,6 +1,7 @@
 #include "operator.h"
 
 #include "text/cells.h"
+#include "text/json_line.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -12,7 +13,7 @@ void OperatorOptions::add_to(CLI::App& app) {
 
 void OperatorOptions::print(const nlohmann::ordered_json& as_json, std::string_view as_text) const {
   if (json) {
-    fmt::print("{}\n", as_json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    fmt::print("{}", json_line(as_json));
   } else {
     fmt::print("{}", as_text);
   }

@@ -5,6 +5,7 @@
 #include "formats/c37/data.h"
 #include "operator.h"
 #include "runtime/clock.h"
+#include "text/json_line.h"
 #include "text/table.h"
 #include "text/time_text.h"
 
@@ -127,7 +128,7 @@ void print_json(const Device& device) {
                     {"clock_error_ms", error ? Json(in_ms(*error)) : Json()},
                     {"lateness", format_duration(measured.lateness_advised())},
                     {"settings", advised_settings(device)}};
-  fmt::print("{}\n", report.dump());
+  fmt::print("{}", json_line(report));
 }
 
 void print_text(const Device& device) {

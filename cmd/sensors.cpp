@@ -1,6 +1,7 @@
 #include "client/read_arguments.h"
 #include "client/sensor_listing.h"
 #include "operator.h"
+#include "text/cells.h"
 
 namespace freezeframe {
 namespace {
@@ -27,9 +28,8 @@ Result<Channel> parse_channel(const std::string& given) {
   using enum ChannelType;
   const std::size_t colon = given.rfind(':');
   if (colon == std::string::npos) return Channel{given, field_of(float64)};
-  for (const ChannelType type : {float32, float64, int64, uint16, boolean}) {
-    if (name_of(type) == given.substr(colon + 1))
-      return Channel{given.substr(0, colon), field_of(type)};
+  if (const auto type = channel_type_named(given.substr(colon + 1), boolean)) {
+    return Channel{given.substr(0, colon), field_of(*type)};
   }
   return fail(ErrorCode::usage, "--add {}: the types are float32, float64, int64, uint16 and bool",
               given);

@@ -6,6 +6,7 @@
 #include "bench/simulation.h"
 #include "device_options.h"
 #include "scenario_options.h"
+#include "text/json_line.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -80,7 +81,7 @@ Result<> run(Options& options) {
                                         {"to", to},
                                         {"saved", totals.saved},
                                         {"rejected", totals.rejected}};
-    fmt::print("{}\n", report.dump());
+    fmt::print("{}", json_line(report));
   } else {
     fmt::print("saved {} records of {} sensors, from {} to {}; ack p99 {}\n", totals.saved,
                fleet.size(), from, to, describe_duration(totals.ack.quantile(0.99)));

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "reading.h"
+#include "text/json_line.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -73,7 +74,7 @@ std::string report(const std::string& at, const Digests& digests, bool agree, No
                                      {"agree", agree},
                                      {"digest", agree ? replicas[0]["digest"] : nullptr},
                                      {"replicas", replicas}};
-  return whole.dump() + '\n';
+  return json_line(whole);
 }
 
 Result<> verify(Reading& reading, const CLI::Option& given) {

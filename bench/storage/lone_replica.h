@@ -33,7 +33,7 @@ class LoneReplica : Store::Listener, Network {
 
   void restart();
 
-  // Appends, syncs, delivers and settles, as a live replica does each millisecond.
+  // Appends, syncs, delivers and settles, as a live replica does with each batch.
   void take(const Batch& batch);
   void finish();
 

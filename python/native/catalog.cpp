@@ -1,4 +1,5 @@
 #include "binding.h"
+#include "text/cells.h"
 
 namespace freezeframe::python {
 namespace {
@@ -12,10 +13,7 @@ std::vector<ChannelTuple> channels_of(const Schema& schema) {
 }
 
 ChannelType type_named(const std::string& name) {
-  for (auto type = ChannelType::float32; type <= ChannelType::text;
-       type = static_cast<ChannelType>(raw(type) + 1)) {
-    if (name_of(type) == name) return type;
-  }
+  if (const auto type = channel_type_named(name, ChannelType::text)) return *type;
   throw py::value_error("there is no channel type " + name);
 }
 

@@ -9,6 +9,7 @@
 #include "base/fail.h"
 #include "client/json_record.h"
 #include "directory/names.h"
+#include "text/cells.h"
 
 namespace freezeframe {
 namespace {
@@ -129,9 +130,7 @@ Result<> append_value(const Value& value, Field field, Bytes& out) {
 }
 
 Result<ChannelType> type_named(const std::string& name) {
-  for (std::uint8_t type = 0; type <= raw(ChannelType::blob); ++type) {
-    if (name_of(ChannelType{type}) == name) return ChannelType{type};
-  }
+  if (const auto type = channel_type_named(name, ChannelType::blob)) return *type;
   return fail(ErrorCode::invalid,
               "\"{}\" is not a type; use float32, float64, int64, uint16, bool or blob", name);
 }

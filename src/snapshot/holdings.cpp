@@ -5,7 +5,8 @@
 namespace freezeframe::storage {
 namespace {
 
-// One step on the machine's thread takes about this much of the log: 25 batches, or 0.2 ms.
+// One step on the machine's thread takes about this much of the log: 25 ms of a group at full load,
+// in 0.2 ms.
 constexpr std::size_t step_bytes = 256 << 10;
 
 BatchEntry entry_for(const Batch& batch, const BatchContent& content) {

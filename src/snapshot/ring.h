@@ -1,8 +1,8 @@
 // Records that are not final yet, sorted into short spans of time.
 //
 // When some sensors' paths are 25 ms slower than others', every batch has stamps from 25 ms, and
-// every instant has records in 25 batches. Reading each of them for each step of the frontier would
-// cost 25 times as much, so the records of such a wide batch are copied here once, by stamp.
+// every instant has records in many batches. Reading each of them for each step of the frontier
+// would multiply the cost, so the records of such a wide batch are copied here once, by stamp.
 #pragma once
 
 #include <map>

@@ -121,4 +121,11 @@ std::vector<std::string> flag_names(std::uint32_t flags) {
   return names;
 }
 
+std::optional<ChannelType> channel_type_named(std::string_view name, ChannelType last) {
+  for (std::uint8_t type = 0; type <= raw(last); ++type) {
+    if (name_of(ChannelType{type}) == name) return ChannelType{type};
+  }
+  return std::nullopt;
+}
+
 }  // namespace freezeframe

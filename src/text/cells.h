@@ -1,6 +1,7 @@
 // Single values and names, as they are printed in a table, in CSV and in JSON.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,5 +26,8 @@ void append_text(std::string& out, std::string_view text, Notation notation);
 
 // The names of the store's flags that are set, then the device's own word, as "device=0x2000".
 std::vector<std::string> flag_names(std::uint32_t flags);
+
+// The reverse of `name_of`, among the types up to `last`.
+std::optional<ChannelType> channel_type_named(std::string_view name, ChannelType last);
 
 }  // namespace freezeframe

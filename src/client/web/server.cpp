@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "runtime/socket.h"
+#include "text/json_line.h"
 
 namespace freezeframe::web {
 namespace {
@@ -41,9 +42,7 @@ unsigned status_of(ErrorCode code) {
 
 Result<> refuse(Exchange& exchange, unsigned status, const Error& error) {
   const nlohmann::ordered_json body{{"error", name_of(error.code)}, {"message", error.message}};
-  return exchange.respond(
-      status, "application/json",
-      body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+  return exchange.respond(status, "application/json", json_line(body));
 }
 
 // Any web page can point a name of its own at 127.0.0.1, and then read what is served there.

@@ -6,6 +6,7 @@
 #include "client/read_arguments.h"
 #include "console_files.h"
 #include "runtime/clock.h"
+#include "text/json_line.h"
 #include "text/record_printer.h"
 #include "text/summary_printer.h"
 #include "wire/records_encoding.h"
@@ -149,8 +150,7 @@ Result<> Site::status(const Request& request, Exchange& exchange) {
   const std::string dataset = query.take("dataset").value_or(dataset_);
   TRY(query.finish());
   const nlohmann::ordered_json json = to_json(TRY(diagnose(*TRY(recent_survey()), dataset)));
-  return exchange.respond(
-      200, json_type, json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+  return exchange.respond(200, json_type, json_line(json));
 }
 
 Result<> Site::metrics(Exchange& exchange) {

@@ -1,4 +1,4 @@
-// The directory under seeded faults. DIRECTORY_SEEDS=N runs more seeds than the usual few.
+// The directory under seeded faults. FREEZEFRAME_SEEDS=N runs more seeds than the usual few.
 #include <gmock/gmock.h>
 
 #include "catalog_rig.h"
@@ -10,7 +10,7 @@ namespace {
 using testing::ElementsAre;
 
 std::uint64_t seed_count() {
-  const char* text = std::getenv("DIRECTORY_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  const char* text = std::getenv("FREEZEFRAME_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   return text == nullptr ? 20 : std::stoull(text);
 }
 
