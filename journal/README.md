@@ -47,14 +47,14 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [Building a live picture](building-a-picture.md) | Is a picture kept ready or built on request? | One checkpoint trails the frontier, and most batches are only skimmed. |
 | [Assembling answers](assembling-answers.md) | How do 100 parts become one picture in time? | Each part is copied, as it arrives, to where it went in the last picture. |
 | [A thousand pictures a second](many-pictures.md) | How does a busy reader send fewer messages? | It allows 2 ms of slack, so that one batch serves several instants. |
-| [Overload](overload.md) | What happens to reads when the cores run out? | Some are shed, so that the rest are answered. |
+| [Overload](overload.md) | Why did a system that fell behind stay behind? | It made more work for itself. Now late reads wait in the reader, and the oldest are shed. |
 
 ## The machine and the network
 
 | Entry | Question | Answer |
 |---|---|---|
 | [Waiting and sending](waiting-and-sending.md) | Asio, epoll or io_uring? | epoll. The cost is in TCP and the wake-up, which io_uring does not save. |
-| [Scheduling](scheduling.md) | How do 300 nodes share 32 cores? | With real-time priority and pinning, where the machine allows them. |
+| [Scheduling](scheduling.md) | How do 300 nodes share 32 cores? | With real-time priority, a pair of cores each, and static linking. |
 | [Losing a connection](losing-a-connection.md) | How is a vanished peer told from a paused one? | By asking TCP, and dialling beside the old connection. |
 
 ## Evidence

@@ -42,21 +42,8 @@ virtual machine, so the first version (f3f9f7f) kept one timer descriptor and mo
 ## Scheduling
 
 The last two columns above were the larger finding. With ten processes to a core, how they are scheduled matters more
-than which calls they make. In the floor, with 10.5 KB batches, one run each:
-
-| Policy | p50 ms | p99 ms | Cores |
-|---|---|---|---|
-| Ordinary | 2.2 | 12 | 17 |
-| Nodes as `SCHED_BATCH` | 3.5 | 12 | |
-| Ordinary, each process pinned | 2.3 | 16 | |
-| Real-time, one priority | 2.3 | 3.4 | 21 |
-| Real-time, gateways above nodes | 2.0 | 2.6 | 21 |
-| Real-time, one priority, each process pinned | 1.7 | 2.5 | 13.5 |
-
-Real-time priority removes the tail, and pinning removes the kernel's search for a better core at each wake-up. Pinning
-alone is worse than nothing, since a pinned process cannot escape other work. So a loop takes the lowest real-time
-priority where it may, is pinned only while it has it and only where nodes crowd a machine, and gives both up when it is
-over 90% busy, so that it cannot starve the machine.
+than which calls they make. [Scheduling](scheduling.md) has those runs. A loop takes the lowest real-time priority where it
+may, and is pinned only while it has it and only where nodes crowd a machine, since a pinned process cannot escape other work.
 
 In the product, at 15 groups (so with no pinning) and beside over a hundred runnable compilers, answer lag p99 was 2.3, 2.8 and
 6.7 ms with the priority and 71, 236 and 27 ms without.
