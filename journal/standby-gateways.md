@@ -39,4 +39,4 @@ beneath them, which also ends the polling for moves, and stops a standby droppin
 sensor has left.
 
 The test for this found a stall that was there before: a writer cut off from the old group with its note unacked held the new
-group at M until the link came back. It now falls silent there for 20 ms, so that the other takes over if it is alive.
+group at M until the link came back. It now falls silent there for some tens of milliseconds, so that the other takes over if it is alive.

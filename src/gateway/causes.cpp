@@ -37,7 +37,7 @@ Causes::Outcome Causes::outcome_of(const Token& token) {
 
 void Causes::start(const Token& token) {
   Inquiry& inquiry = waiting_[*token.key];
-  inquiry = {.not_before = token.instant, .started = context_.clock, .ask_at = long_ago};
+  inquiry = {.not_before = token.instant, .started = context_.now.steady, .ask_at = long_ago};
   inquiry.groups[token.group];
   for (const GroupId group : context_.groups_of(token.key->sensor)) inquiry.groups[group];
   if (context_.roster_of(token.group).empty()) context_.log({Event::Kind::catalog_needed});
@@ -67,8 +67,9 @@ bool Causes::has_run_out(const Key& key, Inquiry& inquiry) const {
   if (!everywhere([&](const Absence& absence) { return absence.delivering >= bound; }))
     return false;
   if (!std::exchange(inquiry.searched_here, true) && is_absent_(key)) return true;
+  const Instant started = context_.clock - (context_.now.steady - inquiry.started);
   return everywhere([&](const Absence& absence) {
-    return absence.seal >= inquiry.started || absence.stuck >= stuck_patience;
+    return absence.seal >= started || absence.stuck >= stuck_patience;
   });
 }
 

@@ -54,7 +54,7 @@ class Causes {
   struct Inquiry {
     Instant not_before;
     std::map<GroupId, Absence> groups;
-    Instant started;
+    Uptime started;  // Not by the gateway's clock, which may yet be set right.
     Uptime ask_at;
     bool searched_here = false;
   };

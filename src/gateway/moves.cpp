@@ -14,7 +14,7 @@ namespace freezeframe::gateway {
 using Presence = SensorAffairs::Presence;
 
 // A group that has not acked for this many times `takeover_after` may be out of reach.
-constexpr int takeovers_waited = 5;
+constexpr int takeovers_waited = 3;
 
 void Core::plan_move(SensorId sensor) {
   if (context_.dataset->find(sensor)->group != places_[raw(sensor)].outlet->group()) {

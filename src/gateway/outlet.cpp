@@ -249,8 +249,9 @@ void Outlet::on_frontier(const Frontier& answer) {
 }
 
 void Outlet::make_way() {
-  const Duration silence =
-      std::min(2 * context_.setup.options.takeover_after, context_.grace() / 2);
+  // The other is the more patient, the further the frontier is behind.
+  const Duration wanted = 2 * context_.setup.options.takeover_after + (context_.clock - seal_) / 2;
+  const Duration silence = std::min(wanted, context_.grace() / 2);
   if (context_.now.steady >= silent_until_ + context_.grace()) {
     silent_until_ = context_.now.steady + silence;
   }

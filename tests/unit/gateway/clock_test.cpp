@@ -217,6 +217,19 @@ TEST(OwnClock, AGatewayThatRunsBehindDoesNotTakeTheNodesForFast) {
   EXPECT_EQ(gateway.count(Verdict::late), 0U);
 }
 
+TEST(OwnClock, OneThatWasAheadDoesNotProlongTheWaitForACause) {
+  Rig rig({});
+  const SensorId near = rig.add_sensor(0);
+  const SensorId far = rig.add_sensor(0);
+  rig.add_gateway({far}, {.slot = "south"});
+  rig.gateway_clock_error = 1min;
+  Station& gateway = rig.add_gateway({near}, {.slot = "north"}, false);
+  const Instant start = rig.now();
+  const Answer answer = gateway.write({near, 1, std::nullopt, 0, {rig.token({far, 1})}});
+  EXPECT_EQ(answer.verdict, Verdict::cause_rejected);
+  EXPECT_LT(rig.now() - start, 2s);
+}
+
 class LeapSecond : public Clocks {
  protected:
   static constexpr Instant midnight{std::chrono::sys_days{std::chrono::year{2030} / 7 / 1}};
