@@ -3,7 +3,7 @@
 namespace freezeframe::storage {
 namespace {
 
-// Above the largest batch at full load, which has 7 ms of 400 sensors.
+// Above the largest batch at full load, which has about 5 ms of 400 sensors.
 constexpr std::size_t kept_records_max = 4096;
 constexpr std::size_t kept_values_max = 128 << 10;
 
