@@ -59,23 +59,36 @@ The gateway had no model, and its bugs were worse.
 
 Most of those rates rest on one or two seeds.
 
+## A million seeds
+
+Seeds 2,000,000 to 2,999,999 on 8a89800 gave no wrong answer and lost no saved record. 47 failed in other ways, from six causes.
+
+| Seeds | Failure | Cause | Fix |
+|---|---|---|---|
+| 29 | A replica had not caught up 10 s after the faults. | A copy sped up only after a whole round at its polite pace, which was below the ingest. In one seed that round took four seconds. | A file is copied at least eight times faster than it was written (5ee7142). |
+| 7 | The directory did not replace a stopped replica. | It counts silence in rounds of asking. Each change of settings cut a round short, and that round counted for nothing. | It counts for what it lasted (9c70c5d). |
+| 5 | An on-time record was late (P10). | Full disks refused a writer's batches, and the group took that for silence. | A refusal restarts the count (c9b9694). |
+| 3 | A gateway's seal stood still for good. | A wait for a cause ends once the cause's writer has sealed past its start. That start had been read from a wild clock, far in the future. | The start is kept by the steady clock (953617a). |
+| 2 | A new group was stuck for good. | It had started without a replica that missed its Create. That one counted as a bad disk, and then another disk was lost. | The first term waits for every Create (a7db2e1). |
+| 1 | An on-time record was late (P10). | A standby took over the group that a sensor was moving to, and sealed past the move. | [A successor guards its floor](standby-gateways.md) (a1c18e9). |
+
+Two of our guesses were wrong. We blamed the slow copies on the simulator's 1 KB chunks, but the copy spent most of its time
+resting. And we took the stalled seals for two gateways waiting on each other's causes, which ends after a second.
+
+A seed that passes on a later commit proves little, because any change gives it another run. So we put the first four fixes alone
+onto 8a89800 (the fourth in an earlier form), and their 44 seeds passed. Even then a run parts from the old one where a fix first
+acts. Of the five with full disks, four then drew other faults, and we had traced only one. Of the 29, we read two message by message.
+The last two causes rest on traces, and on tests that set up such faults.
+
 ## What still fails
 
-Seeds 2,000,000 to 2,999,999 on 8a89800 gave no wrong answer and lost no saved record. 47 failed in other ways.
-
-| Seeds | Failure | What we know |
-|---|---|---|
-| 29 | A replica had not caught up 10 s after the faults. | In the six that we traced it was still copying a base. With 1 KB chunks, one at a time, a copy is barely faster than the busiest writers. |
-| 7 | The directory did not replace a stopped replica, though there was a spare. | Not explained. Seed 2053929. |
-| 6 | An on-time record was late while only nodes failed (P10). | One was the full disks, fixed since. One has sensors moving under a standby pair, a [known limit](../docs/writing.md). Four were not traced. |
-| 4 | A gateway stalled: its seal, its records or one verdict. | Not explained. Seeds 2268963, 2345266 and 2015459. |
-| 1 | A group never became as the catalogue says. | In a like seed, a disk was lost before the third replica had accepted the group's first term. |
+The million seeds have not been run again since.
 
 Of 100,000 seeds beyond the model, on e51fd89, five ended a stream before a delivered batch. In the three that we traced,
 one disk was wiped and another had a bit flipped in its last write, which nothing can tell from a torn tail.
 Telling them apart would take a second sync for each batch.
 
-Five of 71 rare paths were never reached. Three are limits on queues; the others are a writer whose stream has been
+Five of 71 rare paths were never reached in the million. Three are limits on queues; the others are a writer whose stream has been
 forgotten, and a reader that hears of a group which its catalogue lacks.
 
 ## Where the simulator was wrong
