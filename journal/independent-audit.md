@@ -43,14 +43,19 @@ replica. Erasing the promise was the other option, but that would have been a ch
 | A record lifted too far | It followed one whose answer was lost, and which expired before anyone read it | A lift to exactly such a record's time is allowed, and with a retention a reader follows the whole stream |
 | An effect of a saved cause was rejected | The cause was itself waiting for a stalled group for more than the documented second, or had expired | It demands this only of causes that were saved when named, and are still kept |
 
-The last is a real limit. In a chain A, B, C over two gateways, an outage of A's group that lasts more than a second can reject C,
+Its clock faults also did nothing for a while, unnoticed: the program became static, and ignored the preloaded library. That came out
+only when a preloaded `fsync` that does nothing failed to fail a run. Nodes and writers now run a dynamic link of the same objects,
+and each run first checks that a step shows.
+
+The table's last row is a real limit. In a chain A, B, C over two gateways, an outage of A's group that lasts more than a second can reject C,
 though A and B are then saved. No snapshot is wrong, and C is in the late log.
 
 ## Runs that failed and were not the store's fault, as far as is known
 
 Of 18 runs at once on a machine whose load average passed 270, four waited 90 s in vain for all ten nodes to answer one `status`,
 and in one a writer gave up. The four clusters were separate, yet slowed in the same ten seconds and recovered together 80 s later,
-and the auditor's own commands took 4 s each meanwhile. Every answer in them was right. The limit was left as it is.
+and the auditor's own commands took 4 s each meanwhile. Every answer in them was right. The limit was left as it is. The same
+seeds passed two at a time, which proves little, since a seed does not fix the timing.
 
 ## What it cannot see
 

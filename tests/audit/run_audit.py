@@ -16,6 +16,7 @@ from collections import Counter
 from pathlib import Path
 
 from audit.checker import check
+from audit.power import PoweredSite
 from audit.record import Record
 from audit.site import Client, Site
 from audit.trial import NODES, WRITERS, Trial, load
@@ -34,6 +35,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--dir", type=Path, help="where to make the run's folder")
     parser.add_argument("--cluster", type=Path,
                         help="load this new, empty cluster, and leave the faults to the caller")
+    parser.add_argument("--power-loss", action="store_true",
+                        help="a killed node loses what it had not synced; needs loop devices")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -45,7 +48,8 @@ def make_record(options: argparse.Namespace, folder: Path) -> Record:
         with load(client, record, options.seed, options.period):
             time.sleep(options.seconds)
         return record
-    site = Site(options.program, folder, NODES, WRITERS, options.isolated)
+    kind = PoweredSite if options.power_loss else Site
+    site = kind(options.program, folder, NODES, WRITERS, options.isolated)
     trial = Trial(site, options.seed)
     try:
         trial.run(options.seconds, options.period)
@@ -60,6 +64,8 @@ def main() -> int:
     if not options.cluster and not options.isolated:
         if subprocess.run([*UNSHARE, "true"]).returncode == 0:
             os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv, "--isolated"])
+        if options.power_loss:
+            sys.exit("--power-loss needs root, for a mount namespace")
         print("With no namespaces, no link is cut and no disk is filled.")
     folder = Path(tempfile.mkdtemp(prefix=f"audit-{options.seed}-", dir=options.dir))
     record = make_record(options, folder)

@@ -207,6 +207,6 @@ def possible_faults(site: Site) -> list[Fault]:
         *BAD_DISKS, pause_node, kill_nodes, kill_cluster, kill_writer, pause_writer, revive_writer,
         replace_node, move_sensors, rebalance, change_lateness, add_hold]
     faults += [step_clock] if FAKETIME else []
-    faults += [fill_disks] if site.isolated else []
+    faults += [fill_disks] if site.isolated and site.fills_disks else []
     faults += [cut_links] * 3 if site.isolated and shutil.which("nft") else []
     return faults

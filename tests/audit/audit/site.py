@@ -13,6 +13,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from .values import nanos
+
 PATIENCE_S = 90.0
 DISK_BYTES = 2 << 30
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
@@ -40,11 +42,11 @@ class Client:
             print(time.time_ns(), time.strftime("%T"), what, file=events)
 
     def launcher(self, host: str) -> list[str]:
-        """What goes before a command to run it on that host."""
-        return []
+        """The words that run the program on that host."""
+        return [str(self.program)]
 
     def spawn(self, host: str, *args: object, **options: Any) -> Process:
-        words = [*self.launcher(host), str(self.program), *map(str, args)]
+        words = [*self.launcher(host), *map(str, args)]
         with open(self.folder / f"{host}.log", "ab") as log:
             return subprocess.Popen(words, env=self.env, stderr=log, **options)
 
@@ -69,6 +71,8 @@ class Site(Client):
     If `isolated`, this process has network and mount namespaces to itself. Each host then gets
     its own network stack, and each node its own disk.
     """
+
+    fills_disks = True
 
     def __init__(self, program: Path, folder: Path, nodes: int, writers: int,
                  isolated: bool) -> None:
@@ -98,7 +102,10 @@ class Site(Client):
             shell(f"ip -n {host} -batch -", "link set lo up\nlink set wire up\n"
                   f"address add {self.addresses[host]}/24 dev wire\n")
         for node in self.nodes:
-            shell(f"mount -t tmpfs -o size={DISK_BYTES} disk {self.disk(node)}")
+            self._make_disk(node)
+
+    def _make_disk(self, node: str) -> None:
+        shell(f"mount -t tmpfs -o size={DISK_BYTES} disk {self.disk(node)}")
 
     def create(self, spares: int) -> None:
         hosts = self.folder / "hosts.txt"
@@ -108,14 +115,24 @@ class Site(Client):
         for node in self.nodes:
             self.start(node)
         self.run("init", hosts, "--create", "--spares", spares).check_returncode()
+        if FAKETIME:
+            self._check_that_clocks_step(self.hosts[-1])
+
+    def _check_that_clocks_step(self, host: str) -> None:
+        self.set_clock(host, 86400)
+        printed, _ = self.spawn(host, "status", "--json", stdout=subprocess.PIPE).communicate()
+        self.set_clock(host, 0)
+        assert nanos(json.loads(printed)["now"]) > time.time_ns(), "a step of a clock does nothing"
 
     def launcher(self, host: str) -> list[str]:
         if host == HUB:
-            return []
+            return super().launcher(host)
         clock = ["env", f"LD_PRELOAD={FAKETIME}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
                  "FAKETIME_FORCE_MONOTONIC_FIX=0", "FAKETIME_DISABLE_SHM=1", "NO_FAKE_STAT=1",
                  "FAKETIME_CACHE_DURATION=1", f"FAKETIME_TIMESTAMP_FILE={self.folder}/{host}.clock"]
-        return [*(self._enter(host).split() if self.isolated else []), *(clock if FAKETIME else [])]
+        # The same objects, linked so that the clock's library can be preloaded.
+        program = [*clock, f"{self.program}-dynamic"] if FAKETIME else super().launcher(host)
+        return [*(self._enter(host).split() if self.isolated else []), *program]
 
     @staticmethod
     def _enter(host: str) -> str:
