@@ -25,7 +25,13 @@ Pace::Advice Pace::review(const Row& mine) {
   }
   Advice advice;
   const Counts majority = majority_holds(replicas, mine);
-  for (const NodeId node : replicas) watch(runners_[node], row_of(node), majority, advice);
+  for (const NodeId node : replicas) {
+    // A member that has yet to adopt this view holds everything up, whatever batches it has.
+    const Row* row = row_of(node);
+    const bool outdated =
+        row != nullptr && row->epoch < mine.epoch && contains(mine.epoch.view.members, node);
+    watch(runners_[node], outdated ? nullptr : row, majority, advice);
+  }
   advice.members = choose_members(replicas, mine);
   return advice;
 }
