@@ -19,6 +19,17 @@ void Ledger::on_group_message(std::optional<NodeId> sender, const GroupMessage& 
     on_batch(append->batch);
   } else if (const auto* update = std::get_if<RowUpdate>(&message)) {
     const Row& row = update->row;
+    if (sender != row.from) {
+      const auto covers = [](const Row::Entry& sent, const Row::Entry& relayed) {
+        return sent.stream == relayed.stream && sent.mark == relayed.mark &&
+               sent.held >= relayed.held;
+      };
+      const std::map<NodeId, Row>& rows = rows_[row.epoch];
+      REQUIRE(rows.contains(row.from) &&
+                  std::ranges::equal(rows.at(row.from).entries, row.entries, covers),
+              "a row is passed on that {} never sent", show(row.from));
+      return;
+    }
     REQUIRE(row.epoch.term >= pledges_[row.from].promised,
             "T2: {} is active in {} after promising {}", show(row.from), show(row.epoch.term),
             show(pledges_[row.from].promised));

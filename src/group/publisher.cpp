@@ -29,7 +29,14 @@ void Publisher::forget(Peer writer) {
 
 void Publisher::on_poll(Peer from, const Poll& poll) {
   const Row* row = delivery_.row();
-  if (row != nullptr) state_.send(from, RowUpdate{*row});
+  if (row != nullptr) {
+    state_.send(from, RowUpdate{*row});
+    // The writer may have missed the last row of a member that has since stopped.
+    for (const NodeId member : row->epoch.view.members) {
+      const Row* other = member != state_.self ? state_.rows.latest_row(member) : nullptr;
+      if (other != nullptr && other->epoch == row->epoch) state_.send(from, RowUpdate{*other});
+    }
+  }
   if (state_.committed && (row == nullptr || state_.committed->term > poll.term)) {
     state_.send(from, Committed{*state_.committed});
   }

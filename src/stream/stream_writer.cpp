@@ -36,7 +36,7 @@ StreamWriter::StreamWriter(Network& network, Options options)
 
 void StreamWriter::on_message(NodeId from, const GroupMessage& message, Now now) {
   if (const auto* update = std::get_if<RowUpdate>(&message)) {
-    on_row(*update, now);
+    on_row(from, *update, now);
   } else if (const auto* committed = std::get_if<Committed>(&message)) {
     on_committed(from, committed->config);
   } else if (const auto* refused = std::get_if<Refused>(&message)) {
@@ -111,7 +111,7 @@ void StreamWriter::resend_to(Follower& follower, Now now) {
   network_.send(peer_of(follower.node), {group_, Poll{stream_, config_->term}});
 }
 
-void StreamWriter::on_row(const RowUpdate& update, Now now) {
+void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   if (state_ != State::open) return;
   const Row& row = update.row;
   rows_.add(row);
@@ -121,7 +121,7 @@ void StreamWriter::on_row(const RowUpdate& update, Now now) {
     trouble_.reset();
   }
   const auto follower = std::ranges::find(followers_, row.from, &Follower::node);
-  if (follower == followers_.end()) return;
+  if (follower == followers_.end() || from != row.from) return;
   const std::uint64_t held = row.held(stream_);
   if (held > follower->held) follower->resend_at = now.steady + resend_after;
   // One that is making progress is only slow, and a second copy would slow it further.

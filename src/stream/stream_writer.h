@@ -102,7 +102,7 @@ class StreamWriter {
     Instant awaited = end_of_time;
   };
 
-  void on_row(const RowUpdate& update, Now now);
+  void on_row(NodeId from, const RowUpdate& update, Now now);
   void on_committed(NodeId from, const Config& config);
   void follow(const Nodes& replicas);
   void judge_opening();
