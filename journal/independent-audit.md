@@ -17,7 +17,8 @@ the documents alone, without reading either. [Promises](../docs/promises.md#the-
 The third was built. Each record carries a unique number from which its other values follow, so a row is checked by itself.
 
 To show that it can fail, 36 faults are planted in a small record. And once, beyond the promises, all ten disks of a running
-cluster were put back by three seconds. It reported changed bytes, keys with two verdicts and a wrong late log.
+cluster were put back by three seconds. It reported changed bytes, keys with two verdicts and a wrong late log. With `fsync`
+made to do nothing, a run with `--power-loss` fails too.
 
 ## What it found
 
@@ -59,6 +60,7 @@ seeds passed two at a time, which proves little, since a seed does not fix the t
 
 ## What it cannot see
 
+- Separate machines. `--cluster` is for that, but no such run has been made.
 - Standby gateways and C37.118 devices, archives and TLS. Other system tests cover them.
 - Whether a record with a time of its own was on time: from outside, nobody knows when it reached the gateway.
 - The logical counter, which JSON does not show. A cause and its effect may share a nanosecond.
