@@ -92,6 +92,11 @@ Duration OwnClock::verdict(Duration wall_offset) const {
   };
   const bool wall_is_believable = error_of(wall_offset) <= disagreement_min;
   if (error_of(offset_) <= disagreement_min) {
+    // The nodes may have outvoted it before any sensor had spoken. Two against them undo that.
+    if (heard_.sensors && abs(wall_offset - offset_) >= nodes_alone_min / 2 && wall_is_believable &&
+        4 * abs(wall_offset - *heard_.sensors) < abs(offset_ - *heard_.sensors)) {
+      return wall_offset;
+    }
     // Once all agree, it follows the wall clock again.
     const bool all_agree = error_of(wall_offset) == 0ns && high - low <= disagreement_min &&
                            abs(wall_offset - offset_) <= disagreement_min;

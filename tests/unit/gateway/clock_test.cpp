@@ -203,6 +203,23 @@ TEST(OwnClock, OneThatIsWrongFromTheStartIsOutvoted) {
   }
 }
 
+TEST(OwnClock, OneThatWrongNodesOutvotedComesBackWhenTheSensorsSpeak) {
+  for (const Duration error : {70ms, -70ms}) {
+    Rig rig({});
+    for (const std::uint32_t node : {0, 1, 2}) rig.node(node).clock_error = error;
+    const SensorId sensor = rig.add_sensor(0, {.rate = 1000, .rising = true});
+    Station& gateway = rig.add_gateway({sensor});
+    rig.run_for(1s);
+    ASSERT_GT(abs(gateway.core().wall_clock_error()), 50ms);
+    const auto round = [&](std::uint64_t seq) { gateway.send({sensor, seq, rig.now()}); };
+    rig.run_rounds(1000, round);
+    gateway.answers.clear();
+    rig.run_rounds(100, round);
+    EXPECT_EQ(gateway.count(Verdict::saved), 100U) << error.count();
+    EXPECT_EQ(gateway.core().wall_clock_error(), 0ns) << error.count();
+  }
+}
+
 TEST(OwnClock, AGatewayThatRunsBehindDoesNotTakeTheNodesForFast) {
   Rig rig({});
   const SensorId sensor = rig.add_sensor(0, {.rate = 1000, .rising = true});
