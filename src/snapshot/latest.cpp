@@ -10,6 +10,20 @@ namespace {
 
 constexpr Instant blank = Instant::min();
 
+constexpr std::uint32_t prefetch_ahead = 8;
+
+// Sensors with phases of their own come in no order, and thousands do not fit the cache.
+[[gnu::always_inline]] inline void prefetch(const Records& rows, SensorId sensor) {
+  constexpr std::size_t cached_rows_max = 1024;
+  if (rows.size() <= cached_rows_max) return;
+  const std::size_t likely = raw(sensor) - raw(rows.sensor[0]);
+  if (likely >= rows.size()) return;
+  __builtin_prefetch(&rows.sensor[likely]);
+  __builtin_prefetch(&rows.stamp[likely], 1);
+  __builtin_prefetch(&rows.layout[likely]);
+  __builtin_prefetch(&rows.offset[likely]);
+}
+
 }  // namespace
 
 void Latest::offer(const Records& records, Instant through, const Selection& selection) {
@@ -21,6 +35,7 @@ void Latest::offer(const Records& records, Instant through, const Selection& sel
   std::size_t guess = 0;
   // Backwards, so that a sensor's newest record is copied and the others lose at a glance.
   for (std::uint32_t row = records.size(); row-- > 0;) {
+    if (row >= prefetch_ahead) prefetch(rows_, records.sensor[row - prefetch_ahead]);
     if (records.stamp[row] > through) continue;
     const SensorId sensor = records.sensor[row];
     const std::size_t place = place_of(rows_.sensor, sensor, guess);

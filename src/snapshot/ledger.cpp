@@ -6,6 +6,8 @@
 namespace freezeframe::storage {
 namespace {
 
+constexpr std::size_t prefetch_ahead = 12;
+
 template <class Item>
 const Item* find(const std::vector<Item>& items, SensorId sensor) {
   const std::size_t place = place_of(items, sensor, 0, &Item::sensor);
@@ -25,6 +27,11 @@ Item& find_or_add(std::vector<Item>& items, SensorId sensor, std::size_t& guess)
 VECTORISED void add_keys(std::vector<Ledger::Keys>& all, const Records& records, bool saved) {
   std::size_t guess = 0;
   for (std::size_t row = 0; row < records.size(); ++row) {
+    // Sensors with phases of their own come in no order, and thousands do not fit the cache.
+    if (row + prefetch_ahead < records.size() && !all.empty()) {
+      const std::size_t likely = raw(records.sensor[row + prefetch_ahead]) - raw(all[0].sensor);
+      if (likely < all.size()) __builtin_prefetch(&all[likely], 1);
+    }
     Ledger::Keys& keys = find_or_add(all, records.sensor[row], guess);
     const std::uint32_t session = records.session[row];
     const std::uint64_t seq = records.seq[row];
