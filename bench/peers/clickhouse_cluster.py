@@ -9,7 +9,7 @@ import urllib.parse
 from collections.abc import Sequence
 from pathlib import Path
 
-from harness import COPIES
+from rig import COPIES
 
 ZOOKEEPER_PORT = 2181
 COLUMNS = {"time": "UInt64", "sensor": "UInt32", "flags": "UInt16"} | {

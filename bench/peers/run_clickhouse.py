@@ -12,8 +12,8 @@ import numpy as np
 import numpy.typing as npt
 
 import clickhouse_cluster as cluster
-import harness
-from harness import COPIES, Lags, Load
+import rig
+from rig import COPIES, Lags, Load
 
 CHANNELS = 6
 BATCH_TICKS_MAX = 1_000
@@ -43,7 +43,7 @@ class Records:
 
     def block(self, first: int, ticks: int) -> list[bytes | memoryview]:
         rows, offset = ticks * self.sensors, first % NOISE_TICKS * self.sensors
-        times = np.arange(first, first + ticks, dtype=np.uint64) * np.uint64(harness.TICK_NS)
+        times = np.arange(first, first + ticks, dtype=np.uint64) * np.uint64(rig.TICK_NS)
         columns = [np.repeat(times, self.sensors).data]
         columns += [column[offset:offset + rows].data for column in self.repeating]
         pieces: list[bytes | memoryview] = [varint(len(columns)) + varint(rows)]
@@ -75,7 +75,7 @@ class ShardClient:
                 ticks = self.await_batch(first)
                 writer.query(insert, self.records.block(first, ticks), insert_quorum=self.quorum)
                 for tick in range(first, first + ticks):
-                    if tick % harness.TICKS_PER_PICTURE == 0:
+                    if tick % rig.TICKS_PER_PICTURE == 0:
                         readers.submit(self.read_picture, tick, deadline)
                     if tick % 1000 == 0 and tick // 1000 > RETAINED_SECONDS:
                         readers.submit(self.drop_second, tick // 1000 - RETAINED_SECONDS - 1)
@@ -85,7 +85,7 @@ class ShardClient:
     def await_batch(self, first: int) -> int:
         """Returns how many ticks to write. A slow insert makes the next larger, so cheaper."""
         self.load.sleep_until(first + self.load.batch_ticks - 1)
-        due = (time.monotonic_ns() - self.load.start_ns) // harness.TICK_NS + 1
+        due = (time.monotonic_ns() - self.load.start_ns) // rig.TICK_NS + 1
         return min(due - first, self.load.ticks - first, BATCH_TICKS_MAX)
 
     def drop_second(self, second: int) -> None:
@@ -100,7 +100,7 @@ class ShardClient:
             return
         if not hasattr(self.local, "reader"):
             self.local.reader = cluster.Connection(self.server)
-        select = f"SELECT * FROM records WHERE time = {tick * harness.TICK_NS} FORMAT Native"
+        select = f"SELECT * FROM records WHERE time = {tick * rig.TICK_NS} FORMAT Native"
         picture = self.local.reader.query(select, max_threads=1)
         lag = time.monotonic_ns() - self.load.instant(tick)
         if cluster.column_bytes(picture) == cluster.column_bytes(
@@ -117,7 +117,7 @@ def run_shard(load: Load, shard: int, quorum: int) -> Lags:
 
 def copies_behind_ms(load: Load) -> float:
     """How far the slowest copy trails its shard's first. A held rate keeps all three current."""
-    latest = cluster.LATEST_TIME.format(since=(load.ticks - 3_000) * harness.TICK_NS)
+    latest = cluster.LATEST_TIME.format(since=(load.ticks - 3_000) * rig.TICK_NS)
     times = [
         int(cluster.Connection(server).query(latest) or 0) for server in range(COPIES * load.shards)
     ]
@@ -125,22 +125,22 @@ def copies_behind_ms(load: Load) -> float:
 
 
 def parse_options() -> argparse.Namespace:
-    parser = harness.common_options(__doc__, batch_ms=50)
+    parser = rig.common_options(__doc__, batch_ms=50)
     parser.add_argument("--quorum", type=int, choices=[0, 2, 3], default=2, help="insert_quorum")
     return parser.parse_args()
 
 
 def main() -> None:
     options = parse_options()
-    with harness.sandbox() as folder:
+    with rig.sandbox() as folder:
         servers = cluster.start(folder, options.shards)
         load = Load.starting_in(1.5, options)
         with multiprocessing.Pool(load.shards) as pool:
             jobs = [(load, shard, options.quorum) for shard in range(load.shards)]
             lags = pool.starmap_async(run_shard, jobs, chunksize=1)
-            cores = harness.watch(load, servers[COPIES - 1] if options.pause else None)
+            cores = rig.watch(load, servers[COPIES - 1] if options.pause else None)
             behind = copies_behind_ms(load)
-            harness.report(load, lags.get(timeout=20), cores=cores, copies_behind_ms=behind)
+            rig.report(load, lags.get(timeout=20), cores=cores, copies_behind_ms=behind)
 
 
 if __name__ == "__main__":

@@ -7,8 +7,8 @@ import subprocess
 import time
 from pathlib import Path
 
-import harness
-from harness import COPIES, Lags, Load
+import rig
+from rig import COPIES, Lags, Load
 
 PORT_NAMES = ["gms", "state_transfer", "sst", "rdmc", "external"]
 RING_TICKS = 600  # Three times what a node retains.
@@ -19,7 +19,7 @@ def first_port(node: int) -> int:
 
 
 def configuration(options: argparse.Namespace, load: Load, node: int) -> configparser.ConfigParser:
-    tick_bytes = load.sensors_per_shard * harness.RECORD_BYTES
+    tick_bytes = load.sensors_per_shard * rig.RECORD_BYTES
     payload = tick_bytes * load.batch_ticks + 256  # Room for Derecho's headers.
     leader = node - node % options.members
     config = configparser.ConfigParser()
@@ -68,7 +68,7 @@ def read_lags(home: Path) -> Lags:
 
 
 def parse_options() -> argparse.Namespace:
-    parser = harness.common_options(__doc__, batch_ms=1)
+    parser = rig.common_options(__doc__, batch_ms=1)
     parser.add_argument("node", type=lambda path: Path(path).resolve(), help="derecho_node")
     parser.add_argument("--multicast", choices=["smc", "rdmc"], default="rdmc", help="protocol")
     parser.add_argument("--window", type=int, default=16, help="messages in flight")
@@ -82,7 +82,7 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
-    with harness.sandbox() as folder:
+    with rig.sandbox() as folder:
         load = Load.starting_in(2 + options.members / 10, options)
         homes = [folder / str(node) for node in range(COPIES * load.shards)]
         nodes = []
@@ -90,11 +90,11 @@ def main() -> None:
             nodes.append(start_node(options, load, node, home))
             if node % options.members == 0:
                 time.sleep(0.1)  # A leader must listen before the others dial it.
-        cores = harness.watch(load, nodes[COPIES - 1] if options.pause else None)
+        cores = rig.watch(load, nodes[COPIES - 1] if options.pause else None)
         time.sleep(0.5)
         exited = sum(node.poll() is not None for node in nodes)
         lags = [read_lags(home) for home in homes[::COPIES]]
-        harness.report(load, lags, cores=cores, nodes_exited=exited)
+        rig.report(load, lags, cores=cores, nodes_exited=exited)
 
 
 if __name__ == "__main__":

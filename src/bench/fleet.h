@@ -117,7 +117,7 @@ class alignas(64) SimulatedSensor {
   double drift_;
   std::vector<Hop> hops_;
   std::vector<Number> first_hop_from_;  // An index of `hops_`, for each stretch of numbers.
-  const float* patterns_;  // Null unless its timing is Poisson.
+  const float* patterns_;               // Null unless its timing is Poisson.
   double period_ns_;
   double phase_;
   Duration delay_;
