@@ -80,9 +80,20 @@ onto 8a89800 (the fourth in an earlier form), and their 44 seeds passed. Even th
 acts. Of the five with full disks, four then drew other faults, and we had traced only one. Of the 29, we read two message by message.
 The last two causes rest on traces, and on tests that set up such faults.
 
-## What still fails
+## After those fixes
 
-The million seeds have not been run again since.
+The million seeds have not been run again. 30,000 new ones on bcacf3c found two more stalls. In each, a member stopped while it held
+every batch and its writer could send no more, so it never seemed to trail and was not evicted.
+
+| Bug | Fix |
+|---|---|
+| It had not adopted the latest view, which could then never be in force. | That counts as trailing (1e517b9). |
+| The writer had missed its last row, and only the peers knew that the batches were delivered. | A replica answers a poll with the other members' rows too (6b837a8). |
+
+Both holes are older than the million seeds, and we do not know why those missed what 30,000 found. Then 15,000 seeds from 5,000,000
+on 6b837a8 all passed. That is too few to have shown most of the causes above, so others as rare may remain.
+
+## What still fails
 
 Of 100,000 seeds beyond the model, on e51fd89, five ended a stream before a delivered batch. In the three that we traced,
 one disk was wiped and another had a bit flipped in its last write, which nothing can tell from a torn tail.
