@@ -68,7 +68,9 @@ LivePriority::LivePriority(std::optional<int> cpu)
 void LivePriority::review_now(Uptime now) {
   const Duration used = thread_cpu_time() - cpu_time_;
   const double busy = std::chrono::duration<double>(used) / (now - reviewed_);
-  set(needed_ && busy < (held_ ? too_busy : quiet_enough));
+  // A process that was paused has a backlog, which must not hold up the others on its cores.
+  const bool was_paused = cpu_ && now - reviewed_ > 3 * review_every;
+  set(!was_paused && needed_ && busy < (held_ ? too_busy : quiet_enough));
   cpu_time_ += used;
   reviewed_ = now;
   next_review_ = now + review_every;

@@ -75,7 +75,8 @@ TEST(ClusterFiles, ReadBackAsWritten) {
 TEST(ClusterFiles, NoLetterIsTakenForASpace) {
   const std::string rest = "\n[[nodes]]\nid = 0\naddress = 'h:1'";
   for (const std::string letter : {"\u00e9", "\u0416", "\u2c80", "\u3042", "\ufb01"}) {
-    EXPECT_FALSE(parse_cluster_file("id =" + letter + "'c'" + rest, "f")) << letter;
+    const std::string bare = "id =" + letter + "'c'";
+    EXPECT_FALSE(parse_cluster_file(bare + rest, "f")) << letter;
     const std::string continued = "id = \"\"\"\\\n  " + letter + R"(""")";
     EXPECT_EQ(parse_cluster_file(continued + rest, "f").value().id, letter);
   }
