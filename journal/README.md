@@ -65,7 +65,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [The simulation](simulation.md) | Does the code survive faults that overlap? | A ledger on the wire judges each seed. The entry lists what it found and what still fails. |
 | [Checking every answer](checking-every-answer.md) | How does a benchmark check 40 million records a second? | Records follow from the seed, so only runs of verdicts are kept. |
 | [Auditing from outside](independent-audit.md) | Do the real commands keep the documented promises? | One history is built from all that clients saw, and every answer is held to it. |
-| [The baseline](baseline.md) | How much faster is this than the first working version? | The two, and the floor, measured on one machine. |
-| [Real machines](real-machines.md) | Do the figures hold across a network? | The same scenarios, measured on separate machines. |
+| [The baseline](baseline.md) | How much faster is this than the first working version? | About 19 cores in place of 26, and that slack takes the p99 from tens of milliseconds to 4. |
+| [Real machines](real-machines.md) | Do the figures hold across a network? | Safety does. The p99 is 11 to 14 ms, and groups mostly run on two members. |
 | [Measuring two peers](peers.md) | How do others do on the same job? | Derecho is as quick until a replica pauses. ClickHouse has a hundred times the lag. |
 | [The family](family.md) | What do we take from earlier systems? | History as a log, a table of rows and closed timestamps, among others. |

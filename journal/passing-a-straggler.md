@@ -26,8 +26,9 @@ first two rounds, and the first figure for the view is from a run in which even 
 
 The majority frontier is the quickest, by the 3 ms that we wait before evicting. But P1 says that an ack
 comes from *every member of the current epoch*, and with it the words "epoch" and "member" would mean nothing. With
-views, a record saved in quiet times is on three disks, and `status` can say when it is on only two. The view meets
-the 10 ms, so we kept the wording and did not add a setting. We did not compare the two on separate machines.
+views, a record saved in quiet times is on three disks, and `status` can say when it is on only two. The view's
+eviction fits the 10 ms, so we kept the wording and did not add a setting. One run of the majority frontier on
+[separate machines](real-machines.md) was no better than the view's best.
 
 A term costs about 3 to 6 ms more than a view even where syncs are free, and on a real disk two syncs more.
 
@@ -40,5 +41,5 @@ or disks that are all slow, then make nobody a straggler, and the same rule catc
 The clock for this is the judge's own running time. A replica that wakes from a pause finds every timer overdue, and
 would otherwise evict both healthy peers.
 
-A false eviction costs one round trip, and a spell on two copies. It is rare while cores are free: a handful in a
-run of 100 groups. On a saturated machine it is the rule, and groups spent up to 87% of the time on two members.
+A false eviction costs one round trip, and a spell on two copies. It is rare while cores are free: 3 to 32 in a
+minute at 100 groups. On a saturated machine it is the rule, and groups spent up to 87% of the time on two members.

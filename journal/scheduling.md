@@ -36,6 +36,10 @@ The floor's best row did badly in the product: a p99 of 64 to 134 ms. Single run
 A thread that is over 90% busy gives the priority up, so that a saturated node cannot starve its machine. Where the
 priority is not granted, everything runs with ordinary scheduling, and `bench` says which it had.
 
+A replica that resumed after a pause of 3 s made the worst answer 20 to 23 ms, in three runs of three, while the pause itself
+and a kill cost about 6. We took that for its backlog, worked off at real-time priority on cores that others share. It now does that at ordinary
+priority, and three short runs gave 11.7, 3.5 and 3.4 ms, against 10.9, 16.0 and 22.0 just before.
+
 ## Static linking
 
 The profile of a node was flat, and trivial functions were high in it. That points to cold instruction caches, since
