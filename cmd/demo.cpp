@@ -5,7 +5,7 @@
 #include "bench/agenda.h"
 #include "bench/machine.h"
 #include "bench/simulation.h"
-#include "client/admin.h"
+#include "client/admin/admin.h"
 #include "command.h"
 #include "freezeframe/reader.h"
 #include "runtime/local_cluster.h"

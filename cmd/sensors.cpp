@@ -1,5 +1,5 @@
+#include "client/admin/sensor_listing.h"
 #include "client/read_arguments.h"
-#include "client/sensor_listing.h"
 #include "operator.h"
 #include "text/cells.h"
 

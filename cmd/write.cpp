@@ -1,6 +1,6 @@
 #include <unistd.h>
 
-#include "client/line_writer.h"
+#include "client/write/line_writer.h"
 #include "command.h"
 #include "text/time_text.h"
 

@@ -1,4 +1,4 @@
-#include "client/import.h"
+#include "client/import/import.h"
 
 #include "binding.h"
 

@@ -1,8 +1,11 @@
-// Several lambdas as one visitor, for std::visit.
+// Telling the alternatives of a variant apart.
 #pragma once
+
+#include <variant>
 
 namespace freezeframe {
 
+// Several lambdas as one visitor, for std::visit.
 template <class... Lambdas>
 struct Overloaded : Lambdas... {
   using Lambdas::operator()...;
@@ -10,5 +13,10 @@ struct Overloaded : Lambdas... {
 
 template <class... Lambdas>
 Overloaded(Lambdas...) -> Overloaded<Lambdas...>;
+
+template <class... Kinds, class Variant>
+bool is_one_of(const Variant& variant) {
+  return (std::holds_alternative<Kinds>(variant) || ...);
+}
 
 }  // namespace freezeframe

@@ -11,6 +11,7 @@
 #include "bench/cpu_time.h"
 #include "runtime/clock.h"
 #include "runtime/local_cluster.h"
+#include "runtime/whole_file.h"
 #include "text/time_text.h"
 
 namespace freezeframe::bench {
@@ -46,13 +47,6 @@ void bury(int process, Duration patience) {
   }
   ::kill(process, SIGKILL);
   ::waitpid(process, nullptr, 0);
-}
-
-std::string last_line_of(const std::filesystem::path& file) {
-  std::ifstream in(file);
-  std::string last = "nothing";
-  for (std::string line; std::getline(in, line);) last = line;
-  return last;
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "bench/report.h"
-#include "client/admin.h"
+#include "client/admin/admin.h"
 
 namespace freezeframe::bench {
 

@@ -8,7 +8,7 @@
 #include "bench/auditor.h"
 #include "bench/crew.h"
 #include "bench/hearing.h"
-#include "client/admin.h"
+#include "client/admin/admin.h"
 
 namespace freezeframe::bench {
 

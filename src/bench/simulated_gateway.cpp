@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "base/fail.h"
-#include "client/admin.h"
+#include "client/admin/admin.h"
 
 namespace freezeframe::bench {
 namespace {

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "base/fail.h"
-#include "client/admin.h"
+#include "client/admin/admin.h"
 
 namespace freezeframe::bench {
 

@@ -3,7 +3,7 @@
 #include <future>
 
 #include "base/fail.h"
-#include "client/admin.h"
+#include "client/admin/admin.h"
 #include "client/reader_loops.h"
 #include "reader/pictures.h"
 #include "reader/scan.h"

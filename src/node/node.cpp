@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/fail.h"
+#include "base/overloaded.h"
 #include "node/hosted_group.h"
 
 namespace freezeframe {
@@ -11,11 +12,6 @@ namespace {
 
 // Each costs some memory and a few files even when idle. Past this, a Create goes unanswered.
 constexpr std::size_t groups_max = 1024;
-
-template <class... Kinds>
-bool is_one_of(const GroupMessage& message) {
-  return (std::holds_alternative<Kinds>(message) || ...);
-}
 
 std::optional<GroupId> group_in(const std::string& folder) {
   if (folder == folder_of(directory_group)) return directory_group;

@@ -2,7 +2,6 @@
 
 #include <poll.h>
 
-#include <fstream>
 #include <thread>
 
 #include "runtime/certificates.h"
@@ -33,13 +32,6 @@ bool is_listening(const Address& address) {
   if (!socket) return false;
   pollfd connected{socket->get(), POLLOUT};
   return ::poll(&connected, 1, 1000) == 1 && finish_connect(*socket, *target);
-}
-
-std::string last_line_of(const fs::path& file) {
-  std::ifstream in(file);
-  std::string last;
-  for (std::string line; std::getline(in, line);) last = line;
-  return last;
 }
 
 // `process` is the node's, if it is our child.

@@ -3,17 +3,13 @@
 #include <algorithm>
 #include <array>
 
+#include "base/overloaded.h"
 #include "wire/message.h"
 
 namespace freezeframe {
 namespace {
 
 constexpr std::array<std::string_view, 4> role_names{"reader", "writer", "admin", "node"};
-
-template <class... Kinds, class Variant>
-bool is_one_of(const Variant& message) {
-  return (std::holds_alternative<Kinds>(message) || ...);
-}
 
 // Whatever is not listed needs the highest role, so a new message is closed until it is opened.
 Role role_for(GroupId group, const GroupMessage& message) {

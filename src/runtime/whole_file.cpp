@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <array>
+#include <fstream>
 
 #include "runtime/descriptor.h"
 
@@ -38,6 +39,13 @@ Result<std::string> read_whole_file(const std::filesystem::path& path) {
     content.append(piece.data(), static_cast<std::size_t>(got));
   }
   return fail(ErrorCode::invalid, "{} is larger than {} MiB", path.native(), file_size_max >> 20);
+}
+
+std::string last_line_of(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  std::string last = "nothing";
+  for (std::string line; std::getline(in, line);) last = line;
+  return last;
 }
 
 Result<> replace_whole_file(const std::filesystem::path& path, std::string_view content,

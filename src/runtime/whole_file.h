@@ -9,6 +9,9 @@ namespace freezeframe {
 
 Result<std::string> read_whole_file(const std::filesystem::path& path);
 
+// For quoting a log in an error: "nothing" if the file is empty or cannot be read.
+std::string last_line_of(const std::filesystem::path& file);
+
 enum class Secrecy { shared, owner_only };
 
 // Durable, and in one step: a reader finds either the old content or the new.

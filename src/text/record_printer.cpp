@@ -12,8 +12,6 @@ namespace {
 // Past this many channels in all, a table lists each record's own in one cell.
 constexpr std::size_t table_channels_max = 32;
 
-Instant as_instant(SensorTime time) { return Instant(time.time_since_epoch()); }
-
 }  // namespace
 
 bool is_stale(const Sensor& sensor, Instant stamp, Instant at) {

@@ -29,6 +29,9 @@ Result<Instant> parse_instant(std::string_view text, const Zone& zone, Instant n
 // A number and a unit (ns, us, ms, s, m, h or d), such as "350us", "-1.5s" or "1h30m"; or "0".
 Result<Duration> parse_duration(std::string_view text);
 
+// What a sensor's clock showed, read as if that clock were right.
+inline Instant as_instant(SensorTime time) { return Instant(time.time_since_epoch()); }
+
 // "2027-01-04T14:02:07.000350000Z": always UTC, with nine decimals.
 std::string format_instant(Instant instant);
 void append_instant(std::string& out, Instant instant);

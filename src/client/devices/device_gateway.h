@@ -2,7 +2,7 @@
 // takes its records.
 #pragma once
 
-#include "client/admin.h"
+#include "client/admin/admin.h"
 #include "client/devices/feed.h"
 #include "freezeframe/gateway.h"
 

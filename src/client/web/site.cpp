@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "client/diagnosis.h"
+#include "client/admin/diagnosis.h"
 #include "client/read_arguments.h"
 #include "console_files.h"
 #include "runtime/clock.h"

@@ -3,7 +3,7 @@
 
 #include <mutex>
 
-#include "client/survey.h"
+#include "client/admin/survey.h"
 #include "client/web/query.h"
 #include "freezeframe/reader.h"
 

@@ -1,4 +1,4 @@
-#include "client/diagnosis.h"
+#include "client/admin/diagnosis.h"
 
 #include <gmock/gmock.h>
 

@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/fail.h"
-#include "client/json_record.h"
+#include "client/write/json_record.h"
 #include "directory/names.h"
 #include "text/cells.h"
 

@@ -1,7 +1,7 @@
 // Everything that can be learned about a cluster's health at one moment.
 #pragma once
 
-#include "client/admin.h"
+#include "client/admin/admin.h"
 
 namespace freezeframe {
 

@@ -1,10 +1,10 @@
 // The catalogue and its everyday changes. The other admin_*.cpp files have the rest.
-#include "client/admin.h"
+#include "client/admin/admin.h"
 
 #include <thread>
 
 #include "base/codec.h"
-#include "client/directory_link.h"
+#include "client/admin/directory_link.h"
 #include "directory/decide.h"
 #include "directory/registration.h"
 #include "text/time_text.h"

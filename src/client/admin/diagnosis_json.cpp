@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "client/diagnosis.h"
+#include "client/admin/diagnosis.h"
 #include "text/time_text.h"
 
 namespace freezeframe {

@@ -1,9 +1,9 @@
-#include "client/diagnosis.h"
+#include "client/admin/diagnosis.h"
 
 #include <algorithm>
 
 #include "base/fail.h"
-#include "client/sensor_listing.h"
+#include "client/admin/sensor_listing.h"
 #include "text/time_text.h"
 
 namespace freezeframe {

@@ -1,4 +1,4 @@
-#include "client/holdup.h"
+#include "client/admin/holdup.h"
 
 #include <algorithm>
 

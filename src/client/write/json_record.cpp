@@ -1,4 +1,4 @@
-#include "client/json_record.h"
+#include "client/write/json_record.h"
 
 #include <algorithm>
 #include <array>

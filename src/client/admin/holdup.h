@@ -1,7 +1,7 @@
 // Who keeps a group's frontier back, and why.
 #pragma once
 
-#include "client/survey.h"
+#include "client/admin/survey.h"
 
 namespace freezeframe {
 

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "client/holdup.h"
+#include "client/admin/holdup.h"
 
 namespace freezeframe {
 

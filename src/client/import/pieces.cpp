@@ -1,4 +1,4 @@
-#include "client/import_pieces.h"
+#include "client/import/pieces.h"
 
 #include <algorithm>
 #include <numeric>

@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "base/fail.h"
-#include "client/admin.h"
-#include "client/directory_link.h"
+#include "client/admin/admin.h"
+#include "client/admin/directory_link.h"
 #include "directory/placement.h"
 #include "runtime/whole_file.h"
 

@@ -1,4 +1,4 @@
-#include "client/sensor_listing.h"
+#include "client/admin/sensor_listing.h"
 
 #include <fmt/format.h>
 

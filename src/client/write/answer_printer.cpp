@@ -1,4 +1,4 @@
-#include "client/answer_printer.h"
+#include "client/write/answer_printer.h"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "client/directory_link.h"
+#include "client/admin/directory_link.h"
 
 #include "base/fail.h"
 #include "directory/status_poll.h"

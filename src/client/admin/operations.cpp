@@ -1,7 +1,7 @@
 // The part of Admin that concerns nodes: growing the cluster, and replacing replicas.
 #include "base/fail.h"
-#include "client/admin.h"
-#include "client/directory_link.h"
+#include "client/admin/admin.h"
+#include "client/admin/directory_link.h"
 #include "directory/placement.h"
 
 namespace freezeframe {

@@ -1,4 +1,4 @@
-#include "client/line_writer.h"
+#include "client/write/line_writer.h"
 
 #include <poll.h>
 #include <unistd.h>
@@ -9,8 +9,8 @@
 
 #include "base/fail.h"
 #include "base/host.h"
-#include "client/answer_printer.h"
-#include "client/json_record.h"
+#include "client/write/answer_printer.h"
+#include "client/write/json_record.h"
 
 namespace freezeframe {
 namespace {

@@ -1,4 +1,4 @@
-#include "client/import.h"
+#include "client/import/import.h"
 
 #include <algorithm>
 #include <atomic>
@@ -7,10 +7,11 @@
 
 #include "base/bytes.h"
 #include "base/fail.h"
-#include "client/admin.h"
-#include "client/import_pieces.h"
+#include "client/admin/admin.h"
+#include "client/import/pieces.h"
 #include "directory/names.h"
 #include "freezeframe/gateway.h"
+#include "text/time_text.h"
 
 namespace freezeframe {
 namespace {
@@ -25,8 +26,6 @@ constexpr std::size_t noted_bytes_max = 256 << 10;
 
 // An archive's stream stays open if its writer dies, so a rerun must come in the same slot.
 constexpr const char* slot = "import";
-
-Instant as_instant(SensorTime time) { return Instant(time.time_since_epoch()); }
 
 // Keys follow from the rows alone, so a rerun offers the same keys and nothing is stored twice. The
 // session is their first second, so that files in time order have rising keys.

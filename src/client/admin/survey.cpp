@@ -1,4 +1,4 @@
-#include "client/survey.h"
+#include "client/admin/survey.h"
 
 #include "base/fail.h"
 #include "directory/placement.h"
