@@ -8,12 +8,6 @@
 namespace freezeframe::sim {
 namespace {
 
-Bytes encoded(const Records& records) {
-  Bytes bytes;
-  encode_records(records, bytes);
-  return bytes;
-}
-
 std::string show_row(const Records& records, std::size_t row) {
   if (row >= records.size()) return "nothing";
   return fmt::format("{} at {}", show(records[row].key), show(records.stamp[row]));

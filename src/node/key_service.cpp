@@ -16,12 +16,6 @@ constexpr Duration request_lasts = 1s;
 // Past this, a straggler that belongs among the records left out is `out_of_order`.
 constexpr std::size_t recent_bytes_max = 16 << 20;
 
-SharedBytes encoded(const Records& records) {
-  Bytes bytes;
-  encode_records(records, bytes);
-  return SharedBytes(std::move(bytes));
-}
-
 }  // namespace
 
 void KeyService::on_message(Peer from, KeyMessage&& message, Now now) {
@@ -93,8 +87,9 @@ void KeyService::reply(RequestKey request, KeyMessage message) {
 void KeyService::answer(RequestKey request, const AskVerdicts& ask) {
   const auto done = [this, request](Result<FoundKeys> found) {
     if (!found) return void(requests_.erase(request));
-    reply(request, FoundVerdicts{request.second, encoded(found->saved), encoded(found->rejected),
-                                 std::move(found->reasons), std::move(found->expired)});
+    reply(request, FoundVerdicts{request.second, SharedBytes(encoded(found->saved)),
+                                 SharedBytes(encoded(found->rejected)), std::move(found->reasons),
+                                 std::move(found->expired)});
   };
   context_.history.find_keys(ask.keys, ask.since, done, ask.until);
 }

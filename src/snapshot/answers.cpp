@@ -1,6 +1,7 @@
 #include "snapshot/answers.h"
 
 #include "snapshot/page.h"
+#include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -26,7 +27,7 @@ Result<Records> picture_between(Sources& sources, BatchReader& reader, const Pic
 }
 
 RangeAnswer answer_of(const RangePage& page, bool more) {
-  RangeAnswer answer{encoded(page.records), {}, page.reasons};
+  RangeAnswer answer{SharedBytes(encoded(page.records)), {}, page.reasons};
   if (page.cut_short || more) answer.next = position_of(page.records, page.records.size() - 1);
   return answer;
 }
@@ -85,7 +86,7 @@ Result<Checkpoint> checkpoint_at(Sources& sources, BatchReader& reader, Instant 
 }
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const PictureQuery& query) {
-  return PictureAnswer{encoded(TRY(picture_at(sources, reader, query)))};
+  return PictureAnswer{SharedBytes(encoded(TRY(picture_at(sources, reader, query))))};
 }
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const DigestQuery& query) {

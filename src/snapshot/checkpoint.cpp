@@ -4,13 +4,6 @@
 
 namespace freezeframe::storage {
 
-SharedBytes encoded(const Records& records) {
-  Bytes bytes;
-  bytes.reserve(records.values.size() + 4 * records.size() + 128);
-  encode_records(records, bytes);
-  return SharedBytes(std::move(bytes));
-}
-
 Result<Checkpoint> Checkpoint::from(const CheckpointEntry& entry) {
   Records rows;
   if (!entry.latest.empty()) TRY(decode_records(entry.latest, rows));

@@ -8,8 +8,6 @@
 
 namespace freezeframe::storage {
 
-SharedBytes encoded(const Records& records);
-
 struct Checkpoint {
   Instant at = beginning_of_time;
   DigestSum digest;

@@ -199,6 +199,13 @@ void encode_records(const Records& records, Bytes& out) {
   if (!records.empty()) put_table(out, records);
 }
 
+Bytes encoded(const Records& records) {
+  Bytes bytes;
+  bytes.reserve(records.values.size() + 4 * records.size() + 128);
+  encode_records(records, bytes);
+  return bytes;
+}
+
 Result<> decode_records(ByteSpan bytes, Records& records) {
   codec::Reader in(bytes);
   const std::size_t count = in.next<std::uint32_t>();

@@ -13,6 +13,7 @@ constexpr std::size_t table_records_max = 1 << 22;
 
 // Appends the encoding to `out`.
 void encode_records(const Records& records, Bytes& out);
+Bytes encoded(const Records& records);
 
 // Replaces the contents of `records`, reusing its memory. Safe on any bytes.
 Result<> decode_records(ByteSpan bytes, Records& records);

@@ -40,12 +40,6 @@ Records range_of(const Records& all, const RangeQuery& query) {
 
 }  // namespace
 
-Bytes encoded(const Records& records) {
-  Bytes bytes;
-  encode_records(records, bytes);
-  return bytes;
-}
-
 FakeCluster::FakeCluster(std::uint32_t groups)
     : reader_(*this, 0, [this](Placement& placement) {
         for (std::uint32_t id = 0; id < groups_.size(); ++id) {

@@ -5,6 +5,7 @@
 
 #include "reader/reader_core.h"
 #include "wire/message.h"
+#include "wire/records_encoding.h"
 
 namespace freezeframe::reads {
 
@@ -79,7 +80,5 @@ class FakeCluster final : public Network {
   std::vector<std::pair<NodeId, Message>> replies_;
   ReaderCore reader_;
 };
-
-Bytes encoded(const Records& records);
 
 }  // namespace freezeframe::reads

@@ -368,6 +368,14 @@ TEST(Store, RetentionKeepsTheDiskLevelAndADroppedHoldFreesIt) {
   EXPECT_EQ(rig.ask(PictureQuery{start + 500ms}).error().code, ErrorCode::expired);
 }
 
+std::uint64_t bytes_read_by_a_start_and_a_picture(Rig& rig) {
+  const std::uint64_t before = rig.disk.bytes_read();
+  rig.restart();
+  EXPECT_TRUE(rig.ask(DigestQuery{start + 100ms}));
+  EXPECT_TRUE(rig.ask(PictureQuery{start + 100ms}));
+  return rig.disk.bytes_read() - before;
+}
+
 TEST(Store, AStartAndAPictureReadLittleMoreAtTenTimesTheHistory) {
   Rig rig;
   rig.configure({});
@@ -379,11 +387,7 @@ TEST(Store, AStartAndAPictureReadLittleMoreAtTenTimesTheHistory) {
       rig->settle(rig->held(one).seal);
       rig.run(40ms);
     }
-    const std::uint64_t before = rig.disk.bytes_read();
-    rig.restart();
-    EXPECT_TRUE(rig.ask(DigestQuery{start + 100ms}));
-    EXPECT_TRUE(rig.ask(PictureQuery{start + 100ms}));
-    return rig.disk.bytes_read() - before;
+    return bytes_read_by_a_start_and_a_picture(rig);
   };
   const std::uint64_t small = bytes_read_after(50);
   EXPECT_LT(bytes_read_after(450), 2 * small);
@@ -400,11 +404,7 @@ TEST(Store, AStartAndAPictureReadLittleMoreAtTenTimesTheUnevenHistory) {
       traffic.grow(10);
       traffic.bring_abreast();
     }
-    const std::uint64_t before = rig.disk.bytes_read();
-    rig.restart();
-    EXPECT_TRUE(rig.ask(DigestQuery{start + 100ms}));
-    EXPECT_TRUE(rig.ask(PictureQuery{start + 100ms}));
-    return rig.disk.bytes_read() - before;
+    return bytes_read_by_a_start_and_a_picture(rig);
   };
   const std::uint64_t small = bytes_read_after(50);
   EXPECT_LT(bytes_read_after(450), 2 * small);

@@ -34,12 +34,6 @@ Records random_records(std::mt19937_64& random) {
   return records;
 }
 
-Bytes encoded(const Records& records) {
-  Bytes bytes;
-  encode_records(records, bytes);
-  return bytes;
-}
-
 void expect_same(const Records& a, const Records& b) {
   ASSERT_EQ(a.size(), b.size());
   for (std::size_t i = 0; i < a.size(); ++i) {

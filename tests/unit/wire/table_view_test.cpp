@@ -9,12 +9,6 @@
 namespace freezeframe {
 namespace {
 
-Bytes encoded(const Records& records) {
-  Bytes bytes;
-  encode_records(records, bytes);
-  return bytes;
-}
-
 Bytes random_table(std::mt19937_64& random) {
   const Layout layout{field_of(ChannelType::uint16), field_of(ChannelType::blob, random() % 3)};
   const auto next = [&, shift = random() % 64] { return random() >> shift; };
