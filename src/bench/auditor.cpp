@@ -4,12 +4,8 @@
 #include <cmath>
 #include <numbers>
 
-#include "base/fail.h"
-
 namespace freezeframe::bench {
 namespace {
-
-constexpr unsigned roster_size = 3;
 
 // In records a second. Past the first, reading everything back would disturb what is measured.
 constexpr double whole_load_max = 1e6;
@@ -25,9 +21,10 @@ constexpr Duration settling = 150ms;  // Verdicts, and news of faults, come well
 constexpr double records_per_second_max = 12e6;
 constexpr Duration task_spacing_min = 200us;
 
-// A replica that is down is asked again until the records are this old. The checker must remember
-// them for as long.
+// A replica that is down is asked again until the records expire or are this old, or much longer
+// if no majority has given them. The checker must remember them for as long.
 constexpr Duration age_max = 6s;
+constexpr Duration unchecked_age_max = 60s;
 constexpr Duration retry_pause = 100ms;
 
 Duration seconds(double count) {
@@ -59,18 +56,19 @@ Auditor::~Auditor() {
 void Auditor::on_fault(std::size_t group, Elapsed time) {
   const std::lock_guard lock(mutex_);
   faults_.emplace(time, group);
+  coverage_.on_fault(group);
 }
 
 Elapsed Auditor::oldest_wanted() const {
   const std::lock_guard lock(mutex_);
-  return unfinished_.empty() ? planned_until_ : *unfinished_.begin();
+  return coverage_.oldest().value_or(planned_until_);
 }
 
 bool Auditor::done() const { return oldest_wanted() > context_.fleet.scenario().end() + slot_; }
 
-std::uint64_t Auditor::missed() const {
+MissedReadBacks Auditor::missed() const {
   const std::lock_guard lock(mutex_);
-  return given_up_ + unfinished_.size();
+  return coverage_.missed();
 }
 
 void Auditor::run(const std::stop_token& stop) {
@@ -86,7 +84,7 @@ void Auditor::run(const std::stop_token& stop) {
     const Task task = queue_.extract(queue_.begin()).mapped();
     lock.unlock();
     if (context_.checker.swamped()) {
-      on_result(task, {}, fail(ErrorCode::overloaded, "the checker is behind"));
+      retry_or_give_up({task.slot, task.replica}, false);
     } else {
       send(task);
     }
@@ -106,46 +104,56 @@ void Auditor::plan_slot() {
     const double phase = slot_number * share_ + static_cast<double>(group) * std::numbers::phi;
     const bool sampled = phase - std::floor(phase) < share_;
     if (groups_[group]->empty() || !(sampled || wanted[group])) continue;
-    for (unsigned replica = 0; replica < roster_size; ++replica) {
-      queue_.emplace(planned_until_ + settling, Task{group, from, replica});
-      unfinished_.insert(from);
+    for (unsigned replica = 0; replica < replicas_read_back; ++replica) {
+      queue_.emplace(planned_until_ + settling, Task{{from, group}, replica});
     }
+    coverage_.plan({from, group});
   }
 }
 
-void Auditor::send(const Task& task) {
-  const Answer answer{.sensors = groups_[task.group],
-                      .from = task.from,
-                      .through = task.from + slot_,
+void Auditor::send(Task task) {
+  const Answer answer{.sensors = groups_[task.slot.group],
+                      .from = task.slot.from,
+                      .through = task.slot.from + slot_,
                       .errand = Errand::read_back};
   ReadOptions options = context_.options_for(answer.sensors);
   options.replica = task.replica;
-  const Instant from = context_.roll.origin() + task.from;
+  const Instant from = context_.roll.origin() + task.slot.from;
+  // A first try that comes only after the records may have expired says nothing of the replica.
+  task.asked |= context_.now() - task.slot.from < retention();
   reader_->async_range(from, from + slot_, options,
                        std::bind_front(&Auditor::on_result, this, task, answer));
 }
 
 void Auditor::on_result(const Task& task, Answer answer, Result<Records> records) {
   const Elapsed now = context_.now();
-  if (records) {
-    answer.received = now;
-    answer.records = std::make_shared<Records>(std::move(*records));
-    context_.checker.submit(std::make_shared<Answer>(std::move(answer)));
-  } else {
+  if (!records) {
+    const ErrorCode code = records.error().code;
     context_.checker.on_refusal(answer, now, records.error());
+    return retry_or_give_up(task, code == ErrorCode::expired || code == ErrorCode::lost);
   }
-  const Scenario& scenario = context_.fleet.scenario();
-  const bool worth_a_retry =
-      !records && records.error().code != ErrorCode::expired &&
-      records.error().code != ErrorCode::lost &&
-      now - task.from < std::min(age_max, scenario.cluster.retention.value_or(age_max));
+  answer.received = now;
+  answer.records = std::make_shared<Records>(std::move(*records));
+  context_.checker.submit(std::make_shared<Answer>(std::move(answer)));
   const std::lock_guard lock(mutex_);
-  if (worth_a_retry) {
+  coverage_.settle(task.slot, Coverage::Outcome::given);
+}
+
+void Auditor::retry_or_give_up(const Task& task, bool gone) {
+  using Outcome = Coverage::Outcome;
+  const Elapsed now = context_.now();
+  const std::lock_guard lock(mutex_);
+  const bool may_do_without = task.asked && coverage_.majority_gave(task.slot);
+  const Duration patience = may_do_without ? std::min(age_max, retention()) : unchecked_age_max;
+  if (!gone && now - task.slot.from < patience) {
     queue_.emplace(now + retry_pause, task);
   } else {
-    if (!records) ++given_up_;
-    unfinished_.erase(unfinished_.find(task.from));
+    coverage_.settle(task.slot, task.asked ? Outcome::withheld : Outcome::not_asked);
   }
+}
+
+Duration Auditor::retention() const {
+  return context_.fleet.scenario().cluster.retention.value_or(forever);
 }
 
 }  // namespace freezeframe::bench

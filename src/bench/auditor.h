@@ -2,6 +2,7 @@
 // the scenario's `read_back_rate` allows, or else an even sample and all those around a fault.
 #pragma once
 
+#include "bench/coverage.h"
 #include "bench/simulated_reader.h"
 
 namespace freezeframe::bench {
@@ -19,21 +20,21 @@ class Auditor {
   Elapsed oldest_wanted() const;
   bool done() const;
 
-  // Reads that it planned, but that no replica answered in time.
-  std::uint64_t missed() const;
+  MissedReadBacks missed() const;
 
  private:
-  // One slot of one group's records, from one replica.
   struct Task {
-    std::size_t group = 0;
-    Elapsed from{};
+    Coverage::Slot slot;
     unsigned replica = 0;
+    bool asked = false;  // While the records were retained, and not put off since.
   };
 
   void run(const std::stop_token& stop);
   void plan_slot();
-  void send(const Task& task);
+  void send(Task task);
   void on_result(const Task& task, Answer answer, Result<Records> records);
+  void retry_or_give_up(const Task& task, bool gone);
+  Duration retention() const;
 
   std::vector<Selection> groups_;
   ReadContext context_;
@@ -43,10 +44,9 @@ class Auditor {
 
   mutable std::mutex mutex_;
   Elapsed planned_until_{};
-  std::uint64_t given_up_ = 0;
   std::multimap<Elapsed, std::size_t> faults_;
   std::multimap<Elapsed, Task> queue_;  // By when they are due.
-  std::multiset<Elapsed> unfinished_;   // The start of each task, queued or in flight.
+  Coverage coverage_;
 
   std::unique_ptr<Reader> reader_;
   std::jthread thread_;

@@ -20,6 +20,7 @@ constexpr Duration wait_for_read_back = 1s;
 
 constexpr Duration round_period = 10ms;
 constexpr Duration retirement_step = 250ms;
+constexpr Duration interim_period = 1s;
 
 // On a machine with no idle time, unchecked answers would pile up without end.
 constexpr Duration idle_session_max = 1s;
@@ -61,6 +62,7 @@ Checker::Checker(const Fleet& fleet, const Roll& roll) : fleet_(fleet), roll_(ro
   }
   news_.resize(judges);
   dockets_.resize(judges);
+  interim_.resize(judges);
   clerk_ = std::jthread(std::bind_front(&Checker::do_rounds, this));
 }
 
@@ -120,15 +122,22 @@ void Checker::on_refusal(const Answer& wanted, Elapsed now, const Error& error) 
 
 void Checker::do_rounds(const std::stop_token& stop) {
   std::vector<Uptime> opened(courts_.size());
+  std::vector<Uptime> interim_due(courts_.size());
   for (; !stop.stop_requested(); std::this_thread::sleep_for(round_period)) {
     const Uptime now = steady_now();
     fill_dockets(now);
     for (std::size_t court = 0; court < courts_.size(); ++court) {
       if (!courts_[court]->in_session()) {
+        if (now >= interim_due[court]) {
+          const std::lock_guard lock(mutex_);
+          interim_[court] = courts_[court]->so_far();
+          interim_due[court] = now + interim_period;
+        }
         courts_[court]->open(std::exchange(dockets_[court], {}));
         opened[court] = now;
       } else if (now - opened[court] > idle_session_max) {
         courts_[court]->hurry();
+        const std::lock_guard lock(mutex_);
         report_.left_idle_priority = true;
       }
     }
@@ -201,6 +210,13 @@ Duration Checker::cpu_time() const {
   Duration total = clerk_cpu_time_;
   for (const auto& court : courts_) total += court->cpu_time();
   return total;
+}
+
+CheckerReport Checker::so_far() const {
+  const std::lock_guard lock(mutex_);
+  CheckerReport report = report_;
+  for (const Findings& share : interim_) report.findings.merge(share);
+  return report;
 }
 
 CheckerReport Checker::finish() {

@@ -39,6 +39,9 @@ class Checker {
 
   Duration cpu_time() const;
 
+  // As of about a second ago.
+  CheckerReport so_far() const;
+
   // Judges whatever is waiting.
   CheckerReport finish();
 
@@ -66,11 +69,12 @@ class Checker {
   Links links_;
   std::atomic<std::size_t> rows_unchecked_ = 0;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::vector<Court::Session> news_;  // For each court.
   std::multimap<Uptime, std::unique_ptr<Case>> waiting_;
   Elapsed retire_before_ = -forever;
   CheckerReport report_;
+  std::vector<Findings> interim_;  // For each court.
 
   // Of the clerk.
   std::vector<Court::Session> dockets_;  // For each court, its next session.

@@ -23,6 +23,9 @@ class Court {
   bool in_session() const { return in_session_; }
   void open(Session session);
 
+  // Only between sessions.
+  const Findings& so_far() const { return judge_.so_far(); }
+
   // Moves to normal priority, for good. A thread may not do that without privilege, so another
   // takes over from it.
   void hurry();

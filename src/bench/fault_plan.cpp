@@ -110,12 +110,6 @@ class Planner {
 
 }  // namespace
 
-Outage outage_of(std::uint32_t gateway, Elapsed from, Elapsed until) {
-  constexpr Duration reopening = 500ms;
-  if (until - from < stream_may_close_after) return {gateway, from, until};
-  return {gateway, -forever, until + reopening};
-}
-
 std::vector<Strike> plan_faults(const Scenario& scenario, std::uint32_t gateways) {
   Planner planner(scenario, gateways);
   std::vector<Strike> strikes;

@@ -18,21 +18,6 @@ struct Strike {
   std::vector<std::uint32_t> gateways;
 };
 
-// A time in which a gateway was not running or could not be heard. "On time" protects no record
-// that reaches it then.
-struct Outage {
-  std::uint32_t gateway = 0;
-  Elapsed from{};
-  Elapsed until{};
-};
-
-// A gateway's grace, less a margin.
-constexpr Duration stream_may_close_after = 400ms;
-
-// If the stream may have closed, the outage also takes in the time to open a new one, and all
-// earlier records that have no verdict yet. So tell the checker as it starts, and no sooner.
-Outage outage_of(std::uint32_t gateway, Elapsed from, Elapsed until);
-
 // In order of their starts. A draw prefers groups that have no fault, and never leaves a majority
 // of a group with faulty disks; only a `group` or `all` target, which asks for that, can.
 std::vector<Strike> plan_faults(const Scenario& scenario, std::uint32_t gateways);

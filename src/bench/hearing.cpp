@@ -6,7 +6,6 @@
 #include <set>
 
 #include "bench/cpu_time.h"
-#include "bench/fault_plan.h"
 
 namespace freezeframe::bench {
 
@@ -86,9 +85,10 @@ Result<> Hearing::on_testimony(Caller& caller, Testimony testimony) {
     return fail(ErrorCode::invalid, "malformed testimony");
   }
   // A machine may freeze a process without any event asking for it.
-  if (testimony.now - testimony.previous > stream_may_close_after) {
-    ++figures_.interruptions;
-    checker_->on_outage(outage_of(caller.who->gateway, testimony.previous, testimony.now));
+  if (testimony.frozen_for > stream_may_close_after) {
+    if (scenario.cluster.standby) ++figures_.interruptions;
+    checker_->on_outage({caller.who->gateway, caller.who->standby,
+                         testimony.now - testimony.frozen_for, testimony.now});
   }
   checker_->on_fates(caller.who->gateway, std::move(testimony.news.fates));
   figures_.ack.merge(testimony.news.ack);

@@ -45,7 +45,7 @@ Judge::Judge(const Fleet& fleet, const Roll& roll, Links& links, std::uint32_t s
       links_(links),
       judges_strangers_(share == 0),
       entry_index_(fleet.size(), not_mine),
-      outages_(fleet.gateways()),
+      outages_(fleet.gateways(), Outages(fleet.scenario().cluster.standby)),
       wrong_clock_(fleet.gateways()) {
   if (std::ranges::count(fleet.scenario().readers, ReadKind::digest, &ReaderClass::kind) > 0) {
     digests_.emplace(fleet, roll);
@@ -66,7 +66,7 @@ Judge::Entry* Judge::entry_of(SensorIndex sensor) {
   return mine ? &entries_[entry_index_[sensor]] : nullptr;
 }
 
-void Judge::on_outage(const Outage& outage) { outages_[outage.gateway].push_back(outage); }
+void Judge::on_outage(const Outage& outage) { outages_[outage.gateway].add(outage); }
 
 void Judge::on_fates(const Fates& fates) {
   std::size_t lifts_used = 0;
@@ -148,9 +148,7 @@ void Judge::judge_timeliness(const Entry& entry, Number number, Verdict verdict)
   const Duration lateness = fleet_.scenario().cluster.lateness;
   if (delay > lateness || (verdict == Verdict::future && delay < -lateness)) return;
 
-  if (std::ranges::any_of(outages_[sensor.gateway()], [arrival](const Outage& outage) {
-        return outage.from <= arrival && arrival < outage.until;
-      })) {
+  if (verdict == Verdict::late && outages_[sensor.gateway()].excuse(arrival)) {
     ++findings_.rejected_in_outage;
     return;
   }
@@ -287,10 +285,8 @@ void Judge::retire_before(Elapsed time) {
     entry.ledger.forget_before(time - DigestBook::Slot{1});  // A digest looks back so far.
   }
   if (digests_) digests_->merge_before(time);
-  // Verdicts on an outage's records come soon after it ends.
-  for (std::vector<Outage>& outages : outages_) {
-    std::erase_if(outages, [time](const Outage& outage) { return outage.until < time - 1min; });
-  }
+  // A frozen process tells of its outage only afterwards.
+  for (Outages& outages : outages_) outages.forget_before(time - 1min);
 }
 
 Findings Judge::finish() {

@@ -8,9 +8,9 @@
 #include <mutex>
 
 #include "bench/digest_book.h"
-#include "bench/fault_plan.h"
 #include "bench/histogram.h"
 #include "bench/ledger.h"
+#include "bench/outages.h"
 #include "bench/roll.h"
 #include "freezeframe/reader.h"
 
@@ -101,6 +101,7 @@ class Judge {
   // No answer about anything earlier will follow.
   void retire_before(Elapsed time);
 
+  const Findings& so_far() const { return findings_; }
   Findings finish();
 
  private:
@@ -135,7 +136,7 @@ class Judge {
   bool judges_strangers_;
   std::vector<Entry> entries_;
   std::vector<std::uint32_t> entry_index_;  // By sensor.
-  std::vector<std::vector<Outage>> outages_;
+  std::vector<Outages> outages_;            // By gateway.
   std::vector<bool> wrong_clock_;
   std::optional<DigestBook> digests_;  // Only if some reader asks for them.
   std::uint64_t answers_ = 0;

@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "bench/cpu_time.h"
 #include "bench/faulty_disk.h"
 #include "bench/faulty_link.h"
 #include "bench/testimony.h"
@@ -72,6 +73,16 @@ class Witness {
     return start_.get_future().get();
   }
 
+  // Only a sleep that overran while no other thread worked is a freeze. A gateway that is too busy
+  // to answer has no excuse.
+  void rest() {
+    const Uptime start = steady_now();
+    const Duration worked = cpu_time_of(CLOCK_PROCESS_CPUTIME_ID);
+    std::this_thread::sleep_for(testimony_period);
+    const bool idle = cpu_time_of(CLOCK_PROCESS_CPUTIME_ID) - worked < 4 * testimony_period;
+    if (idle) frozen_for_ = steady_now() - start;
+  }
+
   Result<> testify(SimulatedGateway& gateway, Instant origin, bool last) {
     const GatewayStatus status = gateway.gateway().status();
     const Elapsed now = clock_.now() - origin;
@@ -80,7 +91,7 @@ class Witness {
                                  .writing = status.groups_writing > 0,
                                  .full = status.buffered_bytes >= GatewayOptions{}.buffer_bytes,
                                  .behind = gateway.behind(),
-                                 .previous = std::exchange(previous_, now).value_or(now),
+                                 .frozen_for = std::exchange(frozen_for_, {}),
                                  .now = now,
                                  .clock_error_bound = clock_error_bound_,
                                  .last = last});
@@ -122,7 +133,7 @@ class Witness {
   TrueClock clock_;
   std::atomic<Duration> clock_error_bound_{};
   std::promise<Result<Instant>> start_;
-  std::optional<Elapsed> previous_;
+  Duration frozen_for_{};
   std::jthread listener_;
   std::jthread timekeeper_;
 };
@@ -131,7 +142,7 @@ class Witness {
 // gateway that is not done when it stops waiting.
 Result<> serve(Witness& witness, SimulatedGateway& gateway, Instant origin) {
   while (!gateway.exhausted() || gateway.gateway().status().pending > 0) {
-    std::this_thread::sleep_for(testimony_period);
+    witness.rest();
     TRY(witness.testify(gateway, origin, false));
     if (const GatewayStatus status = gateway.gateway().status(); status.stopped) {
       return fail(status.trouble.value_or(Error{ErrorCode::failed, "the gateway has stopped"}));

@@ -50,6 +50,12 @@ double read_back_share(const Report& report) {
   return ratio(findings.records_read_back, 3 * (findings.saved() + findings.stored_unacked));
 }
 
+// On a cluster that somebody else runs, faults come from outside, and any group may have had one.
+std::uint64_t read_backs_excused(const Report& report) {
+  const MissedReadBacks& missed = report.read_backs_missed;
+  return missed.in_struck_groups + (report.storage == "remote" ? missed.in_calm_groups : 0);
+}
+
 double two_member_share(const Report& report) {
   return ratio(report.groups.time_as_learner.count(),
                report.scenario.duration.count() * report.scenario.cluster.groups);
@@ -60,15 +66,19 @@ Duration longest_stall(const Report& report) {
   return report.reads.stable.count > 0 ? report.reads.longest_stall : report.writes.ack.max;
 }
 
-// Whether its events may leave a record with no verdict: by striking a gateway, or by taking a
-// majority of a group for good.
+// Whether its events may leave a record with no verdict: by killing a gateway, by making one of a
+// pair take over, or by taking a gateway or a majority of a group for good.
 bool may_strand_records(const Scenario& scenario) {
   std::size_t lasting = 0;
   for (const Occurrence& occurrence : scenario.occurrences()) {
     const Event& event = scenario.events[occurrence.event];
-    if (event.target == Target::gateway || event.target == Target::all) return true;
+    const bool ends = occurrence.until < scenario.end();
+    const bool kills = event.fault == Fault::kill || event.fault == Fault::power_loss;
+    if (event.target == Target::gateway || event.target == Target::all) {
+      if (kills || scenario.cluster.standby || !ends) return true;
+    }
     if (event.target == Target::sensors || event.target == Target::none) continue;
-    if (event.fault == Fault::replace || occurrence.until < scenario.end()) continue;
+    if (event.fault == Fault::replace || ends) continue;
     lasting += event.target == Target::group ? event.count : 1;
   }
   return lasting > 1;
@@ -191,10 +201,14 @@ std::string describe_checks(const Report& report) {
       "Checked  {} answers, {} second reads, {} records; {:.1f}% read back from each replica\n",
       checks.checked[raw(Errand::measured)], checks.checked[raw(Errand::recheck)],
       checks.findings.records_checked, 100 * read_back_share(report));
-  if (report.read_backs_missed > 0) {
+  if (read_backs_excused(report) > 0) {
     text += fmt::format(
-        "         {} read-backs were missed: a replica was down, or it or the checker too slow\n",
-        report.read_backs_missed);
+        "         {} read-backs found one replica out; the other two gave the records\n",
+        read_backs_excused(report));
+  }
+  if (report.read_backs_owed() > 0) {
+    text +=
+        fmt::format("         INCOMPLETE: {} read-backs were missed\n", report.read_backs_owed());
   }
   if (checks.findings.links_checked > 0) {
     text += fmt::format("         {} causal links, {} broken\n", checks.findings.links_checked,
@@ -232,6 +246,11 @@ bool Report::kept_its_rate() const {
          (writes.pushed_back && !scenario.events.empty());
 }
 
+std::uint64_t Report::read_backs_owed() const {
+  const auto [unchecked, in_struck_groups, in_calm_groups] = read_backs_missed;
+  return unchecked + in_struck_groups + in_calm_groups - read_backs_excused(*this);
+}
+
 std::vector<std::string> Report::failures() const {
   const Findings& findings = checks.findings;
   std::vector<std::string> reasons = mishaps;
@@ -242,7 +261,9 @@ std::vector<std::string> Report::failures() const {
   fail_on(findings.lost_saved, "saved records were lost");
   fail_on(findings.on_time_rejected - findings.on_time_rejected_with_reason,
           "on-time records were rejected");
-  fail_on(checks.too_old_to_check, "answers came too late to be checked");
+  fail_on(checks.too_old_to_check,
+          "answers came too late to be checked, so the check is incomplete");
+  fail_on(read_backs_owed(), "read-backs were missed, so the check is incomplete");
   if (writes.interruptions == 0 && !may_strand_records(scenario)) {
     fail_on(unaccounted(), "records got no verdict");
     fail_on(checks.digests_with_unacked_records, "digests count records that were never acked");
@@ -314,7 +335,8 @@ std::string as_json(const Report& report) {
                   {"read_ahead_ms", ms(sent_ahead(scenario))},
                   {"clock_error_bound_ms", ms(report.writes.clock_error_bound)},
                   {"read_back_share", read_back_share(report)},
-                  {"read_backs_missed", report.read_backs_missed},
+                  {"read_backs_missed", report.read_backs_owed()},
+                  {"read_backs_excused", read_backs_excused(report)},
                   {"epoch_changes", report.groups.epoch_changes},
                   {"false_evictions", report.groups.false_evictions},
                   {"two_member_share", two_member_share(report)},

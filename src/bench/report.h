@@ -4,6 +4,7 @@
 #include <set>
 
 #include "bench/checker.h"
+#include "bench/coverage.h"
 #include "bench/crew.h"
 #include "bench/hearing.h"
 #include "bench/lags.h"
@@ -30,7 +31,7 @@ struct Report {
   CheckerReport checks;
   GatewayFigures writes;
   LagFigures reads;
-  std::uint64_t read_backs_missed = 0;
+  MissedReadBacks read_backs_missed;
   Stages stages;
   GroupFigures groups;
   Usage usage;
@@ -46,6 +47,9 @@ struct Report {
   // Records that were taken and not lost on the way, yet have no verdict and are not stored.
   std::uint64_t unaccounted() const;
   bool kept_its_rate() const;
+
+  // Planned read-backs that were not made, and that no fault accounts for.
+  std::uint64_t read_backs_owed() const;
 
   // Why the run fails. It passes if there is no reason.
   std::vector<std::string> failures() const;

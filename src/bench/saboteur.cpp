@@ -93,7 +93,7 @@ Saboteur::Processes Saboteur::processes_of(const Strike& strike) const {
 Result<> Saboteur::begin(const Strike& strike) {
   const Event& event = event_of(strike);
   const Processes processes = processes_of(strike);
-  tell_the_checker(strike);
+  tell_the_checker(strike, processes);
   for (std::size_t seat = 0; destroys_data(event) && seat < strike.seats.size(); ++seat) {
     Damage& damage = damaged_[groups_[strike.seats[seat].group]];
     damage = {NodeId{processes[seat]}, std::max(damage.restart, strike.when.until)};
@@ -131,25 +131,25 @@ void Saboteur::review_damage() {
   survey_ = std::async(std::launch::async, [&admin = stage_.admin] { return admin.status(); });
 }
 
-void Saboteur::tell_the_checker(const Strike& strike) {
+void Saboteur::tell_the_checker(const Strike& strike, const Processes& processes) {
   const Event& event = event_of(strike);
-  const auto outage = [&](std::uint32_t gateway) {
-    // A restart takes a while, however short the event.
-    const Elapsed least_end = strike.when.from + (kills(event.fault) ? stream_may_close_after : 0s);
-    stage_.checker.on_outage(
-        outage_of(gateway, strike.when.from, std::max(strike.when.until, least_end)));
-  };
-  const bool covered = stage_.fleet.scenario().cluster.standby && event.target != Target::all;
-  const bool silences =
-      event.fault == Fault::pause || event.fault == Fault::cut || kills(event.fault);
   for (const std::uint32_t gateway : strike.gateways) {
     if (event.fault == Fault::clock_step) stage_.checker.on_wrong_clock(gateway);
-    if (silences && !covered) outage(gateway);
   }
+  const bool cut = event.fault == Fault::cut;
+  const bool mutes = cut && event.direction != Direction::in && event.from != Counterpart::gateways;
+  const bool silences = event.fault == Fault::pause || kills(event.fault) || mutes;
   // A group that hears no gateway cannot tell that from their deaths.
-  if (event.fault == Fault::cut && event.from == Counterpart::gateways &&
-      event.target == Target::group && event.count == 3) {
-    for (std::uint32_t gateway = 0; gateway < stage_.fleet.gateways(); ++gateway) outage(gateway);
+  const bool deafens = cut && event.direction != Direction::out &&
+                       event.from == Counterpart::gateways && event.target == Target::group &&
+                       event.count == 3;
+  for (std::uint32_t gateway = 0; gateway < stage_.fleet.gateways(); ++gateway) {
+    for (const bool standby : {false, true}) {
+      const bool struck = std::ranges::count(processes, stage_.crew.gateway(gateway, standby)) > 0;
+      if (!deafens && !(struck && silences)) continue;
+      stage_.checker.on_outage(
+          {gateway, standby, strike.when.from, strike.when.until, kills(event.fault)});
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 #include "bench/agenda.h"
 #include "bench/auditor.h"
 #include "bench/crew.h"
+#include "bench/fault_plan.h"
 #include "bench/hearing.h"
 #include "client/admin/admin.h"
 
@@ -44,7 +45,7 @@ class Saboteur {
   Result<> begin(const Strike& strike);
   Processes processes_of(const Strike& strike) const;
   void review_damage();
-  void tell_the_checker(const Strike& strike);
+  void tell_the_checker(const Strike& strike, const Processes& processes);
   void tell_the_auditor(const Strike& strike);
   void inflict(const Strike& strike, ProcessIndex process);
   Result<> undo(const Event& event, ProcessIndex process);

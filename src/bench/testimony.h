@@ -43,7 +43,7 @@ struct Testimony {
   bool writing = false;       // Rather than standing by.
   bool full = false;
   Duration behind{};
-  Elapsed previous{};  // When the last testimony was given. A long gap is a pause of the process.
+  Duration frozen_for{};  // For so long before `now`, no thread of the process ran.
   Elapsed now{};
   Duration clock_error_bound{};
   bool last = false;

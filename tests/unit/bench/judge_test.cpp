@@ -211,14 +211,18 @@ TEST_F(JudgeTest, CountsARetryOnceAndCatchesOneWithAnotherVerdict) {
   EXPECT_EQ(judge_.finish().wrong_verdicts, 1);
 }
 
-TEST_F(JudgeTest, BlamesAnOnTimeRejectionUnlessItsGatewayWasDown) {
-  judge_.on_outage({0, 5ms, 8ms});
-  for (const Number number : {4, 5, 7, 8}) tell(0, number, Verdict::late);
-  tell(3, 6, Verdict::late);
+TEST_F(JudgeTest, ExcusesOnlyTheLateRecordsOfAGatewayThatWasSilentForItsGrace) {
+  tell(0, 3, Verdict::late);  // Before the outage began.
+  judge_.on_outage({.from = 5ms, .until = 405ms});
+  for (const Number number : {4, 5, 904}) tell(0, number, Verdict::late);
+  EXPECT_EQ(judge_.finish().rejected_in_outage, 3);
+  tell(0, 905, Verdict::late);
+  tell(0, 6, Verdict::invalid);
+  tell(3, 6, Verdict::late);  // Of another gateway.
   const Findings findings = judge_.finish();
-  EXPECT_EQ(findings.on_time_rejected, 3);
+  EXPECT_EQ(findings.on_time_rejected, 4);
   EXPECT_EQ(findings.on_time_rejected_with_reason, 0);
-  EXPECT_EQ(findings.rejected_in_outage, 2);
+  EXPECT_EQ(findings.rejected_in_outage, 3);
 }
 
 TEST_F(JudgeTest, StillKnowsAQuietSensorsLastRecordAfterForgetting) {
