@@ -22,23 +22,28 @@ struct Options {
   std::string plot_file;
   std::string cluster_file;
   std::string listen;
+  std::uint32_t hosts = 0;
+  std::uint32_t progress_seconds = 0;
 };
 
 Result<bench::Report> run_once(const bench::Scenario& scenario, const Options& options) {
   const bench::Interruptions interruptions;
+  const bench::RunContext context{interruptions, options.progress_seconds * 1s};
   fmt::print(stderr, "running {} groups at {:.4g} M records/s for {}, after a warm-up of {}\n",
              scenario.cluster.groups, scenario.records_per_second() / 1e6,
              format_duration(scenario.duration), format_duration(scenario.warmup));
   if (!options.cluster_file.empty()) {
     const Address address = TRY(parse_address(options.listen, default_port));
-    return bench::run_on_cluster(scenario, options.cluster_file, address, interruptions);
+    return bench::run_on_cluster(scenario, options.cluster_file, address, context);
+  }
+  if (options.hosts > 0) {
+    const Address address = TRY(parse_address(options.listen, default_port));
+    return bench::run_on_hosts(scenario, options.hosts, address,
+                               TRY(bench::Scratch::create())->path(), context);
   }
   const auto scratch = TRY(bench::Scratch::create(options.folder, scenario));
-  if (options.keep) {
-    scratch->keep();
-    fmt::print(stderr, "keeping the logs and data in {}\n", scratch->path().string());
-  }
-  return bench::run_here(scenario, scratch->path(), interruptions);
+  if (options.keep) scratch->keep();
+  return bench::run_here(scenario, scratch->path(), context);
 }
 
 Result<> describe(const bench::Scenario& scenario) {
@@ -53,7 +58,11 @@ Result<> describe(const bench::Scenario& scenario) {
 }
 
 Result<> run(const Options& options) {
-  const bool sized_by_guess = options.scenario.file.empty() && !options.scenario.groups;
+  if (!options.listen.empty() && options.cluster_file.empty() && options.hosts == 0) {
+    return fail(ErrorCode::usage, "--listen needs --hosts or --cluster");
+  }
+  const bool sized_by_guess =
+      options.scenario.file.empty() && !options.scenario.groups && options.hosts == 0;
   bench::Scenario scenario =
       TRY(options.scenario.load(sized_by_guess ? bench::largest_even_load() : bench::Scenario{}));
   scenario.cluster.tls |= options.tls;
@@ -90,15 +99,22 @@ Action define(CLI::App& app) {
                                 "Keep the nodes' files under this folder; by default, on tmpfs");
   app.add_flag("--tls", options->tls, "Use mutual TLS on every connection");
   app.add_flag("--dry-run", options->dry_run, "Only check the scenario, and say what it needs");
-  app.add_flag("--keep", options->keep, "Leave the nodes' logs and data behind");
+  auto* keep = app.add_flag("--keep", options->keep, "Leave the nodes' logs and data behind");
   app.add_flag("--json", options->json, "Print the report as one JSON object");
   app.add_option("--plot", options->plot_file, "Write an SVG plot of answer lag over time");
+  app.add_option("--progress", options->progress_seconds,
+                 "Print the figures so far every so many seconds")
+      ->check(CLI::Range(1U, 86'400U));
+  auto* hosts =
+      app.add_option("--hosts", options->hosts,
+                     "Run the nodes and gateways on this many machines, each with a bench-host")
+          ->check(CLI::Range(1, 2000));
   auto* cluster = app.add_option("--cluster", options->cluster_file,
                                  "Use this running, empty cluster instead of starting one");
   auto* listen = app.add_option("--listen", options->listen,
-                                "With --cluster: the HOST:PORT at which each bench-gateway joins");
+                                "The HOST:PORT at which each bench-host or bench-gateway joins");
   cluster->needs(listen)->excludes(folder);
-  listen->needs(cluster);
+  hosts->needs(listen)->excludes(cluster, folder, keep);
   return [options] { return run(*options); };
 }
 

@@ -1,4 +1,5 @@
 // The processes that `bench` starts, or that somebody starts for it on other machines.
+#include "bench/host.h"
 #include "bench/parts.h"
 #include "command.h"
 #include "runtime/log.h"
@@ -36,6 +37,23 @@ Action define_gateway(CLI::App& app) {
     return bench::run_bench_gateway(*part);
   };
 }
+
+Action define_host(CLI::App& app) {
+  const auto part = std::make_shared<bench::HostPart>();
+  const auto join = std::make_shared<std::string>();
+  app.add_option("--join", *join, "The HOST:PORT given to `bench --listen`")->required();
+  app.add_option("--dir", part->folder,
+                 "Keep the nodes' files under this folder; by default, on tmpfs");
+  app.add_flag("--keep", part->keep, "Leave the nodes' logs and data behind");
+  return [part, join]() -> Result<> {
+    part->conductor = TRY(parse_address(*join));
+    return bench::run_bench_host(*part);
+  };
+}
+
+const Command host(Section::test, "bench-host",
+                   "Run one machine's share of the nodes, gateways and faults of a `bench`",
+                   "freezeframe bench-host --join reader-host:7399", define_host);
 
 const Command node(Section::hidden, "bench-node", "A node of a `bench` run, with its fault hooks",
                    "freezeframe bench", define_node);

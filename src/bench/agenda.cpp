@@ -29,7 +29,7 @@ Result<bool> Interruptions::wait_for(Duration patience,
   return true;
 }
 
-Elapsed Agenda::now() const { return wall_now() - origin_; }
+Elapsed Agenda::now() const { return clock_.now() - origin_; }
 
 void Agenda::every(Duration period, const Item& item) {
   at(now() + period, [=, this] {

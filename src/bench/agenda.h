@@ -1,10 +1,11 @@
-// Things for the conductor's main thread to do, each at its time.
+// Things for the main thread of the conductor, or of a host, to do, each at its time.
 #pragma once
 
 #include <csignal>
 #include <map>
 
 #include "bench/scenario.h"
+#include "bench/true_clock.h"
 
 namespace freezeframe::bench {
 
@@ -30,8 +31,8 @@ class Agenda {
  public:
   using Item = std::function<Result<>()>;
 
-  Agenda(const Interruptions& interruptions, Instant origin)
-      : interruptions_(interruptions), origin_(origin) {}
+  Agenda(const Interruptions& interruptions, Instant origin, TrueClock clock = {})
+      : interruptions_(interruptions), origin_(origin), clock_(std::move(clock)) {}
 
   Elapsed now() const;
   void at(Elapsed time, Item item) { items_.emplace(time, std::move(item)); }
@@ -43,6 +44,7 @@ class Agenda {
  private:
   const Interruptions& interruptions_;
   Instant origin_;
+  TrueClock clock_;
   std::multimap<Elapsed, Item> items_;
 };
 

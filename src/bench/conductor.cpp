@@ -2,12 +2,14 @@
 
 #include <malloc.h>
 #include <sys/resource.h>
-#include "bench/placement.h"
 
 #include "bench/cpu_time.h"
 #include "bench/gauges.h"
+#include "bench/host.h"
+#include "bench/hosts.h"
+#include "bench/progress.h"
 #include "bench/saboteur.h"
-#include "runtime/data_folder.h"
+#include "bench/steward.h"
 #include "runtime/local_cluster.h"
 #include "text/time_text.h"
 
@@ -56,16 +58,37 @@ Result<std::unique_ptr<Reader>> connect_in_the_background(const std::string& clu
       .get();
 }
 
+Result<> check_fit(const Fleet& fleet, std::uint32_t hosts, const Address& address) {
+  const ClusterShape& cluster = fleet.scenario().cluster;
+  if (cluster.tls) return fail(ErrorCode::usage, "a run with --hosts cannot use TLS");
+  if (hosts > fleet.gateways()) {
+    return fail(ErrorCode::usage, "each host needs a gateway, and the scenario has {} for {} hosts",
+                fleet.gateways(), hosts);
+  }
+  if (std::in_range<std::uint16_t>(address.port + cluster.nodes())) return {};
+  return fail(ErrorCode::usage, "the nodes take the {} ports after {}, and the last is 65535",
+              cluster.nodes(), address.port);
+}
+
+// Who runs the nodes and gateways. With neither, it is somebody outside the run.
+struct Staff {
+  Crew* crew = nullptr;
+  Hosts* hosts = nullptr;
+};
+
 // The members are in the order in which a run needs them, and end in the reverse.
 class Conductor {
  public:
-  Conductor(const Fleet& fleet, std::string cluster_file, Crew* crew,
-            const Interruptions& interruptions)
+  Conductor(const Fleet& fleet, std::string cluster_file, Staff staff, const RunContext& context)
       : fleet_(fleet),
         scenario_(fleet.scenario()),
         cluster_file_(std::move(cluster_file)),
-        crew_(crew),
-        interruptions_(interruptions),
+        crew_(staff.crew),
+        hosts_(staff.hosts),
+        processes_(crew_ != nullptr ? static_cast<Processes*>(crew_) : hosts_),
+        interruptions_(context.interruptions),
+        progress_period_(context.progress_period),
+        report_{.scenario = scenario_, .gateways = fleet.gateways(), .storage = "remote"},
         lags_(scenario_) {}
 
   ~Conductor() { hearing_.reset(); }  // It calls the checker.
@@ -78,9 +101,10 @@ class Conductor {
     TRY(start(std::move(ids)));
     TRY(agenda_->run_until(scenario_.warmup));
     count_cpu(-1);
+    if (progress_period_ > 0s) agenda_->every(progress_period_, [this] { return show_progress(); });
     TRY(agenda_->run_until(scenario_.end()));
     count_cpu(1);
-    gauges_->finish(saboteur_ ? saboteur_->struck() : std::set<NodeId>{}, report_);
+    gauges_->finish(steward_ ? steward_->struck() : std::set<NodeId>{}, report_);
     TRY(drain());
     return finish();
   }
@@ -97,7 +121,7 @@ class Conductor {
                   "this cluster has sensors already, and a run needs an empty one; start its nodes "
                   "on empty folders");
     }
-    if (crew_ == nullptr) TRY(admin_->set_dataset(dataset, options));
+    if (processes_ == nullptr) TRY(admin_->set_dataset(dataset, options));
     std::vector<SensorId> ids = TRY(register_fleet(*admin_, dataset, fleet_));
     admin_->set_patience(Admin::default_patience);
     return ids;
@@ -106,12 +130,12 @@ class Conductor {
   Result<> gather_gateways(bool standby) {
     if (crew_ != nullptr) {
       TRY(crew_->start_gateways(hearing_->address(), standby));
-    } else {
+    } else if (hosts_ == nullptr) {
       fmt::print(stderr, "waiting for {} {} to join at {}\n", fleet_.gateways(),
                  standby ? "standbys" : "gateways", hearing_->address().text());
     }
     const bool gathered = TRY(interruptions_.wait_for(start_patience, [&]() -> Result<bool> {
-      if (crew_ != nullptr) TRY(crew_->check_alive(false));
+      if (processes_ != nullptr) TRY(processes_->check_alive(false));
       return hearing_->ready(standby) == fleet_.gateways();
     }));
     if (gathered) return {};
@@ -130,6 +154,7 @@ class Conductor {
 
     roll_.emplace(std::move(ids), choose_origin(scenario_, wall_now()));
     checker_.emplace(fleet_, *roll_);
+    if (hosts_ != nullptr) TRY(hosts_->start(roll_->origin()));
     hearing_->start(roll_->origin(), *checker_);
     const ReadContext context{fleet_, *roll_, *checker_};
     for (auto& [kind, reader] : connected) {
@@ -138,13 +163,14 @@ class Conductor {
     }
     auditor_.emplace(std::move(for_audit),
                      sensors_by_group(*admin_->cached()->find(dataset), *roll_), context);
-    gauges_.emplace(scenario_, roll_->origin(), *admin_, lags_, crew_);
+    gauges_.emplace(scenario_, roll_->origin(), *admin_, lags_, processes_, crew_);
     agenda_.emplace(interruptions_, roll_->origin());
     agenda_->every(housekeeping_period, [this] { return keep_house(); });
-    if (crew_ != nullptr) {
-      saboteur_.emplace(Saboteur::Stage{fleet_, *roll_, *agenda_, *crew_, *admin_, *hearing_,
-                                        *checker_, *auditor_});
+    if (processes_ != nullptr) {
+      steward_.emplace(
+          Steward::Stage{fleet_, *roll_, *agenda_, *admin_, *hearing_, *checker_, *auditor_});
     }
+    if (crew_ != nullptr) saboteur_.emplace(Saboteur::Stage{fleet_, *agenda_, *crew_, *admin_});
     return {};
   }
 
@@ -155,16 +181,27 @@ class Conductor {
       oldest_wanted = std::min(oldest_wanted, reader.oldest_wanted());
     }
     checker_->retire_before(oldest_wanted);
-    if (crew_ != nullptr) {
-      const Result<> alive = crew_->check_alive(now >= scenario_.end());
+    if (processes_ != nullptr) {
+      const Result<> alive = processes_->check_alive(now >= scenario_.end());
       if (!alive) report_.mishaps.push_back(alive.error().message);
     }
     return {};
   }
 
+  Result<> show_progress() {
+    Report so_far = report_;
+    so_far.reads = lags_.finish(agenda_->now());
+    so_far.writes = hearing_->so_far();
+    so_far.checks = checker_->so_far();
+    so_far.read_backs_missed = auditor_->missed();
+    if (processes_ != nullptr) so_far.memory = processes_->memory();
+    fmt::print(stderr, "{}", progress_.describe(agenda_->now(), so_far));
+    return {};
+  }
+
   // Called with -1 at the start of the measured time, and with 1 at its end.
   void count_cpu(int sign) {
-    const Usage usage = crew_ != nullptr ? crew_->usage() : Usage{};
+    const Usage usage = processes_ != nullptr ? processes_->usage() : Usage{};
     const Duration checker = checker_->cpu_time() + hearing_->cpu_time();
     report_.usage.node_cpu += sign * usage.node_cpu;
     report_.usage.gateway_cpu += sign * usage.gateway_cpu;
@@ -184,23 +221,30 @@ class Conductor {
   }
 
   Report finish() {
-    if (saboteur_) report_.refused_operations = saboteur_->finish();
+    if (steward_) report_.refused_operations = steward_->finish();
     readers_.clear();
     report_.read_backs_missed = auditor_->missed();
     auditor_.reset();
-    report_.scenario = scenario_;
-    report_.gateways = fleet_.gateways();
     report_.reads = lags_.finish(scenario_.end());
     report_.writes = hearing_->finish();
     report_.checks = checker_->finish();
+    if (processes_ != nullptr) {
+      report_.storage = processes_->storage();
+      report_.scheduling = processes_->scheduling();
+    }
+    if (hosts_ != nullptr) report_.writes.clock_error_bound = hosts_->clock_error_bound();
     return report_;
   }
 
   const Fleet& fleet_;
   const Scenario& scenario_;
   std::string cluster_file_;
-  Crew* crew_;  // Null if somebody else runs the processes.
+  Crew* crew_;
+  Hosts* hosts_;
+  Processes* processes_;  // Whichever of those there is.
   const Interruptions& interruptions_;
+  Duration progress_period_;
+  Progress progress_;
   Report report_;
   Lags lags_;
   std::unique_ptr<Admin> admin_;
@@ -211,26 +255,14 @@ class Conductor {
   std::optional<Auditor> auditor_;
   std::optional<Gauges> gauges_;
   std::optional<Agenda> agenda_;
+  std::optional<Steward> steward_;
   std::optional<Saboteur> saboteur_;
 };
-
-Result<Switchboard> make_switchboard(const Fleet& fleet, const std::filesystem::path& folder) {
-  const Scenario& scenario = fleet.scenario();
-  const ProcessIndex processes = scenario.cluster.nodes() + 2 * fleet.gateways();
-  Switchboard board =
-      TRY(Switchboard::create(Crew::switchboard_in(folder), processes, hooks_needed(scenario)));
-  Dice dice(scenario.seed, Purpose::clocks);
-  for (ProcessIndex process = 0; process < processes; ++process) {
-    board[process].clock_offset_ns = scenario.cluster.clock_offset.at(dice.uniform()).count();
-  }
-  share_out_cores(fleet, board);
-  return board;
-}
 
 }  // namespace
 
 Result<Report> run_here(const Scenario& scenario, const std::filesystem::path& folder,
-                        const Interruptions& interruptions) {
+                        const RunContext& context) {
   prepare_this_process();
   const Fleet fleet(scenario);
   TRY(fleet.check_globs());
@@ -238,38 +270,60 @@ Result<Report> run_here(const Scenario& scenario, const std::filesystem::path& f
                        .host = private_loopback_host(),
                        .tls = scenario.cluster.tls};
   const ClusterFile cluster = TRY(plan_local_cluster(folder, plan));
-  Crew crew(cluster, scenario, fleet.gateways(), TRY(make_switchboard(fleet, folder)));
-  TRY(crew.start_nodes());
+  const std::unique_ptr<Crew> crew = TRY(Crew::assemble(fleet, cluster, {}));
+  TRY(crew->start_nodes());
   if (const Result<> up = wait_until_listening(cluster, start_patience); !up) {
-    TRY(crew.check_alive(false));
+    TRY(crew->check_alive(false));
     return fail(up.error());
   }
   const Address address{plan.host, static_cast<std::uint16_t>(plan.port - 1)};
-  Result<Report> report = Conductor(fleet, cluster.path, &crew, interruptions).run(address);
-  if (!report) {
-    TRY(crew.check_alive(true));
-    return report;
+  Result<Report> report =
+      Conductor(fleet, cluster.path, {.crew = crew.get()}, context).run(address);
+  if (!report) TRY(crew->check_alive(true));
+  return report;
+}
+
+Result<Report> run_on_hosts(const Scenario& scenario, std::uint32_t count, const Address& address,
+                            const std::filesystem::path& folder, const RunContext& context) {
+  prepare_this_process();
+  const Fleet fleet(scenario);
+  TRY(fleet.check_globs());
+  TRY(check_fit(fleet, count, address));
+  fmt::print(stderr, "waiting for {} hosts to join at {}\n", count, address.text());
+  const std::unique_ptr<Hosts> hosts = TRY(Hosts::gather(address, count, context.interruptions));
+  const Assignment assignment{scenario, new_cluster_id(), hosts->addresses(),
+                              static_cast<std::uint16_t>(address.port + 1)};
+  const ClusterFile cluster = TRY(write_cluster_file_of(assignment, fleet, folder));
+  TRY(hosts->assign(assignment));
+  const bool ready = TRY(context.interruptions.wait_for(start_patience, [&]() -> Result<bool> {
+    TRY(hosts->check_alive(false));
+    return hosts->ready();
+  }));
+  if (!ready)
+    return fail(ErrorCode::unavailable, "a host had not started its nodes after {}",
+                format_duration(start_patience));
+  if (const Result<> up = wait_until_listening(cluster, start_patience); !up) {
+    TRY(hosts->check_alive(false));
+    return fail(up.error());
   }
-  report->storage = is_memory_backed(folder) ? "tmpfs" : "disk";
-  report->scheduling = crew.scheduling();
+  Report report = TRY(Conductor(fleet, cluster.path, {.hosts = hosts.get()}, context).run(address));
+  report.hosts = count;
   return report;
 }
 
 Result<Report> run_on_cluster(const Scenario& scenario, const std::string& cluster_file,
-                              const Address& address, const Interruptions& interruptions) {
+                              const Address& address, const RunContext& context) {
   for (const Event& event : scenario.events) {
     if (event.target == Target::sensors) continue;
     return fail(ErrorCode::usage,
-                "with --cluster, the run does not own the processes, so it cannot do \"{}\"; take "
-                "the event out, and cause the fault from outside",
+                "with --cluster, the run does not own the processes, so it cannot do \"{}\"; use "
+                "--hosts, or take the event out and cause the fault from outside",
                 name_of(event.fault));
   }
   prepare_this_process();
   const Fleet fleet(scenario);
   TRY(fleet.check_globs());
-  Report report = TRY(Conductor(fleet, cluster_file, nullptr, interruptions).run(address));
-  report.storage = "remote";
-  return report;
+  return Conductor(fleet, cluster_file, {}, context).run(address);
 }
 
 }  // namespace freezeframe::bench

@@ -9,7 +9,9 @@
 
 #include "base/fail.h"
 #include "bench/cpu_time.h"
+#include "bench/placement.h"
 #include "runtime/clock.h"
+#include "runtime/data_folder.h"
 #include "runtime/local_cluster.h"
 #include "runtime/whole_file.h"
 #include "text/time_text.h"
@@ -49,14 +51,44 @@ void bury(int process, Duration patience) {
   ::waitpid(process, nullptr, 0);
 }
 
+std::filesystem::path switchboard_in(const std::filesystem::path& folder) {
+  return folder / "switchboard";
+}
+
+Switchboard::Needs hooks_needed(const Scenario& scenario, Berth berth) {
+  const Between<Duration> offset = scenario.cluster.clock_offset;
+  const bool power = scenario.has(Fault::power_loss);
+  return {.disk = power || scenario.has(Fault::slow_disk) || scenario.has(Fault::disk_full),
+          .power = power,
+          .clock = berth.remote || scenario.has(Fault::clock_step) || offset.least != 0ns ||
+                   offset.most != 0ns};
+}
+
 }  // namespace
 
-Crew::Crew(ClusterFile cluster, const Scenario& scenario, std::uint32_t gateways, Switchboard board)
+std::uint64_t own_memory() { return resident_memory_of(::getpid()).now; }
+
+Result<std::unique_ptr<Crew>> Crew::assemble(const Fleet& fleet, ClusterFile cluster, Berth berth) {
+  const Scenario& scenario = fleet.scenario();
+  const std::vector<std::uint32_t> hosts = deal_to_hosts(fleet, berth.hosts);
+  const Switchboard board = TRY(Switchboard::create(switchboard_in(cluster.folder()), hosts.size(),
+                                                    hooks_needed(scenario, berth)));
+  std::unique_ptr<Crew> crew(new Crew(fleet, std::move(cluster), board));
+  Dice dice(scenario.seed, Purpose::clocks);
+  for (ProcessIndex process = 0; process < hosts.size(); ++process) {
+    crew->members_[process].here = hosts[process] == berth.host;
+    board[process].clock_offset_ns = scenario.cluster.clock_offset.at(dice.uniform()).count();
+  }
+  if (berth.hosts == 1) share_out_cores(fleet, board);
+  return crew;
+}
+
+Crew::Crew(const Fleet& fleet, ClusterFile cluster, Switchboard board)
     : cluster_(std::move(cluster)),
-      nodes_(scenario.cluster.nodes()),
-      gateways_(gateways),
+      nodes_(fleet.scenario().cluster.nodes()),
+      gateways_(fleet.gateways()),
       board_(std::move(board)),
-      members_(nodes_ + 2 * gateways) {}
+      members_(nodes_ + 2 * gateways_) {}
 
 Crew::~Crew() {
   for (const Member& member : members_) {
@@ -65,10 +97,6 @@ Crew::~Crew() {
   for (const Member& member : members_) {
     if (member.id != 0) ::waitpid(member.id, nullptr, 0);
   }
-}
-
-std::filesystem::path Crew::switchboard_in(const std::filesystem::path& folder) {
-  return folder / "switchboard";
 }
 
 ProcessIndex Crew::gateway(std::uint32_t index, bool standby) const {
@@ -103,6 +131,7 @@ Result<> Crew::start_gateways(const Address& conductor, bool standby) {
 }
 
 Result<> Crew::spawn(Member& member) {
+  if (!member.here) return {};
   std::vector<std::string> arguments = member.arguments;
   arguments.insert(arguments.end(), {"--cluster", cluster_.path.string(), "--switchboard",
                                      switchboard_in(cluster_.folder()).string()});
@@ -128,6 +157,7 @@ void Crew::cut_power(ProcessIndex process) { take_down(process, process < nodes_
 void Crew::take_down(ProcessIndex process, bool by_power_loss) {
   Member& member = members_[process];
   ++member.kills;
+  board_[process].writing = false;
   const int id = member.id.exchange(0);
   if (id == 0) return;
   member.former_cpu += cpu_time_of_process(id);
@@ -168,6 +198,8 @@ Result<> Crew::check_alive(bool sensors_done) {
   return {};
 }
 
+std::string Crew::storage() const { return is_memory_backed(cluster_.folder()) ? "tmpfs" : "disk"; }
+
 std::string Crew::scheduling() const {
   const bool real_time = std::ranges::any_of(members_, [](const Member& member) {
     return member.id != 0 && (::sched_getscheduler(member.id) & ~SCHED_RESET_ON_FORK) == SCHED_RR;
@@ -187,11 +219,13 @@ Usage Crew::usage() const {
 }
 
 Memory Crew::memory() const {
-  Memory memory{.total = resident_memory_of(::getpid()).now};
+  Memory memory{.total = own_memory()};
   for (ProcessIndex process = 0; process < members_.size(); ++process) {
+    if (!has(process)) continue;
     const Resident resident = resident_memory_of(members_[process].id);
     std::uint64_t& largest = process < nodes_ ? memory.largest_node : memory.largest_gateway;
     largest = std::max(largest, resident.peak);
+    if (process < nodes_) memory.nodes += resident.now;
     memory.total += resident.now;
   }
   return memory;

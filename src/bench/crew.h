@@ -3,36 +3,40 @@
 
 #include <future>
 
+#include "bench/fleet.h"
 #include "bench/switchboard.h"
+#include "bench/vitals.h"
 #include "runtime/cluster_file.h"
 
 namespace freezeframe::bench {
 
-struct Usage {
-  Duration node_cpu{};
-  Duration gateway_cpu{};
+// Which of a run's machines this is.
+struct Berth {
+  std::uint32_t host = 0;
+  std::uint32_t hosts = 1;
+  bool remote = false;  // True time is another machine's.
 };
 
-// In bytes of resident memory. A log on tmpfs is not counted.
-struct Memory {
-  std::uint64_t largest_node = 0;  // At its peak.
-  std::uint64_t largest_gateway = 0;
-  std::uint64_t total = 0;  // Now, with this process.
-};
+// Resident, in bytes.
+std::uint64_t own_memory();
 
-// Processes die with the thread that starts them, so one thread makes all calls but `memory`.
+// Processes die with the thread that starts them, so that is the one for all calls but `memory`.
 // Pauses and kills are counted: a process runs once each has been undone.
-class Crew {
+class Crew : public Processes {
  public:
-  Crew(ClusterFile cluster, const Scenario& scenario, std::uint32_t gateways, Switchboard board);
-  ~Crew();
-
-  static std::filesystem::path switchboard_in(const std::filesystem::path& folder);
+  // Starts nothing yet. The files go beside the cluster file.
+  static Result<std::unique_ptr<Crew>> assemble(const Fleet& fleet, ClusterFile cluster,
+                                                Berth berth);
+  ~Crew() override;
 
   const ClusterFile& cluster() const { return cluster_; }
   ProcessIndex size() const { return static_cast<ProcessIndex>(members_.size()); }
   ProcessIndex gateway(std::uint32_t index, bool standby) const;
   Switches& switches(ProcessIndex process) const { return board_[process]; }
+  TrueClock true_clock() const { return board_.true_clock(); }
+
+  // The calls below that take a process are only for those that are here.
+  bool has(ProcessIndex process) const { return members_[process].here; }
 
   Result<> start_nodes();
   Result<> start_gateways(const Address& conductor, bool standby);
@@ -46,17 +50,15 @@ class Crew {
   // Runs `tamper` on another thread once the process is dead. It restarts only after that.
   void while_down(ProcessIndex process, std::function<void()> tamper);
 
-  // Fails, with its last words, if a process has ended unasked. Gateways may once `sensors_done`.
-  Result<> check_alive(bool sensors_done);
-
-  // What the kernel granted the nodes: "ordinary", "real-time" or "real-time and pinned".
-  std::string scheduling() const;
-
-  Usage usage() const;
-  Memory memory() const;
+  Result<> check_alive(bool sensors_done) override;
+  Usage usage() const override;
+  Memory memory() const override;
+  std::string storage() const override;
+  std::string scheduling() const override;
 
  private:
   struct Member {
+    bool here = false;
     std::string name;
     std::vector<std::string> arguments;
     std::atomic<int> id = 0;  // Zero unless it is meant to be running or paused.
@@ -65,6 +67,8 @@ class Crew {
     Duration former_cpu{};
     std::future<void> burial;  // Its end, and whatever is then done to its disk.
   };
+
+  Crew(const Fleet& fleet, ClusterFile cluster, Switchboard board);
 
   Result<> spawn(Member& member);
   void take_down(ProcessIndex process, bool by_power_loss);

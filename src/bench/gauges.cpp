@@ -26,11 +26,13 @@ ReplicaStatus since(const ClusterStatus& first, GroupId group, NodeId node, Repl
 
 }  // namespace
 
-Gauges::Gauges(const Scenario& scenario, Instant origin, Admin& admin, Lags& lags, const Crew* crew)
+Gauges::Gauges(const Scenario& scenario, Instant origin, Admin& admin, Lags& lags,
+               const Processes* processes, const Crew* crew)
     : scenario_(scenario),
       origin_(origin),
       admin_(admin),
       lags_(lags),
+      processes_(processes),
       crew_(crew),
       thread_(std::bind_front(&Gauges::watch, this)) {}
 
@@ -48,8 +50,11 @@ void Gauges::watch(const std::stop_token& stop) {
       return replica.second.clock > origin_ + scenario_.warmup + period;
     });
   }
-  for (Elapsed time = scenario_.warmup; crew_ != nullptr && sleep_until(time); time += period) {
-    for (const LiveAnswer& answer : lags_.take_samples()) break_down(answer);
+  for (Elapsed time = scenario_.warmup; processes_ != nullptr && sleep_until(time);
+       time += period) {
+    for (const LiveAnswer& answer : lags_.take_samples()) {
+      if (crew_ != nullptr) break_down(answer);
+    }
     if ((time - scenario_.warmup) % weighing_period != 0s) continue;
     weigh(time);
     // Events look their targets up in the catalogue, and a replacement changes it.
@@ -58,10 +63,10 @@ void Gauges::watch(const std::stop_token& stop) {
 }
 
 void Gauges::weigh(Elapsed time) {
-  const Memory now = crew_->memory();
+  const Memory now = processes_->memory();
   memory_ = {std::max(memory_.largest_node, now.largest_node),
              std::max(memory_.largest_gateway, now.largest_gateway),
-             std::max(memory_.total, now.total)};
+             std::max(memory_.nodes, now.nodes), std::max(memory_.total, now.total)};
   if (time <= scenario_.warmup + scenario_.duration / 2) early_memory_ = memory_.total;
 }
 

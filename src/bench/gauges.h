@@ -11,8 +11,9 @@ namespace freezeframe::bench {
 // Its calls to the cluster block, so it has a thread of its own.
 class Gauges {
  public:
-  // `crew` is null if the run did not start the processes.
-  Gauges(const Scenario& scenario, Instant origin, Admin& admin, Lags& lags, const Crew* crew);
+  // `processes` is null if somebody else runs them, and `crew` unless they are all on this machine.
+  Gauges(const Scenario& scenario, Instant origin, Admin& admin, Lags& lags,
+         const Processes* processes, const Crew* crew);
 
   // Takes a last reading.
   void finish(const std::set<NodeId>& struck, Report& report);
@@ -26,6 +27,7 @@ class Gauges {
   Instant origin_;
   Admin& admin_;
   Lags& lags_;
+  const Processes* processes_;
   const Crew* crew_;
   Stages stages_;
   ClusterStatus first_;

@@ -143,6 +143,11 @@ bool Hearing::all_done() const {
                              [](const Caller& caller) { return !caller.line || caller.done; });
 }
 
+GatewayFigures Hearing::so_far() const {
+  const std::lock_guard lock(mutex_);
+  return figures_;
+}
+
 GatewayFigures Hearing::finish() {
   ::shutdown(listener_.get(), SHUT_RDWR);
   if (acceptor_.joinable()) acceptor_.join();

@@ -40,6 +40,8 @@ class Hearing {
   bool all_done() const;
   Duration cpu_time() const { return cpu_time_; }
 
+  GatewayFigures so_far() const;
+
   // Hangs up on all.
   GatewayFigures finish();
 

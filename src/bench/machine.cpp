@@ -93,6 +93,20 @@ Result<std::unique_ptr<Scratch>> Scratch::create(const fs::path& parent, const S
         "--dir, or fewer --groups or --seconds",
         needed / 1e9, place.string(), room / 1e9);
   }
+  return create_in(place);
+}
+
+Result<std::unique_ptr<Scratch>> Scratch::create() {
+  std::error_code none;
+  return create_in(fs::temp_directory_path(none));
+}
+
+void Scratch::keep() {
+  kept_ = true;
+  fmt::print(stderr, "keeping the logs and data in {}\n", path_.string());
+}
+
+Result<std::unique_ptr<Scratch>> Scratch::create_in(const fs::path& place) {
   std::string name = fs::absolute(place / "freezeframe-XXXXXX");
   if (::mkdtemp(name.data()) == nullptr) return fail_errno("create a folder in", place.string());
   return std::unique_ptr<Scratch>(new Scratch(name));

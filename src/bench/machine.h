@@ -17,12 +17,16 @@ class Scratch {
   // files. Fails with `no_space` if the scenario's logs would not fit.
   static Result<std::unique_ptr<Scratch>> create(const std::filesystem::path& parent,
                                                  const Scenario& scenario);
+
+  // Among the temporary files, for a run whose nodes are elsewhere.
+  static Result<std::unique_ptr<Scratch>> create();
   ~Scratch();
 
   const std::filesystem::path& path() const { return path_; }
-  void keep() { kept_ = true; }
+  void keep();  // And says where.
 
  private:
+  static Result<std::unique_ptr<Scratch>> create_in(const std::filesystem::path& place);
   explicit Scratch(std::filesystem::path path) : path_(std::move(path)) {}
 
   std::filesystem::path path_;

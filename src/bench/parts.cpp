@@ -1,22 +1,19 @@
 #include "bench/parts.h"
 
 #include <csignal>
-#include <future>
 #include <thread>
 
 #include "bench/cpu_time.h"
 #include "bench/faulty_disk.h"
 #include "bench/faulty_link.h"
-#include "bench/testimony.h"
+#include "bench/witness.h"
 #include "runtime/local_cluster.h"
 #include "runtime/run_node.h"
 
 namespace freezeframe::bench {
 namespace {
 
-constexpr Duration patience = 2min;
 constexpr Duration testimony_period = 10ms;
-constexpr Duration time_check_period = 50ms;
 
 // Long enough for a batch or two to be written and never synced.
 constexpr Duration brownout = 3ms;
@@ -38,40 +35,19 @@ Hooks link_and_clock_hooks(const Switchboard& board, ProcessIndex process,
   Hooks hooks{.network = [&switches, node] { return make_faulty_link(switches, node); },
               .cpu = switches.cpu};
   if (board.needs().clock) {
-    hooks.wall_clock = [&switches](Instant now) {
-      return now + Duration{switches.clock_offset_ns};
+    hooks.wall_clock = [&switches, clock = board.true_clock()](Instant /*own*/) {
+      return clock.now() + Duration{switches.clock_offset_ns};
     };
   }
   return hooks;
 }
 
-template <class Expected>
-Result<Expected> expect(Line& line) {
-  Note note = TRY(line.receive());
-  if (auto* expected = std::get_if<Expected>(&note)) return std::move(*expected);
-  return fail(ErrorCode::invalid, "the benchmark sent something out of turn");
-}
-
-// One gateway process's side of its connection to the conductor.
-class Witness {
+// Reports a gateway's verdicts as they come.
+class Testifier {
  public:
-  explicit Witness(std::unique_ptr<Line> line) : line_(std::move(line)) {}
-  ~Witness() { line_->hang_up(); }
-
-  const TrueClock& clock() const { return clock_; }
-
-  Result<Welcome> join(const GatewayPart& part) {
-    TRY(line_->send(Join{part.gateway, part.standby}));
-    Welcome welcome = TRY(expect<Welcome>(*line_));
-    if (part.switchboard.empty()) TRY(learn_the_time());
-    listener_ = std::jthread([this] { listen(); });
-    return welcome;
-  }
-
-  Result<Instant> await_start() {
-    TRY(line_->send(Ready{}));
-    return start_.get_future().get();
-  }
+  // `switches` is null if no crew started this process.
+  Testifier(Witness& witness, const TrueClock& clock, Instant origin, Switches* switches)
+      : witness_(witness), clock_(clock), origin_(origin), switches_(switches) {}
 
   // Only a sleep that overran while no other thread worked is a freeze. A gateway that is too busy
   // to answer has no excuse.
@@ -83,72 +59,40 @@ class Witness {
     if (idle) frozen_for_ = steady_now() - start;
   }
 
-  Result<> testify(SimulatedGateway& gateway, Instant origin, bool last) {
+  Result<> testify(SimulatedGateway& gateway, bool last) {
     const GatewayStatus status = gateway.gateway().status();
-    const Elapsed now = clock_.now() - origin;
-    return line_->send(Testimony{.news = gateway.take_news(),
-                                 .pending = status.pending,
-                                 .writing = status.groups_writing > 0,
-                                 .full = status.buffered_bytes >= GatewayOptions{}.buffer_bytes,
-                                 .behind = gateway.behind(),
-                                 .frozen_for = std::exchange(frozen_for_, {}),
-                                 .now = now,
-                                 .clock_error_bound = clock_error_bound_,
-                                 .last = last});
+    const Elapsed now = clock_.now() - origin_;
+    if (switches_ != nullptr) switches_->writing = status.groups_writing > 0;
+    return witness_.tell(Testimony{.news = gateway.take_news(),
+                                   .pending = status.pending,
+                                   .writing = status.groups_writing > 0,
+                                   .full = status.buffered_bytes >= GatewayOptions{}.buffer_bytes,
+                                   .behind = gateway.behind(),
+                                   .frozen_for = std::exchange(frozen_for_, {}),
+                                   .now = now,
+                                   .clock_error_bound = witness_.clock_error_bound(),
+                                   .last = last});
   }
 
  private:
-  Result<> learn_the_time() {
-    constexpr int first_samples = 64;
-    for (int sample = 0; sample < first_samples; ++sample) {
-      TRY(line_->send(AskTime{steady_now()}));
-      observe(TRY(expect<TellTime>(*line_)));
-    }
-    clock_.settle();
-    timekeeper_ = std::jthread([this](const std::stop_token& stop) {
-      while (!stop.stop_requested() && line_->send(AskTime{steady_now()})) {
-        std::this_thread::sleep_for(time_check_period);
-      }
-    });
-    return {};
-  }
-
-  void observe(const TellTime& told) {
-    clock_.observe(told.asked, told.now, steady_now());
-    clock_error_bound_ = clock_.error_bound();
-  }
-
-  void listen() {
-    bool started = false;
-    Result<Note> note;
-    while ((note = line_->receive())) {
-      if (const auto* told = std::get_if<TellTime>(&*note)) observe(*told);
-      const auto* start = std::get_if<Start>(&*note);
-      if (start != nullptr && !std::exchange(started, true)) start_.set_value(start->origin);
-    }
-    if (!started) start_.set_value(fail(note.error()));
-  }
-
-  std::unique_ptr<Line> line_;
-  TrueClock clock_;
-  std::atomic<Duration> clock_error_bound_{};
-  std::promise<Result<Instant>> start_;
+  Witness& witness_;
+  const TrueClock& clock_;
+  Instant origin_;
+  Switches* switches_;
   Duration frozen_for_{};
-  std::jthread listener_;
-  std::jthread timekeeper_;
 };
 
 // Testifies until every record has been offered and has its verdict. The conductor hangs up on a
 // gateway that is not done when it stops waiting.
-Result<> serve(Witness& witness, SimulatedGateway& gateway, Instant origin) {
+Result<> serve(Testifier testifier, SimulatedGateway& gateway) {
   while (!gateway.exhausted() || gateway.gateway().status().pending > 0) {
-    witness.rest();
-    TRY(witness.testify(gateway, origin, false));
+    testifier.rest();
+    TRY(testifier.testify(gateway, false));
     if (const GatewayStatus status = gateway.gateway().status(); status.stopped) {
       return fail(status.trouble.value_or(Error{ErrorCode::failed, "the gateway has stopped"}));
     }
   }
-  TRY(witness.testify(gateway, origin, true));
+  TRY(testifier.testify(gateway, true));
   return gateway.gateway().finish();
 }
 
@@ -173,19 +117,22 @@ Result<> run_bench_node(const std::string& cluster_file, NodeId node,
 }
 
 Result<> run_bench_gateway(const GatewayPart& part) {
-  Witness witness(TRY(Line::dial(part.conductor, patience)));
-  const Welcome welcome = TRY(witness.join(part));
-  const Fleet fleet(welcome.scenario);
-
+  const std::unique_ptr<Witness> witness = TRY(Witness::dial(part.conductor));
+  const auto welcome = TRY(witness->ask<Welcome>(Join{part.gateway, part.standby}));
   std::optional<Switchboard> board;
+  TrueClock clock;
   Hooks hooks;
   if (part.switchboard.empty()) {
     // In the field a time service would keep the gateway's clock true.
-    hooks.wall_clock = [&witness](Instant /*own*/) { return witness.clock().now(); };
+    TRY(witness->steer(clock));
+    hooks.wall_clock = [&clock](Instant /*own*/) { return clock.now(); };
   } else {
     board = TRY(Switchboard::open(part.switchboard));
+    clock = board->true_clock();
     hooks = link_and_clock_hooks(*board, part.process, std::nullopt);
   }
+  witness->listen();
+  const Fleet fleet(welcome.scenario);
   const GatewayOptions options{.dataset = welcome.dataset,
                                .standby = fleet.scenario().cluster.standby,
                                .patience = 24h,
@@ -193,15 +140,16 @@ Result<> run_bench_gateway(const GatewayPart& part) {
   std::optional<Roll> roll;
   // A gateway that restarts while the directory is down keeps trying, as its supervisor would.
   Result<std::unique_ptr<SimulatedGateway>> opened;
-  const Uptime deadline = steady_now() + patience;
+  const Uptime deadline = steady_now() + Witness::patience;
   do {
-    opened = SimulatedGateway::open(part.cluster_file, options, fleet, welcome.ids, part.gateway,
-                                    witness.clock());
+    opened =
+        SimulatedGateway::open(part.cluster_file, options, fleet, welcome.ids, part.gateway, clock);
   } while (!opened && opened.error().code == ErrorCode::unavailable && steady_now() < deadline);
   const std::unique_ptr<SimulatedGateway> gateway = TRY(std::move(opened));
-  roll.emplace(welcome.ids, TRY(witness.await_start()));
+  roll.emplace(welcome.ids, TRY(TRY(witness->report_ready()).get()));
   TRY(gateway->start(*roll, fleet.scenario().end() + run_on));
-  return serve(witness, *gateway, roll->origin());
+  return serve({*witness, clock, roll->origin(), board ? &(*board)[part.process] : nullptr},
+               *gateway);
 }
 
 }  // namespace freezeframe::bench

@@ -17,7 +17,7 @@ struct GatewayPart {
   Address conductor;
   std::uint32_t gateway = 0;
   bool standby = false;
-  // Set if the conductor started this process. If not, it is taken to be on another machine.
+  // Set if a crew started this process. If not, it keeps true time for itself.
   std::filesystem::path switchboard;
   ProcessIndex process = 0;
 };

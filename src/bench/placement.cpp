@@ -37,6 +37,21 @@ std::vector<Load> loads_in_order(const Fleet& fleet) {
 
 }  // namespace
 
+std::vector<std::uint32_t> deal_to_hosts(const Fleet& fleet, std::size_t hosts) {
+  const ClusterShape& cluster = fleet.scenario().cluster;
+  std::vector<std::uint32_t> host_of(cluster.nodes() + 2 * fleet.gateways());
+  std::uint32_t host = 0;
+  for (const Load& load : loads_in_order(fleet)) {
+    if (load.process >= cluster.nodes()) {
+      host = (load.process - cluster.nodes()) % fleet.gateways() * hosts / fleet.gateways();
+    } else if (load.process >= cluster.nodes() - cluster.spares) {
+      host = (host + 1) % hosts;
+    }
+    host_of[load.process] = host;
+  }
+  return host_of;
+}
+
 void share_out_cores(const Fleet& fleet, const Switchboard& board) {
   if (!runtime::core_for(0, fleet.scenario().cluster.nodes())) return;
   constexpr std::size_t steps = 1'000'000;

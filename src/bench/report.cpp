@@ -181,10 +181,11 @@ std::string describe_costs(const Report& report) {
   std::string text = fmt::format(
       "Groups   {} epoch changes, {} false evictions, {:.2f}% of the time on two members\n",
       report.groups.epoch_changes, report.groups.false_evictions, 100 * two_member_share(report));
-  if (report.storage == "remote") {
-    return text + fmt::format("Clocks   gateways kept true time to within {:.2f} ms\n",
-                              ms(report.writes.clock_error_bound));
+  if (report.storage == "remote" || report.hosts > 0) {
+    text += fmt::format("Clocks   gateways kept true time to within {:.2f} ms\n",
+                        ms(report.writes.clock_error_bound));
   }
+  if (report.storage == "remote") return text;
   return text + fmt::format(
                     "CPU      {} cores: nodes {}, gateways {}, readers {}; and {} for the checker\n"
                     "Memory   largest node {} MB, gateway {} MB; all {} MB (first half {} MB)\n",
@@ -297,6 +298,7 @@ std::string as_json(const Report& report) {
   for (const SensorClass& kind : scenario.sensors) sensors += kind.count;
   const Json json{{"nodes", report.scenario.cluster.nodes()},
                   {"gateways", report.gateways},
+                  {"hosts", report.hosts},
                   {"sensors", sensors},
                   {"storage", report.storage},
                   {"scheduling", report.scheduling},

@@ -41,6 +41,7 @@ struct Report {
   std::uint64_t early_memory = 0;    // The greatest total in the first half of the run.
   std::vector<std::string> mishaps;  // Whatever kept the run from going as the scenario says.
   std::set<std::string> refused_operations;
+  std::uint32_t hosts = 0;  // Other machines, on which the run started its processes.
 
   std::uint64_t offered() const;
 

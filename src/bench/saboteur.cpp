@@ -1,12 +1,15 @@
 #include "bench/saboteur.h"
 
+#include <algorithm>
+
+#include "base/fail.h"
 #include "bench/tampering.h"
 #include "runtime/local_cluster.h"
 
 namespace freezeframe::bench {
 namespace {
 
-bool kills(Fault fault) { return fault >= Fault::kill && fault <= Fault::corrupt; }
+constexpr Duration survey_period = 500ms;
 
 bool destroys_data(const Event& event) {
   return event.fault >= Fault::wipe && event.fault <= Fault::corrupt;
@@ -20,15 +23,6 @@ void add_to_parties(std::array<std::atomic<int>, party_count>& counts, Counterpa
 
 }  // namespace
 
-Switchboard::Needs hooks_needed(const Scenario& scenario) {
-  const Between<Duration> offset = scenario.cluster.clock_offset;
-  const bool power = scenario.has(Fault::power_loss);
-  return {.disk = power || scenario.has(Fault::slow_disk) || scenario.has(Fault::disk_full),
-          .power = power,
-
-          .clock = scenario.has(Fault::clock_step) || offset.least != 0ns || offset.most != 0ns};
-}
-
 Saboteur::Saboteur(Stage stage)
     : stage_(stage),
       strikes_(plan_faults(stage.fleet.scenario(), stage.fleet.gateways())),
@@ -37,15 +31,10 @@ Saboteur::Saboteur(Stage stage)
     if (event_of(strike).fault == Fault::old_disk) plan_backup(strike);
     stage_.agenda.at(strike.when.from, [this, &strike] { return begin(strike); });
   }
-  stage_.agenda.every(500ms, [this] {
-    review_damage();
+  stage_.agenda.every(survey_period, [this] {
+    survey();
     return Result<>{};
   });
-  for (std::uint32_t gateway = 0; gateway < stage_.fleet.gateways(); ++gateway) {
-    if (stage_.crew.switches(stage_.crew.gateway(gateway, false)).clock_offset_ns != 0) {
-      stage_.checker.on_wrong_clock(gateway);
-    }
-  }
 }
 
 const Event& Saboteur::event_of(const Strike& strike) const {
@@ -59,7 +48,7 @@ std::filesystem::path Saboteur::backup_of(const Strike& strike, ProcessIndex pro
 
 void Saboteur::plan_backup(const Strike& strike) {
   stage_.agenda.at(strike.when.from - event_of(strike).age, [this, &strike] {
-    for (const ProcessIndex process : processes_of(strike)) {
+    for (const ProcessIndex process : victims_of(strike)) {
       const std::filesystem::path backup = backup_of(strike, process);
       backups_[backup] = std::async(std::launch::async, back_up_folder,
                                     data_folder_of(stage_.crew.cluster(), NodeId{process}), backup);
@@ -68,108 +57,74 @@ void Saboteur::plan_backup(const Strike& strike) {
   });
 }
 
-Saboteur::Processes Saboteur::processes_of(const Strike& strike) const {
+// The plan allows time for recovery, but on a slow machine that may not have been enough. Then a
+// damaged replica is struck again, in place of a second. Machines may differ on whether it has
+// recovered, so only the one that has the drawn replica decides, and it strikes no other machine.
+NodeId Saboteur::node_at(const Seat& seat, const Event& event) const {
+  const GroupId group = groups_[seat.group];
+  const std::vector<NodeId> roster = stage_.admin.cached()->find(group)->roster;
+  const NodeId node = roster.at(seat.position);
+  const bool drawn = event.target == Target::replica || event.target == Target::rack;
+  if (!drawn || !destroys_data(event) || !stage_.crew.has(raw(node))) return node;
+  const auto damaged = std::ranges::find_if(roster, [&](NodeId other) {
+    return damaged_.contains({group, other});
+  });
+  return damaged == roster.end() ? node : *damaged;
+}
+
+Saboteur::Victims Saboteur::victims_of(const Strike& strike) const {
   const Event& event = event_of(strike);
-  const CatalogPtr catalog = stage_.admin.cached();
-  Processes processes;
-  for (const Seat& seat : strike.seats) {
-    const std::vector<NodeId>& roster = catalog->find(groups_[seat.group])->roster;
-    // The plan allows time for recovery, but on a slow machine that may not have been enough.
-    const auto damage = damaged_.find(groups_[seat.group]);
-    const bool drawn = event.target == Target::replica || event.target == Target::rack;
-    const bool again = drawn && destroys_data(event) && damage != damaged_.end() &&
-                       std::ranges::count(roster, damage->second.node) > 0;
-    processes.push_back(raw(again ? damage->second.node : roster.at(seat.position)));
-  }
+  const Crew& crew = stage_.crew;
+  Victims victims;
+  for (const Seat& seat : strike.seats) victims.push_back(raw(node_at(seat, event)));
   const bool both = event.target == Target::all && stage_.fleet.scenario().cluster.standby;
   for (const std::uint32_t gateway : strike.gateways) {
-    const bool standby = stage_.hearing.standby_writes(gateway);
-    processes.push_back(stage_.crew.gateway(gateway, standby));
-    if (both) processes.push_back(stage_.crew.gateway(gateway, !standby));
+    const bool standby = crew.switches(crew.gateway(gateway, true)).writing;
+    victims.push_back(crew.gateway(gateway, standby));
+    if (both) victims.push_back(crew.gateway(gateway, !standby));
   }
-  return processes;
+  std::erase_if(victims, [&](ProcessIndex process) { return !crew.has(process); });
+  return victims;
 }
 
 Result<> Saboteur::begin(const Strike& strike) {
   const Event& event = event_of(strike);
-  const Processes processes = processes_of(strike);
-  tell_the_checker(strike, processes);
-  for (std::size_t seat = 0; destroys_data(event) && seat < strike.seats.size(); ++seat) {
-    Damage& damage = damaged_[groups_[strike.seats[seat].group]];
-    damage = {NodeId{processes[seat]}, std::max(damage.restart, strike.when.until)};
+  const Victims victims = victims_of(strike);
+  for (std::size_t index = 0; destroys_data(event) && index < strike.seats.size(); ++index) {
+    const Seat& seat = strike.seats[index];
+    // A target of several replicas is never redirected, so noting one does not change the next.
+    Elapsed& restart = damaged_[{groups_[seat.group], node_at(seat, event)}];
+    restart = std::max(restart, strike.when.until);
   }
-  for (const ProcessIndex process : processes) {
-    if (process < stage_.fleet.scenario().cluster.nodes()) struck_.insert(NodeId{process});
-    inflict(strike, process);
-  }
-  if (event.fault == Fault::add_group) {
-    operate([&admin = stage_.admin]() -> Result<> {
-      TRY(admin.add_group("live"));
-      TRY(admin.rebalance("live"));
-      return {};
-    });
-  }
-  tell_the_auditor(strike);
-  stage_.agenda.at(strike.when.until, [this, &strike, processes]() -> Result<> {
-    tell_the_auditor(strike);
-    for (const ProcessIndex process : processes) TRY(undo(event_of(strike), process));
+  for (const ProcessIndex process : victims) inflict(strike, process);
+  stage_.agenda.at(strike.when.until, [this, &event, victims]() -> Result<> {
+    for (const ProcessIndex process : victims) TRY(undo(event, process));
     return {};
   });
   return {};
 }
 
-void Saboteur::review_damage() {
+// Learns which damaged replicas have recovered, and which nodes a replacement has brought in.
+void Saboteur::survey() {
   using Role = ReplicaStatus::Role;
   if (survey_.valid() && survey_.wait_for(0s) != std::future_status::ready) return;
   ClusterStatus status = survey_.valid() ? survey_.get() : ClusterStatus{};
-  std::erase_if(damaged_, [&](const auto& entry) {
-    const Role role = status[entry.first][entry.second.node].role;
-    return entry.second.restart < surveyed_at_ && (role == Role::member || role == Role::learner);
-  });
-  if (damaged_.empty()) return;
-  surveyed_at_ = stage_.agenda.now();
-  survey_ = std::async(std::launch::async, [&admin = stage_.admin] { return admin.status(); });
-}
-
-void Saboteur::tell_the_checker(const Strike& strike, const Processes& processes) {
-  const Event& event = event_of(strike);
-  for (const std::uint32_t gateway : strike.gateways) {
-    if (event.fault == Fault::clock_step) stage_.checker.on_wrong_clock(gateway);
-  }
-  const bool cut = event.fault == Fault::cut;
-  const bool mutes = cut && event.direction != Direction::in && event.from != Counterpart::gateways;
-  const bool silences = event.fault == Fault::pause || kills(event.fault) || mutes;
-  // A group that hears no gateway cannot tell that from their deaths.
-  const bool deafens = cut && event.direction != Direction::out &&
-                       event.from == Counterpart::gateways && event.target == Target::group &&
-                       event.count == 3;
-  for (std::uint32_t gateway = 0; gateway < stage_.fleet.gateways(); ++gateway) {
-    for (const bool standby : {false, true}) {
-      const bool struck = std::ranges::count(processes, stage_.crew.gateway(gateway, standby)) > 0;
-      if (!deafens && !(struck && silences)) continue;
-      stage_.checker.on_outage(
-          {gateway, standby, strike.when.from, strike.when.until, kills(event.fault)});
-    }
-  }
-}
-
-void Saboteur::tell_the_auditor(const Strike& strike) {
-  const Event& event = event_of(strike);
-  std::vector<SensorIndex> sensors;
-  if (event.target == Target::sensors) sensors = stage_.fleet.matching(event.sensors);
-  for (const std::uint32_t gateway : strike.gateways) {
-    const std::vector<SensorIndex>& own = stage_.fleet.sensors_of(gateway);
-    sensors.insert(sensors.end(), own.begin(), own.end());
-  }
-  std::set<std::size_t> groups;
-  for (const Seat& seat : strike.seats) groups.insert(seat.group);
   const CatalogPtr catalog = stage_.admin.cached();
-  const Dataset& live = *catalog->find("live");
-  for (const SensorIndex sensor : sensors) {
-    const GroupId home = live.find(stage_.roll.ids()[sensor])->home();
-    groups.insert(std::ranges::find(groups_, home) - groups_.begin());
-  }
-  for (const std::size_t group : groups) stage_.auditor.on_fault(group, stage_.agenda.now());
+  std::erase_if(damaged_, [&](const auto& entry) {
+    const auto [group, node] = entry.first;
+    const Role role = status[group][node].role;
+    return std::ranges::count(catalog->find(group)->roster, node) == 0 ||
+           (entry.second < surveyed_at_ && (role == Role::member || role == Role::learner));
+  });
+  std::map<GroupId, Nodes> replicas;
+  for (const auto& [replica, restart] : damaged_) replicas[replica.first].push_back(replica.second);
+  const bool rosters_change = stage_.fleet.scenario().cluster.spares > 0;
+  if (replicas.empty() && !rosters_change) return;
+  surveyed_at_ = stage_.agenda.now();
+  survey_ = std::async(std::launch::async, [&admin = stage_.admin, replicas, rosters_change] {
+    if (rosters_change) std::ignore = admin.catalog();
+    return admin.ask_replicas(replicas, AskStatus{}, survey_period);
+  });
 }
 
 void Saboteur::inflict(const Strike& strike, ProcessIndex process) {
@@ -199,8 +154,6 @@ void Saboteur::inflict(const Strike& strike, ProcessIndex process) {
       const Dice dice(stage_.fleet.scenario().seed, Purpose::faults, strike.when.from.count());
       return crew.while_down(process, [folder, dice] { corrupt_folder(folder, dice); });
     }
-    case Fault::replace:
-      return operate([&admin = stage_.admin, process] { return admin.replace(NodeId{process}); });
     default:
       return flip_switches(event, process, 1);
   }
@@ -237,21 +190,6 @@ void Saboteur::stutter(const Strike& strike, ProcessIndex process, Elapsed from)
     stutter(strike, process, next);
     return Result<>{};
   });
-}
-
-// An operator's commands block, so they run beside the agenda.
-void Saboteur::operate(std::function<Result<>()> operation) {
-  operations_.push_back(std::async(std::launch::async, std::move(operation)));
-}
-
-std::set<std::string> Saboteur::finish() {
-  std::set<std::string> refusals;
-  for (; !operations_.empty(); operations_.pop_front()) {
-    if (const Result<> done = operations_.front().get(); !done) {
-      refusals.insert(done.error().message);
-    }
-  }
-  return refusals;
 }
 
 }  // namespace freezeframe::bench

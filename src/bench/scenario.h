@@ -110,6 +110,8 @@ enum class Fault : std::uint8_t {
 
 std::string_view name_of(Fault fault);
 
+constexpr bool kills(Fault fault) { return fault >= Fault::kill && fault <= Fault::corrupt; }
+
 enum class Target : std::uint8_t { replica, group, rack, gateway, all, sensors, none };
 enum class Direction : std::uint8_t { both, in, out };
 enum class Counterpart : std::uint8_t { all, replicas, gateways };

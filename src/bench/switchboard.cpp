@@ -9,7 +9,12 @@
 namespace freezeframe::bench {
 namespace {
 
-// The file holds the Needs and then each process's Switches, on pages of their own.
+struct Header {
+  Switchboard::Needs needs;
+  TrueClock::Offset true_time;
+};
+
+// The file holds the Header and then each process's Switches, on pages of their own.
 constexpr std::size_t page_size = 4096;
 constexpr std::size_t stride = (sizeof(Switches) + page_size - 1) / page_size * page_size;
 
@@ -24,7 +29,7 @@ Result<Switchboard> Switchboard::create(const std::filesystem::path& file, Proce
     return fail_errno("create", file.string());
   }
   Switchboard board = TRY(map(descriptor.get(), file));
-  new (board.memory_.get()) Needs(needs);
+  new (board.memory_.get()) Header{needs};
   for (ProcessIndex process = 0; process < processes; ++process) {
     auto* switches = new (board.memory_.get() + offset_of(process)) Switches{};
     ::sem_init(&switches->power_fails, /*pshared=*/1, 0);
@@ -49,7 +54,11 @@ Result<Switchboard> Switchboard::map(int descriptor, const std::filesystem::path
 }
 
 const Switchboard::Needs& Switchboard::needs() const {
-  return *reinterpret_cast<const Needs*>(memory_.get());
+  return reinterpret_cast<const Header*>(memory_.get())->needs;
+}
+
+TrueClock Switchboard::true_clock() const {
+  return TrueClock({memory_, &reinterpret_cast<Header*>(memory_.get())->true_time});
 }
 
 Switches& Switchboard::operator[](ProcessIndex process) const {

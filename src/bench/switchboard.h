@@ -8,6 +8,7 @@
 
 #include "bench/scenario.h"
 #include "bench/trace.h"
+#include "bench/true_clock.h"
 
 namespace freezeframe::bench {
 
@@ -25,6 +26,7 @@ struct Switches {
   std::array<std::atomic<int>, party_count> deaf_to;
   std::array<std::atomic<int>, party_count> mute_to;
   std::atomic<int> disk_full;
+  std::atomic<bool> writing;  // Set by a gateway that is not standing by.
   sem_t power_fails;
   std::optional<int> cpu;
   Trace trace;
@@ -44,6 +46,7 @@ class Switchboard {
   static Result<Switchboard> open(const std::filesystem::path& file);
 
   const Needs& needs() const;
+  TrueClock true_clock() const;
   Switches& operator[](ProcessIndex process) const;
 
  private:

@@ -1,11 +1,12 @@
-// What a gateway process and the run tell each other, over one TCP connection. Only data travels
-// on it: the scenario one way, and verdicts the other.
+// What a gateway or a host and the run tell each other, over one TCP connection. Only data travels
+// on it: the scenario one way, and verdicts or vitals the other.
 #pragma once
 
 #include <mutex>
 #include <variant>
 
 #include "bench/simulated_gateway.h"
+#include "bench/vitals.h"
 #include "runtime/address.h"
 #include "runtime/descriptor.h"
 
@@ -49,7 +50,19 @@ struct Testimony {
   bool last = false;
 };
 
-using Note = std::variant<Join, Welcome, AskTime, TellTime, Ready, Start, Testimony>;
+struct Enlist {};
+
+// From this a host works out which processes are its own.
+struct Assignment {
+  Scenario scenario;
+  std::string cluster;
+  std::vector<std::string> addresses;  // Of all the hosts.
+  std::uint16_t first_port = 0;        // Node N listens at this plus N.
+  std::uint32_t host = 0;
+};
+
+using Note = std::variant<Join, Welcome, AskTime, TellTime, Ready, Start, Testimony, Enlist,
+                          Assignment, Vitals>;
 
 // Sensors run this long past the end, so that the last reads see the same load as the rest.
 constexpr Duration run_on = 100ms;

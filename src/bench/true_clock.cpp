@@ -21,11 +21,11 @@ void TrueClock::observe(Uptime sent, Instant told, Uptime received) {
   samples_.push_back(
       {round_trip, told.time_since_epoch() - sent.time_since_epoch() - round_trip / 2});
   if (samples_.size() > samples_max) samples_.pop_front();
-  if (const Duration offset = offset_; offset != Duration{}) {
-    offset_ = std::clamp(best().offset, offset - slew_max, offset + slew_max);
+  if (const Duration offset = *offset_; offset != Duration{}) {
+    *offset_ = std::clamp(best().offset, offset - slew_max, offset + slew_max);
   }
 }
 
-void TrueClock::settle() { offset_ = best().offset; }
+void TrueClock::settle() { *offset_ = best().offset; }
 
 }  // namespace freezeframe::bench

@@ -3,17 +3,25 @@
 
 #include <atomic>
 #include <deque>
+#include <memory>
 
 #include "runtime/clock.h"
 
 namespace freezeframe::bench {
 
 // On that machine it is simply the wall clock. On another, one thread feeds it round trips to that
-// machine, as NTP would, and any thread may read it.
+// machine, as NTP would, and any thread may read it or a copy of it.
 class TrueClock {
  public:
+  using Offset = std::atomic<Duration>;  // From the steady clock, which no time service steps.
+
+  TrueClock() = default;
+
+  // With the offset in shared memory, one process keeps the time for all on its machine.
+  explicit TrueClock(std::shared_ptr<Offset> offset) : offset_(std::move(offset)) {}
+
   Instant now() const {
-    const Duration offset = offset_;
+    const Duration offset = *offset_;
     return offset == Duration{} ? wall_now() : Instant{steady_now().time_since_epoch() + offset};
   }
 
@@ -35,7 +43,7 @@ class TrueClock {
   const Sample& best() const;
 
   std::deque<Sample> samples_;
-  std::atomic<Duration> offset_{};  // From the steady clock, which no time service steps.
+  std::shared_ptr<Offset> offset_ = std::make_shared<Offset>();
 };
 
 }  // namespace freezeframe::bench

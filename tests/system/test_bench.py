@@ -1,6 +1,7 @@
 """`bench`, `simulate` and `demo` on real processes, at loads that two busy cores can hold."""
 
 import json
+import os
 import signal
 from operator import attrgetter
 from pathlib import Path
@@ -171,6 +172,45 @@ def test_gateways_that_others_start_join_a_running_cluster(cluster: Cluster,
     assert report["saved"] == RECORDS
     assert [gateway.wait(PATIENCE_S) for gateway in gateways] == [0, 0]
     assert "has sensors already" in cluster.run(*command, expect=8).stderr
+
+
+def start_hosts(program: Program, folder: Path, address: str) -> list[Any]:
+    return [program.spawn("bench-host", "--join", address, "--dir", folder / f"host-{n}", "--keep")
+            for n in (0, 1)]
+
+
+def private_address() -> str:
+    """Hosts on loopback all come from 127.0.0.1, so runs keep apart by their ports."""
+    return f"127.0.0.1:{9000 + os.getpid() % 300 * 20}"
+
+
+def test_each_host_runs_its_share_and_the_faults_that_fall_on_it(freezeframe: Program,
+                                                                 tmp_path: Path) -> None:
+    address = private_address()
+    hosts = start_hosts(freezeframe, tmp_path, address)
+    path = scenario(tmp_path, cluster="spares = 2", rest=event("power_loss", 'target = "rack"'))
+    run = freezeframe.run("bench", path, "--hosts", 2, "--listen", address, "--json",
+                          "--progress", 1)
+    report = json.loads(run.stdout)
+    assert_right(report)
+    assert report["saved"] == RECORDS
+    assert report["peak_rss_mb"] > 0 and report["cpu_cores_of"]["nodes"] > 0
+    assert "0 wrong, 0 lost" in run.stderr
+    assert [host.wait(PATIENCE_S) for host in hosts] == [0, 0]
+    for folder in tmp_path.glob("host-*/*"):
+        starts = [log.read_text().count("node_started") for log in folder.glob("node-*.log")]
+        assert sorted(starts) == [1, 1, 1, 2]
+        assert len(list(folder.glob("gateway-*.log"))) == 1
+
+
+def test_a_run_fails_if_a_host_leaves(freezeframe: Program, tmp_path: Path) -> None:
+    address = private_address()
+    hosts = start_hosts(freezeframe, tmp_path, address)
+    run = freezeframe.spawn("bench", scenario(tmp_path), "--hosts", 2, "--listen", address)
+    eventually(lambda: len(list(tmp_path.glob("host-*/*/gateway-*.log"))) == 2)
+    hosts[0].send_signal(signal.SIGINT)
+    assert hosts[0].wait(PATIENCE_S) == 1
+    assert run.wait(3 * PATIENCE_S) != 0
 
 
 @pytest.mark.parametrize("path", sorted((ROOT / "scenarios").glob("*.toml")),
