@@ -9,6 +9,11 @@ namespace {
 
 constexpr std::size_t reading_max = 4;
 
+// No simulated load makes a reader busy, so a third of them act as though they were.
+reads::Thrift thrift_of(std::uint64_t seed) {
+  return seed % 3 == 0 ? reads::Thrift{3ms, true} : reads::Thrift{};
+}
+
 }  // namespace
 
 Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, Duration period,
@@ -17,8 +22,10 @@ Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, D
       process_(process),
       period_(period),
       answers_(answers),
-      reader_(process, cluster.world().random().next(),
-              [this](reads::Placement& placement) { learn_rosters(placement); }) {
+      seed_(cluster.world().random().next()),
+      reader_(
+          process, seed_, [this](reads::Placement& placement) { learn_rosters(placement); },
+          thrift_of(seed_)) {
   reader_.gatherer().update([&](reads::Placement& placement) {
     learn_rosters(placement);
     workload.place_sensors(placement);

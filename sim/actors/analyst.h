@@ -34,6 +34,7 @@ class Analyst final : public Machine {
   std::size_t reading_ = 0;
   Uptime next_at_ = long_ago;
   bool dying_ = false;
+  std::uint64_t seed_;
   reads::ReaderCore reader_;  // Last, since it fails its reads as it is destroyed.
 };
 

@@ -3,20 +3,10 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/columns.h"
+
 namespace freezeframe {
 namespace {
-
-// The columns that are copied as they are, unlike `layout` and `offset`.
-template <class Visit>
-void for_each_plain_column(Visit visit) {
-  visit(&Records::sensor);
-  visit(&Records::session);
-  visit(&Records::seq);
-  visit(&Records::stamp);
-  visit(&Records::logical);
-  visit(&Records::time);
-  visit(&Records::flags);
-}
 
 // Extends `column` by `count` entries, the i-th of which is `make(i)`.
 template <class T, class Make>

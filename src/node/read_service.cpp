@@ -14,7 +14,9 @@ using Outcome = ReadReply::Outcome;
 // A reader that waits for longer repeats its read, so one that vanished is soon forgotten.
 constexpr Duration wait_max = 10s;
 
-constexpr Duration slack_max = 10ms;
+constexpr Duration subscription_max = 1s;
+
+Duration slack_of(const Read& read) { return std::clamp<Duration>(read.slack, 0ms, 10ms); }
 
 }  // namespace
 
@@ -25,6 +27,7 @@ void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
   if (!context_.replica.verified()) {
     return refuse(ticket, ErrorCode::unavailable, "it is catching up after a restart");
   }
+  if (read->subscription > 0ns) subscribe(from, *read, now);
   for (Queue* queue : {&plain_, &provisional_}) {
     const auto earlier = queue->find(ticket);
     if (earlier == queue->end()) continue;
@@ -40,6 +43,7 @@ void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
 }
 
 void ReadService::on_disconnect(Peer peer, Now /*now*/) {
+  std::erase_if(subscribers_, [&](const Subscriber& each) { return each.peer == peer; });
   if (!parked_bytes_of_.contains(peer)) return;
   for (Queue* queue : {&plain_, &provisional_}) {
     for (auto parked = queue->begin(); parked != queue->end();) {
@@ -57,14 +61,45 @@ Uptime ReadService::on_turn(Now now) {
     expire(provisional_, now);
   }
   if (!plain_.empty()) context_.replica.hurry(plain_.begin()->first.at);
-  Instant expected = end_of_time;
-  for (auto next = provisional_.begin(); next != provisional_.end() && next->first.at < expected;
-       ++next) {
-    expected = std::min(
-        expected, next->first.at + std::clamp(next->second.read.slack, Duration{}, slack_max));
-  }
-  if (expected != end_of_time) context_.replica.expect(expected);
+  send_news(now);
+  if (const Instant next = next_expected(); next != end_of_time) context_.replica.expect(next);
   return parked_bytes_ == 0 ? never : next_expiry_;
+}
+
+void ReadService::subscribe(Peer peer, const Read& read, Now now) {
+  auto known = std::ranges::find(subscribers_, peer, &Subscriber::peer);
+  if (known == subscribers_.end()) {
+    if (subscribers_.size() >= subscribers_max) return;
+    known = subscribers_.insert(known, {peer});
+  }
+  known->until = now.steady + std::min(read.subscription, subscription_max);
+  known->slack = slack_of(read);
+}
+
+void ReadService::send_news(Now now) {
+  std::erase_if(subscribers_, [&](const Subscriber& each) { return now.steady >= each.until; });
+  for (Subscriber& subscriber : subscribers_) {
+    std::optional<Row> row = context_.replica.provisional_row(subscriber.told + 1ns);
+    if (!row) continue;
+    subscriber.told = row->sealed;
+    ReadReply news = reply_to({}, Outcome::news);
+    news.row = std::move(row);
+    send(subscriber.peer, std::move(news));
+  }
+}
+
+// The seal that the next batch should have reached, for the sake of provisional reads.
+Instant ReadService::next_expected() const {
+  Instant expected = end_of_time;
+  for (const Subscriber& subscriber : subscribers_) {
+    if (subscriber.told == beginning_of_time) continue;
+    expected = std::min(expected, subscriber.told + subscriber.slack);
+  }
+  for (const auto& [ticket, parked] : provisional_) {
+    if (ticket.at >= expected) break;
+    expected = std::min(expected, ticket.at + slack_of(parked.read));
+  }
+  return expected;
 }
 
 bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {

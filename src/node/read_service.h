@@ -19,6 +19,9 @@ class ReadService {
   // A stall ends with many reads due at once. Batches get a turn after each this many.
   static constexpr std::size_t releases_per_turn_max = 16;
 
+  // Each costs a message for each batch. Further readers get no news, and so ask for each notice.
+  static constexpr std::size_t subscribers_max = 64;
+
   explicit ReadService(const ServiceContext& context) : context_(context) {}
 
   void on_message(Peer from, ReadMessage&& message, Now now);
@@ -38,6 +41,12 @@ class ReadService {
     std::size_t bytes = 0;
   };
   using Queue = std::map<Ticket, Parked>;
+  struct Subscriber {
+    Peer peer{};
+    Uptime until;
+    Duration slack{};
+    Instant told = beginning_of_time;  // The seal of the last row that it was sent.
+  };
 
   bool answer_if_ready(const Ticket& ticket, Read& read);
   void run_query(const Ticket& ticket, Read& read, ReadReply reply);
@@ -45,6 +54,9 @@ class ReadService {
   Queue::iterator unpark(Queue& queue, Queue::iterator parked);
   bool release(Queue& queue);
   void expire(Queue& queue, Now now);
+  void subscribe(Peer peer, const Read& read, Now now);
+  void send_news(Now now);
+  Instant next_expected() const;
 
   ReadReply reply_to(const Ticket& ticket, ReadReply::Outcome outcome) const;
   void refuse(const Ticket& ticket, ErrorCode code, std::string why);
@@ -53,6 +65,7 @@ class ReadService {
   ServiceContext context_;
   Queue plain_;
   Queue provisional_;
+  std::vector<Subscriber> subscribers_;
   Uptime next_expiry_ = never;
   std::size_t parked_bytes_ = 0;
   std::map<Peer, std::size_t> parked_bytes_of_;

@@ -16,7 +16,7 @@ constexpr std::size_t busy_starts_in_window = 100;
 constexpr Duration hold_max = 4ms;
 
 // And it lets a gateway put several of its instants in one batch, whose replies share one too.
-constexpr Duration busy_slack = 2ms;
+constexpr Duration busy_slack = 3ms;
 
 // However short its wait, a held read of a stable instant gets this long for its turn to come.
 constexpr Duration shed_after = 250ms;
@@ -29,32 +29,49 @@ constexpr Duration frontier_lasts = 100ms;
 }  // namespace
 
 void Asker::abandon(const Error& error) {
-  while (!reads_.empty() || !waiting_.empty()) {
-    for (auto& [id, running] : std::exchange(reads_, {})) {
-      running.group.window.remove({running.read.at(), id});
+  for (auto& [id, group] : groups_) {
+    for (auto& [read, running] : std::exchange(group.reads, {})) {
+      group.window.remove({running.read.at(), read});
       running.done(fail(error));
     }
+  }
+  while (!waiting_.empty()) {
     for (Task& task : std::exchange(waiting_, {})) task.done(fail(error));
   }
 }
 
 void Asker::on_message(Peer from, Message&& message, Now now) {
   auto* reply = std::get_if<ReadReply>(std::get_if<ReadMessage>(&message.body));
-  const auto group = groups_.find(message.group);
-  if (reply == nullptr || group == groups_.end() || !is_node(from)) return;
-  group->second.link.learn(*reply);
-  if (reply->frontier != beginning_of_time) group->second.heard_at = now.steady;
-  const auto running = reads_.find(reply->id);
-  if (running == reads_.end() || running->second.held_since != never) return;
+  const auto known = groups_.find(message.group);
+  if (reply == nullptr || known == groups_.end() || !is_node(from)) return;
+  Group& group = known->second;
+  group.link.learn(node_of(from), *reply, now);
+  if (reply->frontier != beginning_of_time) group.heard_at = now.steady;
+  if (reply->outcome == ReadReply::Outcome::news) {
+    if (reply->row) on_news(group, node_of(from), reply->row->sealed, now);
+    return;
+  }
+  const auto running = group.reads.find(reply->id);
+  if (running == group.reads.end() || running->second.held_since != never) return;
   running->second.read.on_reply(node_of(from), std::move(*reply), now);
   advance(running, now);
 }
 
+void Asker::on_news(Group& group, NodeId from, Instant sealed, Now now) {
+  for (auto running = group.reads.begin(); running != group.reads.end();) {
+    const bool concerned = running->second.read.on_news(from, sealed, now);
+    running = concerned ? advance(running, now) : std::next(running);
+  }
+  if (group.window.holds_any()) stirred_.push_back(&group);
+}
+
 void Asker::on_disconnect(Peer peer, Now now) {
   if (!is_node(peer)) return;
-  for (auto running = reads_.begin(); running != reads_.end();) {
-    const bool concerned = running->second.read.on_disconnect(node_of(peer));
-    running = concerned ? advance(running, now) : std::next(running);
+  for (auto& [id, group] : groups_) {
+    for (auto running = group.reads.begin(); running != group.reads.end();) {
+      const bool concerned = running->second.read.on_disconnect(node_of(peer));
+      running = concerned ? advance(running, now) : std::next(running);
+    }
   }
 }
 
@@ -62,9 +79,9 @@ Uptime Asker::on_turn(Now now) {
   const Uptime held_until = start_waiting(now);
   const std::size_t held = waiting_.size();
   while (!alarms_.empty()) {
-    const auto [when, id] = alarms_.top();
-    const auto running = reads_.find(id);
-    const bool current = running != reads_.end() && running->second.alarm == when;
+    const auto [when, id, group] = alarms_.top();
+    const auto running = group->reads.find(id);
+    const bool current = running != group->reads.end() && running->second.alarm == when;
     if (current && when > now.steady) break;
     alarms_.pop();
     if (!current) continue;
@@ -77,7 +94,7 @@ Uptime Asker::on_turn(Now now) {
   }
   release_held(now);
   if (waiting_.size() > held) return now.steady;
-  return std::min(held_until, alarms_.empty() ? never : alarms_.top().first);
+  return std::min(held_until, alarms_.empty() ? never : alarms_.top().when);
 }
 
 // Returns when to start those that are still waiting.
@@ -106,16 +123,15 @@ void Asker::start(Task task, Now now) {
     known = groups_.emplace(task.question.group, Group{GroupLink(next_id_)}).first;
   Group& group = known->second;
   group.link.hint(task.question.roster);
-  const auto running =
-      reads_.emplace_hint(reads_.end(), id,
-                          Running{GroupRead(id, std::move(task.question), task.terms, group.link,
-                                            network_, busy(now) ? busy_slack : 0ms, now),
-                                  std::move(task.done), group});
+  const Thrift thrift{busy(now) ? busy_slack : least_thrift_.slack,
+                      least_thrift_.subscribes || now.steady < subscribing_until_};
+  const auto running = group.reads.emplace_hint(
+      group.reads.end(), id,
+      Running{
+          GroupRead(id, std::move(task.question), task.terms, group.link, network_, thrift, now),
+          std::move(task.done), group});
   const GroupRead& read = running->second.read;
-  if (read.is_fast()) live_until_ = now.steady + live_lasts;
-  if (read.is_fast() && ++started_in_window_ > busy_starts_in_window) {
-    busy_until_ = window_start_ + 3 * window;
-  }
+  if (read.is_fast()) count_live_read(now);
   const ReadWindow::Entry entry{read.at(), id};
   if (read.terms().frontier_only || read.terms().replica ||
       (read.is_fast() ? group.window.admit_live(entry, now) : group.window.admit_past(entry))) {
@@ -125,6 +141,14 @@ void Asker::start(Task task, Now now) {
     set_alarm(running, read.terms().deadline);
     stirred_.push_back(&group);
   }
+}
+
+void Asker::count_live_read(Now now) {
+  live_until_ = now.steady + live_lasts;
+  if (++started_in_window_ <= busy_starts_in_window) return;
+  busy_until_ = window_start_ + 3 * window;
+  // News comes with every batch, so it saves messages only if reads come more often than batches.
+  if (started_in_window_ > groups_.size() * (window / busy_slack)) subscribing_until_ = busy_until_;
 }
 
 // Gives the next read, since this one may be gone.
@@ -144,11 +168,12 @@ Asker::Reads::iterator Asker::finish(Reads::iterator running, Result<Answer> out
   group.window.remove(entry);
   if (group.window.holds_any()) stirred_.push_back(&group);
   running->second.done(std::move(outcome));
-  return reads_.erase(running);
+  return group.reads.erase(running);
 }
 
 void Asker::set_alarm(Reads::iterator running, Uptime when) {
-  if (std::exchange(running->second.alarm, when) != when) alarms_.emplace(when, running->first);
+  if (std::exchange(running->second.alarm, when) == when) return;
+  alarms_.push({when, running->first, &running->second.group});
 }
 
 // Its wait is over. Only the replicas can tell that the instant is still unstable (P6), but asking
@@ -176,7 +201,7 @@ void Asker::release_held(Now now) {
   while (!stirred_.empty()) {
     Group& group = *stirred_.back();
     if (const std::optional<ReadId> id = group.window.release(group.link.frontier(), now)) {
-      advance(reads_.find(*id), now);
+      advance(group.reads.find(*id), now);
     } else {
       stirred_.pop_back();
     }

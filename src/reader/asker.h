@@ -20,8 +20,9 @@ class Asker final : public Machine {
     Done done;  // Runs once, in a later call to this machine. It may ask again.
   };
 
-  // `seed` must differ between runs.
-  Asker(Network& network, std::uint64_t seed) : network_(network), next_id_(seed) {}
+  // `seed` must differ between runs. `least` applies even while it is not busy.
+  Asker(Network& network, std::uint64_t seed, Thrift least = {})
+      : network_(network), least_thrift_(least), next_id_(seed) {}
 
   // The task starts in the next turn; or, if this is busy and its instant is yet to come, soon.
   void ask(Task task) { waiting_.push_back(std::move(task)); }
@@ -37,11 +38,7 @@ class Asker final : public Machine {
   Uptime on_turn(Now now) override;
 
  private:
-  struct Group {
-    GroupLink link;
-    ReadWindow window;
-    Uptime heard_at = long_ago;  // When a replica last gave its frontier.
-  };
+  struct Group;
   struct Running {
     GroupRead read;
     Done done;
@@ -50,11 +47,26 @@ class Asker final : public Machine {
     Uptime alarm = never;
   };
   using Reads = std::map<ReadId, Running>;
-  using Alarm = std::pair<Uptime, ReadId>;
+  struct Group {
+    GroupLink link;
+    ReadWindow window;
+    Reads reads;
+    Uptime heard_at = long_ago;  // When a replica last gave its frontier.
+  };
+  struct Alarm {
+    Uptime when;
+    ReadId id{};
+    Group* group = nullptr;
+    bool operator>(const Alarm& other) const {
+      return std::tie(when, id) > std::tie(other.when, other.id);
+    }
+  };
 
   bool busy(Now now) const { return now.steady < busy_until_; }
   Uptime start_waiting(Now now);
   void start(Task task, Now now);
+  void count_live_read(Now now);
+  void on_news(Group& group, NodeId from, Instant sealed, Now now);
   Reads::iterator advance(Reads::iterator running, Now now);
   Reads::iterator finish(Reads::iterator running, Result<Answer> outcome, Now now);
   void set_alarm(Reads::iterator running, Uptime when);
@@ -62,6 +74,7 @@ class Asker final : public Machine {
   void release_held(Now now);
 
   Network& network_;
+  Thrift least_thrift_;
   std::uint64_t next_id_;
   std::map<GroupId, Group> groups_;
   std::vector<Group*> stirred_;  // Their windows may have reads to release.
@@ -70,8 +83,8 @@ class Asker final : public Machine {
   Uptime window_start_ = long_ago;
   std::size_t started_in_window_ = 0;
   Uptime busy_until_ = long_ago;
+  Uptime subscribing_until_ = long_ago;
   Uptime live_until_ = long_ago;
-  Reads reads_;
   // Those that no longer match a read's `alarm` are skipped when they come up.
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
 };

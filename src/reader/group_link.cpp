@@ -8,6 +8,12 @@ namespace {
 constexpr Duration hedge_delay_min = 1500us;
 constexpr Duration hedge_delay_max = 100ms;
 
+constexpr Duration subscription_lasts = 200ms;
+constexpr Duration renew_after = subscription_lasts / 2;
+
+// News comes with each batch. Without it the gateway is late, or the subscription was not taken.
+constexpr Duration news_overdue = 10ms;
+
 }  // namespace
 
 void GroupLink::hint(const Nodes& roster) {
@@ -17,16 +23,20 @@ void GroupLink::hint(const Nodes& roster) {
   set_rosters(roster, {});
 }
 
-void GroupLink::learn(const ReadReply& reply) {
+void GroupLink::learn(NodeId from, const ReadReply& reply, Now now) {
   if (reply.term > term_ && !reply.roster.empty()) {
     term_ = reply.term;
     set_rosters(reply.roster, reply.next_roster);
   }
   if (reply.row) rows_.add(*reply.row);
   frontier_ = std::max(frontier_, reply.frontier);
+  if (reply.outcome != ReadReply::Outcome::news) return;
+  const auto known = std::ranges::find(subscriptions_, from, &Subscription::node);
+  if (known != subscriptions_.end()) known->heard_at = now.steady;
 }
 
 void GroupLink::set_rosters(const Nodes& roster, const Nodes& next_roster) {
+  subscriptions_.clear();
   roster_ = replicas_ = roster;
   for (const NodeId node : next_roster) {
     if (!contains(replicas_, node)) replicas_.push_back(node);
@@ -55,6 +65,19 @@ Duration GroupLink::hedge_delay() const {
 // than twice the present delay.
 void GroupLink::note_round_trip(Duration taken) {
   round_trip_ += (std::min(taken, 2 * hedge_delay()) - round_trip_) / 8;
+}
+
+Duration GroupLink::subscribe(NodeId node, Now now) {
+  auto known = std::ranges::find(subscriptions_, node, &Subscription::node);
+  if (known == subscriptions_.end()) known = subscriptions_.insert(known, Subscription{node});
+  known->renewed_at = now.steady;
+  return subscription_lasts;
+}
+
+bool GroupLink::sends_news(NodeId node, Now now) const {
+  const auto known = std::ranges::find(subscriptions_, node, &Subscription::node);
+  return known != subscriptions_.end() && now.steady < known->renewed_at + renew_after &&
+         now.steady < known->heard_at + news_overdue;
 }
 
 }  // namespace freezeframe::reads

@@ -13,7 +13,7 @@ class GroupLink {
 
   // Takes the catalogue's roster if that has changed since it was last given.
   void hint(const Nodes& roster);
-  void learn(const ReadReply& reply);
+  void learn(NodeId from, const ReadReply& reply, Now now);
 
   const Nodes& roster() const { return roster_; }
   const Nodes& replicas() const { return replicas_; }  // Also a newcomer, during a replacement.
@@ -33,7 +33,19 @@ class GroupLink {
   Duration hedge_delay() const;
   void note_round_trip(Duration taken);
 
+  // For how long a request that is sent now should subscribe to the replica's rows.
+  Duration subscribe(NodeId node, Now now);
+
+  // Whether its rows are coming unasked, and will for a while yet, so that it needs no request.
+  bool sends_news(NodeId node, Now now) const;
+
  private:
+  struct Subscription {
+    NodeId node{};
+    Uptime renewed_at;
+    Uptime heard_at = long_ago;
+  };
+
   void set_rosters(const Nodes& roster, const Nodes& next_roster);
 
   std::uint64_t spread_;
@@ -45,6 +57,7 @@ class GroupLink {
   Instant frontier_ = beginning_of_time;
   std::optional<NodeId> favourite_;
   Duration round_trip_{};
+  boost::container::small_vector<Subscription, 4> subscriptions_;
 };
 
 }  // namespace freezeframe::reads

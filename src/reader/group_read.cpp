@@ -40,7 +40,7 @@ bool is_permanent(ErrorCode code) { return code == ErrorCode::expired || code ==
 }  // namespace
 
 GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link,
-                     Network& network, Duration slack, Now now)
+                     Network& network, Thrift thrift, Now now)
     : id_(id),
       question_(std::move(question)),
       terms_(terms),
@@ -49,14 +49,14 @@ GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, Group
       network_(network),
       fast_(!terms.replica && terms.deadline > now.steady && at_ > link.frontier() &&
             at_ > now.wall - live_age_max),
-      slack_(slack),
+      thrift_(thrift),
       last_progress_(now.steady) {}
 
 void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   const auto found = std::ranges::find(legs_, from, &Leg::node);
   if (found == legs_.end() || found->state == Leg::State::idle) return;
   Leg& leg = *found;
-  if (!leg.provisional && leg.silent_since != never) {
+  if (!leg.provisional() && leg.silent_since != never) {
     link_.note_round_trip(now.steady - leg.silent_since);
   }
   leg.silent_since = never;
@@ -67,12 +67,12 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
     leg.state = reply.outcome == Outcome::parked ? Leg::State::parked : Leg::State::working;
     if (leg.state == Leg::State::working) {
       last_progress_ = now.steady;
-      if (leg.provisional) leg.repeat_at = std::min(leg.repeat_at, now.steady + backoff_min);
+      if (leg.provisional()) leg.repeat_at = std::min(leg.repeat_at, now.steady + backoff_min);
     }
   } else if (reply.outcome == Outcome::provisional || reply.outcome == Outcome::final) {
     first_reply_ = std::min(first_reply_, now.steady);
     const bool final = reply.outcome == Outcome::final;
-    if (leg.provisional || (final && leg.notice_only)) leg.state = Leg::State::replied;
+    if (leg.provisional() || (final && leg.notice_only())) leg.state = Leg::State::replied;
     if (!reply.answer) return;
     Answer answer{from, std::move(*reply.answer), reply.frontier, std::move(reply.groups)};
     if (final) {
@@ -86,6 +86,21 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
     if (leg.refusal->code == ErrorCode::usage) outcome_ = fail(*leg.refusal);
     if (is_permanent(leg.refusal->code)) leg.repeat_at = never;
   }
+}
+
+bool GroupRead::on_news(NodeId from, Instant sealed, Now now) {
+  if (sealed < at_) return false;
+  const auto leg = std::ranges::find(legs_, from, &Leg::node);
+  if (leg == legs_.end() || leg->request != Request::notice_when_held ||
+      leg->state != Leg::State::asked) {
+    return unconfirmed_.has_value();
+  }
+  // News takes no round trip, so it may come before the request for the data has even arrived.
+  const Uptime answerable = std::min(leg->silent_since, now.steady) + link_.hedge_delay();
+  first_reply_ = std::min(first_reply_, std::max(now.steady, answerable));
+  leg->state = Leg::State::replied;
+  leg->silent_since = never;
+  return true;
 }
 
 bool GroupRead::on_disconnect(NodeId node) {
@@ -150,29 +165,43 @@ bool GroupRead::reached(Uptime when, Now now) {
 }
 
 // Does nothing if the same request was made too recently to repeat it.
-void GroupRead::ask(Leg& leg, bool provisional, bool notice_only, Now now) {
-  const bool repeated = leg.state != Leg::State::idle && leg.provisional == provisional &&
-                        leg.notice_only == notice_only;
+void GroupRead::ask(Leg& leg, Request request, Now now) {
+  const bool repeated = leg.state != Leg::State::idle && leg.request == request;
   if (repeated && (leg.state == Leg::State::replied || !reached(leg.repeat_at, now))) return;
 
+  leg.request = request;
+  leg.repeated = repeated;
+  leg.state = Leg::State::asked;
   leg.backoff = repeated ? std::min(2 * leg.backoff, backoff_max) : backoff_min;
   // On the fast path, silence nearly always means that the instant is ahead, or a gateway is late.
-  if (provisional) leg.backoff = backoff_max;
+  if (leg.provisional()) leg.backoff = backoff_max;
   leg.repeat_at = now.steady + leg.backoff;
   due_ = std::min(due_, leg.repeat_at);
   leg.silent_since = repeated ? std::min(leg.silent_since, now.steady) : now.steady;
-  leg.state = Leg::State::asked;
-  leg.provisional = provisional;
-  leg.notice_only = notice_only;
 
+  if (request != Request::notice_when_held || repeated || !awaits_news(leg.node, now)) {
+    send(leg, now);
+  } else if (const Row* row = link_.rows().latest_row(leg.node)) {
+    RARE_PATH("read: news in place of a notice");
+    on_news(leg.node, row->sealed, now);
+  }
+}
+
+// A read that is asked far ahead might outlast the subscription.
+bool GroupRead::awaits_news(NodeId node, Now now) const {
+  return thrift_.subscribes && at_ < now.wall + live_age_max && link_.sends_news(node, now);
+}
+
+void GroupRead::send(const Leg& leg, Now now) {
   Read read{.id = id_,
-            .query = notice_only ? Query(PictureQuery{at_}) : question_.query,
+            .query = leg.notice_only() ? Query(PictureQuery{at_}) : question_.query,
             .wait = std::max(terms_.deadline, now.steady) - now.steady,
-            .provisional = provisional,
-            .notice_only = notice_only,
-            .repeated = repeated,
-            .groups_known = notice_only ? UINT32_MAX : question_.groups_known,
-            .slack = slack_};
+            .provisional = leg.provisional(),
+            .notice_only = leg.notice_only(),
+            .repeated = leg.repeated,
+            .groups_known = leg.notice_only() ? UINT32_MAX : question_.groups_known,
+            .slack = thrift_.slack};
+  if (thrift_.subscribes && leg.provisional()) read.subscription = link_.subscribe(leg.node, now);
   network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read))});
 }
 
@@ -187,35 +216,43 @@ bool GroupRead::fast_path_failed(Now now) {
   const Epoch* epoch = link_.rows().latest_epoch();
   const bool stable = epoch != nullptr && link_.rows().stable(epoch->term) >= at_;
   if (stable && leg_of(data_source_).state == Leg::State::working) return false;
-  return first_reply_ != never && reached(first_reply_ + straggle_max, now);
+  return straggles(now);
+}
+
+bool GroupRead::straggles(Now now) {
+  return first_reply_ != never && reached(first_reply_ + straggle_max + thrift_.slack / 2, now);
 }
 
 void GroupRead::advance_fast(Now now) {
-  ask(leg_of(data_source_), true, false, now);
+  ask(leg_of(data_source_), Request::data_when_held, now);
   for (const NodeId node : link_.replicas()) {
-    if (node != data_source_ && link_.is_member(node)) ask(leg_of(node), true, true, now);
+    if (node != data_source_ && link_.is_member(node)) {
+      ask(leg_of(node), Request::notice_when_held, now);
+    }
   }
   due_ = std::min(due_, terms_.deadline);
+  straggles(now);  // The news may have come already.
 }
 
 void GroupRead::advance_plain(Now now) {
   int promise = 0;
   for (const NodeId node : link_.replicas()) {
     Leg& leg = leg_of(node);
-    if (leg.state == Leg::State::idle || leg.provisional) continue;
-    ask(leg, false, false, now);
+    if (leg.state == Leg::State::idle || leg.provisional()) continue;
+    ask(leg, Request::final_data, now);
     promise += promise_of(leg, now);
   }
   while (promise < promise_needed) {
     Leg* next = best_unasked();
     if (next == nullptr) break;
-    ask(*next, false, false, now);
+    ask(*next, Request::final_data, now);
     promise += promise_of(*next, now);
   }
 }
 
 void GroupRead::advance_each(const Nodes& nodes, Now now) {
-  for (const NodeId node : nodes) ask(leg_of(node), false, terms_.frontier_only, now);
+  const Request request = terms_.frontier_only ? Request::final_notice : Request::final_data;
+  for (const NodeId node : nodes) ask(leg_of(node), request, now);
 }
 
 // How much a replica that was asked for a final answer can be counted on.
@@ -238,7 +275,7 @@ GroupRead::Leg* GroupRead::best_unasked() {
   };
   Leg* best = nullptr;
   for (Leg& leg : legs_) {
-    if ((leg.state == Leg::State::idle || leg.provisional) &&
+    if ((leg.state == Leg::State::idle || leg.provisional()) &&
         contains(link_.replicas(), leg.node) && (best == nullptr || merit(leg) > merit(*best))) {
       best = &leg;
     }

@@ -2,7 +2,8 @@
 //
 // A read of a live instant starts on the fast path. Each member is asked to reply with its row as
 // soon as it holds the instant, and one of them with the data too. That data is accepted once the
-// rows show that the term it was built in is stable at the instant (D4, D5).
+// rows show that the term it was built in is stable at the instant (D4, D5). A reader with
+// several reads for each batch subscribes to the rows, and then asks only for the data.
 //
 // Every other read, and a fast one that is held up, takes the plain path. One replica is asked for
 // a final answer. If it has to wait, so does a second; and if it is silent, another is asked.
@@ -12,14 +13,22 @@
 
 namespace freezeframe::reads {
 
+// How a busy reader saves messages on the fast path.
+struct Thrift {
+  Duration slack{};  // As in a Read.
+  bool subscribes = false;
+};
+
 class GroupRead {
  public:
-  // `slack` is as in a Read.
   GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link, Network& network,
-            Duration slack, Now now);
+            Thrift thrift, Now now);
 
   // The link has already learned from the reply.
   void on_reply(NodeId from, ReadReply&& reply, Now now);
+
+  // The node has sent, unasked, a row with this seal. Returns whether this read was waiting for it.
+  bool on_news(NodeId from, Instant sealed, Now now);
 
   // Returns whether this read was waiting for the node.
   bool on_disconnect(NodeId node);
@@ -38,18 +47,29 @@ class GroupRead {
   bool is_fast() const { return fast_; }
 
  private:
+  // What a replica is asked to send, and when: as soon as it holds the instant, or once it is
+  // final.
+  enum class Request : std::uint8_t { data_when_held, notice_when_held, final_data, final_notice };
+
   // This read's dealings with one replica.
   struct Leg {
     enum class State : std::uint8_t { idle, asked, parked, working, replied, refused, cut_off };
 
     NodeId node{};
     State state = State::idle;
-    bool provisional = false;
-    bool notice_only = false;
+    Request request = Request::final_data;
     Uptime silent_since = never;  // The first request that it has not replied to.
     Uptime repeat_at = never;
     Duration backoff{};
+    bool repeated = false;
     std::optional<Error> refusal;  // Stands until it replies otherwise.
+
+    bool provisional() const {
+      return request == Request::data_when_held || request == Request::notice_when_held;
+    }
+    bool notice_only() const {
+      return request == Request::notice_when_held || request == Request::final_notice;
+    }
   };
 
   struct Unconfirmed {
@@ -58,10 +78,13 @@ class GroupRead {
   };
 
   Leg& leg_of(NodeId node);
-  void ask(Leg& leg, bool provisional, bool notice_only, Now now);
+  void ask(Leg& leg, Request request, Now now);
+  bool awaits_news(NodeId node, Now now) const;
+  void send(const Leg& leg, Now now);
   bool reached(Uptime when, Now now);
 
   bool fast_path_failed(Now now);
+  bool straggles(Now now);
   void advance_fast(Now now);
   void advance_plain(Now now);
   void advance_each(const Nodes& nodes, Now now);
@@ -80,7 +103,7 @@ class GroupRead {
   Network& network_;
 
   bool fast_;
-  Duration slack_;
+  Thrift thrift_;
   NodeId data_source_{};  // On the fast path.
   boost::container::small_vector<Leg, 4> legs_;
   Uptime first_reply_ = never;

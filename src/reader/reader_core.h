@@ -21,8 +21,8 @@ class ReaderCore final : public Machine, private Courier {
   // Brings a placement up to date, in place of the directory.
   using Lookup = std::function<void(Placement&)>;
 
-  ReaderCore(Network& network, std::uint64_t seed, Lookup lookup = {})
-      : asker_(network, seed), lookup_(std::move(lookup)) {}
+  ReaderCore(Network& network, std::uint64_t seed, Lookup lookup = {}, Thrift least = {})
+      : asker_(network, seed, least), lookup_(std::move(lookup)) {}
 
   // A scan that is being collected keeps itself alive until it ends.
   ~ReaderCore() override {

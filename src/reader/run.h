@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "freezeframe/records.h"
+#include "base/columns.h"
 
 namespace freezeframe::reads {
 
@@ -19,22 +19,11 @@ inline ByteSpan values_of(const Records& records, const Run& run) {
   return {records.values.data() + records.offset[run.first], last.data() + last.size()};
 }
 
-// The columns that differ between one record of a sensor and the next, apart from the values.
-template <class Visit>
-void for_each_changing_column(Visit visit) {
-  visit(&Records::session);
-  visit(&Records::seq);
-  visit(&Records::stamp);
-  visit(&Records::logical);
-  visit(&Records::time);
-  visit(&Records::flags);
-}
-
 template <class T>
 void copy_run(const std::vector<T>& from, const Run& run, std::vector<T>& to) {
+  // Sensors that take turns must not cost a call for each cell.
   if (run.count == 1) {
-    to[run.target] =
-        from[run.first];  // Sensors that take turns must not cost a call for each cell.
+    to[run.target] = from[run.first];
   } else {
     std::copy_n(from.data() + run.first, run.count, to.data() + run.target);
   }

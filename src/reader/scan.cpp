@@ -207,8 +207,7 @@ void Scan::copy_runs(Page& out, std::size_t rows, std::size_t bytes) const {
     for (const auto& [feed, run] : runs_)
       copy_run(cursors_[feed].page.records.*column, run, to.*column);
   };
-  copy_column(&Records::sensor);
-  for_each_changing_column(copy_column);
+  for_each_plain_column(copy_column);
   to.layouts = layouts_.layouts;
   to.layout.resize(rows);
   to.offset.resize(rows);

@@ -1,5 +1,6 @@
 #include "snapshot/answers.h"
 
+#include "snapshot/in_step.h"
 #include "snapshot/page.h"
 #include "wire/records_encoding.h"
 
@@ -86,6 +87,9 @@ Result<Checkpoint> checkpoint_at(Sources& sources, BatchReader& reader, Instant 
 }
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const PictureQuery& query) {
+  if (auto round = query.sensors ? std::nullopt : picture_in_step(sources, query.at)) {
+    return PictureAnswer{SharedBytes(std::move(*round))};
+  }
   return PictureAnswer{SharedBytes(encoded(TRY(picture_at(sources, reader, query))))};
 }
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/bytes.h"
+#include "base/columns.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -67,12 +68,7 @@ bool Latest::take_whole(const Records& records, Instant through) {
 }
 
 inline void Latest::overwrite(std::size_t place, const Records& records, std::size_t row) {
-  rows_.session[place] = records.session[row];
-  rows_.seq[place] = records.seq[row];
-  rows_.stamp[place] = records.stamp[row];
-  rows_.logical[place] = records.logical[row];
-  rows_.time[place] = records.time[row];
-  rows_.flags[place] = records.flags[row];
+  for_each_changing_column([&](auto column) { (rows_.*column)[place] = (records.*column)[row]; });
   std::ranges::copy(records.values_of(row), rows_.values.data() + rows_.offset[place]);
 }
 

@@ -46,12 +46,7 @@ bool Skimmer::Coverage::includes(const Coverage& other) const {
 }
 
 std::optional<Skimmer::Skim> Skimmer::skim(const Batch& batch) {
-  const ByteSpan body = batch.body.span();
-  constexpr std::size_t length_size = sizeof(std::uint32_t);
-  if (body.size() < length_size || load<std::uint32_t>(body.data()) != body.size() - length_size) {
-    return {};
-  }
-  const std::optional<TableView> table = TableView::of(body.subspan(length_size));
+  const std::optional<TableView> table = TableView::of(batch);
   if (!table) return {};
 
   // Within one session of a live sensor, a later stamp means a later key. In an archive it may not.

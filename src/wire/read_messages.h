@@ -21,6 +21,8 @@ struct Read {
   bool repeated = false;     // The reader has not heard for a while, and wants a sign of life.
   std::uint32_t groups_known = 0;  // How much of the anchor's list the reader has seen.
   Duration slack{};  // A provisional read can do with being held this much later than it could be.
+  // For this long, also send `news` whenever your row seals more, and want that every `slack`.
+  Duration subscription{};
 };
 
 struct ReadReply {
@@ -30,6 +32,7 @@ struct ReadReply {
     provisional,  // Final if the term of `row` turns out to be stable at the instant.
     final,
     refused,
+    news,  // Of no read: only the row, for a subscriber.
   };
 
   ReadId id{};

@@ -52,6 +52,19 @@ VECTORISED void unpack_all(const std::array<TableView::Column, 7>& columns, std:
   unpack({}, 0, count, records.offset, [=](std::size_t i, std::uint64_t) { return i * row_size; });
 }
 
+VECTORISED std::pair<Instant, Instant> span_of(const TableView::Column& stamps, std::size_t first,
+                                               std::size_t count) {
+  thread_local std::vector<std::int64_t> unpacked;
+  unpack(stamps, first, count, unpacked, [](std::size_t, std::uint64_t bits) { return bits; });
+  auto least = Duration::max().count();
+  auto greatest = Duration::min().count();
+  for (const std::int64_t stamp : unpacked) {
+    least = std::min(least, stamp);
+    greatest = std::max(greatest, stamp);
+  }
+  return {Instant{Duration{least}}, Instant{Duration{greatest}}};
+}
+
 }  // namespace
 
 std::optional<TableView> TableView::of(ByteSpan bytes) {
@@ -81,6 +94,16 @@ std::optional<TableView> TableView::of(ByteSpan bytes) {
   view.values_ = in.take(view.count_ * size_of(view.layout_));
   if (!in.ok() || !in.at_end()) return {};
   return view;
+}
+
+std::optional<TableView> TableView::of(const Batch& batch) {
+  codec::Reader in(batch.body.span());
+  const ByteSpan saved = in.take(in.next<std::uint32_t>());
+  return in.at_end() ? of(saved) : std::nullopt;
+}
+
+std::pair<Instant, Instant> TableView::stamps_of(std::size_t first, std::size_t count) const {
+  return span_of(columns_[3], first, count);
 }
 
 void TableView::get_rows(std::size_t first, std::size_t count, Records& records) const {

@@ -5,7 +5,7 @@
 #include <array>
 #include <optional>
 
-#include "freezeframe/records.h"
+#include "wire/batch.h"
 
 namespace freezeframe {
 
@@ -15,10 +15,16 @@ class TableView {
   // accept them, and they have records of exactly one layout.
   static std::optional<TableView> of(ByteSpan bytes);
 
+  // The same for a batch's saved records, if it has nothing else.
+  static std::optional<TableView> of(const Batch& batch);
+
   std::size_t size() const { return count_; }
 
   // Replaces `records` with rows [first, first + count), reusing its memory.
   void get_rows(std::size_t first, std::size_t count, Records& records) const;
+
+  // The least and the greatest stamp in rows [first, first + count).
+  std::pair<Instant, Instant> stamps_of(std::size_t first, std::size_t count) const;
 
   struct Column {
     std::uint8_t width = 0;

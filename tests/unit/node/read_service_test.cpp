@@ -95,6 +95,28 @@ TEST_F(ReadServiceTest, OneReadersSlackDoesNotSlowAnother) {
   EXPECT_EQ(expected, start + 2ms);
 }
 
+TEST_F(ReadServiceTest, ASubscriberGetsEachNewSealOnceUntilItsTimeIsUp) {
+  ask({.query = PictureQuery{start}, .notice_only = true, .slack = 3ms, .subscription = 100ms});
+  EXPECT_EQ(turn(), (Outcomes{Outcome::final, Outcome::news}));
+  EXPECT_EQ(turn(), Outcomes{});
+  held += 4ms;
+  EXPECT_EQ(turn(), Outcomes{Outcome::news});
+  EXPECT_EQ(replies.back().row->sealed, held);
+  EXPECT_EQ(expected, held + 3ms);
+  held += 4ms;
+  now.steady += 100ms;
+  EXPECT_EQ(turn(), Outcomes{});
+}
+
+TEST_F(ReadServiceTest, SubscribersAreBoundedAndForgottenWithTheirConnections) {
+  const Read read{.query = PictureQuery{start}, .notice_only = true, .subscription = 100ms};
+  for (std::uint32_t peer = 1; peer <= 100; ++peer) ask(read, client_peer(peer));
+  turn();
+  service.on_disconnect(reader, now);
+  held += 1ms;
+  EXPECT_EQ(turn().size(), ReadService::subscribers_max - 1);
+}
+
 TEST_F(ReadServiceTest, ARequestForMoreStandsWhicheverComesFirst) {
   const Read plain{ReadId{7}, DigestQuery{start + 1ms}, 1s};
   const Read notice{ReadId{7}, PictureQuery{start + 1ms}, 1s, true, true};

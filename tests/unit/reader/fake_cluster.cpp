@@ -79,6 +79,9 @@ void FakeCluster::send(Peer to, const Message& message) {
     return;
   }
   const Read& read = std::get<Read>(std::get<ReadMessage>(message.body));
+  if (replica.takes_subscriptions && read.subscription > 0ns) {
+    replica.subscribed_until = now_.steady + read.subscription;
+  }
   std::erase_if(replica.parked, [&](const auto& parked) { return parked.first.id == read.id; });
   replica.parked.emplace_back(read, now_.steady + read.wait);
   if (!replica.paused && !replica.refusal && instant_needed(read.query) > replica.frontier &&
@@ -99,6 +102,7 @@ void FakeCluster::run(Duration duration) {
       std::erase_if(nodes_[id].parked, [&](const auto& parked) {
         return serve(NodeId{id}, parked.first, parked.second);
       });
+      send_news(NodeId{id});
     }
     reader_.on_turn(now_);
   }
@@ -132,6 +136,16 @@ bool FakeCluster::serve(NodeId id, const Read& read, Uptime until) {
   }
   replies_.emplace_back(id, Message{group_of(id), ReadMessage(std::move(reply))});
   return true;
+}
+
+void FakeCluster::send_news(NodeId id) {
+  Replica& replica = node(raw(id));
+  if (now_.steady >= replica.subscribed_until || replica.held <= replica.told) return;
+  replica.told = replica.held;
+  const ReadReply news{.outcome = ReadReply::Outcome::news,
+                       .frontier = replica.frontier,
+                       .row = Row{id, replica.epoch, {}, replica.held}};
+  replies_.emplace_back(id, Message{group_of(id), ReadMessage(news)});
 }
 
 QueryAnswer FakeCluster::answer(const Shard& shard, const Query& query) {

@@ -25,6 +25,9 @@ class FakeCluster final : public Network {
     Uptime last_request;
     std::size_t answers = 0;
     std::vector<std::pair<Read, Uptime>> parked;
+    bool takes_subscriptions = true;
+    Uptime subscribed_until = long_ago;
+    Instant told = beginning_of_time;
   };
 
   struct Shard {
@@ -71,6 +74,7 @@ class FakeCluster final : public Network {
 
  private:
   bool serve(NodeId id, const Read& read, Uptime until);
+  void send_news(NodeId id);
   static QueryAnswer answer(const Shard& shard, const Query& query);
   GroupId group_of(NodeId id) const;
 

@@ -105,30 +105,85 @@ TEST_F(OneGroup, APausedReplicaCostsNothingBeyondItsEviction) {
   }
 }
 
-TEST(BusyReader, SendsSeveralRequestsAtOnceButNoneLate) {
-  constexpr std::uint32_t groups = 10;
-  FakeCluster cluster(groups);
-  Duration worst_lag{};
-  std::size_t answered = 0;
-  const auto read_for = [&](int milliseconds) {
+// A picture of ten groups each millisecond, asked 3 ms ahead.
+class BusyReader : public testing::Test {
+ protected:
+  static constexpr std::uint32_t groups = 10;
+
+  void read_for(int milliseconds) {
     for (int i = 0; i < milliseconds; ++i, cluster.run(1ms)) {
       const Duration at = cluster.elapsed() + 3ms;
       cluster.reader().pictures().read({FakeCluster::start + at}, cluster.within(1s),
-                                       [&, at](auto picture) {
+                                       [this, at](auto picture) {
                                          answered += picture ? 1 : 0;
                                          worst_lag = std::max(worst_lag, cluster.elapsed() - at);
                                        });
       for (std::uint32_t id = 0; id < 3 * groups; ++id) {
-        cluster.node(id).held = FakeCluster::start + cluster.elapsed();
+        FakeCluster::Replica& replica = cluster.node(id);
+        if (replica.paused) continue;
+        if (frontiers_follow) replica.frontier = replica.held;
+        replica.held = FakeCluster::start + cluster.elapsed();
       }
     }
-  };
+  }
+
+  std::size_t requests_to_first_group() {
+    return cluster.node(0).requests + cluster.node(1).requests + cluster.node(2).requests;
+  }
+
+  FakeCluster::Replica& first_groups(bool data_source) {
+    std::uint32_t id = 0;
+    while ((cluster.node(id).answers > 0) != data_source) ++id;
+    return cluster.node(id);
+  }
+
+  FakeCluster cluster{groups};
+  bool frontiers_follow = false;
+  Duration worst_lag{};
+  std::size_t answered = 0;
+};
+
+TEST_F(BusyReader, SendsSeveralRequestsAtOnceButNoneLate) {
   read_for(100);
-  const std::size_t bursts = cluster.node(0).bursts;
+  const std::size_t bursts = first_groups(true).bursts;
   read_for(100);
-  EXPECT_LE(cluster.node(0).bursts - bursts, 34);
+  EXPECT_LE(first_groups(true).bursts - bursts, 34);
   EXPECT_GE(answered, 196);
   EXPECT_LT(worst_lag, 300us);
+}
+
+TEST_F(BusyReader, AsksOnlyForTheDataOnceRowsComeAsNews) {
+  read_for(100);
+  const std::size_t requests = requests_to_first_group();
+  read_for(500);
+  EXPECT_LE(requests_to_first_group() - requests, 520);
+  EXPECT_GE(answered, 596);
+  EXPECT_LT(worst_lag, 300us);
+}
+
+TEST_F(BusyReader, GoesOnAskingAReplicaThatSendsNoNews) {
+  for (std::uint32_t id = 0; id < 3; ++id) cluster.node(id).takes_subscriptions = false;
+  read_for(300);
+  EXPECT_GE(requests_to_first_group(), 3 * 296);
+  EXPECT_GE(answered, 296);
+  EXPECT_LT(worst_lag, 300us);
+}
+
+TEST_F(BusyReader, TrustsNoDataWhileAMembersNewsIsMissing) {
+  read_for(100);
+  first_groups(false).paused = true;
+  const std::size_t before = answered;
+  read_for(50);
+  EXPECT_LE(answered, before + 1);
+}
+
+TEST_F(BusyReader, LearnsFromTheNewsThatItsSourceHasPaused) {
+  frontiers_follow = true;
+  read_for(100);
+  first_groups(true).paused = true;
+  read_for(100);
+  EXPECT_GE(answered, 192);
+  EXPECT_LT(worst_lag, 5ms);
 }
 
 TEST_F(OneGroup, AReadOfThePastAsksOneReplicaAndHedgesIfItIsSilent) {

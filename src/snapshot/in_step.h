@@ -1,0 +1,14 @@
+// The quick way to a live picture of sensors that report in step.
+//
+// Their batches are whole **rounds**, each with one record of every sensor, in order. The picture
+// is then simply the last round before the instant, and nothing else need be decoded.
+#pragma once
+
+#include "snapshot/answers.h"
+
+namespace freezeframe::storage {
+
+// The encoded picture of all sensors, if it is one round of a batch that is in memory.
+std::optional<Bytes> picture_in_step(const Sources& sources, Instant at);
+
+}  // namespace freezeframe::storage
