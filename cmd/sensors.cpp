@@ -83,6 +83,9 @@ Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(role));
   const std::vector<SensorId> ids =
       TRY(adding ? add(options, *admin) : select_and_change(options, *admin));
+  if (options.rename || (adding && !options.tags.empty())) {
+    TRY(admin->await_labels(options.dataset, ids));
+  }
   const CatalogPtr catalog = admin->cached();
   const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
   const SensorListing listing(

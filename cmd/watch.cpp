@@ -11,6 +11,7 @@ struct Watch {
   std::uint64_t count = UINT64_MAX;
   const CLI::Option* wait = nullptr;
   std::optional<RecordPrinter> printer;
+  std::vector<std::uint64_t> labels_versions;  // Of the names that `printer` has.
 
   // Each read is sent ahead of its instant. Unless --wait was given, a stall is only reported.
   Result<Picture> await(Instant at) const {
@@ -28,6 +29,11 @@ struct Watch {
   Result<> print(const Picture& picture) {
     const Records& records = *picture.records;
     if (reading->raw()) return emit_raw(records, true);
+    if (!records.empty()) {
+      const auto dataset = TRY(reading->reader().dataset_with(records.sensor.back()));
+      if (labels_versions != dataset->labels_versions) printer.reset();
+      labels_versions = dataset->labels_versions;
+    }
     // A sensor that is new may bring new columns, and CSV then gets a new line of headings.
     if (!printer || !printer->covers(records)) printer.emplace(TRY(reading->printer_for(records)));
     std::string text;

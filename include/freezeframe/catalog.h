@@ -124,6 +124,11 @@ struct DatasetHead {
   std::uint32_t holds_made = 0;
   std::uint64_t settings_version = 0;  // Rises with each change to what its groups must know.
   std::vector<GroupId> groups;         // The anchor first.
+  // For each of `groups`, as far as any has one: the `settings_version` at which a sensor whose
+  // `home` it is last got a new name or new tags.
+  std::vector<std::uint64_t> labels_versions;
+
+  std::uint64_t labels_version(GroupId group) const;
 };
 
 struct Dataset : DatasetHead {
@@ -135,6 +140,9 @@ struct Dataset : DatasetHead {
   // Null if there is none.
   const Sensor* find(SensorId id) const;
   const Sensor* find(const std::string& sensor_name) const;
+
+  // Whether each glob is a sensor's name, so that no sensor yet to be registered can match.
+  bool has_names(const SensorFilter& filter) const;
 
   // By id. A glob that is exactly a sensor's name means that sensor, whatever it contains.
   std::vector<SensorId> select(const SensorFilter& filter) const;

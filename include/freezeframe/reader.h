@@ -17,8 +17,9 @@
 namespace freezeframe {
 
 struct ReadOptions {
-  // Sensors by id, in any order; or else by name and tag, as the catalogue stands when the instant
-  // is stable. With neither, all of them. A read of some sensors waits only for their groups.
+  // Sensors by id, in any order; or else by name and tag. With neither, all of them. A read by ids
+  // or whole names waits only for their groups. A pattern or tag could match a sensor of any group,
+  // so it waits for all, and misses none that has a record by the instant.
   std::optional<std::vector<SensorId>> sensors;
   SensorFilter filter;
 
@@ -80,7 +81,8 @@ struct Summary {
 //   unstable      the instant was not stable within `wait`
 //   expired       it is past the dataset's retention
 //   lost          no replica of some group has the data
-//   unavailable   no replica of some group answered, for `wait` and for at least a second
+//   unavailable   no replica of some group answered, for `wait` and for at least a second; or the
+//                 catalogue is too old for the filter, and the directory gave no newer one
 //   overloaded    too many reads are in flight
 //   not_found     the filter matches no sensor
 class Reader {
@@ -124,8 +126,7 @@ class Reader {
   // ---- Asynchronous ----
   //
   // `done` runs once, on one of the reader's threads or inside the call. It holds up other reads,
-  // so it should be quick, and it must not make a blocking call or destroy the reader. A filter
-  // is matched against the catalogue as last fetched.
+  // so it should be quick, and it must not make a blocking call or destroy the reader.
 
   template <class T>
   using Done = std::function<void(Result<T>)>;
@@ -142,14 +143,13 @@ class Reader {
   // The same, but fetched again first, if the directory answers promptly.
   std::shared_ptr<const Dataset> fetch_dataset();
 
-  // The same, but fetched again only if it does not have this sensor. Ids have no gaps, so ask for
-  // the greatest.
+  // The same, but fetched again only if it does not have this sensor, or a read has shown its
+  // names to be old. Ids have no gaps, so ask for the greatest.
   Result<std::shared_ptr<const Dataset>> dataset_with(SensorId sensor);
 
  private:
   class Impl;
   explicit Reader(std::unique_ptr<Impl> impl);
-  Result<> settle_filter(Instant to, const ReadOptions& options);
 
   std::unique_ptr<Impl> impl_;
 };

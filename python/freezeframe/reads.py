@@ -33,9 +33,8 @@ class Source:
         self._catalog = Catalog(self.reader.dataset_with(None))
 
     def catalog_with(self, sensors: Array) -> Catalog:
-        catalog = self._catalog
-        if len(sensors) == 0 or sensors.max() < len(catalog.names):
-            return catalog
+        if len(sensors) == 0:
+            return self._catalog
         return self._adopt(self.reader.dataset_with(int(sensors.max())))
 
     def fresh_catalog(self) -> Catalog:

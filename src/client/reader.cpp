@@ -5,6 +5,7 @@
 #include "base/fail.h"
 #include "client/admin/admin.h"
 #include "client/reader_loops.h"
+#include "reader/matcher.h"
 #include "reader/pictures.h"
 #include "reader/scan.h"
 #include "reader/summaries.h"
@@ -47,6 +48,15 @@ bool is_filtered(const ReadOptions& options) {
   return !options.sensors && !options.filter.takes_all();
 }
 
+Selection ids_in(const ReadOptions& options) {
+  Selection ids = options.sensors;
+  if (ids) {
+    std::ranges::sort(*ids);
+    ids->erase(std::unique(ids->begin(), ids->end()), ids->end());
+  }
+  return ids;
+}
+
 Result<> check_instant(Instant at) {
   if (at > beginning_of_time && at < end_of_time) return {};
   return fail(ErrorCode::usage, "instants must lie between the years 1823 and 2116");
@@ -82,27 +92,46 @@ class Reader::Impl {
   // If this fails, the catalogue as last fetched has to do.
   void refresh() { std::ignore = fetch(catalog_wait); }
 
-  // Whether the last refresh had to do without the directory.
-  bool stale() const { return admin_->stale(); }
-
   std::shared_ptr<const Dataset> dataset() const {
     const std::lock_guard lock(mutex_);
     return dataset_;
   }
 
-  Result<Selection> select(const ReadOptions& options) const {
-    if (Selection ids = options.sensors) {
-      std::ranges::sort(*ids);
-      ids->erase(std::unique(ids->begin(), ids->end()), ids->end());
-      return ids;
-    }
-    if (options.filter.takes_all()) return Selection();
-    std::vector<SensorId> ids = dataset()->select(options.filter);
-    if (ids.empty()) {
-      return fail(ErrorCode::not_found, "no sensor of dataset {} matches; `sensors` lists them",
-                  name_);
-    }
-    return Selection(std::move(ids));
+  // The sensors that a read of `at` covers. Only a filter has to wait for them.
+  void select(Instant at, const ReadOptions& options, const ReadTerms& terms,
+              Done<Selection> done) {
+    if (!is_filtered(options)) return done(ids_in(options));
+    done = admit(at, std::move(done));
+    if (done) matcher_.match(options.filter, at, terms, std::move(done));
+  }
+
+  Result<Selection> select(Instant at, const ReadOptions& options) {
+    return launch<Selection>([&](auto done) { select(at, options, terms_of(options), done); })
+        .get();
+  }
+
+  // For what is not final anyway, and so waits for no group.
+  Result<Selection> select_now(const ReadOptions& options) {
+    if (!is_filtered(options)) return ids_in(options);
+    refresh();
+    return selection_in(*dataset(), options.filter);
+  }
+
+  bool knows_labels() {
+    const auto heard = gatherer.update([](Placement& known) { return known.labels_version(); });
+    return dataset()->settings_version >= heard;
+  }
+
+  void read_picture(PictureQuery query, const ReadTerms& terms, Done<Picture> done) {
+    done = admit(query.at, std::move(done));
+    if (!done) return;
+    const auto gathered = std::make_shared<Instant>();
+    auto finish = [at = query.at, gathered, done = std::move(done)](auto records) {
+      if (!records) return done(fail(std::move(records.error())));
+      done(Picture{at, std::move(*records), *gathered});
+    };
+    pictures.read(std::move(query), terms, std::move(finish),
+                  [gathered] { *gathered = wall_now(); });
   }
 
   // Says which instant failed, and what the caller can do about it.
@@ -146,11 +175,6 @@ class Reader::Impl {
     return launch<Parts>([&](auto done) { gather(std::move(query), terms, done); });
   }
 
-  Result<RangeQuery> range_query(Instant from, Instant to, const ReadOptions& options) const {
-    TRY(check_span(from, to));
-    return RangeQuery{from, to, TRY(select(options))};
-  }
-
   std::shared_ptr<Scan> scan(Query query, const ReadOptions& options) {
     return Scan::start(
         gatherer, std::move(query),
@@ -174,6 +198,7 @@ class Reader::Impl {
   Pictures pictures{gatherer};
 
  private:
+  Matcher matcher_{gatherer, [this] { return dataset(); }};
   std::unique_ptr<Admin> admin_;
   std::string name_;
   std::atomic<std::size_t> in_flight_ = 0;
@@ -198,25 +223,28 @@ Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
 }
 
 void Reader::async_at(Instant at, const ReadOptions& options, Done<Picture> done) {
-  const Result<> valid = check_instant(at);
-  Result<Selection> sensors = valid ? impl_->select(options) : fail(valid.error());
-  if (!sensors) return done(fail(std::move(sensors.error())));
-  done = impl_->admit(at, std::move(done));
-  if (!done) return;
-  const auto gathered = std::make_shared<Instant>();
-  auto finish = [at, gathered, done = std::move(done)](auto records) {
-    if (!records) return done(fail(std::move(records.error())));
-    done(Picture{at, std::move(*records), *gathered});
-  };
-  impl_->pictures.read({at, std::move(*sensors)}, terms_of(options), std::move(finish),
-                       [gathered] { *gathered = wall_now(); });
+  if (const Result<> valid = check_instant(at); !valid) return done(fail(valid.error()));
+  const ReadTerms terms = terms_of(options);
+  impl_->select(
+      at, options, terms,
+      [impl = impl_.get(), at, terms, done = std::move(done)](Result<Selection> sensors) mutable {
+        if (!sensors) return done(fail(std::move(sensors.error())));
+        impl->read_picture({at, std::move(*sensors)}, terms, std::move(done));
+      });
 }
 
 void Reader::async_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done) {
-  Result<RangeQuery> query = impl_->range_query(from, to, options);
-  if (!query) return done(fail(std::move(query.error())));
-  done = impl_->admit(to, std::move(done));
-  if (done) impl_->scan(std::move(*query), options)->collect(std::move(done));
+  if (const Result<> valid = check_span(from, to); !valid) return done(fail(valid.error()));
+  const ReadOptions pace{.wait = options.wait, .replica = options.replica};
+  impl_->select(
+      to, options, terms_of(options),
+      [impl = impl_.get(), from, to, pace,
+       done = std::move(done)](Result<Selection> sensors) mutable {
+        if (!sensors) return done(fail(std::move(sensors.error())));
+        done = impl->admit(to, std::move(done));
+        if (done)
+          impl->scan(RangeQuery{from, to, std::move(*sensors)}, pace)->collect(std::move(done));
+      });
 }
 
 void Reader::async_digest(Instant at, const ReadOptions& options, Done<Digest> done) {
@@ -229,58 +257,22 @@ void Reader::async_digest(Instant at, const ReadOptions& options, Done<Digest> d
   });
 }
 
-// A sensor that is registered while the read waits may have a record by `at`. So the filter is
-// matched again once the instant is stable.
 Result<Picture> Reader::at(Instant at, const ReadOptions& options) {
-  const auto read = [&](const ReadOptions& what) {
-    return launch<Picture>([&](auto done) { async_at(at, what, done); }).get();
-  };
-  if (!is_filtered(options)) return read(options);
-  if (!impl_->select(options)) impl_->refresh();
-  const Uptime deadline = terms_of(options).deadline;
-  ReadOptions first = options;
-  first.sensors = TRY(impl_->select(options));
-  Result<Picture> picture = read(first);
-  impl_->refresh();
-  if (TRY(impl_->select(options)) != first.sensors) {
-    ReadOptions again = options;
-    again.wait = deadline - steady_now();
-    picture = read(again);
-  }
-  if (picture && impl_->stale()) {
-    // Only the records themselves can show that the catalogue is out of date.
-    const Result<Picture> all = read({.wait = catalog_wait});
-    if (all && !all->records->empty()) {
-      TRY(dataset_with((*all->records)[all->records->size() - 1].key.sensor));
-      if (TRY(impl_->select(options)) != first.sensors) return read(options);
-    }
-  }
-  return picture;
-}
-
-// A stream cannot be taken back, so a picture of its end settles what the filter matches.
-Result<> Reader::settle_filter(Instant to, const ReadOptions& options) {
-  if (!is_filtered(options)) return {};
-  impl_->refresh();
-  const auto known = dataset();
-  const bool settled = known->archive ? known->state == Dataset::State::finished
-                                      : to < wall_now() - known->lateness - known->max_skew;
-  if (!settled || impl_->stale()) TRY(at(to, options));
-  return {};
+  return launch<Picture>([&](auto done) { async_at(at, options, done); }).get();
 }
 
 Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
                        const std::function<Result<>(const Records&)>& each) {
-  TRY(settle_filter(to, options));
-  const auto scan = impl_->scan(TRY(impl_->range_query(from, to, options)), options);
+  TRY(check_span(from, to));
+  const auto scan = impl_->scan(RangeQuery{from, to, TRY(impl_->select(to, options))}, options);
   return impl_->stream(*scan, to, [&](const Scan::Page& page) { return each(page.records); });
 }
 
 Result<> Reader::rejected(
     Instant from, Instant to, const ReadOptions& options,
     const std::function<Result<>(const Records&, std::span<const Verdict>)>& each) {
-  TRY(settle_filter(to, options));
-  const auto scan = impl_->scan(LateQuery{TRY(impl_->range_query(from, to, options))}, options);
+  TRY(check_span(from, to));
+  const auto scan = impl_->scan(LateQuery{{from, to, TRY(impl_->select_now(options))}}, options);
   return impl_->stream(*scan, to,
                        [&](const Scan::Page& page) { return each(page.records, page.reasons); });
 }
@@ -289,8 +281,7 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
                          const std::function<Result<>(const Summary&)>& each) {
   TRY(check_span(from, to));
   if (points == 0) return fail(ErrorCode::usage, "a summary needs at least one point");
-  TRY(settle_filter(to, options));
-  const SummaryQuery query{from, to, points, TRY(impl_->select(options))};
+  const SummaryQuery query{from, to, points, TRY(impl_->select(to, options))};
   const auto ask = [&](const Question& question) -> Result<Answer> {
     const auto start = [&](auto done) {
       impl_->loops.dispatch({{question, terms_of(options), done}});
@@ -321,10 +312,11 @@ std::vector<Result<ReplicaDigest>> Reader::verify(Instant at, Duration wait) {
 }
 
 Result<Instant> Reader::stable(const ReadOptions& options) {
-  if (is_filtered(options)) impl_->refresh();
+  const bool any_group = is_filtered(options) && !fetch_dataset()->has_names(options.filter);
+  const Selection sensors = any_group ? Selection() : TRY(impl_->select_now(options));
   ReadTerms terms = terms_of(options);
   terms.frontier_only = true;
-  const PictureQuery query{beginning_of_time, TRY(impl_->select(options))};
+  const PictureQuery query{beginning_of_time, sensors};
   return least_frontier(TRY(impl_->gather(query, terms).get()));
 }
 
@@ -336,8 +328,9 @@ std::shared_ptr<const Dataset> Reader::fetch_dataset() {
 }
 
 Result<std::shared_ptr<const Dataset>> Reader::dataset_with(SensorId sensor) {
-  if (dataset()->find(sensor) == nullptr) TRY(impl_->fetch(1s));
-  if (auto known = dataset(); known->find(sensor) != nullptr) return known;
+  const auto is_named = [&] { return dataset()->find(sensor) != nullptr && impl_->knows_labels(); };
+  if (!is_named()) TRY(impl_->fetch(1s));
+  if (is_named()) return dataset();
   return fail(ErrorCode::unavailable, "the directory could not give the name of sensor {}",
               raw(sensor));
 }

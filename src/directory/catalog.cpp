@@ -30,6 +30,11 @@ std::uint64_t Timing::load() const {
   return rate > 1 ? static_cast<std::uint64_t>(std::llround(rate)) : 1;
 }
 
+std::uint64_t DatasetHead::labels_version(GroupId group) const {
+  const auto place = static_cast<std::size_t>(std::ranges::find(groups, group) - groups.begin());
+  return place < labels_versions.size() ? labels_versions[place] : 0;
+}
+
 const Sensor* Dataset::find(SensorId id) const {
   return raw(id) < sensors.size() ? &sensors[raw(id)] : nullptr;
 }
@@ -37,6 +42,11 @@ const Sensor* Dataset::find(SensorId id) const {
 const Sensor* Dataset::find(const std::string& sensor_name) const {
   const auto found = ids_by_name.find(sensor_name);
   return found == ids_by_name.end() ? nullptr : find(found->second);
+}
+
+bool Dataset::has_names(const SensorFilter& filter) const {
+  const auto is_name = [this](const std::string& glob) { return ids_by_name.contains(glob); };
+  return !filter.globs.empty() && std::ranges::all_of(filter.globs, is_name);
 }
 
 std::vector<SensorId> Dataset::select(const SensorFilter& filter) const {

@@ -267,10 +267,30 @@ Result<Edits> edits_for(const Catalog& catalog, const DropHold& change) {
   return with_new_settings(std::move(head));
 }
 
+// Every read of a sensor asks its home group. So that group tells a reader that its names or tags
+// are out of date, and reads by name need not ask the directory.
+void announce_labels(const Catalog& catalog, Edits& edits) {
+  std::optional<DatasetHead> head;
+  for (const Edit& edit : edits) {
+    const auto* put = std::get_if<PutSensor>(&edit);
+    if (put == nullptr) continue;
+    const Dataset& dataset = *catalog.find(put->dataset);
+    const Sensor& sensor = *dataset.find(put->id);
+    if (sensor.name == put->facts.name && sensor.tags == put->facts.tags) continue;
+    if (!head) ++head.emplace(dataset).settings_version;
+    head->labels_versions.resize(head->groups.size());
+    const auto home = std::ranges::find(head->groups, sensor.home()) - head->groups.begin();
+    head->labels_versions[home] = head->settings_version;
+  }
+  if (head) edits.emplace_back(PutDataset{std::move(*head)});
+}
+
 }  // namespace
 
 Result<Edits> decide(const Catalog& catalog, const Change& change) {
-  return std::visit([&](const auto& each) { return edits_for(catalog, each); }, change);
+  Edits edits = TRY(std::visit([&](const auto& each) { return edits_for(catalog, each); }, change));
+  announce_labels(catalog, edits);
+  return edits;
 }
 
 Settings settings_for(const DatasetHead& dataset, GroupId group) {
@@ -278,7 +298,8 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
                     .kind = dataset.archive ? DatasetKind::archive : DatasetKind::live,
                     .lateness = dataset.lateness,
                     .max_skew = dataset.max_skew,
-                    .retention = dataset.retention};
+                    .retention = dataset.retention,
+                    .labels_version = dataset.labels_version(group)};
   for (const EventHold& hold : dataset.holds) settings.holds.push_back({hold.from, hold.to});
   if (group == dataset.groups.front()) settings.groups = dataset.groups;
   return settings;
@@ -286,7 +307,8 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
 
 bool settings_agree(const Settings& held, const Settings& wanted) {
   const auto content = [](const Settings& each) {
-    return std::tie(each.lateness, each.max_skew, each.retention, each.holds, each.groups);
+    return std::tie(each.lateness, each.max_skew, each.retention, each.holds, each.groups,
+                    each.labels_version);
   };
   return held.version >= wanted.version || content(held) == content(wanted);
 }

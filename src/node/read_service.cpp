@@ -125,13 +125,15 @@ bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
 void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
   const std::pair job(ticket, reply.outcome);
   if (running_.insert(job).second) {
-    auto done = [this, job, reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
+    const std::uint64_t labels = context_.replica.current()->settings.labels_version;
+    auto done = [this, job, labels, reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
       if (!answer) {
         const ErrorCode code = answer.error().code;
         return refuse(job.first, code == ErrorCode::unavailable ? ErrorCode::damaged : code,
                       std::move(answer.error().message));
       }
+      answer->labels_version = labels;
       reply.answer = std::move(*answer);
       send(job.first.peer, std::move(reply));
     };

@@ -85,6 +85,7 @@ bool Placement::confirm(const Parts& parts) {
       whole = whole && find_part(parts, group) != nullptr;
     }
     listed_by_anchor_ = std::max<std::uint32_t>(listed_by_anchor_, part.answer.groups.size());
+    labels_version_ = std::max(labels_version_, part.answer.content.labels_version);
     for (const MovedSensor& move : part.answer.content.moves) {
       if (asks_for(find_part(parts, move.group), move.sensor)) continue;
       whole = false;

@@ -87,10 +87,16 @@ Result<Checkpoint> checkpoint_at(Sources& sources, BatchReader& reader, Instant 
 }
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const PictureQuery& query) {
-  if (auto round = query.sensors ? std::nullopt : picture_in_step(sources, query.at)) {
+  if (auto round =
+          query.sensors || query.last_only ? std::nullopt : picture_in_step(sources, query.at)) {
     return PictureAnswer{SharedBytes(std::move(*round))};
   }
-  return PictureAnswer{SharedBytes(encoded(TRY(picture_at(sources, reader, query))))};
+  Records picture = TRY(picture_at(sources, reader, query));
+  if (query.last_only && !picture.empty()) {
+    const Records whole = std::exchange(picture, {});
+    picture.append(whole, whole.size() - 1, whole.size());
+  }
+  return PictureAnswer{SharedBytes(encoded(picture))};
 }
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const DigestQuery& query) {

@@ -193,6 +193,9 @@ std::vector<MovedSensor> Queries::moves_for(const Query& query) const {
 void Queries::query(Query query, Done<QueryAnswer> done) {
   if (Result<> safe = make_safe(query); !safe) return done(fail(safe.error()));
   if (std::holds_alternative<LateQuery>(query)) holdings_.infer_delivery();
+  if (auto* picture = std::get_if<PictureQuery>(&query); picture != nullptr && picture->last_only) {
+    picture->at = std::max(picture->at, holdings_.edge->at);  // It is in memory.
+  }
   if (is_far_ahead(query)) {
     RARE_PATH("a query waits for the edge");
     parked_.push_back({std::move(query), std::move(done)});

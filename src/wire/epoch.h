@@ -68,6 +68,8 @@ struct Settings {
   std::optional<Duration> retention;  // For ever if empty.
   std::vector<Hold> holds;
   std::vector<GroupId> groups;  // In the anchor: all the dataset's groups. It only grows.
+  // The `version` at which a sensor that began in this group last got a new name or new tags.
+  std::uint64_t labels_version = 0;
 };
 
 struct Stream {

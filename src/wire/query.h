@@ -35,6 +35,9 @@ constexpr std::size_t page_values_max = 4 << 20;
 struct PictureQuery {
   Instant at;
   Selection sensors;
+  // Gives only the row of the greatest id, perhaps as of a later instant. Ids have no gaps, so a
+  // catalogue that has that sensor has every one that the picture would show.
+  bool last_only = false;
 };
 
 // One page of the saved records stamped in (from, to].
@@ -133,6 +136,8 @@ struct QueryAnswer {
   // that the sensor has since come back from stays listed, and replicas may differ by moves that
   // never took effect: asking one group too many changes no answer.
   std::vector<MovedSensor> moves;
+
+  std::uint64_t labels_version = 0;  // From the group's settings.
 };
 
 // ---- For a sensor's next writer. These cover every delivered batch, stable or not ----

@@ -1,4 +1,4 @@
-// The catalogue and its everyday changes. The other admin_*.cpp files have the rest.
+// The catalogue and its everyday changes. bootstrap.cpp and operations.cpp have the rest.
 #include "client/admin/admin.h"
 
 #include <thread>
@@ -168,12 +168,25 @@ Result<> Admin::await_state(const std::string& dataset, Dataset::State state) {
   });
 }
 
+Result<> Admin::await_labels(const std::string& dataset, std::span<const SensorId> sensors) {
+  const CatalogPtr catalog = cached();
+  const Dataset& known = *TRY(catalog->dataset(dataset));
+  std::set<GroupId> homes;
+  for (const SensorId sensor : sensors) homes.insert(known.find(sensor)->home());
+  std::erase_if(homes, [&](GroupId home) { return known.labels_version(home) == 0; });
+  return await_settings(dataset, homes);
+}
+
 // One replica of each group is enough, since the config that it shows is committed.
-Result<> Admin::await_settings(const std::string& dataset) {
+Result<> Admin::await_settings(const std::string& dataset,
+                               const std::optional<std::set<GroupId>>& only) {
   const CatalogPtr catalog = cached();
   const Dataset& wanted = *TRY(catalog->dataset(dataset));
   std::map<GroupId, Nodes> behind;
-  for (const GroupId id : wanted.groups) behind[id] = replicas_of(catalog->groups.at(id));
+  for (const GroupId id : wanted.groups) {
+    if (!only || only->contains(id)) behind[id] = replicas_of(catalog->groups.at(id));
+  }
+  if (behind.empty()) return {};
   return await_catalog(fmt::format("telling the groups of '{}'", dataset), [&](const Catalog&) {
     for (const auto& [id, status] : link_->poll(behind, AskStatus{}, 200ms)) {
       const ReplicaStatus* best = best_informed(status);

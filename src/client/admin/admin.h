@@ -81,6 +81,9 @@ class Admin {
 
   Result<std::uint32_t> add_hold(const AddHold& hold);
 
+  // After a change to their names or tags: returns once readers will be told of it.
+  Result<> await_labels(const std::string& dataset, std::span<const SensorId> sensors);
+
   // Any other change. Returns once it is saved, and `cached` shows it.
   Result<> change(Change change);
 
@@ -118,7 +121,8 @@ class Admin {
   Result<std::vector<Nodes>> pick_rosters(std::set<NodeId> candidates, std::size_t count);
   Result<> await_catalog(const std::string& what, const std::function<bool(const Catalog&)>& done);
   Result<> await_state(const std::string& dataset, Dataset::State state);
-  Result<> await_settings(const std::string& dataset);
+  Result<> await_settings(const std::string& dataset,
+                          const std::optional<std::set<GroupId>>& only = {});
   void await_replicas();
 
   std::unique_ptr<DirectoryLink> link_;

@@ -114,6 +114,26 @@ TEST_F(Decide, ANewGroupConcernsOnlyTheAnchorButAHoldConcernsAll) {
   EXPECT_FALSE(settings_agree(other, settings_for(live(), GroupId{1})));
 }
 
+TEST_F(Decide, ANewNameOrTagConcernsOnlyTheSensorsHomeGroup) {
+  const SensorSpec spec{"a", {{"x", field_of(ChannelType::float64)}}};
+  ASSERT_TRUE(change(RegisterSensors{"live", {spec}}));
+  const GroupId home = live().sensors.front().home();
+  const GroupId other{1 - raw(home)};
+  const auto groups_told = [&](const Change& made) {
+    const DatasetHead before = live();
+    EXPECT_TRUE(change(made));
+    std::vector<GroupId> told = before.groups;
+    std::erase_if(told, [&](GroupId group) {
+      return settings_agree(settings_for(before, group), settings_for(live(), group));
+    });
+    return told;
+  };
+  EXPECT_THAT(groups_told(MoveSensors{"live", {{SensorId{0}, other}}}), IsEmpty());
+  EXPECT_EQ(groups_told(RegisterSensors{"live", {{"a", spec.channels, {{"bay", "7"}}}}}),
+            std::vector{home});
+  EXPECT_EQ(groups_told(RenameSensor{"live", SensorId{0}, "b"}), std::vector{home});
+}
+
 TEST_F(Decide, AnEntryThatNamesWhatIsNotThereIsAnError) {
   EXPECT_FALSE(apply_entry({.edits{AddSensors{"nowhere"}}}, catalog));
   EXPECT_FALSE(apply_entry({.edits{PutSensor{"live", SensorId{7}}}}, catalog));
