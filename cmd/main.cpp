@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <algorithm>
 #include <array>
 #include <cstdio>
@@ -39,6 +41,15 @@ int report(const Error& error) {
   return exit_code(error.code);
 }
 
+// Each change to the address space locks it. A live thread that needs more memory would then wait
+// for a background one, which may not run again for tens of milliseconds. So heaps grow in large
+// steps, which cost nothing until they are used, and freed memory is kept.
+void keep_heaps_still() {
+  constexpr int megabyte = 1 << 20;
+  mallopt(M_TOP_PAD, 64 * megabyte);
+  mallopt(M_MMAP_THRESHOLD, 8 * megabyte);
+}
+
 using Actions = std::vector<std::pair<const CLI::App*, Action>>;
 
 Actions define_commands(CLI::App& app) {
@@ -58,6 +69,7 @@ Actions define_commands(CLI::App& app) {
 }
 
 int run(int argc, char** argv) {
+  keep_heaps_still();
   CLI::App app("An exact, never-changing picture of every sensor at any instant.", "freezeframe");
   app.set_version_flag("--version", FREEZEFRAME_VERSION);
   app.require_subcommand(0, 1);

@@ -58,6 +58,10 @@ class Machine {
   // Ends each turn: it follows all the messages and finished jobs that were waiting, and may come
   // at any other time too. Returns when the next turn is due at the latest.
   virtual Uptime on_turn(Now now) = 0;
+
+  // Whether a live answer may be waiting for it, as of the last turn. If not, it gives way to those
+  // that share its cores.
+  virtual bool on_live_path() const { return true; }
 };
 
 // Jobs of one lane run one at a time, in order. Lanes run side by side.

@@ -39,10 +39,12 @@ class ReaderLoops::Shard final : public Machine {
   Uptime on_turn(Now now) override {
     empty_inbox();
     const Uptime due = asker_.on_turn(now);
-    // An analyst's large answers must not hold up batches on the same machine.
-    loop_->set_on_live_path(asker_.reads_live(now));
+    reads_live_ = asker_.reads_live(now);
     return due;
   }
+
+  // An analyst's large answers must not hold up batches on the same machine.
+  bool on_live_path() const override { return reads_live_; }
 
  private:
   bool empty_inbox() {
@@ -55,6 +57,7 @@ class ReaderLoops::Shard final : public Machine {
 
   std::unique_ptr<EventLoop> loop_;
   Asker asker_;
+  bool reads_live_ = false;
   std::mutex mutex_;
   std::vector<Asker::Task> inbox_;
 };

@@ -25,6 +25,13 @@ bool ReplicaState::intact() const {
          (vote.overruled || std::ranges::all_of(vote.accepted->streams, accounted_for));
 }
 
+bool ReplicaState::far_behind() const {
+  constexpr Duration far = 50ms;
+  const Epoch* epoch = rows.latest_epoch();
+  return epoch != nullptr && !contains(epoch->view.members, self) &&
+         rows.stable(epoch->term) > store.settled() + far;
+}
+
 bool ReplicaState::holds_cuts(const Config& config) const {
   return std::ranges::all_of(config.streams, [this](const Stream& stream) {
     return store.held(stream.id).count >= stream.cut.count;

@@ -45,6 +45,9 @@ struct ReplicaState {
   // The disk has a config, holds that config's cuts and shows no damage. It may still be old.
   bool intact() const;
 
+  // The members are getting on without this replica, and it has much to fetch.
+  bool far_behind() const;
+
   bool holds_cuts(const Config& config) const;
 
   // The latest config heard of, accepted or committed. Null on an empty disk.

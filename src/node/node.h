@@ -34,6 +34,7 @@ class Node final : public Machine {
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer peer, Now now) override;
   Uptime on_turn(Now now) override;
+  bool on_live_path() const override;
 
   // For metrics and logs.
   std::map<GroupId, ReplicaStatus> status(Now now) const;

@@ -56,7 +56,7 @@ class EventLoop::State {
       take_input(due);
       due = take_turns();
       transport.flush();
-      priority.set_needed(on_live_path);
+      priority.set_needed(machine.on_live_path());
       priority.review(now_.steady);
       endpoint.has_live_priority = priority.held();
     }
@@ -73,7 +73,6 @@ class EventLoop::State {
   std::unique_ptr<Interposer> interposer;
   std::thread thread;
   bool stopping = false;
-  bool on_live_path = true;
 
  private:
   void read_clock() {
@@ -178,8 +177,6 @@ Network& EventLoop::network() {
 }
 
 Workers& EventLoop::workers() { return state_->workers; }
-
-void EventLoop::set_on_live_path(bool on) { state_->on_live_path = on; }
 
 Result<> EventLoop::watch(int fd, Interest interest, std::function<void()> ready) {
   return state_->poller->watch(fd, interest == Interest::readable ? EPOLLIN : EPOLLOUT,

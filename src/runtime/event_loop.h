@@ -45,9 +45,6 @@ class EventLoop {
   Network& network();
   Workers& workers();
 
-  // Off it, the loop runs at ordinary priority.
-  void set_on_live_path(bool on);
-
   // Calls `ready` in each turn in which `fd` is ready or has failed. Replaces any earlier watch of
   // it. Unwatch a descriptor before closing it.
   Result<> watch(int fd, Interest interest, std::function<void()> ready);

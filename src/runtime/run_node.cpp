@@ -1,6 +1,5 @@
 #include "runtime/run_node.h"
 
-#include <malloc.h>
 #include <sys/signalfd.h>
 
 #include <algorithm>
@@ -35,13 +34,6 @@ Result<Descriptor> catch_stop_signals() {
   Descriptor caught(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   if (!caught) return fail_errno("catch", "signals");
   return caught;
-}
-
-// Otherwise each page of a range is mapped, faulted in and unmapped again, which interrupts the
-// network thread too.
-void keep_freed_memory() {
-  mallopt(M_MMAP_THRESHOLD, 8 << 20);
-  mallopt(M_TRIM_THRESHOLD, 16 << 20);
 }
 
 Hooks with_core(Hooks hooks, const ClusterFile& cluster, const NodeEntry& self) {
@@ -79,7 +71,6 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   }
   const Descriptor stop_signals = TRY(catch_stop_signals());
   start_logging();
-  keep_freed_memory();
   const Descriptor lock = TRY(lock_data_folder(folder, cluster.id, id));
   std::unique_ptr<Disk> disk = TRY(open_disk(folder));
   if (hooks.disk) disk = hooks.disk(std::move(disk));
