@@ -7,11 +7,11 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "freezeframe/error.h"
 #include "freezeframe/records.h"
+#include "freezeframe/shared_vector.h"
 
 namespace freezeframe {
 
@@ -131,9 +131,24 @@ struct DatasetHead {
   std::uint64_t labels_version(GroupId group) const;
 };
 
+// Finds sensors by name. It holds only their ids, so it must be given the sensors that it indexes.
+class NameIndex {
+ public:
+  const Sensor* find(const SharedVector<Sensor>& sensors, const std::string& name) const;
+
+  // Call it when a sensor gets a name. A name that it had before needs no removing.
+  void add(const SharedVector<Sensor>& sensors, SensorId id);
+
+ private:
+  void insert(const Sensor& sensor);
+
+  SharedVector<SensorId> slots_;  // A hash table with linear probing, at most half full.
+  std::size_t used_ = 0;
+};
+
 struct Dataset : DatasetHead {
-  std::vector<Sensor> sensors;  // By id, from zero, with no gaps.
-  std::unordered_map<std::string, SensorId> ids_by_name;
+  SharedVector<Sensor> sensors;  // By id, from zero, with no gaps.
+  NameIndex names;
   std::map<GroupId, std::uint64_t> loads;  // The summed `Timing::load` of each group's sensors.
   std::map<SensorId, std::vector<ImportedRows>> imports;  // Oldest first, until it is finished.
 

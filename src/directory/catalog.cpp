@@ -11,6 +11,10 @@
 namespace freezeframe {
 namespace {
 
+constexpr SensorId vacant{UINT32_MAX};
+
+std::size_t hash_of(const std::string& name) { return std::hash<std::string>()(name); }
+
 bool has_tags(const Sensor& sensor, const std::vector<Tag>& tags) {
   return std::all_of(tags.begin(), tags.end(), [&](const Tag& tag) {
     return std::find(sensor.tags.begin(), sensor.tags.end(), tag) != sensor.tags.end();
@@ -30,6 +34,32 @@ std::uint64_t Timing::load() const {
   return rate > 1 ? static_cast<std::uint64_t>(std::llround(rate)) : 1;
 }
 
+const Sensor* NameIndex::find(const SharedVector<Sensor>& sensors, const std::string& name) const {
+  if (slots_.empty()) return nullptr;
+  const std::size_t mask = slots_.size() - 1;
+  for (std::size_t slot = hash_of(name); slots_[slot & mask] != vacant; ++slot) {
+    const Sensor& sensor = sensors[raw(slots_[slot & mask])];
+    if (sensor.name == name) return &sensor;
+  }
+  return nullptr;
+}
+
+void NameIndex::add(const SharedVector<Sensor>& sensors, SensorId id) {
+  if (2 * used_ < slots_.size()) return insert(sensors[raw(id)]);
+  *this = {};
+  for (std::size_t left = std::bit_ceil(3 * sensors.size()); left > 0; --left)
+    slots_.push_back(vacant);
+  for (const Sensor& sensor : sensors) insert(sensor);
+}
+
+void NameIndex::insert(const Sensor& sensor) {
+  const std::size_t mask = slots_.size() - 1;
+  std::size_t slot = hash_of(sensor.name);
+  while (slots_[slot & mask] != vacant) ++slot;
+  slots_.edit(slot & mask) = sensor.id;
+  ++used_;
+}
+
 std::uint64_t DatasetHead::labels_version(GroupId group) const {
   const auto place = static_cast<std::size_t>(std::ranges::find(groups, group) - groups.begin());
   return place < labels_versions.size() ? labels_versions[place] : 0;
@@ -40,30 +70,37 @@ const Sensor* Dataset::find(SensorId id) const {
 }
 
 const Sensor* Dataset::find(const std::string& sensor_name) const {
-  const auto found = ids_by_name.find(sensor_name);
-  return found == ids_by_name.end() ? nullptr : find(found->second);
+  return names.find(sensors, sensor_name);
 }
 
 bool Dataset::has_names(const SensorFilter& filter) const {
-  const auto is_name = [this](const std::string& glob) { return ids_by_name.contains(glob); };
+  const auto is_name = [this](const std::string& glob) { return find(glob) != nullptr; };
   return !filter.globs.empty() && std::ranges::all_of(filter.globs, is_name);
 }
 
 std::vector<SensorId> Dataset::select(const SensorFilter& filter) const {
-  std::vector<bool> named(sensors.size(), filter.globs.empty());
+  std::vector<SensorId> selected;
+  std::vector<const char*> patterns;
   for (const std::string& glob : filter.globs) {
     if (const Sensor* sensor = find(glob)) {
-      named[raw(sensor->id)] = true;
-      continue;
+      selected.push_back(sensor->id);
+    } else {
+      patterns.push_back(glob.c_str());
     }
+  }
+  const bool in_order = selected.empty();
+  if (!has_names(filter)) {
     for (const Sensor& sensor : sensors) {
-      if (fnmatch(glob.c_str(), sensor.name.c_str(), 0) == 0) named[raw(sensor.id)] = true;
+      const auto fits = [&](const char* glob) {
+        return fnmatch(glob, sensor.name.c_str(), 0) == 0;
+      };
+      if (filter.globs.empty() || std::ranges::any_of(patterns, fits))
+        selected.push_back(sensor.id);
     }
   }
-  std::vector<SensorId> selected;
-  for (const Sensor& sensor : sensors) {
-    if (named[raw(sensor.id)] && has_tags(sensor, filter.tags)) selected.push_back(sensor.id);
-  }
+  if (!in_order) std::ranges::sort(selected);
+  selected.erase(std::unique(selected.begin(), selected.end()), selected.end());
+  std::erase_if(selected, [&](SensorId id) { return !has_tags(sensors[raw(id)], filter.tags); });
   return selected;
 }
 

@@ -33,7 +33,7 @@ class DirectoryClient final : public Machine {
   // It changes only while `busy`.
   const Catalog& catalog() const { return *catalog_; }
 
-  // One that never changes. The next entry then costs a copy.
+  // One that never changes.
   CatalogPtr snapshot();
 
   void on_message(Peer from, Message&& message, Now now) override;

@@ -16,12 +16,12 @@ Result<Dataset*> dataset_to_edit(Catalog& catalog, const std::string& name) {
 }
 
 void set_facts(Dataset& dataset, Sensor& sensor, const SensorFacts& facts) {
-  sensor.name = facts.name;
+  if (std::exchange(sensor.name, facts.name) != facts.name)
+    dataset.names.add(dataset.sensors, sensor.id);
   sensor.tags = facts.tags;
   sensor.timing = facts.timing;
   sensor.group = facts.group;
   sensor.retired = facts.retired;
-  dataset.ids_by_name[sensor.name] = sensor.id;
   if (!sensor.retired) dataset.loads[sensor.group] += sensor.timing.load();
 }
 
@@ -61,7 +61,7 @@ Result<> apply_edit(const AddSensors& edit, Catalog& catalog) {
       std::make_shared<const Schema>(Schema{edit.channels, layout_of(edit.channels)});
   for (const SensorFacts& facts : edit.sensors) {
     const auto id = static_cast<SensorId>(dataset.sensors.size());
-    set_facts(dataset, dataset.sensors.emplace_back(Sensor{.id = id, .schema = schema}), facts);
+    set_facts(dataset, dataset.sensors.push_back({.id = id, .schema = schema}), facts);
   }
   return {};
 }
@@ -71,8 +71,7 @@ Result<> apply_edit(const PutSensor& edit, Catalog& catalog) {
   if (dataset.find(edit.id) == nullptr) {
     return fail(ErrorCode::damaged, "an edit names the unknown sensor {}", raw(edit.id));
   }
-  Sensor& sensor = dataset.sensors[raw(edit.id)];
-  dataset.ids_by_name.erase(sensor.name);
+  Sensor& sensor = dataset.sensors.edit(raw(edit.id));
   if (!sensor.retired) dataset.loads[sensor.group] -= sensor.timing.load();
   if (sensor.group != edit.facts.group) sensor.former_groups.push_back(sensor.group);
   set_facts(dataset, sensor, edit.facts);

@@ -102,7 +102,8 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
 
 Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured) {
   dataset.loads.clear();
-  for (Sensor& sensor : dataset.sensors) {
+  for (std::size_t id = 0; id < dataset.sensors.size(); ++id) {
+    Sensor& sensor = dataset.sensors.edit(id);
     if (const auto rate = measured.find(sensor.id); rate != measured.end()) {
       sensor.timing.rate = std::max(sensor.timing.rate, rate->second);
     }

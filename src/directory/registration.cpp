@@ -10,7 +10,7 @@
 namespace freezeframe::directory {
 namespace {
 
-// Every process keeps the whole catalogue in memory, at about 250 bytes a sensor.
+// Every process keeps the whole catalogue in memory, at about 200 bytes a sensor.
 constexpr std::size_t sensors_max = 4'000'000;
 constexpr double dataset_rate_max = 1e15;
 

@@ -42,13 +42,15 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
 
 void Core::set_catalog(CatalogPtr catalog) {
   if (catalog == context_.catalog || catalog->version < context_.catalog->version) return;
+  const SharedVector<Sensor> before = context_.dataset->sensors;
   context_.set_catalog(std::move(catalog));
-  for (std::uint32_t id = 0; id < places_.size(); ++id) {
-    const Place& place = places_[id];
-    if (place.outlet == nullptr) continue;
-    place.outlet->retime(place.index, context_.dataset->find(SensorId{id})->timing);
-    plan_move(SensorId{id});
-  }
+  context_.dataset->sensors.for_each_change(before, [this](const Sensor& sensor) {
+    if (raw(sensor.id) >= places_.size()) return;
+    const Place& place = places_[raw(sensor.id)];
+    if (place.outlet == nullptr) return;
+    place.outlet->retime(place.index, sensor.timing);
+    plan_move(sensor.id);
+  });
 }
 
 Outlet& Core::outlet_of(GroupId group) {

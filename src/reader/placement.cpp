@@ -34,10 +34,11 @@ void Placement::place(SensorId sensor, GroupId group) {
 }
 
 void Placement::absorb(const Catalog& catalog, const Dataset& dataset) {
-  for (const Sensor& sensor : dataset.sensors) {
+  dataset.sensors.for_each_change(absorbed_, [this](const Sensor& sensor) {
     for (const GroupId group : sensor.former_groups) place(sensor.id, group);
     place(sensor.id, sensor.group);
-  }
+  });
+  absorbed_ = dataset.sensors;
   for (const GroupId id : dataset.groups) {
     if (const Group* group = catalog.find(id)) {
       add_group(id, Nodes(group->roster.begin(), group->roster.end()));

@@ -49,6 +49,7 @@ class Placement {
   std::uint64_t labels_version_ = 0;
   std::uint32_t listed_by_anchor_ = 0;
   std::vector<Groups> groups_by_sensor_;
+  SharedVector<Sensor> absorbed_;
 };
 
 }  // namespace freezeframe::reads

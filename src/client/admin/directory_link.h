@@ -28,7 +28,7 @@ class DirectoryLink final : private Machine {
   // By what has been fetched, published or not.
   std::optional<GroupId> group_of(const std::string& dataset, const std::string& sensor);
 
-  // Lets `cached` see what has been fetched. It costs the next change a copy of the catalogue.
+  // Lets `cached` see what has been fetched.
   CatalogPtr publish();
   CatalogPtr cached() const;
   bool stale() const { return stale_; }

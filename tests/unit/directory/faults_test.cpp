@@ -125,7 +125,7 @@ void run_faults(std::uint64_t seed) {
   const CatalogPtr final = directory.fetch();
   const Dataset& live = *final->find("live");
   for (const Customer& customer : customers) customer.check(live);
-  EXPECT_EQ(live.ids_by_name.size(), live.sensors.size());
+  for (const Sensor& sensor : live.sensors) EXPECT_EQ(live.find(sensor.name), &sensor);
   const auto groups_know = [&] {
     const ReplicaStatus status = directory.status(NodeId{4}, GroupId{1});
     return status.config && status.config->settings.holds.size() == live.holds.size();

@@ -101,7 +101,7 @@ SensorId Rig::add_sensor(std::uint32_t group, Timing timing, const Layout& layou
 }
 
 void Rig::move_sensor(SensorId id, std::uint32_t group) {
-  Sensor& sensor = dataset().sensors.at(raw(id));
+  Sensor& sensor = dataset().sensors.edit(raw(id));
   sensor.former_groups.push_back(std::exchange(sensor.group, GroupId{group}));
   ++catalog_.version;
   for (Station& station : stations_) {

@@ -20,8 +20,9 @@ class Matching : public testing::Test {
 
   void list(const std::string& name, std::uint32_t group) {
     auto newer = std::make_shared<Dataset>(*dataset);
-    const auto id = newer->ids_by_name[name] = static_cast<SensorId>(newer->sensors.size());
+    const auto id = static_cast<SensorId>(newer->sensors.size());
     newer->sensors.push_back({.id = id, .name = name});
+    newer->names.add(newer->sensors, id);
     dataset = newer;
     cluster.reader().gatherer().update([&](Placement& known) { known.place(id, GroupId{group}); });
   }

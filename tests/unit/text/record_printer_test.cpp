@@ -49,7 +49,7 @@ class Printer : public testing::Test {
   Printer() {
     add("=pmu", {{"hz", field_of(ChannelType::float32)}}, 59.97F, flag::corrected);
     add("relay\n7", {{"time", field_of(ChannelType::int64)}}, INT64_MAX, 0);
-    dataset->sensors[0].timing.rate = 1000;
+    dataset->sensors.edit(0).timing.rate = 1000;
   }
 
   void add(const std::string& name, const std::vector<Channel>& channels, auto value,
