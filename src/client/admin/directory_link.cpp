@@ -20,8 +20,6 @@ DirectoryLink::DirectoryLink(ClusterFile cluster, std::unique_ptr<EventLoop> loo
     : cluster_(std::move(cluster)),
       loop_(std::move(loop)),
       client_(loop_->network(), ids_in(cluster_), random_seed()) {
-  // Reading a large catalogue at real-time priority would hold up batches on the same core.
-  loop_->set_on_live_path(false);
   loop_->start(*this);
 }
 

@@ -53,6 +53,9 @@ class DirectoryLink final : private Machine {
   void on_disconnect(Peer peer, Now now) override;
   Uptime on_turn(Now now) override;
 
+  // Reading a large catalogue at real-time priority would hold up batches on the same core.
+  bool on_live_path() const override { return false; }
+
   ClusterFile cluster_;
   std::unique_ptr<EventLoop> loop_;
   std::mutex turn_;
