@@ -7,7 +7,8 @@
 #include "base/host.h"
 #include "freezeframe/gateway.h"
 #include "gateway/clock_tracker.h"
-#include "gateway/draft.h"
+#include "gateway/held.h"
+#include "gateway/layouts.h"
 #include "wire/message.h"
 
 namespace freezeframe::gateway {
@@ -38,6 +39,14 @@ struct Setup {
   std::function<void(const Event&)> on_event;
 };
 
+// Where a draft is spread out in columns, to be encoded or reported. All share it, so it stays in
+// the processor's cache.
+struct Scratch {
+  BatchContent content;
+  std::vector<std::uint64_t> tickets;
+  std::vector<Verdict> all_saved;
+};
+
 struct Context {
   Context(Network& host_network, Setup given, CatalogPtr first_catalog);
 
@@ -56,10 +65,11 @@ struct Context {
   Instant hold_for(const Held& held, Instant seal) const {
     // The other of a pair drops what the frontier has passed, so there every record holds it.
     if (setup.options.standby) return std::max(held.base, seal + 1ns);
-    return (held.flags & flag::untimed) == 0 && held.base > seal ? held.base : end_of_time;
+    return !is_untimed(held.flags) && held.base > seal ? held.base : end_of_time;
   }
 
-  Instant arrival_of(const Held& held) const { return clock - (now.steady - held.offered_by); }
+  // What the clock showed then, had it never been moved.
+  Instant clock_at(Uptime then) const { return clock - (now.steady - then); }
 
   void report(const Verdicts& verdicts);
 
@@ -73,7 +83,8 @@ struct Context {
   CatalogPtr catalog;
   const Dataset* dataset = nullptr;
   ClockLimits limits;
-  std::vector<Layout> layouts;  // Distinct.
+  Layouts layouts;
+  Scratch scratch;
 
   Now now;
   Instant clock;    // The gateway's own, as of `now`.

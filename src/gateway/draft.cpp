@@ -1,7 +1,6 @@
 #include "gateway/draft.h"
 
 #include <algorithm>
-#include <map>
 
 #include "base/check.h"
 
@@ -15,122 +14,115 @@ constexpr std::size_t spare_drafts_max = 4;
 
 }  // namespace
 
-Held::Held(const Offer& offer, Instant base_time, Uptime now)
-    : key(offer.key),
-      time(offer.time),
-      base(base_time),
-      flags(offer.flags),
-      ticket(offer.ticket),
-      since(now),
-      offered_by(now),
-      values(offer.values.begin(), offer.values.end()),
-      causes(offer.causes.begin(), offer.causes.end()) {}
+Draft::Draft(Context& context)
+    : context_(context),
+      saved_{RunTable(context.layouts)},
+      rejected_{RunTable(context.layouts)},
+      repeats_{RunTable(context.layouts)} {}
 
-void Draft::start(std::uint64_t number, Instant seal_before, Uptime now) {
-  for (RowWriter* rows : {&saved_, &rejected_, &repeats_}) rows->start();
-  content_.reasons.clear();
-  content_.notes.clear();
-  repeat_verdicts_.clear();
-  causes_.clear();
+void Draft::start(std::uint64_t number, Instant seal_before) {
+  for (Part* part : {&saved_, &rejected_, &repeats_}) {
+    part->table.clear();
+    part->earlier.clear();
+    part->verdicts.clear();
+  }
+  notes_.clear();
   number_ = number;
   other_bytes_ = 0;
   seal_before_ = seal_before;
-  since_ = now;
+  urgent_ = false;
+  since_ = context_.now.steady;
 }
 
-void Draft::learn_layouts(const std::vector<Layout>& layouts) {
-  if (repeated_.layouts.size() == layouts.size()) return;
-  for (Records* table : {&content_.saved, &content_.rejected, &repeated_}) {
-    const auto known = static_cast<std::ptrdiff_t>(table->layouts.size());
-    table->layouts.insert(table->layouts.end(), layouts.begin() + known, layouts.end());
-  }
+void Draft::add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict,
+                      std::uint32_t layout) {
+  part.table.add(offer, offer.flags, stamp, layout);
+  part.verdicts.push_back(verdict);
+  other_bytes_ = rejected_.table.bytes() + repeats_.table.bytes();
 }
 
 void Draft::reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout,
                    Link& latest) {
-  other_bytes_ -= rejected_.bytes();
-  rejected_.add(offer, offer.flags, {base}, layout,
-                std::exchange(latest, link_to(rejected_.size(), true)));
-  other_bytes_ += rejected_.bytes();
-  content_.reasons.push_back(reason);
+  add_other(rejected_, offer, {base}, reason, layout);
+  rejected_.earlier.push_back(std::exchange(latest, link_to_last(rejected_)));
 }
 
 void Draft::repeat(const Offer& offer, Stamp stamp, Verdict verdict, std::uint32_t layout) {
-  other_bytes_ -= repeats_.bytes();
-  repeats_.add(offer, offer.flags, stamp, layout, {});
-  other_bytes_ += repeats_.bytes();
-  repeat_verdicts_.push_back(verdict);
+  add_other(repeats_, offer, stamp, verdict, layout);
 }
 
-void Draft::keep_causes(const Key& key, std::span<const Token> causes) {
-  for (const Token& cause : causes) causes_.emplace_back(key, cause);
-  other_bytes_ += causes.size() * sizeof causes_[0];
+std::size_t Draft::offers() const {
+  return saved_.table.size() + rejected_.table.size() + repeats_.table.size();
 }
 
-const BatchContent& Draft::close(Uptime now) {
-  closed_at_ = now;
-  for (RowWriter* rows : {&saved_, &rejected_, &repeats_}) rows->close();
-  return content_;
+void Draft::send(StreamWriter& writer, Instant seal) {
+  sent_at_ = context_.now.steady;
+  BatchContent& content = context_.scratch.content;
+  saved_.table.lend(content.saved);
+  rejected_.table.lend(content.rejected);
+  content.reasons = rejected_.verdicts;
+  content.notes = notes_;
+  writer.send(seal, content, context_.now);
+  saved_.table.take_back(content.saved);
+  rejected_.table.take_back(content.rejected);
+}
+
+void Draft::report(GroupId group) {
+  Scratch& scratch = context_.scratch;
+  Records& records = scratch.content.saved;
+  for (Part* part : {&saved_, &rejected_, &repeats_}) {
+    if (part->table.size() == 0) continue;
+    if (part == &saved_) scratch.all_saved.resize(part->table.size(), Verdict::saved);
+    part->table.list_tickets(scratch.tickets);
+    part->table.lend(records);
+    context_.report({records, part == &saved_ ? scratch.all_saved : part->verdicts, scratch.tickets,
+                     group, seal_before_, part == &repeats_});
+    part->table.take_back(records);
+  }
 }
 
 std::optional<Judged> Draft::match(Link& link, const Key& key) const {
-  const RowWriter& rows = link.rejected ? rejected_ : saved_;
-  // Batch numbers wrap in a link, so one that is 50 days old may point anywhere.
-  const bool inside = link.row < rows.size();
-  if (inside && rows.seq(link.row) == key.seq && rows[link.row].key == key) {
-    return Judged{rows[link.row], link.rejected ? content_.reasons[link.row] : Verdict::saved};
+  const Part& part = link.rejected ? rejected_ : saved_;
+  const std::size_t at = std::exchange(link, {}).run;
+  if (at >= part.table.runs().size()) return std::nullopt;
+  const RunTable::Run& run = part.table.runs()[at];
+  const std::uint32_t nth = raw(key.sensor) - raw(run.key.sensor);
+  if (nth >= run.count) return std::nullopt;
+  const std::size_t row = run.first_row + nth;
+  if (run.key.seq == key.seq && run.key.session == key.session) {
+    return Judged{part.table.record(run, nth),
+                  &part == &saved_ ? Verdict::saved : part.verdicts[row]};
   }
-  link = inside ? rows.earlier(link.row) : Link{};
+  link = part.earlier[row];
   return std::nullopt;
 }
 
-void Draft::report(GroupId group, const std::function<void(const Verdicts&)>& listener) {
-  if (saved_.size() > 0) {
-    all_saved_.resize(saved_.size(), Verdict::saved);
-    listener({content_.saved, all_saved_, saved_.tickets(), group, seal_before_});
-  }
-  if (rejected_.size() > 0) {
-    listener({content_.rejected, content_.reasons, rejected_.tickets(), group, seal_before_});
-  }
-  if (repeats_.size() > 0) {
-    listener({repeated_, repeat_verdicts_, repeats_.tickets(), group, seal_before_, true});
-  }
-}
-
-std::vector<Held> Draft::unpack() const {
-  std::map<Key, std::vector<Token>> causes;
-  for (const auto& [key, cause] : causes_) causes[key].push_back(cause);
-  std::vector<Held> offers;
-  for (const RowWriter* rows : {&saved_, &rejected_, &repeats_}) {
-    for (std::size_t row = 0; row < rows->size(); ++row) {
-      const Record record = (*rows)[row];
-      Offer offer{record.key, record.time, record.flags, record.values, {}, rows->tickets()[row]};
-      if (const auto found = causes.find(record.key); found != causes.end()) {
-        offer.causes = found->second;
+void Draft::unpack(std::vector<Held>& offers) const {
+  for (const Part* part : {&saved_, &rejected_, &repeats_}) {
+    for (const RunTable::Run& run : part->table.runs()) {
+      for (std::uint32_t nth = 0; nth < run.count; ++nth) {
+        offers.emplace_back(part->table.offer(run, nth), run.stamp, since_);
       }
-      offers.emplace_back(offer, record.stamp.instant, since_);
     }
   }
-  return offers;
 }
 
-Drafts::Drafts() : open_(std::make_unique<Draft>()) {}
+Drafts::Drafts(Context& context) : context_(context), open_(std::make_unique<Draft>(context)) {}
 
-void Drafts::restart(Instant floor, const std::vector<Layout>& layouts, Uptime now) {
+void Drafts::restart(Instant floor) {
   sent_.clear();
   acked_ = unacked_bytes_ = 0;
-  open_->start(1, floor, now);
-  open_->learn_layouts(layouts);
+  open_->start(1, floor);
 }
 
-void Drafts::cut(Instant seal, const std::vector<Layout>& layouts, Uptime now) {
+void Drafts::cut(StreamWriter& writer, Instant seal) {
+  open_->send(writer, seal);
   unacked_bytes_ += open_->bytes();
   sent_.push_back(std::move(open_));
-  if (spare_.empty()) spare_.push_back(std::make_unique<Draft>());
+  if (spare_.empty()) spare_.push_back(std::make_unique<Draft>(context_));
   open_ = std::move(spare_.back());
   spare_.pop_back();
-  open_->start(sent_.back()->number() + 1, seal, now);
-  open_->learn_layouts(layouts);
+  open_->start(sent_.back()->number() + 1, seal);
 }
 
 Draft& Drafts::ack() {
@@ -148,15 +140,15 @@ void Drafts::forget_acked(std::size_t keep) {
 }
 
 const Draft* Drafts::draft_of(Link link) const {
-  const std::uint32_t back = static_cast<std::uint32_t>(open_->number()) - link.batch;
-  if (!link.valid || back > sent_.size()) return nullptr;
+  const auto back = static_cast<std::uint16_t>(open_->number() - link.batch);
+  if (link.run == Link::nowhere || back > sent_.size()) return nullptr;
   return back == 0 ? open_.get() : sent_[sent_.size() - back].get();
 }
 
 std::optional<Uptime> Drafts::sent_at(std::uint64_t number) const {
   const std::uint64_t back = open_->number() - number;
   if (back == 0 || back > sent_.size()) return std::nullopt;
-  return sent_[sent_.size() - back]->closed_at();
+  return sent_[sent_.size() - back]->sent_at();
 }
 
 std::optional<Judged> Drafts::find(Link latest, const Key& key) const {
@@ -171,9 +163,8 @@ std::optional<Judged> Drafts::find(Link latest, const Key& key) const {
 
 std::vector<Held> Drafts::unpack_unacked() const {
   std::vector<Held> offers;
-  for (std::size_t i = acked_; i <= sent_.size(); ++i) {
-    std::ranges::move((i < sent_.size() ? sent_[i] : open_)->unpack(), std::back_inserter(offers));
-  }
+  for (std::size_t i = acked_; i < sent_.size(); ++i) sent_[i]->unpack(offers);
+  open_->unpack(offers);
   return offers;
 }
 

@@ -1,35 +1,24 @@
 // A batch as its gateway keeps it: from its first record until a little after its ack.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <memory>
 #include <utility>
 
-#include "base/host.h"
-#include "gateway/row_writer.h"
-#include "wire/batch.h"
+#include "gateway/context.h"
+#include "gateway/run_table.h"
+#include "stream/stream_writer.h"
 
 namespace freezeframe::gateway {
 
-// An offer that owns its contents, because it has to wait.
-struct Held {
-  Key key;
-  SensorTime time;
-  Instant base;  // For a record with no time, its arrival.
-  std::uint32_t flags = 0;
-  bool cleared = false;    // A look-up has shown that the key has no verdict.
-  bool suspect = false;    // It may have been delivered by a stream whose end is forgotten.
-  bool overheard = false;  // While standing by, and late by now. Its search may be short.
-  std::uint64_t ticket = 0;
-  Uptime since;       // It was offered no earlier than this,
-  Uptime offered_by;  // and no later than this.
-  boost::container::small_vector<std::uint8_t, 32> values;
-  std::vector<Token> causes;
+// The run in which a record lies, among a stream's drafts. Each record has one to its sensor's
+// record before it. The numbers wrap, so a link may lead astray, and only the key proves a match.
+struct Link {
+  static constexpr std::uint32_t nowhere = (1 << 15) - 1;
 
-  Held(const Offer& offer, Instant base_time, Uptime now);
-  Offer offer() const { return {key, time, flags, {values.data(), values.size()}, causes, ticket}; }
-  std::size_t bytes() const { return sizeof *this + values.size() + causes.size() * sizeof(Token); }
+  std::uint32_t batch : 16 = 0;
+  std::uint32_t run : 15 = nowhere;
+  std::uint32_t rejected : 1 = 0;
 };
 
 // A record that has been judged, in a batch that may or may not be acked.
@@ -40,82 +29,97 @@ struct Judged {
 
 class Draft {
  public:
-  Draft() = default;
-  Draft(const Draft&) = delete;
-  Draft& operator=(const Draft&) = delete;
+  explicit Draft(Context& context);
 
-  void start(std::uint64_t number, Instant seal_before, Uptime now);
-  void learn_layouts(const std::vector<Layout>& layouts);
+  void start(std::uint64_t number, Instant seal_before);
 
-  // The hot path. `latest` is the sensor's link, which is moved on.
+  // `flags` replaces the offer's own. `latest` is the sensor's link, which is moved on.
   void save(const Offer& offer, std::uint32_t flags, Stamp stamp, std::uint32_t layout,
             Link& latest) {
-    saved_.add(offer, flags, stamp, layout, std::exchange(latest, link_to(saved_.size(), false)));
+    saved_.table.add(offer, flags, stamp, layout);
+    saved_.earlier.push_back(std::exchange(latest, link_to_last(saved_)));
   }
-
   void reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout, Link& latest);
 
   // A retry or a conflict. It is not stored, but is answered only when this batch is acked.
   void repeat(const Offer& offer, Stamp stamp, Verdict verdict, std::uint32_t layout);
 
-  // The causes of the record just added, in case it has to be judged again (G3).
-  void keep_causes(const Key& key, std::span<const Token> causes);
-  void add_note(SensorNote note) { content_.notes.push_back(std::move(note)); }
+  void add_note(SensorNote note) { notes_.push_back(std::move(note)); }
   void age_to(Uptime since) { since_ = std::min(since_, since); }
 
+  // It has something that has held the seal already, so it should go soon.
+  void hurry() { urgent_ = true; }
+  bool urgent() const { return urgent_; }
+
   // Nothing may be added afterwards.
-  const BatchContent& close(Uptime now);
+  void send(StreamWriter& writer, Instant seal);
+
+  // Gives the verdicts, in up to three calls of the listener.
+  void report(GroupId group);
 
   std::uint64_t number() const { return number_; }
-  Uptime closed_at() const { return closed_at_; }
+  Instant seal_before() const { return seal_before_; }
+  Uptime sent_at() const { return sent_at_; }
   Uptime since() const { return since_; }
-  std::size_t offers() const { return saved_.size() + rejected_.size() + repeats_.size(); }
-  bool empty() const { return offers() == 0 && content_.notes.empty(); }
-  std::size_t bytes() const { return saved_.bytes() + other_bytes_; }
+  std::size_t offers() const;
+  bool empty() const { return offers() == 0 && notes_.empty(); }
+  std::size_t bytes() const { return saved_.table.bytes() + other_bytes_; }
+  bool full() const { return bytes() >= bytes_max; }
 
   // The record at `link` if it has this key. Otherwise moves `link` to the one before.
   std::optional<Judged> match(Link& link, const Key& key) const;
 
-  // Gives the verdicts of a closed draft, in up to three calls.
-  void report(GroupId group, const std::function<void(const Verdicts&)>& listener);
-
-  // Its offers, as they came, with retries last. `base` is the stamp, and so may be lifted.
-  std::vector<Held> unpack() const;
+  // Adds its offers, as they came, with retries last. `base` is the stamp, and so may be lifted.
+  void unpack(std::vector<Held>& offers) const;
 
  private:
-  Link link_to(std::size_t row, bool rejected) const {
-    return {static_cast<std::uint32_t>(number_), static_cast<std::uint32_t>(row), rejected, true};
-  }
+  // With one more record of the largest size, a draft still encodes within `batch_size_max`.
+  static constexpr std::size_t bytes_max = 1 << 20;
 
+  // The columns beside the table have an entry for each of its rows, or are not used.
+  struct Part {
+    RunTable table;
+    std::vector<Link> earlier;
+    std::vector<Verdict> verdicts;
+  };
+
+  Link link_to_last(const Part& part) const {
+    return {static_cast<std::uint16_t>(number_),
+            static_cast<std::uint32_t>(part.table.runs().size() - 1), &part == &rejected_};
+  }
+  void add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict,
+                 std::uint32_t layout);
+
+  Context& context_;
   std::uint64_t number_ = 0;
+  Instant seal_before_ = beginning_of_time;
   std::size_t other_bytes_ = 0;
-  BatchContent content_;
-  Records repeated_;
-  RowWriter saved_{content_.saved};
-  RowWriter rejected_{content_.rejected};
-  RowWriter repeats_{repeated_};
-  Instant seal_before_;
+  Part saved_;
+  Part rejected_;
+  Part repeats_;
+  std::vector<SensorNote> notes_;
+  bool urgent_ = false;
   Uptime since_;  // None of its records was offered before this.
-  Uptime closed_at_;
-  std::vector<Verdict> repeat_verdicts_;
-  std::vector<std::pair<Key, Token>> causes_;
-  std::vector<Verdict> all_saved_;
+  Uptime sent_at_;
 };
 
 // The drafts of one stream, oldest first: some that are acked, those that are not, and the open
 // one.
 class Drafts {
  public:
-  Drafts();
+  explicit Drafts(Context& context);
 
   Draft& open() { return *open_; }
   const Draft& open() const { return *open_; }
 
-  // Forgets everything, for a new stream.
-  void restart(Instant floor, const std::vector<Layout>& layouts, Uptime now);
+  // Of the last batch sent. Every new stamp must be above it.
+  Instant seal() const { return open_->seal_before(); }
 
-  // The open draft has been sent with this seal.
-  void cut(Instant seal, const std::vector<Layout>& layouts, Uptime now);
+  // Forgets everything, for a new stream.
+  void restart(Instant floor);
+
+  // Sends the open draft, and opens the next.
+  void cut(StreamWriter& writer, Instant seal);
 
   // The oldest that was sent and not acked has been acked now.
   Draft& ack();
@@ -141,6 +145,7 @@ class Drafts {
  private:
   const Draft* draft_of(Link link) const;
 
+  Context& context_;
   std::unique_ptr<Draft> open_;
   std::deque<std::unique_ptr<Draft>> sent_;
   std::size_t acked_ = 0;  // How many of `sent_`.

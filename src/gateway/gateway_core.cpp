@@ -48,7 +48,7 @@ void Core::set_catalog(CatalogPtr catalog) {
     if (raw(sensor.id) >= places_.size()) return;
     const Place& place = places_[raw(sensor.id)];
     if (place.outlet == nullptr) return;
-    place.outlet->retime(place.index, sensor.timing);
+    place.outlet->sensors().retime(place.index, sensor.timing);
     plan_move(sensor.id);
   });
 }
@@ -71,7 +71,7 @@ Result<> Core::adopt(std::span<const SensorId> sensors, Now now) {
     if (sensor->retired) return fail(ErrorCode::invalid, "{} is retired", sensor->name);
     if (raw(id) >= places_.size()) places_.resize(raw(id) + 1);
     Outlet& outlet = outlet_of(sensor->home());
-    places_[raw(id)] = {&outlet, outlet.add(*sensor, SensorAffairs::Presence::here)};
+    places_[raw(id)] = {&outlet, outlet.add(*sensor, SensorState::Presence::here)};
     plan_move(id);
   }
   return {};
@@ -105,7 +105,8 @@ void Core::offer(std::span<const Offer> offers) {
   const std::size_t known = places_.size();
   const auto prefetch = [&](std::size_t at) __attribute__((always_inline)) {
     const std::uint32_t id = at < offers.size() ? raw(offers[at].key.sensor) : ~0U;
-    if (id < known && places[id].outlet != nullptr) places[id].outlet->prefetch(places[id].index);
+    if (id < known && places[id].outlet != nullptr)
+      places[id].outlet->sensors().prefetch(places[id].index);
   };
   for (std::size_t at = 1; at < prefetch_ahead; ++at) prefetch(at);
   for (std::size_t at = 0; at < offers.size(); ++at) {
@@ -136,8 +137,10 @@ void Core::refuse(const Offer& offer) {
 bool Core::is_absent(const Key& key) const {
   if (raw(key.sensor) >= places_.size()) return false;
   const Place& place = places_[raw(key.sensor)];
-  if (place.outlet == nullptr || !place.outlet->holds(place.index)) return false;
-  const auto& queue = place.outlet->sensors()[place.index].affairs->queue;
+  if (place.outlet == nullptr || !place.outlet->sensors().holds(place.index) ||
+      place.outlet->standby().keeping())
+    return false;
+  const HeldQueue& queue = place.outlet->sensors()[place.index].queue;
   return std::ranges::count(queue, key, &Held::key) == 0;
 }
 
@@ -161,7 +164,7 @@ void Core::read_clock(Now now) {
   context_.drained = std::min(context_.drained, context_.clock);
   for (Polled& polled : sources_) polled.drained = std::min(polled.drained, context_.clock);
   if (reading.moved < 0ns && reading.moved > -drained_move_max) return;
-  for (auto& [group, outlet] : outlets_) outlet.shift_clocks(reading.moved);
+  for (auto& [group, outlet] : outlets_) outlet.sensors().shift_clocks(reading.moved);
 }
 
 void Core::on_message(Peer from, Message&& message, Now now) {
@@ -246,9 +249,7 @@ Uptime Core::stand_by() {
   if (context_.now.steady < trim_at_) return trim_at_;
   trim_at_ = context_.now.steady + trim_every;
   for (auto& [group, outlet] : outlets_) {
-    if (!outlet.standing_by()) continue;
-    outlet.trim();
-    outlet.ask_frontier();
+    if (outlet.standing_by()) outlet.ask_frontier();
   }
   return trim_at_;
 }
@@ -281,10 +282,10 @@ std::optional<Error> Core::denial() const {
   for (const Place& place : places_) {
     if (place.outlet == nullptr) continue;
     const SensorState& sensor = place.outlet->sensors()[place.index];
-    if (sensor.affairs->claim != SensorAffairs::Claim::denied) continue;
-    return Error{ErrorCode::denied,
-                 fmt::format("cannot write {}: {}", context_.dataset->find(sensor.id)->name,
-                             sensor.affairs->denial)};
+    if (sensor.claim != SensorState::Claim::denied) continue;
+    return Error{
+        ErrorCode::denied,
+        fmt::format("cannot write {}: {}", context_.dataset->find(sensor.id)->name, sensor.denial)};
   }
   return std::nullopt;
 }
@@ -293,7 +294,7 @@ GatewayStatus Core::status() const {
   GatewayStatus status = context_.counts;
   for (const auto& [group, outlet] : outlets_) {
     if (!status.trouble) status.trouble = outlet.trouble();
-    if (!outlet.has_sensors()) continue;
+    if (!outlet.sensors().any_present()) continue;
     ++status.groups;
     status.groups_writing += outlet.writing() ? 1 : 0;
     status.groups_standing_by += outlet.standing_by() ? 1 : 0;
@@ -319,7 +320,7 @@ std::optional<SensorId> Core::report_clocks(SensorId next, std::vector<ClockRepo
     const Place& place = places_[id];
     if (place.outlet == nullptr || place.outlet->standing_by()) continue;
     --left;
-    const ClockTracker& clock = place.outlet->sensors()[place.index].clock;
+    const ClockTracker& clock = place.outlet->sensors().clock(place.index);
     if (const auto estimate = clock.estimate()) {
       clocks.push_back({SensorId{id}, clock.corrects(), estimate->offset, estimate->drift * 1e6,
                         estimate->uncertainty});

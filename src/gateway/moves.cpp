@@ -11,7 +11,7 @@
 
 namespace freezeframe::gateway {
 
-using Presence = SensorAffairs::Presence;
+using Presence = SensorState::Presence;
 
 // A group that has not acked for this many times `takeover_after` may be out of reach.
 constexpr int takeovers_waited = 3;
@@ -31,7 +31,7 @@ void Core::advance_moves() {
     if (!move.after) continue;
     move.to.outlet->pin_seal(*move.after);
     const Place from = places_[raw(sensor)];
-    if (from.outlet->sensors()[from.index].affairs->presence == Presence::here) {
+    if (from.outlet->sensors()[from.index].presence == Presence::here) {
       from.outlet->pin_seal(*move.after);
     }
   }
@@ -40,10 +40,10 @@ void Core::advance_moves() {
 // True once there is nothing more to do.
 bool Core::advance(SensorId sensor, Move& move) {
   const Place from = places_[raw(sensor)];
-  const SensorAffairs& affairs = *from.outlet->sensors()[from.index].affairs;
+  const SensorState& state = from.outlet->sensors()[from.index];
   const GatewayOptions& options = context_.setup.options;
   const Duration patience = takeovers_waited * options.takeover_after;
-  if (affairs.presence == Presence::leaving) {
+  if (state.presence == Presence::leaving) {
     // Cut off from the old group, this gateway cannot learn whether the note arrived. The other
     // can.
     if (options.standby && from.outlet->unacked_for(patience)) move.to.outlet->make_way();
@@ -53,7 +53,7 @@ bool Core::advance(SensorId sensor, Move& move) {
   const Sensor& listed = *context_.dataset->find(sensor);
   const bool wanted = listed.group != from.outlet->group() && !finishing_;
   // Only the sensor's writer moves it. A standby follows the note.
-  const bool able = wanted && from.outlet->holds(from.index);
+  const bool able = wanted && from.outlet->sensors().holds(from.index);
   if (move.to.outlet != nullptr && (!able || move.to.outlet->group() != listed.group)) {
     move.to.outlet->give_up(move.to.index);
     move.to = {};
@@ -64,11 +64,11 @@ bool Core::advance(SensorId sensor, Move& move) {
     move.to = {&outlet, outlet.add(listed, Presence::expected)};
   }
   Outlet& to = *move.to.outlet;
-  const Instant after = std::max({from.outlet->seal(), to.seal(), affairs.arrived_after + 1ns});
+  const Instant after = std::max({from.outlet->seal(), to.seal(), state.arrived_after + 1ns});
   // The new seal may have been running ahead of this sensor. Expecting it has slowed that seal.
   const bool archive = context_.dataset->archive;
   const bool safe = archive || after <= from.outlet->safe_through(from.index);
-  if (!to.holds(move.to.index) || !safe) return false;
+  if (!to.sensors().holds(move.to.index) || !safe) return false;
   if (options.standby && !archive && to.acked_seal() < after) {
     // A gateway that is cut off from the new group must not hold the old one up.
     if (to.unacked_for(patience)) return false;
@@ -84,7 +84,9 @@ bool Core::advance(SensorId sensor, Move& move) {
 void Core::lift_guards() {
   for (auto& [group, outlet] : outlets_) {
     const std::optional<Instant> floor = outlet.guard();
-    const auto knows = [&](const auto& each) { return each.second.knows_moves_through(*floor); };
+    const auto knows = [&](const auto& each) {
+      return each.second.standby().knows_moves_through(*floor);
+    };
     if (floor && std::ranges::all_of(outlets_, knows)) outlet.lift_guard();
   }
 }
@@ -92,8 +94,8 @@ void Core::lift_guards() {
 void Core::hand_over(Outlet& from) {
   for (const Outlet::Departure& departure : from.take_departures()) {
     RARE_PATH("gateway: a sensor moved");
-    SensorState sensor = from.release(departure);
-    const SensorId id = sensor.id;
+    Migrant sensor = from.release(departure);
+    const SensorId id = sensor.state.id;
     Outlet& to = outlet_of(departure.move.group);
     if (const auto move = moves_.find(id); move != moves_.end()) {
       const Place expected = std::exchange(move->second, {}).to;

@@ -25,7 +25,6 @@ class SeenKeys {
   // Every key from the greatest so far up to this one may have a verdict.
   void cover(const Key& key);
 
-  bool is_greatest(const Key& key) const { return greatest_ == Number{key.session, key.seq}; }
   std::optional<Key> greatest(SensorId sensor) const;
 
  private:

@@ -27,30 +27,13 @@ bool Stamper::continues(const Key& key) const {
 }
 
 std::vector<Stamper::Gap>::const_iterator Stamper::gap_of(const Key& key) const {
-  const auto gap = std::ranges::lower_bound(gaps(), key.seq, {}, &Gap::last);
-  return gap != gaps().end() && gap->first <= key.seq && continues(key) ? gap : gaps().end();
-}
-
-bool Stamper::surely_new(const Key& key) const {
-  if (smooth_ && key.session == session_ && key.seq <= seq_) {
-    // What the hot path took since `seen` was last told lies above its greatest key.
-    return key < seen().greatest(key.sensor) && seen().surely_new(key);
-  }
-  return seen().surely_new(key);
+  const auto gap = std::ranges::lower_bound(gaps_, key.seq, {}, &Gap::last);
+  return gap != gaps_.end() && gap->first <= key.seq && continues(key) ? gap : gaps_.end();
 }
 
 Instant Stamper::not_before(const Key& key) const {
   const auto gap = gap_of(key);
-  return gap != gaps().end() ? gap->below.instant : beginning_of_time;
-}
-
-void Stamper::roughen() {
-  if (std::exchange(smooth_, false) && !seen().is_greatest(latest({}))) seen().cover(latest({}));
-}
-
-void Stamper::pass(const Key& key) {
-  roughen();
-  seen().add(key);
+  return gap != gaps_.end() ? gap->below.instant : beginning_of_time;
 }
 
 std::optional<Stamp> Stamper::place(const Key& key, Instant base, Stamp least) {
@@ -62,14 +45,14 @@ std::optional<Stamp> Stamper::place(const Key& key, Instant base, Stamp least) {
 
 void Stamper::advance(const Key& key, Instant base, Stamp stamp) {
   const bool same_count = continues(key);
-  if (!same_count) gaps().clear();
+  if (!same_count) gaps_.clear();
   const std::uint64_t first = same_count ? seq_ + 1 : 0;
   if (key.seq > first && !is_automatic(key)) {
-    if (gaps().size() >= gaps_max) {
-      gaps()[1].base_below = gaps()[0].base_below;
-      gaps().erase(gaps().begin());
+    if (gaps_.size() >= gaps_max) {
+      gaps_[1].base_below = gaps_[0].base_below;
+      gaps_.erase(gaps_.begin());
     }
-    gaps().push_back({first, key.seq - 1, stamp_, stamp, base_});
+    gaps_.push_back({first, key.seq - 1, stamp_, stamp, base_});
   }
   any_saved_ = true;
   session_ = key.session;
@@ -80,44 +63,59 @@ void Stamper::advance(const Key& key, Instant base, Stamp stamp) {
 
 std::optional<Stamp> Stamper::fill_gap(const Key& key, Instant base, Stamp least) {
   const auto found = gap_of(key);
-  if (found == gaps().end()) return std::nullopt;
+  if (found == gaps_.end()) return std::nullopt;
   const Gap gap = *found;
   const Stamp stamp = std::max(least, successor_of(gap.below));
   if (stamp >= gap.above) return std::nullopt;
-  auto next = gaps().erase(found);
+  auto next = gaps_.erase(found);
   if (key.seq < gap.last)
-    next = gaps().insert(next, {key.seq + 1, gap.last, stamp, gap.above, base});
+    next = gaps_.insert(next, {key.seq + 1, gap.last, stamp, gap.above, base});
   if (key.seq > gap.first) {
-    gaps().insert(next, {gap.first, key.seq - 1, gap.below, stamp, gap.base_below});
+    gaps_.insert(next, {gap.first, key.seq - 1, gap.below, stamp, gap.base_below});
   }
   return stamp;
 }
 
-Instant Stamper::reported(Instant seal) {
-  roughen();
+void Stamper::forget_gaps(Instant seal) {
   // Stamps rise with sequence numbers, so the gaps that are passed come first.
   const auto open =
-      std::ranges::find_if(gaps(), [&](const Gap& gap) { return gap.above.instant > seal; });
-  gaps().erase(gaps().begin(), open);
-  smooth_ =
-      any_saved_ && gaps().empty() && seen().is_greatest(latest({})) && !is_automatic(latest({}));
-  return gaps().empty() ? base_ : gaps().front().base_below;
+      std::ranges::find_if(gaps_, [&](const Gap& gap) { return gap.above.instant > seal; });
+  gaps_.erase(gaps_.begin(), open);
 }
 
+std::optional<Instant> Stamper::first_gap_end() const {
+  return gaps_.empty() ? std::nullopt : std::optional(gaps_.front().above.instant);
+}
+
+std::optional<Stamper::Tip> Stamper::tip() const {
+  const std::optional<Key> greatest = seen_.greatest({});
+  if (!greatest || is_automatic(*greatest)) return std::nullopt;
+  const bool saved = any_saved_ && *greatest == latest({});
+  return Tip{*greatest, saved ? std::optional(stamp_) : std::nullopt};
+}
+
+void Stamper::save_through(const Key& key, Instant stamp) {
+  if (key.seq == seq_) return;
+  seen_.cover(key);
+  seq_ = key.seq;
+  stamp_ = {stamp};
+  base_ = stamp;
+}
+
+void Stamper::pass_through(const Key& key) { seen_.cover(key); }
+
 void Stamper::inherit(const Key& key, Stamp stamp) {
-  roughen();
-  seen().cover(key);
+  seen_.cover(key);
   if (stamp > stamp_) advance(key, beginning_of_time, stamp);
 }
 
 void Stamper::inherit(const SensorTail& tail) {
-  roughen();
   if (tail.latest) inherit(tail.latest->key, tail.latest->stamp);
-  if (tail.last_key) seen().cover(*tail.last_key);
+  if (tail.last_key) seen_.cover(*tail.last_key);
 }
 
 SensorTail Stamper::tail(SensorId sensor) const {
-  SensorTail tail{sensor, seen().greatest(sensor)};
+  SensorTail tail{sensor, seen_.greatest(sensor)};
   if (any_saved_) tail.latest = {latest(sensor), stamp_};
   return tail;
 }

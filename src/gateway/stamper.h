@@ -1,7 +1,6 @@
 // The hybrid logical clock of one sensor: it keeps stamps in the order of sequence numbers.
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <vector>
 
@@ -15,20 +14,14 @@ Stamp successor_of(Stamp stamp);
 
 class Stamper {
  public:
-  // The usual case: the next in an unbroken count, later than the last. Its stamp is `base`.
-  bool take_if_next(const Key& key, Instant base) {
-    if (!smooth_ || key.seq != seq_ + 1 || key.seq == 0 || key.session != session_ ||
-        base <= stamp_.instant) {
-      return false;
-    }
-    seq_ = key.seq;
-    stamp_ = {base, 0};
-    base_ = base;
-    return true;
-  }
+  // The greatest key that has a verdict, with its stamp if it is the latest saved.
+  struct Tip {
+    Key key;
+    std::optional<Stamp> stamp;
+  };
 
   // False if the key may have a verdict already, which must then be looked up.
-  bool surely_new(const Key& key) const;
+  bool surely_new(const Key& key) const { return seen_.surely_new(key); }
 
   // If the key was saved, it was stamped no earlier than this.
   Instant not_before(const Key& key) const;
@@ -41,14 +34,23 @@ class Stamper {
   std::optional<Stamp> place(const Key& key, Instant base, Stamp least);
 
   // The key got its verdict without being placed.
-  void pass(const Key& key);
+  void pass(const Key& key) { seen_.add(key); }
 
-  // Makes the next record go through `place`.
-  void roughen();
+  // Forgets the gaps that the seal has passed.
+  void forget_gaps(Instant seal);
 
-  // Forgets the gaps that the seal has passed, and gives the base time up to which the sensor has
-  // reported without one.
-  Instant reported(Instant seal);
+  // The base time up to which the sensor has reported without a gap.
+  Instant reported() const { return gaps_.empty() ? base_ : gaps_.front().base_below; }
+
+  // The seal that would pass the first gap, if there is one.
+  std::optional<Instant> first_gap_end() const;
+
+  // Nothing if it is an automatic key, since those have no next.
+  std::optional<Tip> tip() const;
+
+  // Every key after the tip, up to this one, was saved unlifted; or every one was rejected.
+  void save_through(const Key& key, Instant stamp);
+  void pass_through(const Key& key);
 
   // Takes in what earlier writers left. Give the saved records by rank, and then the tail.
   void inherit(const Key& key, Stamp stamp);
@@ -67,14 +69,6 @@ class Stamper {
     Instant base_below;
   };
 
-  // Apart, since the usual record needs neither.
-  struct Irregular {
-    std::vector<Gap> gaps;  // In the latest session, rising.
-    SeenKeys seen;
-  };
-
-  std::vector<Gap>& gaps() const { return irregular_->gaps; }
-  SeenKeys& seen() const { return irregular_->seen; }
   Key latest(SensorId sensor) const { return {sensor, session_, seq_}; }
   std::vector<Gap>::const_iterator gap_of(const Key& key) const;
   bool continues(const Key& key) const;
@@ -87,10 +81,9 @@ class Stamper {
   Instant base_ = beginning_of_time;
   std::uint32_t session_ = 0;
   bool any_saved_ = false;
-  // No gap is open, and no higher key has a verdict. Meanwhile `seen` is not kept up to date.
-  bool smooth_ = false;
 
-  std::unique_ptr<Irregular> irregular_ = std::make_unique<Irregular>();
+  std::vector<Gap> gaps_;  // In the latest session, rising.
+  SeenKeys seen_;
 };
 
 }  // namespace freezeframe::gateway

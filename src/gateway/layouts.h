@@ -1,0 +1,29 @@
+// The distinct layouts of a gateway's sensors, numbered so that a record need only carry a number.
+#pragma once
+
+#include <algorithm>
+
+#include "freezeframe/records.h"
+
+namespace freezeframe::gateway {
+
+class Layouts {
+ public:
+  std::uint32_t intern(const Layout& layout) {
+    const auto number = std::ranges::find(all_, layout) - all_.begin();
+    if (number == std::ssize(all_)) {
+      all_.push_back(layout);
+      sizes_.push_back(size_of(layout));
+    }
+    return static_cast<std::uint32_t>(number);
+  }
+
+  const std::vector<Layout>& all() const { return all_; }
+  std::size_t values_size(std::uint32_t number) const { return sizes_[number]; }
+
+ private:
+  std::vector<Layout> all_;
+  std::vector<std::size_t> sizes_;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,103 @@
+// Records as a gateway keeps them. Sensors that report in step differ only in their values, so a
+// whole frame of them is one run, and keeping a record costs little more than copying its values.
+#pragma once
+
+#include <cstring>
+
+#include "freezeframe/offer.h"
+#include "gateway/layouts.h"
+
+namespace freezeframe::gateway {
+
+class RunTable {
+ public:
+  // Records of consecutive sensors that are otherwise alike.
+  struct Run {
+    Key key;  // Of the first.
+    Instant stamp;
+    SensorTime time;
+    std::uint64_t ticket = 0;
+    std::uint32_t logical = 0;
+    std::uint32_t flags = 0;
+    std::uint32_t layout = 0;
+    std::uint32_t count = 0;
+    std::uint32_t first_row = 0;
+    std::uint32_t first_byte = 0;
+
+    SensorId sensor(std::uint32_t nth) const { return SensorId{raw(key.sensor) + nth}; }
+  };
+
+  explicit RunTable(const Layouts& layouts) : layouts_(layouts) {}
+
+  // Keeps the memory.
+  void clear();
+
+  // `flags` replaces the offer's own.
+  void add(const Offer& offer, std::uint32_t flags, Stamp stamp, std::uint32_t layout) {
+    if (runs_.empty() || !extends(runs_.back(), offer, flags, stamp, layout)) {
+      runs_.push_back({offer.key, stamp.instant, offer.time, offer.ticket, stamp.logical, flags,
+                       layout, 0, rows_, bytes_});
+    }
+    ++runs_.back().count;
+    ++rows_;
+    if (!offer.causes.empty()) [[unlikely]]
+      keep_causes(offer.causes);
+    append(offer.values);
+  }
+
+  std::size_t size() const { return rows_; }
+  std::span<const Run> runs() const { return runs_; }
+
+  // No less than it takes in memory, or encoded.
+  std::size_t bytes() const { return bytes_ + rows_ * row_bytes + causes_.size() * sizeof(Token); }
+
+  // These are valid until the table changes.
+  Record record(const Run& run, std::uint32_t nth) const;
+  Offer offer(const Run& run, std::uint32_t nth) const;
+
+  // Replaces the contents of `records`. The values are not copied but lent, and nothing else may be
+  // done with this table until it has taken them back.
+  void lend(Records& records);
+  void take_back(Records& records) { values_.swap(records.values); }
+  void list_tickets(std::vector<std::uint64_t>& tickets) const;
+
+ private:
+  static constexpr std::size_t row_bytes = sizeof(Run) + sizeof(std::uint32_t);
+
+  static bool extends(const Run& run, const Offer& offer, std::uint32_t flags, Stamp stamp,
+                      std::uint32_t layout) {
+    return offer.key.sensor == run.sensor(run.count) && offer.time == run.time &&
+           offer.key.seq == run.key.seq && offer.key.session == run.key.session &&
+           stamp.instant == run.stamp && stamp.logical == run.logical && flags == run.flags &&
+           layout == run.layout && offer.ticket == run.ticket;
+  }
+
+  void append(ByteSpan values) {
+    const std::size_t size = values.size();
+    bytes_ += size;
+    if (bytes_ > values_.size()) [[unlikely]]
+      grow();
+    std::uint8_t* to = values_.data() + bytes_ - size;
+    // Two overlapping moves take the usual few channels with no call.
+    if (size >= 16 && size <= 32) {
+      std::memcpy(to, values.data(), 16);
+      std::memcpy(to + size - 16, values.data() + size - 16, 16);
+    } else if (size > 0) {
+      std::memcpy(to, values.data(), size);
+    }
+  }
+
+  void grow();
+  void keep_causes(std::span<const Token> causes);
+  ByteSpan values_of(const Run& run, std::uint32_t nth) const;
+
+  const Layouts& layouts_;
+  std::vector<Run> runs_;
+  std::uint32_t rows_ = 0;
+  std::uint32_t bytes_ = 0;
+  Bytes values_;  // It may be longer than `bytes_`.
+  std::vector<Token> causes_;
+  std::vector<std::uint32_t> effects_;  // For each of those, its row.
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,201 @@
+#include "gateway/standby.h"
+
+#include "gateway/legacy.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using Presence = SensorState::Presence;
+
+// A record may reach the other gateway of a pair this much later. It is in that one's batches once
+// the frontier has passed its arrival there, even if it was late.
+constexpr Duration pair_arrivals_apart = 5ms;
+
+// A parcel waits no longer than this for the frontier to pass records whose clocks are ahead. Then
+// those are picked out, since everything in the backlog has to be gone through at a takeover.
+constexpr Duration ahead_waited = 15ms;
+
+// A standby that keeps up holds less than this from beneath the floor.
+constexpr Duration recall_max = 20ms;
+
+// Some tens of milliseconds of records. A longer backlog is judged over several turns.
+constexpr std::size_t replayed_per_turn_max = 1 << 15;
+
+}  // namespace
+
+Standby::Standby(Context& context, GroupId group, Judge::Parts parts, Judge& judge)
+    : context_(context),
+      group_(group),
+      sensors_(parts.sensors),
+      queues_(parts.queues),
+      claims_(parts.claims),
+      drafts_(parts.drafts),
+      judge_(judge),
+      backlog_(context) {}
+
+// ---- While the other writes ----
+
+// After an outage the writer has to reconnect and get through a backlog. Taking over then would
+// only make two backlogs, and the two would take over from each other without end.
+Duration Standby::patience(Duration lateness) const {
+  const Duration least = context_.setup.options.takeover_after;
+  const Duration behind = context_.clock - lateness - std::max(frontier_, context_.clock - 1h);
+  return std::max(least, std::min(behind / 4, context_.grace() * 3 / 4));
+}
+
+void Standby::ask_frontier(const Nodes& replicas) {
+  if (replicas.empty()) return;
+  context_.network.send(peer_of(replicas[frontier_asks_++ % replicas.size()]),
+                        {group_, KeyMessage{AskFrontier{frontier_}}});
+}
+
+// The frontier says nothing of a sensor's records past its move, so it counts only up to there.
+void Standby::on_frontier(const Frontier& answer) {
+  if (answer.since > frontier_) return;
+  Instant frontier = answer.frontier;
+  for (const MovedSensor& move : answer.moves) {
+    const std::optional<std::uint32_t> index = sensors_.find(move.sensor);
+    if (!index) continue;
+    SensorState& sensor = sensors_[*index];
+    if (sensor.presence != Presence::here || move.after <= sensor.arrived_after) continue;
+    frontier = std::min(frontier, move.after);
+    sensor.moved_away = true;
+    claims_.on_news();
+  }
+  frontier_ = std::max(frontier_, frontier);
+  trim();
+}
+
+bool Standby::knows_moves_through(Instant instant) const {
+  if (frontier_ > instant) return true;
+  // A move to this group is of no concern, and a sensor with a rival is not this pair's to move.
+  return std::ranges::none_of(claims_.unsettled(), [&](std::uint32_t index) {
+    return sensors_[index].presence == Presence::here && !sensors_[index].rival;
+  });
+}
+
+bool Standby::has_passed_arrival(Uptime offered_by, Duration margin) const {
+  return context_.clock_at(offered_by) + margin <= frontier_;
+}
+
+// One from the far future would be kept for ever.
+bool Standby::has_passed_base(Instant base) const {
+  return base <= frontier_ || base > context_.clock + context_.dataset->max_skew;
+}
+
+// Drops the records that the other has sealed past.
+void Standby::trim() {
+  while (!backlog_.empty()) {
+    const Backlog::Parcel& parcel = backlog_.front();
+    if (!has_passed_arrival(parcel.offered_by, pair_arrivals_apart)) break;
+    if (parcel.greatest_base <= frontier_) {
+      context_.answered += parcel.records.size();
+      backlog_.pop_front();
+    } else if (has_passed_arrival(parcel.offered_by, ahead_waited)) {
+      replay_front(true);
+    } else {
+      break;
+    }
+  }
+  for (const std::uint32_t index : queues_.listed()) {
+    context_.answered += queues_.pop_while(index, [&](const Held& held) {
+      return has_passed_arrival(held.offered_by, pair_arrivals_apart) && has_passed_base(held.base);
+    });
+  }
+  queues_.tidy();
+}
+
+// ---- Taking over ----
+
+void Standby::on_opened(Instant floor) {
+  floor_ = floor;
+  recent_ = {};
+}
+
+Instant Standby::recall_after() const {
+  const Instant seal = drafts_.seal();
+  if (!keeping_) return seal;
+  Instant least = backlog_.least_base();
+  for (const std::uint32_t index : queues_.listed()) {
+    const HeldQueue& queue = sensors_[index].queue;
+    if (!queue.empty()) least = std::min(least, queue.front().base);
+  }
+  const Duration kept = context_.dataset->retention.value_or(Duration::max());
+  return std::clamp(least - 1ns, seal - std::min(recall_max, kept / 4), seal);
+}
+
+bool Standby::is_beneath_floor(std::uint32_t flags, Instant base) const {
+  return base <= floor_ && !is_untimed(flags);
+}
+
+// A record that came here on time may have come late to the former writer, or never. So only one
+// that is seen to be saved is dropped. Anything else is looked up.
+void Standby::on_loaded(std::uint32_t index) {
+  if (!keeping_) return;
+  for (Held& held : sensors_[index].queue) held.overheard = is_beneath_floor(held.flags, held.base);
+  context_.answered += queues_.erase_if(
+      index, [&](const Held& held) { return held.overheard && recent_.find(index, held.key); });
+}
+
+void Standby::end_loading() {
+  backlog_.mark_overheard();
+  if (!keeping_) recent_ = {};
+}
+
+bool Standby::catch_up() {
+  const auto has_rival = [&](std::uint32_t index) { return sensors_[index].rival.has_value(); };
+  if (!keeping_ || !std::ranges::all_of(claims_.unsettled(), has_rival)) return false;
+  for (std::size_t done = 0; !backlog_.empty(); replay_front(false)) {
+    if (done >= replayed_per_turn_max) return true;
+    done += backlog_.front().records.size();
+  }
+  end();
+  drafts_.open().hurry();
+  return false;
+}
+
+void Standby::spill() {
+  while (!backlog_.empty()) replay_front(false);
+}
+
+void Standby::end() {
+  spill();
+  keeping_ = false;
+  recent_ = {};
+}
+
+void Standby::replay_front(bool trimming) {
+  const Backlog::Parcel& parcel = backlog_.front();
+  for (const RunTable::Run& run : parcel.records.runs()) {
+    if (trimming && has_passed_base(run.stamp)) {
+      context_.answered += run.count;
+      continue;
+    }
+    for (std::uint32_t nth = 0; nth < run.count; ++nth) {
+      replay(sensors_.index_of(run.sensor(nth)), parcel.records.offer(run, nth), run.stamp, parcel);
+    }
+  }
+  backlog_.pop_front();
+}
+
+void Standby::replay(std::uint32_t index, Offer offer, Instant base,
+                     const Backlog::Parcel& parcel) {
+  if (!sensors_.lane(index).trusted) correct(sensors_.clock(index), offer.time, offer.flags, base);
+  drafts_.open().age_to(parcel.since);
+  const bool plain = (offer.flags & (flag::untimed | flag::leap_second)) == 0;
+  if (plain && judge_.save_if_plain(index, offer, offer.flags, base)) return;
+  const bool overheard = parcel.overheard && is_beneath_floor(offer.flags, base);
+  const std::optional<Record> first = recent_.find(index, offer.key);
+  if (first && overheard) {
+    ++context_.answered;
+  } else if (first && sensors_.is_flowing(index)) {
+    judge_.repeat(index, offer, {*first});
+  } else {
+    Held held(offer, base, parcel.since);
+    held.offered_by = parcel.offered_by;
+    held.overheard = overheard;
+    judge_.admit(index, std::move(held));
+  }
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,84 @@
+// One group of a pair, while the other gateway writes it and until this one has caught up after
+// taking over. It keeps what it hears until the frontier shows that the other has dealt with it.
+#pragma once
+
+#include "gateway/backlog.h"
+#include "gateway/judge.h"
+#include "gateway/recent.h"
+
+namespace freezeframe::gateway {
+
+class Standby {
+ public:
+  Standby(Context& context, GroupId group, Judge::Parts parts, Judge& judge);
+
+  // ---- While the other writes ----
+
+  // From now until all are judged, records are given to `keep`. False if that was so already.
+  bool begin() { return !std::exchange(keeping_, true); }
+  bool keeping() const { return keeping_; }
+  void keep(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base) {
+    backlog_.add(offer, flags, base, sensors_.lane(index).layout);
+  }
+
+  // For how long the other has to be silent.
+  Duration patience(Duration lateness) const;
+
+  void ask_frontier(const Nodes& replicas);
+  void on_frontier(const Frontier& answer);
+
+  // The frontier says nothing of a sensor that has only been here since then.
+  void doubt_frontier_after(Instant instant) { frontier_ = std::min(frontier_, instant); }
+
+  // Whether none of the sensors here can have been moved away, unnoticed, at or before `instant`.
+  bool knows_moves_through(Instant instant) const;
+
+  // ---- Taking over ----
+
+  void on_opened(Instant floor);
+
+  // Seeing what was saved just beneath the floor spares a look-up for each record.
+  Instant recall_after() const;
+
+  // What the other is seen to have saved. It is kept until this has caught up.
+  Recent& recent() { return recent_; }
+
+  // The sensor's tail is loaded, and its records are in `recent`.
+  void on_loaded(std::uint32_t index);
+  void end_loading();
+
+  // Judges some of what was kept, if its sensors are loaded. True if there is more for next turn.
+  bool catch_up();
+
+  // Moves all that was kept to the sensors' own queues, or judges it.
+  void spill();
+
+  // The same, and keeps no more.
+  void end();
+
+  const Backlog& backlog() const { return backlog_; }
+
+ private:
+  void trim();
+  bool has_passed_arrival(Uptime offered_by, Duration margin) const;
+  bool has_passed_base(Instant base) const;
+  bool is_beneath_floor(std::uint32_t flags, Instant base) const;
+  void replay_front(bool trimming);
+  void replay(std::uint32_t index, Offer offer, Instant base, const Backlog::Parcel& parcel);
+
+  Context& context_;
+  const GroupId group_;
+  Sensors& sensors_;
+  Queues& queues_;
+  Claims& claims_;
+  Drafts& drafts_;
+  Judge& judge_;
+  Backlog backlog_;
+  bool keeping_ = false;
+  Instant frontier_ = beginning_of_time;  // But no further than a move that is yet to be followed.
+  std::size_t frontier_asks_ = 0;
+  Instant floor_ = beginning_of_time;
+  Recent recent_;
+};
+
+}  // namespace freezeframe::gateway
