@@ -3,7 +3,8 @@
 
 #include <vector>
 
-#include "bench/fleet.h"
+#include "bench/roll.h"
+#include "freezeframe/offer.h"
 
 namespace freezeframe::bench {
 
@@ -39,50 +40,66 @@ class Lift {
 
 // A Verdict, or one of these.
 enum class Fate : std::uint8_t {
-  saved_and_lifted = 0xFE,  // Plain `saved` means that the stamp is the sensor time.
+  saved_and_corrected = 0xFD,  // By under two seconds, and not lifted as well.
+  saved_and_lifted = 0xFE,     // Plain `saved` means that the stamp is the sensor time.
   lost_on_the_way = 0xFF,
 };
 
 constexpr Fate fate_of(Verdict verdict) { return Fate{raw(verdict)}; }
 
-// Each run is one number of some consecutive sensors, so a whole tick is often a single run.
+// Each run is one record of each of some consecutive sensors, so a whole tick is often a single
+// run.
 struct Fates {
+  struct Size {
+    std::size_t runs = 0;
+    std::size_t corrections = 0;
+  };
+
   std::vector<SensorIndex> first_sensor;
-  std::vector<std::uint32_t> sensor_count;
+  std::vector<std::uint16_t> sensor_count;
   std::vector<Number> number;
   std::vector<Fate> fate;
   std::vector<std::int64_t> lifts;  // One for each record of the lifted runs.
 
-  void add(SensorIndex sensor, Number of, Fate what, std::uint32_t sensors = 1) {
-    if (!fate.empty() && fate.back() == what && number.back() == of &&
-        first_sensor.back() + sensor_count.back() == sensor) {
-      sensor_count.back() += sensors;
-      return;
-    }
+  // For each record of the corrected runs: nanoseconds, and its number less its run's. Those differ
+  // once chains have added records to some sensors.
+  std::vector<std::int32_t> corrections;
+  std::vector<std::int16_t> leads;
+
+  static Fates with_room(Size size);
+  Size size() const { return {fate.size(), corrections.size()}; }
+
+  void add(SensorIndex sensor, Number of, Fate what, std::uint16_t sensors = 1) {
     first_sensor.push_back(sensor);
     sensor_count.push_back(sensors);
     number.push_back(of);
     fate.push_back(what);
   }
+  void add_saved(SensorIndex sensor, Number of, Lift lift);
+  void add(const Verdicts& verdicts, const Roll& roll);
 
   // Whether the columns agree, as those from another process might not.
-  bool well_formed() const {
-    if (first_sensor.size() != fate.size() || sensor_count.size() != fate.size() ||
-        number.size() != fate.size()) {
-      return false;
-    }
-    std::size_t lifted = 0;
-    for (std::size_t run = 0; run < fate.size(); ++run) {
-      if (fate[run] > fate_of(Verdict::invalid) && fate[run] < Fate::saved_and_lifted) return false;
-      if (fate[run] == Fate::saved_and_lifted) lifted += sensor_count[run];
-    }
-    return lifted == lifts.size();
-  }
+  bool well_formed() const;
 
-  void add_saved(SensorIndex sensor, Number of, Lift lift) {
-    if (lift == Lift{}) return add(sensor, of, fate_of(Verdict::saved));
-    add(sensor, of, Fate::saved_and_lifted);
-    lifts.push_back(lift.bits());
+  // Calls `visit(sensor, number, fate, lift)` for each record. Every saved one has plain `saved`.
+  template <class Visit>
+  void for_each(const Visit& visit) const {
+    constexpr Fate saved = fate_of(Verdict::saved);
+    std::size_t lifted = 0;
+    std::size_t corrected = 0;
+    for (std::size_t run = 0; run < fate.size(); ++run) {
+      for (std::uint32_t offset = 0; offset < sensor_count[run]; ++offset) {
+        const SensorIndex sensor = first_sensor[run] + offset;
+        if (fate[run] == Fate::saved_and_corrected) {
+          const Lift lift(Duration{corrections[corrected]}, 0, flag::corrected);
+          visit(sensor, number[run] + leads[corrected++], saved, lift);
+        } else if (fate[run] == Fate::saved_and_lifted) {
+          visit(sensor, number[run], saved, Lift{lifts[lifted++]});
+        } else {
+          visit(sensor, number[run], fate[run], Lift{});
+        }
+      }
+    }
   }
 };
 

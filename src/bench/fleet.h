@@ -3,11 +3,12 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 
 #include "bench/dice.h"
 #include "bench/scenario.h"
 #include "bench/script.h"
-#include "freezeframe/catalog.h"
+#include "bench/values.h"
 
 namespace freezeframe::bench {
 
@@ -24,69 +25,102 @@ struct Hop {
   bool has_effect = false;
 };
 
+constexpr std::size_t pattern_count = 256;  // See `make_poisson_patterns`.
+constexpr std::size_t pattern_length = 256;
+
+// What the sensors of one class, at which the same events aim, have in common.
+struct Breed {
+  const SensorClass& kind;
+  const Script* script;  // Null if no event aims at them.
+  std::span<const float> poisson_patterns;
+  std::uint64_t scenario_seed = 0;
+  double period_ns = 1e9 / kind.rate;
+};
+
+// Drawing many sensors afresh at once is quicker than fetching them from memory, so a gateway does
+// that for its records. Only those that the fleet keeps know their gateway and their hops.
 class alignas(64) SimulatedSensor {
  public:
-  SimulatedSensor(const SensorClass& kind, std::uint32_t gateway, Dice dice, const Script* script,
-                  std::span<const float> poisson_patterns);
-
-  const SensorClass& kind() const { return *kind_; }
-  std::uint32_t gateway() const { return gateway_; }
-  Duration delay() const { return delay_; }
-  bool always_locked() const { return kind_->locked && script_ == nullptr; }
-  bool times_rise() const { return script_ == nullptr || !script_->clock_steps_back(); }
-
-  void prefetch() const {
-    __builtin_prefetch(&kind_);
-    __builtin_prefetch(&gateway_);
+  SimulatedSensor(const Breed& breed, SensorIndex index, std::uint32_t gateway = 0)
+      : breed_(&breed), gateway_(gateway) {
+    Dice dice(breed.scenario_seed, Purpose::sensors, index);
+    seed_ = dice.bits();
+    offset_ = kind().clock_offset.at(dice.uniform());
+    drift_ = kind().clock_drift_ppm.at(dice.uniform()) * 1e-6;
+    phase_ = kind().timing == Cadence::offset ? dice.uniform() : 0;
+    delay_ = kind().delay.at(dice.uniform());
   }
 
-  // Whether each record of the two is taken, and arrives, at the same time and exactly once.
+  const Breed& breed() const { return *breed_; }
+  const SensorClass& kind() const { return breed_->kind; }
+  std::uint32_t gateway() const { return gateway_; }
+  Duration delay() const { return delay_; }
+  bool always_locked() const { return kind().locked && script() == nullptr; }
+  bool times_rise() const { return script() == nullptr || !script()->clock_steps_back(); }
+
+  // Whether each regular record of the two is taken, and arrives, at the same time and just once.
   bool in_step_with(const SimulatedSensor& other) const;
 
   // When the record is taken, in true time. It rises with `number`.
-  Elapsed taken(Number number) const {
-    return hops_.empty() ? regular(number) : taken_among_hops(number);
+  Elapsed taken(Number number) const { return hops_ ? taken_among_hops(number) : regular(number); }
+
+  // The same, of the records that are not hops.
+  Elapsed regular(Number index) const {
+    const bool poisson = kind().timing == Cadence::poisson;
+    const double periods = poisson ? poisson_periods(index) : index + phase_;
+    const Elapsed time{static_cast<std::int64_t>(periods * breed_->period_ns)};
+    return script() != nullptr ? script()->hurry(time) : time;
   }
 
-  // How many records are taken before `time`.
+  // How many records are taken before `time`: all, or those that are not hops.
   Number count_before(Elapsed time) const;
+  Number regular_before(Elapsed time) const;
 
   // What the sensor's clock shows at `time`, and what it says of that clock.
-  Elapsed clock_at(Elapsed time) const {
-    const Duration drifted{static_cast<std::int64_t>(static_cast<double>(time.count()) * drift_)};
-    return time + offset_ + drifted + (script_ != nullptr ? script_->clock_error(time) : 0ns);
+  Elapsed clock_at(Elapsed time) const { return drifted(time) + clock_error(time); }
+  Elapsed drifted(Elapsed time) const {
+    const auto drift = static_cast<std::int64_t>(static_cast<double>(time.count()) * drift_);
+    return time + offset_ + Duration{drift};
+  }
+  Duration clock_error(Elapsed time) const {
+    return script() != nullptr ? script()->clock_error(time) : 0ns;
   }
   bool locked_at(Elapsed time) const {
-    return kind_->locked && (script_ == nullptr || !script_->unlocked(time));
+    return kind().locked && (script() == nullptr || !script()->unlocked(time));
   }
 
   std::uint32_t flags_at(Elapsed time) const { return locked_at(time) ? 0 : flag::unlocked; }
 
   // When the record reaches its gateway, given when it was taken.
-  Elapsed arrival(Number number, Elapsed time) const {
-    const Between<Duration>& jitter = kind_->jitter;
-    return release(time + delay_ +
-                   (jitter.most == 0ns ? 0ns : jitter.at(chance(Chance::jitter, number))));
+  Elapsed arrival(Number number, Elapsed time) const { return release(time + path(number)); }
+  Duration path(Number number) const {
+    return delay_ + kind().jitter.at(chance(Chance::jitter, number));
   }
   Elapsed earliest_arrival(Elapsed time) const {
-    return release(time + delay_ + kind_->jitter.least);
+    return release(time + delay_ + kind().jitter.least);
   }
 
   // The latest that a record taken before `time` can arrive, unless it is held.
-  Elapsed latest_arrival(Elapsed time) const { return time + delay_ + kind_->jitter.most; }
+  Elapsed latest_arrival(Elapsed time) const { return time + delay_ + kind().jitter.most; }
 
-  // A hop is never lost: its token comes from the gateway that took it.
-  bool lost(Number number) const {
-    return kind_->loss > 0 && chance(Chance::loss, number) < kind_->loss && hop(number) == nullptr;
+  // Unless it is a hop, whose token comes from the gateway that took it.
+  bool lost(Number number) const { return chance(Chance::loss, number) < kind().loss; }
+
+  // Whether a second copy arrives, and how long after the first.
+  bool repeated(Number number) const {
+    return chance(Chance::duplicate, number) < kind().duplicates;
+  }
+  Duration echo(Number number) const {
+    return Between<Duration>{0ms, kind().jitter.most + 1ms}.at(chance(Chance::echo, number));
   }
 
-  // How long after the record a second copy arrives, if one does.
-  std::optional<Duration> echo(Number number) const;
+  // All the values of a record follow from its class and this.
+  std::uint64_t draw(Number number) const { return nth(seed_, number); }
 
   // Fills `kind().values_size()` bytes.
-  void values(Number number, std::uint8_t* into) const;
+  void values(Number number, std::uint8_t* into) const { fill_values(kind(), draw(number), into); }
 
-  std::span<const Hop> hops() const { return hops_; }
+  std::span<const Hop> hops() const { return hops_ ? hops_->all : std::span<const Hop>(); }
   const Hop* hop(Number number) const;
 
   // Hops are added in order of time. Returns the new one's number.
@@ -95,32 +129,35 @@ class alignas(64) SimulatedSensor {
  private:
   enum class Chance : std::uint8_t { jitter = 1, loss, duplicate, echo, pattern };
 
+  struct Hops {
+    std::vector<Hop> all;
+    std::vector<Number> first_from;  // An index of `all`, for each stretch of numbers.
+  };
+
   double chance(Chance of, Number number) const {
     return fraction(nth(seed_ + static_cast<std::uint64_t>(of), number));
   }
 
-  Elapsed release(Elapsed time) const { return script_ != nullptr ? script_->release(time) : time; }
-  Elapsed regular(Number index) const {
-    const double periods = patterns_ != nullptr ? poisson_periods(index) : index + phase_;
-    const Elapsed time{static_cast<std::int64_t>(periods * period_ns_)};
-    return script_ != nullptr ? script_->hurry(time) : time;
+  const Script* script() const { return breed_->script; }
+  Elapsed release(Elapsed time) const {
+    return script() != nullptr ? script()->release(time) : time;
   }
-  double poisson_periods(Number index) const;
-  std::vector<Hop>::const_iterator hop_at_or_after(Number number) const;
+  double poisson_periods(Number index) const {
+    const Number block = index / pattern_length;
+    const auto pattern = static_cast<std::size_t>(chance(Chance::pattern, block) * pattern_count);
+    return static_cast<double>(block * pattern_length) +
+           breed_->poisson_patterns[pattern * pattern_length + index % pattern_length];
+  }
+  Number hops_before(Number number) const;
   Elapsed taken_among_hops(Number number) const;
 
-  // All that a record's contents need is in the first cache line.
-  const SensorClass* kind_;
-  const Script* script_;  // Null if no event aims at this sensor.
+  const Breed* breed_;
   std::uint64_t seed_;
   Duration offset_;
   double drift_;
-  std::vector<Hop> hops_;
-  std::vector<Number> first_hop_from_;  // An index of `hops_`, for each stretch of numbers.
-  const float* patterns_;               // Null unless its timing is Poisson.
-  double period_ns_;
   double phase_;
   Duration delay_;
+  std::unique_ptr<Hops> hops_;  // Null if it has none.
   std::uint32_t gateway_;
 };
 
@@ -156,11 +193,10 @@ class Fleet {
   std::vector<float> poisson_patterns_;
   std::vector<std::string> names_;
   std::deque<Script> scripts_;
+  std::deque<Breed> breeds_;
   std::vector<SimulatedSensor> sensors_;
   std::vector<std::vector<SensorIndex>> by_gateway_;
 };
-
-std::vector<Channel> channels_of(const SensorClass& kind);
 
 // Poisson times with constant-time access: a sensor's records come in blocks, and each block takes
 // its times from one of these patterns of sorted uniform draws.

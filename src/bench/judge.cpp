@@ -69,21 +69,15 @@ Judge::Entry* Judge::entry_of(SensorIndex sensor) {
 void Judge::on_outage(const Outage& outage) { outages_[outage.gateway].add(outage); }
 
 void Judge::on_fates(const Fates& fates) {
-  std::size_t lifts_used = 0;
-  for (std::size_t run = 0; run < fates.fate.size(); ++run) {
-    const Fate fate = fates.fate[run];
-    const Number number = fates.number[run];
-    for (std::uint32_t offset = 0; offset < fates.sensor_count[run]; ++offset) {
-      const Lift lift{fate == Fate::saved_and_lifted ? fates.lifts[lifts_used++] : 0};
-      Entry* entry = entry_of(fates.first_sensor[run] + offset);
-      if (entry == nullptr) continue;
-      if (fate == fate_of(Verdict::saved) || fate == Fate::saved_and_lifted) {
-        on_saved(*entry, number, lift);
-      } else {
-        on_not_stored(*entry, number, fate);
-      }
+  fates.for_each([this](SensorIndex sensor, Number number, Fate fate, Lift lift) {
+    Entry* entry = entry_of(sensor);
+    if (entry == nullptr) return;
+    if (fate == fate_of(Verdict::saved)) {
+      on_saved(*entry, number, lift);
+    } else {
+      on_not_stored(*entry, number, fate);
     }
-  }
+  });
 }
 
 void Judge::on_saved(Entry& entry, Number number, Lift lift) {

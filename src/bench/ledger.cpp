@@ -8,7 +8,11 @@ namespace freezeframe::bench {
 
 Ledger::RunIterator Ledger::run_at_or_after(Number number) const {
   if (stored_.empty() || stored_.back().end <= number) return stored_.end();
-  return std::ranges::upper_bound(stored_, number, {}, &Run::end);
+  // No run is empty, so it is no further back than this; and a tracked clock's is just there.
+  const auto furthest =
+      stored_.end() - std::min<std::ptrdiff_t>(stored_.back().end - number, std::ssize(stored_));
+  if (furthest->end > number) return furthest;
+  return std::ranges::upper_bound(furthest, stored_.end(), number, {}, &Run::end);
 }
 
 std::optional<Moment> Ledger::stamp_of(Number number) const {

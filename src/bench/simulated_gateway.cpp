@@ -4,15 +4,48 @@
 #include <cmath>
 
 #include "base/fail.h"
+#include "base/vectorised.h"
+#include "bench/streak.h"
 #include "client/admin/admin.h"
 
 namespace freezeframe::bench {
 namespace {
 
-constexpr std::size_t offers_at_once = 128;
-
 // Unaligned sensors would ask for a wake-up for every record. A real gateway's reads gather too.
 constexpr Duration wake_up_step = 250us;
+
+// Some records of one breed, in columns.
+struct Readings {
+  template <class T>
+  using Column = std::array<T, Feed::arrivals_at_once>;
+
+  void add(const Arrival& record) {
+    sensors[count] = record.sensor;
+    draws[count] = record.number;
+    times[count++] = record.taken.count();
+  }
+
+  std::uint32_t count = 0;
+  Column<std::uint64_t> sensors;
+  Column<std::uint64_t> draws;  // Until they are taken, their numbers.
+  Column<Elapsed::rep> times;   // Until they are taken, in true time.
+};
+
+VECTORISED void take(const Breed& breed, Readings& __restrict readings) {
+  for (std::size_t row = 0; row < readings.count; ++row) {
+    const SimulatedSensor sensor(breed, static_cast<SensorIndex>(readings.sensors[row]));
+    readings.draws[row] = sensor.draw(static_cast<Number>(readings.draws[row]));
+    readings.times[row] = sensor.drifted(Elapsed{readings.times[row]}).count();
+  }
+}
+
+VECTORISED std::size_t long_run_of(std::span<const std::uint64_t> tickets) {
+  return streak(tickets.size(), [&](std::size_t row) { return tickets[row] ^ tickets[0]; });
+}
+
+std::size_t equal_tickets(std::span<const std::uint64_t> tickets) {
+  return tickets.size() > 1 && tickets[1] == tickets[0] ? long_run_of(tickets) : 1;
+}
 
 SensorSpec spec_of(const Fleet& fleet, SensorIndex index) {
   const SimulatedSensor& sensor = fleet[index];
@@ -73,9 +106,7 @@ Result<> SimulatedGateway::start(const Roll& roll, Elapsed until) {
   roll_ = &roll;
   until_ = until;
   next_arrival_ = std::max(clock_.now() - roll.origin(), Elapsed{});
-  offers_.resize(offers_at_once);
-  causes_.resize(offers_at_once);
-  values_.resize(offers_at_once * values_size_max_);
+  values_.resize(offers_.size() * values_size_max_);
   return gateway_->add_source(*this);
 }
 
@@ -91,11 +122,11 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
   const Elapsed elapsed = true_time_of(now) - roll_->origin();
   if (!feed_) feed_.emplace(fleet_, fleet_.sensors_of(index_), elapsed, until_);
 
-  arrived_.clear();
-  feed_->take(elapsed, arrived_, lost_);
-  for (const Arrival& arrival : arrived_) add_offers(arrival, elapsed, intake);
-  if (offers_filled_ > 0) hand_over(intake);
-  if (!lost_.empty()) note_lost();
+  feed_->take(elapsed, [&](std::span<const Arrival> arrived) {
+    for (std::size_t made = 0; made < arrived.size();) made = make_offers(arrived, made, elapsed);
+    intake.offer(std::span(offers_).first(arrived.size()));
+  });
+  note_lost(feed_->take_lost());
 
   const Elapsed next = feed_->next();
   next_arrival_ = next;
@@ -107,76 +138,59 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
   return {.due = now + (wake_up - elapsed)};
 }
 
-void SimulatedGateway::add_offers(const Arrival& arrival, Elapsed now, Intake& intake) {
-  const SimulatedSensor& first = fleet_[arrival.sensor];
-  const std::size_t size = first.kind().values_size();
-  Offer shared{.key = roll_->key(arrival.sensor, arrival.number),
-               .flags = first.flags_at(arrival.taken),
-               .ticket = static_cast<std::uint64_t>(arrival.arrival.count()),
-               .waited = now - arrival.arrival};
-  const Hop* hop = first.hops().empty() ? nullptr : first.hop(arrival.number);
-  if (hop != nullptr && hop->has_cause) {
-    causes_[offers_filled_] = gateway_->token(roll_->key(hop->cause_sensor, hop->cause_number));
-    shared.causes = {&causes_[offers_filled_], 1};
+// From `first` on, for as long as the sensors are of one breed. Returns where that ends.
+std::size_t SimulatedGateway::make_offers(std::span<const Arrival> arrived, std::size_t first,
+                                          Elapsed now) {
+  const std::uint32_t kin = arrived[first].breed;
+  Readings readings;  // NOLINT(*-member-init)
+  for (const Arrival& record : arrived.subspan(first)) {
+    if (record.breed != kin) break;
+    readings.add(record);
   }
-  for (SensorIndex index = arrival.sensor; index < arrival.sensor + arrival.sensors; ++index) {
-    const SimulatedSensor& sensor = fleet_[index];
-    std::uint8_t* values = &values_[offers_filled_ * values_size_max_];
-    sensor.values(arrival.number, values);
-    Offer& offer = offers_[offers_filled_] = shared;
-    offer.key.sensor = roll_->ids()[index];
-    offer.time = roll_->sensor_time(sensor.clock_at(arrival.taken));
-    offer.values = {values, size};
-    if (++offers_filled_ == offers_.size()) hand_over(intake);
+  const Breed& breed = feed_->breed(kin);
+  take(breed, readings);
+  std::uint8_t* const values = &values_[first * values_size_max_];
+  fill_values(breed.kind, std::span(readings.draws).first(readings.count), values);
+
+  const SimulatedSensor any(breed, 0);
+  const std::size_t size = breed.kind.values_size();
+  const std::span<const SensorId> ids = roll_->ids();
+  const std::uint32_t session = roll_->session();
+  const SensorTime origin = roll_->sensor_time(0s);
+  for (std::size_t index = 0, row = first; index < readings.count; ++index, ++row) {
+    const Arrival& record = arrived[row];
+    Offer& offer = offers_[row];
+    offer.key = {ids[record.sensor], session, record.number};
+    offer.time = origin + Elapsed{readings.times[index]} + any.clock_error(record.taken);
+    offer.flags = any.flags_at(record.taken);
+    offer.values = {values + index * size, size};
+    offer.causes = record.hops > 0 ? causes_of(record, causes_[row]) : std::span<const Token>();
+    offer.ticket = static_cast<std::uint64_t>(record.arrival.count());
+    offer.waited = now - record.arrival;
   }
+  return first + readings.count;
 }
 
-void SimulatedGateway::hand_over(Intake& intake) {
-  intake.offer(std::span(offers_).first(std::exchange(offers_filled_, 0)));
+std::span<const Token> SimulatedGateway::causes_of(const Arrival& record, Token& room) const {
+  const Hop& hop = *fleet_[record.sensor].hop(record.number);
+  if (!hop.has_cause) return {};
+  room = gateway_->token(roll_->key(hop.cause_sensor, hop.cause_number));
+  return {&room, 1};
 }
 
-void SimulatedGateway::note_lost() {
+void SimulatedGateway::note_lost(std::span<const Arrival> lost) {
+  if (lost.empty()) return;
   const std::lock_guard lock(mutex_);
-  for (const Arrival& lost : lost_) {
-    news_.fates.add(lost.sensor, lost.number, Fate::lost_on_the_way, lost.sensors);
+  for (const Arrival& record : lost) {
+    news_.fates.add(record.sensor, record.number, Fate::lost_on_the_way);
   }
-  lost_.clear();
-}
-
-// How many rows from `first` on are saved as they came, with one number, of consecutive sensors.
-std::uint32_t SimulatedGateway::plain_run(const Verdicts& verdicts, std::size_t first) const {
-  const Records& records = verdicts.records;
-  const SensorIndex sensor = roll_->index_of(records.sensor[first]);
-  const std::span<const SensorId> ids = std::span(roll_->ids()).subspan(sensor);
-  const std::size_t most = std::min(ids.size(), records.size() - first);
-  std::uint32_t length = 0;
-  for (std::size_t row = first; length < most; ++length, ++row) {
-    if (records.sensor[row] != ids[length] || records.seq[row] != records.seq[first] ||
-        verdicts.verdicts[row] != Verdict::saved || Lift(records, row) != Lift{}) {
-      break;
-    }
-  }
-  return length;
 }
 
 void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
-  const Records& records = verdicts.records;
   const std::lock_guard lock(mutex_);
-  for (std::size_t row = 0; row < records.size();) {
-    const SensorIndex sensor = roll_->index_of(records.sensor[row]);
-    const auto number = static_cast<Number>(records.seq[row]);
-    const Verdict verdict = verdicts.verdicts[row];
-    std::uint32_t length = 1;
-    if (verdict != Verdict::saved) {
-      news_.fates.add(sensor, number, fate_of(verdict));
-      if (news_.rejection.empty()) news_.rejection = gateway_->explain(verdicts, row);
-    } else if (const Lift lift(records, row); lift != Lift{}) {
-      news_.fates.add_saved(sensor, number, lift);
-    } else {
-      length = plain_run(verdicts, row);
-      news_.fates.add(sensor, number, fate_of(verdict), length);
-    }
-    row += length;
+  news_.fates.add(verdicts, *roll_);
+  if (news_.rejection.empty() && verdicts.verdicts.front() != Verdict::saved) {
+    news_.rejection = gateway_->explain(verdicts, 0);
   }
   time_acks(verdicts);
 }
@@ -184,17 +198,23 @@ void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
 void SimulatedGateway::time_acks(const Verdicts& verdicts) {
   const Elapsed now = clock_.now() - roll_->origin();
   const std::span<const std::uint64_t> tickets = verdicts.tickets;
-  for (auto first = tickets.begin(); first != tickets.end();) {
-    const auto end = std::find_if(first, tickets.end(), [&](auto next) { return next != *first; });
-    const Elapsed arrival{*first};
-    if (fleet_.scenario().measures(arrival)) news_.ack.add(now - arrival, end - first);
-    first = end;
+  for (std::size_t first = 0; first < tickets.size();) {
+    const std::size_t length = equal_tickets(tickets.subspan(first));
+    const Elapsed arrival{tickets[first]};
+    if (fleet_.scenario().measures(arrival)) news_.ack.add(now - arrival, length);
+    first += length;
   }
 }
 
 SimulatedGateway::News SimulatedGateway::take_news() {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(news_, {});
+  // Room is made here, so that the gateway's thread need not.
+  News fresh{.fates = Fates::with_room(room_)};
+  {
+    const std::lock_guard lock(mutex_);
+    std::swap(news_, fresh);
+  }
+  room_ = fresh.fates.size();
+  return fresh;
 }
 
 Duration SimulatedGateway::behind() const {

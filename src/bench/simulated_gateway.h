@@ -55,11 +55,10 @@ class SimulatedGateway : private Source {
 
   Instant true_time_of(Instant gateway_clock);
   Progress poll(Instant now, Intake& intake) override;
-  void add_offers(const Arrival& arrival, Elapsed now, Intake& intake);
-  void hand_over(Intake& intake);
-  void note_lost();
+  std::size_t make_offers(std::span<const Arrival> arrived, std::size_t first, Elapsed now);
+  std::span<const Token> causes_of(const Arrival& record, Token& room) const;
+  void note_lost(std::span<const Arrival> lost);
   void on_verdicts(const Verdicts& verdicts);
-  std::uint32_t plain_run(const Verdicts& verdicts, std::size_t first) const;
   void time_acks(const Verdicts& verdicts);
 
   const Fleet& fleet_;
@@ -72,16 +71,14 @@ class SimulatedGateway : private Source {
   // Of the gateway's thread.
   std::array<Duration, 3> clock_errors_{forever, forever, forever};  // At the last few polls.
   std::optional<Feed> feed_;
-  std::vector<Arrival> arrived_;
-  std::vector<Arrival> lost_;
-  std::vector<Offer> offers_;
-  std::size_t offers_filled_ = 0;
-  std::vector<Token> causes_;
+  std::array<Offer, Feed::arrivals_at_once> offers_;
+  std::array<Token, Feed::arrivals_at_once> causes_;
   Bytes values_;
 
   std::atomic<Elapsed> next_arrival_{};
   std::mutex mutex_;
   News news_;
+  Fates::Size room_;                  // Of the thread that takes the news.
   std::unique_ptr<Gateway> gateway_;  // Last, so that its thread ends first.
 };
 

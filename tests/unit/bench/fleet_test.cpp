@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 
+#include "bench/fates.h"
 #include "bench/feed.h"
 #include "bench/histogram.h"
 #include "bench/true_clock.h"
@@ -68,6 +69,33 @@ TEST(Fleet, SkewGivesTheFirstGatewayTheMost) {
   EXPECT_NEAR(fleet.sensors_of(0).size(), 20 * fleet.sensors_of(19).size(), 20);
 }
 
+struct Fed {
+  std::vector<Arrival> arrived;
+  std::vector<Arrival> lost;
+};
+
+// Polls every 170 us, and expects each record in the first poll at or after its arrival.
+Fed feed_all(const Fleet& fleet, Elapsed from, Elapsed until) {
+  Feed feed(fleet, fleet.sensors_of(0), from, until);
+  Fed fed;
+  for (Elapsed now = from; feed.next() != forever; now += 170us) {
+    const auto note = [&](std::span<const Arrival> arrived) {
+      for (const Arrival& record : arrived) {
+        const SimulatedSensor& sensor = fleet[record.sensor];
+        ASSERT_TRUE(record.arrival <= now && record.arrival > now - 170us);
+        ASSERT_EQ(record.taken, sensor.taken(record.number));
+        ASSERT_EQ(record.hops == 1, sensor.hop(record.number) != nullptr);
+        const Duration after = record.arrival - sensor.arrival(record.number, record.taken);
+        ASSERT_TRUE(after == 0ns || after == sensor.echo(record.number));
+        fed.arrived.push_back(record);
+      }
+    };
+    while (feed.next() <= now) feed.take(now, note);
+  }
+  fed.lost = feed.take_lost();
+  return fed;
+}
+
 TEST(Feed, GivesEachRecordWhenItArrivesAndNeverBefore) {
   const Fleet fleet(scenario_of(R"(
     events = [{at = "500ms", for = "200ms", do = "hold", target = "*1"},
@@ -80,17 +108,9 @@ TEST(Feed, GivesEachRecordWhenItArrivesAndNeverBefore) {
     loss = 0.1
     duplicates = 0.2
   )"));
-  Feed feed(fleet, fleet.sensors_of(0), 0s, 1s);
+  const auto [arrived, lost] = feed_all(fleet, 0s, 1s);
   std::map<std::pair<SensorIndex, Number>, int> copies;
-  std::vector<Arrival> lost;
-  for (Elapsed now = 0s; feed.next() != forever; now += 170us) {
-    std::vector<Arrival> arrived;
-    while (feed.next() <= now) feed.take(now, arrived, lost);
-    for (const Arrival& record : arrived) {
-      ASSERT_TRUE(record.arrival <= now && record.arrival > now - 170us);
-      ++copies[{record.sensor, record.number}];
-    }
-  }
+  for (const Arrival& record : arrived) ++copies[{record.sensor, record.number}];
   std::size_t taken = 0;
   for (SensorIndex sensor = 0; sensor < fleet.size(); ++sensor)
     taken += fleet[sensor].count_before(1s);
@@ -100,17 +120,83 @@ TEST(Feed, GivesEachRecordWhenItArrivesAndNeverBefore) {
               100);
 }
 
-TEST(Feed, GivesSensorsThatAreInStepTogether) {
+TEST(Feed, AJitterLongerThanItsSlotsSpanDelaysNothingFurther) {
+  const Fleet fleet(scenario_of("sensors = [{count = 300, rate = 50.0, jitter = ['0s', '1s']}]"));
+  EXPECT_EQ(feed_all(fleet, 0s, 1s).arrived.size(), 300 * 50);
+}
+
+TEST(Feed, SensorsInStepKeepTheirOwnCountsThroughHopsAndHoldsFromAnyStart) {
   const Fleet fleet(scenario_of(R"(
-    sensors = [{count = 5}]
-    events = [{at = "1s", do = "burst", target = "*2"}]
+    sensors = [{count = 300}]
+    chains = [{rate = 3000.0}]
+    events = [{at = "400ms", for = "50ms", do = "hold", target = "pmu-001*"}]
   )"));
-  std::vector<Arrival> arrived;
-  std::vector<Arrival> lost;
-  Feed(fleet, fleet.sensors_of(0), 0s, 1s).take(0s, arrived, lost);
-  std::vector<std::uint32_t> lengths(arrived.size());
-  std::ranges::transform(arrived, lengths.begin(), &Arrival::sensors);
-  EXPECT_EQ(lengths, (std::vector<std::uint32_t>{2, 1, 2}));
+  const Elapsed from = 300'500us;
+  std::vector<Number> next(fleet.size());
+  for (SensorIndex sensor = 0; sensor < fleet.size(); ++sensor) {
+    next[sensor] = fleet[sensor].count_before(from);
+  }
+  for (const Arrival& record : feed_all(fleet, from, 600ms).arrived) {
+    ASSERT_EQ(record.number, next[record.sensor]++);
+  }
+  for (SensorIndex sensor = 0; sensor < fleet.size(); ++sensor) {
+    ASSERT_EQ(next[sensor], fleet[sensor].count_before(600ms));
+  }
+}
+
+TEST(Values, ManyAtOnceAreTheSameAsOneAtATime) {
+  for (const std::uint32_t channels : {3, 6, 14}) {
+    const SensorClass kind{.channels = channels};
+    std::vector<std::uint64_t> draws;
+    Bytes singly(21 * kind.values_size());
+    for (std::size_t row = 0; row < 21; ++row) {
+      fill_values(kind, draws.emplace_back(nth(1, row)), &singly[row * kind.values_size()]);
+    }
+    Bytes together(singly.size());
+    fill_values(kind, draws, together.data());
+    EXPECT_EQ(together, singly);
+  }
+}
+
+// Long runs, in which one row at a time is given each thing that must end a run.
+TEST(Fates, TellEveryRowOfTheVerdictsAsItWas) {
+  using Told = std::tuple<SensorIndex, Number, Fate, std::int64_t>;
+  std::vector<SensorId> ids;
+  for (std::uint32_t id = 0; id < 50; ++id) ids.push_back(SensorId{id + id / 40 * 7});
+  const Roll roll(ids, Instant{});
+  const Layout layout;
+  Dice dice(1);
+  for (int round = 0; round < 400; ++round) {
+    Records records;
+    for (const SensorId id : ids) {
+      const bool tracked = round % 2 == 0;
+      const Stamp stamp{Instant{tracked ? -3ms + 1us * raw(id) : 0ns}};
+      records.push_back({{id, 0, 100'000}, stamp, {}, tracked ? flag::corrected : 0, &layout});
+    }
+    std::vector verdicts(ids.size(), round % 5 == 0 ? Verdict::late : Verdict::saved);
+    const auto row = [&] { return dice.below(3) == 0 ? dice.below(ids.size()) : 0; };
+    records.sensor[row()] = ids[dice.below(ids.size())];
+    records.seq[row()] -= dice.below(2) == 0 ? 1 : 70'000;
+    records.stamp[row()] += dice.below(2) == 0 ? 1ns : 3s;
+    records.logical[row()] = 1;
+    records.flags[row()] |= flag::lifted;
+    verdicts[row()] = Verdict::future;
+
+    std::vector<Told> expected;
+    for (std::size_t each = 0; each < records.size(); ++each) {
+      expected.emplace_back(roll.index_of(records.sensor[each]), records.seq[each],
+                            fate_of(verdicts[each]),
+                            verdicts[each] == Verdict::saved ? Lift(records, each).bits() : 0);
+    }
+    Fates fates;
+    fates.add(Verdicts{records, verdicts}, roll);
+    ASSERT_TRUE(fates.well_formed());
+    std::vector<Told> told;
+    fates.for_each([&](SensorIndex sensor, Number number, Fate fate, Lift lift) {
+      told.emplace_back(sensor, number, fate, lift.bits());
+    });
+    ASSERT_EQ(told, expected);
+  }
 }
 
 TEST(Histogram, QuantilesAreWithinOnePercentAndFailuresAreSlowest) {

@@ -51,7 +51,8 @@ class History {
 
  private:
   const SensorClass kind_;
-  const SimulatedSensor sensor_{kind_, 0, Dice(1), nullptr, {}};
+  const Breed breed_{kind_, nullptr};
+  const SimulatedSensor sensor_{breed_, 0};
   Dice dice_;
   std::map<Number, Lift> stored_;
   std::vector<Number> untold_;
