@@ -93,10 +93,10 @@ BatchRef& BatchIndex::add(const BatchEntry& entry, const EntryPlace& place) {
   return added;
 }
 
-void BatchIndex::supersede(std::uint64_t number, const BatchRef& by) {
+void BatchIndex::supersede(std::uint64_t number, const BatchRef& by, Instant at) {
   if (BatchRef* batch = find(by.stream, number)) {
     batch->superseded_by = by.number;
-    batch->superseded_at = by.stamps.greatest;
+    batch->superseded_at = at;
   }
 }
 

@@ -22,8 +22,8 @@ struct BatchRef {
   EntryPlace place;
   std::optional<Batch> recent;  // Kept at least until it is synced.
 
-  // Known only of a batch that was skimmed in this run: its digest, and which later batch of the
-  // stream has a later record of each of its sensors, with the greatest stamp of that one.
+  // Known only of a batch that was skimmed in this run: its digest, and by which batch of the
+  // stream, and by which instant, each of its sensors has a later record.
   std::optional<DigestSum> digest;
   std::uint64_t superseded_by = UINT64_MAX;
   Instant superseded_at = Instant::max();
@@ -67,7 +67,7 @@ class BatchIndex {
   std::size_t weight() const { return weight_; }
 
   BatchRef& add(const BatchEntry& entry, const EntryPlace& place);
-  void supersede(std::uint64_t number, const BatchRef& by);
+  void supersede(std::uint64_t number, const BatchRef& by, Instant at);
   void leave_ring();
   void skip(const SkipEntry& entry, const EntryPlace& place);
   void discard(const EndEntry& entry);
@@ -96,7 +96,7 @@ class BatchIndex {
   // Of the batches whose reach is in (after, through].
   std::size_t weight_between(Instant after, Instant through) const;
 
-  // The delivered batches after the first `count`, less any that another of them supersedes.
+  // The delivered batches after the first `count`, less any that others of them supersede.
   std::vector<BatchRef> unsuperseded(StreamId stream, std::uint64_t count,
                                      std::size_t bytes_max) const;
 

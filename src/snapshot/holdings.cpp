@@ -77,14 +77,14 @@ Result<> Holdings::append(const Batch& batch) {
     const BatchEntry entry{batch, skim->saved};
     BatchRef& added = index.add(entry, log.append(entry));
     added.digest = skim->digest;
-    index.supersede(skim->supersedes, added);
+    for (const auto& [number, at] : skim->superseded) index.supersede(number, added, at);
   } else {
     const BatchContent& content = *TRY(reader.decode(batch));
     const BatchEntry entry = entry_for(batch, content);
     index.add(entry, log.append(entry)).in_ring = ring_.add(batch, content.saved);
     moves.insert(entry.moves.begin(), entry.moves.end());
   }
-  if (!batch.body.empty() && (!skim || skim->supersedes == 0)) {
+  if (!batch.body.empty() && (!skim || !skim->steady)) {
     eager_until_ = std::max({eager_until_, batch.greatest, batch.seal + 1ns});
   }
   return {};
@@ -154,8 +154,12 @@ std::vector<BatchRef> Holdings::unledgered(std::size_t bytes_max) const {
 }
 
 bool Holdings::advance() {
+  // Each step decodes a record of every sensor, so with many sensors the steps are longer. But a
+  // read must not find the edge so far behind that it has to wait.
+  const std::size_t stride = std::max(shape.checkpoint_bytes / 2,
+                                      std::min(8 * checkpoint_size_, shape.backlog_bytes * 3 / 4));
   if (edge->at < eager_until_ || settled == end_of_time ||
-      index.weight_between(edge->at, settled) >= shape.checkpoint_bytes / 2) {
+      index.weight_between(edge->at, settled) >= stride) {
     const bool more_for_ledger = advance_ledger();
     if (advance_edge() || more_for_ledger) return true;
   }

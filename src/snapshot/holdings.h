@@ -87,7 +87,7 @@ class Holdings {
   Skimmer skimmer_;
   Ring ring_;
   // The edge and the ledger wait for many batches at a time, since only the last will be decoded.
-  // But they keep up with every step until they have passed a batch that superseded nothing.
+  // But they keep up with every step until they have passed a batch that was not steady.
   Instant eager_until_ = beginning_of_time;
   CheckpointRef base_checkpoint_;
   std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.

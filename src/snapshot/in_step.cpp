@@ -13,7 +13,8 @@ const BatchRef* superseding(const std::vector<BatchRef>& batches, Instant at) {
   if (newest == batches.end()) return nullptr;
   const bool supersedes = std::ranges::all_of(batches, [&](const BatchRef& batch) {
     return &batch == &*newest || batch.superseded_at <= at ||
-           (batch.stream == newest->stream && batch.superseded_by == newest->number);
+           (batch.stream == newest->stream && batch.superseded_by == newest->number &&
+            batch.number + 1 == newest->number);
   });
   return supersedes ? &*newest : nullptr;
 }

@@ -1,5 +1,7 @@
 #include "snapshot/skimmer.h"
 
+#include <cstring>
+
 #include "base/vectorised.h"
 #include "log/entry.h"
 #include "snapshot/digest.h"
@@ -13,6 +15,18 @@ constexpr std::size_t chunk_rows = 128;
 
 // Sensors with ids further apart are not tracked.
 constexpr std::size_t sensor_span_max = 1 << 16;
+
+// Each batch is compared with all that wait, so this bounds the work: about 3 us. It lets 4,000
+// sensors take 100 ms to report in turn.
+constexpr std::size_t waiting_marks_max = 128 << 10;
+constexpr std::size_t waiting_batches_max = 32;
+
+// Batches differ in length, so even in a steady stream a few in a row may supersede nothing.
+constexpr std::uint64_t steady_for_batches = 3;
+
+VECTORISED void clear_marks(std::span<std::uint8_t> marks, const std::uint8_t* __restrict cleared) {
+  for (std::size_t i = 0; i < marks.size(); ++i) marks[i] &= ~cleared[i];
+}
 
 VECTORISED TimeSpan span_of(const std::vector<Instant>& stamps) {
   auto least = Duration::max().count();
@@ -35,14 +49,34 @@ VECTORISED void mark(const std::vector<SensorId>& sensors, std::uint32_t least,
 
 }  // namespace
 
-bool Skimmer::Coverage::includes(const Coverage& other) const {
-  if (other.has.empty() || other.session != session || other.least_sensor < least_sensor)
-    return false;
-  const std::size_t shift = other.least_sensor - least_sensor;
-  if (shift + other.has.size() > has.size()) return false;
-  std::uint8_t lacking = 0;
-  for (std::size_t i = 0; i < other.has.size(); ++i) lacking |= other.has[i] & ~has[shift + i];
-  return lacking == 0;
+bool Skimmer::Coverage::strike(const Coverage& later) {
+  const std::uint64_t first = std::max(least_sensor, later.least_sensor);
+  const std::uint64_t end =
+      std::min(least_sensor + has.size(), later.least_sensor + later.has.size());
+  if (later.session != session || first >= end) return false;
+  clear_marks(std::span(has).subspan(first - least_sensor, end - first),
+              &later.has[first - later.least_sensor]);
+  struck_through = std::max(struck_through, later.greatest);
+  return std::memchr(has.data(), 1, has.size()) == nullptr;
+}
+
+void Skimmer::supersede(const Batch& batch, Waiting& waiting, Skim& skim) {
+  std::vector<std::uint8_t> spare;
+  std::size_t marks = next_.has.size();
+  for (std::size_t place = waiting.batches.size(), kept = 1; place-- > 0;) {
+    Coverage& earlier = waiting.batches[place];
+    if (batch.least > earlier.greatest && earlier.strike(next_)) {
+      skim.superseded.push_back({earlier.number, earlier.struck_through});
+      waiting.steady_through = batch.number + steady_for_batches;
+    } else {
+      marks += earlier.has.size();
+      if (marks <= waiting_marks_max && ++kept <= waiting_batches_max) continue;
+    }
+    spare = std::move(earlier.has);
+    waiting.batches.erase(waiting.batches.begin() + static_cast<std::ptrdiff_t>(place));
+  }
+  waiting.batches.push_back(std::exchange(next_, {.has = std::move(spare)}));
+  skim.steady = batch.number <= waiting.steady_through;
 }
 
 std::optional<Skimmer::Skim> Skimmer::skim(const Batch& batch) {
@@ -68,9 +102,7 @@ std::optional<Skimmer::Skim> Skimmer::skim(const Batch& batch) {
   }
   if (stamps != TimeSpan{batch.least, batch.greatest}) return {};
 
-  Coverage& last = last_[batch.stream];
-  if (batch.least > last.greatest && next_.includes(last)) skim.supersedes = last.number;
-  std::swap(last, next_);
+  if (tracked) supersede(batch, streams_[batch.stream], skim);
   return skim;
 }
 

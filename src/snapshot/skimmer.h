@@ -1,10 +1,11 @@
 // Reads an ordinary batch once, as it arrives, for all that will be needed of it.
 //
-// In a steady stream each batch has a later record of every sensor in the one before, and so
-// **supersedes** it: no picture from then on, and no sensor's last key, needs the earlier one. With
-// its digest noted too, most batches are never decoded at all.
+// In a steady stream the next few batches have a later record of every sensor in this one, and so
+// **supersede** it: no picture from then on, and no sensor's last key, needs it. With its digest
+// noted too, most batches are never decoded at all.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <map>
 
 #include "wire/query.h"
@@ -13,16 +14,22 @@ namespace freezeframe::storage {
 
 class Skimmer {
  public:
+  struct Superseded {
+    std::uint64_t number = 0;
+    Instant at;  // The greatest stamp of the batches that did it.
+  };
+
   struct Skim {
     std::uint32_t saved = 0;
     DigestSum digest;
-    std::uint64_t supersedes = 0;  // The number of an earlier batch of the stream, or zero.
+    boost::container::small_vector<Superseded, 4> superseded;  // Now that this one has come.
+    bool steady = false;  // This batch, or one just before it, has superseded some.
   };
 
   // Nothing, unless the batch is valid, and has only saved records, of one layout.
   std::optional<Skim> skim(const Batch& batch);
 
-  void forget(StreamId stream) { last_.erase(stream); }
+  void forget(StreamId stream) { streams_.erase(stream); }
 
  private:
   struct Coverage {
@@ -30,12 +37,22 @@ class Skimmer {
     Instant greatest;
     std::uint32_t session = 0;
     std::uint64_t least_sensor = 0;
-    std::vector<std::uint8_t> has;  // For each sensor from that one on. Empty if not known.
+    std::vector<std::uint8_t>
+        has;  // For each sensor from that one on, until it has a later record.
+    Instant struck_through = beginning_of_time;
 
-    bool includes(const Coverage& other) const;
+    // Strikes out the sensors of a later batch, and returns whether none is left.
+    bool strike(const Coverage& later);
   };
 
-  std::map<StreamId, Coverage> last_;
+  struct Waiting {
+    std::vector<Coverage> batches;  // Those that may yet be superseded, oldest first.
+    std::uint64_t steady_through = 0;
+  };
+
+  void supersede(const Batch& batch, Waiting& waiting, Skim& skim);
+
+  std::map<StreamId, Waiting> streams_;
   Coverage next_;
   Records rows_;
 };
