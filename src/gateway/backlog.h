@@ -23,14 +23,10 @@ class Backlog {
   explicit Backlog(Context& context) : context_(context) {}
 
   void add(const Offer& offer, std::uint32_t flags, Instant base, std::uint32_t layout) {
-    if (last_ == nullptr || context_.now.steady >= last_->since + parcel_length ||
-        last_->records.bytes() >= parcel_bytes_max) [[unlikely]] {
-      start_parcel();
-    }
-    last_->offered_by = context_.now.steady;
-    last_->least_base = std::min(last_->least_base, base);
-    last_->greatest_base = std::max(last_->greatest_base, base);
-    last_->records.add(offer, flags, {base}, layout);
+    table_for(base).add(offer, flags, {base}, layout);
+  }
+  void add(Frame frame, std::uint32_t layout) {
+    table_for(Instant{frame.front().time.time_since_epoch()}).add(frame, layout);
   }
 
   // Marks all that has come so far.
@@ -47,6 +43,17 @@ class Backlog {
  private:
   static constexpr Duration parcel_length = 900us;
   static constexpr std::size_t parcel_bytes_max = 1 << 18;
+
+  RunTable& table_for(Instant base) {
+    if (last_ == nullptr || context_.now.steady >= last_->since + parcel_length ||
+        last_->records.bytes() >= parcel_bytes_max) [[unlikely]] {
+      start_parcel();
+    }
+    last_->offered_by = context_.now.steady;
+    last_->least_base = std::min(last_->least_base, base);
+    last_->greatest_base = std::max(last_->greatest_base, base);
+    return last_->records;
+  }
 
   void start_parcel();
   void close_parcel();

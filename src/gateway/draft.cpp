@@ -10,6 +10,7 @@ namespace {
 // Further back than this, a replica finds a key sooner.
 constexpr int search_steps_max = 64;
 
+constexpr std::size_t acked_kept_max = 48;
 constexpr std::size_t spare_drafts_max = 4;
 
 }  // namespace
@@ -132,8 +133,9 @@ Draft& Drafts::ack() {
   return draft;
 }
 
-void Drafts::forget_acked(std::size_t keep) {
-  for (; acked_ > keep; --acked_) {
+void Drafts::forget_acked(Uptime sent_before) {
+  for (; acked_ > 0 && (sent_.front()->sent_at() < sent_before || acked_ > acked_kept_max);
+       --acked_) {
     if (spare_.size() < spare_drafts_max) spare_.push_back(std::move(sent_.front()));
     sent_.pop_front();
   }

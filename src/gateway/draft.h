@@ -34,11 +34,24 @@ class Draft {
   void start(std::uint64_t number, Instant seal_before);
 
   // `flags` replaces the offer's own. `latest` is the sensor's link, which is moved on.
-  void save(const Offer& offer, std::uint32_t flags, Stamp stamp, std::uint32_t layout,
-            Link& latest) {
+  [[gnu::always_inline]] void save(const Offer& offer, std::uint32_t flags, Stamp stamp,
+                                   std::uint32_t layout, Link& latest) {
     saved_.table.add(offer, flags, stamp, layout);
-    saved_.earlier.push_back(std::exchange(latest, link_to_last(saved_)));
+    saved_.earlier.push_back(latest);
+    latest = link_to_last(saved_);
   }
+
+  // `latest(nth)` is the link of the frame's nth sensor.
+  template <class Latest>
+  void save(Frame frame, std::uint32_t layout, Latest latest) {
+    saved_.table.add(frame, layout);
+    saved_.earlier.resize(saved_.table.size());
+    const std::span<Link> earlier = std::span(saved_.earlier).last(frame.size());
+    const Link link = link_to_last(saved_);
+    for (std::size_t nth = 0; nth < frame.size(); ++nth)
+      earlier[nth] = std::exchange(latest(nth), link);
+  }
+
   void reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout, Link& latest);
 
   // A retry or a conflict. It is not stored, but is answered only when this batch is acked.
@@ -125,7 +138,7 @@ class Drafts {
   Draft& ack();
 
   // Acked drafts are kept only so that a quick duplicate needs no look-up.
-  void forget_acked(std::size_t keep);
+  void forget_acked(Uptime sent_before);
 
   // Searches a sensor's last few records. Finding nothing proves nothing.
   std::optional<Judged> find(Link latest, const Key& key) const;

@@ -101,30 +101,54 @@ void Core::offer(std::span<const Offer> offers) {
     }
     return;
   }
-  const Place* const places = places_.data();
-  const std::size_t known = places_.size();
-  const auto prefetch = [&](std::size_t at) __attribute__((always_inline)) {
-    const std::uint32_t id = at < offers.size() ? raw(offers[at].key.sensor) : ~0U;
-    if (id < known && places[id].outlet != nullptr)
-      places[id].outlet->sensors().prefetch(places[id].index);
-  };
-  for (std::size_t at = 1; at < prefetch_ahead; ++at) prefetch(at);
-  for (std::size_t at = 0; at < offers.size(); ++at) {
-    prefetch(at + prefetch_ahead);
-    const Offer& each = offers[at];
-    const std::uint32_t id = raw(each.key.sensor);
-    if (id < known && places[id].outlet != nullptr && is_in_span(each.time)) [[likely]] {
-      places[id].outlet->take(places[id].index, each);
+  for (std::size_t at = 0; at < std::min(prefetch_ahead, offers.size()); ++at) prefetch(offers[at]);
+  for (std::span<const Offer> rest = offers; !rest.empty();) {
+    if (rest.size() > prefetch_ahead) prefetch(rest[prefetch_ahead]);
+    const Frame frame = frame_at(rest);
+    if (frame.size() == 1) {
+      take(frame.front());
     } else {
-      refuse(each);
+      take(frame);
     }
+    rest = rest.subspan(frame.size());
   }
-  // The last record of each span bears witness to the time.
-  const Offer& last = offers.back();
-  const Sensor* sensor = context_.dataset->find(last.key.sensor);
-  if (sensor != nullptr && sensor->timing.clock == ClockKind::trusted && is_in_span(last.time) &&
-      (last.flags & (flag::unlocked | flag::untimed | flag::leap_second)) == 0) {
-    clock_.hear_sensor(Instant{last.time.time_since_epoch()} + last.waited, context_.now.steady);
+  hear(offers.back());
+}
+
+inline const Core::Place* Core::place_of(SensorId sensor) const {
+  const bool known = raw(sensor) < places_.size() && places_[raw(sensor)].outlet != nullptr;
+  return known ? &places_[raw(sensor)] : nullptr;
+}
+
+[[gnu::always_inline]] inline void Core::prefetch(const Offer& offer) const {
+  if (const Place* place = place_of(offer.key.sensor))
+    place->outlet->sensors().prefetch(place->index);
+}
+
+[[gnu::always_inline]] inline void Core::take(const Offer& offer) {
+  const Place* place = place_of(offer.key.sensor);
+  if (place == nullptr || !is_in_span(offer.time)) [[unlikely]]
+    return refuse(offer);
+  place->outlet->take(place->index, offer);
+}
+
+void Core::take(Frame frame) {
+  while (!frame.empty()) {
+    const Place* place = place_of(frame.front().key.sensor);
+    const bool valid = place != nullptr && is_in_span(frame.front().time);
+    const std::size_t taken = valid ? place->outlet->take(place->index, frame) : 0;
+    if (taken == 0) take(frame.front());
+    frame = frame.subspan(std::max<std::size_t>(taken, 1));
+  }
+}
+
+// The last record of each span bears witness to the time.
+void Core::hear(const Offer& offer) {
+  const Place* place = place_of(offer.key.sensor);
+  if (place != nullptr && place->outlet->sensors().lane(place->index).trusted &&
+      is_in_span(offer.time) &&
+      (offer.flags & (flag::unlocked | flag::untimed | flag::leap_second)) == 0) {
+    clock_.hear_sensor(Instant{offer.time.time_since_epoch()} + offer.waited, context_.now.steady);
   }
 }
 
@@ -135,12 +159,12 @@ void Core::refuse(const Offer& offer) {
 }
 
 bool Core::is_absent(const Key& key) const {
-  if (raw(key.sensor) >= places_.size()) return false;
-  const Place& place = places_[raw(key.sensor)];
-  if (place.outlet == nullptr || !place.outlet->sensors().holds(place.index) ||
-      place.outlet->standby().keeping())
+  const Place* place = place_of(key.sensor);
+  if (place == nullptr || !place->outlet->sensors().holds(place->index) ||
+      place->outlet->standby().keeping()) {
     return false;
-  const HeldQueue& queue = place.outlet->sensors()[place.index].queue;
+  }
+  const HeldQueue& queue = place->outlet->sensors()[place->index].queue;
   return std::ranges::count(queue, key, &Held::key) == 0;
 }
 

@@ -69,6 +69,11 @@ class Core final : public Machine, private Intake {
   };
 
   void offer(std::span<const Offer> offers) override;
+  const Place* place_of(SensorId sensor) const;
+  void prefetch(const Offer& offer) const;
+  void take(const Offer& offer);
+  void take(Frame frame);
+  void hear(const Offer& offer);
   void refuse(const Offer& offer);
   bool is_absent(const Key& key) const;
   void read_clock(Now now);

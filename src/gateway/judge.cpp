@@ -31,6 +31,17 @@ Judge::Judge(Context& context, GroupId group, Causes& causes, Parts parts,
 
 // ---- Ways in ----
 
+std::size_t Judge::save_plain(std::uint32_t index, Frame frame) {
+  if (!is_on_time(Instant{frame.front().time.time_since_epoch()})) return 0;
+  frame = frame.first(sensors_.save(index, frame, drafts_.seal()));
+  if (frame.empty()) return 0;
+  Lane* lanes = &sensors_.lane(index);
+  drafts_.open().save(frame, lanes->layout,
+                      [lanes](std::size_t nth) -> Link& { return lanes[nth].latest; });
+  if (drafts_.open().full()) cut_();
+  return frame.size();
+}
+
 void Judge::admit(std::uint32_t index, const Offer& offer, Instant base) {
   if (reject_if_late_again(index, offer, base)) return;
   if (sensors_.is_flowing(index) && judge(index, offer, base, nullptr)) return;

@@ -26,8 +26,7 @@ class Judge {
   [[gnu::always_inline]] bool save_if_plain(std::uint32_t index, const Offer& offer,
                                             std::uint32_t flags, Instant base) {
     Draft& draft = drafts_.open();
-    if (!offer.causes.empty() || base <= draft.seal_before() ||
-        base > context_.clock + ahead_slack ||
+    if (!offer.causes.empty() || !is_on_time(base) ||
         !sensors_.save(index, offer.key, base, draft.seal_before())) {
       return false;
     }
@@ -37,6 +36,9 @@ class Judge {
       cut_();
     return true;
   }
+
+  // The same for as many of an observed frame as can be. Gives their number.
+  std::size_t save_plain(std::uint32_t index, Frame frame);
 
   // Any record, as it comes; or one that has been kept elsewhere.
   void admit(std::uint32_t index, const Offer& offer, Instant base);
@@ -57,6 +59,9 @@ class Judge {
   Uptime repeated_at() const { return repeated_at_; }
 
  private:
+  bool is_on_time(Instant base) const {
+    return base > drafts_.seal() && base <= context_.clock + ahead_slack;
+  }
   bool reject_if_late_again(std::uint32_t index, const Offer& offer, Instant base);
   bool refuse_if_denied(std::uint32_t index, const Offer& offer);
   bool judge(std::uint32_t index, const Offer& offer, Instant base, const Held* held);

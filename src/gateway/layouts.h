@@ -13,17 +13,17 @@ class Layouts {
     const auto number = std::ranges::find(all_, layout) - all_.begin();
     if (number == std::ssize(all_)) {
       all_.push_back(layout);
-      sizes_.push_back(size_of(layout));
+      sizes_.push_back(static_cast<std::uint32_t>(size_of(layout)));
     }
     return static_cast<std::uint32_t>(number);
   }
 
   const std::vector<Layout>& all() const { return all_; }
-  std::size_t values_size(std::uint32_t number) const { return sizes_[number]; }
+  std::uint32_t values_size(std::uint32_t number) const { return sizes_[number]; }
 
  private:
   std::vector<Layout> all_;
-  std::vector<std::size_t> sizes_;
+  std::vector<std::uint32_t> sizes_;
 };
 
 }  // namespace freezeframe::gateway

@@ -18,8 +18,7 @@ constexpr Duration reopen_after = 20ms;
 // A duplicate mostly trails its twin by less than `lateness` and a few batches. Those are kept only
 // where duplicates have been seen lately, since fewer drafts stay in the processor's cache.
 constexpr Duration acked_kept_for = 60s;
-constexpr std::size_t acked_kept_min = 4;
-constexpr std::size_t acked_kept_max = 48;
+constexpr Duration duplicate_slack = 12ms;
 
 // Each batch looks after a few sensors, so that all have had their turn in this many: a second.
 constexpr std::size_t batches_to_tend_all = 250;
@@ -47,6 +46,24 @@ Outlet::Outlet(Context& context, Causes& causes, GroupId group)
       active_at_(context.now.steady) {}
 
 // ---- Records ----
+
+std::size_t Outlet::take(std::uint32_t index, Frame frame) {
+  const Offer& first = frame.front();
+  if (!is_usual(index, first) || (first.flags & flag::unlocked) != 0) return 0;
+  frame = frame.first(sensors_.observe(index, frame));
+  if (frame.empty()) return 0;
+  touched_ = true;
+  if (standby_.keeping()) {
+    standby_.keep(index, frame);
+    return frame.size();
+  }
+  for (std::size_t done = 0; done < frame.size(); ++done) {
+    done += judge_.save_plain(index + done, frame.subspan(done));
+    if (done == frame.size()) break;
+    judge_.admit(index + done, frame[done], Instant{first.time.time_since_epoch()});
+  }
+  return frame.size();
+}
 
 void Outlet::take_unusual(std::uint32_t index, const Offer& offer) {
   const std::size_t size = context_.layouts.values_size(sensors_.lane(index).layout);
@@ -218,9 +235,9 @@ void Outlet::take_acks() {
       if (noted.batch == draft.number()) departures_.push_back(noted.departure);
       return noted.batch == draft.number();
     });
-    const auto batches = static_cast<std::size_t>(lateness() / context_.setup.options.batch_period);
-    const bool keeps = !archive_ && context_.now.steady < judge_.repeated_at() + acked_kept_for;
-    drafts_.forget_acked(keeps ? std::min(acked_kept_min + batches, acked_kept_max) : 0);
+    const Uptime now = context_.now.steady;
+    const bool keeps = !archive_ && now < judge_.repeated_at() + acked_kept_for;
+    drafts_.forget_acked(keeps ? draft.sent_at() - lateness() - duplicate_slack : never);
   }
 }
 

@@ -24,17 +24,17 @@ class Outlet {
   // The hot path. `time` must be within the span of instants.
   [[gnu::always_inline]] void take(std::uint32_t index, const Offer& offer) {
     touched_ = true;
-    if ((offer.flags & ~plain_flags) != 0 || archive_ ||
-        offer.values.size() != context_.layouts.values_size(sensors_.lane(index).layout))
-        [[unlikely]] {
+    if (!is_usual(index, offer)) [[unlikely]]
       return take_unusual(index, offer);
-    }
     std::uint32_t flags = offer.flags;
     const Instant base = sensors_.observe(index, offer, flags);
     if (standby_.keeping() || !judge_.save_if_plain(index, offer, flags, base)) {
       admit(index, offer, flags, base);
     }
   }
+
+  // Takes as many of a frame as it can at once, perhaps none, and gives their number.
+  std::size_t take(std::uint32_t index, Frame frame);
 
   // ---- Events ----
 
@@ -124,6 +124,10 @@ class Outlet {
   };
 
   Judge::Parts parts() { return {sensors_, queues_, claims_, lookups_, drafts_}; }
+  bool is_usual(std::uint32_t index, const Offer& offer) {
+    return (offer.flags & ~plain_flags) == 0 && !archive_ &&
+           offer.values.size() == context_.layouts.values_size(sensors_.lane(index).layout);
+  }
   void take_unusual(std::uint32_t index, const Offer& offer);
   void admit(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base);
 

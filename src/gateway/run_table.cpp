@@ -17,8 +17,9 @@ void spread(std::span<const RunTable::Run> runs, std::vector<T>& column, Entry e
     for (const RunTable::Run& run : runs) *to++ = entry(run, 0);
     return;
   }
-  for (const RunTable::Run& run : runs) {
-    for (std::uint32_t nth = 0, count = run.count; nth < count; ++nth) to[nth] = entry(run, nth);
+  // A copy, which the column cannot overlap.
+  for (const RunTable::Run run : runs) {
+    for (std::uint32_t nth = 0; nth < run.count; ++nth) to[nth] = entry(run, nth);
     to += run.count;
   }
 }
@@ -40,13 +41,30 @@ VECTORISED void fill_columns(std::span<const RunTable::Run> runs, const Layouts&
   });
 }
 
+VECTORISED void fill_tickets(std::span<const RunTable::Run> runs,
+                             std::vector<std::uint64_t>& tickets) {
+  spread(runs, tickets, [](const RunTable::Run& run, std::uint32_t) { return run.ticket; });
+}
+
 }  // namespace
 
 void RunTable::clear() {
-  runs_.clear();
+  run_count_ = 0;
   causes_.clear();
   effects_.clear();
   rows_ = bytes_ = 0;
+}
+
+void RunTable::add(Frame frame, std::uint32_t layout) {
+  const Offer& first = frame.front();
+  const std::size_t size = first.values.size();
+  add_rows(first, first.flags, {Instant{first.time.time_since_epoch()}}, layout,
+           static_cast<std::uint32_t>(frame.size()));
+  std::uint8_t* to = room_for(frame.size() * size);
+  for (const Offer& offer : frame) {
+    copy({offer.values.data(), size}, to);
+    to += size;
+  }
 }
 
 // What it adds is zeroed and may be cut off again, so it adds little.
@@ -83,13 +101,13 @@ Offer RunTable::offer(const Run& run, std::uint32_t nth) const {
 
 void RunTable::lend(Records& records) {
   if (records.layouts.size() != layouts_.all().size()) records.layouts = layouts_.all();
-  fill_columns(runs_, layouts_, records);
+  fill_columns(runs(), layouts_, records);
   values_.resize(bytes_);
   values_.swap(records.values);
 }
 
 void RunTable::list_tickets(std::vector<std::uint64_t>& tickets) const {
-  spread(runs_, tickets, [](const Run& run, std::uint32_t) { return run.ticket; });
+  fill_tickets(runs(), tickets);
 }
 
 }  // namespace freezeframe::gateway

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "freezeframe/offer.h"
+#include "gateway/frame.h"
 #include "gateway/layouts.h"
 
 namespace freezeframe::gateway {
@@ -33,20 +33,19 @@ class RunTable {
   void clear();
 
   // `flags` replaces the offer's own.
-  void add(const Offer& offer, std::uint32_t flags, Stamp stamp, std::uint32_t layout) {
-    if (runs_.empty() || !extends(runs_.back(), offer, flags, stamp, layout)) {
-      runs_.push_back({offer.key, stamp.instant, offer.time, offer.ticket, stamp.logical, flags,
-                       layout, 0, rows_, bytes_});
-    }
-    ++runs_.back().count;
-    ++rows_;
+  [[gnu::always_inline]] void add(const Offer& offer, std::uint32_t flags, Stamp stamp,
+                                  std::uint32_t layout) {
+    add_rows(offer, flags, stamp, layout, 1);
     if (!offer.causes.empty()) [[unlikely]]
       keep_causes(offer.causes);
-    append(offer.values);
+    copy(offer.values, room_for(offer.values.size()));
   }
 
+  // Each is stamped with its own time.
+  void add(Frame frame, std::uint32_t layout);
+
   std::size_t size() const { return rows_; }
-  std::span<const Run> runs() const { return runs_; }
+  std::span<const Run> runs() const { return {runs_.data(), run_count_}; }
 
   // No less than it takes in memory, or encoded.
   std::size_t bytes() const { return bytes_ + rows_ * row_bytes + causes_.size() * sizeof(Token); }
@@ -72,18 +71,42 @@ class RunTable {
            layout == run.layout && offer.ticket == run.ticket;
   }
 
-  void append(ByteSpan values) {
-    const std::size_t size = values.size();
+  // The memory was last used some batches ago, and has left the cache.
+  static void prefetch_beyond(const void* end) {
+    __builtin_prefetch(static_cast<const char*>(end) + 768, 1);
+  }
+
+  [[gnu::always_inline]] void add_rows(const Offer& first, std::uint32_t flags, Stamp stamp,
+                                       std::uint32_t layout, std::uint32_t count) {
+    if (run_count_ == 0 || !extends(runs_[run_count_ - 1], first, flags, stamp, layout)) {
+      if (run_count_ == runs_.size()) [[unlikely]]
+        runs_.resize(run_count_ + run_count_ / 4 + 8);
+      Run& run = runs_[run_count_++];
+      prefetch_beyond(&run);
+      run = {first.key, stamp.instant, first.time, first.ticket, stamp.logical,
+             flags,     layout,        count,      rows_,        bytes_};
+    } else {
+      runs_[run_count_ - 1].count += count;
+    }
+    rows_ += count;
+  }
+
+  std::uint8_t* room_for(std::size_t size) {
     bytes_ += size;
     if (bytes_ > values_.size()) [[unlikely]]
       grow();
-    std::uint8_t* to = values_.data() + bytes_ - size;
-    // Two overlapping moves take the usual few channels with no call.
+    return values_.data() + bytes_ - size;
+  }
+
+  // Two overlapping moves take the usual few channels with no call.
+  [[gnu::always_inline]] static void copy(ByteSpan from, std::uint8_t* to) {
+    const std::size_t size = from.size();
+    prefetch_beyond(to);
     if (size >= 16 && size <= 32) {
-      std::memcpy(to, values.data(), 16);
-      std::memcpy(to + size - 16, values.data() + size - 16, 16);
+      std::memcpy(to, from.data(), 16);
+      std::memcpy(to + size - 16, from.data() + size - 16, 16);
     } else if (size > 0) {
-      std::memcpy(to, values.data(), size);
+      std::memcpy(to, from.data(), size);
     }
   }
 
@@ -92,10 +115,11 @@ class RunTable {
   ByteSpan values_of(const Run& run, std::uint32_t nth) const;
 
   const Layouts& layouts_;
-  std::vector<Run> runs_;
+  std::size_t run_count_ = 0;
   std::uint32_t rows_ = 0;
   std::uint32_t bytes_ = 0;
-  Bytes values_;  // It may be longer than `bytes_`.
+  std::vector<Run> runs_;  // These two keep their length from one use to the next.
+  Bytes values_;
   std::vector<Token> causes_;
   std::vector<std::uint32_t> effects_;  // For each of those, its row.
 };

@@ -10,6 +10,9 @@ using Presence = SensorState::Presence;
 
 constexpr std::size_t search_step = 128;
 
+// A frame fetches its lanes this far ahead.
+constexpr std::size_t lanes_ahead = 24;
+
 VECTORISED Instant least_of(std::span<const Instant> instants) {
   auto least = end_of_time.time_since_epoch().count();
   for (const Instant instant : instants) {
@@ -26,6 +29,7 @@ std::pair<std::uint32_t, bool> Sensors::add(const Sensor& sensor, Presence prese
   if (!is_new && states_[index].presence != Presence::gone) return {index, false};
   ClockTracker clock(sensor.timing, raw(sensor.id));
   if (is_new) {
+    ids_.push_back(sensor.id);
     clocks_.push_back(std::move(clock));
     const auto lengthen = [](auto&... columns) { (columns.emplace_back(), ...); };
     lengthen(lanes_, reported_, gap_ends_, stampers_, states_);
@@ -54,6 +58,7 @@ void Sensors::put_in(std::uint32_t index, Migrant migrant) {
 
 void Sensors::give_up(std::uint32_t index) {
   states_[index].presence = Presence::gone;
+  lanes_[index].trusted = false;  // So a frame stops short of it.
   close_window(index);
   set_reported(index, end_of_time);
   --present_;
@@ -119,6 +124,40 @@ Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uin
     any_corrected_ = true;
   }
   return base;
+}
+
+std::size_t Sensors::observe(std::uint32_t index, Frame frame) {
+  const std::size_t most = std::min<std::size_t>(frame.size(), size() - index);
+  const Lane* lanes = &lanes_[index];
+  const SensorId* ids = &ids_[index];
+  const std::uint32_t spell = spell_of(frame.front().time);
+  const std::uint32_t layout = lanes->layout;
+  for (std::size_t nth = 0; nth < most; ++nth) {
+    __builtin_prefetch(lanes + nth + lanes_ahead, 1);
+    const Lane& lane = lanes[nth];
+    if (ids[nth] != frame[nth].key.sensor || !lane.trusted || lane.layout != layout) return nth;
+    if (lane.spell != spell) [[unlikely]] {
+      std::uint32_t flags = frame[nth].flags;
+      observe_clock(index + nth, frame[nth], flags);
+    }
+  }
+  return most;
+}
+
+std::size_t Sensors::save(std::uint32_t index, Frame frame, Instant seal) {
+  const Key key = frame.front().key;
+  const Instant base{frame.front().time.time_since_epoch()};
+  Lane* lanes = &lanes_[index];
+  Instant* reported = &reported_[index];
+  least_reported_.reset();
+  for (std::size_t nth = 0; nth < frame.size(); ++nth) {
+    if (lanes[nth].reports && lanes[nth].window.save_if_next(key, base)) [[likely]] {
+      reported[nth] = base;
+    } else if (!save(index + nth, key, base, seal)) {
+      return nth;
+    }
+  }
+  return frame.size();
 }
 
 // ---- Reports ----

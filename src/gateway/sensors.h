@@ -97,8 +97,13 @@ class Sensors {
     return observe_clock(index, offer, flags);
   }
 
+  // The same for as many of a frame, which starts with this sensor, as are of the next sensors here
+  // and need no correction. Gives their number.
+  std::size_t observe(std::uint32_t index, Frame frame);
+
   // True if the key is new and `base`, which is above the seal, can be its stamp as it is.
-  bool save(std::uint32_t index, const Key& key, Instant base, Instant seal) {
+  [[gnu::always_inline]] bool save(std::uint32_t index, const Key& key, Instant base,
+                                   Instant seal) {
     Lane& lane = lanes_[index];
     if (!lane.reports) return seal < gap_ends_[index] && lane.window.save(key, base, seal);
     // The stamp that the window opened with may have been lifted, and so says nothing.
@@ -107,6 +112,9 @@ class Sensors {
     if (lane.window.through() != before) set_reported(index, lane.window.through());
     return true;
   }
+
+  // The same for as many of an observed frame as can be. Gives their number.
+  std::size_t save(std::uint32_t index, Frame frame, Instant seal);
 
   // ---- Reports ----
 
@@ -123,13 +131,14 @@ class Sensors {
   void set_rising(std::uint32_t index, bool rising);
 
  private:
-  // A trusted clock is only watched, so one record in each spell of 8 ms is enough.
-  static std::uint8_t spell_of(SensorTime time) { return time.time_since_epoch().count() >> 23; }
+  // A trusted clock is only watched, so one record in each spell of 17 ms is enough.
+  static std::uint8_t spell_of(SensorTime time) { return time.time_since_epoch().count() >> 24; }
 
   Instant observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags);
 
   Context& context_;
   std::vector<Lane> lanes_;
+  std::vector<SensorId> ids_;
   std::vector<Instant> reported_;
   std::vector<Instant> gap_ends_;  // The seal from which a lane that does not report may do so.
   std::vector<ClockTracker> clocks_;

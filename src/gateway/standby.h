@@ -20,6 +20,7 @@ class Standby {
   void keep(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base) {
     backlog_.add(offer, flags, base, sensors_.lane(index).layout);
   }
+  void keep(std::uint32_t index, Frame frame) { backlog_.add(frame, sensors_.lane(index).layout); }
 
   // For how long the other has to be silent.
   Duration patience(Duration lateness) const;

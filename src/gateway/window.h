@@ -20,10 +20,13 @@ class Window {
 
   // True if the key is new, and `base`, which is above the seal, can be its stamp as it is.
   bool save(const Key& key, Instant base, Instant seal) {
-    if (mode_ != Mode::saving || key.session != session_ || key.seq <= seq_ || base <= through_) {
-      return false;
-    }
-    if (key.seq != seq_ + 1 || ahead_ != 0) return save_out_of_turn(key.seq, base, seal);
+    return save_if_next(key, base) ||
+           (may_save(key, base) && save_out_of_turn(key.seq, base, seal));
+  }
+
+  // The same, if it also leaves no record missing.
+  bool save_if_next(const Key& key, Instant base) {
+    if (key.seq != seq_ + 1 || ahead_ != 0 || !may_save(key, base)) return false;
     seq_ = key.seq;
     through_ = base;
     return true;
@@ -54,6 +57,10 @@ class Window {
 
   Instant stamp_at(unsigned place) const {
     return through_ + Duration{Bits{stamps_[(seq_ + 1 + place) % width] - bits_of(through_)}};
+  }
+
+  bool may_save(const Key& key, Instant base) const {
+    return mode_ == Mode::saving && key.session == session_ && key.seq > seq_ && base > through_;
   }
 
   bool save_out_of_turn(std::uint64_t seq, Instant base, Instant seal);
