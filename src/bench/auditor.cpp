@@ -75,20 +75,32 @@ void Auditor::run(const std::stop_token& stop) {
   const Duration spacing =
       std::max(task_spacing_min,
                std::chrono::duration_cast<Duration>(slot_ * group_rate_ / records_per_second_max));
-  const Elapsed end = context_.fleet.scenario().end() + slot_;
-  for (; !stop.stop_requested(); std::this_thread::sleep_for(spacing)) {
+  for (Elapsed due = context_.now(); !stop.stop_requested(); context_.sleep_until(due)) {
     const Elapsed now = context_.now();
-    std::unique_lock lock(mutex_);
-    while (planned_until_ <= end && planned_until_ + slot_ + settling <= now) plan_slot();
-    if (queue_.empty() || queue_.begin()->first > now) continue;
-    const Task task = queue_.extract(queue_.begin()).mapped();
-    lock.unlock();
+    const std::optional<Task> task = next_task(now);
+    // A busy machine wakes this thread late. That must not slow it, or records would expire unread.
+    due = task ? std::max(due, now - settling) + spacing : now + spacing;
+    if (!task) continue;
     if (context_.checker.swamped()) {
-      retry_or_give_up({task.slot, task.replica}, false);
+      retry_or_give_up({task->slot, task->replica}, false);
     } else {
-      send(task);
+      send(*task);
     }
   }
+}
+
+// First tries go first: asking a dead replica over and over must not keep the others waiting.
+std::optional<Auditor::Task> Auditor::next_task(Elapsed now) {
+  const Elapsed end = context_.fleet.scenario().end() + slot_;
+  const std::lock_guard lock(mutex_);
+  while (planned_until_ <= end && planned_until_ + slot_ + settling <= now) plan_slot();
+  if (!fresh_.empty()) {
+    const Task task = fresh_.front();
+    fresh_.pop_front();
+    return task;
+  }
+  if (retries_.empty() || retries_.begin()->first > now) return {};
+  return retries_.extract(retries_.begin()).mapped();
 }
 
 void Auditor::plan_slot() {
@@ -105,7 +117,7 @@ void Auditor::plan_slot() {
     const bool sampled = phase - std::floor(phase) < share_;
     if (groups_[group]->empty() || !(sampled || wanted[group])) continue;
     for (unsigned replica = 0; replica < replicas_read_back; ++replica) {
-      queue_.emplace(planned_until_ + settling, Task{{from, group}, replica});
+      fresh_.push_back({{from, group}, replica});
     }
     coverage_.plan({from, group});
   }
@@ -146,7 +158,7 @@ void Auditor::retry_or_give_up(const Task& task, bool gone) {
   const bool may_do_without = task.asked && coverage_.majority_gave(task.slot);
   const Duration patience = may_do_without ? std::min(age_max, retention()) : unchecked_age_max;
   if (!gone && now - task.slot.from < patience) {
-    queue_.emplace(now + retry_pause, task);
+    retries_.emplace(now + retry_pause, task);
   } else {
     coverage_.settle(task.slot, task.asked ? Outcome::withheld : Outcome::not_asked);
   }

@@ -2,6 +2,8 @@
 // the scenario's `read_back_rate` allows, or else an even sample and all those around a fault.
 #pragma once
 
+#include <deque>
+
 #include "bench/coverage.h"
 #include "bench/simulated_reader.h"
 
@@ -31,6 +33,7 @@ class Auditor {
 
   void run(const std::stop_token& stop);
   void plan_slot();
+  std::optional<Task> next_task(Elapsed now);
   void send(Task task);
   void on_result(const Task& task, Answer answer, Result<Records> records);
   void retry_or_give_up(const Task& task, bool gone);
@@ -45,7 +48,8 @@ class Auditor {
   mutable std::mutex mutex_;
   Elapsed planned_until_{};
   std::multimap<Elapsed, std::size_t> faults_;
-  std::multimap<Elapsed, Task> queue_;  // By when they are due.
+  std::deque<Task> fresh_;
+  std::multimap<Elapsed, Task> retries_;  // By when they are due.
   Coverage coverage_;
 
   std::unique_ptr<Reader> reader_;
