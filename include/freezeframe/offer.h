@@ -31,7 +31,7 @@ struct Verdicts {
   GroupId group{};
   Instant seal;          // The seal that they were judged against.
   bool repeats = false;  // They are retries, or conflicts, so nothing new was stored.
-  std::string_view why;  // For `invalid` and `overloaded`, whose records have no values here.
+  std::string_view why;  // For `overloaded`, `invalid` and `unknown`, which have no values here.
 
   std::size_t size() const { return records.size(); }
   Token token(std::size_t row) const {

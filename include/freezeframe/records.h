@@ -68,6 +68,7 @@ enum class Verdict : std::uint8_t {
   conflict,
   overloaded,
   invalid,
+  unknown,  // Nothing was stored now, but the key may have been saved before.
 };
 
 std::string_view name_of(Verdict verdict);

@@ -60,8 +60,9 @@ void Samples::check_causes(const Record& record, const Sample& sample) const {
 
 void Samples::on_verdict(const Record& record, Verdict verdict) const {
   // These say nothing of the key, and are in no log.
-  if (verdict == Verdict::overloaded || verdict == Verdict::invalid) return;
+  if (verdict == Verdict::overloaded || verdict == Verdict::unknown) return;
   const Truth::Entry* entry = truth_.find(record.key);
+  if (verdict == Verdict::invalid && entry == nullptr) return;
   REQUIRE(entry != nullptr, "P1: {} is called {} before it is delivered", show(record.key),
           name_of(verdict));
   REQUIRE(entry->verdict == verdict, "{} is called {}, but is {}", show(record.key),

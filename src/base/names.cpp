@@ -26,7 +26,7 @@ std::string_view name_of(ChannelType type) {
 
 std::string_view name_of(Verdict verdict) {
   return pick(verdict, std::array{"saved", "late", "future", "out_of_order", "cause_rejected",
-                                  "conflict", "overloaded", "invalid"});
+                                  "conflict", "overloaded", "invalid", "unknown"});
 }
 
 }  // namespace freezeframe

@@ -133,7 +133,7 @@ bool Fates::well_formed() const {
   std::size_t corrected = 0;
   for (std::size_t run = 0; run < fate.size(); ++run) {
     const Fate what = fate[run];
-    if (what > fate_of(Verdict::invalid) && what < Fate::saved_and_corrected) return false;
+    if (what > fate_of(Verdict::unknown) && what < Fate::saved_and_corrected) return false;
     if (what == Fate::saved_and_lifted) lifted += sensor_count[run];
     if (what == Fate::saved_and_corrected) corrected += sensor_count[run];
   }

@@ -116,6 +116,8 @@ HashSum Judge::hash_up_to(Elapsed time) {
 }
 
 void Judge::on_not_stored(Entry& entry, Number number, Fate fate) {
+  // It denies nothing. If the record gets no other verdict, the report misses it.
+  if (fate == fate_of(Verdict::unknown)) return;
   // Being overloaded is not final: a second copy of the record may yet be saved.
   bool is_news = true;
   if (fate != fate_of(Verdict::overloaded)) {

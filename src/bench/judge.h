@@ -34,6 +34,7 @@ struct Answer {
 
 // Counts of records are of those taken after the warm-up, each once. Faults count at any time.
 struct Findings {
+  // Without `unknown`, which settles nothing.
   static constexpr std::size_t verdict_count = raw(Verdict::invalid) + 1;
   static constexpr std::size_t examples_max = 10;
 

@@ -77,6 +77,9 @@ std::string explain(const Rejection& rejection, const Dataset& dataset) {
           key());
     case Verdict::overloaded:
       return fmt::format("{}: {}; see `status`, and write it again", name, rejection.why);
+    case Verdict::unknown:
+      return fmt::format("{} may have been saved before, and is not saved again: {}", key(),
+                         rejection.why);
     case Verdict::invalid:
       break;
   }

@@ -72,7 +72,7 @@ bool Judge::reject_if_late_again(std::uint32_t index, const Offer& offer, Instan
 
 bool Judge::refuse_if_denied(std::uint32_t index, const Offer& offer) {
   if (!claims_.is_denied(index)) return false;
-  context_.refuse(offer, Verdict::invalid, sensors_[index].denial);
+  context_.refuse(offer, sensors_.refusal_of(index, offer.key), sensors_[index].denial);
   return true;
 }
 
@@ -111,8 +111,8 @@ void Judge::on_found(GroupId from, const FoundVerdicts& found) {
       } else if (answer.expired && !answer.judged && context_.setup.options.standby) {
         ++context_.answered;  // The other of the pair got past it long ago.
       } else if (answer.expired && !answer.judged) {
-        context_.refuse(held.offer(), Verdict::invalid,
-                        "its key is older than the dataset's retention, so it may be a retry");
+        context_.refuse(held.offer(), Verdict::unknown,
+                        "its key is older than the dataset's retention");
       } else {
         unjudged.push_back(std::move(held));
       }

@@ -46,7 +46,8 @@ void Queues::put_back(std::vector<Held> offers) {
 
 void Queues::refuse(std::uint32_t index, const std::string& why) {
   pop_while(index, [&](const Held& held) {
-    context_.refuse(held.offer(), Verdict::invalid, why);
+    const Verdict verdict = held.suspect ? Verdict::unknown : sensors_.refusal_of(index, held.key);
+    context_.refuse(held.offer(), verdict, why);
     return true;
   });
   stir();

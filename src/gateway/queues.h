@@ -43,7 +43,7 @@ class Queues {
     return count;
   }
 
-  // Answers all of a sensor's as `invalid`.
+  // Answers all of a sensor's as `invalid` or `unknown`.
   void refuse(std::uint32_t index, const std::string& why);
 
   // The sensor's queue, or the seal, has been changed by other means.

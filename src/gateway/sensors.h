@@ -62,6 +62,11 @@ class Sensors {
     return stampers_[index];
   }
 
+  // A retry that cannot be looked up must not be denied, since its first attempt may be saved.
+  Verdict refusal_of(std::uint32_t index, const Key& key) {
+    return stamper(index).surely_new(key) ? Verdict::invalid : Verdict::unknown;
+  }
+
   // ---- Flow ----
 
   // Whether the stream is open, and will take more batches.

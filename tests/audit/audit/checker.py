@@ -88,7 +88,8 @@ def check_reasons(record: Record, history: History) -> Breaches:
                 was_there(history.sendings[n], write, record.retention) for n in write.causes):
             yield Breach("P5", f"an effect of saved causes was rejected: {write}")
         too_old = record.retention is not None and "retention" in write.error
-        if write.status == "invalid" and not write.rivalled and not too_old:
+        refused = write.status == "invalid" or (write.status == "unknown" and not too_old)
+        if refused and not write.rivalled:
             yield Breach("P10", f"a sound record of a sensor's only writer was refused: {write}")
         if write.status == "conflict" and not write.reuses_key:
             yield Breach("retry", f"a true retry was called a conflict: {write}")

@@ -211,6 +211,14 @@ TEST_F(JudgeTest, CountsARetryOnceAndCatchesOneWithAnotherVerdict) {
   EXPECT_EQ(judge_.finish().wrong_verdicts, 1);
 }
 
+TEST_F(JudgeTest, ARetryMayBeUnknownButNotInvalid) {
+  ack(0, 0);
+  tell(0, 0, Verdict::unknown);
+  EXPECT_EQ(judge_.finish().wrong_verdicts + judge_.finish().rejected(), 0);
+  tell(0, 0, Verdict::invalid);
+  EXPECT_EQ(judge_.finish().wrong_verdicts, 1);
+}
+
 TEST_F(JudgeTest, ExcusesOnlyTheLateRecordsOfAGatewayThatWasSilentForItsGrace) {
   tell(0, 3, Verdict::late);  // Before the outage began.
   judge_.on_outage({.from = 5ms, .until = 405ms});

@@ -75,8 +75,9 @@ Rig::Rig(const Plan& plan) : now_(plan.start) {
   dataset().name = "live";
   dataset().archive = plan.archive;
   dataset().lateness = plan.lateness;
-  const Settings settings{1, plan.archive ? DatasetKind::archive : DatasetKind::live,
-                          plan.lateness};
+  dataset().retention = plan.retention;
+  Settings settings{1, plan.archive ? DatasetKind::archive : DatasetKind::live, plan.lateness};
+  settings.retention = plan.retention;
   for (std::uint32_t id = 0; id < 3 * plan.groups; ++id) {
     Seat& seat = seats_.emplace_back(*this, peer_of(NodeId{id}));
     seat_of_[seat.peer] = &seat;

@@ -87,6 +87,7 @@ class Rig {
     std::uint32_t groups = 1;  // Group g is on nodes 3g to 3g + 2.
     bool archive = false;
     Duration lateness = 2ms;
+    std::optional<Duration> retention;
     Instant start{std::chrono::sys_days{std::chrono::year{2030} / 1 / 1} + 12h};
   };
 
