@@ -20,6 +20,7 @@ Faults::Faults(Cluster& cluster, Reach reach)
       mean_gap_(random_.any_scale(4ms, 120ms)),
       duration_max_(random_.any_scale(8ms, 600ms)) {
   const std::array all{&Faults::pause,
+                       &Faults::overload,
                        &Faults::kill,
                        &Faults::lose_power,
                        &Faults::lose_all_power,
@@ -92,6 +93,7 @@ void Faults::heal() {
   for (Process* process : cluster_.processes()) {
     process->clock_error = {};
     process->job_time_max = Process::usual_job_time_max;
+    process->time_per_batch = {};
     process->drive().cancel_halt();
     process->drive().fail_one_in(0);
     process->drive().set_full(false);
@@ -148,6 +150,18 @@ void Faults::pause(Process& victim) {
     world_.note("{} resumes", victim.name());
     victim.resume();
   });
+}
+
+// It lasts longer than other faults, because queues take a while to fill.
+void Faults::overload(Process& victim) {
+  const Duration time_per_batch = random_.any_scale(1ms, 16ms);
+  const Duration duration = random_.any_scale(50ms, 2s);
+  for (Process* each : random_.one_in(2) ? cluster_.nodes() : std::vector{&victim}) {
+    if (each->time_per_batch > 0ns) continue;
+    world_.note("{} is overloaded", each->name());
+    each->time_per_batch = time_per_batch;
+    world_.after(duration, [each] { each->time_per_batch = {}; });
+  }
 }
 
 void Faults::kill(Process& victim) {

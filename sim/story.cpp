@@ -168,6 +168,8 @@ class Stage {
       target.drive().set_full(verb == "fill");
     } else if (verb == "disk") {
       target.job_time_max = line.duration(line.word());
+    } else if (verb == "overload") {
+      target.time_per_batch = line.duration(line.word());
     } else if (verb == "clock") {
       target.clock_error = line.duration(line.word());
     } else {

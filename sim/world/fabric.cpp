@@ -2,9 +2,16 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "world/describe.h"
 
 namespace freezeframe::sim {
+namespace {
+
+// A sender's queue holds this many batches for an overloaded process, and drops what comes then.
+constexpr int queued_batches_max = 100;
+
+}  // namespace
 
 void Fabric::attach(Process& process) {
   if (process.node()) nodes_[*process.node()] = &process;
@@ -33,6 +40,7 @@ void Fabric::send(Process& from, Peer to, const Message& message) {
   if (packet.to == nullptr) return;
   packet.sender = from.node() ? peer_of(*from.node()) : dial(from, *packet.to);
   packet.receiver_start = packet.to->starts();
+  packet.is_batch = std::get_if<Append>(std::get_if<GroupMessage>(&message.body)) != nullptr;
 
   ActiveBlock* blocked = block_on(packet, message);
   const bool lost = blocked == nullptr && world_.random().one_in(weather.loss_odds);
@@ -64,7 +72,12 @@ void Fabric::launch(const Packet& packet) {
   Instant arrival = world_.now() + random.between(10us, weather.delay_max);
   if (weather.in_order) {
     Instant& last = last_arrival_[{packet.from, packet.to}];
-    arrival = last = std::max(arrival, last);
+    const Duration cost = packet.to->time_per_batch;
+    if (cost > 0ns && last - arrival > queued_batches_max * cost) {
+      RARE_PATH("sim: a sender's queue is full");
+      return;
+    }
+    arrival = last = std::max(arrival, last) + (packet.is_batch ? cost : 0ns);
   }
   if (random.one_in(weather.stray_odds)) arrival += random.any_scale(1ms, 500ms);
   world_.after(arrival - world_.now(), [this, packet] { deliver(packet); });

@@ -56,6 +56,7 @@ class Fabric {
     Peer sender{};  // As the receiver knows it.
     std::uint64_t receiver_start = 0;
     SharedBytes bytes;
+    bool is_batch = false;
   };
 
   struct ActiveBlock {

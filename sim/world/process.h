@@ -43,9 +43,10 @@ class Process final : public Network, public Workers {
 
   Duration clock_error{};
   Duration job_time_max = usual_job_time_max;
-  Action on_start;    // After the machine is built.
-  Action after_turn;  // After each of its turns.
-  Action on_halt;     // After it has died in the middle of a change to its disk.
+  Duration time_per_batch{};  // If it is overloaded: how long it takes to read each from a link.
+  Action on_start;            // After the machine is built.
+  Action after_turn;          // After each of its turns.
+  Action on_halt;             // After it has died in the middle of a change to its disk.
 
  private:
   struct Job {

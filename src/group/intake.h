@@ -23,6 +23,9 @@ class Intake {
 
   bool has_room() const;
 
+  // Such a batch waits until this replica's clock has come near its seal.
+  bool is_sealed_too_far(const Batch& batch, Now now) const;
+
  private:
   enum class Readiness { ready, early, useless };
 

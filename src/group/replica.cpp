@@ -51,10 +51,10 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   for (const Row& row : append.rows) delivery_.on_row(row);
   const StreamId stream = append.batch.stream;
   publisher_.follow(from, stream, now);
-  if (const Result<> taken = intake_.offer(std::move(append.batch), now); !taken) {
-    if (taken.error().code == ErrorCode::no_space) silence_.excuse(stream);
-    state_.send(from, Refused{stream, taken.error()});
-  }
+  const bool too_early = intake_.is_sealed_too_far(append.batch, now);
+  const Result<> taken = intake_.offer(std::move(append.batch), now);
+  silence_.on_batch(stream, too_early || (!taken && taken.error().code == ErrorCode::invalid));
+  if (!taken) state_.send(from, Refused{stream, taken.error()});
 }
 
 void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {

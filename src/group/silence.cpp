@@ -32,6 +32,14 @@ void Silence::count(bool reachable) {
   }
 }
 
+void Silence::on_batch(StreamId stream, bool unfit) {
+  const auto found = streams_.find(stream);
+  if (found == streams_.end()) return;
+  Entry& entry = found->second;
+  entry.stuck_by_own_fault |= unfit;
+  if (!entry.stuck_by_own_fault) entry.silent_for = {};
+}
+
 Duration Silence::of(StreamId stream) const {
   const auto found = streams_.find(stream);
   return found != streams_.end() ? found->second.silent_for : Duration{};

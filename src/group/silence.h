@@ -14,8 +14,10 @@ class Silence {
   // Call on each turn. `reachable` says whether a majority of the group is up.
   void count(bool reachable);
 
-  // A batch was refused for want of space. Its writer is there, and is not to blame.
-  void excuse(StreamId stream) { streams_.erase(stream); }
+  // A batch has come, so its writer is there. That holds even if the disk is full, or if all that
+  // comes for a while is what an overloaded link had queued: repeats, and batches beyond a gap.
+  // But one that sends a batch `unfit` to be stored is not heard again until its stream moves.
+  void on_batch(StreamId stream, bool unfit);
 
   Duration of(StreamId stream) const;
 
@@ -24,6 +26,7 @@ class Silence {
     std::uint64_t batches = 0;
     Duration silent_for{};
     Duration undelivered_for{};
+    bool stuck_by_own_fault = false;
   };
 
   const ReplicaState& state_;
