@@ -12,7 +12,7 @@ using Presence = SensorState::Presence;
 constexpr Duration ask_every = 20ms;
 
 // A standby's request to open waits at the replicas, so its claims are in no hurry.
-constexpr Duration standby_asks_every = 50ms;
+constexpr Duration standby_asks_every = 100ms;
 
 // A rival may be a writer that has just died. Its stream closes within its grace and this.
 constexpr Duration rival_slack = 200ms;

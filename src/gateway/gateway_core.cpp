@@ -1,16 +1,20 @@
 #include "gateway/gateway_core.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/check.h"
 #include "base/fail.h"
 
 namespace freezeframe::gateway {
 namespace {
 
-// A standby holds this much more than it must, and has to go through it when it takes over.
-constexpr Duration trim_every = 5ms;
+// A standby asks for the frontier this often. It holds that much more than it must, which costs
+// less than waking the replicas. A guarded seal waits for the answer, so then it asks at once.
+constexpr Duration frontier_every = 10ms;
+constexpr Duration guarded_frontier_every = 1ms;
 
-// Records ahead whose sensors are fetched: about the time that memory takes.
-constexpr std::size_t prefetch_ahead = 12;
+// About as many as the processor can wait for at once.
+constexpr std::size_t frames_at_once = 64;
 
 // About a tenth of a millisecond of work.
 constexpr std::size_t clocks_at_once = 100;
@@ -101,18 +105,35 @@ void Core::offer(std::span<const Offer> offers) {
     }
     return;
   }
-  for (std::size_t at = 0; at < std::min(prefetch_ahead, offers.size()); ++at) prefetch(offers[at]);
-  for (std::span<const Offer> rest = offers; !rest.empty();) {
-    if (rest.size() > prefetch_ahead) prefetch(rest[prefetch_ahead]);
-    const Frame frame = frame_at(rest);
+  for (std::span<const Offer> rest = offers; !rest.empty();) rest = take_some(rest);
+  hear(offers.back());
+}
+
+// Sensors that report in no order each miss the cache, so a few dozen are fetched together.
+std::span<const Offer> Core::take_some(std::span<const Offer> offers) {
+  struct Placed {
+    Frame frame;
+    const Place* place = nullptr;
+  };
+  boost::container::static_vector<Placed, frames_at_once> frames;
+  while (!offers.empty() && frames.size() < frames_at_once) {
+    const Frame frame = frame_at(offers);
+    const Place* place = place_of(frame.front().key.sensor);
+    if (place != nullptr) place->outlet->sensors().prefetch_lane(place->index);
+    frames.push_back({frame, place});
+    offers = offers.subspan(frame.size());
+  }
+  for (const auto& [frame, place] : frames) {
+    if (place != nullptr) place->outlet->sensors().prefetch_clock(place->index, frame.front().time);
+  }
+  for (const auto& [frame, place] : frames) {
     if (frame.size() == 1) {
-      take(frame.front());
+      take(place, frame.front());
     } else {
       take(frame);
     }
-    rest = rest.subspan(frame.size());
   }
-  hear(offers.back());
+  return offers;
 }
 
 inline const Core::Place* Core::place_of(SensorId sensor) const {
@@ -120,13 +141,7 @@ inline const Core::Place* Core::place_of(SensorId sensor) const {
   return known ? &places_[raw(sensor)] : nullptr;
 }
 
-[[gnu::always_inline]] inline void Core::prefetch(const Offer& offer) const {
-  if (const Place* place = place_of(offer.key.sensor))
-    place->outlet->sensors().prefetch(place->index);
-}
-
-[[gnu::always_inline]] inline void Core::take(const Offer& offer) {
-  const Place* place = place_of(offer.key.sensor);
+[[gnu::always_inline]] inline void Core::take(const Place* place, const Offer& offer) {
   if (place == nullptr || !is_in_span(offer.time)) [[unlikely]]
     return refuse(offer);
   place->outlet->take(place->index, offer);
@@ -137,7 +152,7 @@ void Core::take(Frame frame) {
     const Place* place = place_of(frame.front().key.sensor);
     const bool valid = place != nullptr && is_in_span(frame.front().time);
     const std::size_t taken = valid ? place->outlet->take(place->index, frame) : 0;
-    if (taken == 0) take(frame.front());
+    if (taken == 0) take(place, frame.front());
     frame = frame.subspan(std::max<std::size_t>(taken, 1));
   }
 }
@@ -270,12 +285,14 @@ Uptime Core::poll_sources() {
 Uptime Core::stand_by() {
   const auto waits = [](const auto& entry) { return entry.second.standing_by(); };
   if (std::ranges::none_of(outlets_, waits)) return never;
-  if (context_.now.steady < trim_at_) return trim_at_;
-  trim_at_ = context_.now.steady + trim_every;
+  const auto is_guarded = [](const auto& entry) { return entry.second.guard().has_value(); };
+  const Duration period = std::ranges::any_of(outlets_, is_guarded) ? guarded_frontier_every : frontier_every;
+  if (context_.now.steady < frontier_asked_at_ + period) return frontier_asked_at_ + period;
+  frontier_asked_at_ = context_.now.steady;
   for (auto& [group, outlet] : outlets_) {
     if (outlet.standing_by()) outlet.ask_frontier();
   }
-  return trim_at_;
+  return frontier_asked_at_ + period;
 }
 
 void Core::wake(Now now) {

@@ -70,8 +70,8 @@ class Core final : public Machine, private Intake {
 
   void offer(std::span<const Offer> offers) override;
   const Place* place_of(SensorId sensor) const;
-  void prefetch(const Offer& offer) const;
-  void take(const Offer& offer);
+  std::span<const Offer> take_some(std::span<const Offer> offers);
+  void take(const Place* place, const Offer& offer);
   void take(Frame frame);
   void hear(const Offer& offer);
   void refuse(const Offer& offer);
@@ -97,7 +97,7 @@ class Core final : public Machine, private Intake {
   std::vector<Place> places_;  // By sensor id.
   std::vector<Polled> sources_;
   std::map<SensorId, Move> moves_;
-  Uptime trim_at_ = long_ago;
+  Uptime frontier_asked_at_ = long_ago;
   Uptime forget_at_ = long_ago;
   std::optional<Error> fatal_;
   bool finishing_ = false;

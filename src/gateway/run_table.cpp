@@ -7,43 +7,38 @@
 namespace freezeframe::gateway {
 namespace {
 
-// Fills a column with `entry(run, nth)` for each row.
+using Run = RunTable::Run;
+
 template <class T, class Entry>
-void spread(std::span<const RunTable::Run> runs, std::vector<T>& column, Entry entry) {
-  const std::size_t rows = runs.empty() ? 0 : runs.back().first_row + runs.back().count;
-  column.resize(rows);
-  T* __restrict to = column.data();
-  if (runs.size() == rows) {
-    for (const RunTable::Run& run : runs) *to++ = entry(run, 0);
-    return;
-  }
-  // A copy, which the column cannot overlap.
-  for (const RunTable::Run run : runs) {
-    for (std::uint32_t nth = 0; nth < run.count; ++nth) to[nth] = entry(run, nth);
-    to += run.count;
-  }
+[[gnu::always_inline]] inline void fill(T* __restrict column, const Run& run, Entry entry) {
+  column += run.first_row;
+  for (std::uint32_t nth = 0; nth < run.count; ++nth) column[nth] = entry(nth);
 }
 
-VECTORISED void fill_columns(std::span<const RunTable::Run> runs, const Layouts& layouts,
-                             Records& records) {
-  using Run = RunTable::Run;
-  using Nth = std::uint32_t;
-  spread(runs, records.sensor, [](const Run& run, Nth nth) { return run.sensor(nth); });
-  spread(runs, records.session, [](const Run& run, Nth) { return run.key.session; });
-  spread(runs, records.seq, [](const Run& run, Nth) { return run.key.seq; });
-  spread(runs, records.stamp, [](const Run& run, Nth) { return run.stamp; });
-  spread(runs, records.logical, [](const Run& run, Nth) { return run.logical; });
-  spread(runs, records.time, [](const Run& run, Nth) { return run.time; });
-  spread(runs, records.flags, [](const Run& run, Nth) { return run.flags; });
-  spread(runs, records.layout, [](const Run& run, Nth) { return run.layout; });
-  spread(runs, records.offset, [&](const Run& run, Nth nth) {
-    return run.first_byte + nth * layouts.values_size(run.layout);
-  });
+[[gnu::always_inline]] inline void fill_rows(const Run& run, std::size_t values_size, Records& records) {
+  fill(records.sensor.data(), run, [&](std::uint32_t nth) { return run.sensor(nth); });
+  fill(records.offset.data(), run, [&](std::uint32_t nth) { return run.first_byte + nth * values_size; });
+  const auto repeat = [&]<class T>(std::vector<T>& column, T entry) {
+    fill(column.data(), run, [entry](std::uint32_t) { return entry; });
+  };
+  repeat(records.session, run.key.session);
+  repeat(records.seq, run.key.seq);
+  repeat(records.stamp, run.stamp);
+  repeat(records.logical, run.logical);
+  repeat(records.time, run.time);
+  repeat(records.flags, run.flags);
+  repeat(records.layout, run.layout);
 }
 
-VECTORISED void fill_tickets(std::span<const RunTable::Run> runs,
-                             std::vector<std::uint64_t>& tickets) {
-  spread(runs, tickets, [](const RunTable::Run& run, std::uint32_t) { return run.ticket; });
+VECTORISED void fill_columns(std::span<const Run> runs, const Layouts& layouts, Records& records) {
+  for (const Run run : runs) {
+    // Most runs have one row or hundreds, and for one the compiler leaves out the loops.
+    if (run.count == 1) {
+      fill_rows(run, 0, records);
+    } else {
+      fill_rows(run, layouts.values_size(run.layout), records);
+    }
+  }
 }
 
 }  // namespace
@@ -101,13 +96,20 @@ Offer RunTable::offer(const Run& run, std::uint32_t nth) const {
 
 void RunTable::lend(Records& records) {
   if (records.layouts.size() != layouts_.all().size()) records.layouts = layouts_.all();
+  const auto resize = [this](auto&... columns) { (columns.resize(rows_), ...); };
+  resize(records.sensor, records.session, records.seq, records.stamp, records.logical, records.time,
+         records.flags, records.layout, records.offset);
   fill_columns(runs(), layouts_, records);
   values_.resize(bytes_);
   values_.swap(records.values);
 }
 
 void RunTable::list_tickets(std::vector<std::uint64_t>& tickets) const {
-  fill_tickets(runs(), tickets);
+  tickets.resize(rows_);
+  for (const Run& run : runs()) {
+    tickets[run.first_row] = run.ticket;
+    if (run.count > 1) std::fill_n(&tickets[run.first_row], run.count, run.ticket);
+  }
 }
 
 }  // namespace freezeframe::gateway

@@ -63,9 +63,9 @@ class RunTable {
  private:
   static constexpr std::size_t row_bytes = sizeof(Run) + sizeof(std::uint32_t);
 
-  static bool extends(const Run& run, const Offer& offer, std::uint32_t flags, Stamp stamp,
+  static bool is_like(const Run& run, const Offer& offer, std::uint32_t flags, Stamp stamp,
                       std::uint32_t layout) {
-    return offer.key.sensor == run.sensor(run.count) && offer.time == run.time &&
+    return offer.time == run.time &&
            offer.key.seq == run.key.seq && offer.key.session == run.key.session &&
            stamp.instant == run.stamp && stamp.logical == run.logical && flags == run.flags &&
            layout == run.layout && offer.ticket == run.ticket;
@@ -78,7 +78,7 @@ class RunTable {
 
   [[gnu::always_inline]] void add_rows(const Offer& first, std::uint32_t flags, Stamp stamp,
                                        std::uint32_t layout, std::uint32_t count) {
-    if (run_count_ == 0 || !extends(runs_[run_count_ - 1], first, flags, stamp, layout)) {
+    if (first.key.sensor != next_sensor_ || run_count_ == 0 || !is_like(runs_[run_count_ - 1], first, flags, stamp, layout)) {
       if (run_count_ == runs_.size()) [[unlikely]]
         runs_.resize(run_count_ + run_count_ / 4 + 8);
       Run& run = runs_[run_count_++];
@@ -89,6 +89,7 @@ class RunTable {
       runs_[run_count_ - 1].count += count;
     }
     rows_ += count;
+    next_sensor_ = SensorId{raw(first.key.sensor) + count};
   }
 
   std::uint8_t* room_for(std::size_t size) {
@@ -116,6 +117,7 @@ class RunTable {
 
   const Layouts& layouts_;
   std::size_t run_count_ = 0;
+  SensorId next_sensor_{};  // That could extend the last run.
   std::uint32_t rows_ = 0;
   std::uint32_t bytes_ = 0;
   std::vector<Run> runs_;  // These two keep their length from one use to the next.

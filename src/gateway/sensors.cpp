@@ -116,13 +116,10 @@ Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uin
   const Instant base = clock.observe(offer.time, offer.key.seq, unlocked,
                                      context_.clock - offer.waited, context_.limits);
   Lane& lane = lanes_[index];
-  lane.spell = spell_of(offer.time);
+  lane.spell = spell_of(index, offer.time);
   lane.trusted = !unlocked && !clock.corrects() && clock.steady();
   if (!clock.steady()) close_window(index);
-  if (clock.corrects()) {
-    flags |= flag::corrected;
-    any_corrected_ = true;
-  }
+  if (clock.corrects()) flags |= flag::corrected;
   return base;
 }
 
@@ -130,13 +127,13 @@ std::size_t Sensors::observe(std::uint32_t index, Frame frame) {
   const std::size_t most = std::min<std::size_t>(frame.size(), size() - index);
   const Lane* lanes = &lanes_[index];
   const SensorId* ids = &ids_[index];
-  const std::uint32_t spell = spell_of(frame.front().time);
+  const SensorTime time = frame.front().time;
   const std::uint32_t layout = lanes->layout;
   for (std::size_t nth = 0; nth < most; ++nth) {
     __builtin_prefetch(lanes + nth + lanes_ahead, 1);
     const Lane& lane = lanes[nth];
     if (ids[nth] != frame[nth].key.sensor || !lane.trusted || lane.layout != layout) return nth;
-    if (lane.spell != spell) [[unlikely]] {
+    if (lane.spell != spell_of(index + nth, time)) [[unlikely]] {
       std::uint32_t flags = frame[nth].flags;
       observe_clock(index + nth, frame[nth], flags);
     }

@@ -85,9 +85,13 @@ class Sensors {
 
   // ---- The usual record ----
 
-  [[gnu::always_inline]] void prefetch(std::uint32_t index) const {
+  // Fetch what a record will need: first its lane, and once that has come, its clock.
+  [[gnu::always_inline]] void prefetch_lane(std::uint32_t index) const {
     __builtin_prefetch(lanes_.data() + index, 1);
-    if (!any_corrected_) return;
+    __builtin_prefetch(reported_.data() + index, 1);
+  }
+  [[gnu::always_inline]] void prefetch_clock(std::uint32_t index, SensorTime time) const {
+    if (is_watched_enough(index, time)) return;
     for (std::size_t at = 0; at < sizeof(ClockTracker); at += 64) {
       __builtin_prefetch(reinterpret_cast<const char*>(clocks_.data() + index) + at, 1);
     }
@@ -95,8 +99,7 @@ class Sensors {
 
   // Notes an arrival and gives its base time. Adds to `flags` if that is corrected.
   Instant observe(std::uint32_t index, const Offer& offer, std::uint32_t& flags) {
-    const Lane& lane = lanes_[index];
-    if (lane.trusted && lane.spell == spell_of(offer.time) && (flags & flag::unlocked) == 0) {
+    if (is_watched_enough(index, offer.time) && (flags & flag::unlocked) == 0) {
       return Instant{offer.time.time_since_epoch()};
     }
     return observe_clock(index, offer, flags);
@@ -136,8 +139,17 @@ class Sensors {
   void set_rising(std::uint32_t index, bool rising);
 
  private:
-  // A trusted clock is only watched, so one record in each spell of 17 ms is enough.
-  static std::uint8_t spell_of(SensorTime time) { return time.time_since_epoch().count() >> 24; }
+  // A trusted clock is only watched, so one record in each spell of 34 ms is enough: it is all that
+  // a slow sensor gives. Spells are staggered, so that a frame's sensors do not all start one.
+  static std::uint8_t spell_of(std::uint32_t index, SensorTime time) {
+    return ((time.time_since_epoch().count() >> 20) + index / 16) >> 5;
+  }
+
+  // A straggler may be of the spell before.
+  bool is_watched_enough(std::uint32_t index, SensorTime time) const {
+    const Lane& lane = lanes_[index];
+    return lane.trusted && static_cast<std::uint8_t>(lane.spell - spell_of(index, time)) <= 1;
+  }
 
   Instant observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags);
 
@@ -148,7 +160,6 @@ class Sensors {
   std::vector<Instant> gap_ends_;  // The seal from which a lane that does not report may do so.
   std::vector<ClockTracker> clocks_;
   std::optional<Instant> least_reported_;
-  bool any_corrected_ = false;
   bool writable_ = false;
   std::size_t search_from_ = 0;
   std::size_t present_ = 0;

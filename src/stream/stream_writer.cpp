@@ -14,6 +14,9 @@ namespace {
 constexpr Duration ask_every = 20ms;
 constexpr Duration resend_after = 15ms;
 
+// A standby's request waits at the replicas for 300 ms, so it need only be renewed.
+constexpr Duration standby_asks_every = 100ms;
+
 // A resend that fills the replica's queue would only be dropped again.
 constexpr std::size_t resend_bytes_max = 2 << 20;
 
@@ -47,10 +50,12 @@ void StreamWriter::on_message(NodeId from, const GroupMessage& message, Now now)
 Uptime StreamWriter::on_turn(Now now) {
   if (state_ == State::closed || state_ == State::refused) return never;
   Uptime next = never;
-  if (std::optional<GroupMessage> message = request()) {
+  if (has_request()) {
     if (now.steady >= ask_at_) {
-      broadcast(std::move(*message));
-      ask_at_ = now.steady + ask_every;
+      broadcast(request());
+      asked_at_ = now.steady;
+      const bool waits = state_ == State::opening && open_.after_silence && taken_over();
+      ask_at_ = now.steady + (waits ? standby_asks_every : ask_every);
     }
     next = ask_at_;
   }
@@ -62,12 +67,22 @@ Uptime StreamWriter::on_turn(Now now) {
   return next;
 }
 
-std::optional<GroupMessage> StreamWriter::request() const {
+bool StreamWriter::has_request() const {
+  if (state_ == State::opening || !wanted_.empty()) return true;
+  const Epoch* epoch = rows_.latest_epoch();
+  return (finishing_ && acked_ == sent_.count) || (epoch != nullptr && epoch->term > config_->term);
+}
+
+GroupMessage StreamWriter::request() const {
   if (state_ == State::opening || !wanted_.empty()) return opening();
   if (finishing_ && acked_ == sent_.count) return Finish{stream_};
-  const Epoch* epoch = rows_.latest_epoch();
-  if (epoch != nullptr && epoch->term > config_->term) return Poll{stream_, config_->term};
-  return std::nullopt;
+  return Poll{stream_, config_->term};
+}
+
+void StreamWriter::take_over_after(Duration silence) {
+  if (std::exchange(open_.after_silence, silence) != silence) {
+    ask_at_ = std::min(ask_at_, asked_at_ + ask_every);
+  }
 }
 
 Open StreamWriter::opening() const {

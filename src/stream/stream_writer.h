@@ -51,7 +51,7 @@ class StreamWriter {
   bool taken_over() const;
 
   // Changes `after_silence`, from the next request on.
-  void take_over_after(Duration silence) { open_.after_silence = silence; }
+  void take_over_after(Duration silence);
 
   // ---- While open ----
 
@@ -108,7 +108,8 @@ class StreamWriter {
   void judge_opening();
   void judge_stream();
   void resend_to(Follower& follower, Now now);
-  std::optional<GroupMessage> request() const;
+  bool has_request() const;
+  GroupMessage request() const;
   Open opening() const;
   void broadcast(GroupMessage message);
 
@@ -127,6 +128,7 @@ class StreamWriter {
   std::uint64_t acked_ = 0;
   std::deque<Batch> unacked_;
   std::size_t unacked_bytes_ = 0;
+  Uptime asked_at_ = long_ago;
   Uptime ask_at_ = long_ago;
   std::vector<SensorId> wanted_;  // Sorted, and not yet held.
   Nodes witnesses_;               // Have shown `config_` since the last claim.
