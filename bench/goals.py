@@ -27,7 +27,9 @@ def run(program: str, scenario: str, seconds: int, seed: int, extra: list[str]) 
             "refused", "on_time_rejected", "wrong_answers", "lost_saved"]
     figures = " ".join(f"{key}={report[key]}" for key in keys)
     history = report["history_read_ms"].get("p99")
-    return f"{lags} {figures} history_p99={history} exit={done.returncode}"
+    picture = report.get("past_picture_ms", {}).get("p99")
+    past = f"history_p99={history} past_picture_p99={picture}"
+    return f"{lags} {figures} {past} exit={done.returncode}"
 
 
 def main() -> None:

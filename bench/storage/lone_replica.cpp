@@ -9,9 +9,10 @@ namespace freezeframe::storage_bench {
 
 namespace fs = std::filesystem;
 
-LoneReplica::LoneReplica(fs::path folder, const Settings& settings, const HistoryShape& shape)
-    : folder_(std::move(folder)), shape_(shape) {
-  CHECK(!fs::exists(folder_), "the folder would be deleted afterwards, so it must be new");
+LoneReplica::LoneReplica(fs::path folder, const Settings& settings, const HistoryShape& shape,
+                         bool keep)
+    : folder_(std::move(folder)), shape_(shape), keep_(keep) {
+  CHECK(keep || !fs::exists(folder_), "the folder would be deleted afterwards, so it must be new");
   disk_ = must(open_disk(folder_));
   config_.settings = settings;
   restart();
@@ -19,7 +20,7 @@ LoneReplica::LoneReplica(fs::path folder, const Settings& settings, const Histor
 
 LoneReplica::~LoneReplica() {
   history_.reset();
-  fs::remove_all(folder_);
+  if (!keep_) fs::remove_all(folder_);
 }
 
 void LoneReplica::restart() {
@@ -58,7 +59,8 @@ void LoneReplica::run_other_lanes() {
 QueryAnswer LoneReplica::ask(const Query& query) {
   std::optional<QueryAnswer> answer;
   history_->query(query, [&](Result<QueryAnswer> given) { answer = must(std::move(given)); });
-  while (!answer) workers_.step(Lane::query);
+  while (workers_.step(Lane::lookup) || workers_.step(Lane::query)) continue;
+  CHECK(answer, "a query was not answered");
   return std::move(*answer);
 }
 

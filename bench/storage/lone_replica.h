@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/check.h"
+#include "runtime/worker_threads.h"
 #include "snapshot/history.h"
 #include "support/manual_workers.h"
 
@@ -22,11 +23,25 @@ Duration timed(Work work) {
   return std::chrono::steady_clock::now() - start;
 }
 
+// A query shares out its work among real threads, as on a node.
+class SharingWorkers : public ManualWorkers {
+ public:
+  void share(std::size_t count, const std::function<void(std::size_t)>& work) override {
+    threads_.share(count, work);
+  }
+
+ private:
+  runtime::Mailbox mailbox_;
+  runtime::WorkerThreads threads_{mailbox_, false};
+};
+
 class LoneReplica : Store::Listener, Network {
  public:
   static constexpr StreamId stream{1};
 
-  LoneReplica(std::filesystem::path folder, const Settings& settings, const HistoryShape& shape);
+  // Unless it is kept, the folder must be new, and is deleted afterwards.
+  LoneReplica(std::filesystem::path folder, const Settings& settings, const HistoryShape& shape,
+              bool keep = false);
   ~LoneReplica() override;
 
   History* operator->() const { return history_.get(); }
@@ -54,9 +69,10 @@ class LoneReplica : Store::Listener, Network {
 
   const std::filesystem::path folder_;
   const HistoryShape shape_;
+  const bool keep_;
   Config config_;
   std::unique_ptr<Disk> disk_;
-  ManualWorkers workers_;
+  SharingWorkers workers_;
   std::unique_ptr<History> history_;
   Now now_;
 };

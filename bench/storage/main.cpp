@@ -1,5 +1,6 @@
 // Times one replica's storage alone, checking every answer. docs/storage.md says how to run it.
 #include <fmt/core.h>
+#include <malloc.h>
 
 #include <CLI/CLI.hpp>
 #include <fstream>
@@ -21,6 +22,8 @@ struct Options {
   std::uint64_t period_ms = 1;
   bool phases = false;
   bool keep_log = false;
+  bool keep = false;
+  std::string only;
   HistoryShape shape;
 };
 
@@ -166,19 +169,26 @@ void squeeze(const Options& options) {
   fmt::print("{:.2f} of the size\n", packed_bytes / plain_bytes);
 }
 
-void time_reads(LoneReplica& replica, const Readings& readings, Duration span, bool cold) {
+void time_reads(LoneReplica& replica, const Readings& readings, const Options& options, bool cold) {
+  const Duration span = 1s * static_cast<std::int64_t>(options.seconds);
   std::mt19937_64 random(std::random_device{}());
   const auto any_instant = [&] {
     return Readings::start + 2ms + Duration(random() % (span - 2ms).count());
   };
   const auto any_sensor = [&] { return std::vector{SensorId(random() % readings.sensors())}; };
   const auto measure = [&](std::string_view what, int runs, auto run) {
+    const std::string name = fmt::format("{} {}", cold ? "cold" : "warm", what);
+    if (name.find(options.only) == std::string::npos) return;
+    // The same reads are made twice, since the kernel may have dropped what was only written.
+    const std::mt19937_64 start = random;
+    for (int i = 0; i < runs && !cold; ++i) run();
+    random = start;
     std::vector<Duration> times;
     for (int i = 0; i < runs; ++i) {
       if (cold) replica.make_cold();
       times.push_back(run());
     }
-    report(fmt::format("{} {}", cold ? "cold" : "warm", what), times);
+    report(name, times);
   };
   const Instant end = Readings::start + span;
   measure("picture", cold ? 200 : 2000,
@@ -188,11 +198,18 @@ void time_reads(LoneReplica& replica, const Readings& readings, Duration span, b
     const Instant from = std::min(any_instant(), end - 1s);
     return time_range(replica, readings, {from, from + 1s});
   });
-  measure("one sensor over all", 3, [&] {
+  measure("one sensor over all", 5, [&] {
     return time_range(replica, readings, {Readings::start, end, any_sensor()});
   });
-  measure("summary in 1,000 points", 3, [&] {
+  measure("summary of all", 5, [&] {
     return time_summary(replica, readings, {Readings::start, end, 1000, any_sensor()});
+  });
+  measure("summary of any span", 50, [&] {
+    // From a second to all, with each order of magnitude as likely.
+    const double seconds = std::pow(options.seconds, std::uniform_real_distribution()(random));
+    const Duration length = std::min(span, Duration(static_cast<std::int64_t>(seconds * 1e9)));
+    const Instant from = Readings::start + Duration(random() % ((span - length).count() + 1));
+    return time_summary(replica, readings, {from, from + length, 1000, any_sensor()});
   });
   measure("restart", 3, [&] { return timed([&] { replica.restart(); }); });
 }
@@ -200,10 +217,10 @@ void time_reads(LoneReplica& replica, const Readings& readings, Duration span, b
 void past(Options options) {
   if (options.keep_log) options.shape.log_bytes = SIZE_MAX / 4;
   options.shape.scrub_rest = 24h;
-  LoneReplica replica(options.folder, {}, options.shape);
+  LoneReplica replica(options.folder, {}, options.shape, options.keep);
   Readings readings(options.sensors, !options.phases, options.spread_ms);
   const std::uint64_t batches = options.seconds * 1000 / options.period_ms;
-  for (std::uint64_t number = 1; number <= batches; ++number) {
+  for (auto number = replica->held(LoneReplica::stream).count + 1; number <= batches; ++number) {
     replica.take(readings.batch(number, options.period_ms));
   }
   const auto records = static_cast<double>(options.seconds * 1000 * options.sensors);
@@ -211,9 +228,7 @@ void past(Options options) {
              replica.bytes_in("") >> 20, static_cast<double>(replica.bytes_in("")) / records,
              static_cast<double>(replica.upkeep_time.count()) / records);
   report_memory();
-  for (const bool cold : {false, true}) {
-    time_reads(replica, readings, 1s * static_cast<std::int64_t>(options.seconds), cold);
-  }
+  for (const bool cold : {false, true}) time_reads(replica, readings, options, cold);
 }
 
 }  // namespace
@@ -221,15 +236,20 @@ void past(Options options) {
 
 int main(int argc, char** argv) {
   using namespace freezeframe::storage_bench;
+  // As in a node.
+  mallopt(M_MMAP_THRESHOLD, 8 << 20);
+  mallopt(M_TRIM_THRESHOLD, 16 << 20);
   Options options;
   CLI::App app("Times one replica's storage");
   app.fallthrough()->require_subcommand(1);
   app.add_option("--dir", options.folder, "A new folder, deleted afterwards")->required();
+  app.add_flag("--keep", options.keep, "With `past`: keep the folder, and use what is there");
+  app.add_option("--only", options.only, "With `past`: time the reads whose names have this");
   app.add_option("--sensors", options.sensors);
   app.add_option("--seconds", options.seconds, "Of history")->check(CLI::Range(4, 1 << 20));
   app.add_flag("--phases", options.phases, "Sensors do not report in step");
   app.add_option("--spread", options.spread_ms, "Milliseconds by which paths differ in delay");
-  app.add_option("--band", options.shape.band_sensors);
+  app.add_option("--band-bytes", options.shape.band_bytes);
   app.add_option("--period", options.period_ms, "Milliseconds in a batch");
   std::vector<std::string> paths;
   app.add_subcommand("files", "The stored size of real recordings")

@@ -87,6 +87,10 @@ class Drive::Handle final : public File {
     return into.size();
   }
 
+  bool read_cached(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    return !drive_.world_.random().one_in(3) && read(offset, into) == into.size();
+  }
+
   Result<> write(std::uint64_t offset, ByteSpan bytes) override {
     Result<> allowed = drive_.begin_change(offset + bytes.size() > inode_->visible.size);
     if (drive_.halted() || bytes.empty()) return allowed;

@@ -68,7 +68,7 @@ class Process final : public Network, public Workers {
   Drive drive_;
   std::unique_ptr<Machine> machine_;
   std::deque<Action> inbox_;
-  std::array<std::deque<Job>, 4> lanes_;
+  std::array<std::deque<Job>, all_lanes.size()> lanes_;
   std::uint64_t starts_ = 0;
   std::uint32_t life_ = 0;  // Rises at each death, which cancels all that was scheduled.
   bool paused_ = false;

@@ -87,6 +87,7 @@ class Reader {
 
   bool ok() const { return ok_; }
   bool at_end() const { return in_.empty(); }
+  std::size_t left() const { return in_.size(); }
 
   template <class T>
   T next() {

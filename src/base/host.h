@@ -2,6 +2,7 @@
 // simulator a seeded one.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <string>
@@ -68,9 +69,12 @@ class Machine {
 enum class Lane {
   log,      // Writes and syncs of live groups. Nothing else may delay these.
   archive,  // The same for archives and the directory.
-  query,    // Reads of history, which someone is waiting for.
+  lookup,   // Pictures and digests of the past. Each is short, so none waits behind a long read.
+  query,    // Other reads of history, which someone is waiting for.
   upkeep,   // Checkpoints, rewriting, scrubbing and copying.
 };
+inline constexpr std::array all_lanes{Lane::log, Lane::archive, Lane::lookup, Lane::query,
+                                      Lane::upkeep};
 
 class Workers {
  public:
@@ -79,6 +83,12 @@ class Workers {
   // Runs `job` off the machine's thread, then `done` on it, followed by a turn. Neither runs
   // inside this call.
   virtual void run(Lane lane, std::function<void()> job, std::function<void()> done) = 0;
+
+  // For a job of the query lane: calls `work` with each number below `count`, perhaps on several
+  // threads at once, and returns when all the calls have.
+  virtual void share(std::size_t count, const std::function<void(std::size_t)>& work) {
+    for (std::size_t number = 0; number < count; ++number) work(number);
+  }
 };
 
 // Calls block, so they belong in jobs or at start-up. Any thread may make them. A power loss may
@@ -95,6 +105,13 @@ class File {
 
   // Cuts the file short, or extends it with zeros for which space is reserved.
   virtual Result<> resize(std::uint64_t size) = 0;
+
+  // These two do not wait for the disk, and may always decline. The first reads the bytes if they
+  // are all in memory. The second starts to bring them there.
+  virtual bool read_cached(std::uint64_t /*offset*/, std::span<std::uint8_t> /*into*/) {
+    return false;
+  }
+  virtual void prefetch(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
 };
 
 // A node's data directory. Paths are relative, with '/' after a folder's name. A file that is

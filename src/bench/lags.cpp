@@ -46,10 +46,11 @@ void Lags::on_live_answer(const LiveAnswer& answer) {
   }
 }
 
-void Lags::on_history_answer(Duration took) {
+void Lags::on_history_answer(ReadKind kind, Duration took) {
   const std::lock_guard lock(mutex_);
   ++figures_.answered;
   figures_.history.add(took);
+  if (kind == ReadKind::picture) figures_.past_picture.add(took);
 }
 
 void Lags::on_refusal(bool live, Elapsed due, Elapsed now, const Error& error) {

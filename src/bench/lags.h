@@ -24,6 +24,7 @@ struct LagFigures {
   Histogram answer;
   Histogram stable;
   Histogram history;
+  Histogram past_picture;  // Those of `history` that are pictures.
   Duration longest_stall{};
   Duration at_faults{};
   std::vector<Column> timeline{column_count};
@@ -42,7 +43,7 @@ class Lags {
   explicit Lags(const Scenario& scenario);
 
   void on_live_answer(const LiveAnswer& answer);
-  void on_history_answer(Duration took);
+  void on_history_answer(ReadKind kind, Duration took);
   void on_refusal(bool live, Elapsed due, Elapsed now, const Error& error);
 
   // Some of the live answers since the last call.

@@ -168,6 +168,7 @@ std::string describe_reads(const Report& report) {
   }
   text += row("stable lag", report.reads.stable) + row("ack", report.writes.ack);
   text += row("history read", report.reads.history);
+  text += row("  past picture", report.reads.past_picture);
   const Histogram& stamp_error = report.checks.findings.stamp_error;
   if (stamp_error.max > 0ns) text += row("stamp error", stamp_error);
   text += fmt::format("\nStalls   longest {:.2f} ms", ms(longest_stall(report)));
@@ -329,6 +330,7 @@ std::string as_json(const Report& report) {
                   {"stable_lag_ms", quantiles(report.reads.stable)},
                   {"ack_ms", quantiles(report.writes.ack)},
                   {"history_read_ms", quantiles(report.reads.history)},
+                  {"past_picture_ms", quantiles(report.reads.past_picture)},
                   {"stamp_error_ms", quantiles(findings.stamp_error)},
                   {"lag_stages_ms", stage_quantiles(report.stages)},
                   {"longest_stall_ms", ms(longest_stall(report))},

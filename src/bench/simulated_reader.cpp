@@ -174,7 +174,7 @@ void SimulatedReader::on_result(const Read& read, Result<Answer> answer,
   }
   const Elapsed stable = gathered ? *gathered - context_.roll.origin() : now;
   if (measured && kind_.live()) lags_.on_live_answer({read.due, stable, now});
-  if (measured && !kind_.live()) lags_.on_history_answer(now - read.due);
+  if (measured && !kind_.live()) lags_.on_history_answer(kind_.kind, now - read.due);
 
   answer->received = now;
   const auto shared = std::make_shared<const Answer>(std::move(*answer));

@@ -40,14 +40,18 @@ std::optional<EntryFrame> frame_at(ByteSpan bytes, std::size_t offset) {
                     std::move(entry), offset, size};
 }
 
-Result<LogEntry> read_unnamed(const EntryPlace& place) {
-  Bytes bytes(place.size);
-  TRY(read_exactly(*place.segment->file, place.offset, bytes));
+Result<LogEntry> entry_in(ByteSpan bytes, const EntryPlace& place) {
   std::optional<EntryFrame> frame = frame_at(bytes, place.offset);
   if (!frame || frame->ordinal != place.ordinal) {
     return fail(ErrorCode::damaged, "its checksum does not match");
   }
   return std::move(frame->entry);
+}
+
+Result<LogEntry> read_unnamed(const EntryPlace& place) {
+  Bytes bytes(place.size);
+  TRY(read_exactly(*place.segment->file, place.offset, bytes));
+  return entry_in(bytes, place);
 }
 
 }  // namespace
@@ -83,6 +87,14 @@ Result<LogEntry> read_entry(const EntryPlace& place) {
   if (entry) return entry;
   return fail(ErrorCode::damaged, "{}, the entry at byte {}: {}", place.segment->path, place.offset,
               entry.error().message);
+}
+
+std::optional<LogEntry> read_cached_entry(const EntryPlace& place) {
+  Bytes bytes(place.size);
+  if (!place.segment->file->read_cached(place.offset, bytes)) return {};
+  Result<LogEntry> entry = entry_in(bytes, place);
+  if (!entry) return {};
+  return std::move(*entry);
 }
 
 }  // namespace freezeframe::storage

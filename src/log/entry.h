@@ -87,4 +87,7 @@ struct EntryPlace {
 // Blocks. The entry must be synced. Any failure is `damaged`.
 Result<LogEntry> read_entry(const EntryPlace& place);
 
+// Never blocks: gives nothing unless the entry is in the kernel's cache, and is sound.
+std::optional<LogEntry> read_cached_entry(const EntryPlace& place);
+
 }  // namespace freezeframe::storage

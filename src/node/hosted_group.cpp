@@ -155,8 +155,7 @@ void HostedGroup::probe(Now now) {
 void HostedGroup::close() {
   parts_.reset();
   phase_ = Phase::closing;
-  constexpr std::array lanes{Lane::log, Lane::archive, Lane::query, Lane::upkeep};
-  const auto busy = std::make_shared<std::size_t>(lanes.size());
+  const auto busy = std::make_shared<std::size_t>(all_lanes.size());
   const auto finish = [this] {
     if (!retired_by_) {
       phase_ = Phase::closed;
@@ -170,7 +169,7 @@ void HostedGroup::close() {
         },
         [this] { phase_ = Phase::closed; });
   };
-  for (const Lane lane : lanes) {
+  for (const Lane lane : all_lanes) {
     after(
         lane, [] {},
         [busy, finish] {

@@ -13,7 +13,6 @@ namespace {
 // times.
 constexpr std::size_t records_in_all_pages = 3 << 19;
 constexpr std::size_t page_records_min = 1 << 10;
-constexpr std::size_t page_records_most = 1 << 16;
 
 // A merged page fits the second-level cache.
 constexpr std::size_t merged_records_max = 1 << 12;
@@ -59,8 +58,8 @@ void Scan::begin(const Parts& parts) {
   feeds_.clear();
   for (const Part& part : parts) {
     feeds_.push_back({part.question});
-    range_of(feeds_.back().question.query).records_max =
-        std::clamp(records_in_all_pages / parts.size(), page_records_min, page_records_most);
+    range_of(feeds_.back().question.query).records_max = std::clamp(
+        records_in_all_pages / parts.size(), page_records_min, std::size_t{page_records_max});
   }
 }
 

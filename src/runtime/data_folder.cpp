@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -33,6 +34,18 @@ class RealFile final : public File {
       if (got > 0) done += static_cast<std::size_t>(got);
     }
     return done;
+  }
+
+  bool read_cached(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    const iovec piece{into.data(), into.size()};
+    const int flags = in_memory_ ? 0 : RWF_NOWAIT;  // tmpfs refuses the flag.
+    return ::preadv2(file_.get(), &piece, 1, static_cast<off_t>(offset), flags) == std::ssize(into);
+  }
+
+  void prefetch(std::uint64_t offset, std::uint64_t size) override {
+    if (in_memory_) return;
+    ::posix_fadvise(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                    POSIX_FADV_WILLNEED);
   }
 
   Result<> write(std::uint64_t offset, ByteSpan bytes) override {

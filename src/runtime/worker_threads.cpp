@@ -1,7 +1,9 @@
 #include "runtime/worker_threads.h"
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <latch>
 #include <optional>
 #include <thread>
 
@@ -15,6 +17,27 @@ namespace {
 constexpr Duration slow_log_job = 2ms;
 constexpr Duration quick_log_job = 1ms;
 constexpr int jobs_averaged = 16;
+
+// Eight reads at once keep a disk busy, and a node's other cores are left to the live path.
+constexpr std::size_t sharing_threads_max = 8;
+
+// A helper may wake after the work is all done, and then touches nothing but `next`.
+struct SharedWork {
+  SharedWork(std::size_t count, const std::function<void(std::size_t)>& work)
+      : count(count), work(work), unfinished(static_cast<std::ptrdiff_t>(count)) {}
+
+  void take_part() {
+    for (std::size_t number = next++; number < count; number = next++) {
+      work(number);
+      unfinished.count_down();
+    }
+  }
+
+  const std::size_t count;
+  const std::function<void(std::size_t)>& work;
+  std::atomic<std::size_t> next = 0;
+  std::latch unfinished;
+};
 
 }  // namespace
 
@@ -59,7 +82,7 @@ class WorkerThreads::Thread {
     while (std::optional<Job> job = next()) {
       job->work();
       job->work = nullptr;  // Here, since closing a removed file can take long.
-      mailbox.post(std::move(job->done));
+      if (job->done) mailbox.post(std::move(job->done));
       if (priority) priority->review(steady_now());
     }
   }
@@ -74,7 +97,7 @@ class WorkerThreads::Thread {
 WorkerThreads::WorkerThreads(Mailbox& mailbox, bool disk_in_memory)
     : mailbox_(mailbox), disk_in_memory_(disk_in_memory) {}
 
-WorkerThreads::~WorkerThreads() = default;
+WorkerThreads::~WorkerThreads() { stop(); }
 
 // It changes only while the lane is empty, so that its jobs stay in order.
 bool WorkerThreads::log_lane_is_inline() {
@@ -94,6 +117,19 @@ void WorkerThreads::run(Lane lane, std::function<void()> job, std::function<void
                          --log_jobs_on_thread_;
                          done();
                        }});
+}
+
+void WorkerThreads::share(std::size_t count, const std::function<void(std::size_t)>& work) {
+  static const std::size_t cores = std::thread::hardware_concurrency();
+  const auto shared = std::make_shared<SharedWork>(count, work);
+  for (std::size_t helper = 0; helper + 1 < std::min({count, cores, sharing_threads_max});
+       ++helper) {
+    if (helper == helpers_.size())
+      helpers_.push_back(std::make_unique<Thread>(Lane::query, mailbox_));
+    helpers_[helper]->add({[shared] { shared->take_part(); }, {}});
+  }
+  shared->take_part();
+  shared->unfinished.wait();
 }
 
 void WorkerThreads::run_on_thread(Lane lane, Job job) {
@@ -123,6 +159,7 @@ void WorkerThreads::finish_inline_jobs() {
 
 void WorkerThreads::stop() {
   for (std::unique_ptr<Thread>& thread : threads_) thread.reset();
+  helpers_.clear();
   inline_jobs_.clear();
 }
 

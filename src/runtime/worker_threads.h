@@ -16,6 +16,7 @@ class WorkerThreads final : public Workers {
   ~WorkerThreads() override;
 
   void run(Lane lane, std::function<void()> job, std::function<void()> done) override;
+  void share(std::size_t count, const std::function<void(std::size_t)>& work) override;
 
   bool has_inline_jobs() const { return !inline_jobs_.empty(); }
   bool inline_jobs_block() const { return !disk_in_memory_; }
@@ -46,7 +47,8 @@ class WorkerThreads final : public Workers {
   bool inline_ = true;
   std::size_t log_jobs_on_thread_ = 0;
   Duration usual_log_job_{};  // Written by the log lane, and read only while that is idle.
-  std::array<std::unique_ptr<Thread>, raw(Lane::upkeep) + 1> threads_;
+  std::array<std::unique_ptr<Thread>, all_lanes.size()> threads_;
+  std::vector<std::unique_ptr<Thread>> helpers_;  // Of the query lane, whose thread starts them.
 };
 
 }  // namespace freezeframe::runtime

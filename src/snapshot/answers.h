@@ -14,7 +14,22 @@ struct Sources {
   std::vector<BatchRef> batches;       // Those that matter.
   Ring::Tables tables;            // For an instant above the edge: in place of the wide batches.
   Instant through = end_of_time;  // `batches` may lack records stamped after this.
+  Workers* workers = nullptr;     // For a query that is worth several threads.
 };
+
+// Gives `work(number, tree)` for each number below `count`, run side by side.
+template <class T, class Work>
+Result<std::vector<T>> in_shares(Sources& sources, std::size_t count, Work work) {
+  std::vector<Tree> trees(count, sources.tree);
+  std::vector<Result<T>> results(count);
+  sources.workers->share(count, [&](std::size_t i) { results[i] = work(i, trees[i]); });
+  std::vector<T> all;
+  for (std::size_t i = 0; i < count; ++i) {
+    if (!results[i]) sources.tree = trees[i];  // It knows which file is damaged.
+    all.push_back(TRY(std::move(results[i])));
+  }
+  return all;
+}
 
 // If the reader must stay in memory and cannot, these fail as `overloaded`.
 Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQuery& query);

@@ -16,11 +16,18 @@ Records Block::empty_table() const {
 }
 
 template <class Visit>
-Result<> Block::for_each_run(const std::vector<std::size_t>& bands, std::size_t first_slice,
-                             std::size_t last_slice, const Selection& selection, Visit visit) {
+Result<> Block::for_each_run(const std::vector<std::size_t>& bands, Slices slices,
+                             const Selection& selection, Visit visit) {
+  std::vector<std::size_t> firsts;
+  firsts.reserve(bands.size());
   for (const std::size_t band : bands) {
-    const std::size_t start = band * contents_.slice_starts.size();
-    const std::vector<ByteSpan> tiles = TRY(file_.read(start + first_slice, start + last_slice));
+    firsts.push_back(band * contents_.slice_starts.size() + slices.first);
+  }
+  const std::function<void()> prefetch = [&] {
+    if (!std::exchange(prefetched_, true)) file_.prefetch(firsts, slices.ahead - slices.first);
+  };
+  for (const std::size_t first : firsts) {
+    const auto tiles = TRY(file_.read(first, first + slices.last - slices.first, prefetch));
     for (const ByteSpan bytes : tiles) {
       for (codec::Reader tile(bytes); !tile.at_end();) {
         const SensorRun run = TRY(RunCodec::next(tile));
@@ -32,9 +39,8 @@ Result<> Block::for_each_run(const std::vector<std::size_t>& bands, std::size_t 
 }
 
 Result<Records> Block::picture(Instant at, const Selection& selection) {
-  const std::size_t slice = slice_at(at);
   Records rows = empty_table();
-  TRY(for_each_run(contents_.bands_of(selection), slice, slice + 1, selection,
+  TRY(for_each_run(contents_.bands_of(selection), {slice_at(at)}, selection,
                    [&](const SensorRun& run) { return codec_.get_latest(run, at, rows); }));
   if (std::ranges::adjacent_find(rows.sensor) == rows.sensor.end()) return rows;
   // A busy sensor has several runs in one slice.
@@ -47,13 +53,12 @@ Result<DigestSum> Block::digest(Instant at) {
   const std::size_t slice = slice_at(at);
   DigestSum digest = contents_.slice_digests[slice];
   Records rows = empty_table();
-  TRY(for_each_run(contents_.bands_of({}), slice, slice + 1, {},
-                   [&](const SensorRun& run) -> Result<> {
-                     rows.clear();
-                     TRY(codec_.get_range(run, beginning_of_time, at, rows));
-                     digest += digest_of(rows, beginning_of_time, at);
-                     return {};
-                   }));
+  TRY(for_each_run(contents_.bands_of({}), {slice}, {}, [&](const SensorRun& run) -> Result<> {
+    rows.clear();
+    TRY(codec_.get_range(run, beginning_of_time, at, rows));
+    digest += digest_of(rows, beginning_of_time, at);
+    return {};
+  }));
   return digest;
 }
 
@@ -67,7 +72,7 @@ Result<bool> Block::scan(Instant after, Instant through, const Selection& select
   Records rows = empty_table();
   for (std::size_t slice = slice_at(after); slice < end; slice += step) {
     rows.clear();
-    TRY(for_each_run(bands, slice, std::min(slice + step, end), selection,
+    TRY(for_each_run(bands, {slice, std::min(slice + step, end), end}, selection,
                      [&](const auto& run) { return codec_.get_range(run, after, through, rows); }));
     if (!TRY(take(rows))) return false;
   }

@@ -16,7 +16,7 @@ struct LatePart {
   std::vector<Verdict> reasons;
 };
 
-// Every call blocks.
+// For one read. Every call blocks.
 class Block {
  public:
   explicit Block(TreeFile& file) : file_(file), contents_(file.contents()) {}
@@ -35,13 +35,20 @@ class Block {
   std::size_t slice_at(Instant at) const;
   Records empty_table() const;
 
+  // Slices [first, last). If the disk is needed, it is asked at once for all up to `ahead`.
+  struct Slices {
+    std::size_t first = 0;
+    std::size_t last = first + 1;
+    std::size_t ahead = last;
+  };
   template <class Visit>
-  Result<> for_each_run(const std::vector<std::size_t>& bands, std::size_t first_slice,
-                        std::size_t last_slice, const Selection& selection, Visit visit);
+  Result<> for_each_run(const std::vector<std::size_t>& bands, Slices slices,
+                        const Selection& selection, Visit visit);
 
   TreeFile& file_;
   const FileContents& contents_;
   RunCodec codec_;
+  bool prefetched_ = false;
 };
 
 }  // namespace freezeframe::storage

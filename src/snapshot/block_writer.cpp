@@ -117,28 +117,43 @@ Result<> BlockWriter::add_rejected(const std::vector<BatchRef>& batches, BatchRe
   return {};
 }
 
-void BlockWriter::put_band(SensorId least, SensorId greatest) {
-  file_.contents.bands.push_back(least);
+ByteSpan BlockWriter::Slice::runs_of(SensorId least, SensorId greatest) const {
+  const auto sensor = &std::pair<SensorId, std::size_t>::first;
+  const auto start_of = [&](auto place) {
+    return runs.data() + (place == ends.begin() ? 0 : std::prev(place)->second);
+  };
+  return {start_of(std::ranges::lower_bound(ends, least, {}, sensor)),
+          start_of(std::ranges::upper_bound(ends, greatest, {}, sensor))};
+}
+
+void BlockWriter::put_bands() {
+  const std::vector<SensorId>& sensors = checkpoint_.latest.rows().sensor;
+  std::vector<std::size_t> sizes(sensors.size());
   for (const Slice& slice : slices_) {
-    const auto sensor = &std::pair<SensorId, std::size_t>::first;
-    const auto start_of = [&](auto place) {
-      return slice.runs.data() + (place == slice.ends.begin() ? 0 : std::prev(place)->second);
-    };
-    file_.bytes().insert(file_.bytes().end(),
-                         start_of(std::ranges::lower_bound(slice.ends, least, {}, sensor)),
-                         start_of(std::ranges::upper_bound(slice.ends, greatest, {}, sensor)));
-    file_.end_part();
+    std::size_t place = 0;
+    std::size_t start = 0;
+    for (const auto& [sensor, end] : slice.ends) {
+      place = place_of(sensors, sensor, place);
+      sizes[place++] += end - std::exchange(start, end);
+    }
+  }
+  for (std::size_t first = 0, last = 0; first < sensors.size(); first = last) {
+    std::size_t size = sizes[last++];
+    while (last < sensors.size() && size + sizes[last] <= shape_.band_bytes) size += sizes[last++];
+    file_.contents.bands.push_back(sensors[first]);
+    for (const Slice& slice : slices_) {
+      const ByteSpan tile = slice.runs_of(sensors[first], sensors[last - 1]);
+      file_.bytes().insert(file_.bytes().end(), tile.begin(), tile.end());
+      file_.end_part();
+    }
   }
 }
 
 Result<FileRef> BlockWriter::save(const Folder& folder) {
   file_.contents.to = checkpoint_.at;
   file_.contents.layouts = rows_.layouts;
-  file_.bytes().reserve(bytes_ + bytes_ / 64 + 4096);
-  const std::vector<SensorId>& sensors = checkpoint_.latest.rows().sensor;
-  for (std::size_t first = 0; first < sensors.size(); first += shape_.band_sensors) {
-    put_band(sensors[first], sensors[std::min(first + shape_.band_sensors, sensors.size()) - 1]);
-  }
+  file_.bytes().reserve(bytes_ + bytes_ / 32 + 4096);
+  put_bands();
   slices_.clear();
   LatePart late{{}, reasons_};
   encode_records(rejected_, late.records);

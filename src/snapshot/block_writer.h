@@ -23,12 +23,14 @@ class BlockWriter {
   struct Slice {
     Bytes runs;
     std::vector<std::pair<SensorId, std::size_t>> ends;  // Where each sensor's runs end.
+
+    ByteSpan runs_of(SensorId least, SensorId greatest) const;
   };
 
   std::size_t slice_size() const;
   void add_slice(const Records& sorted, std::size_t first, std::size_t last);
   void put_runs(Slice& slice, std::span<const std::uint32_t> rows, std::size_t own);
-  void put_band(SensorId least, SensorId greatest);
+  void put_bands();
 
   const HistoryShape& shape_;
   Checkpoint& checkpoint_;

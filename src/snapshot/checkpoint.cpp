@@ -35,10 +35,17 @@ Result<> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
 
 Result<std::shared_ptr<const Checkpoint>> CheckpointRef::load(bool may_block) const {
   if (loaded) return loaded;
-  if (!may_block) return would_block();
-  const LogEntry entry = TRY(read_entry(place));
+  // A larger one would hold up the next batch while it was decoded.
+  constexpr std::size_t cached_bytes_max = 256 << 10;
+  std::optional<LogEntry> entry;
+  if (may_block) {
+    entry = TRY(read_entry(place));
+  } else if (place.size <= cached_bytes_max) {
+    entry = read_cached_entry(place);
+  }
+  if (!entry) return would_block();
   return std::make_shared<const Checkpoint>(
-      TRY(Checkpoint::from(std::get<CheckpointEntry>(entry))));
+      TRY(Checkpoint::from(std::get<CheckpointEntry>(*entry))));
 }
 
 }  // namespace freezeframe::storage

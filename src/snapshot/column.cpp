@@ -75,18 +75,38 @@ void put_frames(Bytes& out, std::size_t first, std::size_t count, Residual resid
   out.resize(end);
 }
 
+// It may read up to a word past the frame.
+void unpack(const std::uint8_t* __restrict bytes, unsigned width, std::size_t count,
+            std::uint64_t* __restrict into) {
+  const std::uint64_t mask = width == 64 ? UINT64_MAX : (std::uint64_t{1} << width) - 1;
+  const auto value_at = [&](const std::uint8_t* from, std::size_t bit) {
+    return load<std::uint64_t>(from + bit / 8) >> bit % 8 & mask;
+  };
+  if (count < frame_size) {
+    for (std::size_t i = 0; i < count; ++i) into[i] = value_at(bytes, i * width);
+    return;
+  }
+  // Eight values take `width` whole bytes, so the two halves share their arithmetic.
+#pragma GCC unroll 8
+  for (std::size_t i = 0; i < 8; ++i) {
+    into[i] = value_at(bytes, i * width);
+    into[i + 8] = value_at(bytes + width, i * width);
+  }
+}
+
 void get_frames(codec::Reader& in, std::size_t first, std::size_t count,
                 std::span<std::uint64_t> into) {
-  Frame padded{};
   for (; first < count && in.ok(); first += frame_size) {
     const unsigned width = std::min<unsigned>(in.next<std::uint8_t>(), 64);
     const ByteSpan bytes = in.take(frame_bytes(std::min(frame_size, count - first), width));
     if (first >= into.size()) continue;
-    std::ranges::copy(bytes, padded.begin());
-    const std::uint64_t mask = width == 64 ? UINT64_MAX : (std::uint64_t{1} << width) - 1;
     const std::size_t wanted = std::min(frame_size, into.size() - first);
-    for (std::size_t i = 0, bit = 0; i < wanted; ++i, bit += width) {
-      into[first + i] = load<std::uint64_t>(&padded[bit / 8]) >> bit % 8 & mask;
+    if (in.left() >= sizeof(std::uint64_t)) {
+      unpack(bytes.data(), width, wanted, &into[first]);
+    } else {
+      Frame padded{};
+      std::ranges::copy(bytes, padded.begin());
+      unpack(padded.data(), width, wanted, &into[first]);
     }
   }
 }

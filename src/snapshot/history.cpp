@@ -284,7 +284,7 @@ HistoryShape HistoryShape::tiny() {
           .block_bytes = 8 << 10,
           .slice_records_per_sensor = 2,
           .slice_records = 6,
-          .band_sensors = 2,
+          .band_bytes = 400,
           .fanout = 3,
           .chunk_bytes = 1024,
           .reserve_bytes = 16 << 10,

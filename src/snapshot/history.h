@@ -32,8 +32,9 @@ struct HistoryShape {
   // A picture decodes one slice of a block: this many records for each sensor, or in all.
   std::size_t slice_records_per_sensor = 64;
   std::size_t slice_records = 4096;
-  // Sensors whose records are read, and checked, together.
-  std::size_t band_sensors = 8;
+  // Sensors are read, and checked, together if they have no more than this in a block between them.
+  // At 1,000 records a second each is alone, and a picture takes at most 700 reads at any rate.
+  std::size_t band_bytes = 16 << 10;
   // Children of an index.
   std::size_t fanout = 16;
   // One message of a copy, sent every 4 ms at first: 130 MB/s, which leaves room for live traffic.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "snapshot/answers.h"
+#include "snapshot/index.h"
 
 namespace freezeframe::storage {
 namespace {

@@ -80,7 +80,20 @@ void PageBuilder::add(const Records& records, std::span<const Verdict> reasons) 
   if (!reasons.empty()) {
     for (const std::uint32_t row : rows_) page_.reasons.push_back(reasons[row]);
   }
-  // Trimming sorts, so after the first time it waits for as much again.
+  trim_if_large();
+}
+
+void PageBuilder::add_selected(const Records& records) {
+  const auto is_at_cursor = [this](Instant stamp) { return stamp <= query_.after->stamp.instant; };
+  if (last_ || (query_.after && std::ranges::any_of(records.stamp, is_at_cursor))) {
+    return add(records);
+  }
+  page_.records.append(records, 0, records.size());
+  trim_if_large();
+}
+
+// Trimming sorts, so after the first time it waits for as much again.
+void PageBuilder::trim_if_large() {
   const std::size_t slack = last_ ? 2 : 1;
   if (page_.records.size() > slack * query_.records_max ||
       page_.records.values.size() > slack * values_max_ + values_size_max) {
@@ -107,11 +120,11 @@ Result<> PageBuilder::add_batches(const std::vector<BatchRef>& batches, BatchRea
   std::ranges::sort(order);
   for (const auto& [least, i] : order) {
     if (!has_room_for(least)) break;
-    const BatchContent& content = *TRY(reader.read(batches[i]));
     if (rejected) {
+      const BatchContent& content = *TRY(reader.read(batches[i]));
       add(content.rejected, content.reasons);
     } else {
-      add(content.saved);
+      add(*TRY(reader.read_saved(batches[i], query_.sensors)));
     }
   }
   return {};
@@ -124,6 +137,10 @@ bool PageBuilder::half_full() const {
 
 void PageBuilder::trim() {
   const Records& records = page_.records;
+  if (records.size() <= query_.records_max && records.values.size() <= values_max_ &&
+      std::ranges::adjacent_find(records.stamp, std::greater_equal()) == records.stamp.end()) {
+    return;  // As one sensor's records usually are.
+  }
   std::vector<std::uint32_t> order = range_order(records);
   std::size_t count = 0;
   for (std::size_t values = 0;

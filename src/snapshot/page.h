@@ -25,6 +25,9 @@ class PageBuilder {
   // Takes those that the query asks for. `reasons` has one for each record, or none.
   void add(const Records& records, std::span<const Verdict> reasons = {});
 
+  // The same, for records that are all of the query's sensors, and in (`start_of` it, its end].
+  void add_selected(const Records& records);
+
   // Takes the saved or the rejected records of those batches that can make the page.
   Result<> add_saved(const std::vector<BatchRef>& batches, BatchReader& reader);
   Result<> add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader);
@@ -37,6 +40,7 @@ class PageBuilder {
 
  private:
   Result<> add_batches(const std::vector<BatchRef>& batches, BatchReader& reader, bool rejected);
+  void trim_if_large();
   void trim();
 
   const RangeQuery& query_;

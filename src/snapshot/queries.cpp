@@ -28,6 +28,10 @@ const Selection& selection_of(const Query& query) {
       query);
 }
 
+bool is_of_an_instant(const Query& query) {
+  return std::holds_alternative<PictureQuery>(query) || std::holds_alternative<DigestQuery>(query);
+}
+
 // Queries come from the network, so they may hold any numbers.
 Result<> make_safe(Query& query) {
   const auto clamp = [](Instant& instant) {
@@ -80,22 +84,26 @@ constexpr auto never_again = [](auto&&) { CHECK(false, "a read of the log blamed
 
 template <class T, class Work, class Again>
 void Queries::run(Priority priority, Sources sources, Work work, Again again, Done<T> done) {
-  holdings_.reader.stay_in_memory(inline_bytes_max);
+  const bool lookup = priority == Priority::lookup;
+  holdings_.reader.stay_in_memory(inline_bytes_max, lookup);
   if (Result<T> result = work(sources, holdings_.reader);
       result || result.error().code != ErrorCode::overloaded) {
     return done(std::move(result));
   }
   const bool urgent = priority == Priority::urgent;
-  if ((urgent ? started_ : queued_.size()) >= jobs_max) return done(too_many());
+  Line& line = lookup ? lookups_ : others_;
+  if ((urgent ? line.started : lookups_.queued.size() + others_.queued.size()) >= jobs_max)
+    return done(too_many());
+  sources.workers = &workers_;
   auto job = [sources = std::move(sources), work = std::move(work)]() mutable {
     BatchReader reader;
     Result<T> result = work(sources, reader);
     return std::pair(std::move(result), sources.tree.damaged());
   };
-  auto finish = [this, adoptions = holdings_.adoptions, again = std::move(again),
+  auto finish = [this, &line, adoptions = holdings_.adoptions, again = std::move(again),
                  done = std::move(done)](std::pair<Result<T>, std::optional<FileRef>> outcome) {
-    --started_;
-    start_jobs();
+    --line.started;
+    line.start_jobs();
     auto& [result, damaged] = outcome;
     if (result || result.error().code != ErrorCode::damaged) return done(std::move(result));
     if (damaged && holdings_.may_have_dropped(*damaged, adoptions)) {
@@ -108,25 +116,23 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
     RARE_PATH("a read finds the log damaged");
     holdings_.on_failed(error);
   };
-  auto start = [this, job = std::move(job), finish = std::move(finish)]() mutable {
-    ++started_;
-    jobs_.run(Lane::query, std::move(job), std::move(finish));
+  auto start = [this, &line, job = std::move(job), finish = std::move(finish)]() mutable {
+    ++line.started;
+    jobs_.run(line.lane, std::move(job), std::move(finish));
   };
   if (urgent) return start();
-  queued_.emplace_back(std::move(start));
-  start_jobs();
+  line.queued.emplace_back(std::move(start));
+  line.start_jobs();
 }
 
-void Queries::start_jobs() {
-  for (; started_ < started_max && !queued_.empty(); queued_.pop_front()) queued_.front()();
+void Queries::Line::start_jobs() {
+  for (; started < started_max && !queued.empty(); queued.pop_front()) queued.front()();
 }
 
 // After a stall, each of a hundred live reads a second would scan the same backlog, more slowly
 // than it grows. The edge scans it once. Until the frontier gets near, no answer can be final.
 bool Queries::is_far_ahead(const Query& query) const {
-  if (!std::holds_alternative<PictureQuery>(query) && !std::holds_alternative<DigestQuery>(query)) {
-    return false;
-  }
+  if (!is_of_an_instant(query)) return false;
   return holdings_.index.weight_between(holdings_.edge->at, instant_needed(query)) >
          holdings_.shape.backlog_bytes;
 }
@@ -208,7 +214,7 @@ void Queries::query(Query query, Done<QueryAnswer> done) {
   if (!gathered) return done(fail(gathered.error()));
   auto shared = std::make_shared<const Query>(std::move(query));
   run(
-      Priority::ordinary, std::move(*gathered),
+      is_of_an_instant(*shared) ? Priority::lookup : Priority::ordinary, std::move(*gathered),
       [shared, moves = moves_for(*shared)](Sources& sources,
                                            BatchReader& reader) -> Result<QueryAnswer> {
         const auto answer_it = [&](const auto& kind) { return answer(sources, reader, kind); };

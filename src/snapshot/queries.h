@@ -11,7 +11,10 @@ class Queries {
   using Done = History::Done<T>;
 
   Queries(Holdings& holdings, Workers& workers, std::function<void(const FileRef&)> on_damaged)
-      : holdings_(holdings), jobs_(workers), on_damaged_(std::move(on_damaged)) {}
+      : holdings_(holdings),
+        workers_(workers),
+        jobs_(workers),
+        on_damaged_(std::move(on_damaged)) {}
 
   // As in a History.
   void query(Query query, Done<QueryAnswer> done);
@@ -25,7 +28,17 @@ class Queries {
 
  private:
   // Writers and lagging peers wait for `urgent` work, so it goes ahead of reads of history.
-  enum class Priority { ordinary, urgent };
+  // A `lookup` is short, and has a lane of its own.
+  enum class Priority { ordinary, lookup, urgent };
+
+  // The jobs of one lane.
+  struct Line {
+    Lane lane;
+    std::size_t started = 0;
+    std::deque<std::function<void()>> queued;  // Each starts a job.
+
+    void start_jobs();
+  };
 
   struct Parked {
     Query query;
@@ -37,7 +50,6 @@ class Queries {
   template <class T, class Work, class Again>
   void run(Priority priority, Sources sources, Work work, Again again, Done<T> done);
 
-  void start_jobs();
   bool is_far_ahead(const Query& query) const;
 
   Result<> check_kept(Instant from, Instant to) const;
@@ -49,10 +61,11 @@ class Queries {
   std::vector<MovedSensor> moves_for(const Query& query) const;
 
   Holdings& holdings_;
+  Workers& workers_;
   Jobs jobs_;  // Its own, since the others are abandoned when a write fails.
   const std::function<void(const FileRef&)> on_damaged_;
-  std::size_t started_ = 0;
-  std::deque<std::function<void()>> queued_;  // Each starts a job.
+  Line lookups_{Lane::lookup};
+  Line others_{Lane::query};
   std::deque<Parked> parked_;
   Instant parked_at_;  // The edge, when they were last looked at.
 };

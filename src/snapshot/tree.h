@@ -8,34 +8,6 @@
 
 namespace freezeframe::storage {
 
-// What one sensor has in one child of an index.
-struct SensorTotals {
-  std::uint32_t child = 0;
-  SensorId sensor{};
-  Layout layout;
-  Key least_key;
-  Key greatest_key;
-  std::vector<Aggregate> channels;
-};
-
-// Calls `visit(first, last)` for each stretch of rows with one sensor and one layout.
-template <class Visit>
-void for_each_stretch(const Records& records, Visit visit) {
-  for (std::size_t first = 0, last = 0; first < records.size(); first = last) {
-    while (last < records.size() && records.sensor[last] == records.sensor[first] &&
-           records.layout[last] == records.layout[first]) {
-      ++last;
-    }
-    visit(first, last);
-  }
-}
-
-// Adds part of such a stretch to one aggregate for each channel.
-void aggregate(const Records& records, std::size_t first, std::size_t last, Aggregate* channels);
-
-// The totals of the selected sensors in an index: by sensor, then by child.
-Result<std::vector<SensorTotals>> read_totals(TreeFile& index, const Selection& selection);
-
 // For one job. Every call blocks.
 class Tree {
  public:
@@ -50,12 +22,14 @@ class Tree {
 
   Result<> open(const FileRef& ref, const std::function<Result<>(TreeFile&)>& use);
 
+  // Passes on the outcome of reading this file, and notes it if it is damaged.
+  Result<> blame(const FileRef& ref, Result<> outcome);
+
   // Visits the blocks, oldest first, that are kept and wanted, and whose indexes are, for as long
-  // as `visit` returns true. Returns whether it got to the end. It may pass over those that have
-  // no saved record of a selected sensor.
+  // as `visit` returns true. Returns whether it got to the end.
   using Wanted = std::function<bool(const FileRef&)>;
   using Visit = std::function<Result<bool>(const FileRef&, Block&)>;
-  Result<bool> walk(const Wanted& wanted, const Visit& visit, const Selection& selection = {});
+  Result<bool> walk(const Wanted& wanted, const Visit& visit);
 
   // Runs `use` on a block that can give the picture at this instant.
   Result<> with_block_at(Instant at, const std::function<Result<>(Block&)>& use);
@@ -63,11 +37,8 @@ class Tree {
   // The wanted files under wanted indexes, children first.
   Result<std::vector<FileRef>> list(const Wanted& wanted);
 
-  Result<FileRef> write_index(std::span<const FileRef> children);
-
  private:
-  Result<bool> walk(const std::vector<FileRef>& files, const Wanted& wanted, const Visit& visit,
-                    const Selection& selection);
+  Result<bool> walk(const std::vector<FileRef>& files, const Wanted& wanted, const Visit& visit);
   Result<> list(const std::vector<FileRef>& files, const Wanted& wanted,
                 std::vector<FileRef>& found);
 

@@ -30,9 +30,9 @@ Result<FileContents> parse_contents(const FileRef& ref, ByteSpan bytes) {
   return contents;
 }
 
-Result<std::vector<ByteSpan>> split(const FileContents& contents, std::size_t first,
-                                    std::size_t last, ByteSpan bytes) {
-  std::vector<ByteSpan> parts;
+Result<> split(const FileContents& contents, std::size_t first, std::size_t last, ByteSpan bytes,
+               std::vector<ByteSpan>& parts) {
+  parts.clear();
   for (std::size_t part = first; part < last; ++part) {
     parts.push_back(bytes.first(contents.part_sizes[part]));
     bytes = bytes.subspan(parts.back().size());
@@ -40,7 +40,7 @@ Result<std::vector<ByteSpan>> split(const FileContents& contents, std::size_t fi
       return fail(ErrorCode::damaged, "the checksum of part {} does not match", part);
     }
   }
-  return parts;
+  return {};
 }
 
 }  // namespace
@@ -98,16 +98,17 @@ Result<> TreeFile::check(const FileRef& ref, ByteSpan bytes) {
     return fail(ErrorCode::damaged, "it has {} bytes, not {}", bytes.size(), ref.size);
   }
   const FileContents contents = TRY(parse_contents(ref, bytes.last(ref.contents_size)));
-  TRY(split(contents, 0, contents.part_sizes.size(), bytes));
-  return {};
+  std::vector<ByteSpan> parts;
+  return split(contents, 0, contents.part_sizes.size(), bytes, parts);
 }
 
 Result<> TreeFile::check(const Folder& folder, const FileRef& ref) {
-  constexpr std::size_t parts_at_once = 32;
+  constexpr std::size_t bytes_at_once = 512 << 10;
   TreeFile file = TRY(open(folder, ref));
   const std::size_t parts = file.contents_.part_sizes.size();
-  for (std::size_t first = 0; first < parts; first += parts_at_once) {
-    TRY(file.read(first, std::min(first + parts_at_once, parts)));
+  for (std::size_t first = 0, last = 0; first < parts; first = last) {
+    while (last < parts && file.offsets_[last] - file.offsets_[first] < bytes_at_once) ++last;
+    TRY(file.read(first, last));
   }
   return {};
 }
@@ -116,11 +117,29 @@ Result<> TreeFile::save_copy(const Folder& folder, const FileRef& ref, ByteSpan 
   return folder.replace(file_name(ref.name), bytes, draft_name);
 }
 
-Result<std::vector<ByteSpan>> TreeFile::read(std::size_t first, std::size_t last) {
+Result<std::span<const ByteSpan>> TreeFile::read(std::size_t first, std::size_t last,
+                                                 const std::function<void()>& on_miss) {
   const std::size_t size = offsets_[last] - offsets_[first];
   if (buffer_.size() < size) buffer_.resize(size);
-  TRY(read_exactly(*file_, offsets_[first], std::span(buffer_).first(size)));
-  return split(contents_, first, last, buffer_);
+  const std::span<std::uint8_t> bytes = std::span(buffer_).first(size);
+  if (!on_miss || !file_->read_cached(offsets_[first], bytes)) {
+    if (on_miss) on_miss();
+    TRY(read_exactly(*file_, offsets_[first], bytes));
+  }
+  TRY(split(contents_, first, last, bytes, parts_));
+  return parts_;
+}
+
+void TreeFile::prefetch(const std::vector<std::size_t>& firsts, std::size_t count) {
+  // A request costs a disk about as much as this many more bytes do.
+  constexpr std::uint64_t gap_max = 8 << 10;
+  for (auto next = firsts.begin(); next != firsts.end();) {
+    const std::uint64_t start = offsets_[*next];
+    std::uint64_t end = start;
+    while (next != firsts.end() && offsets_[*next] <= end + gap_max)
+      end = offsets_[*next++ + count];
+    if (end > start) file_->prefetch(start, end - start);
+  }
 }
 
 }  // namespace freezeframe::storage

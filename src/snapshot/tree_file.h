@@ -68,14 +68,22 @@ class TreeFile {
 
   const FileContents& contents() const { return contents_; }
 
-  // Parts [first, last), in one read. They are valid until the next.
-  Result<std::vector<ByteSpan>> read(std::size_t first, std::size_t last);
+  std::uint64_t offset_of(std::size_t part) const { return offsets_[part]; }
+
+  // Parts [first, last), in one read, so they are adjacent. They are valid until the next. Before
+  // it waits for the disk, it calls `on_miss`, if there is one.
+  Result<std::span<const ByteSpan>> read(std::size_t first, std::size_t last,
+                                         const std::function<void()>& on_miss = {});
+
+  // Starts to read `count` parts from each of these on, which are rising.
+  void prefetch(const std::vector<std::size_t>& firsts, std::size_t count);
 
  private:
   std::shared_ptr<File> file_;
   FileContents contents_;
   std::vector<std::uint64_t> offsets_;  // Of each part, and of the end of the last.
   Bytes buffer_;
+  std::vector<ByteSpan> parts_;
 };
 
 }  // namespace freezeframe::storage

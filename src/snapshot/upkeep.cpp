@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "log/twin_file.h"
 #include "snapshot/block_writer.h"
+#include "snapshot/index.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -47,18 +48,19 @@ Spans kept_after(const Base& base, Spans holds, Instant horizon) {
 }
 
 // Puts an index over each full set of roots of one level. A damaged child only postpones that.
-Result<> index_roots(Tree& tree, std::size_t fanout, Upkeep::Change& change) {
+Result<> index_roots(Tree& tree, const HistoryShape& shape, Upkeep::Change& change) {
+  const std::size_t fanout = shape.fanout;
   std::vector<FileRef>& roots = change.base.roots;
   for (std::size_t first = 0; first + fanout <= roots.size(); ++first) {
     const std::span<const FileRef> children = std::span(roots).subspan(first, fanout);
     if (children.front().level != children.back().level) continue;
-    const Result<FileRef> index = tree.write_index(children);
+    const Result<FileRef> index = write_index(tree, children, shape.slice_records);
     change.damaged = tree.damaged();
     if (!index) return change.damaged ? Result<>() : fail(index.error());
     change.base.tree_bytes += index->size;
     roots[first] = *index;
     roots.erase(roots.begin() + first + 1, roots.begin() + first + fanout);
-    return index_roots(tree, fanout, change);
+    return index_roots(tree, shape, change);
   }
   return {};
 }
@@ -76,7 +78,7 @@ Result<Upkeep::Change> make_change(Work& work) {
     TRY(block.add_rejected(work.rejections, reader));
     change.base.roots.push_back(TRY(block.save(tree.folder())));
     change.base.tree_bytes += change.base.roots.back().size;
-    TRY(index_roots(tree, work.shape.fanout, change));
+    TRY(index_roots(tree, work.shape, change));
   } else {
     change.checkpoint = TRY(checkpoint_at(work.sources, reader, work.step.to));
     for (const BatchRef& batch : work.rejections) {

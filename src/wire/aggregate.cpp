@@ -1,9 +1,12 @@
 #include "wire/aggregate.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <numeric>
 
 #include "base/bytes.h"
+#include "base/vectorised.h"
 
 namespace freezeframe {
 namespace {
@@ -76,6 +79,57 @@ void add_numbers(Aggregate& into, const std::uint8_t* first, std::size_t stride,
   into.max = greatest + 0.0;
 }
 
+constexpr std::size_t chunk_values = 64;
+
+// Floats that are finite and alike in size sum exactly in a double, in any order, so this needs
+// no branch. They are compared as integers, which the compiler is free to reorder. Returns
+// false, having done nothing, for other floats.
+VECTORISED bool add_alike(Aggregate& into, const std::uint8_t* first, std::size_t stride,
+                          std::size_t values) {
+  constexpr int fraction_bits = 23;
+  constexpr std::int32_t magnitude = INT32_MAX;
+  // A sum has 24 bits, 6 for the count, and the spread of the exponents.
+  constexpr int spread_max = 53 - 24 - 6;
+  const auto ordered = [](std::int32_t bits) { return bits ^ (bits >> 31 & magnitude); };
+
+  std::array<std::int32_t, chunk_values> bits{};
+  for (std::size_t i = 0; i < values; ++i) bits[i] = load<std::int32_t>(first + i * stride);
+  std::int32_t least = INT32_MAX;
+  std::int32_t greatest = INT32_MIN;
+  std::int32_t largest = 0;
+  std::uint32_t below_smallest = UINT32_MAX;  // Zero wraps round, and so does not count.
+  for (std::size_t i = 0; i < values; ++i) {
+    least = std::min(least, ordered(bits[i]));
+    greatest = std::max(greatest, ordered(bits[i]));
+    largest = std::max(largest, bits[i] & magnitude);
+    below_smallest = std::min(below_smallest, static_cast<std::uint32_t>(bits[i] & magnitude) - 1);
+  }
+  const int exponent = largest >> fraction_bits;
+  if (exponent == 255 ||
+      exponent - static_cast<int>(below_smallest >> fraction_bits) > spread_max) {
+    return false;
+  }
+  std::array<double, 8> sums{};
+  for (std::size_t i = 0; i < chunk_values; i += sums.size()) {
+    for (std::size_t j = 0; j < sums.size(); ++j) sums[j] += std::bit_cast<float>(bits[i + j]);
+  }
+  add_exactly(into.sum, std::reduce(sums.begin(), sums.end()));
+  into.min = std::min<double>(into.min, std::bit_cast<float>(ordered(least))) + 0.0;
+  into.max = std::max<double>(into.max, std::bit_cast<float>(ordered(greatest))) + 0.0;
+  return true;
+}
+
+void add_floats(Aggregate& into, const std::uint8_t* first, std::size_t stride,
+                std::size_t values) {
+  for (std::size_t done = 0; done < values; done += chunk_values) {
+    const std::size_t count = std::min(chunk_values, values - done);
+    const std::uint8_t* chunk = first + done * stride;
+    if (count < 8 || !add_alike(into, chunk, stride, count)) {
+      add_numbers<float>(into, chunk, stride, count);
+    }
+  }
+}
+
 }  // namespace
 
 void Aggregate::add(ChannelType type, const std::uint8_t* first, std::size_t stride,
@@ -83,7 +137,7 @@ void Aggregate::add(ChannelType type, const std::uint8_t* first, std::size_t str
   count += values;
   switch (type) {
     case ChannelType::float32:
-      return add_numbers<float>(*this, first, stride, values);
+      return add_floats(*this, first, stride, values);
     case ChannelType::float64:
       return add_numbers<double>(*this, first, stride, values);
     case ChannelType::int64:

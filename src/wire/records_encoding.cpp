@@ -1,6 +1,8 @@
 #include "wire/records_encoding.h"
 
 #include <algorithm>
+#include <array>
+#include <boost/container/small_vector.hpp>
 #include <limits>
 
 #include "base/check.h"
@@ -13,6 +15,8 @@
 
 namespace freezeframe {
 namespace {
+
+using boost::container::small_vector;
 
 // The unsigned integer with the bits of T.
 template <class T>
@@ -45,15 +49,21 @@ void with_width(std::uint8_t width, Use use) {
   if (width == 8) use(std::uint64_t{});
 }
 
-template <class Entry>
-void put_column(Bytes& out, std::size_t count, std::uint8_t width_min, Entry entry) {
-  using Unsigned = decltype(entry(0));
+using Tables = std::span<const Records* const>;
+
+// `entries_of(table)` gives the function from a row of that table to its entry.
+template <class EntriesOf>
+void put_column(Bytes& out, Tables tables, std::uint8_t width_min, EntriesOf entries_of) {
+  using Unsigned = decltype(entries_of(0)(0));
   using Signed = std::make_signed_t<Unsigned>;
   Signed least = std::numeric_limits<Signed>::max();
   Signed greatest = std::numeric_limits<Signed>::min();
-  for (std::size_t i = 0; i < count; ++i) {
-    least = std::min(least, static_cast<Signed>(entry(i)));
-    greatest = std::max(greatest, static_cast<Signed>(entry(i)));
+  for (std::size_t table = 0; table < tables.size(); ++table) {
+    const auto entry = entries_of(table);
+    for (std::size_t i = 0, count = tables[table]->size(); i < count; ++i) {
+      least = std::min(least, static_cast<Signed>(entry(i)));
+      greatest = std::max(greatest, static_cast<Signed>(entry(i)));
+    }
   }
   const auto base = static_cast<Unsigned>(least);
   const unsigned bytes = (std::bit_width(static_cast<Unsigned>(greatest) - base) + 7U) / 8;
@@ -61,19 +71,26 @@ void put_column(Bytes& out, std::size_t count, std::uint8_t width_min, Entry ent
   codec::Writer writer(out);
   writer.put(width);
   writer.put(std::uint64_t{base});
-  out.resize(out.size() + count * width);
-  std::uint8_t* __restrict to = out.data() + out.size() - count * width;
   with_width(width, [&]<class Packed>(Packed) {
-    for (std::size_t i = 0; i < count; ++i) {
-      store(to + i * sizeof(Packed), static_cast<Packed>(entry(i) - base));
+    for (std::size_t table = 0; table < tables.size(); ++table) {
+      const auto entry = entries_of(table);
+      const std::size_t count = tables[table]->size();
+      out.resize(out.size() + count * width);
+      std::uint8_t* __restrict to = out.data() + out.size() - count * width;
+      for (std::size_t i = 0; i < count; ++i) {
+        store(to + i * sizeof(Packed), static_cast<Packed>(entry(i) - base));
+      }
     }
   });
 }
 
 template <class T>
-void put_column(Bytes& out, const std::vector<T>& column, std::uint8_t width_min = 0) {
-  put_column(out, column.size(), width_min,
-             [entries = column.data()](std::size_t i) { return bits_of(entries[i]); });
+void put_column(Bytes& out, Tables tables, std::vector<T> Records::*column,
+                std::uint8_t width_min = 0) {
+  put_column(out, tables, width_min, [&](std::size_t table) {
+    return
+        [entries = (tables[table]->*column).data()](std::size_t i) { return bits_of(entries[i]); };
+  });
 }
 
 // False if the column is malformed.
@@ -94,27 +111,41 @@ bool get_column(codec::Reader& in, std::size_t count, std::vector<T>& column) {
   return true;
 }
 
+void put_layout(codec::Writer& writer, const Layout& layout) {
+  writer.put(static_cast<std::uint32_t>(layout.size()));
+  for (const Field& field : layout) {
+    writer.put(field.type);
+    if (is_bytes(field.type)) writer.put(field.size);
+  }
+}
+
 // Numbers the layouts in order of first use and leaves out the unused, to be canonical.
-void put_layouts(Bytes& out, const Records& records) {
+void put_layouts(Bytes& out, Tables tables) {
   constexpr std::uint32_t unused = std::numeric_limits<std::uint32_t>::max();
-  std::vector<std::uint32_t> numbers(records.layouts.size(), unused);
-  std::vector<std::uint32_t> used;
-  for (std::size_t i = 0; i < records.size() && used.size() < numbers.size(); ++i) {
-    if (numbers[records.layout[i]] != unused) continue;
-    numbers[records.layout[i]] = static_cast<std::uint32_t>(used.size());
-    used.push_back(records.layout[i]);
+  small_vector<small_vector<std::uint32_t, 4>, 1> numbers;  // By table, and by its own index.
+  small_vector<const Layout*, 4> used;
+  for (const Records* table : tables) {
+    auto& own = numbers.emplace_back(table->layouts.size(), unused);
+    for (std::size_t i = 0, seen = 0; i < table->size() && seen < own.size(); ++i) {
+      if (own[table->layout[i]] != unused) continue;
+      const Layout& layout = table->layouts[table->layout[i]];
+      const auto same = std::ranges::find_if(used, [&](auto* other) { return *other == layout; });
+      own[table->layout[i]] = static_cast<std::uint32_t>(same - used.begin());
+      if (same == used.end()) used.push_back(&layout);
+      ++seen;
+    }
   }
   codec::Writer writer(out);
   writer.put(static_cast<std::uint32_t>(used.size()));
-  for (const std::uint32_t index : used) {
-    writer.put(static_cast<std::uint32_t>(records.layouts[index].size()));
-    for (const Field& field : records.layouts[index]) {
-      writer.put(field.type);
-      if (is_bytes(field.type)) writer.put(field.size);
-    }
+  for (const Layout* layout : used) put_layout(writer, *layout);
+  if (used.size() == 1) {  // A column of zeros.
+    writer.put(std::uint8_t{0});
+    writer.put(std::uint64_t{0});
+    return;
   }
-  put_column(out, used.size() == 1 ? 1 : records.size(), 0,
-             [&](std::size_t i) { return numbers[records.layout[i]]; });
+  put_column(out, tables, 0, [&](std::size_t table) {
+    return [&, table](std::size_t i) { return numbers[table][tables[table]->layout[i]]; };
+  });
 }
 
 bool get_layout(codec::Reader& in, Layout& layout) {
@@ -160,20 +191,31 @@ bool get_values(codec::Reader& in, Records& records) {
   return in.ok();
 }
 
-VECTORISED void put_table(Bytes& out, const Records& records) {
+VECTORISED void put_table(Bytes& out, Tables tables) {
   // A byte for each record at least, so that a few bytes cannot claim to be a huge table.
-  put_column(out, records.sensor, 1);
-  put_column(out, records.session);
-  put_column(out, records.seq);
-  put_column(out, records.stamp);
-  put_column(out, records.logical);
-  put_column(out, records.size(), 0,
-             [time = records.time.data(), stamp = records.stamp.data()](std::size_t i) {
-               return bits_of(time[i]) - bits_of(stamp[i]);
-             });
-  put_column(out, records.flags);
-  put_layouts(out, records);
-  out.insert(out.end(), records.values.begin(), records.values.end());
+  put_column(out, tables, &Records::sensor, 1);
+  put_column(out, tables, &Records::session);
+  put_column(out, tables, &Records::seq);
+  put_column(out, tables, &Records::stamp);
+  put_column(out, tables, &Records::logical);
+  put_column(out, tables, 0, [&](std::size_t table) {
+    return [time = tables[table]->time.data(), stamp = tables[table]->stamp.data()](std::size_t i) {
+      return bits_of(time[i]) - bits_of(stamp[i]);
+    };
+  });
+  put_column(out, tables, &Records::flags);
+  put_layouts(out, tables);
+  for (const Records* table : tables) {
+    out.insert(out.end(), table->values.begin(), table->values.end());
+  }
+}
+
+void encode_tables(Tables tables, Bytes& out) {
+  std::size_t count = 0;
+  for (const Records* table : tables) count += table->size();
+  CHECK(count <= table_records_max, "a table is too long to encode");
+  codec::Writer(out).put(static_cast<std::uint32_t>(count));
+  if (count > 0) put_table(out, tables);
 }
 
 VECTORISED bool get_table(codec::Reader& in, std::size_t count, Records& records) {
@@ -194,15 +236,17 @@ VECTORISED bool get_table(codec::Reader& in, std::size_t count, Records& records
 }  // namespace
 
 void encode_records(const Records& records, Bytes& out) {
-  CHECK(records.size() <= table_records_max, "a table is too long to encode");
-  codec::Writer(out).put(static_cast<std::uint32_t>(records.size()));
-  if (!records.empty()) put_table(out, records);
+  encode_tables(std::array{&records}, out);
 }
 
-Bytes encoded(const Records& records) {
+Bytes encoded(const Records& records) { return encoded(std::array{&records}); }
+
+Bytes encoded(Tables tables) {
+  std::size_t likely_size = 128;
+  for (const Records* table : tables) likely_size += table->values.size() + 16 * table->size();
   Bytes bytes;
-  bytes.reserve(records.values.size() + 4 * records.size() + 128);
-  encode_records(records, bytes);
+  bytes.reserve(likely_size);
+  encode_tables(tables, bytes);
   return bytes;
 }
 

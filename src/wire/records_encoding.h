@@ -15,6 +15,9 @@ constexpr std::size_t table_records_max = 1 << 22;
 void encode_records(const Records& records, Bytes& out);
 Bytes encoded(const Records& records);
 
+// Of the one table that these would make, end to end.
+Bytes encoded(std::span<const Records* const> tables);
+
 // Replaces the contents of `records`, reusing its memory. Safe on any bytes.
 Result<> decode_records(ByteSpan bytes, Records& records);
 

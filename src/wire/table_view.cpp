@@ -1,5 +1,7 @@
 #include "wire/table_view.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/vectorised.h"
 #include "wire/records_encoding.h"
@@ -65,6 +67,31 @@ VECTORISED std::pair<Instant, Instant> span_of(const TableView::Column& stamps, 
   return {Instant{Duration{least}}, Instant{Duration{greatest}}};
 }
 
+std::uint64_t entry_of(const TableView::Column& column, std::size_t row) {
+  const std::uint8_t* at = column.distances + row * column.width;
+  if (column.width == 0) return column.base;
+  if (column.width == 1) return column.base + *at;
+  if (column.width == 2) return column.base + load<std::uint16_t>(at);
+  return column.base + (column.width == 4 ? load<std::uint32_t>(at) : load<std::uint64_t>(at));
+}
+
+// The low bits of an id rule out most rows without a search.
+template <class Packed>
+std::vector<std::uint32_t> rows_with(const TableView::Column& column, std::uint32_t count,
+                                     std::span<const SensorId> sensors) {
+  std::array<bool, 2048> maybe{};
+  for (const SensorId sensor : sensors) maybe[(raw(sensor) - column.base) % maybe.size()] = true;
+  std::vector<std::uint32_t> rows;
+  for (std::uint32_t row = 0; row < count; ++row) {
+    const auto distance = load<Packed>(column.distances + row * sizeof(Packed));
+    if (maybe[distance % maybe.size()] &&
+        std::ranges::binary_search(sensors, static_cast<SensorId>(column.base + distance))) {
+      rows.push_back(row);
+    }
+  }
+  return rows;
+}
+
 }  // namespace
 
 std::optional<TableView> TableView::of(ByteSpan bytes) {
@@ -113,6 +140,30 @@ void TableView::get_rows(std::size_t first, std::size_t count, Records& records)
   records.layouts[0] = layout_;
   const ByteSpan values = values_.subspan(first * row_size, count * row_size);
   records.values.assign(values.begin(), values.end());
+}
+
+void TableView::get_sensors(std::span<const SensorId> sensors, Records& records) const {
+  const Column& ids = columns_[0];
+  if (ids.width == 0) return get_rows(0, count_, records);
+  const auto find = ids.width == 1   ? rows_with<std::uint8_t>
+                    : ids.width == 2 ? rows_with<std::uint16_t>
+                                     : rows_with<std::uint32_t>;
+  const std::vector<std::uint32_t> rows = find(ids, count_, sensors);
+  if (4 * rows.size() > count_) return get_rows(0, count_, records);
+  const std::size_t row_size = values_.size() / count_;
+  records.clear();
+  records.layouts.resize(1);
+  records.layouts[0] = layout_;
+  for (const std::uint32_t row : rows) {
+    const auto entry = [&](std::size_t column) { return entry_of(columns_.at(column), row); };
+    records.push_back(
+        {{static_cast<SensorId>(entry(0)), static_cast<std::uint32_t>(entry(1)), entry(2)},
+         {Instant{Duration(entry(3))}, static_cast<std::uint32_t>(entry(4))},
+         SensorTime{Duration(entry(3) + entry(5))},
+         static_cast<std::uint32_t>(entry(6)),
+         &layout_,
+         values_.subspan(row * row_size, row_size)});
+  }
 }
 
 }  // namespace freezeframe

@@ -23,6 +23,9 @@ class TableView {
   // Replaces `records` with rows [first, first + count), reusing its memory.
   void get_rows(std::size_t first, std::size_t count, Records& records) const;
 
+  // The same with the rows of these sensors, which are sorted; or with all, if that is quicker.
+  void get_sensors(std::span<const SensorId> sensors, Records& records) const;
+
   // The least and the greatest stamp in rows [first, first + count).
   std::pair<Instant, Instant> stamps_of(std::size_t first, std::size_t count) const;
 

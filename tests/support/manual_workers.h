@@ -11,7 +11,7 @@ namespace freezeframe {
 
 class ManualWorkers : public Workers {
  public:
-  static constexpr std::array lanes{Lane::log, Lane::archive, Lane::query, Lane::upkeep};
+  static constexpr auto lanes = all_lanes;
 
   void run(Lane lane, std::function<void()> job, std::function<void()> done) override {
     std::deque<std::function<void()>>& queue = steps_.at(raw(lane));

@@ -33,6 +33,10 @@ class MemoryDisk::MemoryFile : public File {
     return size;
   }
 
+  bool read_cached(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    return disk_.is_cached() && read(offset, into) == into.size();
+  }
+
   Result<> write(std::uint64_t offset, ByteSpan bytes) override {
     TRY(disk_.allow_change(growth_to(offset + bytes.size())));
     overwrite(bytes_, offset, bytes);

@@ -33,6 +33,9 @@ class MemoryDisk : public Disk {
   std::uint64_t used_bytes() const;
   std::uint64_t bytes_read() const { return bytes_read_; }
 
+  // Asked at each read that must not wait.
+  std::function<bool()> is_cached = [] { return false; };
+
  private:
   class MemoryFile;
   using Files = std::map<std::string, std::shared_ptr<MemoryFile>>;

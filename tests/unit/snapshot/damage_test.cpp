@@ -203,12 +203,13 @@ TEST_F(Damage, InTheLogWhileRunningStopsTheStore) {
             "group/log-000000, the entry at byte 0: its checksum does not match");
 }
 
-// A change here is a change of format: old files must still open, and the version must rise.
+// A change here is a change of the files. Old ones must still open, so add one to old_data/; and
+// the version must rise, unless earlier programs can read the new ones.
 TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   fill(100);
   std::uint64_t sum = checksum(wrap(serialize(Base())));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
-  EXPECT_EQ(sum, 5246912962578216736U);
+  EXPECT_EQ(sum, 14127724546186811446U);
   const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
   EXPECT_EQ(digest.low, 7957433480148055075U);
 }

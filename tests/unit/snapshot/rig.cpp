@@ -4,7 +4,10 @@
 
 namespace freezeframe::storage {
 
-Rig::Rig(NodeId node, const HistoryShape& shape) : node(node), shape(shape) { restart(); }
+Rig::Rig(NodeId node, const HistoryShape& shape) : node(node), shape(shape) {
+  disk.is_cached = [reads = 0]() mutable { return ++reads % 5 != 0; };
+  restart();
+}
 
 void Rig::stop() {
   history_.reset();

@@ -19,12 +19,6 @@ const Layout& layout_of(std::uint32_t index) {
   return layouts.at(index % 5 % 4);
 }
 
-Bytes bytes_of(const Records& records) {
-  Bytes bytes;
-  encode_records(records, bytes);
-  return bytes;
-}
-
 Bytes bytes_of(const SharedBytes& bytes) { return {bytes.span().begin(), bytes.span().end()}; }
 
 bool picks(const Selection& selection, SensorId sensor) {
@@ -209,7 +203,7 @@ void Traffic::check_picture(Rig& rig) {
   const Result<QueryAnswer> answer = rig.ask(query);
   if (!is_answer(rig, answer, query.at, query.at)) return;
   EXPECT_EQ(bytes_of(std::get<PictureAnswer>(answer->body).records),
-            bytes_of(picture(query.at, query.sensors)));
+            encoded(picture(query.at, query.sensors)));
   for (const MovedSensor& move : moves_) {
     const bool wanted = move.after < query.at && picks(query.sensors, move.sensor);
     EXPECT_EQ(std::ranges::count(answer->moves, move), wanted ? 1 : 0);
@@ -259,7 +253,7 @@ void Traffic::check_pages(Rig& rig, RangeQuery query, bool late) {
     if (late) expected_reasons.push_back(reasons_[row]);
   }
   ASSERT_EQ(all.size(), expected.size());
-  EXPECT_EQ(bytes_of(all), bytes_of(expected));
+  EXPECT_EQ(encoded(all), encoded(expected));
   EXPECT_EQ(reasons, expected_reasons);
 }
 
@@ -330,7 +324,7 @@ void Traffic::check_keys(Rig& rig) {
   } else {
     Records expected;
     expected.push_back(saved);
-    EXPECT_EQ(bytes_of(found->saved), bytes_of(expected));
+    EXPECT_EQ(encoded(found->saved), encoded(expected));
   }
   if (found->rejected.empty()) {
     EXPECT_LE(rejected.stamp.instant, rig->horizon() + 50ms);

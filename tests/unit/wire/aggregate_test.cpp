@@ -38,6 +38,31 @@ TEST(Aggregate, SkipsWhatIsMissingAndKeepsInfinities) {
   EXPECT_TRUE(std::isnan(of_doubles({-INFINITY, INFINITY}).mean()));
 }
 
+TEST(Aggregate, TakesManyFloatsAsItDoesTheSameDoubles) {
+  std::mt19937_64 random(1);
+  constexpr std::array odd{0.0F, -0.0F, NAN, INFINITY, -INFINITY, 1e-44F};
+  for (int round = 0; round < 5000; ++round) {
+    std::vector<float> values(1 + random() % 200);
+    const auto spread = 1 + random() % 40;
+    const int least = static_cast<int>(random() % 230) - 170;
+    for (float& value : values) {
+      // Mostly at either end of the spread, where a sum needs the most bits.
+      const int exponent = least + static_cast<int>(random() % 9 == 0 ? 0 : spread);
+      value = std::ldexp(static_cast<float>(0xFFFFFF - random() % 999), exponent);
+      if (round % 2 == 0 && random() % 2 == 0) value = -value;
+      if (random() % 300 == 0) value = odd.at(random() % odd.size());
+    }
+    Aggregate floats = aggregate_of(ChannelType::float32, values);
+    const Aggregate doubles = of_doubles({values.begin(), values.end()});
+    ASSERT_EQ(std::tuple(floats.count, floats.min, floats.max),
+              std::tuple(doubles.count, doubles.min, doubles.max));
+    std::vector<double> opposite(values.size());
+    std::ranges::transform(values, opposite.begin(), std::negate());
+    floats.merge(of_doubles(opposite));
+    ASSERT_TRUE(floats.sum.empty()) << "a bit of the sum was lost";
+  }
+}
+
 TEST(Aggregate, IsTheSameInAnyOrderAndGrouping) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 2000; ++round) {

@@ -89,6 +89,16 @@ TEST(RecordsEncoding, DoesNotDependOnHowTheTableWasBuilt) {
   }
 }
 
+TEST(RecordsEncoding, OfSeveralTablesIsThatOfTheWhole) {
+  std::mt19937_64 random(3);
+  for (int round = 0; round < 2000; ++round) {
+    const std::array parts{random_records(random), random_records(random), random_records(random)};
+    Records whole;
+    for (const Records& part : parts) whole.append(part, 0, part.size());
+    ASSERT_EQ(encoded(std::array{parts.data(), &parts[1], &parts[2]}), encoded(whole));
+  }
+}
+
 TEST(RecordsEncoding, RefusesEveryTruncation) {
   std::mt19937_64 random(3);
   const Bytes bytes = encoded(random_records(random));

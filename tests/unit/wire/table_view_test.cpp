@@ -47,5 +47,22 @@ TEST(TableView, AgreesWithTheDecoderOnAnyBytesThatItAccepts) {
   }
 }
 
+TEST(TableView, GivesTheRowsOfOneSensor) {
+  std::mt19937_64 random(1);
+  Records whole;
+  Records viewed;
+  for (int round = 0; round < 10'000; ++round) {
+    const Bytes bytes = random_table(random);
+    ASSERT_TRUE(decode_records(bytes, whole));
+    const SensorId sensor = whole.sensor[random() % whole.size()];
+    TableView::of(bytes)->get_sensors(std::array{sensor}, viewed);
+    Records expected;
+    for (std::size_t row = 0; row < whole.size(); ++row) {
+      if (whole.sensor[row] == sensor) expected.push_back(whole[row]);
+    }
+    ASSERT_EQ(encoded(viewed), 4 * expected.size() > whole.size() ? bytes : encoded(expected));
+  }
+}
+
 }  // namespace
 }  // namespace freezeframe
