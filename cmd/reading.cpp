@@ -124,7 +124,10 @@ Result<> emit_raw(const Records& records, bool in_stream) {
 Result<> StreamOutput::add(const Records& records, std::span<const Verdict> reasons) {
   if (!reading_.raw()) {
     // Made at the first page, when the span is stable, and so all its sensors are registered.
-    if (!printer_) printer_.emplace(reading_.printer_for_selection(kind_));
+    if (!printer_) {
+      if (!records.empty()) TRY(reading_.reader().dataset_with(records.sensor.front()));
+      printer_.emplace(reading_.printer_for_selection(kind_));
+    }
     text_.clear();
     TRY(printer_->print_rows(text_, records, reasons));
     return emit(text_);

@@ -18,6 +18,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [Batches on demand](batches-on-demand.md) | When is a batch cut? | When a reader waits for it, and otherwise every few milliseconds. |
 | [Getting past a straggler](passing-a-straggler.md) | How does a group go on when a replica pauses? | The other two evict it with a view: one round trip, no sync. |
 | [The directory](directory.md) | Who gives out ids and mends groups? | One more group, whose single writer logs outcomes and steers the rest. |
+| [Many sensors](many-sensors.md) | What grows with the number of sensors? | Copies of the catalogue, and batches that no single one supersedes. |
 | [Matching a filter](matching-a-filter.md) | How does a read by glob know that its catalogue is new enough? | The groups say so, and the directory stays off the path. |
 | [Placing sensors](placement.md) | Which group gets a sensor? | A gateway fills one group before the next, so streams stay few. |
 

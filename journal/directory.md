@@ -28,7 +28,9 @@ Each entry carries its request's random id, so a retry through another writer ta
 request that changes nothing, also wait for a batch to be acked: a deposed writer has no other way to find out.
 
 The log is never compacted. Every new client replays it, so its start-up grows with the catalogue and with its history.
-A snapshot entry is the next step if renames and moves ever outweigh registrations.
+With 40,000 sensors, a million moves took the log from 2 to 59 MB, a restart of the cluster up to its first change from 0.3 to 0.5 s,
+and a new client from 0.03 to 0.18 s. A snapshot entry alone would not bound that: the store must also learn to drop batches
+of an open archive, and to copy such a log to an empty replica. Neither is built.
 
 ## The steward
 

@@ -19,7 +19,7 @@ three causes, none of which we had guessed.
 |---|---|---|
 | A live thread's `malloc` grew its heap with `mprotect`, which waits for every thread that is using the address space. Other live threads then waited for that heap's lock. | Waits of 3 to 8 ms in gateways and in all the reader's threads at once | Heaps grow 64 MB at a time |
 | A replica that was catching up did so at real-time priority, on two cores that 20 others share | The `network` stage's p99 was 24 ms after a rack restarted | A replica that is 50 ms behind its group runs at ordinary priority, on any core |
-| Any change to the catalogue made each gateway build its map of 40,000 names again, and the live thread freed the old one | 20 ms in `std::map`'s destructor, always 0.67 s after `replace` | The map is shared between versions, and freed on another thread |
+| Any change to the catalogue made each gateway build its map of 40,000 names again, and the live thread freed the old one | 20 ms in `std::map`'s destructor, always 0.67 s after `replace` | Versions [share their sensors](many-sensors.md) |
 
 With the first two remedies the longest stall of `rack-killed` fell from 39 and 62 ms to 10.5 ms, in single runs of 8 s.
 

@@ -117,6 +117,7 @@ Result<> Site::range(const Request& request, Exchange& exchange) {
   const auto send = [&](const Records& records) -> Result<> {
     // Made at the first page, when the span is stable, and so all its sensors are registered.
     if (!printer) {
+      if (!records.empty()) TRY(read.reader->dataset_with(records.sensor.front()));
       const std::shared_ptr<const Dataset> dataset = read.reader->fetch_dataset();
       printer.emplace(RecordPrinter::Kind::range, read.notation(), dataset,
                       dataset->select(read.options.filter));
