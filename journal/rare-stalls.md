@@ -22,6 +22,7 @@ three causes, none of which we had guessed.
 | Any change to the catalogue made each gateway build its map of 40,000 names again, and the live thread freed the old one | 20 ms in `std::map`'s destructor, always 0.67 s after `replace` | Versions [share their sensors](many-sensors.md) |
 
 With the first two remedies the longest stall of `rack-killed` fell from 39 and 62 ms to 10.5 ms, in single runs of 8 s.
+With the third, the worst answer of `replacement` fell from 27 to 5.3 ms.
 
 ## What gained nothing
 
