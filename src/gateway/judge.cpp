@@ -139,8 +139,7 @@ bool Judge::judge(std::uint32_t index, const Offer& offer, Instant base, const H
   } else {
     look_up(index, held != nullptr ? *held : Held(offer, base, context_.now.steady));
   }
-  // In an archive the times are the truth, in whatever order the rows come.
-  if (!context_.dataset->archive) sensors_.open_window(index, drafts_.seal());
+  sensors_.open_window(index, drafts_.seal());
   if (drafts_.open().full()) cut_();
   return true;
 }
@@ -197,6 +196,7 @@ void Judge::judge_new(std::uint32_t index, Offer offer, Instant base, Causes::Ou
   if (causes.state == CauseState::failed) fault = Verdict::cause_rejected;
   std::optional<Stamp> stamp;
   if (!fault) stamp = std::max(Stamp{base}, causes.least);
+  // In an archive the times are the truth, in whatever order the rows come.
   if (stamp && !context_.dataset->archive) {
     stamp = sensors_.stamper(index).place(offer.key, base, *stamp);
   } else {

@@ -350,11 +350,12 @@ void Outlet::load(std::uint32_t index, const SensorTail* tail) {
     sensor.claim = Claim::wanted;
     departures_.push_back({index, *tail->move});
   } else if (sensor.claim == Claim::loading) {
-    standby_.recent().tell(index, sensors_.stamper(index) = {});
+    standby_.recent().tell(index, seal(), sensors_.stamper(index) = {});
     inherit(sensors_, index, tail);
     standby_.on_loaded(index);
     judge_.ask_about_causes(index);
     claims_.settle(index);
+    sensors_.open_window(index, seal());
   }
 }
 

@@ -25,23 +25,26 @@ bool Recent::add(const Tails& tails, const Sensors& sensors) {
   return true;
 }
 
-void Recent::tell(std::uint32_t index, Stamper& stamper) const {
-  for (const std::uint32_t row : rows_[index]) {
-    const Record record = records_[row];
+void Recent::tell(std::uint32_t index, Instant seal, Stamper& stamper) const {
+  const Rows& rows = rows_[index];
+  for (std::size_t at = 0; at < rows.size(); ++at) {
+    if (at + 1 < rows.size() && records_.stamp[rows[at + 1]] <= seal) continue;
+    const Record record = records_[rows[at]];
     stamper.inherit(record.key, record.stamp);
   }
 }
 
-std::optional<Record> Recent::find(std::uint32_t index, const Key& key) const {
-  if (index >= rows_.size()) return std::nullopt;
+std::optional<std::size_t> Recent::find(std::uint32_t index, const Key& key) const {
+  if (index >= rows_.size() || rows_[index].empty()) return std::nullopt;
+  const Rows& rows = rows_[index];
   const auto key_of = [&](std::uint32_t row) {
     return Key{key.sensor, records_.session[row], records_.seq[row]};
   };
-  // Keys nearly always rise with rank, and a miss only costs a look-up.
-  const Rows& rows = rows_[index];
-  if (rows.empty() || key > key_of(rows.back())) return std::nullopt;
+  // Most counts are unbroken. Others nearly always rise with rank, and a miss only costs a look-up.
+  const std::uint64_t back = records_.seq[rows.back()] - key.seq;
+  if (back < rows.size() && key_of(rows.rbegin()[back]) == key) return rows.rbegin()[back];
   const auto row = std::ranges::lower_bound(rows, key, {}, key_of);
-  return row != rows.end() && key_of(*row) == key ? std::optional(records_[*row]) : std::nullopt;
+  return row != rows.end() && key_of(*row) == key ? std::optional(*row) : std::nullopt;
 }
 
 }  // namespace freezeframe::gateway

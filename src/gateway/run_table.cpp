@@ -15,9 +15,11 @@ template <class T, class Entry>
   for (std::uint32_t nth = 0; nth < run.count; ++nth) column[nth] = entry(nth);
 }
 
-[[gnu::always_inline]] inline void fill_rows(const Run& run, std::size_t values_size, Records& records) {
+[[gnu::always_inline]] inline void fill_rows(const Run& run, std::size_t values_size,
+                                             Records& records) {
   fill(records.sensor.data(), run, [&](std::uint32_t nth) { return run.sensor(nth); });
-  fill(records.offset.data(), run, [&](std::uint32_t nth) { return run.first_byte + nth * values_size; });
+  fill(records.offset.data(), run,
+       [&](std::uint32_t nth) { return run.first_byte + nth * values_size; });
   const auto repeat = [&]<class T>(std::vector<T>& column, T entry) {
     fill(column.data(), run, [entry](std::uint32_t) { return entry; });
   };
@@ -67,7 +69,7 @@ void RunTable::grow() { values_.resize(bytes_ + bytes_ / 4 + 512); }
 
 void RunTable::keep_causes(std::span<const Token> causes) {
   causes_.insert(causes_.end(), causes.begin(), causes.end());
-  effects_.resize(causes_.size(), rows_ - 1);
+  effects_.resize(causes_.size(), static_cast<std::uint32_t>(rows_ - 1));
 }
 
 ByteSpan RunTable::values_of(const Run& run, std::uint32_t nth) const {
@@ -92,6 +94,11 @@ Offer RunTable::offer(const Run& run, std::uint32_t nth) const {
           values_of(run, nth),
           std::span(causes_).subspan(rows.begin() - effects_.begin(), rows.size()),
           run.ticket};
+}
+
+[[gnu::flatten]] void RunTable::list_offers(const Run& run, std::vector<Offer>& offers) const {
+  offers.resize(run.count);
+  for (std::uint32_t nth = 0; nth < run.count; ++nth) offers[nth] = offer(run, nth);
 }
 
 void RunTable::lend(Records& records) {

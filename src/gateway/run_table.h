@@ -53,6 +53,7 @@ class RunTable {
   // These are valid until the table changes.
   Record record(const Run& run, std::uint32_t nth) const;
   Offer offer(const Run& run, std::uint32_t nth) const;
+  void list_offers(const Run& run, std::vector<Offer>& offers) const;
 
   // Replaces the contents of `records`. The values are not copied but lent, and nothing else may be
   // done with this table until it has taken them back.
@@ -65,10 +66,10 @@ class RunTable {
 
   static bool is_like(const Run& run, const Offer& offer, std::uint32_t flags, Stamp stamp,
                       std::uint32_t layout) {
-    return offer.time == run.time &&
-           offer.key.seq == run.key.seq && offer.key.session == run.key.session &&
-           stamp.instant == run.stamp && stamp.logical == run.logical && flags == run.flags &&
-           layout == run.layout && offer.ticket == run.ticket;
+    return offer.time == run.time && offer.key.seq == run.key.seq &&
+           offer.key.session == run.key.session && stamp.instant == run.stamp &&
+           stamp.logical == run.logical && flags == run.flags && layout == run.layout &&
+           offer.ticket == run.ticket;
   }
 
   // The memory was last used some batches ago, and has left the cache.
@@ -78,13 +79,22 @@ class RunTable {
 
   [[gnu::always_inline]] void add_rows(const Offer& first, std::uint32_t flags, Stamp stamp,
                                        std::uint32_t layout, std::uint32_t count) {
-    if (first.key.sensor != next_sensor_ || run_count_ == 0 || !is_like(runs_[run_count_ - 1], first, flags, stamp, layout)) {
+    if (first.key.sensor != next_sensor_ || run_count_ == 0 ||
+        !is_like(runs_[run_count_ - 1], first, flags, stamp, layout)) {
       if (run_count_ == runs_.size()) [[unlikely]]
         runs_.resize(run_count_ + run_count_ / 4 + 8);
       Run& run = runs_[run_count_++];
       prefetch_beyond(&run);
-      run = {first.key, stamp.instant, first.time, first.ticket, stamp.logical,
-             flags,     layout,        count,      rows_,        bytes_};
+      run = {first.key,
+             stamp.instant,
+             first.time,
+             first.ticket,
+             stamp.logical,
+             flags,
+             layout,
+             count,
+             static_cast<std::uint32_t>(rows_),
+             static_cast<std::uint32_t>(bytes_)};
     } else {
       runs_[run_count_ - 1].count += count;
     }
@@ -118,8 +128,8 @@ class RunTable {
   const Layouts& layouts_;
   std::size_t run_count_ = 0;
   SensorId next_sensor_{};  // That could extend the last run.
-  std::uint32_t rows_ = 0;
-  std::uint32_t bytes_ = 0;
+  std::size_t rows_ = 0;
+  std::size_t bytes_ = 0;
   std::vector<Run> runs_;  // These two keep their length from one use to the next.
   Bytes values_;
   std::vector<Token> causes_;

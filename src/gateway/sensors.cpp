@@ -100,6 +100,7 @@ bool Sensors::is_flowing(std::uint32_t index) const {
 }
 
 void Sensors::open_window(std::uint32_t index, Instant seal) {
+  if (context_.dataset->archive) return;
   const SensorState& state = states_[index];
   // A window knows nothing of where the sensor came from, or of a clock that may yet jump.
   if (!is_flowing(index) || state.arrived_after > seal || !clocks_[index].steady()) return;
@@ -123,22 +124,33 @@ Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uin
   return base;
 }
 
-std::size_t Sensors::observe(std::uint32_t index, Frame frame) {
+template <class Visit>
+std::size_t Sensors::visit_trusted(std::uint32_t index, Frame frame, Visit visit) const {
   const std::size_t most = std::min<std::size_t>(frame.size(), size() - index);
   const Lane* lanes = &lanes_[index];
   const SensorId* ids = &ids_[index];
-  const SensorTime time = frame.front().time;
   const std::uint32_t layout = lanes->layout;
   for (std::size_t nth = 0; nth < most; ++nth) {
     __builtin_prefetch(lanes + nth + lanes_ahead, 1);
     const Lane& lane = lanes[nth];
     if (ids[nth] != frame[nth].key.sensor || !lane.trusted || lane.layout != layout) return nth;
-    if (lane.spell != spell_of(index + nth, time)) [[unlikely]] {
-      std::uint32_t flags = frame[nth].flags;
-      observe_clock(index + nth, frame[nth], flags);
-    }
+    visit(index + nth, lane, frame[nth]);
   }
   return most;
+}
+
+std::size_t Sensors::trusted_in(std::uint32_t index, Frame frame) const {
+  return visit_trusted(index, frame, [](std::uint32_t, const Lane&, const Offer&) {});
+}
+
+std::size_t Sensors::observe(std::uint32_t index, Frame frame) {
+  const SensorTime time = frame.front().time;
+  return visit_trusted(index, frame, [&](std::uint32_t each, const Lane& lane, const Offer& offer) {
+    if (lane.spell == spell_of(each, time)) [[likely]]
+      return;
+    std::uint32_t flags = offer.flags;
+    observe_clock(each, offer, flags);
+  });
 }
 
 std::size_t Sensors::save(std::uint32_t index, Frame frame, Instant seal) {

@@ -105,8 +105,11 @@ class Sensors {
     return observe_clock(index, offer, flags);
   }
 
-  // The same for as many of a frame, which starts with this sensor, as are of the next sensors here
-  // and need no correction. Gives their number.
+  // How many of a frame, which starts with this sensor, are of the next sensors here and need no
+  // correction.
+  std::size_t trusted_in(std::uint32_t index, Frame frame) const;
+
+  // Notes the arrival of those, and gives their number.
   std::size_t observe(std::uint32_t index, Frame frame);
 
   // True if the key is new and `base`, which is above the seal, can be its stamp as it is.
@@ -151,6 +154,8 @@ class Sensors {
     return lane.trusted && static_cast<std::uint8_t>(lane.spell - spell_of(index, time)) <= 1;
   }
 
+  template <class Visit>
+  std::size_t visit_trusted(std::uint32_t index, Frame frame, Visit visit) const;
   Instant observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags);
 
   Context& context_;

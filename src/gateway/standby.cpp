@@ -171,31 +171,50 @@ void Standby::replay_front(bool trimming) {
       context_.answered += run.count;
       continue;
     }
-    for (std::uint32_t nth = 0; nth < run.count; ++nth) {
-      replay(sensors_.index_of(run.sensor(nth)), parcel.records.offer(run, nth), run.stamp, parcel);
+    parcel.records.list_offers(run, offers_);
+    for (std::span<const Offer> rest = offers_; !rest.empty();) {
+      const Frame frame = frame_at(rest);
+      rest = rest.subspan(frame.size());
+      replay(frame, run.stamp, parcel);
     }
   }
   backlog_.pop_front();
 }
 
-void Standby::replay(std::uint32_t index, Offer offer, Instant base,
-                     const Backlog::Parcel& parcel) {
-  if (!sensors_.lane(index).trusted) correct(sensors_.clock(index), offer.time, offer.flags, base);
-  drafts_.open().age_to(parcel.since);
-  const bool plain = (offer.flags & (flag::untimed | flag::leap_second)) == 0;
-  if (plain && judge_.save_if_plain(index, offer, offer.flags, base)) return;
-  const bool overheard = parcel.overheard && is_beneath_floor(offer.flags, base);
-  const std::optional<Record> first = recent_.find(index, offer.key);
-  if (first && overheard) {
-    ++context_.answered;
-  } else if (first && sensors_.is_flowing(index)) {
-    judge_.repeat(index, offer, {*first});
-  } else {
-    Held held(offer, base, parcel.since);
-    held.offered_by = parcel.offered_by;
-    held.overheard = overheard;
-    judge_.admit(index, std::move(held));
+void Standby::replay(Frame frame, Instant base, const Backlog::Parcel& parcel) {
+  constexpr std::uint32_t own_base = flag::corrected | flag::untimed | flag::leap_second;
+  const bool plain = (frame.front().flags & own_base) == 0 && frame.front().causes.empty();
+  while (!frame.empty()) {
+    drafts_.open().age_to(parcel.since);
+    const std::uint32_t index = sensors_.index_of(frame.front().key.sensor);
+    const Frame trusted = frame.first(plain ? sensors_.trusted_in(index, frame) : 0);
+    const std::size_t saved = trusted.empty() ? 0 : judge_.save_plain(index, trusted);
+    const std::size_t end = std::max<std::size_t>(trusted.size(), 1);
+    for (std::size_t nth = saved; nth < end; ++nth) replay(frame[nth], base, parcel);
+    frame = frame.subspan(end);
   }
+}
+
+void Standby::replay(const Offer& kept, Instant base, const Backlog::Parcel& parcel) {
+  const std::uint32_t index = sensors_.index_of(kept.key.sensor);
+  std::uint32_t flags = kept.flags;
+  if (!sensors_.lane(index).trusted) correct(sensors_.clock(index), kept.time, flags, base);
+  drafts_.open().age_to(parcel.since);
+  const bool timed = (flags & (flag::untimed | flag::leap_second)) == 0;
+  if (timed && judge_.save_if_plain(index, kept, flags, base)) return;
+  const bool overheard = parcel.overheard && is_beneath_floor(flags, base);
+  const std::optional<std::size_t> saved = recent_.find(index, kept.key);
+  if (saved && overheard) {
+    ++context_.answered;
+    return;
+  }
+  Held held(kept, base, parcel.since);
+  held.flags = flags;
+  held.offered_by = parcel.offered_by;
+  held.overheard = overheard;
+  if (saved && sensors_.is_flowing(index))
+    return judge_.repeat(index, held.offer(), {recent_[*saved]});
+  judge_.admit(index, std::move(held));
 }
 
 }  // namespace freezeframe::gateway

@@ -65,7 +65,8 @@ class Standby {
   bool has_passed_base(Instant base) const;
   bool is_beneath_floor(std::uint32_t flags, Instant base) const;
   void replay_front(bool trimming);
-  void replay(std::uint32_t index, Offer offer, Instant base, const Backlog::Parcel& parcel);
+  void replay(Frame frame, Instant base, const Backlog::Parcel& parcel);
+  void replay(const Offer& kept, Instant base, const Backlog::Parcel& parcel);
 
   Context& context_;
   const GroupId group_;
@@ -80,6 +81,7 @@ class Standby {
   std::size_t frontier_asks_ = 0;
   Instant floor_ = beginning_of_time;
   Recent recent_;
+  std::vector<Offer> offers_;  // Of the run that is being replayed.
 };
 
 }  // namespace freezeframe::gateway
