@@ -13,6 +13,7 @@ struct Options {
   std::optional<std::string> lateness;
   std::optional<std::string> max_skew;
   std::optional<std::string> retention;
+  std::optional<std::string> frontier;
   bool archive = false;
   std::size_t groups = 1;
 };
@@ -24,6 +25,7 @@ Result<DatasetOptions> settings_in(const Options& options) {
   if (options.retention) {
     settings.retention.emplace(TRY(parse_limit("--retention", *options.retention, "forever")));
   }
+  if (options.frontier) settings.majority_frontier = *options.frontier == "majority";
   return settings;
 }
 
@@ -36,6 +38,10 @@ std::string retention_of(const Dataset& dataset) {
   return dataset.retention ? format_duration(*dataset.retention) : "forever";
 }
 
+const char* frontier_of(const Dataset& dataset) {
+  return dataset.majority_frontier ? "majority" : "members";
+}
+
 Json json_of(const Dataset& dataset) {
   return {{"name", dataset.name},
           {"kind", dataset.archive ? "archive" : "live"},
@@ -43,6 +49,7 @@ Json json_of(const Dataset& dataset) {
           {"lateness", dataset.archive ? Json() : Json(format_duration(dataset.lateness))},
           {"max_skew", dataset.archive ? Json() : Json(format_duration(dataset.max_skew))},
           {"retention", retention_of(dataset)},
+          {"frontier", dataset.archive ? Json() : Json(frontier_of(dataset))},
           {"groups", dataset.groups},
           {"sensors", dataset.sensors.size()},
           {"holds", dataset.holds.size()}};
@@ -74,8 +81,8 @@ Result<> create(const Options& options) {
 }
 
 Result<> set(const Options& options) {
-  if (!options.lateness && !options.max_skew && !options.retention) {
-    return fail(ErrorCode::usage, "give --lateness, --max-skew or --retention");
+  if (!options.lateness && !options.max_skew && !options.retention && !options.frontier) {
+    return fail(ErrorCode::usage, "give --lateness, --max-skew, --retention or --frontier");
   }
   const DatasetOptions settings = TRY(settings_in(options));
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
@@ -117,6 +124,10 @@ void add_settings(CLI::App& app, Options& options) {
   app.add_option("--retention", options.retention,
                  "How long history is kept, or `forever`, as it is at first")
       ->type_name("D");
+  app.add_option(
+         "--frontier", options.frontier,
+         "Who must hold an instant before it is stable: all members, as at first, or any majority")
+      ->check(CLI::IsMember({"members", "majority"}));
 }
 
 Action define(CLI::App& app) {

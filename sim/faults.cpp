@@ -296,6 +296,7 @@ void Faults::change_settings(Process& /*victim*/) {
   const auto& [group, ledger] = random_.pick(cluster_.ledgers());
   Settings settings = ledger.latest().settings;
   ++settings.version;
+  if (settings.kind == DatasetKind::live) settings.majority_frontier = random_.one_in(3);
   if (settings.retention) settings.retention = random_.any_scale(40ms, 1s);
   cluster_.amend(group, {.settings = settings}, [version = settings.version](const Config& config) {
     return config.settings.version >= version;

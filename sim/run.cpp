@@ -29,6 +29,7 @@ Cluster::Plan draw_plan(Random& random) {
     plan.settings.retention = random.any_scale(40ms, 1s);
     if (random.one_in(2)) plan.settings.holds = {{start_of_run + 40ms, start_of_run + 90ms}};
   }
+  plan.settings.majority_frontier = plan.settings.kind == DatasetKind::live && random.one_in(5);
   return plan;
 }
 

@@ -73,6 +73,7 @@ Cluster::Plan read_plan(Line& line) {
   plan.nodes = line.number(line.option("nodes").value_or("3"));
   if (line.option("shape") == "tiny") plan.shape = HistoryShape::tiny();
   if (line.option("kind") == "archive") plan.settings.kind = DatasetKind::archive;
+  plan.settings.majority_frontier = line.option("frontier") == "majority";
   plan.settings.retention = line.duration_option("retention");
   return plan;
 }

@@ -127,6 +127,8 @@ struct DatasetHead {
   // For each of `groups`, as far as any has one: the `settings_version` at which a sensor whose
   // `home` it is last got a new name or new tags.
   std::vector<std::uint64_t> labels_versions;
+  // An instant is stable once any two replicas hold it. An ack still needs every member.
+  bool majority_frontier = false;
 
   std::uint64_t labels_version(GroupId group) const;
 };

@@ -50,7 +50,6 @@ void Ledger::on_batch(const Batch& batch) {
           "batch {} of stream {} has two contents", batch.number, raw(batch.stream));
 }
 
-// D4 and D5 over again, so that an ack is not judged by the code that gave it.
 void Ledger::on_row(const Row& row) {
   std::map<NodeId, Row>& rows = rows_[row.epoch];
   Row& known = rows.try_emplace(row.from, row).first->second;
@@ -60,7 +59,13 @@ void Ledger::on_row(const Row& row) {
     std::uint64_t& pledged = pledges_[row.from].held[entry.stream];
     pledged = std::max(pledged, entry.held);
   }
+  deliver_by_members(row);
+  deliver_by_majority(row);
+}
 
+// D4 and D5 over again, so that an ack is not judged by the code that gave it.
+void Ledger::deliver_by_members(const Row& row) {
+  std::map<NodeId, Row>& rows = rows_[row.epoch];
   const Nodes& members = row.epoch.view.members;
   if (!std::ranges::all_of(members, [&](NodeId node) { return rows.contains(node); })) return;
   boost::container::small_vector<std::uint64_t, 4> least(row.entries.size(), UINT64_MAX);
@@ -77,7 +82,30 @@ void Ledger::on_row(const Row& row) {
     on_committed(config->second);
   }
   epoch_ = std::max(epoch_, row.epoch);
-  for (std::size_t i = 0; i < least.size(); ++i) deliver(row.entries[i].stream, least[i]);
+  for (std::size_t i = 0; i < least.size(); ++i) allow_acks(row.entries[i].stream, least[i]);
+}
+
+// D8 over again.
+void Ledger::deliver_by_majority(const Row& row) {
+  const auto config = configs_.find(row.epoch.term);
+  if (config == configs_.end() || !config->second.settings.majority_frontier) return;
+  for (const Row::Entry& entry : row.entries) {
+    std::map<NodeId, std::uint64_t>& shown = shown_[{row.epoch.term, entry.stream}];
+    shown[row.from] = std::max(shown[row.from], entry.held);
+    if (!committed_.contains(row.epoch.term)) continue;
+    for (const auto& [candidate, count] : shown) {
+      Nodes holders;
+      for (const auto& [node, held] : shown) {
+        if (held >= count) holders.push_back(node);
+      }
+      if (config->second.is_majority(holders)) deliver(entry.stream, count);
+    }
+  }
+}
+
+void Ledger::allow_acks(StreamId stream, std::uint64_t count) {
+  deliver(stream, count);
+  accounts_[stream].on_members = std::max(accounts_[stream].on_members, count);
 }
 
 void Ledger::on_report(NodeId node, const Report& report) {
@@ -107,7 +135,7 @@ void Ledger::on_committed(const Config& config) {
               account.delivered);
       account.end = stream.cut.count;
     }
-    deliver(stream.id, stream.cut.count);
+    allow_acks(stream.id, stream.cut.count);
   }
 }
 
@@ -131,7 +159,7 @@ void Ledger::deliver(StreamId stream, std::uint64_t count) {
 
 void Ledger::on_acked(StreamId stream, std::uint64_t number) {
   ++acks_;
-  REQUIRE(number <= accounts_[stream].delivered,
+  REQUIRE(number <= accounts_[stream].on_members,
           "P1: batch {} of stream {} is acked before all members hold it", number, raw(stream));
 }
 

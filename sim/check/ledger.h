@@ -40,6 +40,7 @@ class Ledger {
   struct Account {
     std::vector<Batch> sent;
     std::uint64_t delivered = 0;
+    std::uint64_t on_members = 0;  // Less than `delivered` only by D8.
     std::optional<std::uint64_t> end;
     bool is_clock = false;
   };
@@ -53,6 +54,9 @@ class Ledger {
   void on_group_message(std::optional<NodeId> sender, const GroupMessage& message);
   void on_batch(const Batch& batch);
   void on_row(const Row& row);
+  void deliver_by_members(const Row& row);
+  void deliver_by_majority(const Row& row);
+  void allow_acks(StreamId stream, std::uint64_t count);
   void on_report(NodeId node, const Report& report);
   void on_config(const Config& config);
   void on_committed(const Config& config);
@@ -64,6 +68,7 @@ class Ledger {
   std::map<Term, Config> configs_;
   std::set<Term> committed_;
   std::map<Epoch, std::map<NodeId, Row>> rows_;
+  std::map<std::pair<Term, StreamId>, std::map<NodeId, std::uint64_t>> shown_;  // For D8.
   std::map<NodeId, Pledge> pledges_;
   Config latest_;
   Epoch epoch_;

@@ -115,6 +115,7 @@ class Conductor {
     admin_->set_patience(start_patience);
     DatasetOptions options{.lateness = scenario_.cluster.lateness};
     options.retention.emplace(scenario_.cluster.retention);
+    options.majority_frontier = scenario_.cluster.majority_frontier;
     TRY(admin_->bootstrap(scenario_.cluster.groups, options));
     if (!TRY(admin_->catalog())->find(dataset)->sensors.empty()) {
       return fail(ErrorCode::unsafe,

@@ -32,6 +32,7 @@ struct ClusterShape {
   std::uint32_t gateways = 20;
   bool standby = false;  // Each gateway has a second process that hears the same sensors.
   bool tls = false;
+  bool majority_frontier = false;
   double gateway_skew = 0;
   Duration lateness = 2ms;
   std::optional<Duration> batch_period;

@@ -163,6 +163,7 @@ void read_cluster(Keys& keys, ClusterShape& cluster) {
   keys.get("gateways", cluster.gateways, {1, 2000});
   keys.get("standby", cluster.standby);
   keys.get("tls", cluster.tls);
+  keys.choose("frontier", cluster.majority_frontier, {"members", "majority"});
   keys.get("gateway_skew", cluster.gateway_skew, {0, 100});
   keys.get("lateness", cluster.lateness, not_negative);
   if (!keys.says("batch_period", "auto")) keys.get("batch_period", cluster.batch_period, positive);

@@ -53,6 +53,10 @@ Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
   if (head.archive && (options.lateness || options.max_skew || options.retention)) {
     return fail(ErrorCode::usage, "an archive has no lateness, skew or retention");
   }
+  if (head.archive && options.majority_frontier) {
+    return fail(ErrorCode::usage, "an archive has no frontier");
+  }
+  head.majority_frontier = options.majority_frontier.value_or(head.majority_frontier);
   head.lateness = options.lateness.value_or(head.lateness);
   head.lateness_pinned = head.lateness_pinned || options.lateness;
   head.max_skew = options.max_skew.value_or(head.max_skew);
@@ -299,7 +303,8 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
                     .lateness = dataset.lateness,
                     .max_skew = dataset.max_skew,
                     .retention = dataset.retention,
-                    .labels_version = dataset.labels_version(group)};
+                    .labels_version = dataset.labels_version(group),
+                    .majority_frontier = dataset.majority_frontier};
   for (const EventHold& hold : dataset.holds) settings.holds.push_back({hold.from, hold.to});
   if (group == dataset.groups.front()) settings.groups = dataset.groups;
   return settings;
@@ -308,7 +313,7 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
 bool settings_agree(const Settings& held, const Settings& wanted) {
   const auto content = [](const Settings& each) {
     return std::tie(each.lateness, each.max_skew, each.retention, each.holds, each.groups,
-                    each.labels_version);
+                    each.labels_version, each.majority_frontier);
   };
   return held.version >= wanted.version || content(held) == content(wanted);
 }

@@ -35,6 +35,8 @@ void Delivery::update_row(Now now) {
 
 void Delivery::enter_term(const Config& config) {
   row_ = {state_.self, {config.term, {0, config.first_members}}, {}, config.bound, row_.clock};
+  row_.any_two =
+      config.settings.majority_frontier && config.roster.size() == 3 && config.next_roster.empty();
   for (const Stream& stream : config.streams) {
     if (!stream.closed) row_.entries.push_back({stream.id, stream.cut.count, 0});
   }

@@ -12,6 +12,8 @@ class Delivery {
   explicit Delivery(ReplicaState& state) : state_(state), pace_(state) {}
 
   void on_row(const Row& row);
+  void on_ack_times(const AckTimes& times) { pace_.on_ack_times(times); }
+  Duration patience() const { return pace_.patience(); }
 
   // Brings this replica's row up to date with the store, and its epoch with the vote.
   void update_row(Now now);

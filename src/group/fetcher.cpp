@@ -60,7 +60,7 @@ Duration Fetcher::rest_after(const Fetched& fetched) const {
   return std::min(span / (timing::catch_up_speed * streams), timing::fetch_rest_max);
 }
 
-Uptime Fetcher::on_turn(Now now) {
+Uptime Fetcher::on_turn(Duration patience, Now now) {
   if (request_ && now.steady < request_->until) return request_->until;
   if (request_) {
     RARE_PATH("fetch: timed out");
@@ -85,7 +85,8 @@ Uptime Fetcher::on_turn(Now now) {
     return never;
   }
   if (std::exchange(awaited_, gap->fetch) != gap->fetch) awaited_since_ = now.steady;
-  const Uptime due = awaited_since_ + timing::fetch_after;
+  // A batch that a peer has is probably on its way here too.
+  const Uptime due = awaited_since_ + patience / 2;
   if (!gap->urgent && !on_a_run_ && now.steady < due) return due;
 
   request_ = {pick_source(*config, gap->fetch), gap->fetch, now.steady + timeout_};

@@ -15,7 +15,7 @@ class Fetcher {
 
   void on_fetch(NodeId from, Fetch fetch);
   void on_fetched(NodeId from, const Fetched& fetched, Now now);
-  Uptime on_turn(Now now);
+  Uptime on_turn(Duration patience, Now now);
 
  private:
   struct Gap {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "group/timing.h"
+#include "base/check.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -57,12 +57,40 @@ Pace::Counts Pace::majority_holds(const Nodes& replicas, const Row& mine) const 
   return counts;
 }
 
-void Pace::watch(Runner& runner, const Row* row, const Counts& majority, Advice& advice) {
-  if (behind_for(runner) >= evict_after()) runner.steady_since = state_.running;
-  if (runner.evictions > 0 && state_.running - runner.steady_since > timing::forgive_after) {
-    --runner.evictions;
-    runner.steady_since += timing::forgive_after / 4;
+void Pace::on_ack_times(const AckTimes& times) {
+  if (times.empty() || !state_.current || state_.current->settings.kind != DatasetKind::live)
+    return;
+  for (const auto& [node, took] : times) {
+    if (const auto found = runners_.find(node); found != runners_.end())
+      found->second.ack_time = took;
   }
+
+  // It settles where one time in ten is longer. How much longer counts for nothing, and one replica
+  // has no say in a majority's time, so a straggler cannot teach its group to wait.
+  const Duration majority = majority_ack_time();
+  usual_ack_time_ +=
+      majority > usual_ack_time_ ? usual_ack_time_ / 64 : -usual_ack_time_ / (9 * 64);
+  usual_ack_time_ =
+      std::clamp(usual_ack_time_, timing::usual_ack_time_min, timing::patience_max / 2);
+
+  for (auto& [node, runner] : runners_) {
+    const bool late = runner.ack_time > majority + 2 * usual_ack_time_;
+    if (!std::exchange(runner.late, late) && late) penalise(runner, timing::penalty_for_lateness);
+  }
+}
+
+Duration Pace::majority_ack_time() const {
+  Duration first = Duration::max();
+  Duration second = Duration::max();
+  for (const auto& [node, runner] : runners_) {
+    second = std::min(second, std::max(first, runner.ack_time));
+    first = std::min(first, runner.ack_time);
+  }
+  return runners_.size() > 1 ? second : Duration{};
+}
+
+void Pace::watch(Runner& runner, const Row* row, const Counts& majority, Advice& advice) {
+  if (behind_for(runner) >= evict_after()) note_stall(runner);
   if (!runner.behind_since || covers(row, runner.target)) {
     runner.behind_since = covers(row, majority) ? std::nullopt : std::optional(state_.running);
     runner.target = majority;
@@ -70,30 +98,51 @@ void Pace::watch(Runner& runner, const Row* row, const Counts& majority, Advice&
   }
   if (!runner.behind_since) return;
 
-  // The row may only be waiting in a gateway for its next batch.
+  // The row may only be waiting in a gateway for its next batch. Over half the patience is left
+  // for asking, which takes a round trip.
   const Duration behind = behind_for(runner);
-  const Duration suspect_after = evict_after() - timing::evict_after + timing::suspect_after;
+  const Duration suspect_after = evict_after() - patience() * 4 / 7;
   if (behind >= suspect_after && !std::exchange(runner.asked, true)) advice.ask = true;
   const Duration left = (runner.asked ? evict_after() : suspect_after) - behind;
   if (left > 0ns) advice.review_in = std::min(advice.review_in, left);
 }
 
+// A stall counts once, however long it lasts and whoever notices it.
+void Pace::note_stall(Runner& runner) {
+  const Duration steady_for = state_.running - std::exchange(runner.steady_since, state_.running);
+  if (steady_for >= 2 * evict_after()) penalise(runner, timing::penalty_for_a_stall);
+}
+
+void Pace::penalise(Runner& runner, Duration penalty) {
+  const Duration now = state_.running;
+  runner.penalty_ends =
+      std::min(std::max(runner.penalty_ends, now) + penalty, now + timing::penalty_max);
+  runner.barred = runner.penalty_ends > now + timing::penalty_to_evict;
+}
+
+// A row of this very view shows that the learner hears its peers too.
+bool Pace::has_proved_itself(NodeId node, const Row& mine) const {
+  const Runner& runner = runners_.at(node);
+  const Row* row = row_of(node);
+  return row != nullptr && row->epoch == mine.epoch && !runner.asked &&
+         state_.running >= runner.steady_since + 3 * patience() &&
+         state_.running >= runner.penalty_ends - timing::penalty_to_readmit;
+}
+
 std::optional<Nodes> Pace::choose_members(const Nodes& replicas, const Row& mine) {
   const Nodes& members = mine.epoch.view.members;
   Nodes chosen;
-  Nodes reserves;  // Keeping up at the moment, though not yet for long enough.
+  Nodes reserves;  // Keeping up at the moment, and taken only to make a majority.
   for (const NodeId node : replicas) {
-    const Runner& runner = runners_[node];
+    Runner& runner = runners_[node];
+    const bool barred = std::exchange(runner.barred, false);
     if (behind_for(runner) >= evict_after()) continue;
-    const Row* row = row_of(node);
-    const Duration steady_for = state_.running - runner.steady_since;
-    const Duration probation = timing::readmit_after * (1 << runner.evictions);
-    // A row of this very view shows that the learner hears its peers too.
-    const bool proven =
-        row != nullptr && row->epoch == mine.epoch && !runner.asked && steady_for >= probation;
-    if (contains(members, node) || proven) {
+    if (contains(members, node) && barred) {
+      RARE_PATH("view: member often late");
+      reserves.insert(reserves.begin(), node);
+    } else if (contains(members, node) || has_proved_itself(node, mine)) {
       chosen.push_back(node);
-    } else if (row != nullptr && !runner.asked) {
+    } else if (row_of(node) != nullptr && !runner.asked) {
       reserves.push_back(node);
     }
   }
@@ -105,10 +154,10 @@ std::optional<Nodes> Pace::choose_members(const Nodes& replicas, const Row& mine
   return state_.current->is_majority(chosen) ? std::optional(chosen) : std::nullopt;
 }
 
-void Pace::on_evicted(NodeId node) {
-  Runner& runner = runners_[node];
-  runner.evictions = std::min(runner.evictions + 1, timing::readmit_doublings_max);
-  runner.steady_since = state_.running;
+void Pace::on_evicted(NodeId node) { note_stall(runners_[node]); }
+
+Duration Pace::patience() const {
+  return std::clamp(2 * usual_ack_time_, timing::patience_min, timing::patience_max);
 }
 
 Duration Pace::behind_for(const Runner& runner) const {
@@ -116,7 +165,7 @@ Duration Pace::behind_for(const Runner& runner) const {
 }
 
 Duration Pace::evict_after() const {
-  return state_.current->settings.kind == DatasetKind::live ? timing::evict_after
+  return state_.current->settings.kind == DatasetKind::live ? patience()
                                                             : timing::evict_from_archive_after;
 }
 

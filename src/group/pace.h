@@ -4,11 +4,16 @@
 #include <map>
 
 #include "group/state.h"
+#include "group/timing.h"
 
 namespace freezeframe::protocol {
 
 // A replica is judged by how long it takes to reach what a majority already holds. So a slow
 // gateway, or a disk that is slow everywhere, makes nobody a straggler.
+//
+// One that stops is evicted when the group's patience runs out, and readmitted as soon as it has
+// caught up. One that is late again and again, however briefly, runs up a penalty, and stays out
+// until that has worn off.
 class Pace {
  public:
   explicit Pace(const ReplicaState& state) : state_(state) {}
@@ -22,7 +27,11 @@ class Pace {
   // Call on each turn while the replica is working. `mine` is its own row.
   Advice review(const Row& mine);
 
+  void on_ack_times(const AckTimes& times);
   void on_evicted(NodeId node);
+
+  // How long a healthy replica may trail a majority, on this group's network and disks.
+  Duration patience() const;
 
  private:
   using Counts = boost::container::small_vector<std::uint64_t, 2>;
@@ -32,12 +41,19 @@ class Pace {
     std::optional<Duration> behind_since;
     bool asked = false;
     Duration steady_since = -1h;
-    unsigned evictions = 0;
+    Duration ack_time{};  // The latest that a writer reported.
+    bool late = false;    // That ack was.
+    Duration penalty_ends = -1h;
+    bool barred = false;  // Its penalty has passed the limit since the last review.
   };
 
   const Row* row_of(NodeId node) const;
   Counts majority_holds(const Nodes& replicas, const Row& mine) const;
+  Duration majority_ack_time() const;
   void watch(Runner& runner, const Row* row, const Counts& majority, Advice& advice);
+  void note_stall(Runner& runner);
+  void penalise(Runner& runner, Duration penalty);
+  bool has_proved_itself(NodeId node, const Row& mine) const;
   std::optional<Nodes> choose_members(const Nodes& replicas, const Row& mine);
   Duration behind_for(const Runner& runner) const;
   Duration evict_after() const;
@@ -45,6 +61,7 @@ class Pace {
   const ReplicaState& state_;
   std::map<NodeId, Runner> runners_;
   Term term_;
+  Duration usual_ack_time_ = timing::usual_ack_time_min;  // Of a majority, nine times in ten.
 };
 
 }  // namespace freezeframe::protocol

@@ -46,7 +46,7 @@ void Publisher::on_poll(Peer from, const Poll& poll) {
 // to it too.
 void Publisher::on_row_wanted(NodeId from, Now now) {
   if (!contains(owed_an_answer_, from)) owed_an_answer_.push_back(from);
-  direct_until_ = now.steady + timing::direct_for;
+  direct_until_ = now.steady + delivery_.patience();
 }
 
 void Publisher::tell_config(Peer to) const {
@@ -91,16 +91,17 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
 
   // The longer a wait has lasted, the less another question is likely to end it.
   const auto ask_at = [&] {
-    if (row.sealed >= wanted) return asked_at_ + timing::clock_step;
+    if (row.sealed >= wanted) return asked_at_ + delivery_.patience() / 3;
     if (!waiting) return never;
-    const Duration pause = std::clamp<Duration>((asked_at_ - waiting_since_) / 4,
-                                                timing::relay_overdue, timing::urgent_heartbeat);
+    const Duration pause =
+        std::max(timing::relay_overdue + delivery_.patience(),
+                 std::min((asked_at_ - waiting_since_) / 4, timing::urgent_heartbeat));
     return std::max(waiting_since_, asked_at_) + pause;
   };
   ask = ask || now.steady >= ask_at();
   if (ask) {
     asked_at_ = now.steady;
-    direct_until_ = now.steady + timing::direct_for;
+    direct_until_ = now.steady + delivery_.patience();
   }
   const bool untold = row_changes_told_ != delivery_.row_changes();
   if (ask || now.steady >= told_peers_at_ + timing::heartbeat ||

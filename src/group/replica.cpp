@@ -17,6 +17,7 @@ Replica::Replica(NodeId self, GroupId group, Network& network, Store& store, std
 
 void Replica::on_message(Peer from, GroupMessage&& message, Now now) {
   if (stopped_) return on_message_while_stopped(from, message);
+  if (!is_node(from)) on_client_heard(now);
   // A node can be a writer too: the directory's is.
   on_client_message(from, message, now);
   if (is_node(from) && node_of(from) != state_.self) on_peer_message(node_of(from), message, now);
@@ -49,6 +50,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
 
 void Replica::on_append(Peer from, Append& append, Now now) {
   for (const Row& row : append.rows) delivery_.on_row(row);
+  delivery_.on_ack_times(append.ack_times);
   const StreamId stream = append.batch.stream;
   publisher_.follow(from, stream, now);
   const bool too_early = intake_.is_sealed_too_far(append.batch, now);
@@ -101,7 +103,7 @@ void Replica::advance(Now now) {
   delivery_.update_row(now);
   terms_.advance(now);
   advice_ = delivery_.advance();
-  silence_.count(state_.verified && roll_.hears_majority(now));
+  silence_.count(state_.verified && roll_.hears_majority(now), roll_.in_touch(now));
 }
 
 Uptime Replica::on_turn(Now now) {
@@ -110,7 +112,7 @@ Uptime Replica::on_turn(Now now) {
   const Uptime next = std::min({
       publisher_.on_turn(advice_.ask, awaited, now),
       intake_.on_turn(now),
-      fetcher_.on_turn(now),
+      fetcher_.on_turn(delivery_.patience(), now),
       raise_clock_stream(state_, roll_, awaited.held, now),
       terms_.on_turn(now),
       roll_.on_turn(now),

@@ -68,6 +68,13 @@ bool Roll::hears_majority(Now now) const {
   return state_.latest() != nullptr && state_.latest()->is_majority(heard);
 }
 
+bool Roll::in_touch(Now now) const {
+  const Uptime lately = now.steady - timing::touch_lasts;
+  return client_heard_at_ > lately || std::ranges::all_of(replicas(), [&](NodeId node) {
+           return node == state_.self || heard_at(node) > lately;
+         });
+}
+
 Names Roll::names() const {
   Names names;
   for (const NodeId node : replicas()) {

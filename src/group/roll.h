@@ -15,6 +15,7 @@ class Roll {
   void on_hello(NodeId from, const Hello& hello, Now now);
   void on_clock(NodeId from, Instant clock, Now now);
   void on_any_message(NodeId from, Now now);
+  void on_client_heard(Now now) { client_heard_at_ = now.steady; }
   Uptime on_turn(Now now);
 
   void greet(NodeId node, bool answer_wanted = false) const;
@@ -27,6 +28,9 @@ class Roll {
   // This replica, and the peers that are up.
   Voters present(Now now) const;
   bool hears_majority(Now now) const;
+
+  // Whether it has lately heard a client, or else every peer.
+  bool in_touch(Now now) const;
 
   // T1: the latest incarnation known of each replica.
   Names names() const;
@@ -52,6 +56,7 @@ class Roll {
   std::map<NodeId, Entry> peers_;
   Nodes rumoured_;
   Uptime greeted_at_ = long_ago;
+  Uptime client_heard_at_ = long_ago;
 };
 
 }  // namespace freezeframe::protocol

@@ -1,10 +1,11 @@
 #include "group/silence.h"
 
+#include "base/check.h"
 #include "group/timing.h"
 
 namespace freezeframe::protocol {
 
-void Silence::count(bool reachable) {
+void Silence::count(bool reachable, bool in_touch) {
   const Duration elapsed = state_.running - std::exchange(counted_to_, state_.running);
   if (!state_.current) return;
   const bool working = reachable && state_.working() && state_.rows.in_force(state_.current->term);
@@ -25,9 +26,9 @@ void Silence::count(bool reachable) {
     } else if (state_.rows.delivered(stream.id) < batches &&
                (entry.undelivered_for += elapsed) > timing::outage) {
       // The group is behind, not the writer, whose buffer may be full because of it.
-      entry.silent_for = {};
+      entry.spell = {};
     } else if (working) {
-      entry.silent_for += elapsed;
+      entry.spell.lengthen(elapsed, in_touch);
     }
   }
 }
@@ -37,12 +38,29 @@ void Silence::on_batch(StreamId stream, bool unfit) {
   if (found == streams_.end()) return;
   Entry& entry = found->second;
   entry.stuck_by_own_fault |= unfit;
-  if (!entry.stuck_by_own_fault) entry.silent_for = {};
+  if (!entry.stuck_by_own_fault) entry.spell = {};
+}
+
+// Two replicas that are cut off from everyone else are a working majority, and to them every writer
+// is silent. But they have nobody to answer, so they lose nothing by waiting.
+void Silence::Spell::lengthen(Duration elapsed, bool in_touch) {
+  length += elapsed;
+  if (witnessed || length < timing::isolation_check) return;
+  witnessed = in_touch;
+  if (!witnessed) {
+    RARE_PATH("silence: the group may be cut off");
+    excused = length;
+  }
+}
+
+Silence::Spell Silence::spell_of(StreamId stream) const {
+  const auto found = streams_.find(stream);
+  return found != streams_.end() ? found->second.spell : Spell{};
 }
 
 Duration Silence::of(StreamId stream) const {
-  const auto found = streams_.find(stream);
-  return found != streams_.end() ? found->second.silent_for : Duration{};
+  const Spell spell = spell_of(stream);
+  return spell.length - spell.excused;
 }
 
 }  // namespace freezeframe::protocol

@@ -11,8 +11,9 @@ class Silence {
  public:
   explicit Silence(const ReplicaState& state) : state_(state) {}
 
-  // Call on each turn. `reachable` says whether a majority of the group is up.
-  void count(bool reachable);
+  // Call on each turn. `reachable` says whether a majority of the group is up, and
+  // `in_touch` whether all of it, or any client, has been heard lately.
+  void count(bool reachable, bool in_touch);
 
   // A batch has come, so its writer is there. That holds even if the disk is full, or if all that
   // comes for a while is what an overloaded link had queued: repeats, and batches beyond a gap.
@@ -21,13 +22,26 @@ class Silence {
 
   Duration of(StreamId stream) const;
 
+  // Includes time in which this replica was out of touch. It backs up a proposer that was not.
+  Duration unheard_for(StreamId stream) const { return spell_of(stream).length; }
+
  private:
+  struct Spell {
+    Duration length{};
+    Duration excused{};
+    bool witnessed = false;  // The replica has been in touch since well after the spell began.
+
+    void lengthen(Duration elapsed, bool in_touch);
+  };
+
   struct Entry {
     std::uint64_t batches = 0;
-    Duration silent_for{};
+    Spell spell;
     Duration undelivered_for{};
     bool stuck_by_own_fault = false;
   };
+
+  Spell spell_of(StreamId stream) const;
 
   const ReplicaState& state_;
   std::map<StreamId, Entry> streams_;

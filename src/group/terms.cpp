@@ -41,7 +41,9 @@ void Terms::report(Now now) {
   if (report.accepted) {
     for (const Stream& stream : report.accepted->streams) {
       const bool folded = stream.closed && state_.store.beneath_base(stream.id) >= stream.cut.count;
-      report.entries.push_back({stream.id, state_.held(stream), silence_.of(stream.id), folded});
+      const bool own = report.term.proposer == state_.self;
+      const Duration silent_for = own ? silence_.of(stream.id) : silence_.unheard_for(stream.id);
+      report.entries.push_back({stream.id, state_.held(stream), silent_for, folded});
     }
   }
   const NodeId proposer = report.term.proposer;

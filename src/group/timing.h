@@ -14,25 +14,24 @@ constexpr Duration urgent_heartbeat = 10ms;
 // which is cut into pieces sees an outage before it sees a silent gateway.
 constexpr Duration presence = 350ms;
 
-// Rows come back inside the next batch, within 5 ms. Past this, ask the peers directly.
-constexpr Duration relay_overdue = 7ms;
+// Rows come back inside the next batch, within 5 ms. Past this and the group's patience, ask the
+// peers directly.
+constexpr Duration relay_overdue = 4ms;
 
-// After asking or being asked, a replica sends each new row straight to its peers for this long.
-constexpr Duration direct_for = 3ms;
-
-// A replica that trails the majority for this long is asked directly; and then evicted.
-constexpr Duration suspect_after = 1300us;
-constexpr Duration evict_after = 3ms;
+// A member that trails the majority for the group's patience is evicted. That is twice the time in
+// which a majority usually acks a batch, which covers a round trip, a sync and their spread.
+constexpr Duration usual_ack_time_min = 500us;
+constexpr Duration patience_min = 3ms;
+constexpr Duration patience_max = 25ms;
 constexpr Duration evict_from_archive_after = 250ms;  // Nobody waits for an archive's frontier.
 
-// How long a learner must keep up to be readmitted. It doubles with each recent eviction, at most
-// this many times, and one eviction is forgiven for each spell of keeping up.
-constexpr Duration readmit_after = 10ms;
-constexpr unsigned readmit_doublings_max = 7;
-constexpr Duration forgive_after = 2s;
-
-// A batch that a peer has is probably on its way here too. Fetch it only after this.
-constexpr Duration fetch_after = 1500us;
+// A penalty wears off as time passes. So a replica is kept out if it is late ten times a second, or
+// stalls three times a second, since a stall makes it late too.
+constexpr Duration penalty_for_lateness = 100ms;
+constexpr Duration penalty_for_a_stall = 200ms;
+constexpr Duration penalty_to_readmit = 400ms;
+constexpr Duration penalty_to_evict = 550ms;
+constexpr Duration penalty_max = 800ms;
 
 // A learner catches up this many times faster than the stream was written, resting at most this
 // long between fetches. Flat out, a rack that comes back would take every core from the live path.
@@ -53,6 +52,11 @@ constexpr Duration trust_lifetime = 3s;
 
 // After a spell this long with no working epoch, gateways get their whole grace again.
 constexpr Duration outage = 20ms;
+
+// A silence goes on counting past `isolation_check`, which is below the default grace, only once
+// the replica has been in touch. What it heard within `touch_lasts` came after the silence began.
+constexpr Duration isolation_check = 400ms;
+constexpr Duration touch_lasts = 300ms;
 
 // The clock stream's step, and how far it moves at once while nobody reads.
 constexpr Duration clock_step = 1ms;

@@ -88,6 +88,7 @@ void HostedGroup::on_message(Peer from, Message&& message, Now now) {
     refuse_if_read(host_, from, message, status(now));
     if (!parts_ || std::holds_alternative<ReadMessage>(message.body)) return;
   }
+  if (!is_node(from)) parts_->replica.on_client_heard(now);
   std::visit(
       Overloaded{
           [&](ReadMessage& body) { parts_->reads.on_message(from, std::move(body), now); },

@@ -61,7 +61,38 @@ void RowTable::add(const Row& row) {
   if (pages_.size() > pages_max) pages_.erase(pages_.begin());
 }
 
+// The most that two replicas have shown in a committed term that allows D8. Their views do not
+// matter: it takes a term to undo what a majority holds.
+template <class Value, class Measure>
+Value RowTable::on_any_two(const Term& term, Value none, Measure measure) const {
+  bool committed = false;
+  const Row* best = nullptr;
+  for (const Page& page : pages_) {
+    if (page.epoch.term != term) continue;
+    committed = committed || page.in_force || page.epoch.view.number > 0;
+    for (const Row& row : page.rows) {
+      if (row.any_two && (best == nullptr || measure(row) > measure(*best))) best = &row;
+    }
+  }
+  Value second = none;
+  if (!committed || best == nullptr) return second;
+  for (const Page& page : pages_) {
+    if (page.epoch.term != term) continue;
+    for (const Row& row : page.rows) {
+      if (row.any_two && row.from != best->from) second = std::max(second, measure(row));
+    }
+  }
+  return second;
+}
+
 std::uint64_t RowTable::delivered(StreamId stream) const {
+  if (pages_.empty()) return 0;
+  const auto held = [stream](const Row& row) { return row.held(stream); };
+  return std::max(held_by_members(stream),
+                  on_any_two(pages_.back().epoch.term, std::uint64_t{0}, held));
+}
+
+std::uint64_t RowTable::held_by_members(StreamId stream) const {
   std::uint64_t delivered = 0;
   for (const Page& page : pages_) {
     if (!page.in_force) continue;
@@ -75,7 +106,7 @@ std::uint64_t RowTable::delivered(StreamId stream) const {
 }
 
 Instant RowTable::stable(const Term& term) const {
-  Instant stable = beginning_of_time;
+  Instant stable = on_any_two(term, beginning_of_time, [](const Row& row) { return row.sealed; });
   for (const Page& page : pages_) {
     if (!page.in_force || page.epoch.term != term) continue;
     Instant least = end_of_time;

@@ -17,6 +17,9 @@ class RowTable {
   // How many batches of the stream are delivered, as far as these rows show.
   std::uint64_t delivered(StreamId stream) const;
 
+  // How many of those are on every member of an epoch, and so may be acked (P1).
+  std::uint64_t held_by_members(StreamId stream) const;
+
   // The instant up to which all members of an epoch of `term` hold everything.
   Instant stable(const Term& term) const;
 
@@ -36,6 +39,9 @@ class RowTable {
     const Row* find(NodeId node) const;
     bool members_cover_marks() const;
   };
+
+  template <class Value, class Measure>
+  Value on_any_two(const Term& term, Value none, Measure measure) const;
 
   std::vector<Page> pages_;  // By epoch.
 };

@@ -98,12 +98,16 @@ void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
   CHECK(seal >= sent_.seal, "a seal fell");
   CHECK(append.batch.least > sent_.seal, "P7: a record is stamped beneath its stream's seal");
   sent_ = append.batch.prefix();
+  ack_timer_.on_sent(now.steady);
   unacked_.push_back(append.batch);
   unacked_bytes_ += append.batch.body.size();
   append.rows.reserve(followers_.size());
   for (Follower& follower : followers_) {
     if (follower.row_to_relay) append.rows.push_back(std::move(*follower.row_to_relay));
     follower.row_to_relay.reset();
+    if (const Duration took = std::exchange(follower.slowest_ack, {}); took > 0ns) {
+      append.ack_times.push_back({follower.node, took});
+    }
     follower.resend_at = std::min(follower.resend_at, now.steady + resend_after);
   }
   broadcast(std::move(append));
@@ -130,7 +134,7 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   if (state_ != State::open) return;
   const Row& row = update.row;
   rows_.add(row);
-  const std::uint64_t delivered = std::min(rows_.delivered(stream_), sent_.count);
+  const std::uint64_t delivered = std::min(rows_.held_by_members(stream_), sent_.count);
   if (delivered > acked_) {
     acked_ = delivered;
     trouble_.reset();
@@ -138,7 +142,11 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   const auto follower = std::ranges::find(followers_, row.from, &Follower::node);
   if (follower == followers_.end() || from != row.from) return;
   const std::uint64_t held = row.held(stream_);
-  if (held > follower->held) follower->resend_at = now.steady + resend_after;
+  if (held > follower->held) {
+    follower->resend_at = now.steady + resend_after;
+    follower->slowest_ack =
+        std::max(follower->slowest_ack, ack_timer_.age_of(follower->held + 1, now.steady));
+  }
   // One that is making progress is only slow, and a second copy would slow it further.
   follower->answered = held <= follower->held;
   follower->held = held;  // It falls if the replica lost its disk.

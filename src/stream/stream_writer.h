@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/host.h"
+#include "stream/ack_timer.h"
 #include "stream/row_table.h"
 #include "wire/group_messages.h"
 
@@ -100,6 +101,7 @@ class StreamWriter {
     Uptime resend_at = never;  // Put off whenever `held` rises.
     std::optional<Row> row_to_relay;
     Instant awaited = end_of_time;
+    Duration slowest_ack{};  // Since the last batch.
   };
 
   void on_row(NodeId from, const RowUpdate& update, Now now);
@@ -122,6 +124,7 @@ class StreamWriter {
   Nodes replicas_;
   std::vector<Follower> followers_;
   RowTable rows_;
+  AckTimer ack_timer_;
 
   StreamId stream_{};
   Prefix sent_;

@@ -29,6 +29,7 @@ struct DatasetOptions {
   std::optional<Duration> lateness;
   std::optional<Duration> max_skew;
   std::optional<std::optional<Duration>> retention;  // An empty inner value is "for ever".
+  std::optional<bool> majority_frontier;
 };
 
 struct CreateDataset {

@@ -70,6 +70,7 @@ struct Settings {
   std::vector<GroupId> groups;  // In the anchor: all the dataset's groups. It only grows.
   // The `version` at which a sensor that began in this group last got a new name or new tags.
   std::uint64_t labels_version = 0;
+  bool majority_frontier = false;  // D8
 };
 
 struct Stream {
@@ -129,8 +130,9 @@ struct Row {
   NodeId from{};
   Epoch epoch;
   boost::container::small_vector<Entry, 2> entries;  // One for each open stream, by id.
-  Instant sealed;  // The sender holds everything up to here, though it may not be delivered.
-  Instant clock;   // The sender's wall clock.
+  Instant sealed;        // The sender holds everything up to here, though it may not be delivered.
+  Instant clock;         // The sender's wall clock.
+  bool any_two = false;  // The rows of any two replicas deliver in this term (D8).
 
   std::uint64_t held(StreamId stream) const;  // Zero if that stream has no entry.
 };

@@ -23,10 +23,18 @@ struct Open {
   Term known;  // A standby is answered only when there is a later config than this.
 };
 
+// How long a replica took to ack a batch. Only the writer can time all the replicas alike.
+struct AckTime {
+  NodeId node{};
+  Duration took{};
+};
+using AckTimes = boost::container::small_vector<AckTime, 4>;
+
 // A batch, with the rows that the writer has heard since its last, for replicas to share.
 struct Append {
   Batch batch;
   std::vector<Row> rows;
+  AckTimes ack_times;  // Each replica's slowest since the last batch.
 };
 
 // Asks for the replica's row, or for a Committed if it has a later term or the stream is closed.

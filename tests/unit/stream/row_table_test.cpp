@@ -65,5 +65,31 @@ TEST(RowTable, ALearnerHoldsNothingBack) {
   EXPECT_EQ(rows.delivered(stream), 5);
 }
 
+Row any_two(Row row) {
+  row.any_two = true;
+  return row;
+}
+
+TEST(RowTable, AMajorityFrontierNeedsTwoReplicasButAnAckNeedsEveryMember) {
+  RowTable rows;
+  rows.add(any_two(row(a, all, 0, 5)));
+  rows.add(any_two(row(b, all, 0, 4)));
+  EXPECT_EQ(rows.delivered(stream), 0) << "the term is not known to be committed";
+  rows.add(any_two(row(c, all, 0, 1)));
+  EXPECT_EQ(rows.delivered(stream), 4);
+  EXPECT_EQ(rows.stable(term), seal_of(4));
+  EXPECT_EQ(rows.held_by_members(stream), 1);
+}
+
+TEST(RowTable, AMajorityMaySpanViewsButCountsNoReplicaTwice) {
+  RowTable rows;
+  rows.add(any_two(row(a, all, 0, 7)));
+  rows.add(any_two(row(a, without_c, 7, 8)));
+  EXPECT_EQ(rows.delivered(stream), 0);
+  rows.add(any_two(row(c, all, 0, 6)));
+  EXPECT_EQ(rows.delivered(stream), 6);
+  EXPECT_EQ(rows.stable(Term{2}), beginning_of_time);
+}
+
 }  // namespace
 }  // namespace freezeframe

@@ -1,0 +1,12 @@
+# A and B are a majority, and hear no writer. Sealing on would make all its records late.
+cluster
+writer w every=1ms grace=500ms
+expect acked w 100
+drop w A
+drop w B
+drop C *
+drop * C
+run 3000ms
+heal
+deny closed w for=1000ms
+expect acked w 2000
