@@ -9,6 +9,10 @@ namespace {
 // A replica answers unasked once the cause is delivered, so this only covers lost messages.
 constexpr Duration ask_every = 20ms;
 
+// One replica is asked alone for this long, in case it is paused. A cause that is itself an effect
+// takes about half of it under full load.
+constexpr Duration hedge_after = 4ms;
+
 // A cause may be `lateness` on its way to its gateway. An effect that waits holds its group's
 // frontier, so the bound cannot be generous.
 constexpr Duration patience = 250ms;
@@ -37,15 +41,23 @@ Causes::Outcome Causes::outcome_of(const Token& token) {
 
 void Causes::start(const Token& token) {
   Inquiry& inquiry = waiting_[*token.key];
-  inquiry = {.not_before = token.instant, .started = context_.now.steady, .ask_at = long_ago};
+  inquiry = {.not_before = token.instant, .started = context_.now.steady};
+  // A token with a stamp comes from an ack, after which the writer forgets the record.
+  if (token.instant == beginning_of_time) inquiry.writers_group = token.group;
   inquiry.groups[token.group];
   for (const GroupId group : context_.groups_of(token.key->sensor)) inquiry.groups[group];
   if (context_.roster_of(token.group).empty()) context_.log({Event::Kind::catalog_needed});
-  to_ask_.emplace_front(inquiry.ask_at, *token.key);
+  schedule(*token.key, inquiry, long_ago);
+}
+
+void Causes::schedule(const Key& key, Inquiry& inquiry, Uptime at) {
+  to_ask_.erase({std::exchange(inquiry.ask_at, at), key});
+  to_ask_.emplace(at, key);
 }
 
 void Causes::settle(const Key& key, Outcome outcome) {
-  if (waiting_.erase(key) == 0) return;
+  to_ask_.erase({waiting_.at(key).ask_at, key});
+  waiting_.erase(key);
   settled_[key] = outcome;
   settled_order_.emplace_back(context_.now.steady, key);
   news_ = true;
@@ -73,13 +85,32 @@ bool Causes::has_run_out(const Key& key, Inquiry& inquiry) const {
   });
 }
 
-void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
+void Causes::on_delivered(NodeId from, GroupId group,
+                          std::span<const CauseNews::Delivered> causes) {
   using State = Outcome::State;
-  for (const CauseNews::Delivered& cause : news.delivered) {
+  for (const CauseNews::Delivered& cause : causes) {
+    const auto inquiry = waiting_.find(cause.key);
+    if (inquiry == waiting_.end() || !inquiry->second.groups.contains(group)) continue;
     const bool saved = cause.verdict == Verdict::saved;
     if (!saved) RARE_PATH("gateway: a cause was rejected");
     settle(cause.key, {saved ? State::delivered : State::failed, successor_of(cause.stamp)});
+    quickest_[group] = from;
   }
+}
+
+void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
+  on_delivered(from, group, news.acked);
+  for (const Key& key : news.unknown) {
+    const auto inquiry = waiting_.find(key);
+    if (inquiry == waiting_.end() || inquiry->second.writers_group != group) continue;
+    RARE_PATH("gateway: a cause's writer no longer has it");
+    inquiry->second.writers_group.reset();
+    schedule(key, inquiry->second, long_ago);
+  }
+}
+
+void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
+  on_delivered(from, group, news.delivered);
   const Uptime now = context_.now.steady;
   for (const CauseNews::Missing& cause : news.missing) {
     const auto inquiry = waiting_.find(cause.key);
@@ -101,38 +132,61 @@ void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
   }
 }
 
+Nodes Causes::replicas_to_ask(GroupId group, bool all) const {
+  Nodes roster = context_.roster_of(group);
+  if (all || roster.empty()) return roster;
+  const auto quickest = quickest_.find(group);
+  if (quickest != quickest_.end() && contains(roster, quickest->second)) return {quickest->second};
+  return {roster[raw(context_.slot) / 2 % roster.size()]};  // Gateways spread over the three.
+}
+
+void Causes::ask(const Key& key, Inquiry& inquiry, Post& post) {
+  const Uptime now = context_.now.steady;
+  const Duration age = now - inquiry.started;
+  if (age >= writer_patience) inquiry.writers_group.reset();
+  const bool all = age >= hedge_after;
+  const Duration next = !all                    ? hedge_after
+                        : inquiry.writers_group ? writer_patience
+                                                : age + ask_every;
+  schedule(key, inquiry, inquiry.started + next);
+  for (auto& [group, absence] : inquiry.groups) {
+    const Nodes replicas = replicas_to_ask(group, all);
+    if (replicas.empty()) {
+      absence.delivering += next - age;
+      absence.seal = end_of_time;
+    }
+    for (const NodeId node : replicas) {
+      if (!inquiry.writers_group) {
+        post[{group, node}].of_log.causes.push_back({key, inquiry.not_before});
+      } else if (group == inquiry.writers_group) {
+        post[{group, node}].of_writer.keys.push_back(key);
+      }
+    }
+  }
+}
+
 Uptime Causes::on_turn() {
   const Uptime now = context_.now.steady;
-  std::map<GroupId, AwaitCauses> requests;
-  for (; !to_ask_.empty(); to_ask_.pop_front()) {
-    const auto [due, key] = to_ask_.front();
-    const auto entry = waiting_.find(key);
-    if (entry == waiting_.end() || entry->second.ask_at != due) continue;
-    if (due > now) break;
-    Inquiry& inquiry = entry->second;
+  Post post;
+  while (!to_ask_.empty() && to_ask_.begin()->first <= now) {
+    const Key key = to_ask_.begin()->second;
+    Inquiry& inquiry = waiting_.at(key);
     if (has_run_out(key, inquiry)) {
       RARE_PATH("gateway: a cause never came");
       settle(key, {Outcome::State::failed});
-      continue;
+    } else {
+      ask(key, inquiry, post);
     }
-    for (auto& [group, absence] : inquiry.groups) {
-      if (context_.roster_of(group).empty()) {
-        absence.delivering += ask_every;
-        absence.seal = end_of_time;
-      }
-      requests[group].causes.push_back({key, inquiry.not_before});
-    }
-    inquiry.ask_at = now + ask_every;
-    to_ask_.emplace_back(inquiry.ask_at, key);
   }
-  for (auto& [group, request] : requests) {
-    const Message message{group, KeyMessage{std::move(request)}};
-    for (const NodeId node : context_.roster_of(group)) {
-      context_.network.send(peer_of(node), message);
-    }
+  for (auto& [place, requests] : post) {
+    const auto send = [this, &to = place](KeyMessage message) {
+      context_.network.send(peer_of(to.second), {to.first, std::move(message)});
+    };
+    if (!requests.of_writer.keys.empty()) send(std::move(requests.of_writer));
+    if (!requests.of_log.causes.empty()) send(std::move(requests.of_log));
   }
   if (news_) return now;
-  return to_ask_.empty() ? never : to_ask_.front().first;
+  return to_ask_.empty() ? never : to_ask_.begin()->first;
 }
 
 }  // namespace freezeframe::gateway

@@ -1,8 +1,12 @@
 // Finds out when the causes of parked records are delivered.
+//
+// A fresh cause is asked of its writer, through one replica. If that brings no answer, all three
+// are tried; and then, or for a cause that the writer no longer has, they look in their logs.
 #pragma once
 
 #include <deque>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "gateway/context.h"
@@ -20,6 +24,9 @@ class Causes {
   // Whether the key's sensor is this gateway's, and yet the record is not parked here.
   using IsAbsent = std::function<bool(const Key&)>;
 
+  // For how long a cause is left to its writer.
+  static constexpr Duration writer_patience = 20ms;
+
   Causes(Context& context, IsAbsent is_absent)
       : context_(context), is_absent_(std::move(is_absent)) {}
 
@@ -30,6 +37,7 @@ class Causes {
   bool take_news() { return std::exchange(news_, false); }
 
   void on_news(NodeId from, GroupId group, const CauseNews& news);
+  void on_news(NodeId from, GroupId group, const WriterNews& news);
   Uptime on_turn();
 
   // An outcome is kept for every record that was offered before it, or soon after.
@@ -53,20 +61,33 @@ class Causes {
 
   struct Inquiry {
     Instant not_before;
+    std::optional<GroupId> writers_group;  // While its writer is still worth asking.
     std::map<GroupId, Absence> groups;
     Uptime started;  // Not by the gateway's clock, which may yet be set right.
     Uptime ask_at;
     bool searched_here = false;
   };
 
+  // What goes to one replica in this turn.
+  struct Requests {
+    AskWriter of_writer;
+    AwaitCauses of_log;
+  };
+  using Post = std::map<std::pair<GroupId, NodeId>, Requests>;
+
   void start(const Token& token);
+  void schedule(const Key& key, Inquiry& inquiry, Uptime at);
+  void ask(const Key& key, Inquiry& inquiry, Post& post);
+  Nodes replicas_to_ask(GroupId group, bool all) const;
+  void on_delivered(NodeId from, GroupId group, std::span<const CauseNews::Delivered> causes);
   void settle(const Key& key, Outcome outcome);
   bool has_run_out(const Key& key, Inquiry& inquiry) const;
 
   Context& context_;
   IsAbsent is_absent_;
   std::map<Key, Inquiry> waiting_;
-  std::deque<std::pair<Uptime, Key>> to_ask_;  // By time.
+  std::set<std::pair<Uptime, Key>> to_ask_;
+  std::map<GroupId, NodeId> quickest_;  // The replica that last brought news first.
   std::map<Key, Outcome> settled_;
   std::deque<std::pair<Uptime, Key>> settled_order_;
   bool news_ = false;

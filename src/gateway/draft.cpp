@@ -92,7 +92,7 @@ std::optional<Judged> Draft::match(Link& link, const Key& key) const {
   const std::size_t row = run.first_row + nth;
   if (run.key.seq == key.seq && run.key.session == key.session) {
     return Judged{part.table.record(run, nth),
-                  &part == &saved_ ? Verdict::saved : part.verdicts[row]};
+                  &part == &saved_ ? Verdict::saved : part.verdicts[row], number_};
   }
   link = part.earlier[row];
   return std::nullopt;

@@ -25,6 +25,7 @@ struct Link {
 struct Judged {
   Record record;
   Verdict verdict = Verdict::saved;
+  std::uint64_t batch = 0;  // Of this gateway's open stream, if it was found in a draft.
 };
 
 class Draft {

@@ -226,6 +226,7 @@ void Core::on_message(Peer from, Message&& message, Now now) {
 
 void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message) {
   if (const auto* news = std::get_if<CauseNews>(&message)) causes_.on_news(from, group, *news);
+  if (const auto* news = std::get_if<WriterNews>(&message)) causes_.on_news(from, group, *news);
   if (const auto* found = std::get_if<FoundVerdicts>(&message)) {
     // After a move, one outlet asks another's group.
     for (auto& [each, outlet] : outlets_) outlet.on_found(group, *found);
@@ -233,6 +234,7 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
   const auto outlet = outlets_.find(group);
   if (outlet == outlets_.end()) return;
   if (const auto* tails = std::get_if<Tails>(&message)) outlet->second.on_tails(*tails);
+  if (const auto* ask = std::get_if<AskWriter>(&message)) outlet->second.on_ask(from, *ask);
   if (const auto* at = std::get_if<Frontier>(&message)) outlet->second.on_frontier(*at);
 }
 
@@ -286,7 +288,8 @@ Uptime Core::stand_by() {
   const auto waits = [](const auto& entry) { return entry.second.standing_by(); };
   if (std::ranges::none_of(outlets_, waits)) return never;
   const auto is_guarded = [](const auto& entry) { return entry.second.guard().has_value(); };
-  const Duration period = std::ranges::any_of(outlets_, is_guarded) ? guarded_frontier_every : frontier_every;
+  const Duration period =
+      std::ranges::any_of(outlets_, is_guarded) ? guarded_frontier_every : frontier_every;
   if (context_.now.steady < frontier_asked_at_ + period) return frontier_asked_at_ + period;
   frontier_asked_at_ = context_.now.steady;
   for (auto& [group, outlet] : outlets_) {

@@ -82,9 +82,12 @@ bool Judge::release_queued() {
   while (released < released_per_turn_max && queues_.take_stir()) {
     for (const std::uint32_t index : queues_.listed()) {
       if (released >= released_per_turn_max || !sensors_.is_ready(index)) continue;
+      // Effects are too many to get a batch each. Whoever waits for one will ask for it.
+      const HeldQueue& queue = sensors_[index].queue;
+      const bool after_effect = !queue.empty() && !queue.front().causes.empty();
       released += queues_.pop_while(index, [&](const Held& held) {
         if (!judge(index, held.offer(), held.base, &held)) return false;
-        drafts_.open().hurry();
+        if (!after_effect) drafts_.open().hurry();
         queues_.stir();
         return true;
       });

@@ -42,6 +42,7 @@ Outlet::Outlet(Context& context, Causes& causes, GroupId group)
       lookups_(context, group),
       judge_(context, group, causes, parts(), [this] { cut(seal()); }),
       standby_(context, group, parts(), judge_),
+      askers_(context, group, sensors_, drafts_),
       pacer_(context),
       active_at_(context.now.steady) {}
 
@@ -201,6 +202,7 @@ void Outlet::on_closed() {
   guard_.reset();
   noted_moves_.clear();
   drafts_.restart(seal());
+  askers_.on_closed();
   sensors_.set_writable(false);
   // In this order a gateway that has stopped refuses these too.
   queues_.put_back(std::move(offers));
@@ -244,6 +246,7 @@ void Outlet::take_acks() {
 Uptime Outlet::on_turn() {
   const Uptime now = context_.now.steady;
   const bool touched = std::exchange(touched_, false);
+  askers_.review();
   if (touched || drafts_.open().urgent()) active_at_ = now;
   const bool busy = touched && !finishing_ && !claims_.stopped() && sensors_.any_present();
   if (!writer_) {
@@ -438,15 +441,16 @@ Instant Outlet::furthest_seal() {
 }
 
 Pacer::State Outlet::pace() {
-  const bool prompt = context_.is_script() || archive_ || finishing_ || !queues_.empty() ||
-                      !lookups_.empty() || !noted_moves_.empty();
+  const bool prompt =
+      context_.is_script() || archive_ || finishing_ || !lookups_.empty() || !noted_moves_.empty();
   return {seal(),
           writer_->awaited(),
           archive_ ? beginning_of_time : least_reported(),
           lateness(),
           drafts_.unacked_batches(),
           prompt,
-          drafts_.open().urgent()};
+          drafts_.open().urgent(),
+          askers_.want_a_batch()};
 }
 
 Uptime Outlet::cut_if_due() {

@@ -2,6 +2,7 @@
 // closes the streams, seals them, and passes each event to the part whose job that is.
 #pragma once
 
+#include "gateway/askers.h"
 #include "gateway/pacer.h"
 #include "gateway/standby.h"
 
@@ -42,6 +43,7 @@ class Outlet {
   void on_tails(const Tails& tails);
   void on_found(GroupId from, const FoundVerdicts& found) { judge_.on_found(from, found); }
   void on_frontier(const Frontier& answer);
+  void on_ask(NodeId via, const AskWriter& ask) { askers_.add(via, ask); }
   void on_cause_news() { queues_.stir(); }
 
   // Judges what no longer has to wait. Causes that this brings up are asked about before `on_turn`.
@@ -164,6 +166,7 @@ class Outlet {
   Lookups lookups_;
   Judge judge_;
   Standby standby_;
+  Askers askers_;
   Pacer pacer_;
 
   std::vector<NotedMove> noted_moves_;

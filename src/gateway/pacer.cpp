@@ -60,11 +60,11 @@ Uptime Pacer::reachable_at(const State& state, Instant target) const {
 bool Pacer::is_due(const State& state, Instant reachable_seal) const {
   const Uptime now = context_.now.steady;
   return reachable_seal >= regular_target(state) || now >= overdue_at(state) ||
-         (reachable_seal >= state.awaited && now >= free_at(state));
+         ((state.wanted || reachable_seal >= state.awaited) && now >= free_at(state));
 }
 
 Uptime Pacer::next(const State& state) const {
-  Uptime due = overdue_at(state);
+  Uptime due = std::min(overdue_at(state), state.wanted ? free_at(state) : never);
   if (context_.dataset->archive) return due;
   const auto consider = [&](Uptime at) {
     due = at > context_.now.steady ? std::min(due, at) : due;

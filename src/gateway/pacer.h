@@ -20,6 +20,7 @@ class Pacer {
     std::size_t unacked_batches = 0;
     bool prompt = false;  // Something here waits for the acks.
     bool urgent = false;  // The open draft has something that has held the seal already.
+    bool wanted = false;  // It has a cause, whose effect waits. Any seal will do for that.
   };
 
   explicit Pacer(Context& context) : context_(context) {}

@@ -27,6 +27,15 @@ void Publisher::forget(Peer writer) {
   std::erase_if(writers_, [&](const Writer& each) { return each.peer == writer; });
 }
 
+std::optional<Peer> Publisher::writer_of(StreamId stream) const {
+  const Writer* latest = nullptr;
+  for (const Writer& each : writers_) {
+    if (each.stream == stream && (latest == nullptr || each.heard_at > latest->heard_at))
+      latest = &each;
+  }
+  return latest != nullptr ? std::optional(latest->peer) : std::nullopt;
+}
+
 void Publisher::on_poll(Peer from, const Poll& poll) {
   const Row* row = delivery_.row();
   if (row != nullptr) {

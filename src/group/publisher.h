@@ -17,6 +17,7 @@ class Publisher {
   // A writer gets rows, and each new config, until it falls silent or disconnects.
   void follow(Peer writer, StreamId stream, Now now);
   void forget(Peer writer);
+  std::optional<Peer> writer_of(StreamId stream) const;
 
   void on_poll(Peer from, const Poll& poll);
   void on_row_wanted(NodeId from, Now now);

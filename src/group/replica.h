@@ -42,6 +42,9 @@ class Replica final : public Standing {
   const Config* current() const override { return state_.current ? &*state_.current : nullptr; }
   Instant frontier() const override { return delivery_.frontier(); }
   std::uint64_t delivered(StreamId stream) const override { return delivery_.delivered(stream); }
+  std::optional<Peer> writer_of(StreamId stream) const override {
+    return publisher_.writer_of(stream);
+  }
   std::optional<Row> provisional_row(Instant at) const override;
   void hurry(Instant at) override;
   void expect(Instant at) override;

@@ -1,6 +1,7 @@
 // What the services beside a replica may ask of it.
 #pragma once
 
+#include "base/host.h"
 #include "wire/epoch.h"
 
 namespace freezeframe {
@@ -20,6 +21,9 @@ class Standing {
 
   // How many of the stream's batches are both delivered and held.
   virtual std::uint64_t delivered(StreamId stream) const = 0;
+
+  // The gateway that was last heard writing the stream, while it is connected.
+  virtual std::optional<Peer> writer_of(StreamId stream) const = 0;
 
   // Its row, if it is verified, active in its current term, and holds everything up to `at`. An
   // answer built now is final as soon as that term is stable at `at` (RowTable::stable).

@@ -18,12 +18,34 @@ constexpr Duration await_lasts = 200ms;
 // Most causes are younger than this, and so still in memory.
 constexpr Duration recent = 20ms;
 
-// A key this near to its sensor's last has probably been overtaken, and is still on its way.
-constexpr std::uint64_t overtaken_max = 256;
+// A key this near to its sensor's last may be among those.
+constexpr std::uint64_t near_max = 256;
 
 constexpr std::size_t scan_bytes_max = 256 << 10;
 
 }  // namespace
+
+void CauseWatch::pass_on(Peer from, const AskWriter& ask) {
+  if (!context_.replica.verified()) return;
+  std::map<Peer, AskWriter> asks;
+  WriterNews news;
+  for (const Key& key : ask.keys) {
+    const Stream* stream = claimant_of(*context_.replica.current(), key.sensor);
+    const auto writer = stream != nullptr ? context_.replica.writer_of(stream->id) : std::nullopt;
+    (writer ? asks[*writer].keys : news.unknown).push_back(key);
+  }
+  for (auto& [writer, part] : asks) {
+    part.asker = from;
+    context_.network.send(writer, {context_.group, KeyMessage{std::move(part)}});
+  }
+  if (news.unknown.empty()) return;
+  context_.network.send(from, {context_.group, KeyMessage{std::move(news)}});
+}
+
+void CauseWatch::pass_back(WriterNews news) {
+  const Peer asker = news.asker;
+  if (!is_node(asker)) context_.network.send(asker, {context_.group, KeyMessage{std::move(news)}});
+}
 
 void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
   if (!context_.replica.verified()) return;
@@ -42,11 +64,10 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
     const bool repeated = !awaited.peers.insert(from).second;
     if (is_new || cause.not_before < awaited.not_before) {
       awaited.not_before = cause.not_before;
-      awaited.past = Past::unknown;
+      awaited.searched = false;
       fresh_.push_back(cause.key);
     }
-    if (repeated && awaited.past == Past::put_off) due_.push_back(cause.key);
-    if (repeated && awaited.past == Past::searched && scans_under_way_ == 0) {
+    if (repeated && awaited.searched && scans_under_way_ == 0) {
       news.missing.push_back(missing(cause.key, now));
     }
   }
@@ -84,7 +105,7 @@ void CauseWatch::on_turn(Now now) {
   if (!fresh_.empty() && !reading_tails_) read_tails();
   if (!due_.empty() && !searching_the_past_) {
     RARE_PATH("keys: a cause is sought in the past");
-    search(std::exchange(due_, {}), beginning_of_time, Past::searched);
+    search(std::exchange(due_, {}), beginning_of_time);
   }
 }
 
@@ -123,9 +144,9 @@ void CauseWatch::look_back(const std::vector<Key>& keys, const std::vector<Senso
     if (entry == awaited_.end()) continue;
     const auto tail = std::ranges::lower_bound(tails, key.sensor, {}, &SensorTail::sensor);
     const bool passed = tail != tails.end() && tail->sensor == key.sensor && tail->last_key >= key;
-    entry->second.past = passed ? Past::put_off : Past::searched;
+    entry->second.searched = !passed;
     if (!passed) continue;
-    if (tail->last_key->session == key.session && tail->last_key->seq - key.seq <= overtaken_max &&
+    if (tail->last_key->session == key.session && tail->last_key->seq - key.seq <= near_max &&
         tail->latest && tail->latest->stamp.instant > context_.replica.frontier() - recent) {
       near.push_back(key);
       since = std::min(since,
@@ -134,31 +155,28 @@ void CauseWatch::look_back(const std::vector<Key>& keys, const std::vector<Senso
       due_.push_back(key);
     }
   }
-  search(near, since, Past::put_off);
+  search(std::move(near), since);
 }
 
-void CauseWatch::search(const std::vector<Key>& keys, Instant since, Past afterwards) {
-  std::vector<Key> sought;
+void CauseWatch::search(std::vector<Key> keys, Instant since) {
+  std::erase_if(keys, [this](const Key& key) { return !awaited_.contains(key); });
+  if (keys.empty()) return;
   Instant hinted = end_of_time;
-  for (const Key& key : keys) {
-    const auto entry = awaited_.find(key);
-    if (entry == awaited_.end() || entry->second.past != Past::put_off) continue;
-    entry->second.past = Past::searching;
-    sought.push_back(key);
-    hinted = std::min(hinted, entry->second.not_before);
-  }
-  if (sought.empty()) return;
-  if (afterwards == Past::searched) searching_the_past_ = true;
-  context_.history.find_keys(sought, std::max(since, hinted),
-                             [this, sought, afterwards](const Result<FoundKeys>& found) {
-                               if (afterwards == Past::searched) searching_the_past_ = false;
-                               if (found) announce(found->saved, found->rejected, found->reasons);
-                               for (const Key& key : sought) {
-                                 const auto entry = awaited_.find(key);
-                                 if (entry != awaited_.end())
-                                   entry->second.past = found ? afterwards : Past::put_off;
-                               }
-                             });
+  for (const Key& key : keys) hinted = std::min(hinted, awaited_.at(key).not_before);
+  const bool whole = since == beginning_of_time;
+  if (whole) searching_the_past_ = true;
+  const auto take = [this, keys, whole, hinted](const Result<FoundKeys>& found) {
+    if (whole) searching_the_past_ = false;
+    if (!found) return awaited_.clear();
+    announce(found->saved, found->rejected, found->reasons);
+    for (const Key& key : keys) {
+      const auto entry = awaited_.find(key);
+      if (entry == awaited_.end()) continue;
+      if (!whole) due_.push_back(key);
+      entry->second.searched = whole && hinted <= entry->second.not_before;
+    }
+  };
+  context_.history.find_keys(keys, std::max(since, hinted), take);
 }
 
 void CauseWatch::announce(const Records& saved, const Records& rejected,

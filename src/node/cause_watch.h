@@ -1,4 +1,5 @@
-// Tells gateways when the records that their effects wait for are delivered in this group.
+// Tells gateways when the records that their effects wait for are delivered in this group. It
+// passes a question about a fresh one to that record's writer, and looks for any other in the log.
 #pragma once
 
 #include <map>
@@ -13,30 +14,32 @@ class CauseWatch {
  public:
   explicit CauseWatch(const ServiceContext& context) : context_(context) {}
 
+  void pass_on(Peer from, const AskWriter& ask);
+  void pass_back(WriterNews news);
+
   void await(Peer from, const AwaitCauses& request, Now now);
   void on_turn(Now now);
 
  private:
-  // Batches are scanned as they are delivered. Those from before the request are searched once.
-  enum class Past { unknown, put_off, searching, searched };
-
+  // Batches are scanned as they are delivered. Those from before the request are searched once: the
+  // last few first, and then all.
   struct Awaited {
     std::set<Peer> peers;
     Instant not_before;
     Uptime expires_at;
-    Past past = Past::unknown;
+    bool searched = false;
   };
 
   CauseNews::Missing missing(const Key& key, Now now) const;
   void scan(StreamId stream, std::uint64_t first, std::uint64_t last);
   void read_tails();
   void look_back(const std::vector<Key>& keys, const std::vector<SensorTail>& tails);
-  void search(const std::vector<Key>& keys, Instant since, Past afterwards);
+  void search(std::vector<Key> keys, Instant since);
   void announce(const Records& saved, const Records& rejected, const std::vector<Verdict>& reasons);
 
   ServiceContext context_;
   std::map<Key, Awaited> awaited_;
-  std::vector<Key> fresh_;  // Their past is unknown.
+  std::vector<Key> fresh_;  // Nothing has been searched for them.
   std::vector<Key> due_;    // Their whole past is to be searched.
   std::map<StreamId, std::uint64_t> scanned_;
   std::size_t scans_under_way_ = 0;

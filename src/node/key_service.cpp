@@ -24,6 +24,8 @@ void KeyService::on_message(Peer from, KeyMessage&& message, Now now) {
           [&](AskTails& ask) { park(from, std::move(ask), now); },
           [&](AskVerdicts& ask) { park(from, std::move(ask), now); },
           [&](AwaitCauses& ask) { causes_.await(from, ask, now); },
+          [&](AskWriter& ask) { causes_.pass_on(from, ask); },
+          [&](WriterNews& news) { causes_.pass_back(std::move(news)); },
           [&](AskFrontier& ask) {
             if (!context_.replica.verified()) return;
             const Instant frontier = context_.replica.frontier();

@@ -37,8 +37,9 @@ Role role_for(GroupId /*group*/, const DirectoryMessage& message) {
 
 Role role_for(GroupId /*group*/, const CopyMessage& /*message*/) { return Role::node; }
 Role role_for(GroupId /*group*/, const KeyMessage& message) {
-  return is_one_of<AskTails, AskVerdicts, AwaitCauses, AskFrontier>(message) ? Role::writer
-                                                                             : Role::node;
+  return is_one_of<AskTails, AskVerdicts, AwaitCauses, AskFrontier, AskWriter, WriterNews>(message)
+             ? Role::writer
+             : Role::node;
 }
 Role role_for(GroupId /*group*/, const ReadMessage& message) {
   return is_one_of<Read>(message) ? Role::reader : Role::node;

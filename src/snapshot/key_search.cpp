@@ -1,4 +1,5 @@
 // Finding the verdicts of keys: among the saved records first, then in the late log.
+#include <bitset>
 #include <map>
 #include <set>
 
@@ -19,7 +20,9 @@ class KeySearch {
         reader_(reader),
         sought_(keys.begin(), keys.end()),
         after_(span.least - 1ns),
-        through_(span.greatest) {}
+        through_(span.greatest) {
+    for (const Key& key : keys) likely_.set(raw(key.sensor) % likely_.size());
+  }
 
   Result<FoundKeys> run() {
     std::ranges::sort(sources_.batches, std::greater(), &BatchRef::reach);
@@ -50,6 +53,7 @@ class KeySearch {
 
   void take_saved(const Records& records) {
     for (std::size_t row = 0; row < records.size(); ++row) {
+      if (!likely_[raw(records.sensor[row]) % likely_.size()]) continue;
       if (sought_.erase(key_of(records, row)) > 0) found_.saved.push_back(records[row]);
     }
   }
@@ -152,6 +156,7 @@ class KeySearch {
   Sources& sources_;
   BatchReader& reader_;
   std::set<Key> sought_;
+  std::bitset<4096> likely_;  // By sensor. Most rows are of others.
   const Instant after_;
   const Instant through_;
   FoundKeys found_;

@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "base/host.h"
 #include "wire/epoch.h"
 #include "wire/query.h"
 
@@ -73,6 +74,19 @@ struct CauseNews {
   std::vector<Missing> missing;
 };
 
+// The quick way to learn of a fresh cause: from its writer, who is the first to know that it is
+// delivered. Gateways have no link to each other, so a replica passes each of these on.
+struct AskWriter {
+  std::vector<Key> keys;
+  Peer asker{};  // As that replica knows it.
+};
+
+struct WriterNews {
+  Peer asker{};
+  std::vector<CauseNews::Delivered> acked;
+  std::vector<Key> unknown;  // They are to be sought in the log.
+};
+
 // A standby keeps only the records past the frontier.
 struct AskFrontier {
   Instant since = beginning_of_time;
@@ -85,6 +99,6 @@ struct Frontier {
 };
 
 using KeyMessage = std::variant<AskTails, Tails, AskVerdicts, FoundVerdicts, AwaitCauses, CauseNews,
-                                AskFrontier, Frontier>;
+                                AskFrontier, Frontier, AskWriter, WriterNews>;
 
 }  // namespace freezeframe

@@ -126,7 +126,8 @@ Station& Rig::add_gateway(const std::vector<SensorId>& sensors, GatewayOptions o
 
 void Rig::carry(Peer from, Peer to, const Message& message) {
   const auto* keys = std::get_if<KeyMessage>(&message.body);
-  lookups_ += keys != nullptr && std::holds_alternative<AskVerdicts>(*keys) ? 1 : 0;
+  if (keys != nullptr) ++carried_.at(keys->index());
+  if (keys != nullptr && loses && loses(*keys)) return;
   in_flight_.push_back({from, to, message});
 }
 
@@ -146,7 +147,7 @@ void Rig::step() {
     }
     do {
       seat.due = seat.machine->on_turn(now);
-    } while (seat.workers.run_all());
+    } while (!seat.stalled && seat.workers.run_all());
   }
   now_ += tick;
 }

@@ -26,7 +26,8 @@ struct Seat : Network {
   std::deque<std::pair<Peer, Message>> inbox;
   Uptime due = long_ago;
   bool paused = false;
-  bool mute = false;  // What it sends is lost.
+  bool stalled = false;  // Its workers, and so its syncs.
+  bool mute = false;     // What it sends is lost.
   std::optional<GroupId> cut_off_from;
   Duration clock_error{};
   Duration held_up{};  // Between reading its clock and reading its messages.
@@ -116,7 +117,14 @@ class Rig {
 
   // What a replica holds, by stamp.
   Records stored(std::uint32_t group = 0);
-  std::size_t lookups() const { return lookups_; }
+  std::size_t lookups() const { return carried<AskVerdicts>(); }
+
+  // How many of these have been sent.
+  template <class Kind>
+  std::size_t carried() const {
+    return carried_.at(KeyMessage{Kind{}}.index());
+  }
+  std::function<bool(const KeyMessage&)> loses;
 
   void carry(Peer from, Peer to, const Message& message);
 
@@ -141,7 +149,7 @@ class Rig {
   std::map<Peer, Seat*> seat_of_;
   std::vector<Flight> in_flight_;
   std::uint64_t round_ = 0;
-  std::size_t lookups_ = 0;
+  std::array<std::size_t, std::variant_size_v<KeyMessage>> carried_{};
 };
 
 }  // namespace freezeframe::gateway

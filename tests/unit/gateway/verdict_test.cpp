@@ -167,6 +167,52 @@ TEST_F(Cause, OneLostWithItsGatewayRejectsTheEffect) {
             Verdict::cause_rejected);
 }
 
+TEST_F(Cause, AFreshOneCostsOneQuestionToItsWriterAndNoSearch) {
+  const Reading trip{relay, 1, rig.now()};
+  north.send(trip);
+  EXPECT_EQ(south.write({breaker, 1, rig.now(), 0, {rig.token(trip)}}).verdict, Verdict::saved);
+  EXPECT_EQ(rig.carried<AskWriter>(), 2);  // To a replica, and on.
+  EXPECT_EQ(rig.carried<AwaitCauses>(), 0);
+}
+
+TEST_F(Cause, APausedReplicaDelaysOneEffectAndIsThenPassedOver) {
+  std::uint64_t seq = 0;
+  const auto link = [&] {
+    const Instant began = rig.now();
+    const Reading trip{relay, ++seq, began};
+    north.send(trip);
+    EXPECT_EQ(south.write({breaker, seq, began, 0, {rig.token(trip)}}).verdict, Verdict::saved);
+    return rig.now() - began;
+  };
+  for (std::uint32_t node = 0; node < 3; ++node) {
+    rig.node(node).paused = true;
+    EXPECT_LT(link(), 9ms) << node;
+    EXPECT_LT(link(), 3500us) << node;
+    rig.node(node).paused = false;
+    rig.run_for(200ms);
+  }
+}
+
+TEST_F(Cause, ItsWriterTellsOfItOnlyOnceItIsAcked) {
+  const Reading trip{relay, 1, rig.now()};
+  north.send(trip);
+  const std::uint64_t effect = south.send({breaker, 1, rig.now(), 0, {rig.token(trip)}});
+  for (std::uint32_t node = 0; node < 3; ++node) rig.node(node).stalled = true;
+  rig.run_for(15ms);
+  EXPECT_GE(rig.carried<AskWriter>(), 2);
+  EXPECT_FALSE(south.answers.contains(effect));
+  for (std::uint32_t node = 0; node < 3; ++node) rig.node(node).stalled = false;
+  EXPECT_EQ(south.answer(effect).verdict, Verdict::saved);
+}
+
+TEST_F(Cause, NodesThatDoNotKnowHowToAskAWriterOnlySlowIt) {
+  rig.loses = [](const KeyMessage& message) { return std::holds_alternative<AskWriter>(message); };
+  const Reading trip{relay, 1, rig.now() + 5ms};
+  north.send(trip);
+  EXPECT_EQ(south.write({breaker, 1, rig.now(), 0, {rig.token(trip)}}).stamp,
+            (Stamp{*trip.time, 1}));
+}
+
 TEST_F(Cause, OneFromLongAgoIsFound) {
   const Reading trip{relay, 1};
   north.write(trip);
