@@ -120,10 +120,15 @@ Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
   Loads loads = loads_of(catalog, dataset);
   const std::uint64_t mean = total_of(loads) / loads.size();
   // Each move may cost a gateway one more stream, so a group that is nearly even gives nothing.
-  std::set<GroupId> givers;
+  std::map<GroupId, std::uint64_t> givers;  // With the load that each keeps.
   const bool one_is_starved = loads[lightest_of(loads)] < mean - mean / 10;
+  // A new group among many would get a sliver from each, and so a stream from every gateway, which
+  // is more batches than its nodes can take. So there a few neighbours give a tenth each.
+  const bool slivers =
+      std::ranges::all_of(loads, [&](const auto& each) { return each.second <= mean + mean / 10; });
   for (const auto& [group, load] : loads) {
-    if (load > (one_is_starved ? mean : mean + mean / 10)) givers.insert(group);
+    if (load <= (one_is_starved ? mean : mean + mean / 10)) continue;
+    givers[group] = slivers ? load - mean / 10 : mean;
   }
   std::vector<const Sensor*> movable;
   for (const Sensor& sensor : dataset.sensors) {
@@ -137,8 +142,11 @@ Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
   for (const Sensor* sensor : movable) {
     const std::uint64_t load = sensor->timing.load();
     std::uint64_t& from = loads[sensor->group];
-    if (from < mean + load / 2 + 1) continue;
-    if (loads[taker] + load / 2 >= mean) taker = lightest_of(loads);
+    if (from < givers[sensor->group] + load / 2 + 1) continue;
+    if (loads[taker] + load / 2 >= mean) {
+      taker = lightest_of(loads);
+      if (slivers && (givers.contains(taker) || loads[taker] >= mean - mean / 10)) break;
+    }
     if (loads[taker] + load >= from) continue;
     from -= load;
     loads[taker] += load;

@@ -115,6 +115,21 @@ TEST(Rebalance, FillsANewGroupWithFewMovesAndThenRests) {
   EXPECT_EQ(moved.home(), GroupId{0});
 }
 
+TEST(Rebalance, ANewGroupAmongManyGetsFewWriters) {
+  CatalogRig rig(100, 3);
+  for (int gateway = 0; gateway < 20; ++gateway) {
+    const auto specs = make_specs(fmt::format("g{}", gateway), 2000, 1000);
+    ASSERT_TRUE(rig.change(RegisterSensors{"live", specs, 4e7}));
+  }
+  ASSERT_TRUE(
+      rig.change(AddGroup{"live", choose_rosters(rig.catalog, spares_of(rig.catalog), 1)[0]}));
+  rig.form();
+  ASSERT_TRUE(rig.change(MoveSensors{"live", *plan_rebalance(rig.catalog, rig.live())}));
+  EXPECT_LE(spread_of(rig.live()).streams, 103U);
+  EXPECT_GE(rig.live().loads.at(GroupId{100}), 390'000U);
+  EXPECT_TRUE(plan_rebalance(rig.catalog, rig.live())->empty());
+}
+
 TEST(Rebalance, SpreadsSensorsThatHaveBecomeHot) {
   CatalogRig rig(4, 0);
   ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("a", 400, 100), 40'000}));
