@@ -74,7 +74,8 @@ struct GatewayStatus {
   bool stopped = false;          // Another gateway took the slot, or the archive was finished.
 };
 
-// Thread-safe. It owns two threads: one stamps and sends, and one talks to the directory.
+// Thread-safe. It owns two threads: one stamps and sends, and one talks to the directory. For each
+// 3 million records a second that its sensors declare, one more takes over a share of the sending.
 class Gateway {
  public:
   // Waits for the catalogue. Fails with `not_found` if there is no such dataset, and with `unsafe`

@@ -29,6 +29,10 @@ std::string owner_name(const GatewayOptions& options) {
                      getpid(), host.data());
 }
 
+Hooks hooks_of(const GatewayOptions& options) {
+  return options.hooks != nullptr ? *options.hooks : Hooks();
+}
+
 Result<> check(const GatewayOptions& options) {
   if (options.standby && options.slot.empty()) {
     return fail(ErrorCode::usage, "a standby needs the name of the slot that it shares");
@@ -67,8 +71,8 @@ void log_gateway_event(const Event& event, const Dataset& dataset) {
 // Adds to the core's thread the one that keeps in touch with the directory.
 class Gateway::Impl {
  public:
-  Impl(std::unique_ptr<Admin> admin, std::unique_ptr<EventLoop> loop, GatewayOptions options)
-      : admin_(std::move(admin)),
+  Impl(std::unique_ptr<Admin> admin, std::unique_ptr<EventLoop> loop, ClusterFile cluster, GatewayOptions options)
+      : admin_(std::move(admin)), cluster_(std::move(cluster)), hooks_(hooks_of(options)),
         dataset_(options.dataset),
         thread_(std::move(loop), setup_of(std::move(options)), admin_->cached()) {}
 
@@ -95,6 +99,7 @@ class Gateway::Impl {
     if (std::ranges::any_of(sensors, [&](SensorId id) { return raw(id) >= known; })) {
       TRY(admin_->catalog());
     }
+    TRY(hire_carriers(sensors));
     return thread_.call([&](Core& core, Now now) {
       core.set_catalog(catalog());
       return core.adopt(sensors, now);
@@ -118,12 +123,40 @@ class Gateway::Impl {
   }
 
  private:
+  // Of the sensors taken on.
+  struct Load {
+    std::mutex mutex;
+    std::vector<bool> counted;  // By id.
+    double rate = 0;
+    std::size_t carriers = 0;
+  };
+
   gateway::Setup setup_of(GatewayOptions options) {
     std::string owner = owner_name(options);
     return {std::move(options), std::move(owner), random_seed(), [this](const Event& event) {
               if (event.kind == Event::Kind::catalog_needed) return nudge(refresh_wanted_);
               log_gateway_event(event, dataset_in(catalog()));
             }};
+  }
+
+  Result<> hire_carriers(std::span<const SensorId> sensors) {
+    const CatalogPtr held = catalog();
+    const Dataset& dataset = dataset_in(held);
+    const std::lock_guard lock(load_.mutex);
+    load_.counted.resize(std::max(load_.counted.size(), dataset.sensors.size()));
+    for (const SensorId id : sensors) {
+      const Sensor* sensor = dataset.find(id);
+      if (sensor == nullptr || load_.counted[raw(id)]) continue;
+      load_.counted[raw(id)] = true;
+      load_.rate += sensor->timing.rate;
+    }
+    const std::size_t wanted = gateway::Carriers::wanted_for(load_.rate, std::thread::hardware_concurrency());
+    for (; load_.carriers < wanted; ++load_.carriers) {
+      LoopOptions options{.role = Role::writer, .hooks = hooks_};
+      options.hooks.cpu.reset();  // On the core's own cores they would only take turns with it.
+      thread_.add_carrier(TRY(EventLoop::create(cluster_, std::move(options))));
+    }
+    return {};
   }
 
   void nudge(bool& flag) {
@@ -167,7 +200,10 @@ class Gateway::Impl {
   }
 
   std::unique_ptr<Admin> admin_;
+  ClusterFile cluster_;
+  Hooks hooks_;
   std::string dataset_;
+  Load load_;
   std::atomic<std::uint64_t> last_seq_ = gateway::automatic_seq_min;
   std::atomic<bool> reported_ = false;
   std::mutex mutex_;
@@ -182,9 +218,8 @@ class Gateway::Impl {
 Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
                                                GatewayOptions options) {
   TRY(check(options));
-  LoopOptions loop_options{.role = Role::writer};
-  if (options.hooks != nullptr) loop_options.hooks = *options.hooks;
-  auto loop = TRY(EventLoop::create(TRY(read_cluster_file(cluster_file)), loop_options));
+  ClusterFile cluster = TRY(read_cluster_file(cluster_file));
+  auto loop = TRY(EventLoop::create(cluster, {.role = Role::writer, .hooks = hooks_of(options)}));
   std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::writer));
   admin->set_patience(options.patience);
   const CatalogPtr catalog = TRY(admin->catalog());
@@ -196,7 +231,7 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
                 dataset->name);
   }
   const std::string metrics_address = options.metrics_address;
-  auto impl = std::make_unique<Impl>(std::move(admin), std::move(loop), std::move(options));
+  auto impl = std::make_unique<Impl>(std::move(admin), std::move(loop), std::move(cluster), std::move(options));
   TRY(impl->start(metrics_address));
   return std::unique_ptr<Gateway>(new Gateway(std::move(impl)));
 }

@@ -13,7 +13,7 @@ constexpr Duration wall_error_max = 1ms;
 CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr catalog)
     : loop_(std::move(loop)),
       patience_(setup.options.patience),
-      core_(loop_->network(), observed(std::move(setup)), std::move(catalog), loop_->now()) {
+      core_(carriers_, observed(std::move(setup)), std::move(catalog), loop_->now()) {
   core_.add_source(inbox_);
 }
 
@@ -67,6 +67,7 @@ void CoreThread::on_message(Peer from, Message&& message, Now now) {
 
 // The clock is read afresh, since arrivals are timed by it.
 Uptime CoreThread::on_turn(Now /*at_start*/) {
+  carriers_.deliver(core_);
   const Now now = loop_->now();
   const bool was_stopped = core_.fatal().has_value();
   const Uptime next = core_.on_turn(now);
@@ -111,7 +112,7 @@ Uptime CoreThread::serve_waiters(Now now) {
 
 Error CoreThread::stalled(const GatewayStatus& status) const {
   if (status.trouble) return *status.trouble;
-  return loop_->explain({ErrorCode::unavailable,
+  return carriers_.explain({ErrorCode::unavailable,
                          fmt::format("the cluster is not answering: {} of {} groups take records, "
                                      "and {} records wait for a verdict; see `status`",
                                      status.groups_writing, status.groups, status.pending)});
@@ -125,6 +126,10 @@ Result<> CoreThread::wait_for(const Goal& goal) {
            return waiters_.back().done.get_future();
          })
       .get();
+}
+
+void CoreThread::add_carrier(std::unique_ptr<EventLoop> loop) {
+  loop_->call([&] { carriers_.add(std::move(loop)); });
 }
 
 Result<> CoreThread::append(std::span<const Offer> offers) {

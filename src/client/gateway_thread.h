@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "client/gateway_carriers.h"
 #include "client/gateway_inbox.h"
 #include "client/gateway_rejections.h"
 #include "gateway/gateway_core.h"
@@ -30,6 +31,7 @@ class CoreThread final : private Machine {
   // Fails with `unavailable` once no record has got a verdict for the gateway's patience.
   Result<> wait_for(const Goal& goal);
 
+  void add_carrier(std::unique_ptr<EventLoop> loop);
   Result<> append(std::span<const Offer> offers);
   Result<> flush();
   Result<> finish();
@@ -57,6 +59,7 @@ class CoreThread final : private Machine {
   void add_metrics(Metrics& metrics) const;
 
   std::unique_ptr<EventLoop> loop_;
+  Carriers carriers_{*loop_};
   Duration patience_;
   Inbox inbox_;
   RejectionTally rejections_;

@@ -1,0 +1,38 @@
+// Threads that take over a busy gateway's sockets.
+//
+// Copying each batch into three sockets is half of a gateway's work, and the half that needs no
+// order. So the core keeps its one thread, and its groups' messages are shared out over these.
+#pragma once
+
+#include "runtime/event_loop.h"
+
+namespace freezeframe::gateway {
+
+// All calls are on the core's thread. With no carriers, this is that loop's own network.
+class Carriers final : public Network {
+ public:
+  explicit Carriers(EventLoop& home);
+  ~Carriers() override;
+
+  // How many a gateway should have, for sensors with these nominal records a second in all.
+  static std::size_t wanted_for(double rate, unsigned cores);
+
+  // Some groups then change connections, which may reorder their messages as any network may.
+  void add(std::unique_ptr<EventLoop> loop);
+
+  void send(Peer to, const Message& message) override;
+
+  // Hands over what the carriers have received. Each wakes the core's loop when it has some.
+  void deliver(Machine& core);
+
+  // As EventLoop::explain.
+  Error explain(Error error) const;
+
+ private:
+  class Carrier;
+
+  EventLoop& home_;
+  std::vector<std::unique_ptr<Carrier>> carriers_;
+};
+
+}  // namespace freezeframe::gateway
