@@ -79,6 +79,7 @@ class alignas(64) SimulatedSensor {
   // What the sensor's clock shows at `time`, and what it says of that clock.
   Elapsed clock_at(Elapsed time) const { return drifted(time) + clock_error(time); }
   Elapsed drifted(Elapsed time) const {
+    if (drift_ == 0) return time + offset_;
     const auto drift = static_cast<std::int64_t>(static_cast<double>(time.count()) * drift_);
     return time + offset_ + Duration{drift};
   }
@@ -94,6 +95,7 @@ class alignas(64) SimulatedSensor {
   // When the record reaches its gateway, given when it was taken.
   Elapsed arrival(Number number, Elapsed time) const { return release(time + path(number)); }
   Duration path(Number number) const {
+    if (kind().jitter.most == 0ns) return delay_;
     return delay_ + kind().jitter.at(chance(Chance::jitter, number));
   }
   Elapsed earliest_arrival(Elapsed time) const {

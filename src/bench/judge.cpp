@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+#include "base/columns.h"
 #include "base/fail.h"
 #include "text/time_text.h"
 
@@ -13,6 +15,17 @@ constexpr Number stamp_error_sampling = 16;
 
 // Clocks of different machines are matched only so well.
 constexpr Duration clock_tolerance = 5ms;
+
+// By words, as the expected ones were just written. A wider load would wait for those stores.
+bool same_values(ByteSpan shown, ByteSpan expected) {
+  using Word = std::uint32_t;
+  if (shown.size() != expected.size()) return false;
+  std::size_t at = 0;
+  for (; at + sizeof(Word) <= shown.size(); at += sizeof(Word)) {
+    if (load<Word>(&shown[at]) != load<Word>(&expected[at])) return false;
+  }
+  return std::ranges::equal(shown.subspan(at), expected.subspan(at));
+}
 
 std::string describe(Lift lift) {
   return fmt::format("its time {:+} ns, logical {}, flags {}", lift.span().count(), lift.logical(),
@@ -169,27 +182,42 @@ void Judge::blame_verdict(const Entry& entry, Number number, std::string_view wh
   findings_.note(fmt::format("record {} of {} {}", number, fleet_.name(entry.sensor), why));
 }
 
+// Each judge has a small share of a picture, and finding that anew would cost more than judging it.
+void Judge::find_share(const Answer& answer) {
+  if (share_.selection != answer.sensors) {
+    share_.selection = answer.sensors;
+    share_.asked.clear();
+    for (const SensorIndex sensor : *answer.sensors) {
+      if (Entry* entry = entry_of(sensor)) share_.asked.push_back(entry);
+    }
+  }
+  const std::vector<SensorId>& ids = answer.records->sensor;
+  if (same_ids(ids, share_.ids)) return;
+  share_.ids = ids;
+  share_.rows.clear();
+  for (std::size_t row = 0; row < ids.size(); ++row) {
+    const SensorIndex sensor = roll_.index_of(ids[row]);
+    Entry* entry = entry_of(sensor);
+    if (entry != nullptr || (sensor == Roll::stranger && judges_strangers_)) {
+      share_.rows.emplace_back(row, entry);
+    }
+  }
+}
+
 bool Judge::check(const Answer& answer) {
   ++answers_;
-  for (const SensorIndex sensor : *answer.sensors) {
-    Entry* entry = entry_of(sensor);
-    if (entry == nullptr) continue;
+  find_share(answer);
+  for (Entry* entry : share_.asked) {
     entry->asked_in = answers_;
     entry->shown_end = 0;
   }
   bool right = true;
-  const Records& records = *answer.records;
-  for (std::size_t row = 0; row < records.size(); ++row) {
-    const SensorIndex sensor = roll_.index_of(records.sensor[row]);
-    if (Entry* entry = entry_of(sensor)) {
-      right &= check_row(answer, row, *entry);
-    } else if (sensor == Roll::stranger && judges_strangers_) {
-      right &= blame(answer, sensor, records.seq[row], "was never sent");
-    }
+  for (const auto& [row, entry] : share_.rows) {
+    right &= entry != nullptr
+                 ? check_row(answer, row, *entry)
+                 : blame(answer, Roll::stranger, answer.records->seq[row], "was never sent");
   }
-  for (const SensorIndex sensor : *answer.sensors) {
-    if (Entry* entry = entry_of(sensor)) right &= check_gap(answer, *entry, Gap::open_end);
-  }
+  for (Entry* entry : share_.asked) right &= check_gap(answer, *entry, Gap::open_end);
   return right;
 }
 
@@ -239,7 +267,7 @@ const char* Judge::flaw_in(const Records& records, std::size_t row, const Simula
   }
   sensor.values(number, expected_values_.data());
   const ByteSpan expected(expected_values_.data(), sensor.kind().values_size());
-  return std::ranges::equal(records.values_of(row), expected) ? nullptr : "has a changed value";
+  return same_values(records.values_of(row), expected) ? nullptr : "has a changed value";
 }
 
 // The answer shows none of the sensor's records from its last row so far up to number `end`.

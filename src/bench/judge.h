@@ -119,7 +119,16 @@ class Judge {
     bool measures(Number number) const { return number >= measured_first && number < measured_end; }
   };
 
+  // This judge's part of the last answer.
+  struct Share {
+    Selection selection;
+    std::vector<Entry*> asked;
+    std::vector<SensorId> ids;                         // Of all the rows.
+    std::vector<std::pair<std::size_t, Entry*>> rows;  // With no entry for a stranger.
+  };
+
   Entry* entry_of(SensorIndex sensor);
+  void find_share(const Answer& answer);
   void on_saved(Entry& entry, Number number, Lift lift);
   void book(const Entry& entry, Number number, Lift lift);
   void on_not_stored(Entry& entry, Number number, Fate fate);
@@ -141,6 +150,7 @@ class Judge {
   std::vector<bool> wrong_clock_;
   std::optional<DigestBook> digests_;  // Only if some reader asks for them.
   std::uint64_t answers_ = 0;
+  Share share_;
   Bytes expected_values_;
   Findings findings_;
 };

@@ -64,7 +64,9 @@ Fit Ledger::store(Number number, Lift lift) {
     stored_.push_back({number, number + 1, lift});
   }
   const bool in_order = std::exchange(latest_, moment) < moment;
-  return late || in_order ? late : Objection{Objection::out_of_order, number};
+  if (late) return *late;
+  if (in_order) return std::nullopt;
+  return Objection{Objection::out_of_order, number};
 }
 
 Fit Ledger::store_among_others(Number number, Lift lift, Moment moment) {
@@ -138,15 +140,16 @@ Fit Ledger::on_gap(const Gap& gap) {
     start = first_stamped_after(gap.from);
   }
   const auto run = run_at_or_after(start);
-  Gap unknown = gap;
+  Number end = gap.end;
   if (run != stored_.end()) {
     const Number next = std::max(start, run->first);
     if (next < gap.end && stamp(next, run->lift).time <= gap.through) {
       return Objection{Objection::missing, next};
     }
     if (next > run->first) return {};
-    unknown.end = std::min(gap.end, next);
+    end = std::min(gap.end, next);
   }
+  Gap unknown{gap.first, end, gap.from, gap.through};
   if (run != stored_.begin()) unknown.first = std::max(gap.first, (run - 1)->end);
   if (unknown.first < unknown.end && !refused_.covers(unknown.first, unknown.end)) doubt(unknown);
   return {};
