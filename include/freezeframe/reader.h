@@ -135,6 +135,10 @@ class Reader {
   void async_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done);
   void async_digest(Instant at, const ReadOptions& options, Done<Digest> done);
 
+  // Sets aside memory for this many more full pictures to be held at once. Otherwise it is found
+  // when first needed, which makes those pictures a millisecond or more late. Blocks meanwhile.
+  void reserve_pictures(std::size_t count);
+
   // ---- Names ----
 
   // The dataset's catalogue as last fetched. Never blocks.

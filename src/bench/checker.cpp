@@ -22,8 +22,9 @@ constexpr Duration round_period = 10ms;
 constexpr Duration retirement_step = 250ms;
 constexpr Duration interim_period = 1s;
 
-// On a machine with no idle time, unchecked answers would pile up without end.
-constexpr Duration idle_session_max = 1s;
+// Live pictures may wait this long, or until they take about 1.5 GB.
+constexpr Duration pictures_wait_max = 2s;
+constexpr double picture_rows_max = 20e6;
 
 constexpr double records_per_judge_second = 10e6;
 
@@ -49,8 +50,10 @@ std::uint32_t judges_for(const Fleet& fleet) {
   // Around each fault, everything is read back from three replicas.
   if (!fleet.scenario().events.empty()) rows += 4 * fleet.scenario().records_per_second();
   const auto wanted = static_cast<std::uint32_t>(std::ceil(rows / records_per_judge_second));
-  return std::min(
-      {wanted, fleet.gateways(), std::max(1U, std::thread::hardware_concurrency() / 2)});
+  // Each takes whole gateways, and the one with most sets the pace.
+  const std::uint32_t even =
+      fleet.gateways() / std::max(1U, fleet.gateways() / std::max(1U, wanted));
+  return std::min(even, std::max(1U, std::thread::hardware_concurrency() * 2 / 3));
 }
 
 }  // namespace
@@ -103,6 +106,15 @@ void Checker::submit(std::shared_ptr<const Answer> answer, std::shared_ptr<const
   }
 }
 
+Duration Checker::holds_pictures_for(const Fleet& fleet) {
+  double rows_per_second = 1;
+  for (const ReaderClass& kind : fleet.scenario().readers) {
+    if (kind.watches_all()) rows_per_second += kind.count * kind.rate * fleet.size();
+  }
+  const std::chrono::duration<double> until_full(picture_rows_max / rows_per_second);
+  return std::min(pictures_wait_max, std::chrono::duration_cast<Duration>(until_full));
+}
+
 bool Checker::swamped() const { return rows_unchecked_ > rows_unchecked_max; }
 
 void Checker::on_refusal(const Answer& wanted, Elapsed now, const Error& error) {
@@ -122,6 +134,8 @@ void Checker::on_refusal(const Answer& wanted, Elapsed now, const Error& error) 
 
 void Checker::do_rounds(const std::stop_token& stop) {
   std::vector<Uptime> opened(courts_.size());
+  // On a machine with no idle time, unchecked answers would pile up without end.
+  const Duration idle_session_max = holds_pictures_for(fleet_) / 2;
   std::vector<Uptime> interim_due(courts_.size());
   for (; !stop.stop_requested(); std::this_thread::sleep_for(round_period)) {
     const Uptime now = steady_now();

@@ -31,6 +31,9 @@ class Checker {
   // So much waits to be checked that whoever can wait should.
   bool swamped() const;
 
+  // How long a live picture may have to wait for it, unless the machine is too small.
+  static Duration holds_pictures_for(const Fleet& fleet);
+
   // Most refusals break no promise. One that says that retained data is gone does.
   void on_refusal(const Answer& wanted, Elapsed now, const Error& error);
 

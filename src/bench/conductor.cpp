@@ -148,7 +148,8 @@ class Conductor {
     std::vector<std::pair<const ReaderClass*, std::unique_ptr<Reader>>> connected;
     for (const ReaderClass& kind : scenario_.readers) {
       for (std::uint32_t left = kind.rate > 0 ? kind.count : 0; left > 0; --left) {
-        connected.emplace_back(&kind, TRY(Reader::connect(cluster_file_, dataset)));
+        connected.emplace_back(&kind,
+                               TRY(SimulatedReader::connect(cluster_file_, dataset, kind, fleet_)));
       }
     }
     std::unique_ptr<Reader> for_audit = TRY(connect_in_the_background(cluster_file_));

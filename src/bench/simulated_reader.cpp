@@ -30,6 +30,19 @@ ReadOptions ReadContext::options_for(const Selection& sensors) const {
   return options;
 }
 
+Result<std::unique_ptr<Reader>> SimulatedReader::connect(const std::string& cluster_file,
+                                                         const std::string& dataset,
+                                                         const ReaderClass& kind,
+                                                         const Fleet& fleet) {
+  std::unique_ptr<Reader> reader = TRY(Reader::connect(cluster_file, dataset));
+  // Or else a late checker would make the reader wait for new memory, and that would count as lag.
+  if (kind.watches_all()) {
+    const std::chrono::duration<double> held = Checker::holds_pictures_for(fleet);
+    reader->reserve_pictures(static_cast<std::size_t>(kind.rate * held.count()));
+  }
+  return reader;
+}
+
 SimulatedReader::SimulatedReader(std::unique_ptr<Reader> reader, const ReaderClass& kind, Dice dice,
                                  ReadContext context, Lags& lags)
     : kind_(kind),

@@ -24,6 +24,10 @@ struct ReadContext {
 
 class SimulatedReader {
  public:
+  static Result<std::unique_ptr<Reader>> connect(const std::string& cluster_file,
+                                                 const std::string& dataset,
+                                                 const ReaderClass& kind, const Fleet& fleet);
+
   // Starts at once, and stops at the scenario's end.
   SimulatedReader(std::unique_ptr<Reader> reader, const ReaderClass& kind, Dice dice,
                   ReadContext context, Lags& lags);

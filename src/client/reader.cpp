@@ -320,6 +320,13 @@ Result<Instant> Reader::stable(const ReadOptions& options) {
   return least_frontier(TRY(impl_->gather(query, terms).get()));
 }
 
+void Reader::reserve_pictures(std::size_t count) {
+  const auto known = dataset();
+  std::size_t value_bytes = 0;
+  for (const Sensor& sensor : known->sensors) value_bytes += size_of(sensor.schema->layout);
+  impl_->pictures.frames().reserve(count, known->sensors.size(), value_bytes);
+}
+
 std::shared_ptr<const Dataset> Reader::dataset() const { return impl_->dataset(); }
 
 std::shared_ptr<const Dataset> Reader::fetch_dataset() {

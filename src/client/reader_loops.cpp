@@ -67,6 +67,7 @@ ReaderLoops::ReaderLoops(std::function<void()> fetch) : fetch_(std::move(fetch))
 ReaderLoops::~ReaderLoops() { close(); }
 
 Result<> ReaderLoops::start(const ClusterFile& cluster, std::size_t count) {
+  helper_ = std::make_unique<Shard>(TRY(EventLoop::create(cluster, {.role = Role::reader})));
   while (shards_.size() < count) {
     auto loop = TRY(EventLoop::create(cluster, {.role = Role::reader}));
     shards_.push_back(std::make_unique<Shard>(std::move(loop)));
@@ -83,6 +84,7 @@ void ReaderLoops::close() {
   changed_.notify_one();
   if (refresher_.joinable()) refresher_.join();
   for (const auto& shard : shards_) shard->loop().stop();
+  if (helper_) helper_->loop().stop();
   // A read that fails may start another, in any shard.
   for (int quiet_rounds = 0; quiet_rounds < 2;) {
     bool any = false;
@@ -112,6 +114,8 @@ void ReaderLoops::refresh(std::function<void()> done) {
   refreshes_.push_back(std::move(done));
   changed_.notify_one();
 }
+
+void ReaderLoops::offload(std::function<void()> job) { helper_->loop().post(std::move(job)); }
 
 void ReaderLoops::serve_refreshes() {
   for (;;) {

@@ -23,6 +23,7 @@ class ReaderLoops final : public Courier {
 
   void dispatch(std::vector<Asker::Task> tasks) override;
   void refresh(std::function<void()> done) override;
+  void offload(std::function<void()> job) override;
 
   // As EventLoop::explain.
   Error explain(Error error) const;
@@ -34,6 +35,7 @@ class ReaderLoops final : public Courier {
 
   std::function<void()> fetch_;
   std::vector<std::unique_ptr<Shard>> shards_;
+  std::unique_ptr<Shard> helper_;  // It has no groups, and runs the long jobs.
 
   std::mutex mutex_;
   std::condition_variable changed_;

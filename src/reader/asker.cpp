@@ -15,8 +15,9 @@ constexpr std::size_t busy_starts_in_window = 100;
 // A busy reader holds questions whose instant is yet to come, so that several share a system call.
 constexpr Duration hold_max = 4ms;
 
-// And it lets a gateway put several of its instants in one batch, whose replies share one too.
-constexpr Duration busy_slack = 3ms;
+// And it lets a gateway put several of its instants in one batch, whose replies share one too. With
+// this much, it causes no batch that a gateway would not have cut anyway.
+constexpr Duration busy_slack = 4ms;
 
 // However short its wait, a held read of a stable instant gets this long for its turn to come.
 constexpr Duration shed_after = 250ms;
@@ -30,6 +31,7 @@ constexpr Duration frontier_lasts = 100ms;
 
 void Asker::abandon(const Error& error) {
   for (auto& [id, group] : groups_) {
+    group.sent_fast.clear();
     for (auto& [read, running] : std::exchange(group.reads, {})) {
       group.window.remove({running.read.at(), read});
       running.done(fail(error));
@@ -58,9 +60,12 @@ void Asker::on_message(Peer from, Message&& message, Now now) {
 }
 
 void Asker::on_news(Group& group, NodeId from, Instant sealed, Now now) {
-  for (auto running = group.reads.begin(); running != group.reads.end();) {
-    const bool concerned = running->second.read.on_news(from, sealed, now);
-    running = concerned ? advance(running, now) : std::next(running);
+  // A copy, since those that finish leave the list.
+  const boost::container::small_vector<ReadId, 32> sent(group.sent_fast.begin(),
+                                                        group.sent_fast.end());
+  for (const ReadId id : sent) {
+    const auto running = group.reads.find(id);
+    if (running->second.read.on_news(from, sealed, now)) advance(running, now);
   }
   if (group.window.holds_any()) stirred_.push_back(&group);
 }
@@ -157,6 +162,9 @@ Asker::Reads::iterator Asker::advance(Reads::iterator running, Now now) {
   running->second.held_since = never;
   if (auto outcome = read.advance(now)) return finish(running, std::move(*outcome), now);
   if (running->second.group.window.holds_any()) stirred_.push_back(&running->second.group);
+  if (read.is_fast() && !std::exchange(running->second.sent_fast, true)) {
+    running->second.group.sent_fast.push_back(running->first);
+  }
   set_alarm(running, read.due());
   return std::next(running);
 }
@@ -166,6 +174,7 @@ Asker::Reads::iterator Asker::finish(Reads::iterator running, Result<Answer> out
   const ReadWindow::Entry entry{running->second.read.at(), running->first};
   if (outcome) group.window.move_past(entry.at, now);
   group.window.remove(entry);
+  std::erase(group.sent_fast, entry.id);
   if (group.window.holds_any()) stirred_.push_back(&group);
   running->second.done(std::move(outcome));
   return group.reads.erase(running);

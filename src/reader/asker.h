@@ -45,13 +45,15 @@ class Asker final : public Machine {
     Group& group;
     Uptime held_since = never;  // While its group's window holds it.
     Uptime alarm = never;
+    bool sent_fast = false;
   };
   using Reads = std::map<ReadId, Running>;
   struct Group {
     GroupLink link;
     ReadWindow window;
     Reads reads;
-    Uptime heard_at = long_ago;  // When a replica last gave its frontier.
+    std::vector<ReadId> sent_fast;  // News concerns only these, however many others are held.
+    Uptime heard_at = long_ago;     // When a replica last gave its frontier.
   };
   struct Alarm {
     Uptime when;

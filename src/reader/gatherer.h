@@ -19,6 +19,9 @@ class Courier {
   // Fetches the catalogue, and gives it to `Gatherer::update`. Then, or if that fails, calls
   // `done`.
   virtual void refresh(std::function<void()> done) = 0;
+
+  // Runs a long job where it holds up no Asker.
+  virtual void offload(std::function<void()> job) = 0;
 };
 
 // Receives one read's answers.

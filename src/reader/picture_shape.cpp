@@ -62,7 +62,7 @@ PictureShape::PictureShape(std::span<const Records> parts) {
 
 bool PictureShape::fits(std::size_t part, const Records& records) const {
   const Piece& piece = parts_[part];
-  return records.sensor == piece.sensor && records.layout == piece.layout &&
+  return same_ids(records.sensor, piece.sensor) && records.layout == piece.layout &&
          records.layouts == piece.layouts;
 }
 

@@ -9,12 +9,21 @@
 namespace freezeframe::reads {
 namespace {
 
-// Tables kept for reuse, and tables being filled at once: 3 MB each for 40,000 sensors. When a
-// stall leaves more reads than that in flight, the rest keep their parts encoded until the end.
-constexpr std::size_t spare_frames_max = 16;
-constexpr std::size_t early_frames_max = 16;
+// Tables being filled at once. When a stall leaves more reads than that in flight, the rest keep
+// their parts encoded until the end.
+constexpr std::size_t early_frames_max = 32;
 
-using ShapePtr = std::shared_ptr<const PictureShape>;
+// Parts of more bytes than this take a tenth of a millisecond to put together.
+constexpr std::size_t quick_bytes_max = 128 << 10;
+
+std::size_t bytes_in(const Parts& parts) {
+  std::size_t bytes = 0;
+  for (const Part& part : parts) {
+    const auto* picture = std::get_if<PictureAnswer>(&part.answer.content.body);
+    bytes += picture != nullptr ? picture->records.size() : 0;
+  }
+  return bytes;
+}
 
 Result<> decode_part(const Answer& answer, Records& records) {
   const auto* picture = std::get_if<PictureAnswer>(&answer.content.body);
@@ -26,59 +35,12 @@ Result<> decode_part(const Answer& answer, Records& records) {
 
 }  // namespace
 
-// The shape of the last full picture, and tables that are prepared for it.
-class Pictures::Frames : public std::enable_shared_from_this<Frames> {
+class Pictures::Assembly final : public Collector, public std::enable_shared_from_this<Assembly> {
  public:
-  ShapePtr shape() {
-    const std::lock_guard lock(mutex_);
-    return shape_;
-  }
-
-  void set_shape(ShapePtr shape) {
-    const std::lock_guard lock(mutex_);
-    shape_ = std::move(shape);
-  }
-
-  std::shared_ptr<Records> borrow(const ShapePtr& shape) {
-    Frame frame = take_spare();
-    if (frame.shape != shape) shape->prepare(*frame.records);
-    const auto give_back = [owner = weak_from_this(), shape](Records* records) {
-      Frame returned{shape, std::unique_ptr<Records>(records)};
-      if (const auto frames = owner.lock()) frames->keep(returned);
-    };
-    return {frame.records.release(), give_back};
-  }
-
-  std::atomic<std::size_t> filling_early = 0;
-
- private:
-  struct Frame {
-    ShapePtr shape;
-    std::unique_ptr<Records> records;
-  };
-
-  Frame take_spare() {
-    const std::lock_guard lock(mutex_);
-    if (spare_.empty()) return {nullptr, std::make_unique<Records>()};
-    Frame frame = std::move(spare_.back());
-    spare_.pop_back();
-    return frame;
-  }
-
-  void keep(Frame& frame) {
-    const std::lock_guard lock(mutex_);
-    if (spare_.size() < spare_frames_max) spare_.push_back(std::move(frame));
-  }
-
-  std::mutex mutex_;
-  ShapePtr shape_;
-  std::vector<Frame> spare_;
-};
-
-class Pictures::Assembly final : public Collector {
- public:
-  Assembly(std::shared_ptr<Frames> frames, bool full, Done done, std::function<void()> gathered)
-      : frames_(std::move(frames)),
+  Assembly(Courier& courier, std::shared_ptr<Frames> frames, bool full, Done done,
+           std::function<void()> gathered)
+      : courier_(courier),
+        frames_(std::move(frames)),
         full_(full),
         done_(std::move(done)),
         gathered_(std::move(gathered)) {}
@@ -86,17 +48,14 @@ class Pictures::Assembly final : public Collector {
   ~Assembly() override { frames_->filling_early -= early_ ? 1 : 0; }
 
   void begin(const Parts& parts) override {
-    const ShapePtr last = full_ ? frames_->shape() : nullptr;
-    guess_ = last && last->parts() == parts.size() ? last : nullptr;
-    placed_.assign(parts.size(), 0);
-    picture_.reset();
+    guess(parts);
     first_part_ = std::make_unique<std::once_flag>();
   }
 
   Result<> take(std::size_t part, const Answer& answer) override {
     if (!guess_) return {};
     std::call_once(*first_part_, [this] {
-      if (!early_ && frames_->filling_early >= early_frames_max) return;
+      if (frames_->exhausted() || (!early_ && frames_->filling_early >= early_frames_max)) return;
       frames_->filling_early += std::exchange(early_, true) ? 0 : 1;
       picture_ = frames_->borrow(guess_);
     });
@@ -106,10 +65,23 @@ class Pictures::Assembly final : public Collector {
   void finish(Result<Parts> parts) override {
     if (!parts) return done_(fail(std::move(parts.error())));
     if (gathered_) gathered_();
-    done_(assemble(*parts));
+    if (all_placed() || bytes_in(*parts) <= quick_bytes_max) return done_(assemble(*parts));
+    // The Asker that is furthest behind finishes every picture, and this would keep it behind.
+    courier_.offload([self = shared_from_this(), parts = std::move(*parts)] {
+      self->done_(self->assemble(parts));
+    });
   }
 
  private:
+  void guess(const Parts& parts) {
+    const ShapePtr last = full_ ? frames_->shape() : nullptr;
+    guess_ = last && last->parts() == parts.size() ? last : nullptr;
+    placed_.assign(parts.size(), 0);
+    picture_.reset();
+  }
+
+  bool all_placed() const { return std::ranges::count(placed_, 0) == 0; }
+
   Result<> place(std::size_t part, const Answer& answer) {
     thread_local Records decoded;
     TRY(decode_part(answer, decoded));
@@ -121,6 +93,8 @@ class Pictures::Assembly final : public Collector {
   }
 
   Result<std::shared_ptr<const Records>> assemble(const Parts& parts) {
+    // Another picture may have found the new shape meanwhile.
+    if (!all_placed() && full_ && guess_ != frames_->shape()) guess(parts);
     if (guess_ && TRY(guessed_right(parts))) return std::move(picture_);
     if (guess_) RARE_PATH("read: a picture of a new shape");
 
@@ -148,7 +122,7 @@ class Pictures::Assembly final : public Collector {
       picture_ = frames_->borrow(guess_);
       for (std::size_t part = 0; part < parts.size(); ++part) TRY(place(part, parts[part].answer));
     }
-    if (std::ranges::count(placed_, 0) > 0) return false;
+    if (!all_placed()) return false;
     thread_local Records decoded;
     for (std::size_t part = 0; part < parts.size(); ++part) {
       if (!guess_->has_outdated(part)) continue;
@@ -158,6 +132,7 @@ class Pictures::Assembly final : public Collector {
     return true;
   }
 
+  Courier& courier_;
   std::shared_ptr<Frames> frames_;
   bool full_;  // Selections differ from read to read, so they have no shape to guess.
   Done done_;
@@ -174,8 +149,8 @@ Pictures::Pictures(Gatherer& gatherer) : gatherer_(gatherer), frames_(std::make_
 
 void Pictures::read(PictureQuery query, const ReadTerms& terms, Done done,
                     std::function<void()> gathered) {
-  auto assembly =
-      std::make_shared<Assembly>(frames_, !query.sensors, std::move(done), std::move(gathered));
+  auto assembly = std::make_shared<Assembly>(gatherer_.courier(), frames_, !query.sensors,
+                                             std::move(done), std::move(gathered));
   gatherer_.gather(std::move(query), terms, std::move(assembly));
 }
 

@@ -1,8 +1,8 @@
 // Reads pictures, and assembles each while its parts arrive.
 #pragma once
 
+#include "reader/frames.h"
 #include "reader/gatherer.h"
-#include "reader/picture_shape.h"
 
 namespace freezeframe::reads {
 
@@ -17,8 +17,9 @@ class Pictures {
   void read(PictureQuery query, const ReadTerms& terms, Done done,
             std::function<void()> gathered = {});
 
+  Frames& frames() { return *frames_; }
+
  private:
-  class Frames;
   class Assembly;
 
   Gatherer& gatherer_;

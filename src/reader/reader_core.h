@@ -53,6 +53,8 @@ class ReaderCore final : public Machine, private Courier {
     done();
   }
 
+  void offload(std::function<void()> job) override { job(); }
+
   Asker asker_;
   Lookup lookup_;
   Gatherer gatherer_{*this};

@@ -1,6 +1,7 @@
 #include "snapshot/in_step.h"
 
 #include "base/check.h"
+#include "base/columns.h"
 #include "wire/records_encoding.h"
 #include "wire/table_view.h"
 
@@ -57,7 +58,7 @@ std::optional<Bytes> picture_in_step(const Sources& sources, Instant at) {
 
   thread_local Records round;
   table->get_rows(*first, sensors.size(), round);
-  if (round.sensor != sensors) return {};
+  if (!same_ids(round.sensor, sensors)) return {};
   RARE_PATH("a picture is one round of a batch");
   return encoded(round);
 }
