@@ -48,6 +48,12 @@ bool GroupLink::is_member(NodeId node) const {
   return epoch == nullptr || epoch->term < term_ || contains(epoch->view.members, node);
 }
 
+bool GroupLink::row_counts(NodeId node) const {
+  if (is_member(node)) return true;
+  const Row* row = rows_.latest_row(favourite());
+  return row != nullptr && row->any_two;
+}
+
 NodeId GroupLink::favourite() const {
   if (favourite_ && contains(replicas_, *favourite_) && is_member(*favourite_)) return *favourite_;
   for (std::size_t i = 0; i < roster_.size(); ++i) {

@@ -25,6 +25,9 @@ class GroupLink {
   // Whether the latest epoch that was heard of waits for this replica's row.
   bool is_member(NodeId node) const;
 
+  // Whether its row can help to make an instant stable, as a learner's can by D8.
+  bool row_counts(NodeId node) const;
+
   // The replica to ask first: the last that gave an answer, as long as it is a member.
   NodeId favourite() const;
   void favour(NodeId node) { favourite_ = node; }

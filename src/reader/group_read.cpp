@@ -226,7 +226,7 @@ bool GroupRead::straggles(Now now) {
 void GroupRead::advance_fast(Now now) {
   ask(leg_of(data_source_), Request::data_when_held, now);
   for (const NodeId node : link_.replicas()) {
-    if (node != data_source_ && link_.is_member(node)) {
+    if (node != data_source_ && link_.row_counts(node)) {
       ask(leg_of(node), Request::notice_when_held, now);
     }
   }

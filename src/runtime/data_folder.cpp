@@ -86,12 +86,16 @@ class RealFile final : public File {
 
  private:
   // The first write to space that is only reserved changes the file's metadata, which doubles the
-  // time of its sync. Small pieces, so that a live sync never finds much of this ahead of it.
+  // time of its sync. Small pieces, so that a live sync never finds much of this ahead of it. They
+  // are written out but not synced, since each sync of another file holds up the log's.
   Result<> fill_with_zeros(std::uint64_t from, std::uint64_t to) {
     const Bytes zeros(256 << 10);
     for (std::uint64_t at = from; at < to; at += zeros.size()) {
       TRY(write(at, ByteSpan(zeros).first(std::min(zeros.size(), to - at))));
-      TRY(sync());
+      const unsigned flags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+      if (::sync_file_range(file_.get(), 0, 0, flags) != 0 && (errno == EIO || errno == ENOSPC)) {
+        return fail_errno("write", path_);
+      }
     }
     return {};
   }

@@ -125,7 +125,7 @@ bool FakeCluster::serve(NodeId id, const Read& read, Uptime until) {
   } else if (at <= replica.frontier || (read.provisional && at <= replica.held)) {
     reply.outcome =
         at <= replica.frontier ? ReadReply::Outcome::final : ReadReply::Outcome::provisional;
-    reply.row = Row{id, replica.epoch, {}, replica.held};
+    reply.row = Row{id, replica.epoch, {}, replica.held, {}, replica.any_two};
     if (shard.listed.size() > read.groups_known) reply.groups = shard.listed;
     if (!read.notice_only) reply.answer = answer(shard, read.query);
     replica.answers += read.notice_only ? 0 : 1;

@@ -17,6 +17,7 @@ class FakeCluster final : public Network {
     Instant held = start;
     Instant frontier = start;
     Epoch epoch;
+    bool any_two = false;
     bool paused = false;
     std::optional<ErrorCode> refusal;
     std::size_t drop_next = 0;  // Requests that are lost on the way.

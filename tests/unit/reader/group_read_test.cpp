@@ -62,6 +62,20 @@ TEST_F(OneGroup, RowsOfDifferentEpochsAreNotCombined) {
   EXPECT_EQ(cluster.await(result).error().code, ErrorCode::unstable);
 }
 
+TEST_F(OneGroup, WithAMajorityFrontierALearnerStandsInForAStalledMember) {
+  for_nodes({0, 1, 2}, [](auto& replica) {
+    replica.epoch.view = {1, {NodeId{0}, NodeId{1}}};
+    replica.any_two = true;
+    replica.held = live;
+  });
+  ASSERT_TRUE(cluster.picture({live}, cluster.within(1s)));
+  cluster.node(cluster.node(0).answers > 0 ? 1 : 0).paused = true;
+  for_nodes({0, 1, 2}, [](auto& replica) { replica.held = live + 10ms; });
+  const Duration began = cluster.elapsed();
+  EXPECT_TRUE(cluster.picture({live + 10ms}, cluster.within(1s)));
+  EXPECT_LE(cluster.elapsed() - began, 200us);
+}
+
 // Node 1 holds a batch that the next term cut off.
 TEST_F(OneGroup, DataBuiltInATermThatNeverBecameStableIsDropped) {
   cluster.add(0, 0, 2, live);
