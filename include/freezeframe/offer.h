@@ -56,7 +56,7 @@ class Intake {
 class Source {
  public:
   struct Progress {
-    Instant due = end_of_time;  // Poll again by then.
+    Instant due = end_of_time;  // Poll again by then. A standby may be 3 ms later.
     bool backlog = false;       // Some records that had arrived by `now` are still to be offered.
     // With a backlog: all that had arrived by this have been offered, so the seal can follow it.
     Instant offered_through = beginning_of_time;

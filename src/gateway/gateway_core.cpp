@@ -13,6 +13,9 @@ namespace {
 constexpr Duration frontier_every = 10ms;
 constexpr Duration guarded_frontier_every = 1ms;
 
+// Nobody waits for a gateway that writes nothing, and records cost half as much a few at a time.
+constexpr Duration standby_gathers_for = 3ms;
+
 // About as many as the processor can wait for at once.
 constexpr std::size_t frames_at_once = 64;
 
@@ -29,6 +32,10 @@ constexpr Duration full_poll_after = 1ms;
 
 // Far enough inside the span of instants that no correction or difference can overflow.
 constexpr Duration time_max = end_of_time.time_since_epoch() - std::chrono::days(1);
+
+bool is_standing_by(const std::pair<const GroupId, Outlet>& entry) {
+  return entry.second.standing_by();
+}
 
 bool is_in_span(SensorTime time) {
   return time.time_since_epoch() < time_max && time.time_since_epoch() > -time_max;
@@ -265,6 +272,8 @@ Uptime Core::on_turn(Now now) {
 
 Uptime Core::poll_sources() {
   const Uptime now = context_.now.steady;
+  const bool idle = context_.setup.options.standby && std::ranges::all_of(outlets_, is_standing_by);
+  const Duration patience = idle ? standby_gathers_for : 0ms;
   Uptime next = never;
   context_.drained = context_.clock;
   for (Polled& polled : sources_) {
@@ -276,7 +285,7 @@ Uptime Core::poll_sources() {
       const Instant through = progress.backlog ? progress.offered_through : context_.clock;
       polled.drained =
           std::clamp(through, std::min(polled.drained, context_.clock), context_.clock);
-      const Instant due = std::clamp(progress.due, context_.clock, context_.clock + 1h);
+      const Instant due = std::clamp(progress.due, context_.clock + patience, context_.clock + 1h);
       next = std::min(next, progress.backlog ? now : now + (due - context_.clock));
     }
     context_.drained = std::min(context_.drained, polled.drained);
@@ -285,8 +294,7 @@ Uptime Core::poll_sources() {
 }
 
 Uptime Core::stand_by() {
-  const auto waits = [](const auto& entry) { return entry.second.standing_by(); };
-  if (std::ranges::none_of(outlets_, waits)) return never;
+  if (std::ranges::none_of(outlets_, is_standing_by)) return never;
   const auto is_guarded = [](const auto& entry) { return entry.second.guard().has_value(); };
   const Duration period =
       std::ranges::any_of(outlets_, is_guarded) ? guarded_frontier_every : frontier_every;

@@ -15,6 +15,10 @@ constexpr double urgent_wait = 1.0 / 8;
 // harder, so each unacked batch adds as much again.
 constexpr double awaited_wait = 2.0 / 5;
 
+// A batch cut just before an awaited one would hold it up. So it is cut this much sooner, or not at
+// all if the awaited one comes soon enough.
+constexpr double awaited_clearance = 1.5;
+
 // A group that is this far behind gains nothing from small batches, and gets these longer ones.
 constexpr std::size_t unacked_batches_many = 64;
 constexpr double slow_period = 8;
@@ -33,7 +37,11 @@ Duration Pacer::period(const State& state) const {
   if (state.unacked_batches >= unacked_batches_many)
     return times(options.batch_period, slow_period);
   if (state.prompt) return options.batch_period;
-  return std::max(options.batch_period, times(options.unawaited_period, unawaited_share_));
+  const Duration longest = std::max(options.batch_period, options.unawaited_period);
+  const Duration drawn = times(longest, unawaited_share_);
+  if (state.awaited <= state.seal + longest) return longest;
+  const Instant latest = state.awaited - times(options.batch_period, awaited_clearance);
+  return std::max(options.batch_period, std::min(state.seal + drawn, latest) - state.seal);
 }
 
 Instant Pacer::regular_target(const State& state) const {
