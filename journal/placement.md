@@ -24,6 +24,16 @@ is a sliver, and a writer takes several slivers. The third has no steps and is l
 A caller that knows the dataset's total rate, as the simulator does, passes it, and the level is then the exact even
 share. With gateways as uneven as Zipf's law, that gave at most 120 streams for 100 groups, and loads within 1%.
 
+## A group that is added
+
+`growth` stalled for up to 2.5 s on a slower machine, and sharing the [catalogue](many-sensors.md) cured only the stall at the event.
+What was left came later, and its worst answers were nearly equal, which means a backlog and not a pause. An even `rebalance` takes four
+sensors from each of 100 groups, so the new group had a stream from every gateway, and its nodes used over three times the CPU that they do now.
+
+Now, when no group is more than a tenth above the mean, a few neighbours give a tenth each. At 60 groups on that machine, on a quiet
+host, the longest stall fell from 54, 56 and 48 ms (35a9035) to 7.9, 7.6 and 6.9 ms (74b7dcc), and the p99 from about 45 ms to 7.
+We did not see the new plan on a host as busy as the one that gave the stalls of seconds.
+
 ## What it costs
 
 Without that hint a light dataset uses few groups: 400,000 sensors at 100 records a second took 100 of 333. That is
