@@ -8,6 +8,11 @@ namespace {
 constexpr Duration hedge_delay_min = 1500us;
 constexpr Duration hedge_delay_max = 100ms;
 
+// Doubling against a sixteenth settles where about one read in twelve wastes a hedge.
+constexpr Duration leeway_step = 500us;
+constexpr Duration leeway_max = 250ms;
+constexpr int leeway_decay = 16;
+
 constexpr Duration subscription_lasts = 200ms;
 constexpr Duration renew_after = subscription_lasts / 2;
 
@@ -30,6 +35,11 @@ void GroupLink::learn(NodeId from, const ReadReply& reply, Now now) {
   }
   if (reply.row) rows_.add(*reply.row);
   frontier_ = std::max(frontier_, reply.frontier);
+  if (reply.answer) {
+    auto last = std::ranges::find(last_answers_, from, &LastAnswer::node);
+    if (last == last_answers_.end()) last = last_answers_.emplace(last);
+    *last = {from, reply.id, now.steady};
+  }
   if (reply.outcome != ReadReply::Outcome::news) return;
   const auto known = std::ranges::find(subscriptions_, from, &Subscription::node);
   if (known != subscriptions_.end()) known->heard_at = now.steady;
@@ -37,6 +47,7 @@ void GroupLink::learn(NodeId from, const ReadReply& reply, Now now) {
 
 void GroupLink::set_rosters(const Nodes& roster, const Nodes& next_roster) {
   subscriptions_.clear();
+  last_answers_.clear();
   roster_ = replicas_ = roster;
   for (const NodeId node : next_roster) {
     if (!contains(replicas_, node)) replicas_.push_back(node);
@@ -71,6 +82,18 @@ Duration GroupLink::hedge_delay() const {
 // than twice the present delay.
 void GroupLink::note_round_trip(Duration taken) {
   round_trip_ += (std::min(taken, 2 * hedge_delay()) - round_trip_) / 8;
+}
+
+// Reads that were in flight together must not each double it.
+void GroupLink::note_wasted_hedge(Duration leeway_given) {
+  leeway_ = std::max(leeway_, std::min(2 * leeway_given + leeway_step, leeway_max));
+}
+
+void GroupLink::note_thrifty_answer() { leeway_ -= leeway_ / leeway_decay; }
+
+Uptime GroupLink::answered_earlier(NodeId node, ReadId read) const {
+  const auto last = std::ranges::find(last_answers_, node, &LastAnswer::node);
+  return last != last_answers_.end() && last->read < read ? last->at : long_ago;
 }
 
 Duration GroupLink::subscribe(NodeId node, Now now) {

@@ -36,6 +36,16 @@ class GroupLink {
   Duration hedge_delay() const;
   void note_round_trip(Duration taken);
 
+  // Extra time before any hedge. If what is slow is the reader's own link, a hedge only adds to the
+  // queue, and the first replica still wins. So each such win lengthens it, and others shorten it.
+  Duration leeway() const { return leeway_; }
+  void note_wasted_hedge(Duration leeway_given);
+  void note_thrifty_answer();
+
+  // When the replica's last answer came, if that was to an earlier read. This one's is then more
+  // likely queued behind it than lost.
+  Uptime answered_earlier(NodeId node, ReadId read) const;
+
   // For how long a request that is sent now should subscribe to the replica's rows.
   Duration subscribe(NodeId node, Now now);
 
@@ -49,6 +59,12 @@ class GroupLink {
     Uptime heard_at = long_ago;
   };
 
+  struct LastAnswer {
+    NodeId node{};
+    ReadId read{};
+    Uptime at;
+  };
+
   void set_rosters(const Nodes& roster, const Nodes& next_roster);
 
   std::uint64_t spread_;
@@ -60,6 +76,8 @@ class GroupLink {
   Instant frontier_ = beginning_of_time;
   std::optional<NodeId> favourite_;
   Duration round_trip_{};
+  Duration leeway_{};
+  boost::container::small_vector<LastAnswer, 4> last_answers_;
   boost::container::small_vector<Subscription, 4> subscriptions_;
 };
 

@@ -118,15 +118,17 @@ bool GroupRead::on_disconnect(NodeId node) {
 std::optional<Result<Answer>> GroupRead::advance(Now now) {
   if (!outcome_ && unconfirmed_ && link_.rows().stable(unconfirmed_->term) >= at_) {
     outcome_ = std::move(unconfirmed_->answer);
+    unconfirmed_.reset();
   }
   if (outcome_) {
-    if (*outcome_ && !terms_.replica) link_.favour((*outcome_)->from);
+    if (*outcome_ && !terms_.replica) note_winner((*outcome_)->from);
     return std::move(outcome_);
   }
 
   if (legs_.empty()) {  // Much may have happened while it was held.
     fast_ = fast_ && terms_.deadline > now.steady && at_ > link_.frontier();
     data_source_ = link_.favourite();
+    leeway_ = link_.leeway();
   }
 
   // After a pause of its own, the reader cannot blame the replicas for the silence.
@@ -152,6 +154,16 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
   return std::nullopt;
 }
 
+void GroupRead::note_winner(NodeId node) {
+  link_.favour(node);
+  // If data is left unconfirmed, the answer took a second request, even of the same replica.
+  if (hedged_ && node == data_source_ && !unconfirmed_) {
+    link_.note_wasted_hedge(leeway_);
+  } else {
+    link_.note_thrifty_answer();
+  }
+}
+
 GroupRead::Leg& GroupRead::leg_of(NodeId node) {
   const auto found = std::ranges::find(legs_, node, &Leg::node);
   return found != legs_.end() ? *found : legs_.emplace_back(Leg{node});
@@ -168,6 +180,9 @@ bool GroupRead::reached(Uptime when, Now now) {
 void GroupRead::ask(Leg& leg, Request request, Now now) {
   const bool repeated = leg.state != Leg::State::idle && leg.request == request;
   if (repeated && (leg.state == Leg::State::replied || !reached(leg.repeat_at, now))) return;
+  if (repeated && leg.state == Leg::State::asked && !reached(link_.answered_earlier(leg.node, id_) + backoff_max, now)) {
+    return;
+  }
 
   leg.request = request;
   leg.repeated = repeated;
@@ -216,11 +231,12 @@ bool GroupRead::fast_path_failed(Now now) {
   const Epoch* epoch = link_.rows().latest_epoch();
   const bool stable = epoch != nullptr && link_.rows().stable(epoch->term) >= at_;
   if (stable && leg_of(data_source_).state == Leg::State::working) return false;
-  return straggles(now);
+  hedged_ = straggles(now);
+  return hedged_;
 }
 
 bool GroupRead::straggles(Now now) {
-  return first_reply_ != never && reached(first_reply_ + straggle_max + thrift_.slack / 2, now);
+  return first_reply_ != never && reached(first_reply_ + straggle_max + leeway_ + thrift_.slack / 2, now);
 }
 
 void GroupRead::advance_fast(Now now) {
@@ -260,9 +276,10 @@ int GroupRead::promise_of(const Leg& leg, Now now) {
   if (leg.refusal) return 0;
   if (leg.state == Leg::State::parked) return promise_needed / 2;
   if (leg.state == Leg::State::working) return promise_needed;
-  return leg.silent_since == never || reached(leg.silent_since + link_.hedge_delay(), now)
-             ? 0
-             : promise_needed;
+  if (leg.silent_since == never) return 0;
+  const bool overdue = reached(leg.silent_since + link_.hedge_delay() + leeway_, now);
+  hedged_ |= overdue;
+  return overdue ? 0 : promise_needed;
 }
 
 // A replica that has just replied is known to be running. One that was asked and has not is the

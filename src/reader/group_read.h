@@ -77,6 +77,7 @@ class GroupRead {
     Answer answer;
   };
 
+  void note_winner(NodeId node);
   Leg& leg_of(NodeId node);
   void ask(Leg& leg, Request request, Now now);
   bool awaits_news(NodeId node, Now now) const;
@@ -105,6 +106,8 @@ class GroupRead {
   bool fast_;
   Thrift thrift_;
   NodeId data_source_{};  // On the fast path.
+  Duration leeway_{};
+  bool hedged_ = false;
   boost::container::small_vector<Leg, 4> legs_;
   Uptime first_reply_ = never;
   Uptime last_progress_;

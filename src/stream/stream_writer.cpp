@@ -13,6 +13,8 @@ namespace {
 // need not be tight. They must stay well under the shortest grace.
 constexpr Duration ask_every = 20ms;
 constexpr Duration resend_after = 15ms;
+constexpr Duration patience_min = 60ms;
+constexpr Duration patience_max = 240ms;
 
 // A standby's request waits at the replicas for 300 ms, so it need only be renewed.
 constexpr Duration standby_asks_every = 100ms;
@@ -117,17 +119,27 @@ void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
 void StreamWriter::resend_to(Follower& follower, Now now) {
   follower.resend_at = now.steady + resend_after;
   // A replica that has not answered the last poll is down or paused, and needs no more bytes.
-  if (std::exchange(follower.answered, false)) {
-    std::size_t bytes = 0;
-    for (const Batch& batch : unacked_) {
-      if (batch.number <= std::max(follower.held, acked_)) continue;
-      if (bytes > resend_bytes_max) break;
-      RARE_PATH("writer: batch sent again");
-      bytes += batch.body.size() + sizeof batch;
-      network_.send(peer_of(follower.node), {group_, Append{batch}});
-    }
-  }
+  if (std::exchange(follower.answered, false)) send_missing(follower, now);
   network_.send(peer_of(follower.node), {group_, Poll{stream_, config_->term}});
+}
+
+// Behind a queue, a replica answers old polls while it drops duplicates, and so seems to be stuck.
+// Sending everything again for each such answer would keep that queue full for good.
+void StreamWriter::send_missing(Follower& follower, Now now) {
+  const std::uint64_t held = std::max(follower.held, acked_);
+  const bool on_their_way = follower.resent > held;
+  if (on_their_way && now.steady < follower.resent_at + follower.patience) return;
+  follower.patience = on_their_way ? std::min(2 * follower.patience, patience_max) : patience_min;
+  follower.resent_at = now.steady;
+  std::size_t bytes = 0;
+  for (const Batch& batch : unacked_) {
+    if (batch.number <= held) continue;
+    if (bytes > resend_bytes_max) break;
+    RARE_PATH("writer: batch sent again");
+    bytes += batch.body.size() + sizeof batch;
+    follower.resent = batch.number;
+    network_.send(peer_of(follower.node), {group_, Append{batch}});
+  }
 }
 
 void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {

@@ -99,6 +99,9 @@ class StreamWriter {
     std::uint64_t held = 0;
     bool answered = false;     // With no progress, since it was last polled.
     Uptime resend_at = never;  // Put off whenever `held` rises.
+    std::uint64_t resent = 0;  // The last batch that was sent again.
+    Uptime resent_at;
+    Duration patience{};  // Before those are sent yet again.
     std::optional<Row> row_to_relay;
     Instant awaited = end_of_time;
     Duration slowest_ack{};  // Since the last batch.
@@ -112,6 +115,7 @@ class StreamWriter {
   void resend_to(Follower& follower, Now now);
   bool has_request() const;
   GroupMessage request() const;
+  void send_missing(Follower& follower, Now now);
   Open opening() const;
   void broadcast(GroupMessage message);
 

@@ -95,6 +95,15 @@ void FakeCluster::run(Duration duration) {
   for (const Instant end = now_.wall + duration; now_.wall < end;) {
     now_ = {now_.wall + 50us, now_.steady + 50us};
     for (auto& [from, reply] : std::exchange(replies_, {})) {
+      if (data_takes == 0ns || !std::get<ReadReply>(std::get<ReadMessage>(reply.body)).answer) {
+        reader_.on_message(peer_of(from), std::move(reply), now_);
+        continue;
+      }
+      const Uptime free = crossing_.empty() ? now_.steady : crossing_.rbegin()->first;
+      crossing_.emplace(free + data_takes, std::pair(from, std::move(reply)));
+    }
+    while (!crossing_.empty() && crossing_.begin()->first <= now_.steady) {
+      auto [from, reply] = std::move(crossing_.extract(crossing_.begin()).mapped());
       reader_.on_message(peer_of(from), std::move(reply), now_);
     }
     for (std::uint32_t id = 0; id < nodes_.size(); ++id) {

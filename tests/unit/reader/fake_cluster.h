@@ -73,6 +73,9 @@ class FakeCluster final : public Network {
 
   void send(Peer to, const Message& message) override;
 
+  // For so long each answer has the link to itself. Replies with no data do not wait for it.
+  Duration data_takes{};
+
  private:
   bool serve(NodeId id, const Read& read, Uptime until);
   void send_news(NodeId id);
@@ -83,6 +86,7 @@ class FakeCluster final : public Network {
   std::deque<Replica> nodes_;
   std::deque<Shard> groups_;
   std::vector<std::pair<NodeId, Message>> replies_;
+  std::multimap<Uptime, std::pair<NodeId, Message>> crossing_;
   ReaderCore reader_;
 };
 

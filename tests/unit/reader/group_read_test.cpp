@@ -119,6 +119,33 @@ TEST_F(OneGroup, APausedReplicaCostsNothingBeyondItsEviction) {
   }
 }
 
+// The data crosses a narrow link, so it comes 4 ms after the others' notices, whoever sends it.
+TEST_F(OneGroup, HedgesThatGainNothingBecomeRare) {
+  constexpr std::size_t reads = 200;
+  cluster.data_takes = 4ms;
+  for (std::size_t read = 0; read < reads; ++read) {
+    const Instant at = FakeCluster::start + cluster.elapsed();
+    for_nodes({0, 1, 2}, [at](auto& replica) { replica.held = replica.frontier = at; });
+    EXPECT_TRUE(cluster.picture({at}, cluster.within(1s)));
+    cluster.run(10ms);
+  }
+  EXPECT_LT(total(&FakeCluster::Replica::answers), reads * 5 / 4);
+}
+
+TEST_F(OneGroup, AReadIsNotRepeatedWhileEarlierAnswersAreStillComing) {
+  constexpr std::size_t reads = 20;
+  cluster.data_takes = 10ms;
+  ReadTerms terms = cluster.within(1s);
+  terms.replica = 0;
+  std::size_t answered = 0;
+  for (std::size_t read = 0; read < reads; ++read) {
+    cluster.reader().pictures().read({past}, terms, [&](auto picture) { answered += picture ? 1 : 0; });
+  }
+  cluster.run(1s);
+  EXPECT_EQ(answered, reads);
+  EXPECT_EQ(total(&FakeCluster::Replica::answers), reads);
+}
+
 // A picture of ten groups each millisecond, asked 3 ms ahead.
 class BusyReader : public testing::Test {
  protected:
