@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 
 #include "base/vectorised.h"
 #include "bench/streak.h"
@@ -78,6 +79,23 @@ Fate first_fate_of(const Rows& rows) {
   return rows.not_corrected(0) == 0 ? Fate::saved_and_corrected : Fate::saved_and_lifted;
 }
 
+// Consecutive records of one sensor.
+struct InARow {
+  Number first = 0;
+  std::uint8_t length = 0;
+};
+
+void add_row(Fates& fates, SensorIndex sensor, InARow row) {
+  const bool follows = !fates.fate.empty() && fates.fate.back() == Fate::saved_in_a_row &&
+                       fates.first_sensor.back() + fates.sensor_count.back() == sensor &&
+                       fates.sensor_count.back() < run_length_max &&
+                       std::in_range<std::int16_t>(std::int64_t{row.first} - fates.number.back());
+  if (!follows) fates.add(sensor, row.first, Fate::saved_in_a_row, 0);
+  ++fates.sensor_count.back();
+  fates.row_leads.push_back(static_cast<std::int16_t>(row.first - fates.number.back()));
+  fates.row_lengths.push_back(row.length);
+}
+
 }  // namespace
 
 Fates Fates::with_room(Size size) {
@@ -124,6 +142,36 @@ void Fates::add_saved(SensorIndex sensor, Number of, Lift lift) {
   }
 }
 
+void Fates::fold() {
+  constexpr Fate saved = fate_of(Verdict::saved);
+  constexpr std::size_t short_run = 16;
+  const std::size_t records = std::accumulate(sensor_count.begin(), sensor_count.end(), std::size_t{0});
+  if (records >= short_run * fate.size()) return;
+
+  const auto [least, most] = std::ranges::minmax(first_sensor);
+  std::vector<InARow> rows(most - least + std::ranges::max(sensor_count));
+  Fates folded{.lifts = std::move(lifts), .corrections = std::move(corrections), .leads = std::move(leads)};
+  for (std::size_t run = 0; run < fate.size(); ++run) {
+    const SensorIndex first = first_sensor[run];
+    if (fate[run] != saved) {
+      folded.add(first, number[run], fate[run], sensor_count[run]);
+      continue;
+    }
+    for (SensorIndex sensor = first; sensor < first + sensor_count[run]; ++sensor) {
+      InARow& row = rows[sensor - least];
+      if (row.length == 0 || row.first + row.length != number[run] || row.length == UINT8_MAX) {
+        if (row.length > 0) add_row(folded, sensor, row);
+        row = {number[run], 0};
+      }
+      ++row.length;
+    }
+  }
+  for (SensorIndex offset = 0; offset < rows.size(); ++offset) {
+    if (rows[offset].length > 0) add_row(folded, least + offset, rows[offset]);
+  }
+  *this = std::move(folded);
+}
+
 bool Fates::well_formed() const {
   if (first_sensor.size() != fate.size() || sensor_count.size() != fate.size() ||
       number.size() != fate.size()) {
@@ -131,13 +179,15 @@ bool Fates::well_formed() const {
   }
   std::size_t lifted = 0;
   std::size_t corrected = 0;
+  std::size_t rows = 0;
   for (std::size_t run = 0; run < fate.size(); ++run) {
     const Fate what = fate[run];
-    if (what > fate_of(Verdict::unknown) && what < Fate::saved_and_corrected) return false;
+    if (what > fate_of(Verdict::unknown) && what < Fate::saved_in_a_row) return false;
+    if (what == Fate::saved_in_a_row) rows += sensor_count[run];
     if (what == Fate::saved_and_lifted) lifted += sensor_count[run];
     if (what == Fate::saved_and_corrected) corrected += sensor_count[run];
   }
-  return lifted == lifts.size() && corrected == corrections.size() && corrected == leads.size();
+  return lifted == lifts.size() && corrected == corrections.size() && corrected == leads.size() && rows == row_leads.size() && rows == row_lengths.size();
 }
 
 }  // namespace freezeframe::bench

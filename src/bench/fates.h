@@ -40,6 +40,7 @@ class Lift {
 
 // A Verdict, or one of these.
 enum class Fate : std::uint8_t {
+  saved_in_a_row = 0xFC,       // Plain, and several records of each sensor.
   saved_and_corrected = 0xFD,  // By under two seconds, and not lifted as well.
   saved_and_lifted = 0xFE,     // Plain `saved` means that the stamp is the sensor time.
   lost_on_the_way = 0xFF,
@@ -66,6 +67,11 @@ struct Fates {
   std::vector<std::int32_t> corrections;
   std::vector<std::int16_t> leads;
 
+  // For each sensor of the runs that are saved in a row: its first number less its run's, and how
+  // many records it has.
+  std::vector<std::int16_t> row_leads;
+  std::vector<std::uint8_t> row_lengths;
+
   static Fates with_room(Size size);
   Size size() const { return {fate.size(), corrections.size()}; }
 
@@ -78,6 +84,10 @@ struct Fates {
   void add_saved(SensorIndex sensor, Number of, Lift lift);
   void add(const Verdicts& verdicts, const Roll& roll);
 
+  // Once chains have added records to most sensors, no two neighbours have the same number, and runs
+  // are of one record. This puts such runs together by sensor, in a twentieth of the bytes.
+  void fold();  // Once, and last.
+
   // Whether the columns agree, as those from another process might not.
   bool well_formed() const;
 
@@ -87,12 +97,18 @@ struct Fates {
     constexpr Fate saved = fate_of(Verdict::saved);
     std::size_t lifted = 0;
     std::size_t corrected = 0;
+    std::size_t rows = 0;
     for (std::size_t run = 0; run < fate.size(); ++run) {
       for (std::uint32_t offset = 0; offset < sensor_count[run]; ++offset) {
         const SensorIndex sensor = first_sensor[run] + offset;
         if (fate[run] == Fate::saved_and_corrected) {
           const Lift lift(Duration{corrections[corrected]}, 0, flag::corrected);
           visit(sensor, number[run] + leads[corrected++], saved, lift);
+        } else if (fate[run] == Fate::saved_in_a_row) {
+          const Number first = number[run] + row_leads[rows];
+          for (Number next = first, end = first + row_lengths[rows++]; next != end; ++next) {
+            visit(sensor, next, saved, Lift{});
+          }
         } else if (fate[run] == Fate::saved_and_lifted) {
           visit(sensor, number[run], saved, Lift{lifts[lifted++]});
         } else {

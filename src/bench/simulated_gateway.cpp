@@ -214,6 +214,7 @@ SimulatedGateway::News SimulatedGateway::take_news() {
     std::swap(news_, fresh);
   }
   room_ = fresh.fates.size();
+  fresh.fates.fold();
   return fresh;
 }
 
