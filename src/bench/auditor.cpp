@@ -21,6 +21,9 @@ constexpr Duration settling = 150ms;  // Verdicts, and news of faults, come well
 constexpr double records_per_second_max = 12e6;
 constexpr Duration task_spacing_min = 200us;
 
+// A link may carry less than that. So many tasks are 5 MB, which the readers' answers queue behind.
+constexpr int in_flight_wanted = 12;
+
 // A replica that is down is asked again until the records expire or are this old, or much longer
 // if no majority has given them. The checker must remember them for as long.
 constexpr Duration age_max = 6s;
@@ -79,7 +82,7 @@ void Auditor::run(const std::stop_token& stop) {
     const Elapsed now = context_.now();
     const std::optional<Task> task = next_task(now);
     // A busy machine wakes this thread late. That must not slow it, or records would expire unread.
-    due = task ? std::max(due, now - settling) + spacing : now + spacing;
+    due = task ? std::max(due, now - settling) + std::max(spacing, spacing_for_the_link()) : now + spacing;
     if (!task) continue;
     if (context_.checker.swamped()) {
       retry_or_give_up({task->slot, task->replica}, false);
@@ -123,7 +126,14 @@ void Auditor::plan_slot() {
   }
 }
 
+// The quickest recent answer waited for no fault, only for the link.
+Duration Auditor::spacing_for_the_link() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::min(took_) / in_flight_wanted;
+}
+
 void Auditor::send(Task task) {
+  task.sent = context_.now();
   const Answer answer{.sensors = groups_[task.slot.group],
                       .from = task.slot.from,
                       .through = task.slot.from + slot_,
@@ -148,6 +158,8 @@ void Auditor::on_result(const Task& task, Answer answer, Result<Records> records
   answer.records = std::make_shared<Records>(std::move(*records));
   context_.checker.submit(std::make_shared<Answer>(std::move(answer)));
   const std::lock_guard lock(mutex_);
+  std::shift_left(took_.begin(), took_.end(), 1);
+  took_.back() = now - task.sent;
   coverage_.settle(task.slot, Coverage::Outcome::given);
 }
 

@@ -29,11 +29,13 @@ class Auditor {
     Coverage::Slot slot;
     unsigned replica = 0;
     bool asked = false;  // While the records were retained, and not put off since.
+    Elapsed sent{};
   };
 
   void run(const std::stop_token& stop);
   void plan_slot();
   std::optional<Task> next_task(Elapsed now);
+  Duration spacing_for_the_link() const;
   void send(Task task);
   void on_result(const Task& task, Answer answer, Result<Records> records);
   void retry_or_give_up(const Task& task, bool gone);
@@ -51,6 +53,7 @@ class Auditor {
   std::deque<Task> fresh_;
   std::multimap<Elapsed, Task> retries_;  // By when they are due.
   Coverage coverage_;
+  std::array<Duration, 16> took_{};  // The last that were answered.
 
   std::unique_ptr<Reader> reader_;
   std::jthread thread_;

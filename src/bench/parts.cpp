@@ -14,6 +14,7 @@ namespace freezeframe::bench {
 namespace {
 
 constexpr Duration testimony_period = 10ms;
+constexpr std::uint64_t testimonies_per_histogram = 25;  // It is larger than the verdicts.
 
 // Long enough for a batch or two to be written and never synced.
 constexpr Duration brownout = 3ms;
@@ -63,7 +64,10 @@ class Testifier {
     const GatewayStatus status = gateway.gateway().status();
     const Elapsed now = clock_.now() - origin_;
     if (switches_ != nullptr) switches_->writing = status.groups_writing > 0;
-    return witness_.tell(Testimony{.news = gateway.take_news(),
+    SimulatedGateway::News news = gateway.take_news();
+    acks_.merge(std::exchange(news.ack, {}));
+    if (last || ++testimonies_ % testimonies_per_histogram == 0) std::swap(news.ack, acks_);
+    return witness_.tell(Testimony{.news = std::move(news),
                                    .pending = status.pending,
                                    .writing = status.groups_writing > 0,
                                    .full = status.buffered_bytes >= GatewayOptions{}.buffer_bytes,
@@ -80,6 +84,8 @@ class Testifier {
   Instant origin_;
   Switches* switches_;
   Duration frozen_for_{};
+  Histogram acks_;
+  std::uint64_t testimonies_ = 0;
 };
 
 // Testifies until every record has been offered and has its verdict. The conductor hangs up on a
