@@ -64,6 +64,7 @@ class GroupRead {
     bool repeated = false;
     std::optional<Error> refusal;  // Stands until it replies otherwise.
 
+    bool on_its_way() const { return state == State::asked || state == State::working; }
     bool provisional() const {
       return request == Request::data_when_held || request == Request::notice_when_held;
     }
