@@ -39,12 +39,12 @@ class ReaderLoops::Shard final : public Machine {
   Uptime on_turn(Now now) override {
     empty_inbox();
     const Uptime due = asker_.on_turn(now);
-    reads_live_ = asker_.reads_live(now);
+    is_urgent_ = asker_.is_urgent(now);
     return due;
   }
 
   // An analyst's large answers must not hold up batches on the same machine.
-  bool on_live_path() const override { return reads_live_; }
+  bool on_live_path() const override { return is_urgent_; }
 
  private:
   bool empty_inbox() {
@@ -57,7 +57,7 @@ class ReaderLoops::Shard final : public Machine {
 
   std::unique_ptr<EventLoop> loop_;
   Asker asker_;
-  bool reads_live_ = false;
+  bool is_urgent_ = false;
   std::mutex mutex_;
   std::vector<Asker::Task> inbox_;
 };

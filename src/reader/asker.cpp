@@ -123,6 +123,11 @@ Uptime Asker::start_waiting(Now now) {
 
 void Asker::start(Task task, Now now) {
   const ReadId id{next_id_++};
+  if (const Query& query = task.question.query; std::holds_alternative<PictureQuery>(query)) {
+    pictures_until_ = now.steady + live_lasts;
+  } else if (!std::holds_alternative<DigestQuery>(query)) {
+    bulk_until_ = now.steady + live_lasts;
+  }
   auto known = groups_.find(task.question.group);
   if (known == groups_.end())
     known = groups_.emplace(task.question.group, Group{GroupLink(next_id_)}).first;

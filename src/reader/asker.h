@@ -27,8 +27,10 @@ class Asker final : public Machine {
   // The task starts in the next turn; or, if this is busy and its instant is yet to come, soon.
   void ask(Task task) { waiting_.push_back(std::move(task)); }
 
-  // Whether it has lately been asked about the present.
-  bool reads_live(Now now) const { return now.steady < live_until_; }
+  // Whether it has lately been asked about the present, or else for pictures and nothing larger.
+  bool is_urgent(Now now) const {
+    return now.steady < live_until_ || (now.steady < pictures_until_ && now.steady >= bulk_until_);
+  }
 
   // Fails every task.
   void abandon(const Error& error);
@@ -87,6 +89,8 @@ class Asker final : public Machine {
   Uptime busy_until_ = long_ago;
   Uptime subscribing_until_ = long_ago;
   Uptime live_until_ = long_ago;
+  Uptime pictures_until_ = long_ago;
+  Uptime bulk_until_ = long_ago;
   // Those that no longer match a read's `alarm` are skipped when they come up.
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
 };
