@@ -31,11 +31,13 @@ def main() -> None:
     parser.add_argument("program", help="the freezeframe command")
     parser.add_argument("--seconds", type=float, default=2, help="how far back to read")
     parser.add_argument("--range-ms", type=float, default=500, help="of the range of all sensors")
+    parser.add_argument("--ago", type=float, default=0, help="seconds to go back, to reach blocks")
+    parser.add_argument("--no-commands", action="store_true", help="time only Python")
     args = parser.parse_args()
 
     store = freezeframe.connect()
     latest = store.at("stable")
-    end = int(latest["stamp"].max().astype(np.int64))
+    end = int(latest["stamp"].max().astype(np.int64)) - int(args.ago * 1e9)
     start, range_start = end - int(args.seconds * 1e9), end - int(args.range_ms * 1e6)
     one = store.sensors()[0]
     print(f"{len(latest)} sensors")
@@ -56,7 +58,11 @@ def main() -> None:
     everything = store.range(range_start, end)
     everything.for_each_chunk(lambda chunk: rows.append(len(chunk)))
     values = sum(rows) * (len(latest.columns) - latest.columns.index("flags") - 1)
-    report("range of all, in chunks", 3, lambda: everything.for_each_chunk(len), values)
+    counted = store.summary(range_start, end, points=1)["count"].sum()
+    assert values == counted, f"the range has {values} values, and its summary {counted}"
+    report("range of all, in chunks", 5, lambda: everything.for_each_chunk(len), values)
+    if args.no_commands:
+        return
     for form in ("raw", "csv", "json"):
         span = f"@{range_start}", f"@{end}"
         report(f"`range --format {form}`", 1, command("range", *span, "--format", form), values)

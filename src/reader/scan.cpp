@@ -28,8 +28,12 @@ RangeQuery& range_of(Query& query) {
 }
 
 // The end of the rows from `first` on, before `last`, that come before `limit`. The first does.
+// Each step of a search misses the cache five times, so the length of the last run is tried first.
 std::uint32_t run_end(const Records& records, std::uint32_t first, std::uint32_t last,
-                      const RangePosition& limit) {
+                      const RangePosition& limit, std::uint32_t likely) {
+  if (likely > 1 && first + likely < last && position_of(records, first + likely - 1) < limit) {
+    first += likely - 1;
+  }
   std::uint32_t step = 1;
   while (first + step < last && position_of(records, first + step) < limit) {
     first += std::exchange(step, 2 * step);
@@ -181,13 +185,15 @@ void Scan::merge(Page& out) {
     Cursor& cursor = cursors_[head.feed];
     const Records& records = cursor.page.records;
     auto end = static_cast<std::uint32_t>(records.size());
-    if (heads_.size() > 1) end = run_end(records, cursor.row, end, heads_.front().position);
+    if (heads_.size() > 1)
+      end = run_end(records, cursor.row, end, heads_.front().position, cursor.last_run);
 
     const Run run{cursor.row, end - cursor.row, rows};
     runs_.emplace_back(head.feed, run);
     rows += run.count;
     bytes += values_of(records, run).size();
     cursor.row = end;
+    cursor.last_run = run.count;
     if (end < records.size()) {
       head.position = position_of(records, end);
       std::push_heap(heads_.begin(), heads_.end());
@@ -216,18 +222,21 @@ void Scan::copy_runs(Page& out, std::size_t rows, std::size_t bytes) const {
   for (const auto& [feed, run] : runs_) {
     const Cursor& cursor = cursors_[feed];
     const Records& from = cursor.page.records;
-    const auto offsets = std::span(from.offset).subspan(run.first, run.count);
-    std::ranges::transform(
-        offsets, &to.offset[run.target],
-        [shift = written - offsets[0]](std::size_t offset) { return offset + shift; });
+    const ByteSpan values = values_of(from, run);
     if (cursor.layouts.size() == 1) {
       std::fill_n(&to.layout[run.target], run.count, cursor.layouts[0]);
+      std::size_t* offsets = &to.offset[run.target];
+      const std::size_t size = run.count == 1 ? 0 : values.size() / run.count;
+      for (std::size_t i = 0, count = run.count; i < count; ++i) offsets[i] = written + i * size;
     } else {
+      const auto offsets = std::span(from.offset).subspan(run.first, run.count);
+      std::ranges::transform(
+          offsets, &to.offset[run.target],
+          [shift = written - offsets[0]](std::size_t offset) { return offset + shift; });
       std::ranges::transform(std::span(from.layout).subspan(run.first, run.count),
                              &to.layout[run.target],
                              [&](std::uint32_t own) { return cursor.layouts[own]; });
     }
-    const ByteSpan values = values_of(from, run);
     std::ranges::copy(values, to.values.data() + written);
     written += values.size();
     if (!cursor.page.reasons.empty()) {

@@ -44,6 +44,7 @@ class Scan final : public Collector, public std::enable_shared_from_this<Scan> {
   struct Cursor {
     Page page;
     std::uint32_t row = 0;
+    std::uint32_t last_run = 0;          // Its length.
     std::vector<std::uint32_t> layouts;  // From the page's indexes to those of `layouts_`.
   };
 

@@ -42,34 +42,45 @@ Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches
     const std::size_t overlap =
         std::min(records_straddling(batches, start_of(query)), overlap_records_max);
     query.records_max = std::max(slice_size(), overlap);
-    PageBuilder builder(query, overlap > slice_size() ? overlap_values_max : page_values_max);
+    PageBuilder builder(query, overlap > slice_size() ? overlap_values_max : page_values_max,
+                        std::move(rows_));
     TRY(builder.add_saved(batches, reader));
-    const RangePage page = builder.finish();
-    for (std::size_t first = 0, last = 0; first < page.records.size(); first = last) {
-      last = std::min(first + slice_size(), page.records.size());
-      add_slice(page.records, first, last);
-    }
+    RangePage page = builder.finish();
     more = page.cut_short;
     if (more) query.after = position_of(page.records, page.records.size() - 1);
+    add_slices(std::move(page.records));
     if (more && bytes_ >= 2 * shape_.block_bytes) {
       RARE_PATH("a block ends early");
       query.to = query.after->stamp.instant;
     }
   }
-  if (slices_.empty()) add_slice({}, 0, 0);
+  if (slices_.empty()) add_slice();
   checkpoint_.at = query.to;
   return {};
 }
 
-void BlockWriter::add_slice(const Records& sorted, std::size_t first, std::size_t last) {
-  file_.contents.slice_starts.push_back(slices_.empty() ? checkpoint_.at : sorted.stamp[first]);
+void BlockWriter::add_slices(Records sorted) {
+  if (sorted.size() <= slice_size()) {
+    rows_ = std::move(sorted);
+    if (!rows_.empty()) add_slice();
+    return;
+  }
+  rows_ = {.layouts = sorted.layouts};
+  for (std::size_t first = 0, last = 0; first < sorted.size(); first = last) {
+    last = std::min(first + slice_size(), sorted.size());
+    rows_.clear();
+    rows_.append(sorted, first, last);
+    add_slice();
+  }
+}
+
+void BlockWriter::add_slice() {
+  file_.contents.slice_starts.push_back(slices_.empty() ? checkpoint_.at : rows_.stamp[0]);
   file_.contents.slice_digests.push_back(checkpoint_.digest);
 
-  const std::size_t carried = checkpoint_.latest.rows().size();
-  rows_.clear();
-  rows_.append(sorted, first, last);
+  const std::uint32_t own = rows_.size();
   checkpoint_.digest += digest_of(rows_, beginning_of_time, end_of_time);
-  rows_.append(checkpoint_.latest.rows(), 0, carried);
+  rows_.append(checkpoint_.latest.rows(), 0, checkpoint_.latest.rows().size());
   checkpoint_.latest.offer(rows_, end_of_time);
 
   // A counting sort by sensor. It is stable, and starts with the carried rows.
@@ -81,18 +92,18 @@ void BlockWriter::add_slice(const Records& sorted, std::size_t first, std::size_
     ++ends[places[row]];
   }
   std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), 0U);
-  const std::uint32_t own = last - first;
   std::vector<std::uint32_t> order(rows_.size());
   for (std::uint32_t row = own; row < rows_.size(); ++row) order[ends[places[row]]++] = row;
   for (std::uint32_t row = 0; row < own; ++row) order[ends[places[row]]++] = row;
 
-  Slice& slice = slices_.emplace_back();
+  Slice slice;
+  if (!slices_.empty()) slice.runs.reserve(slices_.back().runs.size() * 17 / 16);
   for (std::size_t place = 0, start = 0; place < sensors.size(); start = ends[place++]) {
     put_runs(slice, std::span(order).subspan(start, ends[place] - start), own);
     slice.ends.emplace_back(sensors[place], slice.runs.size());
   }
-  slice.runs.shrink_to_fit();
   bytes_ += slice.runs.size();
+  slices_.push_back(std::move(slice));
 }
 
 void BlockWriter::put_runs(Slice& slice, std::span<const std::uint32_t> rows, std::size_t own) {

@@ -28,7 +28,8 @@ class BlockWriter {
   };
 
   std::size_t slice_size() const;
-  void add_slice(const Records& sorted, std::size_t first, std::size_t last);
+  void add_slices(Records sorted);
+  void add_slice();  // Of `rows_`.
   void put_runs(Slice& slice, std::span<const std::uint32_t> rows, std::size_t own);
   void put_bands();
 

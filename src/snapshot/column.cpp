@@ -37,42 +37,60 @@ std::size_t frame_bytes(std::size_t count, unsigned width) { return (count * wid
 // How many values come whole, ahead of the frames.
 std::size_t leaders(Predictor predictor) { return raw(predictor) - raw(Predictor::least); }
 
+using Residuals = std::array<std::uint64_t, frame_size>;
+
+// Fills the frame that starts at `first`, with zeros past `count`, and returns its width. A whole
+// frame has a loop of its own, which compiles to a few instructions.
+template <class Residual>
+unsigned fill(Residuals& frame, std::size_t first, std::size_t count, Residual residual) {
+  std::uint64_t all = 0;
+  if (first + frame_size <= count) {
+    for (std::size_t i = 0; i < frame_size; ++i) all |= frame[i] = residual(first + i);
+  } else {
+    frame = {};
+    for (std::size_t i = 0; first + i < count; ++i) all |= frame[i] = residual(first + i);
+  }
+  return width_of(all);
+}
+
 template <class Residual>
 std::size_t bits_needed(std::size_t first, std::size_t count, Residual residual) {
   std::size_t bits = 0;
-  for (; first < count; first += frame_size) {
-    const std::size_t size = std::min(frame_size, count - first);
-    std::uint64_t all = 0;
-    for (std::size_t i = first; i < first + size; ++i) all |= residual(i);
-    bits += size * width_of(all);
+  for (Residuals frame; first < count; first += frame_size) {
+    bits += std::min(frame_size, count - first) * fill(frame, first, count, residual);
   }
   return bits;
 }
 
+// Eight values take `width` whole bytes. It may write up to a word past them.
+void pack_eight(const std::uint64_t* values, unsigned width, std::uint8_t* to) {
+  std::uint64_t pending = 0;
+#pragma GCC unroll 8
+  for (unsigned i = 0; i < 8; ++i) {
+    const unsigned filled = i * width % 8;
+    pending |= values[i] << filled;
+    store(to + i * width / 8, pending);
+    pending >>= (filled + width) & ~7U;
+  }
+}
+
 template <class Residual>
 void put_frames(Bytes& out, std::size_t first, std::size_t count, Residual residual) {
-  std::size_t end = out.size();
-  out.resize(end + (count / frame_size + 1) * (1 + sizeof(Frame)));
-  std::array<std::uint64_t, frame_size> frame{};
-  for (; first < count; first += frame_size) {
-    const std::size_t size = std::min(frame_size, count - first);
-    std::uint64_t all = 0;
-    for (std::size_t i = 0; i < size; ++i) all |= frame[i] = residual(first + i);
-    const unsigned width = width_of(all);
-    out[end++] = width;
-    std::uint8_t* to = &out[end];
-    std::uint64_t pending = 0;
-    for (std::size_t i = 0, filled = 0; i < size; ++i) {
-      pending |= frame[i] << filled;
-      store(to, pending);
-      filled += width;
-      to += filled / 8;
-      pending = width == 64 ? 0 : pending >> (filled & ~7U);
-      filled %= 8;
+  const std::size_t start = out.size();
+  out.resize(start + (count / frame_size + 1) * (1 + sizeof(Frame)));
+  std::uint8_t* to = &out[start];
+  for (Residuals frame; first < count; first += frame_size) {
+    const unsigned width = fill(frame, first, count, residual);
+    *to++ = width;
+    if (width == 64) {
+      store(to, frame);
+    } else {
+      pack_eight(frame.data(), width, to);
+      pack_eight(&frame[8], width, to + width);
     }
-    end += frame_bytes(size, width);
+    to += frame_bytes(std::min(frame_size, count - first), width);
   }
-  out.resize(end);
+  out.resize(to - out.data());
 }
 
 // It may read up to a word past the frame.

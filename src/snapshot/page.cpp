@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/columns.h"
 #include "snapshot/latest.h"
 
 namespace freezeframe::storage {
@@ -47,6 +48,16 @@ std::vector<std::uint32_t> range_order(const Records& records) {
   return order;
 }
 
+void cut_to(RangePage& page, std::size_t count) {
+  Records& records = page.records;
+  if (count == records.size()) return;
+  records.values.resize(records.offset[count]);
+  for_each_plain_column([&](auto column) { (records.*column).resize(count); });
+  records.layout.resize(count);
+  records.offset.resize(count);
+  if (!page.reasons.empty()) page.reasons.resize(count);
+}
+
 }  // namespace
 
 RangePosition position_through(Instant instant) {
@@ -59,10 +70,14 @@ Instant start_of(const RangeQuery& query) {
   return *query.after == position_through(reached) ? reached : reached - 1ns;
 }
 
+RangePosition PageBuilder::first() const {
+  const RangePosition from = position_through(query_.from);
+  return std::max(from, query_.after.value_or(from));
+}
+
 void PageBuilder::add(const Records& records, std::span<const Verdict> reasons) {
-  const RangePosition first =
-      std::max(position_through(query_.from), query_.after.value_or(position_through(query_.from)));
-  const RangePosition last = last_.value_or(position_through(query_.to));
+  const RangePosition first = this->first();
+  const RangePosition last = this->last();
   rows_.clear();
   for (std::uint32_t row = 0; row < records.size(); ++row) {
     const Instant stamp = records.stamp[row];
@@ -84,10 +99,9 @@ void PageBuilder::add(const Records& records, std::span<const Verdict> reasons) 
 }
 
 void PageBuilder::add_selected(const Records& records) {
-  const auto is_at_cursor = [this](Instant stamp) { return stamp <= query_.after->stamp.instant; };
-  if (last_ || (query_.after && std::ranges::any_of(records.stamp, is_at_cursor))) {
-    return add(records);
-  }
+  if (records.empty()) return;
+  const auto [least, greatest] = std::ranges::minmax(records.stamp);
+  if (least <= first().stamp.instant || position_through(greatest) > last()) return add(records);
   page_.records.append(records, 0, records.size());
   trim_if_large();
 }
@@ -123,8 +137,10 @@ Result<> PageBuilder::add_batches(const std::vector<BatchRef>& batches, BatchRea
     if (rejected) {
       const BatchContent& content = *TRY(reader.read(batches[i]));
       add(content.rejected, content.reasons);
-    } else {
+    } else if (query_.sensors) {
       add(*TRY(reader.read_saved(batches[i], query_.sensors)));
+    } else {
+      add_selected(TRY(reader.read(batches[i]))->saved);
     }
   }
   return {};
@@ -137,9 +153,12 @@ bool PageBuilder::half_full() const {
 
 void PageBuilder::trim() {
   const Records& records = page_.records;
-  if (records.size() <= query_.records_max && records.values.size() <= values_max_ &&
-      std::ranges::adjacent_find(records.stamp, std::greater_equal()) == records.stamp.end()) {
-    return;  // As one sensor's records usually are.
+  const bool fits = records.size() <= query_.records_max && records.values.size() <= values_max_;
+  // One sensor's stamps usually rise.
+  if (records.size() == trimmed_ ||
+      (fits &&
+       std::ranges::adjacent_find(records.stamp, std::greater_equal()) == records.stamp.end())) {
+    return;
   }
   std::vector<std::uint32_t> order = range_order(records);
   std::size_t count = 0;
@@ -153,9 +172,10 @@ void PageBuilder::trim() {
     ++count;
   }
   if (count < order.size()) last_ = position_of(records, order[count - 1]);
-  if (count == order.size() && std::ranges::is_sorted(order)) return;
+  trimmed_ = count;
+  if (std::ranges::is_sorted(order)) return cut_to(page_, count);
   order.resize(count);
-  RangePage trimmed;
+  RangePage trimmed{{.layouts = records.layouts}};
   trimmed.records.append(records, order);
   if (!page_.reasons.empty()) {
     for (const std::uint32_t row : order) trimmed.reasons.push_back(page_.reasons[row]);

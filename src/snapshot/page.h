@@ -19,13 +19,17 @@ struct RangePage {
 
 class PageBuilder {
  public:
-  explicit PageBuilder(const RangeQuery& query, std::size_t values_max = page_values_max)
-      : query_(query), values_max_(values_max) {}
+  // The page is built in `spare`, whose layouts keep their indexes.
+  explicit PageBuilder(const RangeQuery& query, std::size_t values_max = page_values_max,
+                       Records spare = {})
+      : query_(query), values_max_(values_max), page_{std::move(spare)} {
+    page_.records.clear();
+  }
 
   // Takes those that the query asks for. `reasons` has one for each record, or none.
   void add(const Records& records, std::span<const Verdict> reasons = {});
 
-  // The same, for records that are all of the query's sensors, and in (`start_of` it, its end].
+  // The same, for records that are all of the query's sensors.
   void add_selected(const Records& records);
 
   // Takes the saved or the rejected records of those batches that can make the page.
@@ -40,6 +44,9 @@ class PageBuilder {
 
  private:
   Result<> add_batches(const std::vector<BatchRef>& batches, BatchReader& reader, bool rejected);
+  // The page takes the positions in (first, last].
+  RangePosition first() const;
+  RangePosition last() const { return last_.value_or(position_through(query_.to)); }
   void trim_if_large();
   void trim();
 
@@ -47,6 +54,7 @@ class PageBuilder {
   std::size_t values_max_;
   RangePage page_;
   std::optional<RangePosition> last_;  // Set once the page is full: nothing after it can get in.
+  std::size_t trimmed_ = 0;            // Its size after the last trim.
   std::vector<std::uint32_t> rows_;
 };
 

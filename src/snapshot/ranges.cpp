@@ -1,4 +1,5 @@
 // Pages of a range, and of the late log.
+#include "base/columns.h"
 #include "snapshot/answers.h"
 #include "snapshot/index.h"
 #include "snapshot/page.h"
@@ -19,6 +20,22 @@ RangeAnswer answer_of(const RangePage& page, bool more) {
   return answer;
 }
 
+// A span of one page, and what it is likely to hold.
+struct Share {
+  Instant end;
+  std::uint64_t records = 0;
+  std::uint64_t values = 0;
+
+  Records empty_table() const {
+    Records table;
+    for_each_plain_column([&](auto column) { (table.*column).reserve(records); });
+    table.layout.reserve(records);
+    table.offset.reserve(records);
+    table.values.reserve(values);
+    return table;
+  }
+};
+
 struct TreePage {
   Records records;
   RangePosition reached;  // It has all up to here.
@@ -27,8 +44,12 @@ struct TreePage {
 // Stops at the end of a slice, if it can, so that the next page need not decode that one again.
 class TreeScan {
  public:
-  TreeScan(Tree& tree, const RangeQuery& query)
-      : tree_(tree), query_(query), start_(start_of(query)), through_(query.to), builder_(query) {}
+  TreeScan(Tree& tree, const RangeQuery& query, Records spare)
+      : tree_(tree),
+        query_(query),
+        start_(start_of(query)),
+        through_(query.to),
+        builder_(query, page_values_max, std::move(spare)) {}
 
   Result<TreePage> run() {
     for (const FileRef& root : tree_.base().roots) TRY(add_file(root));
@@ -112,13 +133,12 @@ class SharePlan {
  public:
   SharePlan(Tree& tree, const RangeQuery& query) : tree_(tree), query_(query) {}
 
-  // The last instant of each span.
-  Result<std::vector<Instant>> ends() {
+  Result<std::vector<Share>> shares() {
     for (const FileRef& root : tree_.base().roots) {
       if (is_narrow(query_.sensors) && root.level > 0 && wants(root)) TRY(add_index(root));
     }
-    if (ends_.size() < 2) return std::vector{query_.to};
-    return ends_;
+    if (shares_.size() < 2) return std::vector{Share{query_.to}};
+    return shares_;
   }
 
  private:
@@ -128,7 +148,7 @@ class SharePlan {
 
   Result<> add_index(const FileRef& ref) {
     // There is nothing to share, and the scan will read this anyway.
-    if (ref.level == 1 && ends_.empty() && ref.to >= query_.to) return {};
+    if (ref.level == 1 && shares_.empty() && ref.to >= query_.to) return {};
     return tree_.open(ref, [&](TreeFile& index) -> Result<> {
       if (ref.level == 1) {
         add_span(ref, TRY(read_totals(index, query_.sensors)));
@@ -161,13 +181,13 @@ class SharePlan {
     values_ += values;
     // A scan stops once its page is half full.
     full_ = std::max(records_, 2 * records) > query_.records_max ||
-            std::max(values_, 2 * values) > page_values_max || ends_.size() == shares_max;
-    if (!full_) ends_.push_back(std::min(ref.to, query_.to));
+            std::max(values_, 2 * values) > page_values_max || shares_.size() == shares_max;
+    if (!full_) shares_.push_back({std::min(ref.to, query_.to), records, values});
   }
 
   Tree& tree_;
   const RangeQuery& query_;
-  std::vector<Instant> ends_;
+  std::vector<Share> shares_;
   std::uint64_t records_ = 0;
   std::uint64_t values_ = 0;
   bool full_ = false;
@@ -176,14 +196,14 @@ class SharePlan {
 Result<AnswerBody> range_from_tree(Sources& sources, const RangeQuery& whole) {
   RangeQuery query = whole;
   query.to = std::min(whole.to, sources.tree.base().at());
-  const std::vector<Instant> ends = TRY(SharePlan(sources.tree, query).ends());
+  const std::vector<Share> shares = TRY(SharePlan(sources.tree, query).shares());
   const auto scan_share = [&](std::size_t share, Tree& tree) {
     RangeQuery part = query;
-    if (share > 0) part.after = position_through(ends[share - 1]);
-    part.to = ends[share];
-    return TreeScan(tree, part).run();
+    if (share > 0) part.after = position_through(shares[share - 1].end);
+    part.to = shares[share].end;
+    return TreeScan(tree, part, shares[share].empty_table()).run();
   };
-  const std::vector<TreePage> pages = TRY(in_shares<TreePage>(sources, ends.size(), scan_share));
+  const std::vector<TreePage> pages = TRY(in_shares<TreePage>(sources, shares.size(), scan_share));
 
   std::vector<const Records*> tables;
   std::size_t records = 0;
@@ -193,7 +213,7 @@ Result<AnswerBody> range_from_tree(Sources& sources, const RangeQuery& whole) {
     values += page.records.values.size();
     if (!tables.empty() && (records > query.records_max || values > page_values_max)) break;
     tables.push_back(&page.records);
-    if (page.reached != position_through(ends[tables.size() - 1])) break;
+    if (page.reached != position_through(shares[tables.size() - 1].end)) break;
   }
   RangeAnswer answer{SharedBytes(encoded(tables)), pages[tables.size() - 1].reached};
   if (answer.next == position_through(whole.to)) answer.next.reset();
