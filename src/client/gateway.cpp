@@ -29,8 +29,10 @@ std::string owner_name(const GatewayOptions& options) {
                      getpid(), host.data());
 }
 
+// The network's hook is for the CoreThread to place.
 Hooks hooks_of(const GatewayOptions& options) {
-  return options.hooks != nullptr ? *options.hooks : Hooks();
+  if (options.hooks == nullptr) return {};
+  return {.wall_clock = options.hooks->wall_clock, .cpu = options.hooks->cpu};
 }
 
 Result<> check(const GatewayOptions& options) {
@@ -71,8 +73,10 @@ void log_gateway_event(const Event& event, const Dataset& dataset) {
 // Adds to the core's thread the one that keeps in touch with the directory.
 class Gateway::Impl {
  public:
-  Impl(std::unique_ptr<Admin> admin, std::unique_ptr<EventLoop> loop, ClusterFile cluster, GatewayOptions options)
-      : admin_(std::move(admin)), cluster_(std::move(cluster)), hooks_(hooks_of(options)),
+  Impl(std::unique_ptr<Admin> admin, std::unique_ptr<EventLoop> loop, ClusterFile cluster,
+       GatewayOptions options)
+      : admin_(std::move(admin)),
+        cluster_(std::move(cluster)),
         dataset_(options.dataset),
         thread_(std::move(loop), setup_of(std::move(options)), admin_->cached()) {}
 
@@ -150,11 +154,10 @@ class Gateway::Impl {
       load_.counted[raw(id)] = true;
       load_.rate += sensor->timing.rate;
     }
-    const std::size_t wanted = gateway::Carriers::wanted_for(load_.rate, std::thread::hardware_concurrency());
+    const std::size_t wanted =
+        gateway::Carriers::wanted_for(load_.rate, std::thread::hardware_concurrency());
     for (; load_.carriers < wanted; ++load_.carriers) {
-      LoopOptions options{.role = Role::writer, .hooks = hooks_};
-      options.hooks.cpu.reset();  // On the core's own cores they would only take turns with it.
-      thread_.add_carrier(TRY(EventLoop::create(cluster_, std::move(options))));
+      thread_.add_carrier(TRY(EventLoop::create(cluster_, {.role = Role::writer})));
     }
     return {};
   }
@@ -201,7 +204,6 @@ class Gateway::Impl {
 
   std::unique_ptr<Admin> admin_;
   ClusterFile cluster_;
-  Hooks hooks_;
   std::string dataset_;
   Load load_;
   std::atomic<std::uint64_t> last_seq_ = gateway::automatic_seq_min;
@@ -231,7 +233,8 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
                 dataset->name);
   }
   const std::string metrics_address = options.metrics_address;
-  auto impl = std::make_unique<Impl>(std::move(admin), std::move(loop), std::move(cluster), std::move(options));
+  auto impl = std::make_unique<Impl>(std::move(admin), std::move(loop), std::move(cluster),
+                                     std::move(options));
   TRY(impl->start(metrics_address));
   return std::unique_ptr<Gateway>(new Gateway(std::move(impl)));
 }

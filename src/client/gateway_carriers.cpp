@@ -69,7 +69,8 @@ class Carriers::Carrier final : private Machine {
   }
   Uptime on_turn(Now /*now*/) override {
     if (std::exchange(received_, false)) home_.wake();
-    for (const Letter& letter : outgoing.take()) loop_->network().send(letter.peer, *letter.message);
+    for (const Letter& letter : outgoing.take())
+      loop_->network().send(letter.peer, *letter.message);
     return never;
   }
 
@@ -78,7 +79,7 @@ class Carriers::Carrier final : private Machine {
   bool received_ = false;
 };
 
-Carriers::Carriers(EventLoop& home) : home_(home) {}
+Carriers::Carriers(EventLoop& home) : home_(home) { network = &home.network(); }
 Carriers::~Carriers() = default;
 
 std::size_t Carriers::wanted_for(double rate, unsigned cores) {
@@ -91,21 +92,22 @@ void Carriers::add(std::unique_ptr<EventLoop> loop) {
 }
 
 void Carriers::send(Peer to, const Message& message) {
-  if (carriers_.empty()) return home_.network().send(to, message);
+  if (carriers_.empty()) return network->send(to, message);
   Carrier& carrier = *carriers_[raw(message.group) % carriers_.size()];
   carrier.outgoing.put({to, message});
   carrier.loop().wake();
 }
 
-void Carriers::deliver(Machine& core) {
+Uptime Carriers::on_turn(Now now) {
   for (const auto& carrier : carriers_) {
     std::vector<Letter>& letters = carrier->incoming.take();
     // Read only now, since a node's clock is judged by a time that is later than its row.
-    const Now now = home_.now();
+    now = home_.now();
     for (auto& [peer, message] : letters) {
-      message ? core.on_message(peer, std::move(*message), now) : core.on_disconnect(peer, now);
+      message ? on_message(peer, std::move(*message), now) : on_disconnect(peer, now);
     }
   }
+  return machine->on_turn(now);
 }
 
 Error Carriers::explain(Error error) const {

@@ -8,8 +8,8 @@
 
 namespace freezeframe::gateway {
 
-// All calls are on the core's thread. With no carriers, this is that loop's own network.
-class Carriers final : public Network {
+// Stands between the core and its loop, on that thread. With no carriers it passes everything on.
+class Carriers final : public Interposer {
  public:
   explicit Carriers(EventLoop& home);
   ~Carriers() override;
@@ -21,9 +21,11 @@ class Carriers final : public Network {
   void add(std::unique_ptr<EventLoop> loop);
 
   void send(Peer to, const Message& message) override;
-
-  // Hands over what the carriers have received. Each wakes the core's loop when it has some.
-  void deliver(Machine& core);
+  void on_message(Peer from, Message&& message, Now now) override {
+    machine->on_message(from, std::move(message), now);
+  }
+  void on_disconnect(Peer peer, Now now) override { machine->on_disconnect(peer, now); }
+  Uptime on_turn(Now now) override;
 
   // As EventLoop::explain.
   Error explain(Error error) const;

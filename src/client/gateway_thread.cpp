@@ -8,13 +8,23 @@ namespace {
 // A wall clock this far from the gateway's own deserves an alarm.
 constexpr Duration wall_error_max = 1ms;
 
+std::unique_ptr<Interposer> network_hook_of(const GatewayOptions& options) {
+  return options.hooks != nullptr && options.hooks->network ? options.hooks->network() : nullptr;
+}
+
 }  // namespace
 
 CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr catalog)
     : loop_(std::move(loop)),
+      hook_(network_hook_of(setup.options)),
       patience_(setup.options.patience),
-      core_(carriers_, observed(std::move(setup)), std::move(catalog), loop_->now()) {
+      core_(hook_ ? *hook_ : static_cast<Interposer&>(carriers_), observed(std::move(setup)),
+            std::move(catalog), loop_->now()) {
   core_.add_source(inbox_);
+  carriers_.machine = this;
+  if (!hook_) return;
+  hook_->network = &carriers_;
+  hook_->machine = std::exchange(carriers_.machine, hook_.get());
 }
 
 Setup CoreThread::observed(Setup setup) {
@@ -37,7 +47,7 @@ Result<> CoreThread::start(const std::string& metrics_address) {
                     }});
     TRY(loop_->listen(TRY(parse_address(metrics_address))));
   }
-  loop_->start(*this);
+  loop_->start(carriers_);
   return {};
 }
 
@@ -67,7 +77,6 @@ void CoreThread::on_message(Peer from, Message&& message, Now now) {
 
 // The clock is read afresh, since arrivals are timed by it.
 Uptime CoreThread::on_turn(Now /*at_start*/) {
-  carriers_.deliver(core_);
   const Now now = loop_->now();
   const bool was_stopped = core_.fatal().has_value();
   const Uptime next = core_.on_turn(now);
@@ -112,10 +121,11 @@ Uptime CoreThread::serve_waiters(Now now) {
 
 Error CoreThread::stalled(const GatewayStatus& status) const {
   if (status.trouble) return *status.trouble;
-  return carriers_.explain({ErrorCode::unavailable,
-                         fmt::format("the cluster is not answering: {} of {} groups take records, "
-                                     "and {} records wait for a verdict; see `status`",
-                                     status.groups_writing, status.groups, status.pending)});
+  return carriers_.explain(
+      {ErrorCode::unavailable,
+       fmt::format("the cluster is not answering: {} of {} groups take records, "
+                   "and {} records wait for a verdict; see `status`",
+                   status.groups_writing, status.groups, status.pending)});
 }
 
 // ---- From other threads ----

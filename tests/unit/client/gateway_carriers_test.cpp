@@ -12,7 +12,10 @@ using namespace runtime;
 // Stands for a core whose messages a node echoes.
 class CarriersTest : public testing::Test, Machine {
  protected:
-  CarriersTest() { home->start(*this); }
+  CarriersTest() {
+    carriers.machine = this;
+    home->start(carriers);
+  }
   ~CarriersTest() override { home->stop(); }
 
   std::unique_ptr<EventLoop> new_loop() const {
@@ -49,10 +52,7 @@ class CarriersTest : public testing::Test, Machine {
     threads.insert(std::this_thread::get_id());
   }
   void on_disconnect(Peer /*peer*/, Now /*now*/) override { ++disconnects; }
-  Uptime on_turn(Now /*now*/) override {
-    carriers.deliver(*this);
-    return never;
-  }
+  Uptime on_turn(Now /*now*/) override { return never; }
 
   TestCluster cluster;
   std::unique_ptr<Station> node = cluster.node(0);
