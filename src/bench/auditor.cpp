@@ -36,8 +36,8 @@ Duration seconds(double count) {
 
 }  // namespace
 
-Auditor::Auditor(std::unique_ptr<Reader> reader, std::vector<Selection> groups, ReadContext context)
-    : groups_(std::move(groups)), context_(context), reader_(std::move(reader)) {
+Auditor::Auditor(Readers readers, std::vector<Selection> groups, ReadContext context)
+    : groups_(std::move(groups)), context_(context), readers_(std::move(readers)) {
   const Scenario& scenario = context_.fleet.scenario();
   const auto group_count = static_cast<double>(groups_.size());
   group_rate_ = scenario.records_per_second() / group_count;
@@ -53,7 +53,7 @@ Auditor::Auditor(std::unique_ptr<Reader> reader, std::vector<Selection> groups, 
 
 Auditor::~Auditor() {
   thread_ = {};
-  reader_.reset();
+  readers_ = {};
 }
 
 void Auditor::on_fault(std::size_t group, Elapsed time) {
@@ -81,9 +81,14 @@ void Auditor::run(const std::stop_token& stop) {
   for (Elapsed due = context_.now(); !stop.stop_requested(); context_.sleep_until(due)) {
     const Elapsed now = context_.now();
     const std::optional<Task> task = next_task(now);
+    if (!task) {
+      due = now + spacing;
+      continue;
+    }
+    const bool urgent = !task->asked && now - task->slot.from > retention() / 2;
     // A busy machine wakes this thread late. That must not slow it, or records would expire unread.
-    due = task ? std::max(due, now - settling) + std::max(spacing, spacing_for_the_link()) : now + spacing;
-    if (!task) continue;
+    due = std::max(due, now - settling) +
+          std::max(urgent ? spacing / 2 : spacing, spacing_for_the_link());
     if (context_.checker.swamped()) {
       retry_or_give_up({task->slot, task->replica}, false);
     } else {
@@ -143,8 +148,9 @@ void Auditor::send(Task task) {
   const Instant from = context_.roll.origin() + task.slot.from;
   // A first try that comes only after the records may have expired says nothing of the replica.
   task.asked |= context_.now() - task.slot.from < retention();
-  reader_->async_range(from, from + slot_, options,
-                       std::bind_front(&Auditor::on_result, this, task, answer));
+  readers_.at(task.replica)
+      ->async_range(from, from + slot_, options,
+                    std::bind_front(&Auditor::on_result, this, task, answer));
 }
 
 void Auditor::on_result(const Task& task, Answer answer, Result<Records> records) {

@@ -11,8 +11,12 @@ namespace freezeframe::bench {
 
 class Auditor {
  public:
+  // One for each roster position. A reader keeps few reads open in a group, so with only one, those
+  // that wait for a restarting replica would hold up the rest.
+  using Readers = std::array<std::unique_ptr<Reader>, replicas_read_back>;
+
   // `groups` has the sensors of each group. Starts at once.
-  Auditor(std::unique_ptr<Reader> reader, std::vector<Selection> groups, ReadContext context);
+  Auditor(Readers readers, std::vector<Selection> groups, ReadContext context);
   ~Auditor();
 
   // Thread-safe. Call it when the fault starts or ends.
@@ -55,7 +59,7 @@ class Auditor {
   Coverage coverage_;
   std::array<Duration, 16> took_{};  // The last that were answered.
 
-  std::unique_ptr<Reader> reader_;
+  Readers readers_;
   std::jthread thread_;
 };
 

@@ -152,7 +152,8 @@ class Conductor {
                                TRY(SimulatedReader::connect(cluster_file_, dataset, kind, fleet_)));
       }
     }
-    std::unique_ptr<Reader> for_audit = TRY(connect_in_the_background(cluster_file_));
+    Auditor::Readers for_audit;
+    for (auto& reader : for_audit) reader = TRY(connect_in_the_background(cluster_file_));
 
     roll_.emplace(std::move(ids), choose_origin(scenario_, wall_now()));
     checker_.emplace(fleet_, *roll_);
