@@ -82,6 +82,7 @@ class Site(Client):
         self.isolated = isolated
         self.crashes: list[str] = []
         self._running: dict[str, Process] = {}
+        self._spawned: list[Process] = []
         self._locks: dict[str, threading.RLock] = defaultdict(threading.RLock)
         subnet = "10.0.0" if isolated else f"127.{os.urandom(1)[0] % 250 + 1}.{os.urandom(1)[0]}"
         self.addresses = {host: f"{subnet}.{n}" for n, host in enumerate([HUB, *self.hosts], 1)}
@@ -133,6 +134,12 @@ class Site(Client):
         # The same objects, linked so that the clock's library can be preloaded.
         program = [*clock, f"{self.program}-dynamic"] if FAKETIME else super().launcher(host)
         return [*(self._enter(host).split() if self.isolated else []), *program]
+
+    def spawn(self, host: str, *args: object, **options: Any) -> Process:
+        process = super().spawn(host, *args, **options)
+        if host != HUB:
+            self._spawned.append(process)
+        return process
 
     @staticmethod
     def _enter(host: str) -> str:
@@ -204,3 +211,9 @@ class Site(Client):
     def close(self) -> None:
         for node in self.nodes:
             self.kill(node)
+        for process in self._spawned:
+            process.kill()
+            process.wait()
+            # The clock's library removes these only at a clean exit.
+            for name in (f"faketime_shm_{process.pid}", f"sem.faketime_sem_{process.pid}"):
+                Path("/dev/shm", name).unlink(missing_ok=True)
