@@ -28,9 +28,9 @@ class GroupBehind : public testing::Test {
     }
   }
 
-  FakeCluster cluster{1};
   std::vector<int> answered;
   std::vector<ErrorCode> refused;
+  FakeCluster cluster{1};  // As it ends, it refuses the reads that are left.
 };
 
 TEST_F(GroupBehind, IsNotAskedForMoreAndThenAnswersTheNewestFirst) {
