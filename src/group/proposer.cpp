@@ -34,6 +34,7 @@ void Proposer::on_nack(const Nack& nack) {
 
 std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
   if (!proposal_ || report.term != proposal_->term) return std::nullopt;
+  counter_seen_ = std::max(counter_seen_, report.retired_in.counter);
   reports_[from] = std::move(report);
   if (const Config* base = base_of(reports_)) {
     roll_.hear_of(base->replicas());
@@ -67,12 +68,12 @@ void Proposer::review(Now now) {
   requests_.expire(now);
   review_at_ = now.steady + timing::heartbeat;
   // A replica that cannot gather a quorum keeps quiet: its Wedge would only stop the others.
-  if (!has_quorum(now) || now.steady < barred_until_ ||
-      !may_propose(*state_.latest(), state_.self) || !needs_a_term(now)) {
+  if (!has_quorum(now) || now.steady < barred_until_ || !may_try(now) || !needs_a_term(now)) {
     propose_at_ = never;
   } else if (propose_at_ == never) {
     const Uptime free_at = promises_since_commit_ > 0 ? promised_at_ + timeout() : long_ago;
     propose_at_ = std::max(now.steady, free_at) + stagger(now);
+    if (!may_propose(*state_.latest(), state_.self)) propose_at_ += timing::term_timeout_max / 2;
   }
   if (!state_.committed) return;
   if (!state_.committed->next_roster.empty()) review_at_ = now.steady + timing::urgent_heartbeat;
@@ -83,6 +84,18 @@ void Proposer::review(Now now) {
     review_at_ =
         std::min(review_at_, now.steady + std::clamp<Duration>(left, 500us, timing::heartbeat));
   }
+}
+
+// After restarts, two replicas may each take themselves for the one that is leaving. Only the
+// reports show who may propose, so such a replica tries too, if nobody else has for a long while.
+bool Proposer::may_try(Now now) const {
+  const Config& config = *state_.latest();
+  if (may_propose(config, state_.self)) return true;
+  Nodes verified;
+  for (const Voter& voter : roll_.present(now)) {
+    if (voter.verified) verified.push_back(voter.node);
+  }
+  return contains(config.roster, state_.self) && !config.is_majority(verified);
 }
 
 bool Proposer::has_quorum(Now now) const {

@@ -41,6 +41,7 @@ class Proposer {
 
  private:
   void review(Now now);
+  bool may_try(Now now) const;
   bool needs_a_term(Now now) const;
   Circumstances circumstances(Now now) const;
   Duration timeout() const;
