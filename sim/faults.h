@@ -26,6 +26,12 @@ class Faults {
  private:
   using Strike = void (Faults::*)(Process&);
 
+  struct Backup {
+    Drive::Image image;
+    Instant at;
+    std::map<GroupId, Config> configs;  // The latest then.
+  };
+
   void spoil_weather_and_clocks();
   void schedule_next();
   void strike(Process& victim);
@@ -36,6 +42,7 @@ class Faults {
   void restart_later(Process& process);
   void block_a_while(const Fabric::Block& block);
   bool may_harm_disk(Process& process);
+  bool is_a_second_bad_disk(const Backup& backup, NodeId node) const;
 
   // Of processes.
   void pause(Process& victim);
@@ -75,7 +82,8 @@ class Faults {
   std::string awaited_kind_;  // The next fault strikes whoever next sends one of these.
   Process* wild_clock_ = nullptr;
   Process* bad_disk_ = nullptr;
-  std::map<NodeId, std::vector<Drive::Image>> backups_;
+  std::map<NodeId, Instant> harmed_at_;
+  std::map<NodeId, std::vector<Backup>> backups_;
 };
 
 }  // namespace freezeframe::sim

@@ -72,6 +72,17 @@ Duration agreed_silence(const Reports& reports, NodeId proposer, StreamId stream
   return silence;
 }
 
+// R2. A replica that has left is empty, but not as a lost disk is: it knows that the group moved
+// on.
+bool is_superseded(const Config& base, const Reports& reports) {
+  const auto knows_better = [&](const auto& each) { return each.second.retired_in > base.term; };
+  const auto verified = [](const auto& each) { return each.second.verified; };
+  if (std::ranges::any_of(reports, verified) || std::ranges::none_of(reports, knows_better))
+    return false;
+  RARE_PATH("term: a former roster is not revived");
+  return true;
+}
+
 std::uint64_t batches_lacking(const Report& report, const Config& config) {
   std::uint64_t lacking = report.intact ? 0 : 1;
   for (const Stream& stream : config.streams) {
@@ -122,6 +133,7 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& reports,
   for (const auto& [node, report] : reports)
     voters.push_back({node, report.verified, report.intact});
   if (!is_quorum(*base, voters, trust_disks)) return {};
+  if (!trust_disks && is_superseded(*base, reports)) return {};
   // A replica that missed its Create would be the one bad disk that the new group can bear.
   const auto blank = [](const auto& each) { return !each.second.accepted; };
   if (base->term == Term{} && !trust_disks && std::ranges::any_of(reports, blank)) return {};

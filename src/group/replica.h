@@ -35,6 +35,7 @@ class Replica final : public Standing {
 
   // It has been replaced, and its data may go. `committed` says by whom.
   bool retired() const { return terms_.retired(); }
+  void recall_retirement(Term term) { state_.retired_in = term; }
   const ReplicaState& state() const { return state_; }
   ReplicaStatus status(Now now) const;
 

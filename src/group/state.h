@@ -30,6 +30,7 @@ struct ReplicaState {
   std::optional<Config> offered;    // Names this replica, and waits until its cuts are held (T5).
   std::optional<Config> committed;  // The highest known to be committed.
   std::optional<Config> current;    // The highest committed one whose cuts are held.
+  Term retired_in;                  // R2. It outlasts the data that was deleted then.
   RowTable rows;
 
   // Time for which this process has been running. Its own pauses are left out, so that it never

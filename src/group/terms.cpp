@@ -38,6 +38,7 @@ void Terms::on_wedge(const Wedge& wedge, Now now) {
 void Terms::report(Now now) {
   Report report{state_.vote.promised, state_.verified, state_.intact(), state_.vote.accepted};
   report.base = state_.store.base();
+  report.retired_in = state_.retired_in;
   if (report.accepted) {
     for (const Stream& stream : report.accepted->streams) {
       const bool folded = stream.closed && state_.store.beneath_base(stream.id) >= stream.cut.count;

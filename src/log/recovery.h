@@ -7,6 +7,7 @@
 namespace freezeframe::storage {
 
 constexpr std::string_view vote_name = "vote";
+constexpr std::string_view retired_name = "retired";  // All that a replica keeps once it has left.
 constexpr std::string_view segment_prefix = "log-";
 
 // The entries from `first` up to, but not including, `end` are missing.

@@ -6,6 +6,7 @@
 #include "base/fail.h"
 #include "base/overloaded.h"
 #include "directory/directory_service.h"
+#include "log/recovery.h"
 #include "node/key_service.h"
 #include "node/read_service.h"
 
@@ -22,6 +23,20 @@ Result<> try_writing(Disk& disk, const std::string& path) {
   if (written) written = file->sync();
   TRY(disk.remove(path));
   return written;
+}
+
+// R2. The term is noted first; or afterwards, if the disk was too full for that.
+void erase_but_for_retirement(const storage::Folder& folder, Term term) {
+  const Result<> noted = folder.save(storage::retired_name, term);
+  std::ignore = History::erase(*folder.disk, folder.path);
+  if (!noted) std::ignore = folder.save(storage::retired_name, term);
+}
+
+Result<Term> read_retirement(const storage::Folder& folder) {
+  Result<Term> term = folder.load<Term>(storage::retired_name);
+  const bool none = !term && (term.error().code == ErrorCode::not_found ||
+                              term.error().code == ErrorCode::damaged);
+  return none ? Term{} : term;
 }
 
 }  // namespace
@@ -165,8 +180,8 @@ void HostedGroup::close() {
     // What a failed wipe leaves behind is an old or damaged disk, which is retired again.
     after(
         Lane::upkeep,
-        [&disk = host_.disk, folder = folder_of(group_)] {
-          std::ignore = History::erase(disk, folder);
+        [folder = storage::Folder{&host_.disk, folder_of(group_)}, term = retired_by_->term] {
+          erase_but_for_retirement(folder, term);
         },
         [this] { phase_ = Phase::closed; });
   };
@@ -180,14 +195,18 @@ void HostedGroup::close() {
 }
 
 void HostedGroup::open(Now now) {
-  Result<std::unique_ptr<History>> history = History::open(
-      host_.disk, host_.workers, host_.network, group_, folder_of(group_), *this, host_.shape);
+  const Result<Term> retired_in = read_retirement({&host_.disk, folder_of(group_)});
+  Result<std::unique_ptr<History>> history =
+      retired_in ? History::open(host_.disk, host_.workers, host_.network, group_,
+                                 folder_of(group_), *this, host_.shape)
+                 : fail(retired_in.error());
   if (!history) {
     on_failed(history.error());
     probe_at_ = now.steady + probe_every;
     return;
   }
   parts_ = std::make_unique<Parts>(host_, group_, std::move(*history), now);
+  parts_->replica.recall_retirement(*retired_in);
   phase_ = Phase::running;
   // A retired replica stays on, empty, to tell stray writers and readers where the group went.
   if (retired_by_) parts_->replica.learn(*std::exchange(retired_by_, std::nullopt), now);

@@ -308,7 +308,9 @@ Result<> History::erase(Disk& disk, const std::string& folder) {
   TRY(disk.sync_folder(folder));
   for (const std::string& path : {fmt::format("{}/{}", folder, storage::tree_name), folder}) {
     const std::vector<std::string> names = TRY(disk.list(path));
-    for (const std::string& name : names) TRY(disk.remove(fmt::format("{}/{}", path, name)));
+    for (const std::string& name : names) {
+      if (name != storage::retired_name) TRY(disk.remove(fmt::format("{}/{}", path, name)));
+    }
     TRY(disk.sync_folder(path));
   }
   return {};

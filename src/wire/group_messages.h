@@ -110,6 +110,7 @@ struct Report {
   std::optional<Config> accepted;
   std::vector<Entry> entries;  // For the streams of `accepted`.
   Instant base = beginning_of_time;
+  Term retired_in;  // The committed term that once dropped the sender from the roster, if any did.
 };
 
 struct Install {
