@@ -39,7 +39,12 @@ std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
   if (const Config* base = base_of(reports_)) {
     roll_.hear_of(base->replicas());
     // Each try would restart the others' timeouts, which may be far longer than this replica's.
-    if (!may_propose(*base, state_.self)) barred_until_ = now.steady + 2 * timing::term_timeout_max;
+    // One that expected to be barred goes by the whole roster's reports only.
+    const bool settled =
+        may_propose(*state_.latest(), state_.self) ||
+        std::ranges::all_of(base->roster, [this](NodeId node) { return reports_.contains(node); });
+    if (settled && !may_propose(*base, state_.self))
+      barred_until_ = now.steady + 2 * timing::term_timeout_max;
   }
 
   // Trust stands in for replicas that are gone, never for one that is only slower to report.
