@@ -69,7 +69,7 @@ struct Context {
   }
 
   // What the clock showed then, had it never been moved.
-  Instant clock_at(Uptime then) const { return clock - (now.steady - then); }
+  Instant clock_at(Uptime then) const { return clock - (clock_read_at - then); }
 
   void report(const Verdicts& verdicts);
 
@@ -87,7 +87,8 @@ struct Context {
   Scratch scratch;
 
   Now now;
-  Instant clock;    // The gateway's own, as of `now`.
+  Instant clock;  // The gateway's own, as of the last turn.
+  Uptime clock_read_at;
   Instant drained;  // Every record that had arrived by then has been offered.
   std::optional<Instant> leap_midnight;
 

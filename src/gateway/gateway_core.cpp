@@ -204,6 +204,7 @@ void Core::read_clock(Now now) {
   const OwnClock::Reading reading = clock_.read(now);
   context_.now = now;
   context_.clock = reading.instant;
+  context_.clock_read_at = now.steady;
   context_.leap_midnight = clock_.leap_midnight();
   if (reading.moved == Duration::zero()) return;
   context_.log({.kind = Event::Kind::own_clock_moved, .by = reading.moved});

@@ -11,6 +11,11 @@ using Presence = SensorState::Presence;
 // the frontier has passed its arrival there, even if it was late.
 constexpr Duration pair_arrivals_apart = 5ms;
 
+// The frontier trails the writer's clock by up to `lateness` and this, and hides that much of a
+// lead. A lead is remembered through a stall, in which it does not show.
+constexpr Duration lead_unseen = 15ms;
+constexpr Duration lead_lasts = 10s;
+
 // A parcel waits no longer than this for the frontier to pass records whose clocks are ahead. Then
 // those are picked out, since everything in the backlog has to be gone through at a takeover.
 constexpr Duration ahead_waited = 15ms;
@@ -52,6 +57,7 @@ void Standby::ask_frontier(const Nodes& replicas) {
 // The frontier says nothing of a sensor's records past its move, so it counts only up to there.
 void Standby::on_frontier(const Frontier& answer) {
   if (answer.since > frontier_) return;
+  note_lead(answer.frontier);
   Instant frontier = answer.frontier;
   for (const MovedSensor& move : answer.moves) {
     const std::optional<std::uint32_t> index = sensors_.find(move.sensor);
@@ -74,7 +80,18 @@ bool Standby::knows_moves_through(Instant instant) const {
   });
 }
 
+// No seal passes its writer's clock, so a frontier that is ahead of this clock shows that the
+// writer's is further ahead still.
+void Standby::note_lead(Instant frontier) {
+  const Uptime now = context_.now.steady;
+  const Duration lead = std::max(frontier, context_.clock_at(now)) - context_.clock_at(now);
+  if (lead < writer_lead_ && now < lead_seen_at_ + lead_lasts) return;
+  writer_lead_ = lead;
+  lead_seen_at_ = now;
+}
+
 bool Standby::has_passed_arrival(Uptime offered_by, Duration margin) const {
+  if (writer_lead_ > 0ns) margin += writer_lead_ + context_.limits.lateness + lead_unseen;
   return context_.clock_at(offered_by) + margin <= frontier_;
 }
 

@@ -60,6 +60,7 @@ class Standby {
   const Backlog& backlog() const { return backlog_; }
 
  private:
+  void note_lead(Instant frontier);
   void trim();
   bool has_passed_arrival(Uptime offered_by, Duration margin) const;
   bool has_passed_base(Instant base) const;
@@ -79,6 +80,8 @@ class Standby {
   bool keeping_ = false;
   Instant frontier_ = beginning_of_time;  // But no further than a move that is yet to be followed.
   std::size_t frontier_asks_ = 0;
+  Duration writer_lead_{};  // The most that the frontier has lately been ahead of this clock.
+  Uptime lead_seen_at_ = long_ago;
   Instant floor_ = beginning_of_time;
   Recent recent_;
   std::vector<Offer> offers_;  // Of the run that is being replayed.

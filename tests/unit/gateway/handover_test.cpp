@@ -194,6 +194,37 @@ TEST_F(Handover, ALateRecordInTheBacklogOfAFrozenPrimaryHasAVerdict) {
   EXPECT_EQ(primary.answer(ticket).verdict, Verdict::late);
 }
 
+// The frontier is then ahead of the standby's clock, as if the writer had dealt with everything.
+TEST_F(Handover, RecordsGetVerdictsThoughTheWritersClockIsAheadOfTheStandbys) {
+  for (std::uint32_t node = 0; node < 6; ++node) rig.node(node).clock_error = 40ms;
+  rig.gateway_clock_error = 40ms;
+  Station& primary = start(paired);
+  rig.gateway_clock_error = 0ms;
+  Station& standby = start(paired);
+  for (const bool paused : {false, true, false}) {
+    primary.seat.paused = paused;
+    run(103);
+  }
+  send(std::exchange(delayed, {}));
+  rig.run_for(50ms);
+  std::size_t unanswered = 0;
+  for (std::uint64_t ticket = 0; ticket < sent; ++ticket) {
+    unanswered += primary.answers.contains(ticket) || standby.answers.contains(ticket) ? 0 : 1;
+  }
+  EXPECT_EQ(unanswered, 0U);
+}
+
+TEST_F(Handover, AGatewayThatHasStoppedAnswersForAStreamThatClosesLater) {
+  Station& first = start({.slot = "north"});
+  first.seat.cut_off_from = GroupId{1};
+  const std::uint64_t ticket = first.send({sensors[2], 1, rig.now()});
+  rig.add_gateway(sensors);
+  ASSERT_TRUE(rig.run_until([&] { return first.core().fatal().has_value(); }));
+  rig.run_for(5ms);
+  first.seat.cut_off_from.reset();
+  EXPECT_EQ(first.answer(ticket).verdict, Verdict::unknown);
+}
+
 // The primary loses one of the two groups, so many milliseconds into a move.
 class SplitMove : public Handover,
                   public testing::WithParamInterface<std::tuple<std::uint32_t, int>> {};

@@ -22,6 +22,8 @@ Station::Station(Rig& rig, Seat& its_seat, GatewayOptions options) : seat(its_se
   options.on_verdicts = [this](const Verdicts& verdicts) {
     for (std::size_t row = 0; row < verdicts.size(); ++row) {
       const Record record = verdicts.records[row];
+      by_key[record.key].emplace_back(verdicts.verdicts[row], record.stamp);
+      if (shares_tickets) continue;
       const Answer answer{verdicts.verdicts[row], record.stamp, record.flags, verdicts.repeats,
                           std::string(verdicts.why)};
       EXPECT_TRUE(answers.emplace(verdicts.tickets[row], answer).second) << "a second verdict";

@@ -70,6 +70,8 @@ class Station final : public Source {
 
   Seat& seat;
   std::map<std::uint64_t, Answer> answers;  // By ticket.
+  std::map<Key, std::vector<std::pair<Verdict, Stamp>>> by_key;
+  bool shares_tickets = false;  // Then only `by_key` is filled.
   std::vector<Event> events;
   bool hears_catalog = true;
   std::size_t per_poll = SIZE_MAX;  // It offers no more at a time.
