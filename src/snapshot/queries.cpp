@@ -97,14 +97,17 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
   sources.workers = &workers_;
   auto job = [sources = std::move(sources), work = std::move(work)]() mutable {
     BatchReader reader;
-    Result<T> result = work(sources, reader);
+    auto result = std::make_shared<Result<T>>(work(sources, reader));
     return std::pair(std::move(result), sources.tree.damaged());
   };
+  using Outcome = std::pair<std::shared_ptr<Result<T>>, std::optional<FileRef>>;
   auto finish = [this, &line, adoptions = holdings_.adoptions, again = std::move(again),
-                 done = std::move(done)](std::pair<Result<T>, std::optional<FileRef>> outcome) {
+                 done = std::move(done)](const Outcome& outcome) {
     --line.started;
     line.start_jobs();
-    auto& [result, damaged] = outcome;
+    Result<T> result = *outcome.first;
+    const std::optional<FileRef>& damaged = outcome.second;
+    if (line.spent.size() < started_max) line.spent.push_back(outcome.first);
     if (result || result.error().code != ErrorCode::damaged) return done(std::move(result));
     if (damaged && holdings_.may_have_dropped(*damaged, adoptions)) {
       RARE_PATH("a query's file is deleted under it");
@@ -118,7 +121,11 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
   };
   auto start = [this, &line, job = std::move(job), finish = std::move(finish)]() mutable {
     ++line.started;
-    jobs_.run(line.lane, std::move(job), std::move(finish));
+    auto tidy_job = [job = std::move(job), spent = std::exchange(line.spent, {})]() mutable {
+      spent.clear();
+      return job();
+    };
+    jobs_.run(line.lane, std::move(tidy_job), std::move(finish));
   };
   if (urgent) return start();
   line.queued.emplace_back(std::move(start));

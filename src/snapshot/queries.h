@@ -36,6 +36,10 @@ class Queries {
     Lane lane;
     std::size_t started = 0;
     std::deque<std::function<void()>> queued;  // Each starts a job.
+    // Results that have been given. The next job frees them: that takes the lock of the worker's
+    // heap, which the machine's thread must not wait for, since the worker may be kept off the
+    // cores.
+    std::vector<std::shared_ptr<void>> spent;
 
     void start_jobs();
   };

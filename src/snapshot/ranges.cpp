@@ -141,9 +141,12 @@ class SharePlan {
     return shares_;
   }
 
+  // The lowest indexes that the page after this one is likely to need.
+  const std::vector<FileRef>& ahead() const { return ahead_; }
+
  private:
   bool wants(const FileRef& ref) const {
-    return !full_ && ref.to > start_of(query_) && ref.from < query_.to;
+    return !done_ && ref.to > start_of(query_) && ref.from < query_.to;
   }
 
   Result<> add_index(const FileRef& ref) {
@@ -180,23 +183,44 @@ class SharePlan {
     records_ += records;
     values_ += values;
     // A scan stops once its page is half full.
-    full_ = std::max(records_, 2 * records) > query_.records_max ||
-            std::max(values_, 2 * values) > page_values_max || shares_.size() == shares_max;
-    if (!full_) shares_.push_back({std::min(ref.to, query_.to), records, values});
+    const bool fits_a_share = 2 * records <= query_.records_max && 2 * values <= page_values_max;
+    full_ |= !fits_a_share || records_ > query_.records_max || values_ > page_values_max ||
+             shares_.size() == shares_max;
+    if (!full_) {
+      shares_.push_back({std::min(ref.to, query_.to), records, values});
+      return;
+    }
+    if (fits_a_share) ahead_.push_back(ref);
+    done_ = !fits_a_share || ahead_.size() >= shares_.size();
   }
 
   Tree& tree_;
   const RangeQuery& query_;
   std::vector<Share> shares_;
+  std::vector<FileRef> ahead_;
   std::uint64_t records_ = 0;
   std::uint64_t values_ = 0;
-  bool full_ = false;
+  bool full_ = false;  // This page is.
+  bool done_ = false;
 };
+
+// Whatever is wrong with the files will be found when they are read.
+void read_ahead(Tree tree, const FileRef& ref, const RangeQuery& query) {
+  std::ignore = tree.open(ref, [&](TreeFile& index) -> Result<> {
+    const std::vector<SensorTotals> all = TRY(read_totals(index, query.sensors));
+    StripReader strips(tree, index.contents().children);
+    for (const SensorTotals& totals : all) {
+      if (totals.strip && totals.strip->stamps.least <= query.to) strips.expect(totals);
+    }
+    return {};
+  });
+}
 
 Result<AnswerBody> range_from_tree(Sources& sources, const RangeQuery& whole) {
   RangeQuery query = whole;
   query.to = std::min(whole.to, sources.tree.base().at());
-  const std::vector<Share> shares = TRY(SharePlan(sources.tree, query).shares());
+  SharePlan plan(sources.tree, query);
+  const std::vector<Share> shares = TRY(plan.shares());
   const auto scan_share = [&](std::size_t share, Tree& tree) {
     RangeQuery part = query;
     if (share > 0) part.after = position_through(shares[share - 1].end);
@@ -215,7 +239,12 @@ Result<AnswerBody> range_from_tree(Sources& sources, const RangeQuery& whole) {
     tables.push_back(&page.records);
     if (page.reached != position_through(shares[tables.size() - 1].end)) break;
   }
-  RangeAnswer answer{SharedBytes(encoded(tables)), pages[tables.size() - 1].reached};
+  RangeAnswer answer{{}, pages[tables.size() - 1].reached};
+  // The disk fetches the next page while this one is encoded and sent.
+  sources.workers->share(1 + plan.ahead().size(), [&](std::size_t task) {
+    if (task > 0) return read_ahead(sources.tree, plan.ahead()[task - 1], query);
+    answer.records = SharedBytes(encoded(tables));
+  });
   if (answer.next == position_through(whole.to)) answer.next.reset();
   return answer;
 }

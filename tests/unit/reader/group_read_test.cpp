@@ -38,6 +38,21 @@ class OneGroup : public testing::Test {
   std::optional<Result<std::shared_ptr<const Records>>> result;
 };
 
+TEST(Asker, IsUrgentForPastPicturesUntilItIsAskedForARange) {
+  FakeCluster cluster(1);
+  Asker asker(cluster, 1);
+  Now now{FakeCluster::start, Uptime(1h)};
+  const auto urgent_after = [&](Query query) {
+    asker.ask({{GroupId{0}, cluster.group(0).roster, std::move(query)}, {}, [](const auto&) {}});
+    asker.on_turn(now);
+    return asker.is_urgent(now);
+  };
+  EXPECT_FALSE(urgent_after(DigestQuery{past}));
+  EXPECT_TRUE(urgent_after(PictureQuery{past}));
+  EXPECT_FALSE(urgent_after(RangeQuery{past, past}));
+  EXPECT_FALSE(urgent_after(PictureQuery{past}));
+}
+
 TEST_F(OneGroup, ALiveReadTakesOneMessageEachWayAndOneCopyOfTheData) {
   start_live_read();
   cluster.run(3ms);
@@ -139,7 +154,8 @@ TEST_F(OneGroup, AReadIsNotRepeatedWhileEarlierAnswersAreStillComing) {
   terms.replica = 0;
   std::size_t answered = 0;
   for (std::size_t read = 0; read < reads; ++read) {
-    cluster.reader().pictures().read({past}, terms, [&](auto picture) { answered += picture ? 1 : 0; });
+    cluster.reader().pictures().read({past}, terms,
+                                     [&](auto picture) { answered += picture ? 1 : 0; });
   }
   cluster.run(1s);
   EXPECT_EQ(answered, reads);
