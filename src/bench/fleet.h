@@ -64,6 +64,18 @@ class alignas(64) SimulatedSensor {
   // When the record is taken, in true time. It rises with `number`.
   Elapsed taken(Number number) const { return hops_ ? taken_among_hops(number) : regular(number); }
 
+  // The records between two hops. Whoever asks about the same sensor again and again keeps one, since
+  // finding it takes four loads that miss the cache.
+  struct Interval {
+    Number first = 0;
+    Number end = 0;
+    Number hops_before = 0;
+  };
+  Elapsed taken(Number number, Interval& last) const {
+    if (number < last.first || number >= last.end) last = interval_from(number);
+    return number < last.first ? taken(number) : regular(number - last.hops_before);
+  }
+
   // The same, of the records that are not hops.
   Elapsed regular(Number index) const {
     const bool poisson = kind().timing == Cadence::poisson;
@@ -150,6 +162,7 @@ class alignas(64) SimulatedSensor {
     return static_cast<double>(block * pattern_length) +
            breed_->poisson_patterns[pattern * pattern_length + index % pattern_length];
   }
+  Interval interval_from(Number number) const;
   Number hops_before(Number number) const;
   Elapsed taken_among_hops(Number number) const;
 

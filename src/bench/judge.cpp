@@ -107,7 +107,7 @@ void Judge::on_saved(Entry& entry, Number number, Lift lift) {
   ++findings_.verdicts[raw(Verdict::saved)];
   findings_.saved_bytes += sensor.kind().record_size();
   if ((number + entry.sensor) % stamp_error_sampling == 0) {
-    const Elapsed taken = sensor.taken(number);
+    const Elapsed taken = entry.ledger.taken(number);
     findings_.stamp_error.add(std::chrono::abs(sensor.clock_at(taken) + lift.span() - taken));
   }
 }
@@ -150,7 +150,7 @@ void Judge::on_not_stored(Entry& entry, Number number, Fate fate) {
 void Judge::judge_timeliness(const Entry& entry, Number number, Verdict verdict) {
   if (verdict == Verdict::cause_rejected || verdict == Verdict::overloaded) return;
   const SimulatedSensor& sensor = fleet_[entry.sensor];
-  const Elapsed taken = sensor.taken(number);
+  const Elapsed taken = entry.ledger.taken(number);
   const Elapsed arrival = sensor.arrival(number, taken);
   const bool locked = sensor.locked_at(taken);
   const Duration delay = arrival - (locked ? sensor.clock_at(taken) : taken);
@@ -241,8 +241,8 @@ bool Judge::check_row(const Answer& answer, std::size_t row, Entry& entry) {
   entry.shown_end = number + 1;
 
   if (stamp > answer.through || stamp <= answer.from) return wrong("is stamped outside the read");
-  if (const char* flaw = flaw_in(records, row, sensor)) return wrong(flaw);
-  if (sensor.arrival(number, sensor.taken(number)) > answer.received + clock_tolerance) {
+  if (const char* flaw = flaw_in(records, row, entry)) return wrong(flaw);
+  if (sensor.arrival(number, entry.ledger.taken(number)) > answer.received + clock_tolerance) {
     return wrong("had not been sent yet");
   }
   const Lift lift(records, row);
@@ -255,9 +255,10 @@ bool Judge::check_row(const Answer& answer, std::size_t row, Entry& entry) {
 }
 
 // How the row differs from the record that was sent, or null.
-const char* Judge::flaw_in(const Records& records, std::size_t row, const SimulatedSensor& sensor) {
+const char* Judge::flaw_in(const Records& records, std::size_t row, const Entry& entry) {
+  const SimulatedSensor& sensor = fleet_[entry.sensor];
   const auto number = static_cast<Number>(records.seq[row]);
-  const Elapsed taken = sensor.taken(number);
+  const Elapsed taken = entry.ledger.taken(number);
   if (records.time[row] != roll_.sensor_time(sensor.clock_at(taken))) return "has a changed time";
 
   const Lift lift(records, row);

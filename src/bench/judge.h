@@ -135,7 +135,7 @@ class Judge {
   void judge_timeliness(const Entry& entry, Number number, Verdict verdict);
   void blame_verdict(const Entry& entry, Number number, std::string_view why);
   bool check_row(const Answer& answer, std::size_t row, Entry& entry);
-  const char* flaw_in(const Records& records, std::size_t row, const SimulatedSensor& sensor);
+  const char* flaw_in(const Records& records, std::size_t row, const Entry& entry);
   bool check_gap(const Answer& answer, Entry& entry, Number end);
   bool blame(const Answer& answer, SensorIndex sensor, std::uint64_t number, std::string_view why);
   void retire_hops(Entry& entry, Elapsed time);

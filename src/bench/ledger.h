@@ -54,6 +54,7 @@ class Ledger {
   Fit on_shown(Number number, Lift lift);
   Fit on_gap(const Gap& gap);
 
+  Elapsed taken(Number number) const { return sensor_->taken(number, interval_); }
   std::optional<Moment> stamp_of(Number number) const;
   std::vector<std::pair<Number, Lift>> stored_in(Elapsed from, Elapsed through) const;
   bool known_not_stored(Number number) const { return refused_.contains(number); }
@@ -75,7 +76,7 @@ class Ledger {
   using RunIterator = std::vector<Run>::const_iterator;
 
   Moment stamp(Number number, Lift lift) const {
-    return {sensor_->clock_at(sensor_->taken(number)) + lift.span(), lift.logical()};
+    return {sensor_->clock_at(taken(number)) + lift.span(), lift.logical()};
   }
   RunIterator run_at_or_after(Number number) const;
   Number first_stamped_after(Elapsed time) const;
@@ -85,6 +86,7 @@ class Ledger {
   void doubt(const Gap& gap);
 
   const SimulatedSensor* sensor_;
+  mutable SimulatedSensor::Interval interval_;
   std::vector<Run> stored_;
   Moment latest_{-forever};
   Number forgotten_end_ = 0;

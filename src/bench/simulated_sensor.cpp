@@ -42,6 +42,14 @@ Number SimulatedSensor::hops_before(Number number) const {
   return count;
 }
 
+// The one that holds `number` or, if that is a hop, the one that follows it.
+SimulatedSensor::Interval SimulatedSensor::interval_from(Number number) const {
+  const std::span<const Hop> all = hops();
+  const Number passed = hops_ ? hops_before(number + 1) : 0;
+  return {passed > 0 ? all[passed - 1].number + 1 : 0,
+          passed < all.size() ? all[passed].number : std::numeric_limits<Number>::max(), passed};
+}
+
 Elapsed SimulatedSensor::taken_among_hops(Number number) const {
   const Number before = hops_before(number);
   const bool is_hop = before < hops().size() && hops()[before].number == number;
