@@ -139,6 +139,20 @@ void Fleet::add_chains() {
   }
 }
 
+std::vector<std::vector<Hop>> Fleet::hops_of(std::uint32_t gateway) const {
+  std::vector<std::vector<Hop>> hops;
+  for (const SensorIndex sensor : sensors_of(gateway)) {
+    hops.emplace_back(sensors_[sensor].hops().begin(), sensors_[sensor].hops().end());
+  }
+  return hops;
+}
+
+void Fleet::set_hops_of(std::uint32_t gateway, std::vector<std::vector<Hop>> hops) {
+  for (std::size_t index = 0; index < hops.size(); ++index) {
+    sensors_[sensors_of(gateway).at(index)].set_hops(std::move(hops[index]));
+  }
+}
+
 std::vector<SensorIndex> Fleet::matching(const std::string& glob) const {
   std::vector<SensorIndex> found;
   for (SensorIndex index = 0; index < names_.size(); ++index) {

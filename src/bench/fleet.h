@@ -65,7 +65,7 @@ class alignas(64) SimulatedSensor {
   Elapsed taken(Number number) const { return hops_ ? taken_among_hops(number) : regular(number); }
 
   // The records between two hops. Whoever asks about the same sensor again and again keeps one, since
-  // finding it takes four loads that miss the cache.
+  // finding it is a search that misses the cache.
   struct Interval {
     Number first = 0;
     Number end = 0;
@@ -134,19 +134,15 @@ class alignas(64) SimulatedSensor {
   // Fills `kind().values_size()` bytes.
   void values(Number number, std::uint8_t* into) const { fill_values(kind(), draw(number), into); }
 
-  std::span<const Hop> hops() const { return hops_ ? hops_->all : std::span<const Hop>(); }
+  std::span<const Hop> hops() const { return hops_ ? *hops_ : std::span<const Hop>(); }
   const Hop* hop(Number number) const;
 
   // Hops are added in order of time. Returns the new one's number.
   Number add_hop(Hop hop);
+  void set_hops(std::vector<Hop> hops);
 
  private:
   enum class Chance : std::uint8_t { jitter = 1, loss, duplicate, echo, pattern };
-
-  struct Hops {
-    std::vector<Hop> all;
-    std::vector<Number> first_from;  // An index of `all`, for each stretch of numbers.
-  };
 
   double chance(Chance of, Number number) const {
     return fraction(nth(seed_ + static_cast<std::uint64_t>(of), number));
@@ -172,7 +168,7 @@ class alignas(64) SimulatedSensor {
   double drift_;
   double phase_;
   Duration delay_;
-  std::unique_ptr<Hops> hops_;  // Null if it has none.
+  std::unique_ptr<std::vector<Hop>> hops_;  // Null if it has none.
   std::uint32_t gateway_;
 };
 
@@ -195,6 +191,11 @@ class Fleet {
   const std::vector<SensorIndex>& sensors_of(std::uint32_t gateway) const {
     return by_gateway_[gateway];
   }
+
+  // Planning an hour's chains takes many seconds, which a restarted gateway does not have. So it
+  // makes its fleet with no chains, and is given the hops of each of its own sensors.
+  std::vector<std::vector<Hop>> hops_of(std::uint32_t gateway) const;
+  void set_hops_of(std::uint32_t gateway, std::vector<std::vector<Hop>> hops);
 
   // Fails if a glob of the scenario matches no sensor.
   Result<> check_globs() const;

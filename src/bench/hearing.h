@@ -65,7 +65,7 @@ class Hearing {
   void on_gone(Caller& caller);
 
   const Fleet& fleet_;
-  const Note welcome_;
+  const Welcome welcome_;
   Address address_;
   Descriptor listener_;
   std::atomic<Duration> cpu_time_{};

@@ -85,7 +85,7 @@ Result<> run_bench_host(const HostPart& part) {
   const auto hosts = static_cast<std::uint32_t>(assignment.addresses.size());
   if (assignment.host >= hosts) return fail(ErrorCode::invalid, "the benchmark has no such host");
   const Interruptions interruptions;
-  const Fleet fleet(assignment.scenario);
+  const Fleet fleet(assignment.scenario.without_chains());
 
   Scenario share = fleet.scenario();
   share.scale_to((share.cluster.groups + hosts - 1) / hosts);

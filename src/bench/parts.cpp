@@ -124,7 +124,7 @@ Result<> run_bench_node(const std::string& cluster_file, NodeId node,
 
 Result<> run_bench_gateway(const GatewayPart& part) {
   const std::unique_ptr<Witness> witness = TRY(Witness::dial(part.conductor));
-  const auto welcome = TRY(witness->ask<Welcome>(Join{part.gateway, part.standby}));
+  auto welcome = TRY(witness->ask<Welcome>(Join{part.gateway, part.standby}));
   std::optional<Switchboard> board;
   TrueClock clock;
   Hooks hooks;
@@ -138,7 +138,8 @@ Result<> run_bench_gateway(const GatewayPart& part) {
     hooks = link_and_clock_hooks(*board, part.process, std::nullopt);
   }
   witness->listen();
-  const Fleet fleet(welcome.scenario);
+  Fleet fleet(welcome.scenario.without_chains());
+  fleet.set_hops_of(part.gateway, std::move(welcome.hops));
   const GatewayOptions options{.dataset = welcome.dataset,
                                .standby = fleet.scenario().cluster.standby,
                                .patience = 24h,

@@ -54,6 +54,12 @@ std::vector<Occurrence> Scenario::occurrences() const {
   return all;
 }
 
+Scenario Scenario::without_chains() const {
+  Scenario plain = *this;
+  plain.chains.clear();
+  return plain;
+}
+
 void Scenario::scale_to(std::uint32_t groups) {
   const double ratio = static_cast<double>(groups) / cluster.groups;
   const auto scale = [ratio](std::uint32_t& count) {

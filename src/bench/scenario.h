@@ -175,6 +175,8 @@ struct Scenario {
   // In order of their starts.
   std::vector<Occurrence> occurrences() const;
 
+  Scenario without_chains() const;
+
   // Changes the sensor counts and the gateways in proportion.
   void scale_to(std::uint32_t groups);
 };

@@ -6,12 +6,6 @@
 #include "bench/fleet.h"
 
 namespace freezeframe::bench {
-namespace {
-
-constexpr Number stretch_length = 512;
-
-}  // namespace
-
 std::vector<float> make_poisson_patterns(std::uint64_t seed) {
   // Two records of a sensor never share a time, even after rounding.
   constexpr double gap_min = 1e-3;
@@ -34,18 +28,13 @@ bool SimulatedSensor::in_step_with(const SimulatedSensor& other) const {
 }
 
 Number SimulatedSensor::hops_before(Number number) const {
-  const std::vector<Hop>& all = hops_->all;
-  const std::size_t stretch = number / stretch_length;
-  if (stretch >= hops_->first_from.size()) return static_cast<Number>(all.size());
-  Number count = hops_->first_from[stretch];
-  while (count < all.size() && all[count].number < number) ++count;
-  return count;
+  return static_cast<Number>(std::ranges::lower_bound(hops(), number, {}, &Hop::number) - hops().begin());
 }
 
 // The one that holds `number` or, if that is a hop, the one that follows it.
 SimulatedSensor::Interval SimulatedSensor::interval_from(Number number) const {
   const std::span<const Hop> all = hops();
-  const Number passed = hops_ ? hops_before(number + 1) : 0;
+  const Number passed = hops_before(number + 1);
   return {passed > 0 ? all[passed - 1].number + 1 : 0,
           passed < all.size() ? all[passed].number : std::numeric_limits<Number>::max(), passed};
 }
@@ -78,20 +67,23 @@ Number SimulatedSensor::count_before(Elapsed time) const {
 }
 
 const Hop* SimulatedSensor::hop(Number number) const {
-  const Number before = hops_ ? hops_before(number) : 0;
+  const Number before = hops_before(number);
   return before < hops().size() && hops()[before].number == number ? &hops()[before] : nullptr;
 }
 
+void SimulatedSensor::set_hops(std::vector<Hop> hops) {
+  if (!hops.empty()) hops_ = std::make_unique<std::vector<Hop>>(std::move(hops));
+}
+
 Number SimulatedSensor::add_hop(Hop hop) {
-  if (!hops_) hops_ = std::make_unique<Hops>();
-  std::vector<Hop>& all = hops_->all;
+  if (!hops_) hops_ = std::make_unique<std::vector<Hop>>();
+  std::vector<Hop>& all = *hops_;
   // Keep clear of the records on either side, so that the sensor's times still strictly rise.
   constexpr Duration clearance = 20ns;
   if (!all.empty()) hop.taken = std::max(hop.taken, all.back().taken + clearance);
   Number before = regular_before(hop.taken - clearance);
   for (; regular(before) < hop.taken + clearance; ++before) hop.taken = regular(before) + clearance;
   hop.number = before + static_cast<Number>(all.size());
-  hops_->first_from.resize(hop.number / stretch_length + 1, static_cast<Number>(all.size()));
   all.push_back(hop);
   return hop.number;
 }

@@ -21,6 +21,7 @@ struct Welcome {
   Scenario scenario;
   std::vector<SensorId> ids;
   std::string dataset;
+  std::vector<std::vector<Hop>> hops;  // As in `Fleet::hops_of`.
 };
 
 struct AskTime {
