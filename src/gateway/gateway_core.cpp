@@ -296,7 +296,9 @@ Uptime Core::poll_sources() {
 
 Uptime Core::stand_by() {
   if (std::ranges::none_of(outlets_, is_standing_by)) return never;
-  const auto is_guarded = [](const auto& entry) { return entry.second.guard().has_value(); };
+  const auto is_guarded = [](const auto& entry) {
+    return entry.second.sealer().guard().has_value();
+  };
   const Duration period =
       std::ranges::any_of(outlets_, is_guarded) ? guarded_frontier_every : frontier_every;
   if (context_.now.steady < frontier_asked_at_ + period) return frontier_asked_at_ + period;
@@ -362,7 +364,7 @@ GatewayStatus Core::status() const {
 GatewayReport Core::report() const {
   GatewayReport report{context_.dataset->name, context_.setup.owner};
   for (const auto& [group, outlet] : outlets_) {
-    if (auto laggard = outlet.laggard()) report.laggards.push_back(std::move(*laggard));
+    if (auto laggard = outlet.sealer().laggard()) report.laggards.push_back(std::move(*laggard));
   }
   return report;
 }

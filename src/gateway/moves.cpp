@@ -26,13 +26,13 @@ void Core::advance_moves() {
   for (auto move = moves_.begin(); move != moves_.end();) {
     move = advance(move->first, move->second) ? moves_.erase(move) : std::next(move);
   }
-  for (auto& [group, outlet] : outlets_) outlet.unpin_seal();
+  for (auto& [group, outlet] : outlets_) outlet.sealer().unpin();
   for (const auto& [sensor, move] : moves_) {
     if (!move.after) continue;
-    move.to.outlet->pin_seal(*move.after);
+    move.to.outlet->sealer().pin(*move.after);
     const Place from = places_[raw(sensor)];
     if (from.outlet->sensors()[from.index].presence == Presence::here) {
-      from.outlet->pin_seal(*move.after);
+      from.outlet->sealer().pin(*move.after);
     }
   }
 }
@@ -46,7 +46,7 @@ bool Core::advance(SensorId sensor, Move& move) {
   if (state.presence == Presence::leaving) {
     // Cut off from the old group, this gateway cannot learn whether the note arrived. The other
     // can.
-    if (options.standby && from.outlet->unacked_for(patience)) move.to.outlet->make_way();
+    if (options.standby && from.outlet->unacked_for(patience)) move.to.outlet->sealer().make_way();
     return false;
   }
   const std::optional<Instant> chosen = std::exchange(move.after, {});
@@ -67,7 +67,7 @@ bool Core::advance(SensorId sensor, Move& move) {
   const Instant after = std::max({from.outlet->seal(), to.seal(), state.arrived_after + 1ns});
   // The new seal may have been running ahead of this sensor. Expecting it has slowed that seal.
   const bool archive = context_.dataset->archive;
-  const bool safe = archive || after <= from.outlet->safe_through(from.index);
+  const bool safe = archive || after <= from.outlet->sealer().safe_through(from.index);
   if (!to.sensors().holds(move.to.index) || !safe) return false;
   if (options.standby && !archive && to.acked_seal() < after) {
     // A gateway that is cut off from the new group must not hold the old one up.
@@ -83,11 +83,11 @@ bool Core::advance(SensorId sensor, Move& move) {
 
 void Core::lift_guards() {
   for (auto& [group, outlet] : outlets_) {
-    const std::optional<Instant> floor = outlet.guard();
+    const std::optional<Instant> floor = outlet.sealer().guard();
     const auto knows = [&](const auto& each) {
       return each.second.standby().knows_moves_through(*floor);
     };
-    if (floor && std::ranges::all_of(outlets_, knows)) outlet.lift_guard();
+    if (floor && std::ranges::all_of(outlets_, knows)) outlet.sealer().lift_guard();
   }
 }
 

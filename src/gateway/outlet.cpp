@@ -12,22 +12,10 @@ using Presence = SensorState::Presence;
 // A script that has had nothing to write for this long lets go of its sensors.
 constexpr Duration script_idle_max = 1s;
 
-// After a refusal, such as for too many writers.
-constexpr Duration reopen_after = 20ms;
-
 // A duplicate mostly trails its twin by less than `lateness` and a few batches. Those are kept only
 // where duplicates have been seen lately, since fewer drafts stay in the processor's cache.
 constexpr Duration acked_kept_for = 60s;
 constexpr Duration duplicate_slack = 12ms;
-
-// Each batch looks after a few sensors, so that all have had their turn in this many: a second.
-constexpr std::size_t batches_to_tend_all = 250;
-
-// A correction in the stream need not be fresh, since it includes the drift.
-constexpr Duration note_every = 5s;
-
-// A sensor whose times fell is taken for rising again after this long.
-constexpr Duration distrust_for = 10s;
 
 }  // namespace
 
@@ -35,15 +23,16 @@ Outlet::Outlet(Context& context, Causes& causes, GroupId group)
     : context_(context),
       group_(group),
       archive_(context.dataset->archive),
+      tenure_(context, group),
       sensors_(context),
       drafts_(context),
       queues_(context, sensors_, drafts_),
       claims_(context, group, sensors_, queues_),
       lookups_(context, group),
-      judge_(context, group, causes, parts(), [this] { cut(seal()); }),
+      judge_(context, group, causes, parts(), [this] { sealer_.cut(seal()); }),
       standby_(context, group, parts(), judge_),
       askers_(context, group, sensors_, drafts_),
-      pacer_(context),
+      sealer_(context, group, parts(), tenure_, standby_.backlog(), askers_),
       active_at_(context.now.steady) {}
 
 // ---- Records ----
@@ -103,13 +92,13 @@ void Outlet::admit(std::uint32_t index, const Offer& offer, std::uint32_t flags,
 
 bool Outlet::release_queued() {
   // What is queued came before what the standby has kept.
-  return judge_.release_queued() || (is_open() && standby_.catch_up()) || queues_.stirred();
+  return judge_.release_queued() || (tenure_.is_open() && standby_.catch_up()) || queues_.stirred();
 }
 
 // ---- Streams ----
 
 bool Outlet::wants_stream() const {
-  if (claims_.stopped() || fatal_) return false;
+  if (claims_.stopped() || tenure_.fatal()) return false;
   if (!is_quiet() && !(finishing_ && standing_by())) return true;
   if (finishing_ || !sensors_.any_present()) return false;
   return !context_.is_script() || context_.now.steady < active_at_ + script_idle_max;
@@ -121,70 +110,35 @@ bool Outlet::is_quiet() const {
 }
 
 void Outlet::start_stream() {
-  StreamWriter::Options stream{group_, context_.roster_of(group_), context_.slot,
-                               nonce_, context_.setup.owner,       context_.grace()};
-  for (const NodeId node : replicas_) {
-    if (!contains(stream.roster, node)) stream.roster.push_back(node);
-  }
-  stream.claims = claims_.to_open_with();
-  if (context_.setup.options.standby) {
-    stream.after_silence = standby_.patience(lateness());
-  } else if (last_stream_ != StreamId{} && !context_.is_script()) {
-    // Only a gateway's first stream may push another aside (G3).
-    stream.after_silence = context_.grace();
-  }
-  if (!writer_) asked_at_ = context_.now.steady;
-  writer_.emplace(context_.network, std::move(stream));
+  tenure_.start(claims_.to_open_with(), standby_.patience(tenure_.lateness()));
   claims_.on_news();
 }
 
 void Outlet::on_message(NodeId from, const GroupMessage& message) {
-  if (!writer_) return;
-  writer_->on_message(from, message, context_.now);
-  follow_writer();
-}
-
-void Outlet::follow_writer() {
   using State = StreamWriter::State;
-  const Config* config = writer_->config();
-  if (config != nullptr && std::exchange(term_seen_, config->term) != config->term) {
-    replicas_ = writer_->replicas();
-    claims_.on_news();
-  }
-  if (writer_->state() == State::open && !open_) on_opened();
-  if (open_) take_acks();
-  if (open_ && writer_->state() == State::open) return;
-  if (config != nullptr && config->finished()) {
-    fatal_ = Error{ErrorCode::unsafe, "the archive is finished, and so final"};
-  }
-  if (writer_->state() == State::closed) return on_closed();
-  if (writer_->state() == State::refused) {
-    trouble_ = writer_->trouble();
-    const bool new_rival = !standing_by() && claims_.tend_rivals(*writer_);
-    reopen_at_ = context_.now.steady + (new_rival ? 0ms : reopen_after);
-    writer_.reset();
-  } else if (standing_by() && !context_.setup.options.standby) {
-    fatal_ =
-        Error{ErrorCode::denied, fmt::format("{} has taken this gateway's place in group {}",
-                                             config->latest_in(context_.slot)->owner, raw(group_))};
-  } else if (standing_by() && !claims_.stopped() && standby_.begin()) {
+  const StreamWriter* writer = tenure_.writer();
+  if (writer == nullptr) return;
+  const Tenure::News news = tenure_.on_message(from, message);
+  if (news.config) claims_.on_news();
+  if (news.opened) on_opened(writer->sent().seal);
+  if (tenure_.opened()) take_acks();
+  if (writer->state() == State::closed) {
+    on_closed();
+  } else if (writer->state() == State::refused) {
+    tenure_.on_refused(!standing_by() && claims_.tend_rivals(*writer));
+  } else if (standing_by() && !tenure_.fatal() && !claims_.stopped() && standby_.begin()) {
     context_.log({Event::Kind::standing_by, group_});
   }
 }
 
-void Outlet::on_opened() {
-  const Instant floor = acked_seal_ = writer_->sent().seal;
-  open_ = true;
-  trouble_.reset();
-  last_stream_ = writer_->stream();
-  if (context_.setup.options.standby && !archive_) guard_ = floor;
+void Outlet::on_opened(Instant floor) {
+  acked_seal_ = floor;
   drafts_.restart(floor);
   sensors_.set_writable(true);
   queues_.review_all();
   claims_.on_opened();
-  lookups_.raise_hold(floor);
   standby_.on_opened(floor);
-  pacer_.on_opened();
+  sealer_.on_opened();
   ++context_.counts.streams_opened;
   if (standby_.keeping()) RARE_PATH("gateway: a standby took over");
   context_.log({Event::Kind::stream_opened, group_});
@@ -192,14 +146,11 @@ void Outlet::on_opened() {
 
 // G3. What was acked has been taken by now.
 void Outlet::on_closed() {
-  if (!closing_) context_.log({Event::Kind::stream_closed, group_});
+  if (!tenure_.closing()) context_.log({Event::Kind::stream_closed, group_});
   std::vector<Held> offers = take_back_unacked();
   std::ranges::move(lookups_.withdraw(), std::back_inserter(offers));
-  last_stream_ = writer_->stream();
-  writer_.reset();
-  nonce_ = {};
-  open_ = closing_ = false;
-  guard_.reset();
+  tenure_.on_closed();
+  sealer_.on_closed();
   noted_moves_.clear();
   drafts_.restart(seal());
   askers_.on_closed();
@@ -223,13 +174,13 @@ std::vector<Held> Outlet::take_back_unacked() {
     }
     held.flags &= ~flag::lifted;
     held.offered_by = context_.now.steady;
-    held.suspect = !writer_->end_known();
+    held.suspect = !tenure_.writer()->end_known();
   }
   return offers;
 }
 
 void Outlet::take_acks() {
-  while (const std::optional<Batch> batch = writer_->take_acked()) {
+  while (const std::optional<Batch> batch = tenure_.writer()->take_acked()) {
     acked_seal_ = batch->seal;
     Draft& draft = drafts_.ack();
     draft.report(group_);
@@ -239,42 +190,48 @@ void Outlet::take_acks() {
     });
     const Uptime now = context_.now.steady;
     const bool keeps = !archive_ && now < judge_.repeated_at() + acked_kept_for;
-    drafts_.forget_acked(keeps ? draft.sent_at() - lateness() - duplicate_slack : never);
+    drafts_.forget_acked(keeps ? draft.sent_at() - tenure_.lateness() - duplicate_slack : never);
   }
 }
 
 Uptime Outlet::on_turn() {
-  const Uptime now = context_.now.steady;
-  const bool touched = std::exchange(touched_, false);
   askers_.review();
-  if (touched || drafts_.open().urgent()) active_at_ = now;
-  const bool busy = touched && !finishing_ && !claims_.stopped() && sensors_.any_present();
-  if (!writer_) {
-    if (!wants_stream()) return never;
-    if (now < reopen_at_) return reopen_at_;
-    if (nonce_ == Nonce{}) nonce_ = Nonce{context_.random()};
-    start_stream();
-  } else if (!closing_ && !busy && !wants_stream()) {
-    // An Open may still take effect, and only its stream can be closed cleanly. A standby's cannot.
-    if (open_) {
-      closing_ = true;
-      writer_->finish();
-      sensors_.set_writable(false);
-    } else if (standing_by() || fatal_ || claims_.stopped()) {
-      writer_.reset();
-      return never;
-    }
+  start_or_end_stream();
+  StreamWriter* writer = tenure_.writer();
+  if (writer == nullptr) {
+    const bool waits = context_.now.steady < tenure_.may_start_at();
+    return waits ? tenure_.may_start_at() : never;
   }
-  Uptime next = closing_ ? never : tend_claims();
-  if (is_open()) {
-    next = std::min(next, cut_if_due());
+  Uptime next = tenure_.closing() ? never : tend_claims();
+  if (tenure_.is_open()) {
+    next = std::min(next, sealer_.cut_if_due(finishing_ || !noted_moves_.empty()));
     if (!lookups_.empty()) {
-      const std::uint64_t count = writer_->sent().count + (drafts_.open().offers() > 0 ? 1 : 0);
-      next = std::min(next, lookups_.on_turn(*writer_, count));
+      const std::uint64_t count = writer->sent().count + (drafts_.open().offers() > 0 ? 1 : 0);
+      next = std::min(next, lookups_.on_turn(*writer, count));
     }
-    if (context_.is_script()) next = std::min(next, std::max(active_at_, now) + script_idle_max);
+    if (context_.is_script()) {
+      next = std::min(next, std::max(active_at_, context_.now.steady) + script_idle_max);
+    }
   }
-  return std::min(next, writer_->on_turn(context_.now));
+  return std::min(next, writer->on_turn(context_.now));
+}
+
+void Outlet::start_or_end_stream() {
+  const bool touched = std::exchange(touched_, false);
+  if (touched || drafts_.open().urgent()) wake();
+  if (tenure_.writer() == nullptr) {
+    if (wants_stream() && context_.now.steady >= tenure_.may_start_at()) start_stream();
+    return;
+  }
+  const bool busy = touched && !finishing_ && !claims_.stopped() && sensors_.any_present();
+  if (busy || tenure_.closing() || wants_stream()) return;
+  // An Open may still take effect, and only its stream can be closed cleanly. A standby's cannot.
+  if (tenure_.opened()) {
+    tenure_.finish();
+    sensors_.set_writable(false);
+  } else if (standing_by() || tenure_.fatal() || claims_.stopped()) {
+    tenure_.abandon();
+  }
 }
 
 void Outlet::stop(const std::string& why) {
@@ -286,26 +243,13 @@ void Outlet::stop(const std::string& why) {
 
 // ---- Standing by ----
 
-bool Outlet::standing_by() const {
-  if (!writer_ || open_ || !writer_->taken_over()) return false;
-  // A replica that is behind may still show this gateway's own last stream as open.
-  return writer_->config()->latest_in(context_.slot)->id > last_stream_ &&
-         (context_.setup.options.standby || last_stream_ != StreamId{});
-}
-
 void Outlet::ask_frontier() {
-  writer_->take_over_after(standby_.patience(lateness()));
-  standby_.ask_frontier(replicas_);
+  tenure_.writer()->take_over_after(standby_.patience(tenure_.lateness()));
+  standby_.ask_frontier(tenure_.replicas());
 }
 
 void Outlet::on_frontier(const Frontier& answer) {
   if (standing_by()) standby_.on_frontier(answer);
-}
-
-void Outlet::make_way() {
-  // The other is the more patient, the further the frontier is behind.
-  const Duration wanted = 2 * context_.setup.options.takeover_after + (context_.clock - seal()) / 2;
-  pacer_.fall_silent(std::min(wanted, context_.grace() / 2));
 }
 
 // ---- Taking sensors on ----
@@ -322,10 +266,11 @@ std::uint32_t Outlet::add(const Sensor& sensor, Presence presence) {
 Uptime Outlet::tend_claims() {
   if (claims_.take_due()) {
     // The same nonce makes it the same request, less the sensors with a rival.
-    if (!standing_by() && claims_.tend_rivals(*writer_) && !open_) start_stream();
-    claims_.ask(*writer_, standing_by());
+    if (!standing_by() && claims_.tend_rivals(*tenure_.writer()) && !tenure_.opened())
+      start_stream();
+    claims_.ask(*tenure_.writer(), standing_by());
   }
-  return claims_.on_turn(*writer_, [this] { return standby_.recall_after(); });
+  return claims_.on_turn(*tenure_.writer(), [this] { return standby_.recall_after(); });
 }
 
 void Outlet::on_tails(const Tails& tails) {
@@ -364,13 +309,6 @@ void Outlet::load(std::uint32_t index, const SensorTail* tail) {
 
 // ---- Moves ----
 
-Instant Outlet::safe_through(std::uint32_t index) const {
-  if (!standby_.backlog().empty()) return seal();
-  const Instant reached = std::max(sensors_.reported(index), context_.drained - lateness());
-  const Instant hold = std::min(sensors_[index].hold, lookups_.hold());
-  return std::max(seal(), std::min(reached, hold - 1ns));
-}
-
 void Outlet::expect_after(std::uint32_t index, Instant after) {
   sensors_.set_reported(index, after);
   drafts_.open().hurry();
@@ -378,7 +316,7 @@ void Outlet::expect_after(std::uint32_t index, Instant after) {
 
 void Outlet::note_move(std::uint32_t index, SensorNote::Move move) {
   CHECK(sensors_.holds(index) && move.after >= seal(), "a move must be noted above the seal");
-  write_note(index, move);
+  sealer_.write_note(index, move);
   sensors_[index].presence = Presence::leaving;
   sensors_.close_window(index);
   queues_.review(index);
@@ -419,79 +357,6 @@ void Outlet::receive(std::uint32_t index, Migrant migrant) {
   claims_.want(index);
 }
 
-// ---- Sealing ----
-
-Duration Outlet::lateness() const {
-  // A change reaches the catalogue and the group at different times, and the longer is safe.
-  const Config* config = writer_ ? writer_->config() : nullptr;
-  return std::max(context_.limits.lateness, config != nullptr ? config->settings.lateness : 0ns);
-}
-
-Instant Outlet::least_reported() {
-  return sensors_.least_reported(std::max(seal(), context_.drained - lateness()));
-}
-
-Instant Outlet::furthest_seal() {
-  if (archive_ || !standby_.backlog().empty()) return seal();
-  const Instant reached = std::max(least_reported(), context_.drained - lateness());
-  const Instant hold = std::min(queues_.hold(), lookups_.hold());
-  // Just past the floor, so that two outlets with one floor do not wait for each other.
-  const Instant guarded = guard_ ? *guard_ + 1ns : end_of_time;
-  return std::max(seal(), std::min({reached, context_.clock, hold - 1ns, pin_, guarded}));
-}
-
-Pacer::State Outlet::pace() {
-  const bool prompt =
-      context_.is_script() || archive_ || finishing_ || !lookups_.empty() || !noted_moves_.empty();
-  return {seal(),
-          writer_->awaited(),
-          archive_ ? beginning_of_time : least_reported(),
-          lateness(),
-          drafts_.unacked_batches(),
-          prompt,
-          drafts_.open().urgent(),
-          askers_.want_a_batch()};
-}
-
-Uptime Outlet::cut_if_due() {
-  if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
-  if (archive_ && drafts_.open().empty()) return never;
-  const Pacer::State state = pace();
-  const Instant reachable = furthest_seal();
-  if (!pacer_.is_due(state, reachable)) return pacer_.next(state);
-  cut(reachable);
-  return pacer_.next(pace());
-}
-
-void Outlet::cut(Instant seal) {
-  if (!archive_) tend_some_sensors();
-  drafts_.cut(*writer_, seal);
-  if (lookups_.empty()) lookups_.raise_hold(seal);
-  pacer_.on_cut();
-  ++context_.counts.batches;
-}
-
-void Outlet::tend_some_sensors() {
-  const Uptime now = context_.now.steady;
-  for (std::size_t done = 0; done * batches_to_tend_all < sensors_.size(); ++done) {
-    const std::uint32_t index = tend_next_ = (tend_next_ + 1) % sensors_.size();
-    if (!sensors_.is_ready(index)) continue;
-    const SensorState& sensor = sensors_[index];
-    ClockTracker& clock = sensors_.clock(index);
-    sensors_.set_rising(index, clock.timing().rising && now >= sensor.distrusted_at + distrust_for);
-    const std::optional<Duration> jump = clock.take_jump();
-    if (jump) context_.log({Event::Kind::sensor_clock_estimated, group_, sensor.id, jump});
-    if (clock.corrects() && (jump || now >= sensor.noted_at + note_every)) {
-      write_note(index, std::nullopt);
-    }
-  }
-}
-
-void Outlet::write_note(std::uint32_t index, std::optional<SensorNote::Move> move) {
-  drafts_.open().add_note(note_of(sensors_, index, move));
-  sensors_[index].noted_at = context_.now.steady;
-}
-
 // ---- State ----
 
 bool Outlet::unacked_for(Duration span) const {
@@ -500,41 +365,21 @@ bool Outlet::unacked_for(Duration span) const {
 }
 
 Uptime Outlet::made_after(const Row& row) const {
-  const auto entry = std::ranges::find(row.entries, last_stream_, &Row::Entry::stream);
-  if (!open_ || entry == row.entries.end()) return long_ago;
-  return drafts_.sent_at(entry->held).value_or(asked_at_);
+  if (!tenure_.opened()) return long_ago;
+  const auto entry =
+      std::ranges::find(row.entries, tenure_.writer()->stream(), &Row::Entry::stream);
+  if (entry == row.entries.end()) return long_ago;
+  return drafts_.sent_at(entry->held).value_or(tenure_.asked_at());
 }
 
 std::size_t Outlet::buffered_bytes() const {
   return drafts_.unacked_bytes() + standby_.backlog().bytes() +
-         (writer_ ? writer_->unacked_bytes() : 0);
+         (tenure_.writer() ? tenure_.writer()->unacked_bytes() : 0);
 }
 
 Uptime Outlet::oldest_pending() const {
   const Uptime oldest = std::min(drafts_.oldest(), lookups_.oldest());
   return standing_by() ? oldest : std::min({oldest, queues_.oldest(), standby_.backlog().oldest()});
-}
-
-std::optional<Error> Outlet::trouble() const {
-  if (fatal_) return fatal_;
-  return writer_ && writer_->trouble() ? writer_->trouble() : trouble_;
-}
-
-std::optional<LaggardReport> Outlet::laggard() const {
-  if (!is_open() || archive_) return std::nullopt;
-  const Instant anyway = context_.drained - lateness();
-  for (const std::uint32_t index : queues_.listed()) {
-    if (sensors_[index].hold > anyway) continue;
-    return LaggardReport{group_, sensors_[index].id,
-                         sensors_.holds(index) ? "waits for a cause" : "waits to be taken on"};
-  }
-  const std::optional<std::uint32_t> slowest = sensors_.slowest();
-  if (!slowest || sensors_.reported(*slowest) > anyway) return std::nullopt;
-  const SensorState& sensor = sensors_[*slowest];
-  return LaggardReport{group_, sensor.id,
-                       sensor.rising
-                           ? "has not reported, so the seal waits out the lateness"
-                           : "may report out of order, so the seal waits out the lateness"};
 }
 
 }  // namespace freezeframe::gateway

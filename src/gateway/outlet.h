@@ -1,10 +1,13 @@
-// A gateway's way into one group: its sensors there, and one stream after another. It opens and
-// closes the streams, seals them, and passes each event to the part whose job that is.
+// A gateway's way into one group. It passes each record and event to the part whose job that is:
+//
+//   Tenure   one stream after another          Judge    verdicts and stamps
+//   Sensors  what is known of each             Queues   records that wait
+//   Claims   taking sensors on                 Lookups  keys that may be retries
+//   Sealer   seals, and cutting batches        Drafts   batches, until they are acked
+//   Standby  while the other of a pair writes  Askers   other gateways' effects that wait
 #pragma once
 
-#include "gateway/askers.h"
-#include "gateway/pacer.h"
-#include "gateway/standby.h"
+#include "gateway/sealer.h"
 
 namespace freezeframe::gateway {
 
@@ -60,27 +63,15 @@ class Outlet {
 
   // ---- Standing by ----
 
-  bool standing_by() const;
+  bool standing_by() const { return tenure_.standing_by(); }
   void ask_frontier();
   const Standby& standby() const { return standby_; }
-
-  // Falls silent now and then, for long enough that the other of the pair takes over if it can.
-  void make_way();
-
-  // The other of the pair may have moved a sensor here, at or before the floor, that is still
-  // thought to be elsewhere. Until that is ruled out, the seal stays by this floor.
-  std::optional<Instant> guard() const { return guard_; }
-  void lift_guard() { guard_.reset(); }
 
   // ---- Sensors, and their moves ----
 
   std::uint32_t add(const Sensor& sensor, SensorState::Presence presence);
   Sensors& sensors() { return sensors_; }
   const Sensors& sensors() const { return sensors_; }
-
-  // No on-time record of the sensor is still to come, or to be judged, with a base time at or
-  // before this.
-  Instant safe_through(std::uint32_t index) const;
 
   // Writes the pointer, and queues the sensor's records from now on. It departs once that is acked.
   void note_move(std::uint32_t index, SensorNote::Move move);
@@ -89,10 +80,6 @@ class Outlet {
   void receive(std::uint32_t index, Migrant migrant);
   void give_up(std::uint32_t index);
 
-  // The seal goes no further while a move into or out of this group is under way.
-  void pin_seal(Instant pin) { pin_ = std::min(pin_, pin); }
-  void unpin_seal() { pin_ = end_of_time; }
-
   // The sensor, which is expected, will have no record here at or before `after`.
   void expect_after(std::uint32_t index, Instant after);
 
@@ -100,20 +87,19 @@ class Outlet {
 
   GroupId group() const { return group_; }
   Instant seal() const { return drafts_.seal(); }
+  Sealer& sealer() { return sealer_; }
+  const Sealer& sealer() const { return sealer_; }
   Instant acked_seal() const { return acked_seal_; }
   bool unacked_for(Duration span) const;
 
   // The row was made no earlier than this.
   Uptime made_after(const Row& row) const;
-  bool writing() const { return is_open() && claims_.unsettled().empty(); }
-  bool closed() const { return !writer_; }
+  bool writing() const { return tenure_.is_open() && claims_.unsettled().empty(); }
+  bool closed() const { return tenure_.writer() == nullptr; }
   std::size_t buffered_bytes() const;
   Uptime oldest_pending() const;
-  std::optional<Error> trouble() const;
-  const std::optional<Error>& fatal() const { return fatal_; }
-
-  // The sensor that is keeping the seal furthest back, and why.
-  std::optional<LaggardReport> laggard() const;
+  std::optional<Error> trouble() const { return tenure_.trouble(); }
+  const std::optional<Error>& fatal() const { return tenure_.fatal(); }
 
  private:
   // Flags that the hot path can pass on as they are.
@@ -133,32 +119,23 @@ class Outlet {
   void take_unusual(std::uint32_t index, const Offer& offer);
   void admit(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base);
 
-  bool is_open() const { return open_ && !closing_; }
   bool wants_stream() const;
   bool is_quiet() const;
   void start_stream();
-  void follow_writer();
-  void on_opened();
+  void start_or_end_stream();
+  void on_opened(Instant floor);
   void on_closed();
   std::vector<Held> take_back_unacked();
   void take_acks();
   Uptime tend_claims();
   void load(std::uint32_t index, const SensorTail* tail);
 
-  Duration lateness() const;
-  Instant least_reported();
-  Instant furthest_seal();
-  Pacer::State pace();
-  Uptime cut_if_due();
-  void cut(Instant seal);
-  void tend_some_sensors();
-  void write_note(std::uint32_t index, std::optional<SensorNote::Move> move);
-
   Context& context_;
   const GroupId group_;
   const bool archive_;
   bool touched_ = false;  // A record was offered in this turn.
 
+  Tenure tenure_;
   Sensors sensors_;
   Drafts drafts_;
   Queues queues_;
@@ -167,28 +144,13 @@ class Outlet {
   Judge judge_;
   Standby standby_;
   Askers askers_;
-  Pacer pacer_;
+  Sealer sealer_;
 
   std::vector<NotedMove> noted_moves_;
   std::vector<Departure> departures_;
-  Instant pin_ = end_of_time;
-  std::optional<Instant> guard_;
-  std::uint32_t tend_next_ = 0;
-
-  std::optional<StreamWriter> writer_;
-  Nodes replicas_;
-  Nonce nonce_{};
-  StreamId last_stream_{};
-  Term term_seen_;
-  bool open_ = false;
-  bool closing_ = false;
-  bool finishing_ = false;
   Instant acked_seal_ = beginning_of_time;
-  Uptime asked_at_;  // For the latest stream.
   Uptime active_at_;
-  Uptime reopen_at_ = long_ago;
-  std::optional<Error> trouble_;
-  std::optional<Error> fatal_;
+  bool finishing_ = false;
 };
 
 }  // namespace freezeframe::gateway
