@@ -1,6 +1,7 @@
 #include "freezeframe/records.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cstring>
 
 #include "base/columns.h"
@@ -12,15 +13,27 @@ namespace {
 template <class T, class Make>
 void extend(std::vector<T>& column, std::size_t count, Make make) {
   column.resize(column.size() + count);
-  T* added = column.data() + column.size() - count;
+  T* __restrict added = column.data() + column.size() - count;
   for (std::size_t i = 0; i < count; ++i) added[i] = make(i);
 }
 
-std::vector<std::uint32_t> intern_all(Records& into, const Records& from) {
-  std::vector<std::uint32_t> indexes;
-  indexes.reserve(from.layouts.size());
+auto intern_all(Records& into, const Records& from) {
+  boost::container::small_vector<std::uint32_t, 8> indexes;
   for (const Layout& layout : from.layouts) indexes.push_back(into.intern(layout));
   return indexes;
+}
+
+// The layouts and values of rows that all have the same layout.
+void append_alike(Records& into, const Records& from, std::span<const std::uint32_t> rows,
+                  std::uint32_t layout) {
+  const std::size_t size = size_of(from.layouts[0]);
+  const std::size_t start = into.values.size();
+  into.layout.resize(into.size(), layout);
+  extend(into.offset, rows.size(), [=](std::size_t i) { return start + i * size; });
+  into.values.resize(start + rows.size() * size);
+  const std::uint8_t* source = from.values.data();
+  std::uint8_t* next = into.values.data() + start;
+  for (const std::uint32_t row : rows) next = std::copy_n(source + row * size, size, next);
 }
 
 }  // namespace
@@ -74,7 +87,7 @@ void Records::append(const Records& from, std::size_t first, std::size_t last) {
     const auto* source = (from.*column).data();
     (this->*column).insert((this->*column).end(), source + first, source + last);
   });
-  const std::vector<std::uint32_t> indexes = intern_all(*this, from);
+  const auto indexes = intern_all(*this, from);
   extend(layout, last - first, [&](std::size_t i) { return indexes[from.layout[first + i]]; });
   const std::size_t shift = values.size() - from.offset[first];
   extend(offset, last - first, [&](std::size_t i) { return from.offset[first + i] + shift; });
@@ -85,23 +98,17 @@ void Records::append(const Records& from, std::size_t first, std::size_t last) {
 void Records::append(const Records& from, std::span<const std::uint32_t> rows) {
   if (rows.empty()) return;
   for_each_plain_column([&](auto column) {
-    const auto* source = (from.*column).data();
-    extend(this->*column, rows.size(), [&](std::size_t i) { return source[rows[i]]; });
+    extend(this->*column, rows.size(),
+           [source = (from.*column).data(), rows](std::size_t i) { return source[rows[i]]; });
   });
-  const std::vector<std::uint32_t> indexes = intern_all(*this, from);
+  const auto indexes = intern_all(*this, from);
+  if (indexes.size() == 1) return append_alike(*this, from, rows, indexes[0]);
+
   extend(layout, rows.size(), [&](std::size_t i) { return indexes[from.layout[rows[i]]]; });
-  std::size_t at = values.size();
-  std::size_t end = at;
-  extend(offset, rows.size(), [&](std::size_t i) {
-    const std::size_t start = end;
-    end += from.values_of(rows[i]).size();
-    return start;
-  });
-  values.resize(end);
   for (const std::uint32_t row : rows) {
     const ByteSpan bytes = from.values_of(row);
-    std::ranges::copy(bytes, values.data() + at);
-    at += bytes.size();
+    offset.push_back(values.size());
+    values.insert(values.end(), bytes.begin(), bytes.end());
   }
 }
 

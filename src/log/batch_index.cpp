@@ -10,12 +10,12 @@ namespace {
 using Batches = std::deque<BatchRef>;
 
 Batches::const_iterator first_past(const Batches& batches, Instant instant) {
-  // The live path asks about the last batch or two, and a search would touch cold memory.
-  auto first = batches.end();
-  for (int steps = 0; steps < 4; ++steps, --first) {
-    if (first == batches.begin() || std::prev(first)->reach <= instant) return first;
-  }
-  return std::ranges::upper_bound(batches.begin(), first, instant, {}, &BatchRef::reach);
+  // The live path asks about the last few batches, and a search of all would touch cold memory.
+  std::ptrdiff_t last_few = 1;
+  while (last_few < std::ssize(batches) && (batches.end() - last_few)->reach > instant)
+    last_few *= 2;
+  return std::ranges::upper_bound(batches.end() - std::min(last_few, std::ssize(batches)),
+                                  batches.end() - last_few / 2, instant, {}, &BatchRef::reach);
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQ
   for (const BatchRef& batch : sources.batches) {
     latest.offer(TRY(reader.read(batch))->saved, query.at, query.sensors);
   }
-  for (const auto& table : sources.tables) latest.offer(*table, query.at, query.sensors);
+  latest.offer_newest_first(sources.tables, query.at, query.sensors);
   return std::move(latest).rows();
 }
 

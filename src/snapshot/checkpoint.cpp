@@ -1,5 +1,6 @@
 #include "snapshot/checkpoint.h"
 
+#include "snapshot/in_step.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
@@ -21,14 +22,13 @@ Result<> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
   for (const BatchRef& batch : batches) {
     if (batch.has_digest_for(at, to)) digest += *batch.digest;
     if (!batch.matters_for(at, to)) continue;
-    const Records& records = TRY(reader.read(batch))->saved;
+    const Records* round = batch.has_digest_for(at, to) ? last_round_of(batch) : nullptr;
+    const Records& records = round != nullptr ? *round : TRY(reader.read(batch))->saved;
     if (!batch.has_digest_for(at, to)) digest += digest_of(records, at, to);
     latest.offer(records, to);
   }
-  for (const auto& table : tables) {
-    digest += digest_of(*table, at, to);
-    latest.offer(*table, to);
-  }
+  for (const auto& table : tables) digest += digest_of(*table, at, to);
+  latest.offer_newest_first(tables, to);
   at = to;
   return {};
 }

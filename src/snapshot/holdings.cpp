@@ -72,6 +72,7 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
 }
 
 Result<> Holdings::append(const Batch& batch) {
+  bool in_ring = false;
   const auto skim = Ring::is_wide(batch) ? std::nullopt : skimmer_.skim(batch);
   if (skim) {
     const BatchEntry entry{batch, skim->saved};
@@ -81,11 +82,13 @@ Result<> Holdings::append(const Batch& batch) {
   } else {
     const BatchContent& content = *TRY(reader.decode(batch));
     const BatchEntry entry = entry_for(batch, content);
-    index.add(entry, log.append(entry)).in_ring = ring_.add(batch, content.saved);
+    in_ring = ring_.add(batch, content.saved);
+    index.add(entry, log.append(entry)).in_ring = in_ring;
     moves.insert(entry.moves.begin(), entry.moves.end());
   }
   if (!batch.body.empty() && (!skim || !skim->steady)) {
-    eager_until_ = std::max({eager_until_, batch.greatest, batch.seal + 1ns});
+    Instant& until = in_ring ? ledger_eager_until_ : eager_until_;
+    until = std::max({until, batch.greatest, batch.seal + 1ns});
   }
   return {};
 }
@@ -162,6 +165,8 @@ bool Holdings::advance() {
       index.weight_between(edge->at, settled) >= stride) {
     const bool more_for_ledger = advance_ledger();
     if (advance_edge() || more_for_ledger) return true;
+  } else if (edge->at < ledger_eager_until_ && advance_ledger()) {
+    return true;
   }
   ring_.drop_through(edge->at);
   index.evict(edge->at, settled, shape.recent_bytes, shape.pending_bytes);

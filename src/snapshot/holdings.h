@@ -89,6 +89,8 @@ class Holdings {
   // The edge and the ledger wait for many batches at a time, since only the last will be decoded.
   // But they keep up with every step until they have passed a batch that was not steady.
   Instant eager_until_ = beginning_of_time;
+  // For a batch that is in the ring, only the ledger does, while that is still decoded.
+  Instant ledger_eager_until_ = beginning_of_time;
   CheckpointRef base_checkpoint_;
   std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
   std::size_t checkpoint_size_ = 0;

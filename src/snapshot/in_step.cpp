@@ -27,6 +27,23 @@ bool has_rounds_of(const TableView& table, std::size_t sensors) {
   return std::ranges::equal(ids.subspan(round), ids.first(ids.size() - round));
 }
 
+// How many rows pass before the first sensor comes again.
+std::size_t round_length(const TableView& table) {
+  const std::size_t width = table.sensors().width;
+  const std::uint8_t* ids = table.sensors().distances;
+  std::size_t length = 1;
+  while (length < table.size() &&
+         !std::equal(ids, ids + width, ids + length * width, std::equal_to()))
+    ++length;
+  return length;
+}
+
+const Records& unpacked(const TableView& table, std::size_t first, std::size_t count) {
+  thread_local Records round;
+  table.get_rows(first, count, round);
+  return round;
+}
+
 // The first row of the round that is stamped wholly in (after, at], and after all the other rounds
 // that are not wholly past `at`.
 std::optional<std::size_t> last_round(const TableView& table, std::size_t sensors, Instant after,
@@ -56,11 +73,22 @@ std::optional<Bytes> picture_in_step(const Sources& sources, Instant at) {
   const auto first = last_round(*table, sensors.size(), sources.before.at, at);
   if (!first) return {};
 
-  thread_local Records round;
-  table->get_rows(*first, sensors.size(), round);
+  const Records& round = unpacked(*table, *first, sensors.size());
   if (!same_ids(round.sensor, sensors)) return {};
   RARE_PATH("a picture is one round of a batch");
   return encoded(round);
+}
+
+const Records* last_round_of(const BatchRef& batch) {
+  // Within one session of a live sensor, a later stamp means a later key. In an archive it may not.
+  if (!batch.digest || !batch.recent || batch.seal == beginning_of_time) return nullptr;
+  const std::optional<TableView> table = TableView::of(*batch.recent);
+  if (!table || table->sessions().width != 0) return nullptr;
+  const std::size_t length = round_length(*table);
+  if (length == table->size() || !has_rounds_of(*table, length)) return nullptr;
+  const std::size_t first = table->size() - length;
+  if (table->stamps_of(first, length).first <= table->stamps_of(0, first).second) return nullptr;
+  return &unpacked(*table, first, length);
 }
 
 }  // namespace freezeframe::storage

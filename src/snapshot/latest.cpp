@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/columns.h"
+#include "base/vectorised.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -23,6 +24,19 @@ constexpr std::uint32_t prefetch_ahead = 8;
   __builtin_prefetch(&rows.stamp[likely], 1);
   __builtin_prefetch(&rows.layout[likely]);
   __builtin_prefetch(&rows.offset[likely]);
+}
+
+// Whether every record is of a sensor in [first, first + count), and older than all of `stamps`.
+VECTORISED bool all_older(const Records& records, std::uint32_t first, std::size_t count,
+                          const std::vector<Instant>& stamps) {
+  std::uint32_t furthest = 0;
+  for (const SensorId sensor : records.sensor) furthest = std::max(furthest, raw(sensor) - first);
+  auto newest = Duration::min().count();
+  for (const Instant stamp : records.stamp)
+    newest = std::max(newest, stamp.time_since_epoch().count());
+  auto oldest = Duration::max().count();
+  for (const Instant stamp : stamps) oldest = std::min(oldest, stamp.time_since_epoch().count());
+  return furthest < count && newest < oldest;
 }
 
 }  // namespace
@@ -56,6 +70,21 @@ void Latest::offer(const Records& records, Instant through, const Selection& sel
   if (!strangers.empty()) admit(records, strangers);
 }
 
+void Latest::offer_newest_first(std::span<const std::shared_ptr<const Records>> tables,
+                                Instant through, const Selection& selection) {
+  for (auto table = tables.rbegin(); table != tables.rend(); ++table) {
+    if (!supersedes(**table)) offer(**table, through, selection);
+  }
+}
+
+// It can tell only if its ids have no gaps, and it is worth asking only about a large table.
+bool Latest::supersedes(const Records& records) const {
+  if (rows_.empty() || 4 * records.size() < rows_.size()) return false;
+  const std::uint32_t first = raw(rows_.sensor.front());
+  return raw(rows_.sensor.back()) - first == rows_.size() - 1 &&
+         all_older(records, first, rows_.size(), rows_.stamp);
+}
+
 // Sensors that report in step give a batch that is the next picture, and can be copied by column.
 bool Latest::take_whole(const Records& records, Instant through) {
   if (records.sensor != rows_.sensor) return false;
@@ -67,7 +96,8 @@ bool Latest::take_whole(const Records& records, Instant through) {
   return newer;
 }
 
-inline void Latest::overwrite(std::size_t place, const Records& records, std::size_t row) {
+[[gnu::flatten]] inline void Latest::overwrite(std::size_t place, const Records& records,
+                                               std::size_t row) {
   for_each_changing_column([&](auto column) { (rows_.*column)[place] = (records.*column)[row]; });
   std::ranges::copy(records.values_of(row), rows_.values.data() + rows_.offset[place]);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 
 #include "wire/query.h"
 
@@ -40,6 +41,10 @@ class Latest {
   // Considers the selected records that are stamped at or before `through`.
   void offer(const Records& records, Instant through, const Selection& selection = {});
 
+  // The same for tables that are in order of time. Most of them need only a glance.
+  void offer_newest_first(std::span<const std::shared_ptr<const Records>> tables, Instant through,
+                          const Selection& selection = {});
+
   Latest only(const Selection& selection) const;
 
   // To go back in time: makes a blank of each row stamped after `at`, which any record beats.
@@ -49,6 +54,7 @@ class Latest {
   void drop_blanks();
 
  private:
+  bool supersedes(const Records& records) const;
   bool take_whole(const Records& records, Instant through);
   void overwrite(std::size_t place, const Records& records, std::size_t row);
   void admit(const Records& records, std::span<const std::uint32_t> rows);

@@ -1,6 +1,7 @@
 #include "snapshot/ledger.h"
 
 #include "base/vectorised.h"
+#include "snapshot/in_step.h"
 #include "snapshot/latest.h"
 
 namespace freezeframe::storage {
@@ -72,10 +73,14 @@ std::uint64_t Ledger::count(StreamId stream) const {
 
 Result<> Ledger::add(const std::vector<BatchRef>& batches, BatchReader& reader) {
   for (const BatchRef& batch : batches) {
-    const BatchContent& content = *TRY(reader.read(batch));
-    add_keys(keys, content.saved, true);
-    add_keys(keys, content.rejected, false);
-    add_notes(notes, content.notes, batch.seal);
+    if (const Records* round = last_round_of(batch)) {
+      add_keys(keys, *round, true);
+    } else {
+      const BatchContent& content = *TRY(reader.read(batch));
+      add_keys(keys, content.saved, true);
+      add_keys(keys, content.rejected, false);
+      add_notes(notes, content.notes, batch.seal);
+    }
     const auto found = std::ranges::find(progress, batch.stream, &Progress::stream);
     (found == progress.end() ? progress.emplace_back() : *found) = {batch.stream, batch.number};
   }

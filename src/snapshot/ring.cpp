@@ -13,6 +13,9 @@ constexpr Duration width_min = 5ms;
 // A wider batch is a backlog or part of an archive.
 constexpr Duration width_max = 500ms;
 
+// As many as one step of the edge drops.
+constexpr std::size_t spares_max = 16;
+
 Instant table_of(Instant stamp) {
   return Instant{Duration{stamp.time_since_epoch().count() & -table_span.count()}};
 }
@@ -41,12 +44,19 @@ bool Ring::add(const Batch& batch, const Records& records) {
   for (std::size_t i = 0; i < tables; ++i) {
     if (rows_[i].empty()) continue;
     std::shared_ptr<Records>& table = tables_[first + table_span * static_cast<std::int64_t>(i)];
-    if (!table) table = spare_ ? std::move(spare_) : std::make_shared<Records>();
+    if (!table) table = new_table();
     unshared(table).append(records, rows_[i]);
     rows_[i].clear();
   }
   bytes_ += bytes_of(records);
   return true;
+}
+
+std::shared_ptr<Records> Ring::new_table() {
+  if (spares_.empty()) return std::make_shared<Records>();
+  std::shared_ptr<Records> table = std::move(spares_.back());
+  spares_.pop_back();
+  return table;
 }
 
 Ring::Tables Ring::through(Instant through) const {
@@ -66,9 +76,9 @@ void Ring::drop_through(Instant instant) {
   while (!tables_.empty() && tables_.begin()->first + table_span - 1ns <= instant) {
     std::shared_ptr<Records> table = std::move(tables_.extract(tables_.begin()).mapped());
     bytes_ -= bytes_of(*table);
-    if (table.use_count() > 1) continue;
+    if (table.use_count() > 1 || spares_.size() == spares_max) continue;
     table->clear();
-    spare_ = std::move(table);
+    spares_.push_back(std::move(table));
   }
 }
 

@@ -32,10 +32,12 @@ class Ring {
   void drop_through(Instant instant);
 
  private:
+  std::shared_ptr<Records> new_table();
+
   std::size_t bytes_max_;
   std::size_t bytes_ = 0;
   std::map<Instant, std::shared_ptr<Records>> tables_;  // By the first instant of each.
-  std::shared_ptr<Records> spare_;
+  std::vector<std::shared_ptr<Records>> spares_;
   std::vector<std::vector<std::uint32_t>> rows_;
 };
 

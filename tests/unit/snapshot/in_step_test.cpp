@@ -33,6 +33,8 @@ class Rounds {
     return encoded(latest.rows());
   }
 
+  const Records& all() const { return all_; }
+
  private:
   bool one_in(std::uint64_t count) { return random_() % count == 0; }
 
@@ -47,7 +49,9 @@ class Rounds {
     for (const std::uint32_t sensor : sensors) {
       const Instant stamp = tick - 300us * static_cast<int>(ragged ? random_() % 3 : 0);
       const Bytes values{static_cast<std::uint8_t>(random_())};
-      records.push_back({{SensorId{sensor}, 0, ++seq_}, {stamp}, {}, 0, &layout, values});
+      // As from a gateway, a sensor's later stamp has the later key.
+      const auto seq = static_cast<std::uint64_t>((stamp - start).count()) + ++seq_;
+      records.push_back({{SensorId{sensor}, 0, seq}, {stamp}, {}, 0, &layout, values});
     }
   }
 
@@ -59,9 +63,21 @@ class Rounds {
   Records all_;
 };
 
+void expect_right_tail(Rig& rig, const Records& all) {
+  constexpr SensorId sensor{4};
+  std::uint64_t last = 0;
+  for (std::size_t row = 0; row < all.size(); ++row) {
+    if (all.sensor[row] == sensor) last = std::max(last, all.seq[row]);
+  }
+  const auto tails =
+      rig.await<std::vector<SensorTail>>([&](auto done) { rig->tails({sensor}, done); });
+  EXPECT_EQ(tails->empty() ? 0 : tails->front().last_key->seq, last);
+}
+
 TEST(InStep, GivesTheSameBytesAsLookingAtEveryRecord) {
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
-    Rig rig({}, HistoryShape{.segment_bytes = 64 << 10, .reserve_bytes = 0});
+    Rig rig({}, HistoryShape{
+                    .segment_bytes = 64 << 10, .checkpoint_bytes = 4 << 10, .reserve_bytes = 0});
     Rounds rounds(seed);
     for (int step = 0; step < 40; ++step) {
       const Batch batch = rounds.next_batch();
@@ -77,6 +93,8 @@ TEST(InStep, GivesTheSameBytesAsLookingAtEveryRecord) {
       if (step % 5 != 0) continue;
       rig->deliver(batch.stream, batch.number);
       rig->settle(batch.seal);
+      rig.run();
+      expect_right_tail(rig, rounds.all());
     }
   }
 }
