@@ -79,54 +79,65 @@ void add_numbers(Aggregate& into, const std::uint8_t* first, std::size_t stride,
   into.max = greatest + 0.0;
 }
 
-constexpr std::size_t chunk_values = 64;
+// Doubles, as their bits: the compiler may reorder comparisons of integers. Zeros pad it.
+using Chunk = std::array<std::int64_t, 64>;
 
-// Floats that are finite and alike in size sum exactly in a double, in any order, so this needs
-// no branch. They are compared as integers, which the compiler is free to reorder. Returns
-// false, having done nothing, for other floats.
-VECTORISED bool add_alike(Aggregate& into, const std::uint8_t* first, std::size_t stride,
-                          std::size_t values) {
-  constexpr int fraction_bits = 23;
-  constexpr std::int32_t magnitude = INT32_MAX;
-  // A sum has 24 bits, 6 for the count, and the spread of the exponents.
-  constexpr int spread_max = 53 - 24 - 6;
-  const auto ordered = [](std::int32_t bits) { return bits ^ (bits >> 31 & magnitude); };
+// If numbers are alike in size, each can be cut into a high and a low part so that either kind sums
+// exactly in a double, in any order (Rump, Ogita and Oishi). That needs no branch. Returns false,
+// having done nothing, for other numbers.
+VECTORISED bool add_alike(Aggregate& into, const Chunk& bits, std::size_t count) {
+  constexpr int fraction_bits = 52;
+  constexpr std::int64_t magnitude = INT64_MAX;
+  constexpr int count_bits = 6;
+  // The low parts have the last bits of the largest number, and those of smaller ones below them.
+  constexpr int spread_max = 53 - 2 * count_bits;
+  const auto ordered = [](std::int64_t word) { return word ^ (word >> 63 & magnitude); };
 
-  std::array<std::int32_t, chunk_values> bits{};
-  for (std::size_t i = 0; i < values; ++i) bits[i] = load<std::int32_t>(first + i * stride);
-  std::int32_t least = INT32_MAX;
-  std::int32_t greatest = INT32_MIN;
-  std::int32_t largest = 0;
-  std::uint32_t below_smallest = UINT32_MAX;  // Zero wraps round, and so does not count.
-  for (std::size_t i = 0; i < values; ++i) {
+  std::int64_t least = INT64_MAX;
+  std::int64_t greatest = INT64_MIN;
+  std::int64_t largest = 0;
+  std::uint64_t below_smallest = UINT64_MAX;  // Zero wraps round, and so does not count.
+  for (std::size_t i = 0; i < count; ++i) {
     least = std::min(least, ordered(bits[i]));
     greatest = std::max(greatest, ordered(bits[i]));
     largest = std::max(largest, bits[i] & magnitude);
-    below_smallest = std::min(below_smallest, static_cast<std::uint32_t>(bits[i] & magnitude) - 1);
+    below_smallest = std::min(below_smallest, static_cast<std::uint64_t>(bits[i] & magnitude) - 1);
   }
-  const int exponent = largest >> fraction_bits;
-  if (exponent == 255 ||
-      exponent - static_cast<int>(below_smallest >> fraction_bits) > spread_max) {
+  const std::int64_t exponent = largest >> fraction_bits;
+  if (largest >= std::bit_cast<std::int64_t>(huge) ||
+      exponent - static_cast<std::int64_t>(below_smallest >> fraction_bits) > spread_max) {
     return false;
   }
-  std::array<double, 8> sums{};
-  for (std::size_t i = 0; i < chunk_values; i += sums.size()) {
-    for (std::size_t j = 0; j < sums.size(); ++j) sums[j] += std::bit_cast<float>(bits[i + j]);
+  const auto above_all = std::bit_cast<double>((exponent + 1 + count_bits) << fraction_bits);
+  std::array<double, 8> highs{};
+  std::array<double, 8> lows{};
+  for (std::size_t first = 0; first < bits.size(); first += highs.size()) {
+    for (std::size_t i = 0; i < highs.size(); ++i) {
+      const auto value = std::bit_cast<double>(bits[first + i]);
+      const double high = (value + above_all) - above_all;
+      highs[i] += high;
+      lows[i] += value - high;
+    }
   }
-  add_exactly(into.sum, std::reduce(sums.begin(), sums.end()));
-  into.min = std::min<double>(into.min, std::bit_cast<float>(ordered(least))) + 0.0;
-  into.max = std::max<double>(into.max, std::bit_cast<float>(ordered(greatest))) + 0.0;
+  add_exactly(into.sum, std::reduce(highs.begin(), highs.end()));
+  add_exactly(into.sum, std::reduce(lows.begin(), lows.end()));
+  into.min = std::min(into.min, std::bit_cast<double>(ordered(least))) + 0.0;
+  into.max = std::max(into.max, std::bit_cast<double>(ordered(greatest))) + 0.0;
   return true;
 }
 
-void add_floats(Aggregate& into, const std::uint8_t* first, std::size_t stride,
-                std::size_t values) {
-  for (std::size_t done = 0; done < values; done += chunk_values) {
-    const std::size_t count = std::min(chunk_values, values - done);
-    const std::uint8_t* chunk = first + done * stride;
-    if (count < 8 || !add_alike(into, chunk, stride, count)) {
-      add_numbers<float>(into, chunk, stride, count);
+template <class T>
+void add_reals(Aggregate& into, const std::uint8_t* first, std::size_t stride, std::size_t values) {
+  if (values < 8) return add_numbers<T>(into, first, stride, values);
+  Chunk bits;
+  for (std::size_t done = 0; done < values; done += bits.size()) {
+    const std::uint8_t* from = first + done * stride;
+    const std::size_t count = std::min(bits.size(), values - done);
+    for (std::size_t i = 0; i < count; ++i) {
+      bits[i] = std::bit_cast<std::int64_t>(double{load<T>(from + i * stride)});
     }
+    std::fill(bits.begin() + count, bits.end(), 0);
+    if (!add_alike(into, bits, count)) add_numbers<T>(into, from, stride, count);
   }
 }
 
@@ -137,9 +148,9 @@ void Aggregate::add(ChannelType type, const std::uint8_t* first, std::size_t str
   count += values;
   switch (type) {
     case ChannelType::float32:
-      return add_floats(*this, first, stride, values);
+      return add_reals<float>(*this, first, stride, values);
     case ChannelType::float64:
-      return add_numbers<double>(*this, first, stride, values);
+      return add_reals<double>(*this, first, stride, values);
     case ChannelType::int64:
       return add_numbers<std::int64_t>(*this, first, stride, values);
     case ChannelType::uint16:

@@ -38,29 +38,37 @@ TEST(Aggregate, SkipsWhatIsMissingAndKeepsInfinities) {
   EXPECT_TRUE(std::isnan(of_doubles({-INFINITY, INFINITY}).mean()));
 }
 
-TEST(Aggregate, TakesManyFloatsAsItDoesTheSameDoubles) {
+template <class T>
+void check_many_at_once(ChannelType type) {
+  using Limits = std::numeric_limits<T>;
+  const std::array odd{T{0}, -T{0}, Limits::quiet_NaN(), Limits::infinity(), Limits::denorm_min()};
   std::mt19937_64 random(1);
-  constexpr std::array odd{0.0F, -0.0F, NAN, INFINITY, -INFINITY, 1e-44F};
-  for (int round = 0; round < 5000; ++round) {
-    std::vector<float> values(1 + random() % 200);
-    const auto spread = 1 + random() % 40;
-    const int least = static_cast<int>(random() % 230) - 170;
-    for (float& value : values) {
-      // Mostly at either end of the spread, where a sum needs the most bits.
-      const int exponent = least + static_cast<int>(random() % 9 == 0 ? 0 : spread);
-      value = std::ldexp(static_cast<float>(0xFFFFFF - random() % 999), exponent);
-      if (round % 2 == 0 && random() % 2 == 0) value = -value;
+  for (int round = 0; round < 10'000; ++round) {
+    std::vector<T> values(1 + random() % 200);
+    const int spread = static_cast<int>(random() % 60);
+    const int least =
+        Limits::min_exponent - 20 + static_cast<int>(random() % (2 * Limits::max_exponent - 40));
+    // Most are alike and at the top of the spread, so that their sum needs the most bits.
+    const auto draw = [&] { return std::uniform_real_distribution<T>(1, 2)(random); };
+    const T usual = std::ldexp(draw(), least + spread);
+    for (T& value : values) {
+      value = random() % 20 == 0 ? std::ldexp(draw(), least) : usual;
+      if (round % 3 == 0 && random() % 2 == 0) value = -value * draw() / 2;
       if (random() % 300 == 0) value = odd.at(random() % odd.size());
     }
-    Aggregate floats = aggregate_of(ChannelType::float32, values);
-    const Aggregate doubles = of_doubles({values.begin(), values.end()});
-    ASSERT_EQ(std::tuple(floats.count, floats.min, floats.max),
-              std::tuple(doubles.count, doubles.min, doubles.max));
-    std::vector<double> opposite(values.size());
-    std::ranges::transform(values, opposite.begin(), std::negate());
-    floats.merge(of_doubles(opposite));
-    ASSERT_TRUE(floats.sum.empty()) << "a bit of the sum was lost";
+    Aggregate at_once = aggregate_of(type, values);
+    Aggregate singly;
+    for (const T value : values) singly.merge(of_doubles({value}));
+    ASSERT_EQ(std::tuple(at_once.count, at_once.min, at_once.max),
+              std::tuple(singly.count, singly.min, singly.max));
+    for (const T value : values) at_once.merge(of_doubles({-value}));
+    ASSERT_TRUE(at_once.sum.empty() && at_once.huge_sum.empty()) << "a bit of the sum was lost";
   }
+}
+
+TEST(Aggregate, TakesManyValuesAsItDoesOneAtATime) {
+  check_many_at_once<float>(ChannelType::float32);
+  check_many_at_once<double>(ChannelType::float64);
 }
 
 TEST(Aggregate, IsTheSameInAnyOrderAndGrouping) {
