@@ -52,11 +52,22 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   for (const Row& row : append.rows) delivery_.on_row(row);
   delivery_.on_ack_times(append.ack_times);
   const StreamId stream = append.batch.stream;
+  // It may have missed a change of roster, and be sending to none of the others.
+  if (publisher_.writer_of(stream) != from) publisher_.tell_config(from);
   publisher_.follow(from, stream, now);
   const bool too_early = intake_.is_sealed_too_far(append.batch, now);
   const Result<> taken = intake_.offer(std::move(append.batch), now);
   silence_.on_batch(stream, too_early || (!taken && taken.error().code == ErrorCode::invalid));
   if (!taken) state_.send(from, Refused{stream, taken.error()});
+}
+
+void Replica::on_congestion(Peer writer, Now now) {
+  if (!state_.current) return;
+  for (const Stream& stream : state_.current->streams) {
+    if (stream.closed || publisher_.writer_of(stream.id) != writer) continue;
+    publisher_.follow(writer, stream.id, now);
+    silence_.on_batch(stream.id, false);
+  }
 }
 
 void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {

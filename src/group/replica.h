@@ -30,6 +30,9 @@ class Replica final : public Standing {
   // but still answers for all that is beneath its frontier.
   void stop(const Error& why) { stopped_ = why; }
 
+  // The link from this writer is overloaded, so it is not to blame if nothing comes.
+  void on_congestion(Peer writer, Now now);
+
   // As if a peer had sent a Committed.
   void learn(const Config& committed, Now now) { terms_.on_committed(committed, now); }
 

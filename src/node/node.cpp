@@ -67,9 +67,24 @@ void Node::on_group_message(Peer from, GroupId group, GroupMessage&& message, No
   }
   const bool wants_status = is_one_of<Create, Amend, AskStatus>(message);
   HostedGroup* hosted = find(group);
+  const auto* append = std::get_if<Append>(&message);
+  if (append != nullptr && hosted != nullptr && groups_.size() > 1) {
+    look_for_congestion(from, *hosted, append->batch, now);
+  }
   if (hosted != nullptr) hosted->on_group_message(from, std::move(message), now);
   if (wants_status) {
     host_.network.send(from, {group, hosted != nullptr ? hosted->status(now) : ReplicaStatus{}});
+  }
+}
+
+// P10. A writer's groups share its link to this node. A batch out of turn shows that the link has
+// been dropping or repeating, and then one group's batches may crowd out all of another's.
+void Node::look_for_congestion(Peer from, HostedGroup& hosted, const Batch& batch, Now now) {
+  const History* history = hosted.history();
+  if (history == nullptr || batch.number == history->appended(batch.stream).count + 1) return;
+  for (const auto& [id, other] : groups_) {
+    protocol::Replica* replica = other->replica();
+    if (replica != nullptr && other.get() != &hosted) replica->on_congestion(from, now);
   }
 }
 

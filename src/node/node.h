@@ -45,6 +45,7 @@ class Node final : public Machine {
  private:
   void on_group_message(Peer from, GroupId group, GroupMessage&& message, Now now);
   void host(GroupId group, Now now);
+  void look_for_congestion(Peer from, HostedGroup& hosted, const Batch& batch, Now now);
 
   Host host_;
   std::map<GroupId, std::unique_ptr<HostedGroup>> groups_;
