@@ -19,25 +19,14 @@ Faults::Faults(Cluster& cluster, Reach reach)
       reach_(reach),
       mean_gap_(random_.any_scale(4ms, 120ms)),
       duration_max_(random_.any_scale(8ms, 600ms)) {
-  const std::array all{&Faults::pause,
-                       &Faults::overload,
-                       &Faults::kill,
-                       &Faults::lose_power,
-                       &Faults::lose_all_power,
-                       &Faults::crash_while_writing,
-                       &Faults::jump_clock,
-                       &Faults::cut_one_way,
-                       &Faults::isolate,
-                       &Faults::block_one_kind,
-                       &Faults::reset_connections,
-                       &Faults::slow_disk,
-                       &Faults::fill_disk,
-                       &Faults::fail_disk,
-                       &Faults::wipe_disk,
-                       &Faults::restore_old_disk,
-                       &Faults::damage_disk,
-                       &Faults::replace_replica,
-                       &Faults::change_settings};
+  const std::array all{
+      &Faults::pause,           &Faults::overload,         &Faults::kill,
+      &Faults::lose_power,      &Faults::lose_all_power,   &Faults::crash_while_writing,
+      &Faults::jump_clock,      &Faults::cut_one_way,      &Faults::isolate,
+      &Faults::maroon_two,      &Faults::block_one_kind,   &Faults::reset_connections,
+      &Faults::slow_disk,       &Faults::fill_disk,        &Faults::fail_disk,
+      &Faults::wipe_disk,       &Faults::restore_old_disk, &Faults::damage_disk,
+      &Faults::replace_replica, &Faults::change_settings};
   strikes_ = {&Faults::block_one_kind};
   for (const Strike strike : all) {
     strikes_.insert(strikes_.end(), random_.pick({0, 0, 0, 1, 1, 3}), strike);
@@ -48,8 +37,8 @@ Faults::Faults(Cluster& cluster, Reach reach)
     std::erase(strikes_, &Faults::change_settings);
   }
   if (reach == Reach::storage_only) {
-    for (const Strike strike :
-         {&Faults::jump_clock, &Faults::cut_one_way, &Faults::isolate, &Faults::block_one_kind}) {
+    for (const Strike strike : {&Faults::jump_clock, &Faults::cut_one_way, &Faults::isolate,
+                                &Faults::maroon_two, &Faults::block_one_kind}) {
       std::erase(strikes_, strike);
     }
     strikes_.push_back(&Faults::pause);
@@ -57,6 +46,7 @@ Faults::Faults(Cluster& cluster, Reach reach)
     // No replica can know that its disk is an old copy, so nobody could refuse.
     std::erase(strikes_, &Faults::restore_old_disk);
     strikes_.insert(strikes_.end(), 3, &Faults::wipe_disk);
+    strikes_.insert(strikes_.end(), 3, &Faults::damage_disk);
   }
 }
 
@@ -206,6 +196,21 @@ void Faults::isolate(Process& victim) {
   if (!random_.one_in(4)) block_a_while({nullptr, &victim, "", holds});
 }
 
+// Two nodes hear each other and nobody else, for long enough to take every writer for silent.
+void Faults::maroon_two(Process& victim) {
+  Process* const mate = random_.pick(cluster_.nodes());
+  const Duration duration = random_.any_scale(20ms, 800ms);
+  if (!victim.node()) return;
+  for (Process* other : cluster_.processes()) {
+    if (other == &victim || other == mate) continue;
+    for (const Fabric::Block& block :
+         {Fabric::Block{other, &victim}, {&victim, other}, {other, mate}, {mate, other}}) {
+      world_.after(duration,
+                   [this, id = cluster_.fabric().block(block)] { cluster_.fabric().lift(id); });
+    }
+  }
+}
+
 void Faults::block_one_kind(Process& victim) {
   Fabric::Block block{
       .kind = random_.one_in(2) ? random_.pick(delicate_kinds) : random_.pick(busy_kinds),
@@ -295,7 +300,7 @@ void Faults::restore_old_disk(Process& victim) {
 void Faults::damage_disk(Process& victim) {
   if (!may_harm_disk(victim)) return;
   world_.note("{}'s disk is damaged", victim.name());
-  victim.drive().flip_a_bit();
+  victim.drive().flip_a_bit(reach_ == Reach::beyond_model);
   if (random_.one_in(2)) kill(victim);
 }
 

@@ -56,6 +56,7 @@ class Faults {
   // Of the network.
   void cut_one_way(Process& victim);
   void isolate(Process& victim);
+  void maroon_two(Process& victim);
   void block_one_kind(Process& victim);
   void reset_connections(Process& victim);
 

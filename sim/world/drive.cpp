@@ -1,6 +1,7 @@
 #include "world/drive.h"
 
 #include <algorithm>
+#include <deque>
 #include <set>
 
 #include "base/check.h"
@@ -10,6 +11,10 @@ namespace freezeframe::sim {
 namespace {
 
 constexpr std::uint64_t sector_size = 512;
+
+// Only an entry made after a write was synced vouches for it. That leaves the last two writes in
+// doubt, and each may lie in two segments.
+constexpr std::size_t syncs_in_doubt = 4;
 
 std::string folder_of(const std::string& path) {
   const std::size_t slash = path.rfind('/');
@@ -40,8 +45,14 @@ struct Drive::Inode {
     }
   };
 
+  struct Synced {
+    std::uint64_t serial = 0;
+    std::uint64_t from = 0;  // Its lowest offset.
+  };
+
   Content visible;
   Content durable;
+  std::deque<Synced> last_syncs;
   std::vector<Change> unsynced;
   std::vector<std::uint64_t> flipped;
 
@@ -104,6 +115,11 @@ class Drive::Handle final : public File {
     Result<> allowed = drive_.begin_change(false);
     if (drive_.halted()) return allowed;
     if (!allowed) inode_->tear(drive_.world_.random());
+    if (!inode_->unsynced.empty()) {
+      const auto first = std::ranges::min_element(inode_->unsynced, {}, &Inode::Change::offset);
+      inode_->last_syncs.push_back({++drive_.syncs_, first->offset});
+      if (inode_->last_syncs.size() > syncs_in_doubt) inode_->last_syncs.pop_front();
+    }
     for (const Inode::Change& change : inode_->unsynced) change.apply(inode_->durable);
     inode_->unsynced.clear();
     return allowed;
@@ -209,13 +225,27 @@ void Drive::restore(const Image& image) {
   visible_ = durable_;
 }
 
-void Drive::flip_a_bit() {
+bool Drive::is_in_last_writes(const std::string& path, std::uint64_t offset) const {
+  const std::string segments = folder_of(path) + "/log-";
+  std::map<std::uint64_t, bool, std::greater<>> covers;  // By serial.
+  for (const auto& [name, inode] : visible_) {
+    if (!name.starts_with(segments) || inode->durable.written.empty()) continue;
+    for (const auto& [serial, from] : inode->last_syncs) {
+      covers[serial] = name == path && offset >= from;
+    }
+  }
+  const auto end = std::next(covers.begin(), std::min<int>(std::ssize(covers), syncs_in_doubt));
+  return std::any_of(covers.begin(), end, [](const auto& each) { return each.second; });
+}
+
+void Drive::flip_a_bit(bool spares_last_writes) {
   if (visible_.empty()) return;
   const auto& [path, inode] = world_.random().pick(visible_);
   const std::size_t size = std::min(inode->visible.written.size(), inode->durable.written.size());
   if (size == 0) return;
   const std::uint64_t at = world_.random().below(size);
   const auto bit = static_cast<std::uint8_t>(1U << world_.random().below(8));
+  if (spares_last_writes && is_in_last_writes(path, at)) return;
   world_.note("  byte {} of {} in {}", at, size, path);
   inode->visible.written[at] ^= bit;
   inode->durable.written[at] ^= bit;

@@ -38,7 +38,8 @@ class Drive final : public Disk {
   void restore(const Image& image);
 
   // Flips one stored bit, if there is any. It counts as damage until it is overwritten or removed.
-  void flip_a_bit();
+  // Damage to the last writes of a log looks like a torn tail, so those may be spared.
+  void flip_a_bit(bool spares_last_writes);
   bool damaged() const;
 
   // The process dies just before its `count`-th change from now: none reaches the disk any more.
@@ -65,6 +66,7 @@ class Drive final : public Disk {
 
   Result<> begin_change(bool needs_space);
   void change_name(NameChange change);
+  bool is_in_last_writes(const std::string& path, std::uint64_t offset) const;
 
   World& world_;
   Names visible_;
@@ -72,6 +74,7 @@ class Drive final : public Disk {
   std::map<std::string, std::vector<NameChange>> unsynced_;  // By folder.
   std::optional<std::uint64_t> changes_left_;
   std::uint64_t failure_odds_ = 0;
+  std::uint64_t syncs_ = 0;
   bool full_ = false;
   bool ever_flipped_ = false;
 };
