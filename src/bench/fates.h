@@ -27,6 +27,9 @@ class Lift {
   std::uint32_t logical() const { return bits_ >> flag_bits & logical_mask; }
   std::uint32_t flags() const { return bits_ & stamping_flags; }
   std::int64_t bits() const { return bits_; }
+  Lift plus(Duration more) const {
+    return Lift(bits_ + (more.count() << (logical_bits + flag_bits)));
+  }
   bool operator==(const Lift&) const = default;
 
  private:

@@ -27,6 +27,9 @@ bool same_values(ByteSpan shown, ByteSpan expected) {
   return std::ranges::equal(shown.subspan(at), expected.subspan(at));
 }
 
+// Verdicts mostly come for one sensor after another, and memory takes about this many.
+constexpr SensorIndex sensors_ahead = 8;
+
 std::string describe(Lift lift) {
   return fmt::format("its time {:+} ns, logical {}, flags {}", lift.span().count(), lift.logical(),
                      lift.flags());
@@ -85,6 +88,7 @@ void Judge::on_fates(const Fates& fates) {
   fates.for_each([this](SensorIndex sensor, Number number, Fate fate, Lift lift) {
     Entry* entry = entry_of(sensor);
     if (entry == nullptr) return;
+    if (const Entry* soon = entry_of(sensor + sensors_ahead)) soon->ledger.prefetch();
     if (fate == fate_of(Verdict::saved)) {
       on_saved(*entry, number, lift);
     } else {

@@ -5,27 +5,48 @@
 #include "bench/bisect.h"
 
 namespace freezeframe::bench {
+namespace {
 
+Fit same_lift(Number number, Lift former, Lift latter) {
+  return former == latter ? Fit{} : Objection{Objection::restamped, number, former, latter};
+}
+
+}  // namespace
+
+bool Ledger::Run::extend(Lift next) {
+  if (!level || next != lift) {
+    const auto rise = static_cast<std::int16_t>((next.span() - lift.span()).count());
+    if (end - first >= rise_ns.size() || lift.plus(Duration{rise}) != next) return false;
+    rise_ns[end - first] = rise;
+    level = false;
+  }
+  ++end;
+  return true;
+}
+
+// Most questions are about the last few, so the search starts there.
 Ledger::RunIterator Ledger::run_at_or_after(Number number) const {
-  if (stored_.empty() || stored_.back().end <= number) return stored_.end();
-  // No run is empty, so it is no further back than this; and a tracked clock's is just there.
-  const auto furthest =
-      stored_.end() - std::min<std::ptrdiff_t>(stored_.back().end - number, std::ssize(stored_));
-  if (furthest->end > number) return furthest;
-  return std::ranges::upper_bound(furthest, stored_.end(), number, {}, &Run::end);
+  auto beyond = stored_.end();
+  for (std::ptrdiff_t step = 1; beyond != stored_.begin(); step *= 2) {
+    const auto run = beyond - std::min(step, beyond - stored_.begin());
+    if (run->end <= number) return std::ranges::upper_bound(run + 1, beyond, number, {}, &Run::end);
+    if (run->first <= number) return run;
+    beyond = run;
+  }
+  return beyond;
 }
 
 std::optional<Moment> Ledger::stamp_of(Number number) const {
   const auto run = run_at_or_after(number);
   if (run == stored_.end() || run->first > number) return {};
-  return stamp(number, run->lift);
+  return stamp(number, *run);
 }
 
 Fit Ledger::on_saved(Number number, Lift lift, bool& is_news) {
   const auto run = run_at_or_after(number);
   if (run != stored_.end() && run->first <= number) {
     is_news = unacked_.remove(number);
-    return run->lift == lift ? Fit{} : Objection{Objection::restamped, number, run->lift, lift};
+    return same_lift(number, run->lift_of(number), lift);
   }
   is_news = true;
   if (number >= forgotten_end_) return store(number, lift);
@@ -41,7 +62,7 @@ Fit Ledger::on_not_stored(Number number, bool& is_news) {
 Fit Ledger::on_shown(Number number, Lift lift) {
   const auto run = run_at_or_after(number);
   if (run != stored_.end() && run->first <= number) {
-    return run->lift == lift ? Fit{} : Objection{Objection::restamped, number, run->lift, lift};
+    return same_lift(number, run->lift_of(number), lift);
   }
   // What is forgotten lies beneath a stored record that the answer should have shown instead.
   if (number < forgotten_end_) return Objection{Objection::missing, stored_.front().first};
@@ -58,9 +79,7 @@ Fit Ledger::store(Number number, Lift lift) {
     const Fit disorder = store_among_others(number, lift, moment);
     return late ? late : disorder;
   }
-  if (!stored_.empty() && stored_.back().end == number && stored_.back().lift == lift) {
-    ++stored_.back().end;
-  } else {
+  if (stored_.empty() || stored_.back().end != number || !stored_.back().extend(lift)) {
     stored_.push_back({number, number + 1, lift});
   }
   const bool in_order = std::exchange(latest_, moment) < moment;
@@ -72,15 +91,15 @@ Fit Ledger::store(Number number, Lift lift) {
 Fit Ledger::store_among_others(Number number, Lift lift, Moment moment) {
   auto run = stored_.insert(run_at_or_after(number), {number, number + 1, lift});
   const auto next = run + 1;
-  bool in_order = moment < stamp(next->first, next->lift);
-  if (next->first == run->end && next->lift == lift) {
+  bool in_order = moment < stamp(next->first, *next);
+  if (next->first == run->end && next->level && next->lift == lift) {
     run->end = next->end;
     stored_.erase(next);
   }
   if (run != stored_.begin()) {
     const auto previous = run - 1;
-    in_order &= stamp(previous->end - 1, previous->lift) < moment;
-    if (previous->end == number && previous->lift == lift) {
+    in_order &= stamp(previous->end - 1, *previous) < moment;
+    if (previous->end == number && previous->level && previous->lift == lift) {
       previous->end = run->end;
       stored_.erase(run);
     }
@@ -111,10 +130,10 @@ Fit Ledger::test_doubts(Number number, Elapsed time) {
 // The number of the first stored record that is stamped after `time`, or `open_end`.
 Number Ledger::first_stamped_after(Elapsed time) const {
   const auto run = std::ranges::partition_point(
-      stored_, [&](const Run& each) { return stamp(each.end - 1, each.lift).time <= time; });
+      stored_, [&](const Run& each) { return stamp(each.end - 1, each).time <= time; });
   if (run == stored_.end()) return Gap::open_end;
   return bisect(run->first, run->end,
-                [&](Number number) { return stamp(number, run->lift).time > time; });
+                [&](Number number) { return stamp(number, *run).time > time; });
 }
 
 std::vector<std::pair<Number, Lift>> Ledger::stored_in(Elapsed from, Elapsed through) const {
@@ -122,8 +141,8 @@ std::vector<std::pair<Number, Lift>> Ledger::stored_in(Elapsed from, Elapsed thr
   const Number first = first_stamped_after(from);
   for (auto run = run_at_or_after(first); run != stored_.end(); ++run) {
     for (Number number = std::max(first, run->first); number < run->end; ++number) {
-      if (stamp(number, run->lift).time > through) return records;
-      records.emplace_back(number, run->lift);
+      if (stamp(number, *run).time > through) return records;
+      records.emplace_back(number, run->lift_of(number));
     }
   }
   return records;
@@ -143,7 +162,7 @@ Fit Ledger::on_gap(const Gap& gap) {
   Number end = gap.end;
   if (run != stored_.end()) {
     const Number next = std::max(start, run->first);
-    if (next < gap.end && stamp(next, run->lift).time <= gap.through) {
+    if (next < gap.end && stamp(next, *run).time <= gap.through) {
       return Objection{Objection::missing, next};
     }
     if (next > run->first) return {};
@@ -173,7 +192,7 @@ void Ledger::forget_before(Elapsed time) {
 
   // The last run that starts before `time` stays: a picture may still have to show it.
   const auto later = std::ranges::partition_point(
-      stored_, [&](const Run& run) { return stamp(run.first, run.lift).time < time; });
+      stored_, [&](const Run& run) { return stamp(run.first, run).time < time; });
   if (later - stored_.begin() < 2) return;
   stored_.erase(stored_.begin(), later - 1);
   forgotten_end_ = stored_.front().first;

@@ -5,6 +5,8 @@
 // or not; but the first answer settles it, and every later fact must agree.
 #pragma once
 
+#include <array>
+
 #include "bench/fates.h"
 #include "bench/number_set.h"
 
@@ -47,6 +49,11 @@ class Ledger {
  public:
   explicit Ledger(const SimulatedSensor& sensor) : sensor_(&sensor) {}
 
+  // Fetches what the next record will need.
+  void prefetch() const {
+    __builtin_prefetch(stored_.data() + stored_.size() - (stored_.empty() ? 0 : 1));
+  }
+
   // `is_news` is false for a verdict that repeats an earlier one.
   Fit on_saved(Number number, Lift lift, bool& is_news);
   Fit on_not_stored(Number number, bool& is_news);
@@ -66,11 +73,19 @@ class Ledger {
   void forget_before(Elapsed time);
 
  private:
-  // Stored records with consecutive numbers and one lift. With good clocks, one is all it takes.
-  struct Run {
+  // Stored records with consecutive numbers: any number with one lift, or a few whose lifts are a
+  // little apart, as a tracked clock's are. With good clocks, one run is all it takes.
+  struct alignas(64) Run {
     Number first;
     Number end;
-    Lift lift;
+    Lift lift;  // Of the first.
+    bool level = true;
+    std::array<std::int16_t, 23> rise_ns{};  // Of each, above the first. Unless it is level.
+
+    Lift lift_of(Number number) const {
+      return level ? lift : lift.plus(Duration{rise_ns[number - first]});
+    }
+    bool extend(Lift next);
   };
 
   using RunIterator = std::vector<Run>::const_iterator;
@@ -78,6 +93,7 @@ class Ledger {
   Moment stamp(Number number, Lift lift) const {
     return {sensor_->clock_at(taken(number)) + lift.span(), lift.logical()};
   }
+  Moment stamp(Number number, const Run& run) const { return stamp(number, run.lift_of(number)); }
   RunIterator run_at_or_after(Number number) const;
   Number first_stamped_after(Elapsed time) const;
   Fit store(Number number, Lift lift);

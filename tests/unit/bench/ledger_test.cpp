@@ -77,5 +77,28 @@ TEST(Ledger, ObjectsExactlyWhenAnAnswerOmittedARecordWhateverTheOrderOfTheFacts)
   EXPECT_GT(caught, 200);
 }
 
+TEST(Ledger, RemembersEachLiftOfADriftingClockToTheNanosecond) {
+  const SensorClass kind;
+  const Breed breed{kind, nullptr};
+  const SimulatedSensor sensor(breed, 0);
+  Ledger ledger(sensor);
+  const auto lift = [](Number number) {
+    const Duration drift = number < 100 ? 0ns : -97ns * number + (number < 300 ? 0us : 40us);
+    return Lift(drift - 3ms, number % 71 == 0 ? 1 : 0, flag::corrected);
+  };
+  bool is_news = false;
+  for (Number number = 0; number < 500; ++number) {
+    const Number told = number % 50 >= 48 ? number ^ 1 : number;  // Some are overtaken.
+    ASSERT_FALSE(ledger.on_saved(told, lift(told), is_news));
+  }
+  for (Number number = 0; number < 500; ++number) {
+    ASSERT_FALSE(ledger.on_shown(number, lift(number)));
+    ASSERT_TRUE(ledger.on_shown(number, lift(number).plus(1ns)));
+    const Elapsed stamp = number * 1ms + lift(number).span();
+    ASSERT_FALSE(ledger.on_gap({.first = number, .through = stamp - 1ns}));
+    ASSERT_TRUE(ledger.on_gap({.first = number, .through = stamp}));
+  }
+}
+
 }  // namespace
 }  // namespace freezeframe::bench
