@@ -89,9 +89,11 @@ class alignas(64) SimulatedSensor {
   Number regular_before(Elapsed time) const;
 
   // What the sensor's clock shows at `time`, and what it says of that clock.
-  Elapsed clock_at(Elapsed time) const { return drifted(time) + clock_error(time); }
+  Elapsed clock_at(Elapsed time) const {
+    return (drift_ == 0 ? time + offset_ : drifted(time)) + clock_error(time);
+  }
+  // This and `path` are worked out in vectors, so they must have no branch.
   Elapsed drifted(Elapsed time) const {
-    if (drift_ == 0) return time + offset_;
     const auto drift = static_cast<std::int64_t>(static_cast<double>(time.count()) * drift_);
     return time + offset_ + Duration{drift};
   }
@@ -105,9 +107,10 @@ class alignas(64) SimulatedSensor {
   std::uint32_t flags_at(Elapsed time) const { return locked_at(time) ? 0 : flag::unlocked; }
 
   // When the record reaches its gateway, given when it was taken.
-  Elapsed arrival(Number number, Elapsed time) const { return release(time + path(number)); }
+  Elapsed arrival(Number number, Elapsed time) const {
+    return release(time + (kind().jitter.most == 0ns ? delay_ : path(number)));
+  }
   Duration path(Number number) const {
-    if (kind().jitter.most == 0ns) return delay_;
     return delay_ + kind().jitter.at(chance(Chance::jitter, number));
   }
   Elapsed earliest_arrival(Elapsed time) const {

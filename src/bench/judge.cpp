@@ -27,7 +27,7 @@ bool same_values(ByteSpan shown, ByteSpan expected) {
   return std::ranges::equal(shown.subspan(at), expected.subspan(at));
 }
 
-// Verdicts mostly come for one sensor after another, and memory takes about this many.
+// Facts mostly come for one sensor after another, and memory takes about this many.
 constexpr SensorIndex sensors_ahead = 8;
 
 std::string describe(Lift lift) {
@@ -216,7 +216,16 @@ bool Judge::check(const Answer& answer) {
     entry->shown_end = 0;
   }
   bool right = true;
-  for (const auto& [row, entry] : share_.rows) {
+  for (std::size_t index = 0; index < share_.rows.size(); ++index) {
+    const auto ahead = [&](std::size_t by) {
+      return share_.rows[std::min(index + by, share_.rows.size() - 1)];
+    };
+    if (const auto [row, entry] = ahead(2 * sensors_ahead); entry != nullptr)
+      entry->ledger.prefetch();
+    if (const auto [row, entry] = ahead(sensors_ahead); entry != nullptr) {
+      entry->ledger.prefetch(static_cast<Number>(answer.records->seq[row]));
+    }
+    const auto [row, entry] = share_.rows[index];
     right &= entry != nullptr
                  ? check_row(answer, row, *entry)
                  : blame(answer, Roll::stranger, answer.records->seq[row], "was never sent");

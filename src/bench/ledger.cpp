@@ -24,16 +24,11 @@ bool Ledger::Run::extend(Lift next) {
   return true;
 }
 
-// Most questions are about the last few, so the search starts there.
 Ledger::RunIterator Ledger::run_at_or_after(Number number) const {
-  auto beyond = stored_.end();
-  for (std::ptrdiff_t step = 1; beyond != stored_.begin(); step *= 2) {
-    const auto run = beyond - std::min(step, beyond - stored_.begin());
-    if (run->end <= number) return std::ranges::upper_bound(run + 1, beyond, number, {}, &Run::end);
-    if (run->first <= number) return run;
-    beyond = run;
-  }
-  return beyond;
+  if (stored_.empty() || stored_.back().end <= number) return stored_.end();
+  const auto likely = stored_.begin() + (&likely_run(number) - stored_.data());
+  if (likely->first <= number && number < likely->end) return likely;
+  return std::ranges::upper_bound(stored_, number, {}, &Run::end);
 }
 
 std::optional<Moment> Ledger::stamp_of(Number number) const {

@@ -49,9 +49,12 @@ class Ledger {
  public:
   explicit Ledger(const SimulatedSensor& sensor) : sensor_(&sensor) {}
 
-  // Fetches what the next record will need.
-  void prefetch() const {
-    __builtin_prefetch(stored_.data() + stored_.size() - (stored_.empty() ? 0 : 1));
+  // Fetch what the next verdict will need; and once that has come, what an answer's row will.
+  [[gnu::always_inline]] void prefetch() const {
+    if (!stored_.empty()) __builtin_prefetch(&stored_.back());
+  }
+  [[gnu::always_inline]] void prefetch(Number number) const {
+    if (!stored_.empty()) __builtin_prefetch(&likely_run(number));
   }
 
   // `is_news` is false for a verdict that repeats an earlier one.
@@ -73,6 +76,8 @@ class Ledger {
   void forget_before(Elapsed time);
 
  private:
+  static constexpr std::size_t rises_max = 23;
+
   // Stored records with consecutive numbers: any number with one lift, or a few whose lifts are a
   // little apart, as a tracked clock's are. With good clocks, one run is all it takes.
   struct alignas(64) Run {
@@ -80,7 +85,7 @@ class Ledger {
     Number end;
     Lift lift;  // Of the first.
     bool level = true;
-    std::array<std::int16_t, 23> rise_ns{};  // Of each, above the first. Unless it is level.
+    std::array<std::int16_t, rises_max> rise_ns{};  // Of each, above the first. Unless it is level.
 
     Lift lift_of(Number number) const {
       return level ? lift : lift.plus(Duration{rise_ns[number - first]});
@@ -94,6 +99,12 @@ class Ledger {
     return {sensor_->clock_at(taken(number)) + lift.span(), lift.logical()};
   }
   Moment stamp(Number number, const Run& run) const { return stamp(number, run.lift_of(number)); }
+  // Exact, for a tracked clock that has missed no record since.
+  const Run& likely_run(Number number) const {
+    const Number before_last = stored_.back().first - std::min(number, stored_.back().first);
+    const std::size_t runs = (std::size_t{before_last} + rises_max - 1) / rises_max;
+    return stored_[stored_.size() - 1 - std::min(runs, stored_.size() - 1)];
+  }
   RunIterator run_at_or_after(Number number) const;
   Number first_stamped_after(Elapsed time) const;
   Fit store(Number number, Lift lift);

@@ -93,7 +93,9 @@ void RejectionTally::add(const Verdicts& verdicts, Instant now) {
     const SensorId sensor = verdicts.records.sensor[row];
     if (sensors_.size() >= sensors_max && !sensors_.contains(sensor)) continue;
     Entry& entry = sensors_[sensor];
-    entry = {entry.count + 1, now, Rejection(verdicts, row)};
+    ++entry.count;
+    entry.at = now;
+    entry.latest = Rejection(verdicts, row);
   }
 }
 
@@ -104,6 +106,7 @@ std::vector<RejectionReport> RejectionTally::report(const Dataset& dataset) cons
     reports.push_back(
         {sensor, entry.latest.verdict, entry.count, entry.at, explain(entry.latest, dataset)});
   }
+  std::ranges::sort(reports, {}, &RejectionReport::sensor);
   return reports;
 }
 

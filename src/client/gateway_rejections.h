@@ -1,7 +1,7 @@
 // Says why records were rejected, and keeps count for each sensor.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "freezeframe/catalog.h"
 #include "freezeframe/offer.h"
@@ -39,7 +39,7 @@ class RejectionTally {
     Rejection latest;
   };
 
-  std::map<SensorId, Entry> sensors_;
+  boost::unordered_flat_map<SensorId, Entry> sensors_;
 };
 
 }  // namespace freezeframe::gateway

@@ -37,7 +37,7 @@ void Draft::start(std::uint64_t number, Instant seal_before) {
 
 void Draft::add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict,
                       std::uint32_t layout) {
-  part.table.add(offer, offer.flags, stamp, layout);
+  part.table.add_raggedly(offer, offer.flags, stamp, layout);
   part.verdicts.push_back(verdict);
   other_bytes_ = rejected_.table.bytes() + repeats_.table.bytes();
 }
@@ -90,7 +90,7 @@ std::optional<Judged> Draft::match(Link& link, const Key& key) const {
   const std::uint32_t nth = raw(key.sensor) - raw(run.key.sensor);
   if (nth >= run.count) return std::nullopt;
   const std::size_t row = run.first_row + nth;
-  if (run.key.seq == key.seq && run.key.session == key.session) {
+  if (part.table.key(run, nth) == key) {
     return Judged{part.table.record(run, nth),
                   &part == &saved_ ? Verdict::saved : part.verdicts[row], number_};
   }
@@ -102,7 +102,8 @@ void Draft::unpack(std::vector<Held>& offers) const {
   for (const Part* part : {&saved_, &rejected_, &repeats_}) {
     for (const RunTable::Run& run : part->table.runs()) {
       for (std::uint32_t nth = 0; nth < run.count; ++nth) {
-        offers.emplace_back(part->table.offer(run, nth), run.stamp, since_);
+        offers.emplace_back(part->table.offer(run, nth), part->table.record(run, nth).stamp.instant,
+                            since_);
       }
     }
   }

@@ -37,7 +37,7 @@ class Draft {
   // `flags` replaces the offer's own. `latest` is the sensor's link, which is moved on.
   [[gnu::always_inline]] void save(const Offer& offer, std::uint32_t flags, Stamp stamp,
                                    std::uint32_t layout, Link& latest) {
-    saved_.table.add(offer, flags, stamp, layout);
+    saved_.table.add_raggedly(offer, flags, stamp, layout);
     saved_.earlier.push_back(latest);
     latest = link_to_last(saved_);
   }

@@ -21,16 +21,18 @@ class Judge {
   // `cut` sends the open draft, which is full.
   Judge(Context& context, GroupId group, Causes& causes, Parts parts, std::function<void()> cut);
 
-  // The usual record: it has no cause, is on time, and fits its sensor's window. `flags` replaces
-  // the offer's own. False if it is any other, and then nothing has changed.
+  // The usual record: it has no cause, is neither late nor future, and fits its sensor's window.
+  // `flags` replaces the offer's own. False if it is any other, and then nothing has changed.
   [[gnu::always_inline]] bool save_if_plain(std::uint32_t index, const Offer& offer,
                                             std::uint32_t flags, Instant base) {
     Draft& draft = drafts_.open();
-    if (!offer.causes.empty() || !is_on_time(base) ||
-        !sensors_.save(index, offer.key, base, draft.seal_before())) {
-      return false;
-    }
+    if (!offer.causes.empty()) return false;
     Lane& lane = sensors_.lane(index);
+    // A clock that is ahead may be set right at any moment, so it does not count as a report.
+    const bool fits = is_on_time(base)
+                          ? sensors_.save(index, offer.key, base, draft.seal_before())
+                          : is_ahead(base) && lane.window.save_if_next(offer.key, base);
+    if (!fits) return false;
     draft.save(offer, flags, {base}, lane.layout, lane.latest);
     if (draft.full()) [[unlikely]]
       cut_();
@@ -61,6 +63,9 @@ class Judge {
  private:
   bool is_on_time(Instant base) const {
     return base > drafts_.seal() && base <= context_.clock + ahead_slack;
+  }
+  bool is_ahead(Instant base) const {
+    return base > drafts_.seal() && base <= context_.clock + context_.dataset->max_skew;
   }
   bool reject_if_late_again(std::uint32_t index, const Offer& offer, Instant base);
   bool refuse_if_denied(std::uint32_t index, const Offer& offer);

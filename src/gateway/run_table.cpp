@@ -1,6 +1,7 @@
 #include "gateway/run_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/vectorised.h"
 
@@ -8,6 +9,7 @@ namespace freezeframe::gateway {
 namespace {
 
 using Run = RunTable::Run;
+using Difference = RunTable::Difference;
 
 template <class T, class Entry>
 [[gnu::always_inline]] inline void fill(T* __restrict column, const Run& run, Entry entry) {
@@ -32,13 +34,28 @@ template <class T, class Entry>
   repeat(records.layout, run.layout);
 }
 
-VECTORISED void fill_columns(std::span<const Run> runs, const Layouts& layouts, Records& records) {
+[[gnu::always_inline]] inline void add_differences(const Run& run,
+                                                   const Difference* __restrict each,
+                                                   Records& records) {
+  std::uint64_t* __restrict seq = &records.seq[run.first_row];
+  Instant* __restrict stamp = &records.stamp[run.first_row];
+  SensorTime* __restrict time = &records.time[run.first_row];
+  for (std::uint32_t nth = 0; nth < run.count; ++nth) {
+    seq[nth] += each[nth].seq;
+    stamp[nth] += Duration{each[nth].stamp_ns};
+    time[nth] += Duration{each[nth].time_ns};
+  }
+}
+
+VECTORISED void fill_columns(std::span<const Run> runs, const Difference* differences,
+                             const Layouts& layouts, Records& records) {
   for (const Run run : runs) {
     // Most runs have one row or hundreds, and for one the compiler leaves out the loops.
     if (run.count == 1) {
       fill_rows(run, 0, records);
     } else {
       fill_rows(run, layouts.values_size(run.layout), records);
+      if (run.ragged) add_differences(run, differences + run.first_row, records);
     }
   }
 }
@@ -67,6 +84,13 @@ void RunTable::add(Frame frame, std::uint32_t layout) {
 // What it adds is zeroed and may be cut off again, so it adds little.
 void RunTable::grow() { values_.resize(bytes_ + bytes_ / 4 + 512); }
 
+// It also makes room for the next row.
+void RunTable::make_ragged(Run& run) {
+  if (rows_ >= differences_.size()) differences_.resize(rows_ + rows_ / 4 + 64);
+  if (std::exchange(run.ragged, 1) == 0)
+    std::fill_n(&differences_[run.first_row], run.count, Difference{});
+}
+
 void RunTable::keep_causes(std::span<const Token> causes) {
   causes_.insert(causes_.end(), causes.begin(), causes.end());
   effects_.resize(causes_.size(), static_cast<std::uint32_t>(rows_ - 1));
@@ -77,10 +101,16 @@ ByteSpan RunTable::values_of(const Run& run, std::uint32_t nth) const {
   return {values_.data() + run.first_byte + nth * size, size};
 }
 
+Key RunTable::key(const Run& run, std::uint32_t nth) const {
+  const std::int32_t further = run.ragged ? differences_[run.first_row + nth].seq : 0;
+  return {run.sensor(nth), run.key.session, run.key.seq + further};
+}
+
 Record RunTable::record(const Run& run, std::uint32_t nth) const {
-  return {{run.sensor(nth), run.key.session, run.key.seq},
-          {run.stamp, run.logical},
-          run.time,
+  const Difference difference = run.ragged ? differences_[run.first_row + nth] : Difference{};
+  return {key(run, nth),
+          {run.stamp + Duration{difference.stamp_ns}, run.logical},
+          run.time + Duration{difference.time_ns},
           run.flags,
           &layouts_.all()[run.layout],
           values_of(run, nth)};
@@ -88,10 +118,11 @@ Record RunTable::record(const Run& run, std::uint32_t nth) const {
 
 Offer RunTable::offer(const Run& run, std::uint32_t nth) const {
   const auto rows = std::ranges::equal_range(effects_, run.first_row + nth);
-  return {{run.sensor(nth), run.key.session, run.key.seq},
-          run.time,
-          run.flags,
-          values_of(run, nth),
+  const Record kept = record(run, nth);
+  return {kept.key,
+          kept.time,
+          kept.flags,
+          kept.values,
           std::span(causes_).subspan(rows.begin() - effects_.begin(), rows.size()),
           run.ticket};
 }
@@ -106,7 +137,7 @@ void RunTable::lend(Records& records) {
   const auto resize = [this](auto&... columns) { (columns.resize(rows_), ...); };
   resize(records.sensor, records.session, records.seq, records.stamp, records.logical, records.time,
          records.flags, records.layout, records.offset);
-  fill_columns(runs(), layouts_, records);
+  fill_columns(runs(), differences_.data(), layouts_, records);
   values_.resize(bytes_);
   values_.swap(records.values);
 }

@@ -1,8 +1,11 @@
 // Records as a gateway keeps them. Sensors that report in step differ only in their values, so a
 // whole frame of them is one run, and keeping a record costs little more than copying its values.
+// Those with clocks or counts of their own make a **ragged** run, which keeps their differences
+// too.
 #pragma once
 
 #include <cstring>
+#include <tuple>
 
 #include "gateway/frame.h"
 #include "gateway/layouts.h"
@@ -20,11 +23,19 @@ class RunTable {
     std::uint32_t logical = 0;
     std::uint32_t flags = 0;
     std::uint32_t layout = 0;
-    std::uint32_t count = 0;
+    std::uint16_t ragged = 0;  // If so, the number, stamp and time above are only the first's.
+    std::uint16_t count = 0;
     std::uint32_t first_row = 0;
     std::uint32_t first_byte = 0;
 
     SensorId sensor(std::uint32_t nth) const { return SensorId{raw(key.sensor) + nth}; }
+  };
+
+  // Of a row of a ragged run, from the first.
+  struct Difference {
+    std::int32_t seq = 0;
+    std::int32_t stamp_ns = 0;
+    std::int32_t time_ns = 0;
   };
 
   explicit RunTable(const Layouts& layouts) : layouts_(layouts) {}
@@ -36,9 +47,14 @@ class RunTable {
   [[gnu::always_inline]] void add(const Offer& offer, std::uint32_t flags, Stamp stamp,
                                   std::uint32_t layout) {
     add_rows(offer, flags, stamp, layout, 1);
-    if (!offer.causes.empty()) [[unlikely]]
-      keep_causes(offer.causes);
-    copy(offer.values, room_for(offer.values.size()));
+    add_contents(offer);
+  }
+
+  // The same, but it may make a run ragged.
+  [[gnu::always_inline]] void add_raggedly(const Offer& offer, std::uint32_t flags, Stamp stamp,
+                                           std::uint32_t layout) {
+    if (!lengthen_raggedly(offer, flags, stamp, layout)) add_rows(offer, flags, stamp, layout, 1);
+    add_contents(offer);
   }
 
   // Each is stamped with its own time.
@@ -49,6 +65,8 @@ class RunTable {
 
   // No less than it takes in memory, or encoded.
   std::size_t bytes() const { return bytes_ + rows_ * row_bytes + causes_.size() * sizeof(Token); }
+
+  Key key(const Run& run, std::uint32_t nth) const;
 
   // These are valid until the table changes.
   Record record(const Run& run, std::uint32_t nth) const;
@@ -62,14 +80,51 @@ class RunTable {
   void list_tickets(std::vector<std::uint64_t>& tickets) const;
 
  private:
+  static constexpr std::uint32_t run_rows_max = 0xFFFF;
   static constexpr std::size_t row_bytes = sizeof(Run) + sizeof(std::uint32_t);
 
-  static bool is_like(const Run& run, const Offer& offer, std::uint32_t flags, Stamp stamp,
-                      std::uint32_t layout) {
-    return offer.time == run.time && offer.key.seq == run.key.seq &&
-           offer.key.session == run.key.session && stamp.instant == run.stamp &&
-           stamp.logical == run.logical && flags == run.flags && layout == run.layout &&
-           offer.ticket == run.ticket;
+  // The last run, if these records could follow on from it but for their numbers, stamps and times.
+  [[gnu::always_inline]] Run* run_before(const Offer& first, std::uint32_t flags, Stamp stamp,
+                                         std::uint32_t layout, std::uint32_t count) {
+    if (first.key.sensor != next_sensor_ || run_count_ == 0) return nullptr;
+    Run& run = runs_[run_count_ - 1];
+    const bool akin = first.key.session == run.key.session && stamp.logical == run.logical &&
+                      flags == run.flags && layout == run.layout && first.ticket == run.ticket;
+    return akin && run.count + count <= run_rows_max ? &run : nullptr;
+  }
+
+  static bool is_like(const Run& run, const Offer& offer, Stamp stamp) {
+    return !run.ragged && offer.time == run.time && offer.key.seq == run.key.seq &&
+           stamp.instant == run.stamp;
+  }
+
+  [[gnu::always_inline]] bool lengthen_raggedly(const Offer& offer, std::uint32_t flags,
+                                                Stamp stamp, std::uint32_t layout) {
+    Run* run = run_before(offer, flags, stamp, layout, 1);
+    Difference difference;
+    if (run == nullptr || is_like(*run, offer, stamp) ||
+        __builtin_sub_overflow(offer.key.seq, run->key.seq, &difference.seq) ||
+        __builtin_sub_overflow(ns_of(stamp.instant), ns_of(run->stamp), &difference.stamp_ns) ||
+        __builtin_sub_overflow(ns_of(offer.time), ns_of(run->time), &difference.time_ns)) {
+      return false;
+    }
+    if (!run->ragged || rows_ >= differences_.size()) [[unlikely]]
+      make_ragged(*run);
+    Difference& kept = differences_[rows_++];
+    prefetch_beyond(&kept);
+    std::tie(kept.seq, kept.stamp_ns, kept.time_ns) =
+        std::tie(difference.seq, difference.stamp_ns, difference.time_ns);
+    ++run->count;
+    next_sensor_ = SensorId{raw(next_sensor_) + 1};
+    return true;
+  }
+
+  static std::int64_t ns_of(auto time) { return time.time_since_epoch().count(); }
+
+  [[gnu::always_inline]] void add_contents(const Offer& offer) {
+    if (!offer.causes.empty()) [[unlikely]]
+      keep_causes(offer.causes);
+    copy(offer.values, room_for(offer.values.size()));
   }
 
   // The memory was last used some batches ago, and has left the cache.
@@ -79,8 +134,8 @@ class RunTable {
 
   [[gnu::always_inline]] void add_rows(const Offer& first, std::uint32_t flags, Stamp stamp,
                                        std::uint32_t layout, std::uint32_t count) {
-    if (first.key.sensor != next_sensor_ || run_count_ == 0 ||
-        !is_like(runs_[run_count_ - 1], first, flags, stamp, layout)) {
+    Run* last = run_before(first, flags, stamp, layout, count);
+    if (last == nullptr || !is_like(*last, first, stamp)) {
       if (run_count_ == runs_.size()) [[unlikely]]
         runs_.resize(run_count_ + run_count_ / 4 + 8);
       Run& run = runs_[run_count_++];
@@ -92,11 +147,12 @@ class RunTable {
              stamp.logical,
              flags,
              layout,
-             count,
+             0,
+             static_cast<std::uint16_t>(count),
              static_cast<std::uint32_t>(rows_),
              static_cast<std::uint32_t>(bytes_)};
     } else {
-      runs_[run_count_ - 1].count += count;
+      last->count += count;
     }
     rows_ += count;
     next_sensor_ = SensorId{raw(first.key.sensor) + count};
@@ -122,6 +178,7 @@ class RunTable {
   }
 
   void grow();
+  void make_ragged(Run& run);
   void keep_causes(std::span<const Token> causes);
   ByteSpan values_of(const Run& run, std::uint32_t nth) const;
 
@@ -130,7 +187,8 @@ class RunTable {
   SensorId next_sensor_{};  // That could extend the last run.
   std::size_t rows_ = 0;
   std::size_t bytes_ = 0;
-  std::vector<Run> runs_;  // These two keep their length from one use to the next.
+  std::vector<Run> runs_;                // These three keep their length from one use to the next.
+  std::vector<Difference> differences_;  // By row.
   Bytes values_;
   std::vector<Token> causes_;
   std::vector<std::uint32_t> effects_;  // For each of those, its row.

@@ -11,6 +11,9 @@ constexpr std::size_t batches_to_tend_all = 250;
 // A correction in the stream need not be fresh, since it includes the drift.
 constexpr Duration note_every = 5s;
 
+// Replicas skim a batch with no note, and decode any other in full. So notes go together.
+constexpr std::uint32_t notes_at_once = 256;
+
 // A sensor whose times fell is taken for rising again after this long.
 constexpr Duration distrust_for = 10s;
 
@@ -93,9 +96,16 @@ void Sealer::tend_some_sensors() {
     sensors_.set_rising(index, clock.timing().rising && now >= sensor.distrusted_at + distrust_for);
     const std::optional<Duration> jump = clock.take_jump();
     if (jump) context_.log({Event::Kind::sensor_clock_estimated, group_, sensor.id, jump});
-    if (clock.corrects() && (jump || now >= sensor.noted_at + note_every)) {
-      write_note(index, std::nullopt);
-    }
+    if (!clock.corrects()) continue;
+    if (jump) write_note(index, std::nullopt);
+    if (now >= sensor.noted_at + note_every) note_corrections_from(index);
+  }
+}
+
+void Sealer::note_corrections_from(std::uint32_t first) {
+  const std::uint32_t end = std::min(first + notes_at_once, sensors_.size());
+  for (std::uint32_t index = first; index < end; ++index) {
+    if (sensors_.is_ready(index) && sensors_.clock(index).corrects()) write_note(index, {});
   }
 }
 

@@ -49,6 +49,7 @@ class Sealer {
   Instant furthest_seal();
   Pacer::State pace(bool prompt);
   void tend_some_sensors();
+  void note_corrections_from(std::uint32_t first);
 
   Context& context_;
   const GroupId group_;

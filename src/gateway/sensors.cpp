@@ -117,8 +117,12 @@ Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uin
   const Instant base = clock.observe(offer.time, offer.key.seq, unlocked,
                                      context_.clock - offer.waited, context_.limits);
   Lane& lane = lanes_[index];
-  lane.spell = spell_of(index, offer.time);
-  lane.trusted = !unlocked && !clock.corrects() && clock.steady();
+  const bool trusted = !unlocked && !clock.corrects() && clock.steady();
+  // A tracked sensor comes here for every record, and reading these back would stall on the stores.
+  if (trusted || lane.trusted) {
+    lane.spell = spell_of(index, offer.time);
+    lane.trusted = trusted;
+  }
   if (!clock.steady()) close_window(index);
   if (clock.corrects()) flags |= flag::corrected;
   return base;

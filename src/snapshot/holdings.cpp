@@ -205,9 +205,21 @@ bool Holdings::advance_ledger() {
   return false;
 }
 
+// Tracked clocks spread a tick's stamps a little past its seal. A step that ended among them would
+// decode and hash that batch, and so would the next.
+Instant Holdings::between_batches_by(Instant instant) const {
+  if (instant == end_of_time || edge->at >= instant || edge->at < eager_until_) return instant;
+  const std::vector<BatchRef> cut = index.overlapping(instant - 1ns, instant);
+  if (cut.size() != 1 || cut.front().stamps.greatest <= instant) return instant;
+  const Instant before = cut.front().stamps.least - 1ns;
+  return before > edge->at && before < instant && index.overlapping(before - 1ns, before).empty()
+             ? before
+             : instant;
+}
+
 bool Holdings::advance_edge() {
   // Part of a table costs as much to hash as all of it.
-  const Instant goal = ring_.boundary_by(settled);
+  const Instant goal = between_batches_by(ring_.boundary_by(settled));
   if (edge_job_ || edge->at >= goal) return false;
   // All the way, if that needs few batches; or else one step.
   for (const std::size_t weight : {16 * step_bytes, step_bytes}) {

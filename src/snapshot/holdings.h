@@ -81,6 +81,7 @@ class Holdings {
  private:
   void empty_ring();
   bool advance_ledger();
+  Instant between_batches_by(Instant instant) const;
   bool advance_edge();
   void advance_edge_in_job();
 
