@@ -47,6 +47,11 @@ std::uint32_t judges_for(const Fleet& fleet) {
   for (const ReaderClass& kind : fleet.scenario().readers) {
     rows += 2 * kind.count * kind.rate * (kind.subset > 0 ? kind.subset : fleet.size());
   }
+  // A record with a stamp of its own takes longer. And on a machine that is nearly full, a judge
+  // gets only what is left of one core.
+  for (const SensorClass& kind : fleet.scenario().sensors) {
+    if (!kind.locked) rows += 4 * kind.count * kind.rate;
+  }
   // Around each fault, everything is read back from three replicas.
   if (!fleet.scenario().events.empty()) rows += 4 * fleet.scenario().records_per_second();
   const auto wanted = static_cast<std::uint32_t>(std::ceil(rows / records_per_judge_second));
