@@ -23,6 +23,9 @@ constexpr double awaited_clearance = 1.5;
 constexpr std::size_t unacked_batches_many = 64;
 constexpr double slow_period = 8;
 
+// Whatever its periods, a stream must not seem silent.
+constexpr int batches_per_grace_min = 3;
+
 // While nobody waits, each period is drawn from these steps of the unawaited one, 9/16 to 16/16, so
 // that groups whose sensors all report at one instant do not all send at one instant.
 constexpr int unawaited_steps = 16;
@@ -50,7 +53,8 @@ Instant Pacer::regular_target(const State& state) const {
 
 Uptime Pacer::overdue_at(const State& state) const {
   const Duration shortest = context_.setup.options.batch_period;
-  return cut_at_ + (state.urgent ? times(shortest, urgent_wait) : period(state) + shortest);
+  const Duration wait = state.urgent ? times(shortest, urgent_wait) : period(state) + shortest;
+  return cut_at_ + std::min(wait, context_.grace() / batches_per_grace_min);
 }
 
 // From then on a batch may be cut for whoever waits.

@@ -231,5 +231,14 @@ TEST(Backlog, TheSealFollowsASourceThatIsCatchingUp) {
   EXPECT_EQ(gateway.count(Verdict::saved), 400U);
 }
 
+TEST(Pace, AStreamWithLongPeriodsNeverSeemsSilent) {
+  Rig rig({});
+  rig.on_demand = true;
+  Station& gateway = rig.add_gateway({rig.add_sensor(0)},
+                                     {.slot = "north", .grace = 30ms, .unawaited_period = 60ms});
+  rig.run_for(500ms);
+  EXPECT_EQ(gateway.core().status().streams_opened, 1U);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
