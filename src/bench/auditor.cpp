@@ -131,6 +131,12 @@ void Auditor::plan_slot() {
   }
 }
 
+void Auditor::note_round_trip(Duration took) {
+  const std::lock_guard lock(mutex_);
+  std::shift_left(took_.begin(), took_.end(), 1);
+  took_.back() = took;
+}
+
 // The quickest recent answer waited for no fault, only for the link.
 Duration Auditor::spacing_for_the_link() const {
   const std::lock_guard lock(mutex_);
@@ -155,6 +161,8 @@ void Auditor::send(Task task) {
 
 void Auditor::on_result(const Task& task, Answer answer, Result<Records> records) {
   const Elapsed now = context_.now();
+  // Refusals count too, or a pace that lets everything expire would never recover.
+  if (records || records.error().code == ErrorCode::expired) note_round_trip(now - task.sent);
   if (!records) {
     const ErrorCode code = records.error().code;
     context_.checker.on_refusal(answer, now, records.error());
@@ -164,8 +172,6 @@ void Auditor::on_result(const Task& task, Answer answer, Result<Records> records
   answer.records = std::make_shared<Records>(std::move(*records));
   context_.checker.submit(std::make_shared<Answer>(std::move(answer)));
   const std::lock_guard lock(mutex_);
-  std::shift_left(took_.begin(), took_.end(), 1);
-  took_.back() = now - task.sent;
   coverage_.settle(task.slot, Coverage::Outcome::given);
 }
 

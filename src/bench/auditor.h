@@ -39,6 +39,7 @@ class Auditor {
   void run(const std::stop_token& stop);
   void plan_slot();
   std::optional<Task> next_task(Elapsed now);
+  void note_round_trip(Duration took);
   Duration spacing_for_the_link() const;
   void send(Task task);
   void on_result(const Task& task, Answer answer, Result<Records> records);
