@@ -11,10 +11,6 @@ using Presence = SensorState::Presence;
 
 constexpr Duration ask_every = 20ms;
 
-// Tails are costly, and a takeover is when cores are scarcest. So for this long only the replica
-// that has just shown itself to be quick is asked.
-constexpr Duration informant_waited = 6ms;
-
 // A standby's request to open waits at the replicas, so its claims are in no hurry.
 constexpr Duration standby_asks_every = 100ms;
 
@@ -184,18 +180,15 @@ void Claims::start_loading(const StreamWriter& writer) {
   loading_ = std::move(loading);
 }
 
-Uptime Claims::on_turn(const Tenure& tenure, const std::function<Instant()>& recent_after) {
+Uptime Claims::on_turn(const StreamWriter& writer, const std::function<Instant()>& recent_after) {
   if (unsettled_.empty()) return never;
   if (!loading_) return claim_at_;
   if (context_.now.steady >= loading_->ask_at) {
     AskTails& ask = loading_->ask;
     if (open_ && !context_.dataset->archive && !ask.recent_after) ask.recent_after = recent_after();
-    const bool first = loading_->ask_at == long_ago;
-    loading_->ask_at = context_.now.steady + (first ? informant_waited : ask_every);
+    loading_->ask_at = context_.now.steady + ask_every;
     const Message message{group_, KeyMessage{ask}};
-    for (const NodeId node : first ? Nodes{tenure.informant()} : tenure.replicas()) {
-      context_.network.send(peer_of(node), message);
-    }
+    for (const NodeId node : writer.replicas()) context_.network.send(peer_of(node), message);
   }
   return std::min(claim_at_, loading_->ask_at);
 }

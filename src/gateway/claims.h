@@ -3,7 +3,6 @@
 #pragma once
 
 #include "gateway/queues.h"
-#include "gateway/tenure.h"
 
 namespace freezeframe::gateway {
 
@@ -51,7 +50,7 @@ class Claims {
 
   // The tails are to come with the records stamped after `recent_after`, which is worked out only
   // if it is needed.
-  Uptime on_turn(const Tenure& tenure, const std::function<Instant()>& recent_after);
+  Uptime on_turn(const StreamWriter& writer, const std::function<Instant()>& recent_after);
 
   // Once the tails come, each sensor that takes its own is settled, and then the loading ends.
   const Loading* loading() const { return loading_ ? &*loading_ : nullptr; }

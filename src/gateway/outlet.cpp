@@ -270,7 +270,7 @@ Uptime Outlet::tend_claims() {
       start_stream();
     claims_.ask(*tenure_.writer(), standing_by());
   }
-  return claims_.on_turn(tenure_, [this] { return standby_.recall_after(); });
+  return claims_.on_turn(*tenure_.writer(), [this] { return standby_.recall_after(); });
 }
 
 void Outlet::on_tails(const Tails& tails) {

@@ -31,10 +31,7 @@ Tenure::News Tenure::on_message(NodeId from, const GroupMessage& message) {
   News news;
   const Config* config = writer_->config();
   news.config = config != nullptr && std::exchange(term_seen_, config->term) != config->term;
-  if (news.config) {
-    replicas_ = writer_->replicas();
-    informant_ = from;
-  }
+  if (news.config) replicas_ = writer_->replicas();
   if (writer_->state() != StreamWriter::State::open) {
     note_fatal();
   } else if (!std::exchange(opened_, true)) {

@@ -42,9 +42,6 @@ class Tenure {
   bool standing_by() const;
 
   const Nodes& replicas() const { return replicas_; }
-
-  // The replica that first told of the latest config.
-  NodeId informant() const { return informant_; }
   Uptime asked_at() const { return asked_at_; }
   Duration lateness() const;
   std::optional<Error> trouble() const;
@@ -59,7 +56,6 @@ class Tenure {
   bool opened_ = false;
   bool closing_ = false;
   Nodes replicas_;
-  NodeId informant_{};
   Nonce nonce_{};
   StreamId last_stream_{};
   Term term_seen_;
