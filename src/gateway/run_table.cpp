@@ -117,13 +117,13 @@ Record RunTable::record(const Run& run, std::uint32_t nth) const {
 }
 
 Offer RunTable::offer(const Run& run, std::uint32_t nth) const {
-  const auto rows = std::ranges::equal_range(effects_, run.first_row + nth);
+  const auto [first, end] = std::equal_range(effects_.begin(), effects_.end(), run.first_row + nth);
   const Record kept = record(run, nth);
   return {kept.key,
           kept.time,
           kept.flags,
           kept.values,
-          std::span(causes_).subspan(rows.begin() - effects_.begin(), rows.size()),
+          std::span(causes_).subspan(first - effects_.begin(), end - first),
           run.ticket};
 }
 
