@@ -11,7 +11,6 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import time
 from collections import Counter
 from pathlib import Path
 
@@ -19,7 +18,7 @@ from audit.checker import check
 from audit.power import PoweredSite
 from audit.record import Record
 from audit.site import Client, Site
-from audit.trial import NODES, WRITERS, Trial, load
+from audit.trial import NODES, WRITERS, Trial, visit
 
 # Whatever a run starts or mounts ends with it, and none of its packets can leave.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
@@ -34,7 +33,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--program", type=Path, default=built)
     parser.add_argument("--dir", type=Path, help="where to make the run's folder")
     parser.add_argument("--cluster", type=Path,
-                        help="load this new, empty cluster, and leave the faults to the caller")
+                        help="load this new, empty cluster, and leave its faults to the caller")
+    parser.add_argument("--upgrade-from", type=Path, metavar="PROGRAM",
+                        help="start with this release, and keep it for scripts and readers")
     parser.add_argument("--power-loss", action="store_true",
                         help="a killed node loses what it had not synced; needs loop devices")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
@@ -43,16 +44,13 @@ def parse_options() -> argparse.Namespace:
 
 def make_record(options: argparse.Namespace, folder: Path) -> Record:
     if options.cluster:
-        record = Record()
         client = Client(options.program, options.cluster, folder)
-        with load(client, record, options.seed, options.period):
-            time.sleep(options.seconds)
-        return record
+        return visit(client, options.seed, options.seconds, options.period)
     kind = PoweredSite if options.power_loss else Site
-    site = kind(options.program, folder, NODES, WRITERS, options.isolated)
+    site = kind(options.upgrade_from or options.program, folder, NODES, WRITERS, options.isolated)
     trial = Trial(site, options.seed)
     try:
-        trial.run(options.seconds, options.period)
+        trial.run(options.seconds, options.period, options.upgrade_from and options.program)
     finally:
         site.close()
     trial.record.troubles += site.crashes
@@ -72,6 +70,9 @@ def main() -> int:
     breaches = check(record)
     print("writes:", dict(Counter(write.status for write in record.writes)))
     print("reads, by exit code:", dict(Counter(read.code for read in record.reads)))
+    for fleet in record.fleets:
+        print(f"{fleet.dataset}: {len(fleet.stored)} stored, {len(fleet.rejected)} rejected;",
+              "reads:", dict(Counter(read.kind for read in fleet.reads)), fleet.refusals)
     for promise, count in Counter(breach.promise for breach in breaches).items():
         for breach in [breach for breach in breaches if breach.promise == promise][:3]:
             print(f"BROKEN {promise} ({count} times): {breach.what}")

@@ -1,9 +1,7 @@
 """Chains of cause and effect between two Python writers, each named before it has a verdict."""
 
 import contextlib
-import importlib
 import random
-import sys
 import threading
 import time
 from typing import Any
@@ -18,9 +16,8 @@ LENGTH = 4
 
 def write_chains(client: Client, record: Record, tokens: Tokens, stopping: threading.Event,
                  seed: int, period_s: float) -> None:
-    sys.path.insert(0, str(client.program.parent / "python"))
-    freezeframe = importlib.import_module("freezeframe")
-    store = freezeframe.connect(client.env["FREEZEFRAME_CLUSTER"])
+    freezeframe = client.package()
+    store = freezeframe.connect(client.cluster_file)
     draw = random.Random(f"{seed} chains")
     generation = 0
     while not stopping.is_set():

@@ -3,18 +3,10 @@
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from typing import NamedTuple
 
-from .record import EXPIRED, REJECTIONS, UNAVAILABLE, UNSTABLE, Read, Record, Row, Write
-
-# A group's frontier, and so its horizon, may be this far ahead of the auditor's clock.
-MAX_SKEW = 100_000_000
-
-
-class Breach(NamedTuple):
-    promise: str
-    what: str
-
+from .frame_checker import check_frames
+from .record import (EXPIRED, MAX_SKEW, REJECTIONS, UNAVAILABLE, UNSTABLE, Breach, Read, Record,
+                     Row, Write)
 
 Breaches = Iterator[Breach]
 
@@ -62,6 +54,7 @@ def check(record: Record) -> list[Breach]:
         *check_stamps(history), *check_lateness(record, history), *check_refusals(record),
         *check_same_bytes(record), *check_late_log(record, history),
         *(breach for read in record.reads for breach in check_answer(read, history)),
+        *(breach for fleet in record.fleets for breach in check_frames(fleet)),
     ]
 
 

@@ -10,29 +10,39 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from .fleet import Fleet
+from .frames import ARRAYS, PMUS
 from .record import Record
-from .site import DISK_BYTES, FAKETIME, HUB, Site
+from .site import DISK_BYTES, GATEWAYS, HUB, Client, Site
 from .writers import MS, Writer
 
 
 @dataclass
-class Scene:
-    """What a fault may act on. The faults of one round aim at one group, so that they meet."""
+class ClientScene:
+    """What a fault may act on in any cluster."""
 
-    site: Site
+    site: Client
     record: Record
     writers: list[Writer]
-    roster: list[str]
-    groups: int
+    fleet: Fleet
+    groups: dict[str, list[int]]  # Of each dataset.
     draw: random.Random
-
-    def node(self) -> str:
-        return self.draw.choice(self.roster)
 
     def lasts(self, what: str) -> None:
         seconds = self.draw.choice([0.01, 0.05, 0.2, 0.6, 1.5, 3]) * self.draw.uniform(0.7, 1.3)
         self.site.note(f"{what}, for {seconds:.3f} s")
         time.sleep(seconds)
+
+
+@dataclass
+class Scene(ClientScene):
+    """And in our own. The faults of one round aim at one group, so that they meet."""
+
+    site: Site
+    roster: list[str]
+
+    def node(self) -> str:
+        return self.draw.choice(self.roster)
 
 
 def pause_node(scene: Scene) -> None:
@@ -60,26 +70,47 @@ def kill_cluster(scene: Scene) -> None:
     _kill(scene, scene.draw.sample(scene.site.nodes, len(scene.site.nodes)))
 
 
-def kill_writer(scene: Scene) -> None:
+def kill_writer(scene: ClientScene) -> None:
     writer = scene.draw.choice(scene.writers)
     scene.site.note(f"{writer.host} is killed")
     writer.pipes[-1].process.kill()
 
 
-def pause_writer(scene: Scene) -> None:
+def pause_writer(scene: ClientScene) -> None:
     writer = scene.draw.choice(scene.writers)
     (process := writer.pipes[-1].process).send_signal(signal.SIGSTOP)
     scene.lasts(f"{writer.host} is paused")
     process.send_signal(signal.SIGCONT)
 
 
-def revive_writer(scene: Scene) -> None:
+def revive_writer(scene: ClientScene) -> None:
     """A writer is given up for dead, and wakes after its successor has sent the same keys."""
     writer = scene.draw.choice([writer for writer in scene.writers if writer.keyed])
     writer.abandoned = pipe = writer.pipes[-1]
     pipe.process.send_signal(signal.SIGSTOP)
     scene.lasts(f"{writer.host} is paused and succeeded")
     pipe.process.send_signal(signal.SIGCONT)
+
+
+def pause_array_writer(scene: ClientScene) -> None:
+    assert (pid := scene.fleet.writers[ARRAYS].process.pid)
+    os.kill(pid, signal.SIGSTOP)
+    scene.lasts("the writer of arrays is paused")
+    os.kill(pid, signal.SIGCONT)
+
+
+def kill_gateway(scene: ClientScene) -> None:
+    with scene.fleet.pair.one_may_fail():
+        scene.site.note(f"{(host := scene.draw.choice(GATEWAYS))} is killed")
+        scene.fleet.pair.kill(host)
+
+
+def pause_gateway(scene: ClientScene) -> None:
+    with scene.fleet.pair.one_may_fail():
+        process = scene.fleet.pair.processes[host := scene.draw.choice(GATEWAYS)]
+        process.send_signal(signal.SIGSTOP)
+        scene.lasts(f"{host} is paused")
+        process.send_signal(signal.SIGCONT)
 
 
 def _empty(disk: Path) -> None:
@@ -147,21 +178,38 @@ def fill_disks(scene: Scene) -> None:
 def cut_links(scene: Scene) -> None:
     """Splits the hosts in two: both ways or one way, wholly or in part."""
     draw, site = scene.draw, scene.site
-    others = [HUB, *(writer.host for writer in scene.writers)]
+    others = [HUB, *GATEWAYS, *(writer.host for writer in scene.writers)]
     few = draw.sample(scene.roster, draw.randint(0, 1)) + draw.sample(others, draw.randint(0, 2))
     few = few or [scene.node()]
     rest = [host for host in draw.choice([scene.roster, [HUB, *site.hosts]]) if host not in few]
     ways = draw.choice([[(few, rest)], [(rest, few)], [(few, rest), (rest, few)]])
     percent = draw.choice([100, 100, 100, 30, 5])
+    began = time.time_ns()
     with contextlib.ExitStack() as cuts:
         for hosts, senders in ways:
             for host in hosts:
-                cuts.enter_context(site.deaf(host, senders, percent))
+                # A device's own link stays whole, or nothing could be demanded of its frames.
+                if cut := [each for each in senders if not _is_device_link(host, each)]:
+                    cuts.enter_context(site.deaf(host, cut, percent))
         scene.lasts(f"{percent}% is lost, in (to, from) {ways}")
+    if set(GATEWAYS) & {*few, *rest}:
+        scene.fleet.cuts.append((began, time.time_ns()))
+
+
+def _is_device_link(*ends: str) -> bool:
+    return HUB in ends and any(end in GATEWAYS for end in ends)
 
 
 def step_clock(scene: Scene) -> None:
-    host = scene.draw.choice([scene.node(), scene.draw.choice(scene.writers).host])
+    _step_clock(scene, scene.draw.choice([scene.node(), scene.draw.choice(scene.writers).host]))
+
+
+def step_gateway_clock(scene: Scene) -> None:
+    with scene.fleet.pair.one_may_fail():
+        _step_clock(scene, scene.draw.choice(GATEWAYS))
+
+
+def _step_clock(scene: Scene, host: str) -> None:
     offset = scene.draw.choice([0.005, 0.02, 0.09, 0.5, 30, 86400]) * scene.draw.choice([-1, 1])
     scene.site.set_clock(host, offset)
     time.sleep(1)  # A process looks at its offset once a second.
@@ -173,23 +221,25 @@ def replace_node(scene: Scene) -> None:
     scene.site.operate("replace", scene.site.nodes.index(scene.node()), "--no-wait")
 
 
-def move_sensors(scene: Scene) -> None:
+def move_sensors(scene: ClientScene) -> None:
     draw = scene.draw
     glob = draw.choice([f"w{draw.randrange(len(scene.writers))}/*", f"*/{draw.randrange(4)}"])
-    scene.site.operate("sensors", glob, "--move-to", draw.randrange(scene.groups))
+    for dataset, sensors in ("live", glob), (draw.choice([ARRAYS, PMUS]), f"*{draw.randrange(10)}"):
+        scene.site.operate("sensors", sensors, "--dataset", dataset,
+                           "--move-to", draw.choice(scene.groups[dataset]))
     time.sleep(1)  # Writers hear of it within a second.
 
 
 def rebalance(scene: Scene) -> None:
-    scene.site.operate("rebalance", *(["--add-groups", 1] if scene.groups < 3 else []))
+    scene.site.operate("rebalance", *(["--add-groups", 1] if len(scene.groups["live"]) < 3 else []))
 
 
-def change_lateness(scene: Scene) -> None:
+def change_lateness(scene: ClientScene) -> None:
     lateness = scene.draw.choice(["2ms", "10ms", "50ms", "300ms"])
     scene.site.operate("dataset", "set", "live", "--lateness", lateness)
 
 
-def add_hold(scene: Scene) -> None:
+def add_hold(scene: ClientScene) -> None:
     end = time.time_ns() - scene.draw.randint(0, 5000 * MS)
     start = end - scene.draw.randint(1, 1000 * MS)
     if scene.site.operate("hold", "add", f"@{start}", f"@{end}", "--why", "audit"):
@@ -201,12 +251,15 @@ Fault = Callable[[Scene], None]
 # A group survives one of these at a time, so each is followed by a wait for the repair.
 BAD_DISKS: list[Fault] = [wipe_disk, roll_back_disk, damage_disk]
 
+CLIENT_FAULTS: list[Callable[[ClientScene], None]] = [
+    kill_writer, pause_writer, revive_writer, pause_array_writer, kill_gateway, pause_gateway,
+    move_sensors, change_lateness, add_hold]
+
 
 def possible_faults(site: Site) -> list[Fault]:
     faults: list[Fault] = [
-        *BAD_DISKS, pause_node, kill_nodes, kill_cluster, kill_writer, pause_writer, revive_writer,
-        replace_node, move_sensors, rebalance, change_lateness, add_hold]
-    faults += [step_clock] if FAKETIME else []
+        *BAD_DISKS, *CLIENT_FAULTS, pause_node, kill_nodes, kill_cluster, replace_node, rebalance]
+    faults += [step_clock, step_gateway_clock] if site.steps_clocks(site.nodes[0]) else []
     faults += [fill_disks] if site.isolated and site.fills_disks else []
     faults += [cut_links] * 3 if site.isolated and shutil.which("nft") else []
     return faults

@@ -8,8 +8,17 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+from .frames import FrameRecord
+
 REJECTIONS = ("late", "future", "out_of_order", "cause_rejected")
-UNSTABLE, EXPIRED, UNAVAILABLE = 3, 4, 5
+UNSTABLE, EXPIRED, UNAVAILABLE, UNSAFE = 3, 4, 5, 8
+# A group's frontier, and so its horizon, may be this far ahead of the auditor's clock.
+MAX_SKEW = 100_000_000
+
+
+class Breach(NamedTuple):
+    promise: str
+    what: str
 
 
 @dataclass
@@ -68,6 +77,7 @@ class Read:
 class Record:
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
+    fleets: list[FrameRecord] = field(default_factory=list)
     retention: int | None = None
     holds: list[tuple[int, int]] = field(default_factory=list)
     troubles: list[str] = field(default_factory=list)  # Crashes, hangs and failures to recover.

@@ -2,10 +2,12 @@
 
 import contextlib
 import http.client
+import importlib
 import json
 import os
 import signal
 import subprocess
+import sys
 import threading
 import time
 from collections import defaultdict
@@ -20,6 +22,7 @@ DISK_BYTES = 2 << 30
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 PORT = 7400
 HUB = "hub"  # Where readers and the operator run.
+GATEWAYS = ["gateway-0", "gateway-1"]
 
 Process = subprocess.Popen[bytes]
 
@@ -33,9 +36,20 @@ class Client:
 
     def __init__(self, program: Path, cluster_file: Path, folder: Path) -> None:
         self.program = program
+        self.cluster_file = cluster_file
         self.folder = folder
+        self.address = "127.0.0.1"  # Where gateways find the devices.
         self.env = {"FREEZEFRAME_REALTIME": "0", **os.environ,
                     "FREEZEFRAME_CLUSTER": str(cluster_file)}
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Another process gets only a client, whatever this is."""
+        return Client, (self.program, self.cluster_file, self.folder)
+
+    def package(self) -> Any:
+        """The Python package that was built with the program."""
+        sys.path.insert(0, str(self.program.parent / "python"))
+        return importlib.import_module("freezeframe")
 
     def note(self, what: str) -> None:
         with open(self.folder / "events.log", "a") as events:
@@ -60,8 +74,8 @@ class Client:
         self.note(f"{' '.join(map(str, args))}: exit {done.returncode} {done.stderr[-300:]!r}")
         return json.loads(done.stdout) if done.returncode == 0 else None
 
-    def status(self) -> Any:
-        done = self.run("status", "--json")
+    def status(self, dataset: str) -> Any:
+        done = self.run("status", "--json", "--dataset", dataset)
         return json.loads(done.stdout) if done.returncode == 0 else None
 
 
@@ -78,7 +92,8 @@ class Site(Client):
                  isolated: bool) -> None:
         super().__init__(program, folder / "cluster.toml", folder)
         self.nodes = [f"node-{n}" for n in range(nodes)]
-        self.hosts = [*self.nodes, *(f"writer-{n}" for n in range(writers))]
+        self.hosts = [*self.nodes, *(f"writer-{n}" for n in range(writers)), *GATEWAYS]
+        self.programs = dict.fromkeys(self.hosts, program)
         self.isolated = isolated
         self.crashes: list[str] = []
         self._running: dict[str, Process] = {}
@@ -86,6 +101,7 @@ class Site(Client):
         self._locks: dict[str, threading.RLock] = defaultdict(threading.RLock)
         subnet = "10.0.0" if isolated else f"127.{os.urandom(1)[0] % 250 + 1}.{os.urandom(1)[0]}"
         self.addresses = {host: f"{subnet}.{n}" for n, host in enumerate([HUB, *self.hosts], 1)}
+        self.address = self.addresses[HUB]
         for host in self.hosts:
             self.set_clock(host, 0)
         for node in self.nodes:
@@ -116,8 +132,12 @@ class Site(Client):
         for node in self.nodes:
             self.start(node)
         self.run("init", hosts, "--create", "--spares", spares).check_returncode()
-        if FAKETIME:
+        if self.steps_clocks(self.hosts[-1]):
             self._check_that_clocks_step(self.hosts[-1])
+
+    def steps_clocks(self, host: str) -> bool:
+        """It takes the same objects as the program, linked so that a library can be preloaded."""
+        return bool(FAKETIME) and Path(f"{self.programs[host]}-dynamic").exists()
 
     def _check_that_clocks_step(self, host: str) -> None:
         self.set_clock(host, 86400)
@@ -131,9 +151,9 @@ class Site(Client):
         clock = ["env", f"LD_PRELOAD={FAKETIME}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
                  "FAKETIME_FORCE_MONOTONIC_FIX=0", "FAKETIME_DISABLE_SHM=1", "NO_FAKE_STAT=1",
                  "FAKETIME_CACHE_DURATION=1", f"FAKETIME_TIMESTAMP_FILE={self.folder}/{host}.clock"]
-        # The same objects, linked so that the clock's library can be preloaded.
-        program = [*clock, f"{self.program}-dynamic"] if FAKETIME else super().launcher(host)
-        return [*(self._enter(host).split() if self.isolated else []), *program]
+        program = self.programs[host]
+        words = [*clock, f"{program}-dynamic"] if self.steps_clocks(host) else [str(program)]
+        return [*(self._enter(host).split() if self.isolated else []), *words]
 
     def spawn(self, host: str, *args: object, **options: Any) -> Process:
         process = super().spawn(host, *args, **options)

@@ -5,46 +5,32 @@ import math
 import random
 import threading
 import time
-import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 from .chains import write_chains
-from .faults import BAD_DISKS, Fault, Scene, possible_faults
+from .faults import BAD_DISKS, CLIENT_FAULTS, ClientScene, Fault, Scene, possible_faults
+from .fleet import Fleet
+from .frames import ARRAYS, NEVER, PMUS
+from .jobs import start, wait_for
 from .readers import Readers
 from .record import Record
-from .site import PATIENCE_S, Client, Site
+from .site import GATEWAYS, PATIENCE_S, Client, Site
 from .writers import Tokens, Writer
 
 WRITERS = 3
 NODES, SPARES = 10, 4  # Two groups, and enough spares for a third and for a replacement.
 RETENTION_S = 12
+DATASETS = ["live", PMUS, ARRAYS]
 
-
-def start(record: Record, job: Callable[..., None], *args: object) -> threading.Thread:
-    def guarded() -> None:
-        try:
-            job(*args)
-        except Exception:
-            record.troubles.append(traceback.format_exc())
-
-    thread = threading.Thread(target=guarded, name=job.__name__, daemon=True)
-    thread.start()
-    return thread
-
-
-def wait_for(record: Record, what: str, done: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
-    while not done():
-        if time.monotonic() > deadline:
-            record.troubles.append(f"waited in vain for {what}")
-            return
-        time.sleep(0.1)
+Clients = tuple[list[Writer], Fleet]
 
 
 @contextlib.contextmanager
-def load(client: Client, record: Record, seed: int, period_s: float) -> Iterator[list[Writer]]:
+def load(client: Client, record: Record, seed: int, period_s: float) -> Iterator[Clients]:
     """Writes and reads while the block runs, then reads everything back."""
+    fleet = Fleet(client, record, seed, period_s)
     tokens, stopping = Tokens(), threading.Event()
     writers = [Writer(client, n, record, tokens, seed, period_s) for n in range(WRITERS)]
     threads = [start(record, writer.run, stopping) for writer in writers]
@@ -56,14 +42,33 @@ def load(client: Client, record: Record, seed: int, period_s: float) -> Iterator
                 start(record, write_chains, client, record, tokens, stopping, seed, period_s)]
     threads += [start(record, readers.follow, stopping)] if record.retention else []
     try:
-        yield writers
+        yield writers, fleet
     finally:
         stopping.set()
+    record.fleets = fleet.finish()
     for thread in threads:
         thread.join(2 * PATIENCE_S)
         if thread.is_alive():
             record.troubles.append(f"a client is stuck in `{thread.name}`")
     readers.read_back(repeats=20)
+
+
+def groups_of(statuses: dict[str, Any]) -> dict[str, list[int]]:
+    return {name: [group["id"] for group in status["groups"]] for name, status in statuses.items()}
+
+
+def visit(client: Client, seed: int, seconds: float, period_s: float) -> Record:
+    """Loads a cluster whose machines are someone else's to fail. Only the clients fail here."""
+    record, draw = Record(), random.Random(seed)
+    with load(client, record, seed, period_s) as (writers, fleet):
+        fleet.cuts.append((0, NEVER))  # There is no telling.
+        groups = groups_of({name: client.status(name) for name in DATASETS})
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            scene = ClientScene(client, record, writers, fleet, groups, draw)
+            start(record, draw.choice(CLIENT_FAULTS), scene).join()
+            time.sleep(draw.uniform(0, 2))
+    return record
 
 
 def roster_of(group: Any) -> list[int]:
@@ -86,9 +91,9 @@ class Trial:
         self._seed = seed
         self._draw = random.Random(seed)
         self._deck: list[Fault] = []
-        self._status: Any = None
+        self._statuses: dict[str, Any] = {}
 
-    def run(self, seconds: float, period_s: float) -> None:
+    def run(self, seconds: float, period_s: float, upgrade_to: Path | None) -> None:
         """Goes on for that long, and until it has tried every kind of fault."""
         site, record = self.site, self.record
         site.create(SPARES)
@@ -97,18 +102,39 @@ class Trial:
             record.retention = RETENTION_S * 10**9
         if self._seed % 2 == 0:
             site.run("replace", "--after", "2s").check_returncode()
-        untried = set(possible_faults(site))
-        with load(site, record, self._seed, period_s) as writers:
-            deadline = time.monotonic() + seconds
+        with load(site, record, self._seed, period_s) as clients:
             self._wait_until_whole()
+            if upgrade_to:
+                self._upgrade(upgrade_to, clients[1])
+            for dataset in DATASETS if self._seed % 4 >= 2 and not upgrade_to else ():
+                site.run("dataset", "set", dataset, "--frontier", "majority").check_returncode()
+            untried, deadline = set(possible_faults(site)), time.monotonic() + seconds
             while (untried or time.monotonic() < deadline) and not record.troubles:
                 faults = self._deal()
                 untried -= set(faults)
-                self._play(faults, writers)
+                self._play(faults, clients)
                 if set(faults) & set(BAD_DISKS) or self._draw.random() < 0.3:
                     self._wait_until_whole()
             if not record.troubles:
                 self._wait_until_whole()
+
+    def _upgrade(self, program: Path, fleet: Fleet) -> None:
+        """As docs/deploy.md says. Scripts and readers stay as they are."""
+        site = self.site
+        for rack in range(3):
+            time.sleep(5)
+            site.note(f"rack {rack} is upgraded")
+            for node in site.nodes[rack::3]:
+                with site.stopped(node):
+                    site.programs[node] = program
+            wait_for(self.record, "the rack", lambda: all(map(site.is_healthy, site.nodes)))
+        for host in GATEWAYS:
+            time.sleep(5)
+            with fleet.pair.one_may_fail():
+                site.note(f"{host} is upgraded")
+                site.programs[host] = program
+                fleet.pair.kill(host)
+        self._wait_until_whole()
 
     def _deal(self) -> list[Fault]:
         """Up to four faults to overlap, with one bad disk at most."""
@@ -121,15 +147,15 @@ class Trial:
                 faults.append(self._deck.pop())
         return faults
 
-    def _play(self, faults: list[Fault], writers: list[Writer]) -> None:
-        groups = self._status["groups"]
-        group = self._draw.choice([*groups, *groups, self._status["directory"]])
+    def _play(self, faults: list[Fault], clients: Clients) -> None:
+        groups = [group for status in self._statuses.values() for group in status["groups"]]
+        group = self._draw.choice([*groups, self._statuses["live"]["directory"]])
         roster = [self.site.nodes[node] for node in roster_of(group)]
         self.site.note(f"---- {[fault.__name__ for fault in faults]} on {roster}")
         threads = []
         for fault in faults:
             draw = random.Random(self._draw.random())
-            scene = Scene(self.site, self.record, writers, roster, len(groups), draw)
+            scene = Scene(self.site, self.record, *clients, groups_of(self._statuses), draw, roster)
             threads.append(start(self.record, fault, scene))
             time.sleep(self._draw.choice([0, 0.005, 0.05, 0.4]))
         for thread in threads:
@@ -138,12 +164,12 @@ class Trial:
     def _wait_until_whole(self) -> None:
         def whole() -> bool:
             self.site.restart_crashed()
-            status = self.site.status()
-            (self.site.folder / "status.txt").write_text(str(status))
-            if not is_whole(status) or not all(map(self.site.is_healthy, self.site.nodes)):
+            statuses = {name: self.site.status(name) for name in DATASETS}
+            (self.site.folder / "status.txt").write_text(str(statuses))
+            if not all(map(is_whole, statuses.values())):
                 return False
-            self._status = status
-            return True
+            self._statuses = statuses
+            return all(map(self.site.is_healthy, self.site.nodes))
 
         wait_for(self.record, "every replica to catch up", whole)
         self.site.note("whole")

@@ -1,0 +1,82 @@
+"""What was sent and read of sensors that report in step. They are too many to keep as objects.
+
+A **frame** is one record from each sensor of a dataset. Every instant here is in nanoseconds since
+1970, by the auditor's clock.
+"""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+Array = npt.NDArray[Any]
+
+PMUS, ARRAYS = "pmus", "arrays"  # The datasets of the gateway pair, and of the Python writer.
+WIDTH = 200  # Sensors in a frame, at first.
+PMU_LATENESS = 10**9
+NEVER = 2**62
+
+CHANNELS = np.dtype([("k", "f4"), ("n", "f4"), ("x", "f4")])
+ROW = np.dtype([("sensor", "i2"), ("frame", "i4"), ("stamp", "i8")])
+WINDOW = np.dtype([("sensor", "i2"), ("from", "i8"), ("to", "i8"), ("count", "i8"),
+                   ("min", "f8"), ("mean", "f8"), ("max", "f8")])
+MANGLED = -1  # In place of the frame of a row whose name and values do not belong together.
+
+
+def name_of(sensor: int) -> str:
+    """Its first name. Some move from a/ to b/ later."""
+    return f"{'a' if sensor % 10 else 'b'}/{sensor}"
+
+
+def may_be_renamed(sensor: int) -> bool:
+    return sensor % 10 in (1, 2, 3)
+
+
+def check_value(sensors: Array, frames: Array | int) -> Array:
+    return (sensors * 7919 + frames * 31) % 65521
+
+
+def rows_of(values: Any, stamps: Array) -> Array:
+    rows = np.empty(len(stamps), ROW)
+    sensors, frames = values["k"].astype(np.int64), values["n"].astype(np.int64)
+    rows["sensor"], rows["stamp"] = sensors, stamps
+    rows["frame"] = np.where(values["x"] == check_value(sensors, frames), frames, MANGLED)
+    return rows
+
+
+@dataclass
+class Frame:
+    width: int  # Sensors 0 to this one are in it.
+    sent: int
+    time: int | None = None
+    owed: bool = True  # It must be stored, or else logged as late.
+
+
+@dataclass
+class FrameRead:
+    kind: str  # picture, range or summary
+    end: int
+    start: int = 0
+    glob: str = "*"
+    replica: int | None = None
+    began: int = 0
+    ended: int = 0
+    rows: Array = field(default_factory=lambda: np.empty(0, ROW))  # A summary's are windows.
+
+    def __str__(self) -> str:
+        return (f"{self.kind} of ({self.start}, {self.end}] for '{self.glob}' "
+                f"from replica {self.replica}, asked at {self.began}")
+
+
+@dataclass
+class FrameRecord:
+    dataset: str
+    frames: list[Frame] = field(default_factory=list)
+    reads: list[FrameRead] = field(default_factory=list)
+    refusals: dict[str, int] = field(default_factory=dict)
+    renames: dict[int, tuple[int, int]] = field(default_factory=dict)  # When each was under way.
+    cuts: list[tuple[int, int]] = field(default_factory=list)  # Of links that gateways use.
+    # Read after the last fault: every record, and the late log.
+    stored: Array = field(default_factory=lambda: np.empty(0, ROW))
+    rejected: Array = field(default_factory=lambda: np.empty(0, ROW))

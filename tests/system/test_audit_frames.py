@@ -1,0 +1,102 @@
+"""The faults that the audit must notice among sensors that report in step."""
+
+import dataclasses
+import sys
+from collections.abc import Callable
+
+import numpy as np
+import pytest
+from harness import ROOT
+
+sys.path.insert(0, str(ROOT / "tests" / "audit"))
+from audit.frame_checker import check_frames  # noqa: E402
+from audit.frames import (CHANNELS, MANGLED, ROW, WINDOW, Array, Frame, FrameRead,  # noqa: E402
+                          FrameRecord, check_value, rows_of)
+
+S = 10**9
+
+
+def rows(*cells: tuple[int, int]) -> Array:
+    """Of (frame, sensor). Frame n is taken at n + 1 seconds."""
+    return np.array([(sensor, frame, (frame + 1) * S) for frame, sensor in cells], ROW)
+
+
+def whole(*frames: int) -> Array:
+    return rows(*((frame, sensor) for frame in frames for sensor in range(3)))
+
+
+class Example(FrameRecord):
+    """Sensors b/0, a/1 and a/2. The second becomes b/1, and a cut makes the fifth frame late."""
+
+    def __init__(self) -> None:
+        super().__init__("pmus", renames={1: (2 * S, 2 * S + 5)}, cuts=[(5 * S - 5, 6 * S)],
+                         stored=whole(0, 1, 2, 3), rejected=whole(4))
+        self.frames = [Frame(3, n * S, n * S) for n in range(1, 6)]
+        self.picture = FrameRead("picture", 2 * S, ended=2 * S + 1, rows=whole(1))
+        self.span = FrameRead("range", 3 * S, S, began=9 * S, ended=9 * S, rows=whole(1, 2))
+        self.one = dataclasses.replace(self.span, glob="a/2", rows=rows((1, 2), (2, 2)))
+        self.before = FrameRead("picture", S, glob="b/*", began=S, ended=S, rows=rows((0, 0)))
+        self.after = FrameRead("picture", 3 * S, glob="b/*", began=3 * S, ended=3 * S,
+                               rows=rows((2, 0), (2, 1)))
+        self.summary = dataclasses.replace(self.one, kind="summary", end=4 * S, rows=np.array(
+            [(2, S, 3 * S, 2, 1, 1.5, 2), (2, 3 * S, 4 * S, 1, 3, 3, 3)], WINDOW))
+        self.reads = [self.picture, self.span, self.one, self.before, self.after, self.summary]
+
+
+def change(target: object, **fields: object) -> None:
+    vars(target).update(fields)
+
+
+def put(table: Array, column: str, row: int, value: float) -> None:
+    table[column][row] = value
+
+
+PLANTED: list[tuple[str, Callable[[Example], object]]] = [
+    ("are lost", lambda r: change(r, stored=r.stored[:-1])),
+    ("are lost", lambda r: change(r, rejected=r.rejected[1:])),
+    ("kept twice", lambda r: change(r, stored=whole(0, 1, 2, 3, 3))),
+    ("kept twice", lambda r: change(r, rejected=whole(3, 4))),
+    ("nobody sent", lambda r: put(r.stored, "frame", 0, MANGLED)),
+    ("nobody sent", lambda r: change(r, stored=whole(0, 1, 2, 3, 5))),
+    ("nobody sent", lambda r: change(r.frames[0], width=2)),
+    ("were moved", lambda r: put(r.stored, "stamp", -1, 4 * S + 1)),
+    ("after a later one", lambda r: change(r, stored=whole(0, 1, 3, 2))),
+    ("out of order", lambda r: put(r.stored, "stamp", -1, 4 * S - 1)),
+    ("stable already", lambda r: change(r.frames[1], sent=2 * S + 2)),
+    ("came on time", lambda r: r.cuts.clear()),
+    ("came on time", lambda r: change(r, cuts=[(S, 2 * S)])),
+    ("came on time", lambda r: change(r.frames[4], time=None)),
+    ("lacks 1", lambda r: change(r.picture, rows=r.picture.rows[1:])),
+    ("lacks 3", lambda r: change(r.picture, rows=whole(0))),
+    ("adds 3", lambda r: change(r.picture, end=2 * S - 1)),
+    ("adds 1", lambda r: put(r.picture.rows, "frame", 0, MANGLED)),
+    ("adds 3", lambda r: change(r.span, rows=whole(0, 1, 2))),
+    ("9 rows for 6", lambda r: change(r.span, rows=whole(1, 2, 2))),
+    ("6 rows for 6", lambda r: change(r.span, rows=whole(2, 1))),
+    ("lacks 1", lambda r: change(r.one, rows=r.one.rows[1:])),
+    ("adds 1", lambda r: put(r.one.rows, "sensor", 0, 1)),
+    ("lacks 1", lambda r: change(r.after, rows=r.after.rows[:1])),
+    ("adds 1", lambda r: change(r.before, rows=rows((0, 0), (0, 1)))),
+    ("counts 2.0", lambda r: change(r.summary, rows=r.summary.rows[:1])),
+    ("adds 1", lambda r: put(r.summary.rows, "mean", 0, 1.5000001)),
+    ("adds 1", lambda r: put(r.summary.rows, "min", 0, 0)),
+    ("adds 1", lambda r: put(r.summary.rows, "max", 0, 3)),
+    ("adds 1", lambda r: put(r.summary.rows, "to", 0, 2 * S)),
+]
+
+
+def test_the_checker_passes_a_sound_record() -> None:
+    assert list(check_frames(Example())) == []
+
+
+@pytest.mark.parametrize("words, plant", PLANTED)
+def test_the_checker_notices(words: str, plant: Callable[[Example], object]) -> None:
+    plant(record := Example())
+    breaches = list(check_frames(record))
+    assert any(words in breach.what for breach in breaches), breaches
+
+
+def test_a_row_with_the_values_of_two_records_is_mangled() -> None:
+    sound, other = check_value(np.array([1, 2]), 7)
+    values = np.array([(1, 7, sound), (1, 7, other)], CHANNELS)
+    assert rows_of(values, np.zeros(2))["frame"].tolist() == [7, MANGLED]
