@@ -217,6 +217,9 @@ class Stage {
     if (what == "members") {
       return [this, names = line.word()] { return show(ledger().epoch().view.members) == names; };
     }
+    if (what == "new-term") {
+      return [this, term = ledger().latest().term] { return ledger().latest().term > term; };
+    }
     if (what == "roster") {
       return [this, names = line.word()] { return show(ledger().latest().replicas()) == names; };
     }

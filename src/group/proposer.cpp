@@ -85,7 +85,10 @@ void Proposer::review(Now now) {
   for (const Stream& stream : state_.committed->streams) {
     if (stream.closed || stream.slot == clock_slot) continue;
     const Duration left = requests_.patience_with(stream) - silence_.of(stream.id);
-    if (left <= 0ns) continue;
+    if (left <= 0ns) {
+      if (vouched_silence(stream.id, now) < requests_.patience_with(stream)) roll_.ask_all();
+      continue;
+    }
     review_at_ =
         std::min(review_at_, now.steady + std::clamp<Duration>(left, 500us, timing::heartbeat));
   }
@@ -113,7 +116,17 @@ bool Proposer::needs_a_term(Now now) const {
   if (roll_.has_stranger(*state_.committed, now)) return true;
   if (!state_.working()) return false;  // It is catching up, and the others see the same requests.
   Config changed = *state_.committed;
-  return requests_.apply(changed, circumstances(now));
+  Circumstances known = circumstances(now);
+  known.silent_for = [&](StreamId stream) { return vouched_silence(stream, now); };
+  return requests_.apply(changed, known);
+}
+
+// To a replica whose own link has stalled, every writer is silent, and its term would only stop the
+// others. So it must have heard a peer in the second half of the silence.
+Duration Proposer::vouched_silence(StreamId stream, Now now) const {
+  const Duration silence = silence_.of(stream);
+  const Duration deaf_for = std::min(silence, now.steady - roll_.last_heard_a_peer());
+  return std::min(silence, 2 * (silence - deaf_for));
 }
 
 Circumstances Proposer::circumstances(Now now) const {

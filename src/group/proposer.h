@@ -43,6 +43,7 @@ class Proposer {
   void review(Now now);
   bool may_try(Now now) const;
   bool needs_a_term(Now now) const;
+  Duration vouched_silence(StreamId stream, Now now) const;
   Circumstances circumstances(Now now) const;
   Duration timeout() const;
   Duration stagger(Now now);

@@ -42,6 +42,12 @@ void Roll::greet(NodeId node, bool answer_wanted) const {
                     answer_wanted, proposes ? Term{} : state_.vote.promised});
 }
 
+void Roll::ask_all() const {
+  for (const NodeId node : replicas()) {
+    if (node != state_.self) greet(node, true);
+  }
+}
+
 Nodes Roll::replicas() const {
   Nodes nodes = state_.latest() != nullptr ? state_.latest()->replicas() : Nodes();
   for (const NodeId node : rumoured_) {
@@ -102,6 +108,12 @@ bool Roll::has_stranger(const Config& config, Now now) const {
 Uptime Roll::heard_at(NodeId node) const {
   const auto peer = peers_.find(node);
   return peer != peers_.end() ? peer->second.heard_at : long_ago;
+}
+
+Uptime Roll::last_heard_a_peer() const {
+  Uptime last = long_ago;
+  for (const auto& [node, peer] : peers_) last = std::max(last, peer.heard_at);
+  return last;
 }
 
 Instant Roll::latest_clock(Now now) const {

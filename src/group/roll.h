@@ -19,6 +19,7 @@ class Roll {
   Uptime on_turn(Now now);
 
   void greet(NodeId node, bool answer_wanted = false) const;
+  void ask_all() const;  // For a Hello.
   void greet_all_now() { greeted_at_ = long_ago; }
 
   // The replicas of the latest config, and any that a report has brought up.
@@ -40,6 +41,7 @@ class Roll {
   bool has_stranger(const Config& config, Now now) const;
 
   Uptime heard_at(NodeId node) const;
+  Uptime last_heard_a_peer() const;
 
   // What the furthest ahead of the peers' clocks says now.
   Instant latest_clock(Now now) const;

@@ -21,8 +21,12 @@ void Silence::count(bool reachable, bool in_touch) {
     const std::uint64_t batches = state_.store.appended(stream.id).count;
     const auto [found, added] = streams_.try_emplace(stream.id, Entry{batches});
     Entry& entry = found->second;
+    const std::uint64_t shown = most_shown(stream.id);
     if (added || batches != entry.batches) {
-      entry = {batches};
+      entry = {batches, shown};
+    } else if (shown > std::max(entry.shown, batches)) {
+      entry.shown = shown;  // The writer has reached a peer, if not this replica.
+      entry.spell = {};
     } else if (state_.rows.delivered(stream.id) < batches &&
                (entry.undelivered_for += elapsed) > timing::outage) {
       // The group is behind, not the writer, whose buffer may be full because of it.
@@ -31,6 +35,15 @@ void Silence::count(bool reachable, bool in_touch) {
       entry.spell.lengthen(elapsed, in_touch);
     }
   }
+}
+
+std::uint64_t Silence::most_shown(StreamId stream) const {
+  std::uint64_t most = 0;
+  for (const NodeId node : state_.current->roster) {
+    const Row* row = node != state_.self ? state_.rows.latest_row(node) : nullptr;
+    if (row != nullptr) most = std::max(most, row->held(stream));
+  }
+  return most;
 }
 
 void Silence::on_batch(StreamId stream, bool unfit) {

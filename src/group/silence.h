@@ -36,12 +36,14 @@ class Silence {
 
   struct Entry {
     std::uint64_t batches = 0;
+    std::uint64_t shown = 0;  // In a peer's row.
     Spell spell;
     Duration undelivered_for{};
     bool stuck_by_own_fault = false;
   };
 
   Spell spell_of(StreamId stream) const;
+  std::uint64_t most_shown(StreamId stream) const;
 
   const ReplicaState& state_;
   std::map<StreamId, Entry> streams_;
