@@ -29,7 +29,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [Tracking a clock](tracking-a-clock.md) | How is a wrong clock told from a slow path? | By a lower envelope of arrivals, and the rhythm of the sensor's own times. |
 | [Waiting for a cause](waiting-for-a-cause.md) | How long does an effect wait? | Until its cause is delivered, or the cause's gateway has sealed past the effect's arrival. |
 | [Standby gateways](standby-gateways.md) | How does a second gateway take over without loss or repeats? | The pair is symmetric, and either opens a new stream when the other falls silent. |
-| [The cost of a record](cost-of-a-record.md) | How does one thread take 2 million records a second? | Five comparisons for the usual record, and two cache lines for its sensor. |
+| [The cost of a record](cost-of-a-record.md) | How does one thread take 2 million records a second? | One cache line for each sensor, which also takes stragglers, and one run for a frame of them. |
 | [Taking device streams](taking-device-streams.md) | What is a C37.118 frame's key? | Its report number since 1970, so that every gateway gives it the same one. |
 | [Reading field files](reading-field-files.md) | What does an import do with a doubtful file? | It refuses and names the flag. Keys come from the contents, so a rerun is safe. |
 

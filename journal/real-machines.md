@@ -123,7 +123,7 @@ run rejected all its 216 M records as late.
 Before any sensor has spoken, nodes that differ by 50 ms outvote a gateway. After that its clock lay between the nodes'
 and the sensors', so nothing ever moved it back. Now it returns to its wall clock when the sensors side with that
 (d69a2b2). With the same skew, no record was rejected after the warm-up. For up to half a second after the first record,
-some still can be. One run before the fix also left 17,120 records with no verdict, which we have not explained.
+some still can be. One run before the fix also left 17,120 records with no verdict: [standbys had dropped them](standby-gateways.md#clocks-that-differ).
 
 ## Not measured
 
