@@ -20,6 +20,7 @@ struct Options {
   std::size_t replicas = 10;
   std::uint32_t spread_ms = 0;
   std::uint64_t period_ms = 1;
+  std::uint32_t page = page_records_max;
   bool phases = false;
   bool keep_log = false;
   bool keep = false;
@@ -68,7 +69,6 @@ Duration time_digest(LoneReplica& replica, const Readings& readings, Instant at)
 }
 
 Duration time_range(LoneReplica& replica, const Readings& readings, RangeQuery query) {
-  query.records_max = page_records_max;
   const std::uint64_t sensors = query.sensors ? query.sensors->size() : readings.sensors();
   std::uint64_t expected = sensors * ((query.to - query.from) / 1ms);
   Duration time{};
@@ -196,10 +196,10 @@ void time_reads(LoneReplica& replica, const Readings& readings, const Options& o
   measure("digest", 100, [&] { return time_digest(replica, readings, any_instant()); });
   measure("all sensors over 1 s", 5, [&] {
     const Instant from = std::min(any_instant(), end - 1s);
-    return time_range(replica, readings, {from, from + 1s});
+    return time_range(replica, readings, {from, from + 1s, {}, {}, options.page});
   });
   measure("one sensor over all", 5, [&] {
-    return time_range(replica, readings, {Readings::start, end, any_sensor()});
+    return time_range(replica, readings, {Readings::start, end, any_sensor(), {}, options.page});
   });
   measure("summary of all", 5, [&] {
     return time_summary(replica, readings, {Readings::start, end, 1000, any_sensor()});
@@ -250,6 +250,7 @@ int main(int argc, char** argv) {
   app.add_flag("--phases", options.phases, "Sensors do not report in step");
   app.add_option("--spread", options.spread_ms, "Milliseconds by which paths differ in delay");
   app.add_option("--band-bytes", options.shape.band_bytes);
+  app.add_option("--page", options.page, "Records in a page of a range");
   app.add_option("--period", options.period_ms, "Milliseconds in a batch");
   std::vector<std::string> paths;
   app.add_subcommand("files", "The stored size of real recordings")

@@ -62,8 +62,30 @@ Result<DigestSum> Block::digest(Instant at) {
   return digest;
 }
 
+// Where its pieces end, all but the last. Its size gives the fewest records that it is likely to
+// have.
+std::vector<Instant> Block::cuts_of(std::size_t slice, const std::vector<std::size_t>& bands,
+                                    std::size_t records_wanted) const {
+  constexpr std::size_t pieces_max = 64;
+  const std::vector<Instant>& starts = contents_.slice_starts;
+  std::size_t bytes = 0;
+  for (const std::size_t band : bands) bytes += contents_.part_sizes[band * starts.size() + slice];
+  std::size_t record_size = 1;
+  for (const Layout& layout : contents_.layouts)
+    record_size = std::max(record_size, size_of(layout));
+  const auto pieces =
+      static_cast<std::int64_t>(std::min(bytes / record_size / records_wanted, pieces_max));
+  const Instant end = slice + 1 < starts.size() ? starts[slice + 1] : contents_.to;
+  std::vector<Instant> cuts;
+  if (starts[slice] == beginning_of_time || end == end_of_time) return cuts;
+  for (std::int64_t piece = 1; piece < pieces; ++piece) {
+    cuts.push_back(starts[slice] + (end - starts[slice]) / pieces * piece);
+  }
+  return cuts;
+}
+
 Result<bool> Block::scan(Instant after, Instant through, const Selection& selection,
-                         const Take& take) {
+                         const Take& take, std::size_t records_wanted) {
   const std::vector<std::size_t> bands = contents_.bands_of(selection);
   if (bands.empty()) return true;
   // About one slice's worth of tiles at a time: for a single sensor, the whole block in one read.
@@ -71,10 +93,18 @@ Result<bool> Block::scan(Instant after, Instant through, const Selection& select
   const std::size_t end = slice_at(through) + 1;
   Records rows = empty_table();
   for (std::size_t slice = slice_at(after); slice < end; slice += step) {
-    rows.clear();
-    TRY(for_each_run(bands, {slice, std::min(slice + step, end), end}, selection,
-                     [&](const auto& run) { return codec_.get_range(run, after, through, rows); }));
-    if (!TRY(take(rows))) return false;
+    const Slices slices{slice, std::min(slice + step, end), end};
+    std::vector<Instant> cuts = cuts_of(slice, bands, records_wanted);
+    std::erase_if(cuts, [&](Instant cut) { return step > 1 || cut <= after || cut >= through; });
+    cuts.push_back(through);
+    Instant from = after;
+    for (const Instant to : cuts) {
+      rows.clear();
+      TRY(for_each_run(bands, slices, selection,
+                       [&](const auto& run) { return codec_.get_range(run, from, to, rows); }));
+      if (!TRY(take(rows))) return false;
+      from = to;
+    }
   }
   return true;
 }

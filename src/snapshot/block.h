@@ -26,14 +26,18 @@ class Block {
 
   // Gives the selected records stamped in (after, through], some slices at a time and by sensor
   // within those, for as long as `take` returns true. Returns whether it got to the end.
+  // A slice that has many times `records_wanted` is given in pieces of time.
   using Take = std::function<Result<bool>(const Records&)>;
-  Result<bool> scan(Instant after, Instant through, const Selection& selection, const Take& take);
+  Result<bool> scan(Instant after, Instant through, const Selection& selection, const Take& take,
+                    std::size_t records_wanted = SIZE_MAX);
 
   Result<> late(Records& records, std::vector<Verdict>& reasons);
 
  private:
   std::size_t slice_at(Instant at) const;
   Records empty_table() const;
+  std::vector<Instant> cuts_of(std::size_t slice, const std::vector<std::size_t>& bands,
+                               std::size_t records_wanted) const;
 
   // Slices [first, last). If the disk is needed, it is asked at once for all up to `ahead`.
   struct Slices {

@@ -75,10 +75,11 @@ class TreeScan {
     return tree_.open(ref, [&](TreeFile& file) -> Result<> {
       if (ref.level > 0) return add_index(file);
       count_block(ref);
-      TRY(Block(file).scan(start_, through_, query_.sensors, [this](const Records& records) {
+      const auto take = [this](const Records& records) {
         builder_.add_selected(records);
         return !builder_.half_full();
-      }));
+      };
+      TRY(Block(file).scan(start_, through_, query_.sensors, take, query_.records_max));
       return {};
     });
   }
