@@ -22,7 +22,7 @@ constexpr Duration round_period = 10ms;
 constexpr Duration retirement_step = 250ms;
 constexpr Duration interim_period = 1s;
 
-// Live pictures may wait this long, or until they take about 1.5 GB.
+// Full pictures may wait this long, or until they take about 1.5 GB.
 constexpr Duration pictures_wait_max = 2s;
 constexpr double picture_rows_max = 20e6;
 

@@ -31,7 +31,7 @@ class Checker {
   // So much waits to be checked that whoever can wait should.
   bool swamped() const;
 
-  // How long a live picture may have to wait for it, unless the machine is too small.
+  // How long a full picture may have to wait for it, unless the machine is too small.
   static Duration holds_pictures_for(const Fleet& fleet);
 
   // Most refusals break no promise. One that says that retained data is gone does.

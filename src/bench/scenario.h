@@ -87,9 +87,7 @@ struct ReaderClass {
   Duration ahead = 3ms;  // How long before T a live read is sent.
 
   bool live() const { return age.most == 0ns; }
-  bool watches_all() const {
-    return kind == ReadKind::picture && live() && subset == 0 && sensors == "*";
-  }
+  bool watches_all() const { return kind == ReadKind::picture && subset == 0 && sensors == "*"; }
 };
 
 enum class Fault : std::uint8_t {

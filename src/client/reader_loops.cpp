@@ -44,7 +44,13 @@ class ReaderLoops::Shard final : public Machine {
   }
 
   // An analyst's large answers must not hold up batches on the same machine.
-  bool on_live_path() const override { return is_urgent_; }
+  bool on_live_path() const override { return is_urgent_ || lent_urgency_; }
+
+  // Runs a job for another shard, at the priority that it would have had there.
+  void help(std::function<void()> job, bool urgent) {
+    lent_urgency_ = urgent;
+    loop_->post(std::move(job));
+  }
 
  private:
   bool empty_inbox() {
@@ -57,7 +63,8 @@ class ReaderLoops::Shard final : public Machine {
 
   std::unique_ptr<EventLoop> loop_;
   Asker asker_;
-  bool is_urgent_ = false;
+  std::atomic<bool> is_urgent_ = false;
+  std::atomic<bool> lent_urgency_ = false;
   std::mutex mutex_;
   std::vector<Asker::Task> inbox_;
 };
@@ -115,7 +122,9 @@ void ReaderLoops::refresh(std::function<void()> done) {
   changed_.notify_one();
 }
 
-void ReaderLoops::offload(std::function<void()> job) { helper_->loop().post(std::move(job)); }
+void ReaderLoops::offload(std::function<void()> job) {
+  helper_->help(std::move(job), std::ranges::any_of(shards_, &Shard::on_live_path));
+}
 
 void ReaderLoops::serve_refreshes() {
   for (;;) {

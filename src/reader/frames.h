@@ -28,6 +28,7 @@ class Frames : public std::enable_shared_from_this<Frames> {
   void reserve(std::size_t count, std::size_t rows, std::size_t value_bytes);
 
   std::atomic<std::size_t> filling_early = 0;
+  std::atomic<std::size_t> in_flight = 0;  // Pictures that have been asked for.
 
  private:
   struct Frame {

@@ -12,6 +12,7 @@ namespace {
 // Tables being filled at once. When a stall leaves more reads than that in flight, the rest keep
 // their parts encoded until the end.
 constexpr std::size_t early_frames_max = 32;
+constexpr std::size_t few_in_flight = 3;
 
 // Parts of more bytes than this take a tenth of a millisecond to put together.
 constexpr std::size_t quick_bytes_max = 128 << 10;
@@ -43,9 +44,14 @@ class Pictures::Assembly final : public Collector, public std::enable_shared_fro
         frames_(std::move(frames)),
         full_(full),
         done_(std::move(done)),
-        gathered_(std::move(gathered)) {}
+        gathered_(std::move(gathered)) {
+    ++frames_->in_flight;
+  }
 
-  ~Assembly() override { frames_->filling_early -= early_ ? 1 : 0; }
+  ~Assembly() override {
+    --frames_->in_flight;
+    frames_->filling_early -= early_ ? 1 : 0;
+  }
 
   void begin(const Parts& parts) override {
     guess(parts);
@@ -55,7 +61,9 @@ class Pictures::Assembly final : public Collector, public std::enable_shared_fro
   Result<> take(std::size_t part, const Answer& answer) override {
     if (!guess_) return {};
     std::call_once(*first_part_, [this] {
-      if (frames_->exhausted() || (!early_ && frames_->filling_early >= early_frames_max)) return;
+      // Finding new memory here overlaps the wait for the other parts, but delays other pictures.
+      const bool would_delay = frames_->in_flight > few_in_flight && frames_->exhausted();
+      if (would_delay || (!early_ && frames_->filling_early >= early_frames_max)) return;
       frames_->filling_early += std::exchange(early_, true) ? 0 : 1;
       picture_ = frames_->borrow(guess_);
     });
