@@ -39,7 +39,9 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 |---|---|---|
 | [Syncing a batch](syncing-a-batch.md) | How is the log written? | Buffered, over filled segments, and on the network thread while the disk is quick. |
 | [Torn tails and damage](log-recovery.md) | Was a hole in the log ever promised to anyone? | Each entry counts those synced before it, so any later entry is a witness. |
-| [How history is laid out](history-layout.md) | By time or by sensor? | Recent history stays a log. The rest becomes blocks of time slices by bands of 8 sensors. |
+| [How history is laid out](history-layout.md) | By time or by sensor? | Recent history stays a log. The rest becomes blocks of time slices by bands of sensors. |
+| [One sensor for an hour](one-sensor-for-an-hour.md) | How is one sensor read from thousands of blocks? | The index says where its bytes lie, and the reads are announced together and shared among threads. |
+| [The past beside the present](past-beside-present.md) | Why did a past picture take 100 ms during ingest? | It waited for cores. Now it needs no worker, and its reader has priority. |
 | [Compression](compression.md) | Where, and with what? | In the background, with the better of bit-packing and zstd for each run. |
 
 ## Reading

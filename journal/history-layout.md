@@ -27,7 +27,12 @@ The log gives pictures 15 times faster, but blocks are within the goal there, an
 that grows with time. So recent history stays a log and the rest is rewritten. The 120 ns are 5% of a core on a real node,
 but 14 cores when 300 nodes share a machine. That is why a dataset with a retention of a minute or less is not rewritten.
 
+Rewriting has since become about a quarter cheaper. Each record had been copied five times on its way to the packer, into tables that grew
+afresh for each slice; now it is copied twice, into one that is kept. What is left is spread thin: packing is a quarter, and nothing else a tenth.
+
 ## How wide a band is
+
+This was the first answer, in commit e23a189. [One sensor for an hour](one-sensor-for-an-hour.md) tells why it was wrong.
 
 A block is a grid of slices of time by bands of sensors. The band's width sets the balance between the two reads. Medians, and the
 picture's p99:
@@ -42,7 +47,7 @@ picture's p99:
 We expected one sensor to a band to be best for one sensor. Cold, it was no better than 8 (the 81 ms is mostly noise from the
 disk), because the cost is two reads for each block, whatever their size. Only 8 met the goal of 20 ms for a cold picture.
 
-That cost for each block is why **one sensor over an hour misses its goal of 100 ms** at this rate: an hour is 3,600 blocks and 3.6
+That cost for each block seemed to be why one sensor over an hour missed its goal of 100 ms at this rate: an hour is 3,600 blocks and 3.6
 million records. Merging old blocks into larger, sensor-major ones would fix the reads, at the price of writing everything a
 third time and of a slow picture. We did not build it.
 
@@ -56,7 +61,7 @@ A first sketch kept totals in each block too. For a real file of 133 rows and 24
 its size, so a block's totals are only in its parent.
 
 Windows of a summary are exact, not rounded to the tree as BTrDB's are, since a report must be able to cite them. The price is
-that each window's edge decodes one sensor of one block. The mean must have the same bits on every replica, whatever was grouped
+that each window's edge decodes one strip of one sensor. The mean must have the same bits on every replica, whatever was grouped
 with what, so sums are kept exactly, as Shewchuk's expansions.
 
 ## Files are named by their contents
