@@ -98,6 +98,7 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("exited -6", lambda r: change(r.refused, code=-6)),
     ("still be kept", lambda r: change(r.refused, code=4, error="expired")),
     ("still be kept", expire_a_held_instant),
+    ("the upgrade", lambda r: change(r, r.refused, upgrade=(0, 3), code=5)),
     ("a crash", lambda r: r.troubles.append("a crash")),
 ]
 

@@ -145,6 +145,9 @@ def check_refusals(record: Record) -> Breaches:
             yield Breach("P6", f"the refused {read} printed {read.printed} bytes")
         if read.code == UNSTABLE and read.ended - read.began < read.wait_s:
             yield Breach("P6", f"{read} was refused before its {read.wait_s} s: {read.error}")
+        upgrading = record.upgrade[0] < read.began and read.ended < record.upgrade[1]
+        if read.code == UNAVAILABLE and upgrading and read.replica is None:
+            yield Breach("upgrade", f"{read} was not served during the upgrade: {read.error}")
         if read.code == EXPIRED:
             if not may_have_expired(read, record):
                 yield Breach("P3", f"{read} should still be kept: {read.error}")

@@ -80,6 +80,7 @@ class Record:
     fleets: list[FrameRecord] = field(default_factory=list)
     retention: int | None = None
     holds: list[tuple[int, int]] = field(default_factory=list)
+    upgrade: tuple[float, float] = (0, 0)  # When one was under way, with no other fault.
     troubles: list[str] = field(default_factory=list)  # Crashes, hangs and failures to recover.
 
     def save(self, path: Path) -> None:

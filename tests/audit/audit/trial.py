@@ -120,7 +120,7 @@ class Trial:
 
     def _upgrade(self, program: Path, fleet: Fleet) -> None:
         """As docs/deploy.md says. Scripts and readers stay as they are."""
-        site = self.site
+        site, began = self.site, time.monotonic()
         for rack in range(3):
             time.sleep(5)
             site.note(f"rack {rack} is upgraded")
@@ -135,6 +135,7 @@ class Trial:
                 site.programs[host] = program
                 fleet.pair.kill(host)
         self._wait_until_whole()
+        self.record.upgrade = began, time.monotonic()
 
     def _deal(self) -> list[Fault]:
         """Up to four faults to overlap, with one bad disk at most."""
