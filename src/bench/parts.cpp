@@ -14,6 +14,7 @@ namespace freezeframe::bench {
 namespace {
 
 constexpr Duration testimony_period = 10ms;
+constexpr Duration remote_testimony_period = 50ms;       // It shares the readers' link.
 constexpr std::uint64_t testimonies_per_histogram = 25;  // It is larger than the verdicts.
 
 // Long enough for a batch or two to be written and never synced.
@@ -55,7 +56,7 @@ class Testifier {
   void rest() {
     const Uptime start = steady_now();
     const Duration worked = cpu_time_of(CLOCK_PROCESS_CPUTIME_ID);
-    std::this_thread::sleep_for(testimony_period);
+    std::this_thread::sleep_for(switches_ != nullptr ? testimony_period : remote_testimony_period);
     const bool idle = cpu_time_of(CLOCK_PROCESS_CPUTIME_ID) - worked < 4 * testimony_period;
     if (idle) frozen_for_ = steady_now() - start;
   }

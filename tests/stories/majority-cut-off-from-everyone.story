@@ -6,7 +6,7 @@ drop w A
 drop w B
 drop C *
 drop * C
-run 3000ms
+deny new-term for=3000ms
 heal
-deny closed w for=1000ms
+deny new-term for=1000ms
 expect acked w 2000

@@ -227,3 +227,19 @@ def test_nodes_and_a_group_are_added_under_load(make_cluster: MakeCluster) -> No
         if picture["at"] > end:
             break
     assert picture["at"] > end
+
+
+def test_the_frontier_changes_to_a_majority_and_back_under_load(cluster: Cluster) -> None:
+    with SteadyLoad(cluster) as load:
+        stamp, before = take_picture(cluster)
+        for frontier in ("majority", "members"):
+            changed = cluster.json("dataset", "set", "live", "--frontier", frontier, "--json")
+            assert changed["frontier"] == frontier
+            cluster.pause(4)
+            later, during = take_picture(cluster)
+            cluster.resume(4)
+            assert all(raw_picture(cluster, later, "--replica", n) == during for n in range(3))
+        load.wait_for_progress()
+        assert raw_picture(cluster, stamp) == before
+    refused = cluster.run("dataset", "set", "live", "--frontier", "most", expect=2)
+    assert "majority" in refused.stderr
