@@ -30,6 +30,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [Waiting for a cause](waiting-for-a-cause.md) | How long does an effect wait? | Until its cause is delivered, or the cause's gateway has sealed past the effect's arrival. |
 | [Standby gateways](standby-gateways.md) | How does a second gateway take over without loss or repeats? | The pair is symmetric, and either opens a new stream when the other falls silent. |
 | [The cost of a record](cost-of-a-record.md) | How does one thread take 2 million records a second? | One cache line for each sensor, which also takes stragglers, and one run for a frame of them. |
+| [A busy gateway](a-busy-gateway.md) | What if one thread is not enough? | Others take over its sockets, and the core stays as it is. |
 | [Taking device streams](taking-device-streams.md) | What is a C37.118 frame's key? | Its report number since 1970, so that every gateway gives it the same one. |
 | [Reading field files](reading-field-files.md) | What does an import do with a doubtful file? | It refuses and names the flag. Keys come from the contents, so a rerun is safe. |
 
@@ -50,7 +51,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 |---|---|---|
 | [Building a live picture](building-a-picture.md) | Is a picture kept ready or built on request? | One checkpoint trails the frontier, and most batches are only skimmed. |
 | [Assembling answers](assembling-answers.md) | How do 100 parts become one picture in time? | Each part is copied, as it arrives, to where it went in the last picture. |
-| [A thousand pictures a second](many-pictures.md) | How does a busy reader send fewer messages? | It allows 2 ms of slack, so that one batch serves several instants. |
+| [A thousand pictures a second](many-pictures.md) | How does a busy reader send fewer messages? | It allows some slack, so that one batch serves several instants, and subscribes to the rows. |
 | [Overload](overload.md) | Why did a system that fell behind stay behind? | It made more work for itself. Now late reads wait in the reader, and the oldest are shed. |
 
 ## The machine and the network

@@ -53,6 +53,18 @@ skimmed as it arrives, 128 rows at a time through a buffer that stays in cache, 
 Pictures pay for it, since they now decode a batch, but only one replica in three builds each, and there are fewer of them than batches. A batch with rejections, several
 layouts or sessions, or stamps that overlap the last one's takes the longer way.
 
+## One round is enough
+
+At 1,000 pictures a second that decoding was no longer rare: about 25 µs each, or 2.5 cores at full size. Sensors that report in step fill a batch with whole
+rounds, each with one record of every sensor, in order. The picture is the last round before the instant, and two columns show whether that is so: the ids repeat, and
+the rounds' stamps do not overlap. Only those 400 rows are unpacked. The edge and the ledger likewise read only a batch's last round. Anything else, such as a
+missing record or a new sensor, takes the general way. Five checks guard this, and `InStep.GivesTheSameBytesAsLookingAtEveryRecord` fails without any one of them.
+
+The same holds for the ring. The edge followed the frontier table by table, and so copied nearly every record into itself only to overwrite it a millisecond later. Now
+it waits for ten tables and takes them newest first, and all but one or two lose at a glance. With tables used again, the nodes of ten groups on real paths went from 3.8 cores
+to 3.1, in one run each; in step they take 2.1. What remains is decoding each batch and copying it into the ring. Skimming wide batches too, with a digest for each span of
+time, would avoid both, and has not been tried.
+
 ## A collapse that fed itself
 
 On a starved machine, a run with faults answered 38 reads of 5,040, with "256 queries are waiting for the disk". The code had a way to stay

@@ -52,7 +52,48 @@ We tried three remedies, three runs each, and kept none, since none broke the pa
 
 What broke it was to ask for less: see [overload](overload.md).
 
+## From 40 groups to 100
+
+With those two remedies 40 groups took 14.4 cores, so 100 did not fit 32. For each batch, a group's readers still cost it
+three requests and three replies, as many messages as the batch itself, and a replica spent about 25 µs on each picture.
+
+**Subscribing to rows** (9e5a2d6). Two requests in three asked only "tell me when you hold this", and the answer is the same
+row that the replica sends its gateway after every batch. So a request can now subscribe to that row for 200 ms. The reader
+leaves out the request while the rows keep coming, and treats each as the notice of every read that it covers. What makes
+data final has not changed, so a lost or lapsed subscription costs only time. A node of the first release ignores the field,
+sends no rows, and goes on being asked. Below one read for each batch the rows would outnumber the notices, so a reader at
+100 pictures a second does not subscribe.
+
+We thought of subscribing to the data too, with the reader building pictures from whole batches. It would save one more
+wake-up for each group, but moves every record whatever the reads need, and puts a second picture builder in the reader.
+
+**A picture is one round of a batch.** [Building a picture](building-a-picture.md) has it.
+
+**The slack** became 4 ms, the longest that a gateway waits anyway, so that a busy reader causes no batch at all. In one pair
+of runs at full size, 4 ms took 24.1 cores. 3 ms took 27.5, which starved the checker, and the run collapsed. The machine's
+speed varies by about two cores from one minute to the next, so that overstates it; on a better minute 3 ms gave a median of
+3.9 ms in place of 4.9.
+
+We also let each thread sleep 300 µs in every turn, so that replies would gather. It saved 0.3 cores and added 0.4 ms to the
+median. We did not keep it.
+
+## The cores were not the whole problem
+
+The first run at full size had a third of the machine idle, and refused two reads in three. Six of the reader's threads were
+20% busy. The seventh was hundreds of milliseconds behind, and stayed there.
+
+A picture whose parts were not placed as they came was put together by whichever thread received its last part. That is
+the slowest thread, and at 0.8 ms a picture it remained the slowest. Such pictures now go to a thread of their own (950cebd).
+
+Then that thread fell behind, and we blamed its priority. The cause was memory. The benchmark's checker holds each picture
+for some 80 ms, and for much longer when it is starved, so the reader kept needing new tables. On this virtual machine, touching
+3 MB for the first time takes 1.5 ms if the host has the pages and 12 ms if not. Making spares in the background did not help:
+it made 70 a second, and took 3.5 s to catch up. A caller now reserves what it will hold, and the benchmark does.
+
+The checker had its own troubles. Each of twelve judges went through all 40,000 rows to find its own, which took 2.2 cores.
+And a judge at idle priority gets only what is left of the one core that it is on, about a fifth, so it takes 28 of them.
+
 ## What is still wrong
 
-Thirty groups take 12.2 cores, with a p99 of 5.1 ms, so 100 do not fit 32. No function takes more than 4% of the nodes'
-time but the kernel's waking and switching, and the kernel as a whole takes 40%.
+The system takes about 24 cores and its checker 4 or more. On a bad minute the checker is starved, the reserve runs out, and
+pictures are seconds late or refused. The median is 2.5 ms above that of a reader at 100 pictures a second.

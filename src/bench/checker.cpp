@@ -42,10 +42,19 @@ bool same_bytes(const Answer& one, const Answer& other) {
   return columns(*one.records) == columns(*other.records);
 }
 
+// How soon unchecked live pictures would reach their bound.
+Duration time_to_fill(const Fleet& fleet) {
+  double rows_per_second = 1;
+  for (const ReaderClass& kind : fleet.scenario().readers) {
+    if (kind.watches_all()) rows_per_second += kind.count * kind.rate * fleet.size();
+  }
+  return std::chrono::duration_cast<Duration>(picture_rows_max / rows_per_second * 1s);
+}
+
 std::uint32_t judges_for(const Fleet& fleet) {
   double rows = fleet.scenario().records_per_second();
   for (const ReaderClass& kind : fleet.scenario().readers) {
-    rows += 2 * kind.count * kind.rate * (kind.subset > 0 ? kind.subset : fleet.size());
+    rows += 6 * kind.count * kind.rate * (kind.subset > 0 ? kind.subset : fleet.size());
   }
   // A record with a stamp of its own takes longer. And on a machine that is nearly full, a judge
   // gets only what is left of one core.
@@ -55,18 +64,35 @@ std::uint32_t judges_for(const Fleet& fleet) {
   // Around each fault, everything is read back from three replicas.
   if (!fleet.scenario().events.empty()) rows += 4 * fleet.scenario().records_per_second();
   const auto wanted = static_cast<std::uint32_t>(std::ceil(rows / records_per_judge_second));
-  // Each takes whole gateways, and the one with most sets the pace.
-  const std::uint32_t even =
-      fleet.gateways() / std::max(1U, fleet.gateways() / std::max(1U, wanted));
-  return std::min(even, std::max(1U, std::thread::hardware_concurrency() * 2 / 3));
+  return std::clamp(wanted, 1U, std::max(1U, std::thread::hardware_concurrency()));
+}
+
+// Each sensor's judge. A judge has few gateways, and about as many sensors and records as any
+// other.
+std::vector<std::uint32_t> deal_to_judges(const Fleet& fleet, std::uint32_t judges) {
+  const double total = 2 * fleet.scenario().records_per_second();
+  std::vector<std::uint32_t> judge_of(fleet.size());
+  double dealt = 0;
+  for (std::uint32_t gateway = 0; gateway < fleet.gateways(); ++gateway) {
+    for (const SensorIndex sensor : fleet.sensors_of(gateway)) {
+      judge_of[sensor] = std::min(static_cast<std::uint32_t>(dealt * judges), judges - 1);
+      dealt += 0.5 / fleet.size() + (total > 0 ? fleet[sensor].kind().rate / total : 0);
+    }
+  }
+  return judge_of;
 }
 
 }  // namespace
 
 Checker::Checker(const Fleet& fleet, const Roll& roll) : fleet_(fleet), roll_(roll) {
   const std::uint32_t judges = judges_for(fleet);
+  const std::vector<std::uint32_t> judge_of = deal_to_judges(fleet, judges);
+  courts_of_.resize(fleet.gateways());
+  for (SensorIndex sensor = 0; sensor < fleet.size(); ++sensor) {
+    courts_of_[fleet[sensor].gateway()].insert(judge_of[sensor]);
+  }
   for (std::uint32_t share = 0; share < judges; ++share) {
-    courts_.push_back(std::make_unique<Court>(Judge(fleet, roll, links_, share, judges)));
+    courts_.push_back(std::make_unique<Court>(Judge(fleet, roll, links_, share, judge_of)));
   }
   news_.resize(judges);
   dockets_.resize(judges);
@@ -74,13 +100,15 @@ Checker::Checker(const Fleet& fleet, const Roll& roll) : fleet_(fleet), roll_(ro
   clerk_ = std::jthread(std::bind_front(&Checker::do_rounds, this));
 }
 
-void Checker::post(std::uint32_t gateway, std::function<void(Judge&)> news) {
+void Checker::post(std::uint32_t gateway, const std::function<void(Judge&)>& news) {
   const std::lock_guard lock(mutex_);
-  news_[gateway % news_.size()].push_back(std::move(news));
+  for (const std::uint32_t court : courts_of_.at(gateway)) news_[court].push_back(news);
 }
 
 void Checker::on_fates(std::uint32_t gateway, Fates fates) {
-  post(gateway, [fates = std::move(fates)](Judge& judge) { judge.on_fates(fates); });
+  post(gateway, [shared = std::make_shared<const Fates>(std::move(fates))](Judge& judge) {
+    judge.on_fates(*shared);
+  });
 }
 
 void Checker::on_outage(const Outage& outage) {
@@ -112,12 +140,7 @@ void Checker::submit(std::shared_ptr<const Answer> answer, std::shared_ptr<const
 }
 
 Duration Checker::holds_pictures_for(const Fleet& fleet) {
-  double rows_per_second = 1;
-  for (const ReaderClass& kind : fleet.scenario().readers) {
-    if (kind.watches_all()) rows_per_second += kind.count * kind.rate * fleet.size();
-  }
-  const std::chrono::duration<double> until_full(picture_rows_max / rows_per_second);
-  return std::min(pictures_wait_max, std::chrono::duration_cast<Duration>(until_full));
+  return std::min(pictures_wait_max, time_to_fill(fleet));
 }
 
 bool Checker::swamped() const { return rows_unchecked_ > rows_unchecked_max; }
@@ -140,7 +163,7 @@ void Checker::on_refusal(const Answer& wanted, Elapsed now, const Error& error) 
 void Checker::do_rounds(const std::stop_token& stop) {
   std::vector<Uptime> opened(courts_.size());
   // On a machine with no idle time, unchecked answers would pile up without end.
-  const Duration idle_session_max = holds_pictures_for(fleet_) / 2;
+  const Duration idle_session_max = std::min(pictures_wait_max / 2, time_to_fill(fleet_) / 4);
   std::vector<Uptime> interim_due(courts_.size());
   for (; !stop.stop_requested(); std::this_thread::sleep_for(round_period)) {
     const Uptime now = steady_now();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "bench/court.h"
 
@@ -61,7 +62,7 @@ class Checker {
     void hear(Judge& judge, std::size_t court);
   };
 
-  void post(std::uint32_t gateway, std::function<void(Judge&)> news);
+  void post(std::uint32_t gateway, const std::function<void(Judge&)>& news);
   void do_rounds(const std::stop_token& stop);
   void fill_dockets(Uptime now);
   void close_cases();
@@ -70,6 +71,7 @@ class Checker {
   const Fleet& fleet_;
   const Roll& roll_;
   Links links_;
+  std::vector<std::set<std::uint32_t>> courts_of_;  // For each gateway, those with its sensors.
   std::atomic<std::size_t> rows_unchecked_ = 0;
 
   mutable std::mutex mutex_;

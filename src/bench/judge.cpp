@@ -55,7 +55,7 @@ std::string describe(const Objection& objection) {
 }  // namespace
 
 Judge::Judge(const Fleet& fleet, const Roll& roll, Links& links, std::uint32_t share,
-             std::uint32_t shares)
+             std::span<const std::uint32_t> share_of)
     : fleet_(fleet),
       roll_(roll),
       links_(links),
@@ -68,7 +68,7 @@ Judge::Judge(const Fleet& fleet, const Roll& roll, Links& links, std::uint32_t s
   }
   for (SensorIndex index = 0; index < fleet.size(); ++index) {
     const SimulatedSensor& sensor = fleet[index];
-    if (sensor.gateway() % shares != share) continue;
+    if (!share_of.empty() && share_of[index] != share) continue;
     entry_index_[index] = static_cast<std::uint32_t>(entries_.size());
     entries_.push_back({Ledger(sensor), index, sensor.count_before(fleet.scenario().warmup),
                         sensor.count_before(fleet.scenario().end())});

@@ -80,11 +80,12 @@ class Links {
   std::map<std::pair<SensorIndex, Number>, End> halves_;
 };
 
-// Has the sensors of every `shares`th gateway, from gateway `share`. One thread may use it.
+// Has the sensors for which `share_of` says `share`, or all if that is empty. One thread may use
+// it.
 class Judge {
  public:
   Judge(const Fleet& fleet, const Roll& roll, Links& links, std::uint32_t share = 0,
-        std::uint32_t shares = 1);
+        std::span<const std::uint32_t> share_of = {});
 
   void on_outage(const Outage& outage);
 
