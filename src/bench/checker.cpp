@@ -4,6 +4,7 @@
 #include <cmath>
 #include <future>
 
+#include "base/columns.h"
 #include "base/fail.h"
 #include "bench/cpu_time.h"
 #include "runtime/clock.h"
@@ -190,22 +191,20 @@ void Checker::do_rounds(const std::stop_token& stop) {
 
 // Verdicts first, then the answers that are due, and only then may the judges forget.
 void Checker::fill_dockets(Uptime now) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   for (std::size_t court = 0; court < courts_.size(); ++court) {
     std::ranges::move(std::exchange(news_[court], {}), std::back_inserter(dockets_[court]));
   }
+  std::vector<std::unique_ptr<Case>> ready;
   while (!waiting_.empty() && waiting_.begin()->first <= now) {
-    Case& due = *open_.emplace_back(std::move(waiting_.extract(waiting_.begin()).mapped()));
-    due.expected.resize(courts_.size());
-    due.judges_left = courts_.size();
-    for (std::size_t court = 0; court < courts_.size(); ++court) {
-      dockets_[court].emplace_back([&due, court](Judge& judge) { due.hear(judge, court); });
-    }
+    ready.push_back(std::move(waiting_.extract(waiting_.begin()).mapped()));
   }
   Elapsed time = retire_before_;
   for (const auto& [due, later] : waiting_) {
     time = std::min(time, later->answer->from.value_or(later->answer->through));
   }
+  lock.unlock();
+  for (std::unique_ptr<Case>& next : ready) add_to_dockets(std::move(next));
   if (time < retired_before_ + retirement_step) return;
   retired_before_ = time;
   for (Court::Session& docket : dockets_) {
@@ -213,10 +212,25 @@ void Checker::fill_dockets(Uptime now) {
   }
 }
 
+void Checker::add_to_dockets(std::unique_ptr<Case> next) {
+  Case& due = *open_.emplace_back(std::move(next));
+  if (const Answer& answer = *due.answer; !answer.digest && !answer.from) {
+    const std::vector<SensorId>& shown = answer.records->sensor;
+    due.like_last_picture = answer.sensors == last_asked_ && same_ids(shown, last_shown_);
+    last_asked_ = answer.sensors;
+    if (!due.like_last_picture) last_shown_ = shown;
+  }
+  due.expected.resize(courts_.size());
+  due.judges_left = courts_.size();
+  for (std::size_t court = 0; court < courts_.size(); ++court) {
+    dockets_[court].emplace_back([&due, court](Judge& judge) { due.hear(judge, court); });
+  }
+}
+
 void Checker::Case::hear(Judge& judge, std::size_t court) {
   if (answer->digest) {
     expected[court] = judge.hash_up_to(answer->through);
-  } else if (!judge.check(*answer)) {
+  } else if (!judge.check(*answer, like_last_picture)) {
     wrong = true;
   }
   if (court == 0 && earlier) changed = !same_bytes(*earlier, *answer);

@@ -55,6 +55,7 @@ class Checker {
     std::shared_ptr<const Answer> answer;
     std::shared_ptr<const Answer> earlier;
     std::vector<HashSum> expected;  // Each judge's share of a digest.
+    bool like_last_picture = false;
     std::atomic<std::size_t> judges_left = 0;
     std::atomic<bool> wrong = false;
     std::atomic<bool> changed = false;
@@ -65,6 +66,7 @@ class Checker {
   void post(std::uint32_t gateway, const std::function<void(Judge&)>& news);
   void do_rounds(const std::stop_token& stop);
   void fill_dockets(Uptime now);
+  void add_to_dockets(std::unique_ptr<Case> next);
   void close_cases();
   void close(const Case& heard);
 
@@ -84,6 +86,8 @@ class Checker {
   // Of the clerk.
   std::vector<Court::Session> dockets_;  // For each court, its next session.
   std::list<std::unique_ptr<Case>> open_;
+  Selection last_asked_;  // In the last picture.
+  std::vector<SensorId> last_shown_;
   Elapsed retired_before_{};
   std::atomic<Duration> clerk_cpu_time_{};
   std::vector<std::unique_ptr<Court>> courts_;  // They end before the cases that they hear.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/bytes.h"
-#include "base/columns.h"
 #include "base/fail.h"
 #include "text/time_text.h"
 
@@ -187,51 +186,57 @@ void Judge::blame_verdict(const Entry& entry, Number number, std::string_view wh
 }
 
 // Each judge has a small share of a picture, and finding that anew would cost more than judging it.
-void Judge::find_share(const Answer& answer) {
-  if (share_.selection != answer.sensors) {
-    share_.selection = answer.sensors;
-    share_.asked.clear();
-    for (const SensorIndex sensor : *answer.sensors) {
-      if (Entry* entry = entry_of(sensor)) share_.asked.push_back(entry);
-    }
+void Judge::find_share(const Answer& answer, Share& share) {
+  share.asked.clear();
+  for (const SensorIndex sensor : *answer.sensors) {
+    if (Entry* entry = entry_of(sensor)) share.asked.push_back(entry);
   }
   const std::vector<SensorId>& ids = answer.records->sensor;
-  if (same_ids(ids, share_.ids)) return;
-  share_.ids = ids;
-  share_.rows.clear();
+  share.rows.clear();
   for (std::size_t row = 0; row < ids.size(); ++row) {
     const SensorIndex sensor = roll_.index_of(ids[row]);
     Entry* entry = entry_of(sensor);
     if (entry != nullptr || (sensor == Roll::stranger && judges_strangers_)) {
-      share_.rows.emplace_back(row, entry);
+      share.rows.emplace_back(row, entry);
     }
   }
+  share.one_row_each = std::ranges::equal(share.asked, share.rows, {}, {}, &Share::Row::second);
 }
 
-bool Judge::check(const Answer& answer) {
+bool Judge::check(const Answer& answer, bool like_last_picture) {
   ++answers_;
-  find_share(answer);
-  for (Entry* entry : share_.asked) {
-    entry->asked_in = answers_;
-    entry->shown_end = 0;
-  }
+  Share& share = answer.from ? range_share_ : picture_share_;
+  if (!like_last_picture) find_share(answer, share);
+  const auto open = [this](Entry& entry) {
+    entry.asked_in = answers_;
+    entry.shown_end = 0;
+  };
+  const auto close = [&](Entry& entry) { return check_gap(answer, entry, Gap::open_end); };
+
+  // With one row each, a sensor is dealt with while it is in cache.
+  const std::span<Entry*> apart = share.one_row_each ? std::span<Entry*>() : share.asked;
+  for (Entry* entry : apart) open(*entry);
   bool right = true;
-  for (std::size_t index = 0; index < share_.rows.size(); ++index) {
-    const auto ahead = [&](std::size_t by) {
-      return share_.rows[std::min(index + by, share_.rows.size() - 1)];
-    };
-    if (const auto [row, entry] = ahead(2 * sensors_ahead); entry != nullptr)
-      entry->ledger.prefetch();
-    if (const auto [row, entry] = ahead(sensors_ahead); entry != nullptr) {
-      entry->ledger.prefetch(static_cast<Number>(answer.records->seq[row]));
-    }
-    const auto [row, entry] = share_.rows[index];
+  for (std::size_t index = 0; index < share.rows.size(); ++index) {
+    prefetch(*answer.records, std::span(share.rows).subspan(index));
+    const auto [row, entry] = share.rows[index];
+    if (share.one_row_each) open(*entry);
     right &= entry != nullptr
                  ? check_row(answer, row, *entry)
                  : blame(answer, Roll::stranger, answer.records->seq[row], "was never sent");
+    if (share.one_row_each) right &= close(*entry);
   }
-  for (Entry* entry : share_.asked) right &= check_gap(answer, *entry, Gap::open_end);
+  for (Entry* entry : apart) right &= close(*entry);
   return right;
+}
+
+inline void Judge::prefetch(const Records& records, std::span<const Share::Row> next) {
+  const auto ahead = [&](std::size_t by) { return next[std::min(by, next.size() - 1)]; };
+  if (const auto [row, entry] = ahead(2 * sensors_ahead); entry != nullptr)
+    entry->ledger.prefetch();
+  if (const auto [row, entry] = ahead(sensors_ahead); entry != nullptr) {
+    entry->ledger.prefetch(static_cast<Number>(records.seq[row]));
+  }
 }
 
 bool Judge::check_row(const Answer& answer, std::size_t row, Entry& entry) {

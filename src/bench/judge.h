@@ -94,8 +94,9 @@ class Judge {
 
   void on_fates(const Fates& fates);
 
-  // Whether the answer is right, as far as this judge's sensors go.
-  bool check(const Answer& answer);
+  // Whether the answer is right, as far as this judge's sensors go. `like_last_picture` says that
+  // it is a picture, and asks for and shows the very same sensors as the last.
+  bool check(const Answer& answer, bool like_last_picture = false);
 
   // This judge's share of a digest, from the records that are known to be stored.
   HashSum hash_up_to(Elapsed time);
@@ -120,16 +121,18 @@ class Judge {
     bool measures(Number number) const { return number >= measured_first && number < measured_end; }
   };
 
-  // This judge's part of the last answer.
+  // This judge's part of an answer.
   struct Share {
-    Selection selection;
+    using Row = std::pair<std::size_t, Entry*>;  // With no entry for a stranger.
+
     std::vector<Entry*> asked;
-    std::vector<SensorId> ids;                         // Of all the rows.
-    std::vector<std::pair<std::size_t, Entry*>> rows;  // With no entry for a stranger.
+    std::vector<Row> rows;
+    bool one_row_each = false;
   };
 
   Entry* entry_of(SensorIndex sensor);
-  void find_share(const Answer& answer);
+  void find_share(const Answer& answer, Share& share);
+  static void prefetch(const Records& records, std::span<const Share::Row> next);
   void on_saved(Entry& entry, Number number, Lift lift);
   void book(const Entry& entry, Number number, Lift lift);
   void on_not_stored(Entry& entry, Number number, Fate fate);
@@ -151,7 +154,8 @@ class Judge {
   std::vector<bool> wrong_clock_;
   std::optional<DigestBook> digests_;  // Only if some reader asks for them.
   std::uint64_t answers_ = 0;
-  Share share_;
+  Share picture_share_;
+  Share range_share_;
   Bytes expected_values_;
   Findings findings_;
 };

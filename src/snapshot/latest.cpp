@@ -72,8 +72,8 @@ void Latest::offer(const Records& records, Instant through, const Selection& sel
 
 void Latest::offer_newest_first(std::span<const std::shared_ptr<const Records>> tables,
                                 Instant through, const Selection& selection) {
-  for (auto table = tables.rbegin(); table != tables.rend(); ++table) {
-    if (!supersedes(**table)) offer(**table, through, selection);
+  for (; !tables.empty(); tables = tables.first(tables.size() - 1)) {
+    if (!supersedes(*tables.back())) offer(*tables.back(), through, selection);
   }
 }
 

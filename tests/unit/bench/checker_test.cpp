@@ -67,6 +67,34 @@ TEST_F(CheckerTest, CatchesADigestOverAChangedValueOrADroppedRecord) {
   EXPECT_EQ(checker_.finish().wrong_answers, 2);
 }
 
+TEST_F(CheckerTest, CatchesAFlawInAPictureThatFollowsARightOne) {
+  const auto both =
+      std::make_shared<const std::vector<SensorIndex>>(std::vector<SensorIndex>{0, 1});
+  const Elapsed at = std::min(fleet_[0].taken(record_count - 2), fleet_[1].taken(record_count - 2));
+  const auto latest = [&](SensorIndex sensor) {
+    return sensor * record_count + fleet_[sensor].count_before(at + 1ns) - 1;
+  };
+  const auto submit = [&](const std::vector<std::uint32_t>& rows, std::uint8_t damage = 0) {
+    const auto records = std::make_shared<Records>();
+    records->append(stored_, rows);
+    records->values.back() ^= damage;
+    checker_.submit(std::make_shared<Answer>(
+        Answer{.sensors = both, .through = at, .received = at + 3ms, .records = records}));
+  };
+  const std::vector right{latest(1), latest(0)};
+  for (const auto& wrong : {std::vector{latest(1), latest(0) - 1}, std::vector{latest(1)},
+                            std::vector{latest(1), latest(1)}}) {
+    submit(right);
+    submit(wrong);
+  }
+  submit(right);
+  submit(right, 1);
+  submit(right);
+  const CheckerReport report = checker_.finish();
+  EXPECT_EQ(report.checked[raw(Errand::measured)], 9);
+  EXPECT_EQ(report.wrong_answers, 4);
+}
+
 TEST_F(CheckerTest, CatchesASecondReadThatDiffers) {
   checker_.submit(digest_at(20ms), digest_at(10ms));
   EXPECT_EQ(checker_.finish().wrong_answers, 1);
