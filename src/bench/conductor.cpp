@@ -173,7 +173,10 @@ class Conductor {
       steward_.emplace(
           Steward::Stage{fleet_, *roll_, *agenda_, *admin_, *hearing_, *checker_, *auditor_});
     }
-    if (crew_ != nullptr) saboteur_.emplace(Saboteur::Stage{fleet_, *agenda_, *crew_, *admin_});
+    if (crew_ != nullptr) {
+      saboteur_.emplace(Saboteur::Stage{fleet_, *agenda_, *crew_, *admin_});
+      crew_->plan_to_balance(fleet_, *agenda_);
+    }
     return {};
   }
 

@@ -205,15 +205,36 @@ std::string Crew::scheduling() const {
     return member.id != 0 && (::sched_getscheduler(member.id) & ~SCHED_RESET_ON_FORK) == SCHED_RR;
   });
   if (!real_time) return "ordinary";
-  return board_[nodes_].cpu ? "real-time and pinned" : "real-time";
+  return board_[nodes_].cpu.load() ? "real-time and pinned" : "real-time";
+}
+
+std::vector<Duration> Crew::cpu_times() const {
+  std::vector<Duration> times;
+  times.reserve(members_.size());
+  for (const Member& member : members_) {
+    times.push_back(member.former_cpu + cpu_time_of_process(member.id));
+  }
+  return times;
+}
+
+void Crew::plan_to_balance(const Fleet& fleet, Agenda& agenda) const {
+  const Duration warmup = fleet.scenario().warmup;
+  agenda.at(warmup * 3 / 4, [this, &fleet, &agenda, warmup]() -> Result<> {
+    agenda.at(warmup * 11 / 12, [this, &fleet, before = cpu_times()]() -> Result<> {
+      std::vector<Duration> used = cpu_times();
+      std::ranges::transform(used, before, used.begin(), std::minus());
+      share_out_cores(fleet, board_, used);
+      return {};
+    });
+    return {};
+  });
 }
 
 Usage Crew::usage() const {
+  const std::vector<Duration> times = cpu_times();
   Usage usage;
-  for (ProcessIndex process = 0; process < members_.size(); ++process) {
-    const Member& member = members_[process];
-    (process < nodes_ ? usage.node_cpu : usage.gateway_cpu) +=
-        member.former_cpu + cpu_time_of_process(member.id);
+  for (ProcessIndex process = 0; process < times.size(); ++process) {
+    (process < nodes_ ? usage.node_cpu : usage.gateway_cpu) += times[process];
   }
   return usage;
 }

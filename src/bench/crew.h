@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "bench/agenda.h"
 #include "bench/fleet.h"
 #include "bench/switchboard.h"
 #include "bench/vitals.h"
@@ -50,6 +51,9 @@ class Crew : public Processes {
   // Runs `tamper` on another thread once the process is dead. It restarts only after that.
   void while_down(ProcessIndex process, std::function<void()> tamper);
 
+  // Measures each process near the end of the warm-up, and shares the cores out again by that.
+  void plan_to_balance(const Fleet& fleet, Agenda& agenda) const;
+
   Result<> check_alive(bool sensors_done) override;
   Usage usage() const override;
   Memory memory() const override;
@@ -70,6 +74,7 @@ class Crew : public Processes {
 
   Crew(const Fleet& fleet, ClusterFile cluster, Switchboard board);
 
+  std::vector<Duration> cpu_times() const;
   Result<> spawn(Member& member);
   void take_down(ProcessIndex process, bool by_power_loss);
   std::filesystem::path log_of(const Member& member) const;

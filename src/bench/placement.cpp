@@ -52,12 +52,16 @@ std::vector<std::uint32_t> deal_to_hosts(const Fleet& fleet, std::size_t hosts) 
   return host_of;
 }
 
-void share_out_cores(const Fleet& fleet, const Switchboard& board) {
+void share_out_cores(const Fleet& fleet, const Switchboard& board,
+                     std::span<const Duration> measured) {
   if (!runtime::core_for(0, fleet.scenario().cluster.nodes())) return;
   constexpr std::size_t steps = 1'000'000;
-  const std::vector<Load> loads = loads_in_order(fleet);
+  std::vector<Load> loads = loads_in_order(fleet);
   double total = 0;
-  for (const Load& load : loads) total += load.work;
+  for (Load& load : loads) {
+    if (!measured.empty()) load.work = static_cast<double>(measured[load.process].count() + 1);
+    total += load.work;
+  }
   double before = 0;
   for (const Load& load : loads) {
     const double middle = (before + load.work / 2) / total;

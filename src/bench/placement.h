@@ -11,7 +11,9 @@ namespace freezeframe::bench {
 std::vector<std::uint32_t> deal_to_hosts(const Fleet& fleet, std::size_t hosts);
 
 // Gives the cores equal work, with each gateway beside the nodes that it feeds. Does nothing if the
-// machine has cores enough for the kernel to place the processes itself.
-void share_out_cores(const Fleet& fleet, const Switchboard& board);
+// machine has cores enough for the kernel to place the processes itself. The work of each process
+// is as `measured`, or else estimated from the scenario.
+void share_out_cores(const Fleet& fleet, const Switchboard& board,
+                     std::span<const Duration> measured = {});
 
 }  // namespace freezeframe::bench

@@ -28,7 +28,7 @@ struct Switches {
   std::atomic<int> disk_full;
   std::atomic<bool> writing;  // Set by a gateway that is not standing by.
   sem_t power_fails;
-  std::optional<int> cpu;
+  std::atomic<std::optional<int>> cpu;
   Trace trace;
 };
 

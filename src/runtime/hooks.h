@@ -1,8 +1,6 @@
 // Where `bench` injects faults into the processes that it starts. No other command sets any.
 #pragma once
 
-#include <optional>
-
 #include "base/host.h"
 
 namespace freezeframe {
@@ -19,7 +17,7 @@ struct Hooks {
   std::function<std::unique_ptr<Disk>(std::unique_ptr<Disk>)> disk;  // Nodes only.
   std::function<std::unique_ptr<Interposer>()> network;              // Called once for each loop.
   std::function<Instant(Instant)> wall_clock;  // From true time. Any thread may call it.
-  std::optional<int> cpu;  // Where the loop's thread stays while it has real-time priority.
+  std::function<int()> cpu;  // Where the loop's thread stays while it has real-time priority.
 };
 
 }  // namespace freezeframe

@@ -42,7 +42,8 @@ Hooks with_core(Hooks hooks, const ClusterFile& cluster, const NodeEntry& self) 
   };
   const auto before = std::count_if(cluster.nodes.data(), &self, is_beside);
   const auto count = std::ranges::count_if(cluster.nodes, is_beside);
-  if (!hooks.cpu) hooks.cpu = runtime::core_for(std::size_t(before), std::size_t(count));
+  const std::optional<int> core = runtime::core_for(std::size_t(before), std::size_t(count));
+  if (core && !hooks.cpu) hooks.cpu = [core] { return *core; };
   return hooks;
 }
 

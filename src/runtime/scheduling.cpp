@@ -54,8 +54,8 @@ void yield_to_live_path(int niceness) {
 
 }  // namespace
 
-LivePriority::LivePriority(std::optional<int> cpu)
-    : cpu_(cpu), reviewed_(steady_now()), cpu_time_(thread_cpu_time()) {
+LivePriority::LivePriority(std::function<int()> cpu)
+    : cpu_(std::move(cpu)), reviewed_(steady_now()), cpu_time_(thread_cpu_time()) {
   allowed_cores();
   prctl(PR_SET_TIMERSLACK, 1);  // An ordinary thread's timers may otherwise ring 50 us late.
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing here changes the environment.
@@ -81,20 +81,23 @@ void LivePriority::set_needed(bool needed) {
 }
 
 void LivePriority::set(bool wanted) {
-  if (wanted == held_) return;
   // Threads and processes that this one starts must not inherit the priority.
   const int policy = (wanted ? SCHED_RR : SCHED_OTHER) | SCHED_RESET_ON_FORK;
   const sched_param priority{wanted ? 1 : 0};
-  if (sched_setscheduler(0, policy, &priority) != 0) return;
-  held_ = wanted;
-  if (!cpu_) return;
-  // On one core, a long turn holds up every process there. On more than two, the kernel spends more
-  // on moving real-time threads about than that saves.
+  if (wanted != held_ && sched_setscheduler(0, policy, &priority) == 0) held_ = wanted;
+  pin(held_ && cpu_ ? std::optional(cpu_()) : std::nullopt);
+}
+
+// On one core, a long turn holds up every process there. On more than two, the kernel spends more
+// on moving real-time threads about than that saves.
+void LivePriority::pin(std::optional<int> cpu) {
+  if (std::exchange(pinned_to_, cpu) == cpu) return;
+  if (!cpu) return run_on(allowed_cores());
   cpu_set_t pair{};
-  CPU_SET(*cpu_, &pair);
-  CPU_SET(*cpu_ ^ 1, &pair);
+  CPU_SET(*cpu, &pair);
+  CPU_SET(*cpu ^ 1, &pair);
   CPU_AND(&pair, &pair, &allowed_cores());
-  run_on(held_ ? pair : allowed_cores());
+  run_on(pair);
 }
 
 void schedule_as_lane(Lane lane) {

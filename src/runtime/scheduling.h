@@ -15,8 +15,8 @@ namespace freezeframe::runtime {
 // starting the process under any scheduling policy but the ordinary one.
 class LivePriority {
  public:
-  // While it has the priority, the thread stays on `cpu` and its neighbour.
-  explicit LivePriority(std::optional<int> cpu = std::nullopt);
+  // While it has the priority, the thread stays on `cpu` and its neighbour. Each review asks again.
+  explicit LivePriority(std::function<int()> cpu = {});
   LivePriority(const LivePriority&) = delete;
   LivePriority& operator=(const LivePriority&) = delete;
   ~LivePriority() { set(false); }
@@ -35,8 +35,10 @@ class LivePriority {
  private:
   void review_now(Uptime now);
   void set(bool wanted);
+  void pin(std::optional<int> cpu);
 
-  std::optional<int> cpu_;
+  std::function<int()> cpu_;
+  std::optional<int> pinned_to_;
   bool held_ = false;
   bool needed_ = true;
   Uptime reviewed_;
