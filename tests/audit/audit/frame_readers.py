@@ -22,7 +22,8 @@ from .writers import MS
 
 PACERS = 4
 NAMED_ROWS_MAX = 5000  # Names are slow to check.
-WATCH_PERIOD = 250_000  # Short enough for the reader to change the way in which it asks.
+WATCH_PERIOD = 250_000
+BURST = 100  # With this many pictures asked at once, a reader changes the way in which it asks.
 
 
 @functools.cache
@@ -61,10 +62,11 @@ class FrameReaders:
         self._alike: dict[str, Array] = {}
 
     def run(self, seed: int, rate: int, stopping: Event) -> FrameRecord:
-        with ThreadPoolExecutor(PACERS + 3) as pool:
+        with ThreadPoolExecutor(PACERS + 4) as pool:
             jobs = [pool.submit(self._pace, stopping, PACERS * 10**9 // rate, n)
                     for n in range(PACERS)]
             jobs += [pool.submit(self._ask, stopping, f"{seed} {n}", 5 / rate) for n in range(2)]
+            jobs += [pool.submit(self._burst, stopping, 100 / rate)]
             jobs += [pool.submit(self._watch, stopping)] if self.record.dataset == PMUS else []
         for job in jobs:
             job.result()
@@ -99,6 +101,13 @@ class FrameReaders:
         while not stopping.is_set():
             at = (time.time_ns() // period + 1) * period + turn * period // PACERS
             self._try(FrameRead("picture", at + 350_000 * (turn % 2)), 0.3)
+
+    def _burst(self, stopping: Event, period_s: float) -> None:
+        with ThreadPoolExecutor(BURST) as pool:
+            while not stopping.wait(period_s):
+                first = time.time_ns() + 20 * MS
+                reads = [FrameRead("picture", first + n * MS // 2) for n in range(BURST)]
+                list(pool.map(self._try, reads, [0.3] * BURST))
 
     def _ask(self, stopping: Event, seed: str, period_s: float) -> None:
         draw = random.Random(seed)
