@@ -27,7 +27,8 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | Entry | Question | Answer |
 |---|---|---|
 | [Tracking a clock](tracking-a-clock.md) | How is a wrong clock told from a slow path? | By a lower envelope of arrivals, and the rhythm of the sensor's own times. |
-| [Waiting for a cause](waiting-for-a-cause.md) | How long does an effect wait? | Until its cause is delivered, or the cause's gateway has sealed past the effect's arrival. |
+| [Tracking clocks at full load](tracking-at-full-load.md) | Why did drifting clocks cost five cores? | Not for the estimator: records that differ fell off every quick path. |
+| [Waiting for a cause](waiting-for-a-cause.md) | How long does an effect wait, and whom does it ask? | Until its cause is delivered or lost. It asks the cause's writer. |
 | [Standby gateways](standby-gateways.md) | How does a second gateway take over without loss or repeats? | The pair is symmetric, and either opens a new stream when the other falls silent. |
 | [The cost of a record](cost-of-a-record.md) | How does one thread take 2 million records a second? | One cache line for each sensor, which also takes stragglers, and one run for a frame of them. |
 | [A busy gateway](a-busy-gateway.md) | What if one thread is not enough? | Others take over its sockets, and the core stays as it is. |

@@ -3,8 +3,8 @@
 An effect may not enter a batch until its causes are delivered, and while it waits it holds its stream's seal. So every
 millisecond of waiting is answer lag for the whole dataset, and a wait that feeds on itself stalls everything.
 
-A cause earlier in the same stream needs no wait: a stream is delivered in order or not at all. Any other is asked of all three
-replicas of its group, which answer as soon as they deliver it. We did not build a design with no wait across streams. Stamping
+A cause earlier in the same stream needs no wait: a stream is delivered in order or not at all. Any other was at first asked of all three
+replicas of its group, which answered as soon as they delivered it. We did not build a design with no wait across streams. Stamping
 the effect early is easy; the trouble is a cause that is then lost with its gateway, after the effect has been acked.
 
 With no fault that worked at once. Every failure came from a backlog, and the first run with 1,000 chains a second on a loaded
@@ -23,10 +23,49 @@ hold both seals for ever. So a seal that stands still for a second ends the wait
 other seal moved, with a longer bound otherwise. That put a second or two on each invented cause, and the simulator's frontier
 never caught up.
 
-One case is still poor. With 20 groups, 1,000 chains a second and a gateway paused for 400 ms every 3 s, two later runs stalled for
+One case was still poor. With 20 groups, 1,000 chains a second and a gateway paused for 400 ms every 3 s, two later runs stalled for
 5.9 s and 2.5 s, and the first rejected 16 real effects. In a traced run the late gateway's seal stood still for the whole of its backlog, which looks
-to others like a seal that is held in vain. A source can only say that it has a backlog, not how far it has got, so one sensor
-that is not counted as rising stops the seal until all of it is gone. Letting a source give that instant is the next thing to try.
+to others like a seal that is held in vain. A source could only say that it had a backlog, not how far it had got, so one sensor
+that was not counted as rising stopped the seal until all of it was gone. A source now gives that instant.
 
 An invented cause on a record with its own time still stalls the frontier for a quarter of a second. We know of no way round that
 which also lets a real cause be a little late.
+
+## Asking the writer
+
+All that made chains safe, but not cheap. At 100 groups a thousand chains a second took the p99 to 74 ms and more, and 4,000 a
+second on 10 groups collapsed under faults. The two had one reason: a link cost 2 ms of CPU (7.2 cores against 3.2 without
+chains, on 10 groups). Replicas are badly placed to answer. They learn of a delivery only from the next batch, so each of three
+read its tails, traded rows with its peers, decoded every batch, and kept demanding batches from a gateway that might not even
+have the cause yet. And the effect's gateway cut a batch every millisecond while it waited, and one more afterwards.
+
+| Option | Visits to a node, for each link | Work | |
+|---|---|---|---|
+| As it was | 3 | Three scans, a trade of rows, three or four batches | 2 ms, measured |
+| Hurry only when a reader waits | 3 | About half that, but up to 8 ms a link otherwise | Not built |
+| The effect's gateway combines the rows, as a reader does | 2 | Three scans, one or two batches | Not built |
+| Ask the cause's writer, through one replica | 3 | Four small messages, one batch, no scan | 0.4 ms, measured |
+
+We chose the last. The writer knows whether it has the cause, so it cuts one batch at the right moment, and its ack is the very
+definition of delivery. The replica keeps no state: the asker's address rides in the question. After 4 ms the other two
+replicas are tried, and whichever answers is used from then on. After 20 ms, or as soon as the writer says that it no longer has
+the record, the log is searched as before. So nodes that do not know the new messages cost time and nothing else.
+
+The writer can also tell what no replica could: that a sensor has gone on without the cause for longer than `lateness`. The
+effect is then rejected at once, and not after a quarter of a second. That mattered most after a gateway was killed. Its
+successor's seal was held by effects that waited on the other gateway's, which waited for that seal, until the second ran out.
+
+| Run | Before | After |
+|---|---|---|
+| `causal-chains`, 100 groups: p99 | 315 ms at 29.7 cores | 5.9 ms at 22.3 |
+| 4,000 chains a second on 10 groups, with faults: median, longest stall | 302 ms, 1,195 ms | 2.6 ms, 298 ms (a gateway is dead for 200 of them) |
+| A gateway paused for 400 ms, 20 groups: longest stall | 1,003 ms | 410 ms |
+
+Each is a single run. The first row includes the gains of [tracking at full load](tracking-at-full-load.md), and the last "before"
+shared the machine with another run.
+
+The writer alone did not cure the paused gateway: one run still stalled for 1.3 s. A backlog's causes are all too old for their
+writers, so they went to the log, where two things were slow. A key that was not in the last 20 ms was put off until the request
+was repeated, in case it had only been overtaken; and the search looked up every row in a `std::set`. The writer now covers
+overtaken keys, so nothing is put off, and rows are filtered by sensor first. We changed both at once, and cannot say which
+counted for more.

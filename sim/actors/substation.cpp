@@ -39,7 +39,7 @@ class Substation::Station final : public Machine, private Source {
   Uptime on_turn(Now now) override {
     if (now.steady >= refresh_at_) {
       refresh_at_ = now.steady + catalog_refresh;
-      core_.set_catalog(site_.catalog_());
+      core_.on_catalog_fetched(site_.catalog_());
     }
     const Uptime due = core_.on_turn(now);
     if (!site_.ready_) {

@@ -186,7 +186,7 @@ class Gateway::Impl {
   void keep_in_touch() {
     while (rest()) {
       if (admin_->catalog(refresh_wait)) {
-        thread_.call([&](Core& core, Now /*now*/) { core.set_catalog(catalog()); });
+        thread_.call([&](Core& core, Now /*now*/) { core.on_catalog_fetched(catalog()); });
       }
       send_report(false);
     }

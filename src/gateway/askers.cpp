@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/check.h"
 #include "gateway/causes.h"
 
 namespace freezeframe::gateway {
@@ -33,7 +34,14 @@ bool Askers::locate(Question& question) {
   return true;
 }
 
-void Askers::review() {
+// For a key that has no verdict.
+bool Askers::is_lost(const Key& key, Instant overdue) {
+  const std::uint32_t index = sensors_.index_of(key.sensor);
+  return sensors_.stamper(index).is_due_before(key, overdue) &&
+         std::ranges::count(sensors_[index].queue, key, &Held::key) == 0;
+}
+
+void Askers::review(Instant overdue) {
   if (questions_.empty()) return;
   for (Question& question : questions_) question.out_of_reach = !locate(question);
   const std::uint64_t first_unacked = drafts_.open().number() - drafts_.unacked_batches();
@@ -43,6 +51,10 @@ void Askers::review() {
       news[{question.via, question.asker}].unknown.push_back(question.answer.key);
     } else if (question.batch && *question.batch < first_unacked) {
       news[{question.via, question.asker}].acked.push_back(question.answer);
+    } else if (!question.batch && !context_.dataset->archive &&
+               is_lost(question.answer.key, overdue)) {
+      RARE_PATH("gateway: a cause is given up for lost");
+      news[{question.via, question.asker}].lost.push_back(question.answer.key);
     } else {
       return context_.now.steady >= question.asked_at + Causes::writer_patience;
     }

@@ -13,8 +13,9 @@ class Askers {
 
   void add(NodeId via, const AskWriter& ask);
 
-  // Call it in each turn, after the records have been judged.
-  void review();
+  // Call it in each turn, after the records have been judged. A cause that is missing from
+  // before `overdue` is given up for lost, so that its effect need not hold a seal for long.
+  void review(Instant overdue);
 
   // Whether one of them waits for the open draft.
   bool want_a_batch() const;
@@ -33,6 +34,7 @@ class Askers {
   };
 
   bool locate(Question& question);
+  bool is_lost(const Key& key, Instant overdue);
 
   Context& context_;
   const GroupId group_;

@@ -41,12 +41,12 @@ Causes::Outcome Causes::outcome_of(const Token& token) {
 
 void Causes::start(const Token& token) {
   Inquiry& inquiry = waiting_[*token.key];
-  inquiry = {.not_before = token.instant, .started = context_.now.steady};
+  inquiry = {.not_before = token.instant, .group = token.group, .started = context_.now.steady};
   // A token with a stamp comes from an ack, after which the writer forgets the record.
-  if (token.instant == beginning_of_time) inquiry.writers_group = token.group;
+  inquiry.in_log = token.instant != beginning_of_time;
+  inquiry.catalog_sure_at = context_.catalog_fetches + 2;  // One may be under way already.
   inquiry.groups[token.group];
   for (const GroupId group : context_.groups_of(token.key->sensor)) inquiry.groups[group];
-  if (context_.roster_of(token.group).empty()) context_.log({Event::Kind::catalog_needed});
   schedule(*token.key, inquiry, long_ago);
 }
 
@@ -100,11 +100,18 @@ void Causes::on_delivered(NodeId from, GroupId group,
 
 void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
   on_delivered(from, group, news.acked);
+  for (const Key& key : news.lost) {
+    const auto inquiry = waiting_.find(key);
+    if (inquiry != waiting_.end() && inquiry->second.group == group)
+      settle(key, {Outcome::State::failed});
+  }
   for (const Key& key : news.unknown) {
     const auto inquiry = waiting_.find(key);
-    if (inquiry == waiting_.end() || inquiry->second.writers_group != group) continue;
+    if (inquiry == waiting_.end() || inquiry->second.group != group ||
+        std::exchange(inquiry->second.in_log, true)) {
+      continue;
+    }
     RARE_PATH("gateway: a cause's writer no longer has it");
-    inquiry->second.writers_group.reset();
     schedule(key, inquiry->second, long_ago);
   }
 }
@@ -143,22 +150,25 @@ Nodes Causes::replicas_to_ask(GroupId group, bool all) const {
 void Causes::ask(const Key& key, Inquiry& inquiry, Post& post) {
   const Uptime now = context_.now.steady;
   const Duration age = now - inquiry.started;
-  if (age >= writer_patience) inquiry.writers_group.reset();
+  const bool overdue = age >= writer_patience;
+  inquiry.in_log = inquiry.in_log || overdue;
   const bool all = age >= hedge_after;
-  const Duration next = !all                    ? hedge_after
-                        : inquiry.writers_group ? writer_patience
-                                                : age + ask_every;
+  Duration next = hedge_after;
+  if (all) next = inquiry.in_log ? age + ask_every : writer_patience;
   schedule(key, inquiry, inquiry.started + next);
   for (auto& [group, absence] : inquiry.groups) {
     const Nodes replicas = replicas_to_ask(group, all);
-    if (replicas.empty()) {
+    if (replicas.empty() && context_.catalog_fetches < inquiry.catalog_sure_at) {
+      context_.log({Event::Kind::catalog_needed});  // The group may be new.
+    } else if (replicas.empty()) {
       absence.delivering += next - age;
       absence.seal = end_of_time;
     }
     for (const NodeId node : replicas) {
-      if (!inquiry.writers_group) {
-        post[{group, node}].of_log.causes.push_back({key, inquiry.not_before});
-      } else if (group == inquiry.writers_group) {
+      if (inquiry.in_log) post[{group, node}].of_log.causes.push_back({key, inquiry.not_before});
+      // A writer that was away may know by now that the cause is lost. Replicas take turns to ask.
+      const bool its_turn = overdue && node == replicas[age / ask_every % replicas.size()];
+      if (group == inquiry.group && (!inquiry.in_log || its_turn)) {
         post[{group, node}].of_writer.keys.push_back(key);
       }
     }

@@ -61,7 +61,9 @@ class Causes {
 
   struct Inquiry {
     Instant not_before;
-    std::optional<GroupId> writers_group;  // While its writer is still worth asking.
+    GroupId group{};                    // That its token names.
+    bool in_log = false;                // Whether it is sought there yet.
+    std::uint64_t catalog_sure_at = 0;  // After this many fetches, a group that it lacks is none.
     std::map<GroupId, Absence> groups;
     Uptime started;  // Not by the gateway's clock, which may yet be set right.
     Uptime ask_at;

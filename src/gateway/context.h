@@ -81,6 +81,7 @@ struct Context {
   std::mt19937_64 random;
   Slot slot{};
   CatalogPtr catalog;
+  std::uint64_t catalog_fetches = 0;
   const Dataset* dataset = nullptr;
   ClockLimits limits;
   Layouts layouts;

@@ -15,6 +15,12 @@ class Core final : public Machine, private Intake {
   // A sensor whose `group` has changed is moved there.
   void set_catalog(CatalogPtr catalog);
 
+  // The same, for one that the directory has just given or confirmed.
+  void on_catalog_fetched(CatalogPtr catalog) {
+    set_catalog(std::move(catalog));
+    ++context_.catalog_fetches;
+  }
+
   // Takes on sensors of the catalogue. Harmless if repeated.
   Result<> adopt(std::span<const SensorId> sensors, Now now);
 

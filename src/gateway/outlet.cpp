@@ -195,7 +195,7 @@ void Outlet::take_acks() {
 }
 
 Uptime Outlet::on_turn() {
-  askers_.review();
+  askers_.review(sealer_.overdue());
   start_or_end_stream();
   StreamWriter* writer = tenure_.writer();
   if (writer == nullptr) {

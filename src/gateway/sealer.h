@@ -27,6 +27,9 @@ class Sealer {
   // before this.
   Instant safe_through(std::uint32_t index) const;
 
+  // A record from before this that has not been offered yet is late, or would be but for a hold.
+  Instant overdue() const { return backlog_.empty() ? std::max(seal(), waited_out()) : seal(); }
+
   // The sensor that is keeping the seal furthest back, and why.
   std::optional<LaggardReport> laggard() const;
 

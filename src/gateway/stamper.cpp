@@ -76,6 +76,11 @@ std::optional<Stamp> Stamper::fill_gap(const Key& key, Instant base, Stamp least
   return stamp;
 }
 
+bool Stamper::is_due_before(const Key& key, Instant instant) const {
+  const auto gap = gap_of(key);
+  return !is_ahead(key) && (gap == gaps_.end() || gap->above.instant < instant);
+}
+
 void Stamper::forget_gaps(Instant seal) {
   // Stamps rise with sequence numbers, so the gaps that are passed come first.
   const auto open =

@@ -36,6 +36,9 @@ class Stamper {
   // The key got its verdict without being placed.
   void pass(const Key& key) { seen_.add(key); }
 
+  // Whether a new key was skipped, and could be saved only with a stamp before this instant.
+  bool is_due_before(const Key& key, Instant instant) const;
+
   // Forgets the gaps that the seal has passed.
   void forget_gaps(Instant seal);
 

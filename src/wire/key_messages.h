@@ -85,6 +85,7 @@ struct WriterNews {
   Peer asker{};
   std::vector<CauseNews::Delivered> acked;
   std::vector<Key> unknown;  // They are to be sought in the log.
+  std::vector<Key> lost;     // Their sensors have gone on without them for longer than `lateness`.
 };
 
 // A standby keeps only the records past the frontier.

@@ -31,7 +31,10 @@ Station::Station(Rig& rig, Seat& its_seat, GatewayOptions options) : seat(its_se
   };
   if (!rig.on_demand) options.unawaited_period = options.batch_period;
   Setup setup{options, fmt::format("gateway {}", raw(seat.peer) & 0xFF), raw(seat.peer),
-              [this](const Event& event) { events.push_back(event); }};
+              [this](const Event& event) {
+                events.push_back(event);
+                wants_catalog = wants_catalog || event.kind == Event::Kind::catalog_needed;
+              }};
   seat.machine = std::make_unique<Core>(seat, std::move(setup), rig.catalog(), seat.now());
   core().add_source(*this);
 }
@@ -139,6 +142,12 @@ void Rig::step() {
     if (seat == seat_of_.end() || !seat->second->machine) continue;
     if (seat->second->cut_off_from == flight.message.group) continue;
     seat->second->inbox.emplace_back(flight.from, std::move(flight.message));
+  }
+  for (Station& station : stations_) {
+    if (station.seat.machine && station.hears_catalog &&
+        std::exchange(station.wants_catalog, false)) {
+      station.core().on_catalog_fetched(catalog());
+    }
   }
   for (Seat& seat : seats_) {
     const Now now = seat.now();

@@ -74,6 +74,7 @@ class Station final : public Source {
   bool shares_tickets = false;  // Then only `by_key` is filled.
   std::vector<Event> events;
   bool hears_catalog = true;
+  bool wants_catalog = false;
   std::size_t per_poll = SIZE_MAX;  // It offers no more at a time.
 
  private:

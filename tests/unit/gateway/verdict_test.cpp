@@ -213,6 +213,42 @@ TEST_F(Cause, NodesThatDoNotKnowHowToAskAWriterOnlySlowIt) {
             (Stamp{*trip.time, 1}));
 }
 
+TEST_F(Cause, OneThatItsSensorHasGoneOnWithoutIsWaitedForOnlyWhileItCouldBeOnTime) {
+  const Instant began = rig.now();
+  const Reading lost{relay, 2, began - 200us};
+  const Reading overtaken{relay, 3, began - 100us};
+  north.send({relay, 1, began - 300us});
+  north.send({relay, 4, began});
+  const std::uint64_t in_vain = south.send({breaker, 1, began, 0, {rig.token(lost)}});
+  const std::uint64_t effect = south.send({bystander, 1, began, 0, {rig.token(overtaken)}});
+  rig.run_for(500us);
+  north.send(overtaken);
+  EXPECT_EQ(south.answer(effect).verdict, Verdict::saved);
+  EXPECT_EQ(south.answer(in_vain).verdict, Verdict::cause_rejected);
+  EXPECT_LT(rig.now() - began, 10ms);
+}
+
+TEST_F(Cause, OneLostWithItsGatewayIsGivenUpOnceTheNextHasGoneOn) {
+  north.write({relay, 1, rig.now()});
+  north.kill();
+  const std::uint64_t effect = south.send({breaker, 1, rig.now(), 0, {rig.token({relay, 2})}});
+  rig.run_for(100ms);
+  rig.add_gateway({relay}, {.slot = "north"}).write({relay, 3, rig.now()});
+  const Instant gone_on = rig.now();
+  EXPECT_EQ(south.answer(effect).verdict, Verdict::cause_rejected);
+  EXPECT_LT(rig.now() - gone_on, 30ms);
+}
+
+TEST_F(Cause, AGroupThatMayBeNewIsNotRuledOutWhileTheDirectoryIsAway) {
+  south.hears_catalog = false;
+  const Token token = Token::of_record({SensorId{500}, 1, 1}, GroupId{2});
+  const std::uint64_t effect = south.send({breaker, 1, {}, 0, {token}});
+  rig.run_for(2s);
+  EXPECT_FALSE(south.answers.contains(effect));
+  south.hears_catalog = true;
+  EXPECT_EQ(south.answer(effect).verdict, Verdict::cause_rejected);
+}
+
 TEST_F(Cause, OneFromLongAgoIsFound) {
   const Reading trip{relay, 1};
   north.write(trip);
