@@ -30,7 +30,7 @@ Outlet::Outlet(Context& context, Causes& causes, GroupId group)
       claims_(context, group, sensors_, queues_),
       lookups_(context, group),
       judge_(context, group, causes, parts(), [this] { sealer_.cut(seal()); }),
-      standby_(context, group, parts(), judge_),
+      standby_(context, group, parts(), judge_, tenure_),
       askers_(context, group, sensors_, drafts_),
       sealer_(context, group, parts(), tenure_, standby_.backlog(), askers_),
       active_at_(context.now.steady) {}
@@ -110,7 +110,7 @@ bool Outlet::is_quiet() const {
 }
 
 void Outlet::start_stream() {
-  tenure_.start(claims_.to_open_with(), standby_.patience(tenure_.lateness()));
+  tenure_.start(claims_.to_open_with(), standby_.patience());
   claims_.on_news();
 }
 
@@ -213,6 +213,9 @@ Uptime Outlet::on_turn() {
       next = std::min(next, std::max(active_at_, context_.now.steady) + script_idle_max);
     }
   }
+  if (context_.setup.options.standby && !archive_ && !tenure_.opened()) {
+    writer->set_hears_from(standby_.hears_from());
+  }
   return std::min(next, writer->on_turn(context_.now));
 }
 
@@ -244,8 +247,8 @@ void Outlet::stop(const std::string& why) {
 // ---- Standing by ----
 
 void Outlet::ask_frontier() {
-  tenure_.writer()->take_over_after(standby_.patience(tenure_.lateness()));
-  standby_.ask_frontier(tenure_.replicas());
+  tenure_.writer()->take_over_after(standby_.patience());
+  standby_.ask_frontier();
 }
 
 void Outlet::on_frontier(const Frontier& answer) {
@@ -258,6 +261,7 @@ std::uint32_t Outlet::add(const Sensor& sensor, Presence presence) {
   const auto [index, is_new] = sensors_.add(sensor, presence);
   if (!is_new) return index;
   standby_.doubt_frontier_after(beginning_of_time);
+  if (presence == Presence::here) standby_.on_adopted();
   wake();
   claims_.want(index);
   return index;

@@ -1,5 +1,6 @@
 #include "gateway/standby.h"
 
+#include "base/check.h"
 #include "gateway/legacy.h"
 
 namespace freezeframe::gateway {
@@ -16,6 +17,14 @@ constexpr Duration pair_arrivals_apart = 5ms;
 constexpr Duration lead_unseen = 15ms;
 constexpr Duration lead_lasts = 10s;
 
+// Sources start once their gateway is ready, and may skip what is within `lateness` of that. This
+// is for the time that they take to start, and that a request to open takes.
+constexpr Duration start_slack = 30ms;
+
+// Taking over before it hears everything would make the other's records late. So until then a
+// standby waits this many times the `lateness`, which is about how much it may lack.
+constexpr int deaf_patience = 4;
+
 // A parcel waits no longer than this for the frontier to pass records whose clocks are ahead. Then
 // those are picked out, since everything in the backlog has to be gone through at a takeover.
 constexpr Duration ahead_waited = 15ms;
@@ -28,7 +37,8 @@ constexpr std::size_t replayed_per_turn_max = 1 << 15;
 
 }  // namespace
 
-Standby::Standby(Context& context, GroupId group, Judge::Parts parts, Judge& judge)
+Standby::Standby(Context& context, GroupId group, Judge::Parts parts, Judge& judge,
+                 const Tenure& tenure)
     : context_(context),
       group_(group),
       sensors_(parts.sensors),
@@ -36,29 +46,78 @@ Standby::Standby(Context& context, GroupId group, Judge::Parts parts, Judge& jud
       claims_(parts.claims),
       drafts_(parts.drafts),
       judge_(judge),
+      tenure_(tenure),
       backlog_(context) {}
+
+Instant Standby::hears_from() const {
+  const Instant ready = ready_at_ ? context_.clock_at(*ready_at_) : context_.clock;
+  return ready + tenure_.lateness() + start_slack;
+}
+
+void Standby::on_adopted() {
+  if (ready_at_) ready_at_ = context_.now.steady;
+}
 
 // ---- While the other writes ----
 
-// After an outage the writer has to reconnect and get through a backlog. Taking over then would
-// only make two backlogs, and the two would take over from each other without end.
-Duration Standby::patience(Duration lateness) const {
-  const Duration least = context_.setup.options.takeover_after;
-  const Duration behind = context_.clock - lateness - std::max(frontier_, context_.clock - 1h);
-  return std::max(least, std::min(behind / 4, context_.grace() * 3 / 4));
+bool Standby::begin() {
+  if (!ready_at_) ready_at_ = context_.now.steady;
+  return !std::exchange(keeping_, true);
 }
 
-void Standby::ask_frontier(const Nodes& replicas) {
+Duration Standby::patience() const {
+  // Only a writer can give those records their verdicts.
+  if (sole_witness_) return 0ms;
+  // After an outage the writer has to reconnect and get through a backlog. Taking over then would
+  // only make two backlogs, and the two would take over from each other without end.
+  const Duration lateness = tenure_.lateness();
+  const Duration behind = context_.clock - lateness - std::max(frontier_, context_.clock - 1h);
+  const Duration wanted =
+      std::max(behind / 4, frontier_ < hears_from() ? deaf_patience * lateness : 0ms);
+  return std::max(context_.setup.options.takeover_after,
+                  std::min(wanted, context_.grace() * 3 / 4));
+}
+
+void Standby::ask_frontier() {
+  const Nodes& replicas = tenure_.replicas();
   if (replicas.empty()) return;
   context_.network.send(peer_of(replicas[frontier_asks_++ % replicas.size()]),
                         {group_, KeyMessage{AskFrontier{frontier_}}});
 }
 
+// A writer that had only just started has sealed past records that it never had. If some of those
+// are kept here, the frontier counts only as far as the stream before that writer's.
+std::optional<Instant> Standby::start_of_gap() const {
+  Instant end_before = beginning_of_time;
+  for (const Stream& stream : tenure_.writer()->config()->streams) {
+    if (stream.slot != context_.slot) continue;
+    if (stream.id > tenure_.last_stream() &&
+        stream.hears_from > std::max({end_before, frontier_, hears_from()}) &&
+        stream.hears_from >= least_base()) {
+      return end_before;
+    }
+    end_before = stream.cut.seal;
+  }
+  return std::nullopt;
+}
+
+Instant Standby::least_base() const {
+  Instant least = backlog_.least_base();
+  for (const std::uint32_t index : queues_.listed()) {
+    const HeldQueue& queue = sensors_[index].queue;
+    if (!queue.empty()) least = std::min(least, queue.front().base);
+  }
+  return least;
+}
+
 // The frontier says nothing of a sensor's records past its move, so it counts only up to there.
 void Standby::on_frontier(const Frontier& answer) {
-  if (answer.since > frontier_) return;
+  if (answer.since > frontier_ || answer.term > tenure_.writer()->config()->term) return;
   note_lead(answer.frontier);
-  Instant frontier = answer.frontier;
+  const std::optional<Instant> gap = start_of_gap();
+  sole_witness_ = gap.has_value();
+  if (gap) RARE_PATH("gateway: a standby has records that no writer heard");
+  Instant frontier = std::min(answer.frontier, gap.value_or(end_of_time));
   for (const MovedSensor& move : answer.moves) {
     const std::optional<std::uint32_t> index = sensors_.find(move.sensor);
     if (!index) continue;
@@ -125,6 +184,8 @@ void Standby::trim() {
 // ---- Taking over ----
 
 void Standby::on_opened(Instant floor) {
+  if (!ready_at_) ready_at_ = context_.now.steady;
+  sole_witness_ = false;
   floor_ = floor;
   recent_ = {};
 }
@@ -132,13 +193,8 @@ void Standby::on_opened(Instant floor) {
 Instant Standby::recall_after() const {
   const Instant seal = drafts_.seal();
   if (!keeping_) return seal;
-  Instant least = backlog_.least_base();
-  for (const std::uint32_t index : queues_.listed()) {
-    const HeldQueue& queue = sensors_[index].queue;
-    if (!queue.empty()) least = std::min(least, queue.front().base);
-  }
   const Duration kept = context_.dataset->retention.value_or(Duration::max());
-  return std::clamp(least - 1ns, seal - std::min(recall_max, kept / 4), seal);
+  return std::clamp(least_base() - 1ns, seal - std::min(recall_max, kept / 4), seal);
 }
 
 bool Standby::is_beneath_floor(std::uint32_t flags, Instant base) const {

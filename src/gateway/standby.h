@@ -5,17 +5,22 @@
 #include "gateway/backlog.h"
 #include "gateway/judge.h"
 #include "gateway/recent.h"
+#include "gateway/tenure.h"
 
 namespace freezeframe::gateway {
 
 class Standby {
  public:
-  Standby(Context& context, GroupId group, Judge::Parts parts, Judge& judge);
+  Standby(Context& context, GroupId group, Judge::Parts parts, Judge& judge, const Tenure& tenure);
+
+  // A gateway that has just taken sensors on may lack their records with base times up to this.
+  Instant hears_from() const;
+  void on_adopted();
 
   // ---- While the other writes ----
 
   // From now until all are judged, records are given to `keep`. False if that was so already.
-  bool begin() { return !std::exchange(keeping_, true); }
+  bool begin();
   bool keeping() const { return keeping_; }
   void keep(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base) {
     backlog_.add(offer, flags, base, sensors_.lane(index).layout);
@@ -23,9 +28,9 @@ class Standby {
   void keep(std::uint32_t index, Frame frame) { backlog_.add(frame, sensors_.lane(index).layout); }
 
   // For how long the other has to be silent.
-  Duration patience(Duration lateness) const;
+  Duration patience() const;
 
-  void ask_frontier(const Nodes& replicas);
+  void ask_frontier();
   void on_frontier(const Frontier& answer);
 
   // The frontier says nothing of a sensor that has only been here since then.
@@ -60,6 +65,8 @@ class Standby {
   const Backlog& backlog() const { return backlog_; }
 
  private:
+  std::optional<Instant> start_of_gap() const;
+  Instant least_base() const;
   void note_lead(Instant frontier);
   void trim();
   bool has_passed_arrival(Uptime offered_by, Duration margin) const;
@@ -76,8 +83,11 @@ class Standby {
   Claims& claims_;
   Drafts& drafts_;
   Judge& judge_;
+  const Tenure& tenure_;
   Backlog backlog_;
   bool keeping_ = false;
+  bool sole_witness_ = false;  // It keeps records that no writer has heard.
+  std::optional<Uptime> ready_at_;
   Instant frontier_ = beginning_of_time;  // But no further than a move that is yet to be followed.
   std::size_t frontier_asks_ = 0;
   Duration writer_lead_{};  // The most that the frontier has lately been ahead of this clock.

@@ -42,6 +42,7 @@ class Tenure {
   bool standing_by() const;
 
   const Nodes& replicas() const { return replicas_; }
+  StreamId last_stream() const { return last_stream_; }
   Uptime asked_at() const { return asked_at_; }
   Duration lateness() const;
   std::optional<Error> trouble() const;

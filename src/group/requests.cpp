@@ -55,6 +55,7 @@ bool apply_open(Config& config, const Open& open, const Circumstances& circumsta
   stream.nonce = open.nonce;
   stream.grace = open.grace;
   stream.owner = open.owner;
+  stream.hears_from = open.hears_from;
   stream.claims = open.claims;
   return true;
 }

@@ -19,22 +19,23 @@ constexpr std::size_t recent_bytes_max = 16 << 20;
 }  // namespace
 
 void KeyService::on_message(Peer from, KeyMessage&& message, Now now) {
-  std::visit(
-      Overloaded{
-          [&](AskTails& ask) { park(from, std::move(ask), now); },
-          [&](AskVerdicts& ask) { park(from, std::move(ask), now); },
-          [&](AwaitCauses& ask) { causes_.await(from, ask, now); },
-          [&](AskWriter& ask) { causes_.pass_on(from, ask); },
-          [&](WriterNews& news) { causes_.pass_back(std::move(news)); },
-          [&](AskFrontier& ask) {
-            if (!context_.replica.verified()) return;
-            const Instant frontier = context_.replica.frontier();
-            const Frontier answer{frontier, ask.since, context_.history.moves(ask.since, frontier)};
-            context_.network.send(from, {context_.group, KeyMessage{answer}});
-          },
-          [](auto& /*answer*/) {},
-      },
-      message);
+  std::visit(Overloaded{
+                 [&](AskTails& ask) { park(from, std::move(ask), now); },
+                 [&](AskVerdicts& ask) { park(from, std::move(ask), now); },
+                 [&](AwaitCauses& ask) { causes_.await(from, ask, now); },
+                 [&](AskWriter& ask) { causes_.pass_on(from, ask); },
+                 [&](WriterNews& news) { causes_.pass_back(std::move(news)); },
+                 [&](AskFrontier& ask) {
+                   if (!context_.replica.verified()) return;
+                   const Instant frontier = context_.replica.frontier();
+                   const Frontier answer{frontier, ask.since,
+                                         context_.history.moves(ask.since, frontier),
+                                         context_.replica.current()->term};
+                   context_.network.send(from, {context_.group, KeyMessage{answer}});
+                 },
+                 [](auto& /*answer*/) {},
+             },
+             message);
 }
 
 template <class Ask>

@@ -53,6 +53,7 @@ class StreamWriter {
 
   // Changes `after_silence`, from the next request on.
   void take_over_after(Duration silence);
+  void set_hears_from(Instant from) { open_.hears_from = from; }
 
   // ---- While open ----
 

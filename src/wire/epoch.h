@@ -81,8 +81,9 @@ struct Stream {
   Prefix cut;     // All of this is delivered. Once the stream is closed, it is the end.
   bool closed = false;
   Duration grace{};
-  std::string owner;             // The writer's name, for messages.
-  std::vector<SensorId> claims;  // Sorted. No other open stream has any of these.
+  std::string owner;                       // The writer's name, for messages.
+  std::vector<SensorId> claims;            // Sorted. No other open stream has any of these.
+  Instant hears_from = beginning_of_time;  // As in its Open.
 };
 
 struct Name {

@@ -21,6 +21,8 @@ struct Open {
   // Set by a standby: replace an open stream only once it has been silent for this long.
   std::optional<Duration> after_silence;
   Term known;  // A standby is answered only when there is a later config than this.
+  // Set by one of a pair: it started lately, and may lack records with base times up to this.
+  Instant hears_from = beginning_of_time;
 };
 
 // How long a replica took to ack a batch. Only the writer can time all the replicas alike.

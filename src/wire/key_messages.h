@@ -97,6 +97,7 @@ struct Frontier {
   Instant frontier;
   Instant since = beginning_of_time;  // As asked.
   std::vector<MovedSensor> moves;     // Out of the group, in [since, frontier).
+  Term term;                          // No stream opened after this has raised the frontier.
 };
 
 using KeyMessage = std::variant<AskTails, Tails, AskVerdicts, FoundVerdicts, AwaitCauses, CauseNews,

@@ -214,6 +214,44 @@ TEST_F(Handover, RecordsGetVerdictsThoughTheWritersClockIsAheadOfTheStandbys) {
   EXPECT_EQ(unanswered, 0U);
 }
 
+TEST_F(Handover, WhatOnlyACutOffStandbyHeardIsLoggedThoughTheWriterHasRestarted) {
+  Station& primary = start(paired);
+  Station& standby = start(paired);
+  run(100);
+  standby.seat.cut_off_from = GroupId{1};
+  primary.kill();
+  const auto in_group_1 = [&](int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) { send({{sensors[2], seq, rig.now()}}); });
+  };
+  const std::uint64_t first = standby.send({sensors[2], 1, rig.now(), 0, {}, 0, 0});
+  in_group_1(700);
+  start(paired, false);
+  in_group_1(200);
+  standby.seat.cut_off_from.reset();
+  in_group_1(500);
+  for (std::uint64_t ticket = first; ticket <= first + 700; ++ticket) {
+    ASSERT_TRUE(standby.answers.contains(ticket)) << ticket - first;
+  }
+  EXPECT_LE(standby.core().status().streams_opened, 2U);
+}
+
+TEST(Restart, AStandbyThatDoesNotYetHearEverythingSitsOutAHiccup) {
+  Rig rig({.lateness = 100ms});
+  const SensorId sensor = rig.add_sensor(0, rising);
+  Station& primary = rig.add_gateway({sensor}, paired);
+  const auto run = [&](int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) { primary.send({sensor, seq, rig.now()}); });
+  };
+  run(200);
+  rig.add_gateway({sensor}, paired);
+  run(50);
+  primary.seat.paused = true;
+  run(150);
+  primary.seat.paused = false;
+  rig.run_for(50ms);
+  EXPECT_EQ(primary.count(Verdict::saved), 400U);
+}
+
 TEST_F(Handover, AGatewayThatHasStoppedAnswersForAStreamThatClosesLater) {
   Station& first = start({.slot = "north"});
   first.seat.cut_off_from = GroupId{1};
