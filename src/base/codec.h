@@ -35,16 +35,30 @@ concept List = requires(T list) {
   list.data();
 };
 
+// Bytes of an encoding that were not copied into it. They belong before the byte at `at`.
+struct Splice {
+  // Anything shorter is quicker to copy.
+  static constexpr std::size_t size_min = 4096;
+
+  std::size_t at = 0;
+  SharedBytes bytes;
+};
+
 class Writer {
  public:
-  explicit Writer(Bytes& out) : out_(out) {}
+  // Given `splices`, it adds long SharedBytes to those in place of copying them.
+  explicit Writer(Bytes& out, std::vector<Splice>* splices = nullptr)
+      : out_(out), splices_(splices) {}
+
+  // Of `out`, and of what this has spliced.
+  std::size_t size() const { return out_.size() + spliced_; }
 
   template <class T>
   void put(const T& value) {
     if constexpr (Scalar<T>) {
       put_raw(&value, sizeof value);
     } else if constexpr (std::is_same_v<T, SharedBytes>) {
-      put_list(value.span());
+      put_shared(value);
     } else if constexpr (List<T>) {
       put_list(std::span(value.data(), value.size()));
     } else if constexpr (is_a<T, std::optional>) {
@@ -56,8 +70,9 @@ class Writer {
     } else {
       const std::size_t start = out_.size();
       put(std::uint32_t{0});
+      const std::size_t before = size();
       boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
-      store(&out_[start], static_cast<std::uint32_t>(out_.size() - start - sizeof(std::uint32_t)));
+      store(&out_[start], static_cast<std::uint32_t>(size() - before));
     }
   }
 
@@ -72,12 +87,21 @@ class Writer {
     }
   }
 
+  void put_shared(const SharedBytes& bytes) {
+    if (splices_ == nullptr || bytes.size() < Splice::size_min) return put_list(bytes.span());
+    put(static_cast<std::uint32_t>(bytes.size()));
+    splices_->push_back({out_.size(), bytes});
+    spliced_ += bytes.size();
+  }
+
   void put_raw(const void* data, std::size_t size) {
     const auto* bytes = static_cast<const std::uint8_t*>(data);
     out_.insert(out_.end(), bytes, bytes + size);
   }
 
   Bytes& out_;
+  std::vector<Splice>* splices_;
+  std::size_t spliced_ = 0;
 };
 
 // Safe on any bytes. After the first fault it reads zeros, and `ok` is false.

@@ -43,11 +43,20 @@ Result<> Connection::receive(const Plaintext& handler) {
 }
 
 Result<> Connection::send_from(Outbox& outbox) {
-  const ByteSpan bytes = outbox.front().first(std::min(outbox.front().size(), bytes_per_flush));
-  const ssize_t sent = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  boost::container::static_vector<iovec, Outbox::Pieces::static_capacity> pieces;
+  std::size_t offered = 0;
+  for (const ByteSpan piece : outbox.pieces(bytes_per_flush)) {
+    pieces.push_back({const_cast<std::uint8_t*>(piece.data()), piece.size()});
+    offered += piece.size();
+  }
+  const msghdr header{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  // Most messages are one piece, and `send` costs less.
+  const ssize_t sent = pieces.size() == 1
+                           ? ::send(socket_.get(), pieces[0].iov_base, offered, MSG_NOSIGNAL)
+                           : ::sendmsg(socket_.get(), &header, MSG_NOSIGNAL);
   if (sent < 0 && errno != EAGAIN) return fail_errno("send to", "the peer");
   const std::size_t size = sent < 0 ? 0 : static_cast<std::size_t>(sent);
-  full_ = size < bytes.size();
+  full_ = size < offered;
   outbox.consume(size);
   endpoint_.counts.bytes_sent += size;
   return {};

@@ -1,6 +1,5 @@
 #include "runtime/frames.h"
 
-#include "base/codec.h"
 #include "runtime/log.h"
 
 namespace freezeframe::runtime {
@@ -67,59 +66,77 @@ Result<> FrameReader::feed(ByteSpan bytes, const Handler& handler) {
   return {};
 }
 
-Bytes& Outbox::open_chunk() {
-  if (chunks_.empty()) return chunks_.emplace_back();
-  if (chunks_.back().size() >= chunk_size) chunks_.emplace_back().reserve(2 * chunk_size);
+Outbox::Chunk& Outbox::open_chunk() {
+  if (chunks_.empty() || chunks_.back().size >= chunk_size) chunks_.emplace_back();
   return chunks_.back();
 }
 
-template <class Encode>
-bool Outbox::add_frame(FrameKind kind, const Encode& encode) {
+template <class Payload>
+bool Outbox::add_frame(FrameKind kind, const Payload& payload) {
   if (size_ >= size_max) return false;
-  Bytes& chunk = open_chunk();
-  const std::size_t start = chunk.size();
-  chunk.resize(start + frame_header_size);
-  encode(chunk);
-  const std::size_t length = chunk.size() - start - frame_header_size;
+  Chunk& chunk = open_chunk();
+  const std::size_t start = chunk.bytes.size();
+  const std::size_t splices = chunk.splices.size();
+  chunk.bytes.resize(start + frame_header_size);
+  codec::Writer writer(chunk.bytes, &chunk.splices);
+  writer.put(payload);
+  const std::size_t length = writer.size() - start - frame_header_size;
   if (length > message_size_max) {
     log_event(Level::error, "message_too_large", {{"bytes", std::to_string(length)}});
-    chunk.resize(start);
+    chunk.bytes.resize(start);
+    chunk.splices.resize(splices);
     return false;
   }
-  chunk[start] = raw(kind);
-  store(&chunk[start + 1], static_cast<std::uint32_t>(length));
+  chunk.bytes[start] = raw(kind);
+  store(&chunk.bytes[start + 1], static_cast<std::uint32_t>(length));
+  chunk.size += frame_header_size + length;
   size_ += frame_header_size + length;
   return true;
 }
 
-bool Outbox::add(const Message& message) {
-  return add_frame(FrameKind::message, [&](Bytes& out) { encode_message(message, out); });
-}
-
-void Outbox::add(const Greeting& greeting) {
-  add_frame(FrameKind::greeting, [&](Bytes& out) { codec::Writer(out).put(greeting); });
-}
-
-void Outbox::add(const Error& refusal) {
-  add_frame(FrameKind::refusal, [&](Bytes& out) { codec::Writer(out).put(refusal); });
-}
+bool Outbox::add(const Message& message) { return add_frame(FrameKind::message, message); }
+void Outbox::add(const Greeting& greeting) { add_frame(FrameKind::greeting, greeting); }
+void Outbox::add(const Error& refusal) { add_frame(FrameKind::refusal, refusal); }
 
 void Outbox::add_raw(ByteSpan bytes) {
-  Bytes& chunk = open_chunk();
-  chunk.insert(chunk.end(), bytes.begin(), bytes.end());
+  Chunk& chunk = open_chunk();
+  chunk.bytes.insert(chunk.bytes.end(), bytes.begin(), bytes.end());
+  chunk.size += bytes.size();
   size_ += bytes.size();
+}
+
+Outbox::Pieces Outbox::pieces(std::size_t bytes_max) const {
+  Pieces pieces;
+  std::size_t to_skip = sent_;
+  const auto add_piece = [&](ByteSpan piece) {
+    const std::size_t skipped = std::min(to_skip, piece.size());
+    const std::size_t size = std::min(piece.size() - skipped, bytes_max);
+    to_skip -= skipped;
+    bytes_max -= size;
+    if (size > 0 && pieces.size() < Pieces::capacity())
+      pieces.push_back(piece.subspan(skipped, size));
+  };
+  const ByteSpan own = chunks_.front().bytes;
+  std::size_t at = 0;
+  for (const codec::Splice& splice : chunks_.front().splices) {
+    add_piece(own.subspan(at, splice.at - at));
+    add_piece(splice.bytes.span());
+    at = splice.at;
+  }
+  add_piece(own.subspan(at));
+  return pieces;
 }
 
 void Outbox::consume(std::size_t size) {
   size_ -= size;
   sent_ += size;
-  if (sent_ < chunks_.front().size()) return;
+  Chunk& chunk = chunks_.front();
+  if (sent_ < chunk.size) return;
   sent_ = 0;
-  if (chunks_.size() > 1) {
-    chunks_.pop_front();
-  } else {
-    empty_for_reuse(chunks_.front());
-  }
+  if (chunks_.size() > 1) return chunks_.pop_front();
+  empty_for_reuse(chunk.bytes);
+  chunk.splices.clear();
+  chunk.size = 0;
 }
 
 }  // namespace freezeframe::runtime

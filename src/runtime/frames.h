@@ -2,11 +2,12 @@
 // sends a greeting, and waits for a greeting or a refusal before it sends messages.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <deque>
 #include <functional>
 #include <optional>
 
-#include "base/bytes.h"
+#include "base/codec.h"
 #include "wire/message.h"
 
 namespace freezeframe::runtime {
@@ -63,16 +64,27 @@ class Outbox {
   bool empty() const { return size_ == 0; }
   std::size_t size() const { return size_; }
 
-  // The oldest bytes that lie together. Not to be called when empty.
-  ByteSpan front() const { return ByteSpan(chunks_.front()).subspan(sent_); }
+  // The oldest bytes, in order, and no more than `bytes_max` of them. Not to be called when empty.
+  using Pieces = boost::container::static_vector<ByteSpan, 32>;
+  Pieces pieces(std::size_t bytes_max) const;
+  ByteSpan front() const { return pieces(size_).front(); }
+
+  // Drops some of those.
   void consume(std::size_t size);
 
  private:
-  template <class Encode>
-  bool add_frame(FrameKind kind, const Encode& encode);
-  Bytes& open_chunk();
+  // A batch goes to three replicas, so its body is referred to and not copied.
+  struct Chunk {
+    Bytes bytes;
+    std::vector<codec::Splice> splices;
+    std::size_t size = 0;  // Of both.
+  };
 
-  std::deque<Bytes> chunks_;
+  template <class Payload>
+  bool add_frame(FrameKind kind, const Payload& payload);
+  Chunk& open_chunk();
+
+  std::deque<Chunk> chunks_;
   std::size_t sent_ = 0;  // Of the first chunk.
   std::size_t size_ = 0;
 };

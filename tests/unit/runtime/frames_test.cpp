@@ -49,6 +49,30 @@ TEST(Frames, ComeOutTheSameHoweverTheStreamIsCut) {
   }
 }
 
+TEST(Frames, BodiesThatAreNotCopiedComeOutInTheirPlaces) {
+  Fetched fetched;
+  for (std::uint8_t each = 0; each < 60; ++each) {
+    fetched.batches.push_back({.body = SharedBytes(Bytes(each % 3 * 3000, each))});
+  }
+  const Message message{GroupId{1}, GroupMessage{fetched}};
+  const Bytes payload = serialize(message);
+  for (const std::size_t step : {777, 4096, 1 << 20}) {
+    Outbox outbox;
+    outbox.add(message);
+    Bytes sent;
+    while (!outbox.empty()) {
+      const std::size_t before = sent.size();
+      for (const ByteSpan piece : outbox.pieces(step)) {
+        sent.insert(sent.end(), piece.begin(), piece.end());
+      }
+      ASSERT_LE(sent.size() - before, step);
+      outbox.consume(sent.size() - before);
+    }
+    EXPECT_EQ(load<std::uint32_t>(&sent[1]), payload.size());
+    EXPECT_TRUE(Bytes(sent.begin() + frame_header_size, sent.end()) == payload);
+  }
+}
+
 TEST(Frames, AClaimedLengthCostsNoMemory) {
   FrameReader reader;
   reader.allow_messages();
