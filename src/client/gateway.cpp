@@ -68,6 +68,18 @@ void log_gateway_event(const Event& event, const Dataset& dataset) {
              {"by", event.by ? format_duration(*event.by) : ""}});
 }
 
+// A catalogue that did not come from the directory's writer, or not all of it in time, does not
+// show that something is missing. So the one returned has what is `wanted`, or else is up to date.
+Result<CatalogPtr> fetch_catalog_with(Admin& admin,
+                                      const std::function<bool(const CatalogPtr&)>& wanted) {
+  CatalogPtr catalog = admin.cached();
+  if (!wanted(catalog)) catalog = TRY(admin.catalog());
+  if (!wanted(catalog) && admin.stale()) catalog = TRY(admin.catalog(Admin::default_patience));
+  if (wanted(catalog) || !admin.stale()) return catalog;
+  return fail(ErrorCode::unavailable,
+              "the directory does not answer, and the catalogue at hand is too old to go by");
+}
+
 }  // namespace
 
 // Adds to the core's thread the one that keeps in touch with the directory.
@@ -99,10 +111,10 @@ class Gateway::Impl {
   }
 
   Result<> adopt(std::span<const SensorId> sensors) {
-    const std::size_t known = dataset_in(catalog()).sensors.size();
-    if (std::ranges::any_of(sensors, [&](SensorId id) { return raw(id) >= known; })) {
-      TRY(admin_->catalog());
-    }
+    TRY(fetch_catalog_with(*admin_, [&](const CatalogPtr& held) {
+      const std::size_t known = dataset_in(held).sensors.size();
+      return std::ranges::all_of(sensors, [&](SensorId id) { return raw(id) < known; });
+    }));
     TRY(hire_carriers(sensors));
     return thread_.call([&](Core& core, Now now) {
       core.set_catalog(catalog());
@@ -224,7 +236,8 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
   auto loop = TRY(EventLoop::create(cluster, {.role = Role::writer, .hooks = hooks_of(options)}));
   std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::writer));
   admin->set_patience(options.patience);
-  const CatalogPtr catalog = TRY(admin->catalog());
+  const CatalogPtr catalog = TRY(fetch_catalog_with(
+      *admin, [&](const CatalogPtr& held) { return held->find(options.dataset) != nullptr; }));
   const Dataset* dataset = TRY(catalog->dataset(options.dataset));
   if (dataset->state >= Dataset::State::finishing) {
     return fail(ErrorCode::unsafe,
