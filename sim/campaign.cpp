@@ -1,6 +1,7 @@
 #include "campaign.h"
 
 #include <sys/mman.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 #include <algorithm>
@@ -17,7 +18,7 @@ namespace {
 
 constexpr std::uint64_t seeds_per_child = 25;
 constexpr std::uint64_t repeat_every = 50;  // These seeds run twice, and must do the same.
-constexpr unsigned seconds_per_seed_max = 300;
+constexpr unsigned cpu_seconds_per_seed_max = 120;
 
 struct Seeds {
   std::uint64_t first = 0;
@@ -29,7 +30,8 @@ struct Seeds {
 [[noreturn]] void run_as_child(const Campaign& campaign, Seeds seeds) {
   for (std::uint64_t seed = seeds.first; seed < seeds.end; ++seed) {
     fmt::print(stderr, "@seed {}\n", seed);
-    alarm(seconds_per_seed_max);
+    const itimerval limit{.it_value = {.tv_sec = cpu_seconds_per_seed_max}};
+    setitimer(ITIMER_VIRTUAL, &limit, nullptr);
     const std::uint64_t fingerprint = campaign.run(seed);
     REQUIRE(seed % repeat_every != 0 || campaign.run(seed) == fingerprint,
             "two runs of this seed differ");
@@ -101,6 +103,7 @@ class Conductor {
     seeds_run_ += seed + 1 - child.seeds.first;
     if (status == 0) return;
     ++failures_;
+    if (WIFSIGNALED(status) && WTERMSIG(status) == SIGVTALRM) complaint = "it took too long";
     if (complaint.empty()) complaint = fmt::format("ended with wait status {}", status);
     fmt::print("{} {}  # {}\n", campaign_.replay, seed, complaint);
     if (seed + 1 < child.seeds.end) waiting_.push_back({seed + 1, child.seeds.end});

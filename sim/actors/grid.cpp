@@ -34,28 +34,39 @@ Grid::Grid(Cluster& cluster, bool only_storage_fails)
   }
   const std::size_t sites = random_.pick({1, 1, 2});
   for (std::size_t site = 0; site < sites; ++site) add_site(site);
-  for (Device& device : devices_) world_.after(random_.between(0ms, 10ms), [&] { report(device); });
+  for (Device& device : devices_) {
+    world_.after(device.in_step ? 5ms : random_.between(0ms, 10ms), [&] { report(device); });
+  }
   if (dataset().groups.size() > 1 && !dataset().archive && random_.one_in(2)) move_a_sensor();
+}
+
+Grid::Device Grid::draw_device(std::size_t site) {
+  Device device{{{}, 1, 0}, site, random_.any_scale(2ms, 16ms)};
+  device.timing = {.rate = 1e9 / static_cast<double>(device.period.count()),
+                   .rising = random_.one_in(2),
+                   .path_delay = path_delay};
+  if (random_.one_in(8)) {
+    device.flags = flag::untimed;
+    device.timing = {};
+  } else if (random_.one_in(3)) {
+    device.timing.clock = random_.pick({ClockKind::tracked, ClockKind::trusted});
+    device.flags = device.timing.clock == ClockKind::trusted ? flag::unlocked : 0;
+    device.clock_offset = random_.between(-10ms, 10ms);
+    device.clock_drift = 1e-6 * (static_cast<double>(random_.below(101)) - 50);
+  }
+  return device;
 }
 
 void Grid::add_site(std::size_t site) {
   std::vector<SensorId> sensors;
-  for (int count = random_.pick({1, 2, 3}); count > 0; --count) {
+  const bool in_step = random_.one_in(3);
+  const Device model = draw_device(site);
+  for (int count = random_.pick({1, 2, 3}) + (in_step ? 1 : 0); count > 0; --count) {
     const SensorId id{static_cast<std::uint32_t>(devices_.size())};
-    Device& device = devices_.emplace_back(Device{{id, 1, 0}, site, random_.any_scale(2ms, 16ms)});
-    device.timing = {.rate = 1e9 / static_cast<double>(device.period.count()),
-                     .rising = random_.one_in(2),
-                     .path_delay = path_delay};
-    if (random_.one_in(8)) {
-      device.flags = flag::untimed;
-      device.timing = {};
-    } else if (random_.one_in(3)) {
-      device.timing.clock = random_.pick({ClockKind::tracked, ClockKind::trusted});
-      device.flags = device.timing.clock == ClockKind::trusted ? flag::unlocked : 0;
-      device.clock_offset = random_.between(-10ms, 10ms);
-      device.clock_drift = 1e-6 * (static_cast<double>(random_.below(101)) - 50);
-    }
-    const Field field = field_of(ChannelType::blob, random_.pick({4, 8, 300}));
+    Device& device = devices_.emplace_back(in_step ? model : draw_device(site));
+    device.last.sensor = id;
+    device.in_step = in_step;
+    const Field field = field_of(ChannelType::blob, in_step ? 8 : random_.pick({4, 8, 300}));
     dataset().sensors.push_back(
         {.id = id,
          .name = fmt::format("sensor-{}", raw(id)),
@@ -95,7 +106,12 @@ CatalogPtr Grid::catalog() {
 void Grid::report(Device& device) {
   world_.after(device.period, [this, &device] { report(device); });
   std::vector<Token> causes = random_.one_in(cause_odds_) ? draw_causes() : std::vector<Token>();
-  device.last.seq += random_.one_in(mishap_odds_) ? 2 : 1;  // One was lost on its way.
+  ++device.count;
+  if (random_.one_in(mishap_odds_)) {  // One is lost on its way.
+    if (device.in_step) return;
+    ++device.count;
+  }
+  device.last.seq = device.count;
   const Instant now = world_.now();
   const auto drift =
       std::chrono::duration_cast<Duration>((now - start_of_run) * device.clock_drift);
@@ -115,7 +131,8 @@ void Grid::report(Device& device) {
   const auto send = [&](Duration delay) {
     world_.after(path_delay + delay, [&site, key = sample.key] { site.arrive(key); });
   };
-  const Duration delay = delayed ? random_.any_scale(1ms, 40ms) : random_.between(0ms, jitter_max);
+  const Duration jitter = device.in_step ? 0ns : random_.between(0ms, jitter_max);
+  const Duration delay = delayed ? random_.any_scale(1ms, 40ms) : jitter;
   send(delay);
   if (random_.one_in(mishap_odds_)) send(delay + random_.any_scale(10us, 300ms));
 }

@@ -24,9 +24,12 @@ class Grid final : public Workload {
     std::uint32_t flags = 0;
     Duration clock_offset{};
     double clock_drift = 0;
+    std::uint64_t count = 0;  // Of its records, lost ones included.
+    bool in_step = false;  // With the rest of its site, so that their records make frames.
   };
 
   void add_site(std::size_t site);
+  Device draw_device(std::size_t site);
   void report(Device& device);
   std::vector<Token> draw_causes();
   void move_a_sensor();

@@ -8,6 +8,7 @@ namespace freezeframe::sim {
 namespace {
 
 constexpr Duration catalog_refresh = 30ms;
+constexpr std::size_t offers_at_once = 8;
 
 }  // namespace
 
@@ -51,11 +52,15 @@ class Substation::Station final : public Machine, private Source {
 
  private:
   Progress poll(Instant /*now*/, Intake& intake) override {
-    for (; !arrived_.empty() && !intake.full(); arrived_.pop_front()) {
-      const auto& [key, at] = arrived_.front();
-      const Sample& sample = site_.samples_.at(key);
-      intake.offer(
-          {key, sample.time, sample.flags, sample.values, sample.causes, 0, world_.now() - at});
+    std::vector<Offer> offers;
+    while (!arrived_.empty() && !intake.full()) {
+      for (; !arrived_.empty() && offers.size() < offers_at_once; arrived_.pop_front()) {
+        const auto& [key, at] = arrived_.front();
+        const Sample& sample = site_.samples_.at(key);
+        offers.push_back(
+            {key, sample.time, sample.flags, sample.values, sample.causes, 0, world_.now() - at});
+      }
+      intake.offer(std::exchange(offers, {}));
     }
     return {.backlog = !arrived_.empty()};
   }
