@@ -80,6 +80,7 @@ void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
                  },
                  [&](Hello& hello) {
                    roll_.on_hello(from, hello, now);
+                   for (const StreamId stream : hello.heard) silence_.on_heard_by_peer(stream);
                    proposer_.review_soon();
                  },
                  [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
@@ -115,6 +116,7 @@ void Replica::advance(Now now) {
   terms_.advance(now);
   advice_ = delivery_.advance();
   silence_.count(state_.verified && roll_.hears_majority(now), roll_.in_touch(now));
+  state_.heard_in_vain = silence_.heard_in_vain();
 }
 
 Uptime Replica::on_turn(Now now) {

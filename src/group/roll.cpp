@@ -39,7 +39,7 @@ void Roll::greet(NodeId node, bool answer_wanted) const {
   const bool proposes = state_.latest() != nullptr && may_propose(*state_.latest(), state_.self);
   state_.send(peer_of(node),
               Hello{state_.incarnation, state_.committed_term(), state_.verified, state_.intact(),
-                    answer_wanted, proposes ? Term{} : state_.vote.promised});
+                    answer_wanted, proposes ? Term{} : state_.vote.promised, state_.heard_in_vain});
 }
 
 void Roll::ask_all() const {

@@ -51,7 +51,24 @@ void Silence::on_batch(StreamId stream, bool unfit) {
   if (found == streams_.end()) return;
   Entry& entry = found->second;
   entry.stuck_by_own_fault |= unfit;
-  if (!entry.stuck_by_own_fault) entry.spell = {};
+  if (entry.stuck_by_own_fault) return;
+  entry.spell = {};
+  entry.heard_until = state_.running + timing::heartbeat;
+}
+
+std::vector<StreamId> Silence::heard_in_vain() const {
+  std::vector<StreamId> heard;
+  for (const auto& [stream, entry] : streams_) {
+    if (state_.running < entry.heard_until) heard.push_back(stream);
+  }
+  return heard;
+}
+
+// The news may be a heartbeat old, and must not put off the close of a writer that has just died.
+void Silence::on_heard_by_peer(StreamId stream) {
+  const auto found = streams_.find(stream);
+  if (found == streams_.end() || found->second.stuck_by_own_fault) return;
+  if (found->second.spell.length > 2 * timing::heartbeat) found->second.spell = {};
 }
 
 // Two replicas that are cut off from everyone else are a working majority, and to them every writer

@@ -20,6 +20,10 @@ class Silence {
   // But one that sends a batch `unfit` to be stored is not heard again until its stream moves.
   void on_batch(StreamId stream, bool unfit);
 
+  // Streams whose batches have come lately without moving them. A peer cannot see that from rows.
+  std::vector<StreamId> heard_in_vain() const;
+  void on_heard_by_peer(StreamId stream);
+
   Duration of(StreamId stream) const;
 
   // Includes time in which this replica was out of touch. It backs up a proposer that was not.
@@ -40,6 +44,7 @@ class Silence {
     Spell spell;
     Duration undelivered_for{};
     bool stuck_by_own_fault = false;
+    Duration heard_until{};  // In running time.
   };
 
   Spell spell_of(StreamId stream) const;

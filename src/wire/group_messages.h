@@ -67,6 +67,7 @@ struct Hello {
   bool answer_wanted = false;
   // Its promise, if it may not propose. Should that term have died, another must start the next.
   Term awaited;
+  std::vector<StreamId> heard;  // Their writers are sending it batches that it cannot store yet.
 };
 
 // Also a replica's ack to a writer.
