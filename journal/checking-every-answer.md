@@ -85,3 +85,22 @@ and put tracked stamps out by the length of the pause (20 ms at p99 with a stutt
 Virtual machines' clocks differ by tens of milliseconds, ten times the lag being measured. Correcting the
 figures afterwards would not do: a gateway whose clock is 20 ms fast seals over on-time records. Each gateway
 therefore steers its own clock, and its sensors', to the readers' machine.
+
+## Excuses that hid faults
+
+A run with 20 million records rejected after a power loss of the nodes passed. A gateway reports its verdicts every 10 ms, and any gap of
+400 ms counted as an outage, in case the machine had frozen it. But each report asks the gateway's own thread for its status. So a gateway
+that stalled *itself* on a backlog wrote its own excuse, and either half of a pair could write one for both. Short pauses and restarts were
+excused too, though the manual promises that they reject nothing.
+
+Now only `late` is excused, and only when every process of the gateway was silent for nearly its grace: by an event, or because a sleep
+overran while the process used no CPU.
+
+Missed read-backs were only counted. Failing on each would fail any scenario that keeps a replica down past retention, so one replica may be
+out, in a group that a fault struck, if the other two gave the records. That rule at once failed `rack-killed` at full size, with about a
+thousand read-backs missed, so its check had not been whole. We blamed the retries at dead replicas, and then the length of their waits;
+neither change cured it. A trace showed reads of *healthy* replicas sent in time and refused as expired a second later: they were held in the
+reader, behind those for the restarting one. With a reader for each roster position 20 were missed, and none once the pace doubled for
+records near expiry (one run each).
+
+A run in which a gateway is killed still owes no verdicts at all, not just none for that time.

@@ -40,3 +40,24 @@ loses power, with every kind of answer compared with a slow model.
 
 Of seven bugs planted in the storage code, two first got past those tests: a batch that superseded another whose stamps it overlapped, and a discarded batch
 that stayed in the ring. Each now has a test of its own.
+
+## Damage that cannot be known
+
+Beyond the fault model, 5 of 100,000 seeds had ended a stream before a delivered batch, where the group should have refused. We had traced
+three. With more bits flipped and each flip in a log's last writes marked, 2 of 60,000 seeds failed in that way, and both had such a flip
+beside a second bad disk. Two is a small sample, but the argument needs none. Take two histories, with C a learner that lacks batch 9.
+
+1. A and B sync batch 9, and it is acked. B stops, and a sector of that write goes back to what it held before. A's disk is wiped.
+2. The power fails while A and B are writing batch 9. That sector of B's never reaches the disk. A's disk does not survive.
+
+The three disks are the same, byte for byte, and the writer may be dead. The second is within the model, so the group must go on. No
+rule can refuse the first and not the second. What could separate them costs more than it buys:
+
+| Remedy | Cost |
+|---|---|
+| A second sync before each ack, to note that the first finished | A sync on the path of every record |
+| Refuse whenever a torn tail meets a bad disk | An operator after most power losses that kill a disk. A write that vanishes whole is still missed. |
+| Repair a flipped bit from the checksum | It would pass the simulation, whose damage is one bit, and do nothing for a lost sector. |
+
+The doubt covers two writes and not one, since the entries of the next write are made before this one's sync ends. The promises now say so, and
+`sim --beyond` spares those bytes, so that any failure there is news.

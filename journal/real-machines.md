@@ -40,7 +40,7 @@ restart, that means reading the whole backlog on a worker. Each turn with a new 
 only grew. Now one runs at a time, for all the causes that have gathered (8998282). The largest node fell to 112 MB, and
 refused reads from a quarter to 3%.
 
-Two runs failed outright in that state, and we did not prove the cause of either.
+Two runs failed outright in that state. We have since [reproduced both symptoms](simulation.md#overload), and fixed those causes.
 
 - Seed 15754398 had a record both stored and rejected. The run stalled for 36 s, with a retention of 4 s, and gave two
   verdicts of `invalid`. That is what a duplicate gets once its key has expired, so we think that this was one.

@@ -28,7 +28,7 @@ The protocol was ready before the store, so its first 30,000 seeds ran on a thro
 
 ## What it found
 
-Within the promises' model, no seed showed the group protocol or the store giving a wrong answer or losing a record. Their rules had been
+Within the promises' model, none of the first seeds showed the group protocol or the store giving a wrong answer or losing a record. Their rules had been
 model-checked, and the models have no liveness. All but one of the bugs in them were ways to stay stuck, and four were of one kind:
 a healthy disk counted as a bad one, so that one truly bad disk made a majority.
 
@@ -93,11 +93,46 @@ every batch and its writer could send no more, so it never seemed to trail and w
 Both holes are older than the million seeds, and we do not know why those missed what 30,000 found. Then 15,000 seeds from 5,000,000
 on 6b837a8 all passed. That is too few to have shown most of the causes above, so others as rare may remain.
 
+## Overload
+
+A long run on real processes had rejected 48,714 on-time records, just after a healthy gateway's streams lapsed. No seed had shown that, because
+a simulated node was either stopped or infinitely quick. With nodes that take milliseconds to read each batch, behind queues that overflow, one
+seed in 3,000 did. That run's logs are gone, so this is a cause with the same symptoms, and not proof that it was that run's.
+
+Silence meant that a stream had not *grown*. But after a drop, a slow link delivers seconds of batches from beyond the gap, and of repeats. It
+took four fixes, each found by a further seed.
+
+| The stream was closed though | Fix |
+|---|---|
+| its batches were arriving, but none was the next | Any batch restarts the count, unless the writer has sent an invalid one or a wild seal. |
+| its link was busy with another group's batches, and all of its own were dropped | A batch out of turn counts for every group on that link. |
+| one replica heard it, but the writer had missed a change of roster | A replica tells a new writer its config. |
+| one replica heard it, and the other two were a quorum | The Hello says so. |
+
+The price is that a writer which can send but not hear, and has a gap, holds the frontier until it hears again.
+
+The same long run had a record both stored and rejected. A unit test gave it at once: a retry whose key was past retention was `invalid`. The
+simulation had let `invalid` pass unchecked. Checked, it showed a second way, a retry at a gateway that may no longer write. Both are now `unknown`.
+
+## Two holes in replacement
+
+**A former roster came back, and forked the group.** This is the one wrong answer that seeds have found in the protocol. C is replaced, and
+later B. A is then put back from a backup older than both. R1 makes sure that both replicas that stay know of a replacement, but B had since
+left and deleted its data, so A, B and C looked like the first roster with one empty disk. The model has one replacement, so it could not see
+this. In the seed, B had had an old disk as well; a story then showed that one bad disk is enough, if C was dead and never heard that it had left.
+
+A replica that leaves now keeps that term's number, and no older base is built on (R2). If that disk is lost too, the three are exactly a
+first roster after a power loss, and nothing in the group can tell. The promises list that, and the simulation leaves it out.
+
+**Nobody would propose.** A leaver may not. After a cancelled replacement and a power loss, A and B each knew only the config in which it
+was the leaver, and C was empty. Now such a replica tries after a second, and the reports decide.
+
 ## What still fails
 
-Of 100,000 seeds beyond the model, on e51fd89, five ended a stream before a delivered batch. In the three that we traced,
-one disk was wiped and another had a bit flipped in its last write, which nothing can tell from a torn tail.
-Telling them apart would take a second sync for each batch.
+Beyond the model, [damage to a log's last writes](log-recovery.md#damage-that-cannot-be-known) cannot be told from a torn tail.
+
+An effect whose cause is invented holds its group's frontier for up to a second. At several a second the frontier never catches up, and a
+seed can fail for want of a live answer. We have seen one such seed, and left the workload as it is.
 
 Five of 71 rare paths were never reached in the million. Three are limits on queues; the others are a writer whose stream has been
 forgotten, and a reader that hears of a group which its catalogue lacks.
