@@ -14,6 +14,26 @@ bool covers(const Row* row, const Counts& counts) {
           std::ranges::equal(row->entries, counts, std::greater_equal(), &Row::Entry::held));
 }
 
+// Moves `level` a step, so that it settles where one sample in `rarity` is above it. How far above
+// counts for nothing.
+void follow(Duration& level, Duration sample, int rarity, int steps, Duration least,
+            Duration most) {
+  level += sample > level ? level / steps : -level / (steps * (rarity - 1));
+  level = std::clamp(level, least, most);
+}
+
+// What one replica does has no say in this, so a straggler cannot teach its group to wait.
+template <class Runners, class Field>
+Duration second_least(const Runners& runners, Field field) {
+  Duration first = Duration::max();
+  Duration second = Duration::max();
+  for (const auto& [node, runner] : runners) {
+    second = std::min(second, std::max(first, runner.*field));
+    first = std::min(first, runner.*field);
+  }
+  return runners.size() > 1 ? second : Duration{};
+}
+
 }  // namespace
 
 Pace::Advice Pace::review(const Row& mine) {
@@ -65,28 +85,17 @@ void Pace::on_ack_times(const AckTimes& times) {
       found->second.ack_time = took;
   }
 
-  // It settles where one time in ten is longer. How much longer counts for nothing, and one replica
-  // has no say in a majority's time, so a straggler cannot teach its group to wait.
-  const Duration majority = majority_ack_time();
-  usual_ack_time_ +=
-      majority > usual_ack_time_ ? usual_ack_time_ / 64 : -usual_ack_time_ / (9 * 64);
-  usual_ack_time_ =
-      std::clamp(usual_ack_time_, timing::usual_ack_time_min, timing::patience_max / 2);
+  const Duration majority = second_least(runners_, &Runner::ack_time);
+  follow(usual_ack_time_, majority, 10, 64, timing::patience_min / 2, timing::patience_max / 2);
 
+  const Duration tolerance = second_least(runners_, &Runner::rare_delay);
   for (auto& [node, runner] : runners_) {
-    const bool late = runner.ack_time > majority + 2 * usual_ack_time_;
+    if (std::ranges::find(times, node, &AckTime::node) == times.end()) continue;
+    const Duration delay = runner.ack_time - majority;
+    follow(runner.rare_delay, delay, 200, 16, timing::tolerance_min, patience());
+    const bool late = delay > tolerance;
     if (!std::exchange(runner.late, late) && late) penalise(runner, timing::penalty_for_lateness);
   }
-}
-
-Duration Pace::majority_ack_time() const {
-  Duration first = Duration::max();
-  Duration second = Duration::max();
-  for (const auto& [node, runner] : runners_) {
-    second = std::min(second, std::max(first, runner.ack_time));
-    first = std::min(first, runner.ack_time);
-  }
-  return runners_.size() > 1 ? second : Duration{};
 }
 
 void Pace::watch(Runner& runner, const Row* row, const Counts& majority, Advice& advice) {
@@ -155,10 +164,6 @@ std::optional<Nodes> Pace::choose_members(const Nodes& replicas, const Row& mine
 }
 
 void Pace::on_evicted(NodeId node) { note_stall(runners_[node]); }
-
-Duration Pace::patience() const {
-  return std::clamp(2 * usual_ack_time_, timing::patience_min, timing::patience_max);
-}
 
 Duration Pace::behind_for(const Runner& runner) const {
   return runner.behind_since ? state_.running - *runner.behind_since : 0ns;

@@ -31,7 +31,7 @@ class Pace {
   void on_evicted(NodeId node);
 
   // How long a healthy replica may trail a majority, on this group's network and disks.
-  Duration patience() const;
+  Duration patience() const { return 2 * usual_ack_time_; }
 
  private:
   using Counts = boost::container::small_vector<std::uint64_t, 2>;
@@ -41,15 +41,15 @@ class Pace {
     std::optional<Duration> behind_since;
     bool asked = false;
     Duration steady_since = -1h;
-    Duration ack_time{};  // The latest that a writer reported.
-    bool late = false;    // That ack was.
+    Duration ack_time{};                          // The latest that a writer reported.
+    bool late = false;                            // That ack was.
+    Duration rare_delay = timing::tolerance_min;  // Behind a majority, once in 200 acks.
     Duration penalty_ends = -1h;
     bool barred = false;  // Its penalty has passed the limit since the last review.
   };
 
   const Row* row_of(NodeId node) const;
   Counts majority_holds(const Nodes& replicas, const Row& mine) const;
-  Duration majority_ack_time() const;
   void watch(Runner& runner, const Row* row, const Counts& majority, Advice& advice);
   void note_stall(Runner& runner);
   void penalise(Runner& runner, Duration penalty);
@@ -61,7 +61,7 @@ class Pace {
   const ReplicaState& state_;
   std::map<NodeId, Runner> runners_;
   Term term_;
-  Duration usual_ack_time_ = timing::usual_ack_time_min;  // Of a majority, nine times in ten.
+  Duration usual_ack_time_ = timing::patience_min / 2;  // Of a majority, nine times in ten.
 };
 
 }  // namespace freezeframe::protocol

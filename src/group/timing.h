@@ -20,10 +20,13 @@ constexpr Duration relay_overdue = 4ms;
 
 // A member that trails the majority for the group's patience is evicted. That is twice the time in
 // which a majority usually acks a batch, which covers a round trip, a sync and their spread.
-constexpr Duration usual_ack_time_min = 500us;
 constexpr Duration patience_min = 3ms;
 constexpr Duration patience_max = 25ms;
 constexpr Duration evict_from_archive_after = 250ms;  // Nobody waits for an archive's frontier.
+
+// An ack is late if it trails the majority's by more than the second worst replica's hardly ever
+// does, and by at least this.
+constexpr Duration tolerance_min = 1ms;
 
 // A penalty wears off as time passes. So a replica is kept out if it is late ten times a second, or
 // stalls three times a second, since a stall makes it late too.
