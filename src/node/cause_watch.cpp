@@ -74,14 +74,21 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
   if (!news.missing.empty()) context_.network.send(from, {context_.group, KeyMessage{news}});
 }
 
-// With no writer, nothing but time will bring the record.
 CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
   const Standing& replica = context_.replica;
-  const Stream* writer = claimant_of(*replica.current(), key.sensor);
-  if (writer != nullptr && replica.current()->settings.kind == DatasetKind::live) {
+  const Config& config = *replica.current();
+  // An archive delivers only when it is written to, so there is nothing but time to go by.
+  if (config.settings.kind != DatasetKind::live) {
+    return {key, static_cast<std::uint64_t>(now.steady.time_since_epoch().count())};
+  }
+  if (const Stream* writer = claimant_of(config, key.sensor)) {
     return {key, replica.delivered(writer->id), context_.history.held(writer->id).seal};
   }
-  return {key, static_cast<std::uint64_t>(now.steady.time_since_epoch().count())};
+  // A replica that is cut off may not have heard of the writer. The frontier alone would not show
+  // that it keeps up, since the effect may be what holds it.
+  auto progress = static_cast<std::uint64_t>(replica.frontier().time_since_epoch().count());
+  for (const Stream& stream : config.streams) progress += replica.delivered(stream.id);
+  return {key, progress};
 }
 
 void CauseWatch::on_turn(Now now) {

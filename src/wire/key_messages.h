@@ -66,7 +66,7 @@ struct CauseNews {
   // Sent only in answer to a repeated request.
   struct Missing {
     Key key;
-    std::uint64_t progress = 0;  // It changes while the sensor's writer, if any, gets acks.
+    std::uint64_t progress = 0;  // It changes while the sensor's writer, or else any, gets acks.
     Instant seal = end_of_time;  // That writer's.
   };
 

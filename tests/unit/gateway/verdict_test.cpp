@@ -249,6 +249,27 @@ TEST_F(Cause, AGroupThatMayBeNewIsNotRuledOutWhileTheDirectoryIsAway) {
   EXPECT_EQ(south.answer(effect).verdict, Verdict::cause_rejected);
 }
 
+TEST_F(Cause, AReplicaThatIsCutOffCannotSayThatASensorHasNoWriter) {
+  rig.node(0).paused = rig.node(1).paused = true;
+  const Token token = Token::of_record({SensorId{500}, 1, 1}, GroupId{0});
+  const std::uint64_t effect = south.send({breaker, 1, {}, 0, {token}});
+  rig.run_for(1500ms);
+  EXPECT_FALSE(south.answers.contains(effect));
+  rig.node(0).paused = rig.node(1).paused = false;
+  EXPECT_EQ(south.answer(effect).verdict, Verdict::cause_rejected);
+}
+
+TEST_F(Cause, OneWithNoWriterRunsOutThoughItsEffectHoldsTheSameGroupOrTheGroupIsIdle) {
+  const auto verdict_after = [&](std::uint64_t seq, GroupId group) {
+    const Token token = Token::of_record({SensorId{500}, 1, seq}, group);
+    return south.write({breaker, seq, rig.now(), 0, {token}}).verdict;
+  };
+  EXPECT_EQ(verdict_after(1, GroupId{1}), Verdict::cause_rejected);
+  north.kill();
+  rig.run_for(1s);
+  EXPECT_EQ(verdict_after(2, GroupId{0}), Verdict::cause_rejected);
+}
+
 TEST_F(Cause, OneFromLongAgoIsFound) {
   const Reading trip{relay, 1};
   north.write(trip);
