@@ -40,5 +40,9 @@ left padding, and cost 10 ns a record. And a test for zero drift, added to spare
 
 ## What is left
 
-Trusted clocks that are 20 ms apart make every batch wide, and replicas sort those by stamp. That, not the rejections, is what
-`clock-drift-trusted` and `clock-drift-rejected` pay for.
+Tracked clocks now take about one core more than perfect ones, nearly all of it in the gateways.
+
+Trusted clocks that are 20 ms apart make every batch wide, and replicas sort those by stamp: at 60 groups they take 21 cores
+against 12.5. Rejecting a third of the records takes 29, though the gateway has a quick path for them. Replicas decode the late
+log with each batch, and look up a sensor's tail for each rejected record as it expires; we did not account for all of it. Neither
+fits this machine at 100 groups.

@@ -28,7 +28,7 @@ One case was still poor. With 20 groups, 1,000 chains a second and a gateway pau
 to others like a seal that is held in vain. A source could only say that it had a backlog, not how far it had got, so one sensor
 that was not counted as rising stopped the seal until all of it was gone. A source now gives that instant.
 
-An invented cause on a record with its own time still stalls the frontier for a quarter of a second. We know of no way round that
+An invented cause, beyond its sensor's count, on a record with its own time still stalls the frontier for a quarter of a second. We know of no way round that
 which also lets a real cause be a little late.
 
 ## Asking the writer
@@ -69,3 +69,16 @@ writers, so they went to the log, where two things were slow. A key that was not
 was repeated, in case it had only been overtaken; and the search looked up every row in a `std::set`. The writer now covers
 overtaken keys, so nothing is put off, and rows are filtered by sensor first. We changed both at once, and cannot say which
 counted for more.
+
+## Time that should not have counted
+
+The audit found two ways in which effects of saved causes were rejected. Both took mere time for evidence. A gateway that was cut
+off from the directory took a new group for an invented one; now a group is ruled out only by a catalogue fetched since the
+question arose. And a replica that was cut off, and so knew of no writer for the sensor, reported its own clock as progress; now
+it reports its frontier and what it has delivered. In an archive nothing moves unless it is written to, so there time still counts.
+
+## Can the check fail?
+
+With tracked clocks alone, no: stamps are within microseconds of the truth and hops are 200 µs apart, so the lift is never needed.
+`chains-under-faults` adds sensors that claim lock and are up to 20 ms fast. With the lift planted out, 1,973 of 15,986 effects
+came before their causes, and with it none of 15,995.
