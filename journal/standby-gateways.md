@@ -7,8 +7,8 @@ nothing twice.
 once lacks the records that arrived before it started, which the standby had not yet stored. So both only ever take over from
 silence, group by group, and one that was taken over just opens another stream in the same way.
 
-**It uses no new mechanism.** A standby is a gateway whose stream has not opened yet, so its records wait in the same queues as
-any that cannot be judged. On takeover it reads the sensors' tails like any new writer. It also reads the records stamped above
+**It needs little of its own.** A standby is a gateway whose stream has not opened yet, so at first its records waited in the same
+queues as any that cannot be judged. On takeover it reads the sensors' tails like any new writer. It also reads the records stamped above
 the new floor, since a record that was overtaken on its way may have to fit between two that the other gateway stored.
 
 **What it may drop was wrong twice.** The first rule dropped a record once the frontier had passed its base time. The simulator
@@ -40,3 +40,41 @@ sensor has left.
 
 The test for this found a stall that was there before: a writer cut off from the old group with its note unacked held the new
 group at M until the link came back. It now falls silent there for some tens of milliseconds, so that the other takes over if it is alive.
+
+## At full size
+
+A queue for each sensor was simple, and at 100 groups it saturated the machine. A standby now keeps its input as it came, in
+parcels of a millisecond that it drops unread, and replays what is left at a takeover. It gathers its input for 3 ms, asks for the
+frontier every 10 ms in place of 5, and renews its request every 100 ms in place of 20. Twenty standbys take 1.7 cores, of which
+a third is the gateway's own code.
+
+The goal of 20 ms is met on a machine with cores to spare, and missed on one that is three quarters full.
+
+| | 5 groups, one kill | 100 groups, four kills |
+|---|---|---|
+| The stream is open, ms after the last seal | 11 to 12 | 12 to 22 |
+| The tails have come | 12 to 15 | 17 to 29 |
+| The backlog is sent | 13 to 17 | 18 to 29 |
+
+Every step waits for a core, and the nodes then have 20 ms of records to store at once. In two further kills of that run the
+neighbours stalled, other standbys took over from live writers, and an answer took 121 ms. Nothing was lost or stored twice.
+
+Asking one replica for the tails in place of three (2d2fb1d) should have spared the busiest cores. Over eight kills the worst
+answer was 59 ms against 50, so we took it out.
+
+## Clocks that differ
+
+A run on separate machines left 17,120 records with no verdict. Its writers' clocks had been moved some 60 ms ahead, and a standby,
+which hears no rows, keeps its own. The frontier was then past every record's arrival at once, so the standby kept nothing, and
+what a frozen writer had not delivered got no verdict anywhere. All were late in any case. We have no trace of those records, but a test
+with such clocks loses verdicts in the same way. A standby now adds any lead that it sees in the frontier to its margin.
+
+## A writer that has only just started
+
+The audit found frames that a live gateway had heard, and that were neither stored nor in the late log. "The frontier has passed
+it" assumed that the writer heard everything. One that has just restarted does not, yet it could take over in a 10 ms hiccup and
+seal on. So now it is patient until the frontier is past its start, and its stream says from when it hears.
+
+That still leaves a standby that was cut off while the writer restarted. It alone has those records, and has no stream to log
+them in. Answering `unknown` would leave no trace in the late log, and keeping them until some later takeover might be for ever.
+So it takes over at once, which costs the other nothing but its place.

@@ -113,6 +113,19 @@ def pause_gateway(scene: ClientScene) -> None:
         process.send_signal(signal.SIGCONT)
 
 
+def stutter_while_gateway_starts(scene: ClientScene) -> None:
+    """The one that has just started may then take over, with less than the other has heard."""
+    with (pair := scene.fleet.pair).one_may_fail():
+        starting, other = scene.draw.sample(GATEWAYS, 2)
+        scene.site.note(f"{starting} is killed, and {other} stutters")
+        pair.kill(starting)
+        for _ in range(20):
+            pair.processes[other].send_signal(signal.SIGSTOP)
+            time.sleep(0.03)
+            pair.processes[other].send_signal(signal.SIGCONT)
+            time.sleep(0.05)
+
+
 def _empty(disk: Path) -> None:
     for entry in disk.iterdir():
         shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
@@ -253,7 +266,7 @@ BAD_DISKS: list[Fault] = [wipe_disk, roll_back_disk, damage_disk]
 
 CLIENT_FAULTS: list[Callable[[ClientScene], None]] = [
     kill_writer, pause_writer, revive_writer, pause_array_writer, kill_gateway, pause_gateway,
-    move_sensors, change_lateness, add_hold]
+    stutter_while_gateway_starts, move_sensors, change_lateness, add_hold]
 
 
 def possible_faults(site: Site) -> list[Fault]:
