@@ -27,7 +27,7 @@ The log gives pictures 15 times faster, but blocks are within the goal there, an
 that grows with time. So recent history stays a log and the rest is rewritten. The 120 ns are 5% of a core on a real node,
 but 14 cores when 300 nodes share a machine. That is why a dataset with a retention of a minute or less is not rewritten.
 
-Rewriting has since become about a quarter cheaper. Each record had been copied five times on its way to the packer, into tables that grew
+Rewriting has since become a quarter cheaper (188 ns to 139 on a slower machine, by the median of three runs). Each record had been copied five times on its way to the packer, into tables that grew
 afresh for each slice; now it is copied twice, into one that is kept. What is left is spread thin: packing is a quarter, and nothing else a tenth.
 
 ## How wide a band is

@@ -43,25 +43,29 @@ An hour of 400 sensors, 20 GB, in `storage-bench`. Commit e23a189 is the first r
 | Bands of eight, one thread | 2,500 ms | 114 ms |
 | Strips, announced together, and eight threads | 137 ms | 15 ms |
 | The next page is announced while this one is encoded | 104 ms | |
+| Three later runs of much the same code | 125 to 135 ms | 11 to 14 ms |
+
+Run in turn on a busy machine, the last two builds were alike, so we put their difference down to the day, and the gain from reading ahead is uncertain.
+Both reads need idle cores: with all of them taken, the hour took 450 ms.
 
 The work of one read is cut by time: a range at the ends of indexes, a summary at the ends of windows. Each share is the old serial
 code on a shorter span, so the simulator runs them one after another and needs to know nothing of threads. The totals only guide the cuts.
 They leave out NaN, so they cannot be trusted to bound memory, and each share stops by itself.
 
 We guessed that encoding the page, which stays on one thread, would be the limit. Timed, it was 0.8 ms of a page's 4.1, and the disk was
-idle throughout, which led to the last row.
+idle throughout, which led to reading ahead.
 
 Exact sums had a branch for each value, and for doubles a loop as well. Now 64 values that are alike in size are each cut into a high and
 a low part, either of which sums exactly in any order. Others take the old way.
 
 ## What it cost, and what is left
 
-A warm picture from a block went from 0.26 ms to 0.65, nearly all of it in the kernel. The files are 1% larger for a group of 400, and
+A warm picture from a block went from 0.26 ms to 0.65, and more than half of that is in the kernel. The files are 1% larger for a group of 400, and
 the same size for the real recordings. History written before this keeps its old speed.
 
 The earlier figure of 15 ms for a warm picture at 20 GB was a fault of the benchmark. This machine drops pages that nobody has read for a
 while, so those reads were cold. A warm read is now made twice, and the second is timed.
 
-The 100 ms are still missed, narrowly, and that is at the replica. A reader must also receive and decode 130 MB, a page at a time.
+The 100 ms are still missed, and that is at the replica. A reader must also receive and decode 130 MB, a page at a time.
 Asking the three replicas for a third of the span each would be the next step. And in a group of 4,000 sensors, a slice is
 16 pages of a wide range. Decoding it in pieces of time halved the cost, but each page still reads all of its bytes.

@@ -20,6 +20,7 @@ full of real-time threads. A picture needs the slowest of 100 such workers.
 | The same, with no ranges running | 4.1 | 10 |
 | And the reader's threads have priority; no ranges | 2.0 | 3.5 |
 | The same, with the ranges | 2.5, 2.3 | 4.7, 4.0 |
+| Three later runs, with all that follows | 2.5, 2.7, 2.2 | 4.7, 4.6, 5.1 |
 
 Raising the worker's priority was the obvious cure, but 40 µs is less than the two wake-ups that a worker costs. So the loop tries a read that cannot
 wait (`RWF_NOWAIT`), and gives up at the first miss or after 512 kB. What is left goes to a worker that runs only pictures and digests.
@@ -41,3 +42,6 @@ meanwhile, so the reader must fault in 3 MB for each new one, which takes 2.5 ms
 A range of a few sensors also decoded every row of every batch, and now picks its rows from the encoded table. That took the workers from 2.6 cores to 1.6.
 The rest is copying 2 MB from the kernel for each group, since a batch has one checksum and so is read whole. We worked out checksums for each 4 kB, and did
 not build them: one sensor would still need seven pieces in eleven.
+
+The live p99 is still 6 to 7 ms in this scenario, and was 5.7 in one run with only the ranges, so its goal is missed. We do not know how much of that a reader and checker on
+a machine of their own would remove.
