@@ -48,7 +48,8 @@ parcels of a millisecond that it drops unread, and replays what is left at a tak
 frontier every 10 ms in place of 5, and renews its request every 100 ms in place of 20. Twenty standbys take 1.7 cores, of which
 a third is the gateway's own code.
 
-The goal of 20 ms is met on a machine with cores to spare, and missed on one that is three quarters full.
+The goal of 20 ms is met at 5 groups, and mostly missed at 100, where the machine is three quarters full. Single kills there
+stalled answers for 34 ms (6726cc9) and 11 ms (ba1da2d), and a run of eight kills for 50 ms at worst.
 
 | | 5 groups, one kill | 100 groups, four kills |
 |---|---|---|
