@@ -36,4 +36,5 @@ The busiest core's thread is now 40 to 60% busy. [Performance](../docs/performan
 ## What is still wrong
 
 The rate is the declared one, so a gateway whose sensors declare none keeps to one thread. Its count of connections and bytes
-in `/metrics` leaves out the other threads'. And that gateway is still the last to seal in four answers of five.
+in `/metrics` leaves out the other threads'. And that gateway is still the last to seal in four answers of five. The p99
+of six runs of 10 s, on successive commits, was 6.3, 4.8, 4.9, 5.6, 8.4 and 5.3 ms, so the goal of 6 is not met in every run.

@@ -91,9 +91,11 @@ for some 80 ms, and for much longer when it is starved, so the reader kept needi
 it made 70 a second, and took 3.5 s to catch up. A caller now reserves what it will hold, and the benchmark does.
 
 The checker had its own troubles. Each of twelve judges went through all 40,000 rows to find its own, which took 2.2 cores.
-And a judge at idle priority gets only what is left of the one core that it is on, about a fifth, so it takes 28 of them.
+And a judge at idle priority gets only what is left of the one core that it is on, about a fifth, so it takes 28 of them. That in
+turn made each compare the same 160 kB of ids, and a run collapsed with the checker at 5.2 cores; they are now compared once.
 
 ## What is still wrong
 
-The system takes about 24 cores and its checker 4 or more. On a bad minute the checker is starved, the reserve runs out, and
-pictures are seconds late or refused. The median is 2.5 ms above that of a reader at 100 pictures a second.
+The system takes about 24 cores and its checker 4.3, so there is little to spare. In three of six runs made while the checker was
+being mended, it was starved and pictures were a second or more late. The three runs since had no such spell, but they were
+of 7 to 10 s. The median is 2.5 ms above that of a reader at 100 pictures a second.
