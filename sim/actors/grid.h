@@ -25,7 +25,7 @@ class Grid final : public Workload {
     Duration clock_offset{};
     double clock_drift = 0;
     std::uint64_t count = 0;  // Of its records, lost ones included.
-    bool in_step = false;  // With the rest of its site, so that their records make frames.
+    bool in_step = false;     // With the rest of its site, so that their records make frames.
   };
 
   void add_site(std::size_t site);

@@ -145,12 +145,14 @@ void Fates::add_saved(SensorIndex sensor, Number of, Lift lift) {
 void Fates::fold() {
   constexpr Fate saved = fate_of(Verdict::saved);
   constexpr std::size_t short_run = 16;
-  const std::size_t records = std::accumulate(sensor_count.begin(), sensor_count.end(), std::size_t{0});
+  const std::size_t records =
+      std::accumulate(sensor_count.begin(), sensor_count.end(), std::size_t{0});
   if (records >= short_run * fate.size()) return;
 
   const auto [least, most] = std::ranges::minmax(first_sensor);
   std::vector<InARow> rows(most - least + std::ranges::max(sensor_count));
-  Fates folded{.lifts = std::move(lifts), .corrections = std::move(corrections), .leads = std::move(leads)};
+  Fates folded{
+      .lifts = std::move(lifts), .corrections = std::move(corrections), .leads = std::move(leads)};
   for (std::size_t run = 0; run < fate.size(); ++run) {
     const SensorIndex first = first_sensor[run];
     if (fate[run] != saved) {
@@ -187,7 +189,8 @@ bool Fates::well_formed() const {
     if (what == Fate::saved_and_lifted) lifted += sensor_count[run];
     if (what == Fate::saved_and_corrected) corrected += sensor_count[run];
   }
-  return lifted == lifts.size() && corrected == corrections.size() && corrected == leads.size() && rows == row_leads.size() && rows == row_lengths.size();
+  return lifted == lifts.size() && corrected == corrections.size() && corrected == leads.size() &&
+         rows == row_leads.size() && rows == row_lengths.size();
 }
 
 }  // namespace freezeframe::bench

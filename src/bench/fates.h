@@ -87,8 +87,8 @@ struct Fates {
   void add_saved(SensorIndex sensor, Number of, Lift lift);
   void add(const Verdicts& verdicts, const Roll& roll);
 
-  // Once chains have added records to most sensors, no two neighbours have the same number, and runs
-  // are of one record. This puts such runs together by sensor, in a twentieth of the bytes.
+  // Once chains have added records to most sensors, no two neighbours have the same number, and
+  // runs are of one record. This puts such runs together by sensor, in a twentieth of the bytes.
   void fold();  // Once, and last.
 
   // Whether the columns agree, as those from another process might not.

@@ -64,8 +64,8 @@ class alignas(64) SimulatedSensor {
   // When the record is taken, in true time. It rises with `number`.
   Elapsed taken(Number number) const { return hops_ ? taken_among_hops(number) : regular(number); }
 
-  // The records between two hops. Whoever asks about the same sensor again and again keeps one, since
-  // finding it is a search that misses the cache.
+  // The records between two hops. Whoever asks about the same sensor again and again keeps one,
+  // since finding it is a search that misses the cache.
   struct Interval {
     Number first = 0;
     Number end = 0;

@@ -56,7 +56,8 @@ Result<> Hearing::hear(Caller& caller) {
     const std::lock_guard lock(mutex_);
     caller.who = *join;
   }
-  TRY(caller.line->send(Welcome{welcome_.scenario, welcome_.ids, welcome_.dataset, fleet_.hops_of(join->gateway)}));
+  TRY(caller.line->send(
+      Welcome{welcome_.scenario, welcome_.ids, welcome_.dataset, fleet_.hops_of(join->gateway)}));
   for (Duration counted{};;) {
     Note note = TRY(caller.line->receive());
     if (const auto* question = std::get_if<AskTime>(&note)) {

@@ -7,7 +7,7 @@ namespace {
 
 // As shares of the CPU time of all nodes, measured at Tidewater's load.
 constexpr double work_of_gateways = 0.36;
-constexpr double work_of_standbys = 0.2;
+constexpr double work_of_standbys = 0.12;
 
 struct Load {
   ProcessIndex process;

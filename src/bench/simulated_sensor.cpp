@@ -28,7 +28,8 @@ bool SimulatedSensor::in_step_with(const SimulatedSensor& other) const {
 }
 
 Number SimulatedSensor::hops_before(Number number) const {
-  return static_cast<Number>(std::ranges::lower_bound(hops(), number, {}, &Hop::number) - hops().begin());
+  return static_cast<Number>(std::ranges::lower_bound(hops(), number, {}, &Hop::number) -
+                             hops().begin());
 }
 
 // The one that holds `number` or, if that is a hop, the one that follows it.

@@ -180,14 +180,16 @@ bool GroupRead::reached(Uptime when, Now now) {
 void GroupRead::ask(Leg& leg, Request request, Now now) {
   const bool repeated = leg.state != Leg::State::idle && leg.request == request;
   if (repeated && (leg.state == Leg::State::replied || !reached(leg.repeat_at, now))) return;
-  if (repeated && leg.on_its_way() && !reached(link_.answered_earlier(leg.node, id_) + backoff_max, now)) {
+  if (repeated && leg.on_its_way() &&
+      !reached(link_.answered_earlier(leg.node, id_) + backoff_max, now)) {
     return;
   }
 
   leg.request = request;
   leg.repeated = repeated;
   leg.state = Leg::State::asked;
-  leg.backoff = repeated ? std::min(2 * leg.backoff, backoff_max) : std::max(backoff_min, link_.hedge_delay());
+  leg.backoff = repeated ? std::min(2 * leg.backoff, backoff_max)
+                         : std::max(backoff_min, link_.hedge_delay());
   // On the fast path, silence nearly always means that the instant is ahead, or a gateway is late.
   if (leg.provisional()) leg.backoff = backoff_max;
   leg.repeat_at = now.steady + leg.backoff;
@@ -236,7 +238,8 @@ bool GroupRead::fast_path_failed(Now now) {
 }
 
 bool GroupRead::straggles(Now now) {
-  return first_reply_ != never && reached(first_reply_ + straggle_max + leeway_ + thrift_.slack / 2, now);
+  return first_reply_ != never &&
+         reached(first_reply_ + straggle_max + leeway_ + thrift_.slack / 2, now);
 }
 
 void GroupRead::advance_fast(Now now) {
