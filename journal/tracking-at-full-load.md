@@ -40,7 +40,7 @@ left padding, and cost 10 ns a record. And a test for zero drift, added to spare
 
 ## What is left
 
-Tracked clocks now take about one core more than perfect ones, nearly all of it in the gateways.
+Tracked clocks now take one to three cores more than perfect ones, most of it in the gateways.
 
 Trusted clocks that are 20 ms apart make every batch wide, and replicas sort those by stamp: at 60 groups they take 21 cores
 against 12.5. Rejecting a third of the records takes 29, though the gateway has a quick path for them. Replicas decode the late
