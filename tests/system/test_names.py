@@ -17,7 +17,8 @@ def save(cluster: Cluster, sensor: str, dataset: str = "live") -> str:
 
 
 def names(store: ff.Store, at: str, **options: Any) -> list[str]:
-    return [str(name) for name in store.at(at, **{"wait": LONG} | options).to_pandas().sensor]
+    options.setdefault("wait", LONG)
+    return [str(name) for name in store.at(at, **options).to_pandas().sensor]
 
 
 @pytest.fixture
