@@ -103,4 +103,7 @@ neither change cured it. A trace showed reads of *healthy* replicas sent in time
 reader, behind those for the restarting one. With a reader for each roster position 20 were missed, and none once the pace doubled for
 records near expiry (one run each).
 
+Two bugs planted in the real program now fail it: a gateway that spins for 900 ms (7,160 on-time records rejected), and a replica that refuses
+every read (26 read-backs missed).
+
 A run in which a gateway is killed still owes no verdicts at all, not just none for that time.

@@ -1,8 +1,11 @@
 # One libFuzzer program for each file here. `run` configures the build that they need.
-set(parsers runtime/cluster_file runtime/address runtime/whole_file  text/time_text bench/scenario bench/scenario_file)
+set(parsers runtime/cluster_file runtime/address runtime/whole_file text/time_text text/cells
+            bench/scenario bench/scenario_file client/devices/settings)
 list(TRANSFORM parsers REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0.cpp")
+file(GLOB_RECURSE formats CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/formats/*.cpp)
 file(GLOB world CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/sim/world/*.cpp)
-add_library(fuzz-support STATIC EXCLUDE_FROM_ALL ${parsers} ${world} ../support/memory_disk.cpp)
+add_library(fuzz-support STATIC EXCLUDE_FROM_ALL ${parsers} ${formats} ${world}
+            ../support/memory_disk.cpp)
 target_compile_options(fuzz-support PRIVATE -ffunction-sections)
 target_link_options(fuzz-support INTERFACE -fsanitize=fuzzer -Wl,--gc-sections)
 target_include_directories(fuzz-support PUBLIC .. ${PROJECT_SOURCE_DIR}/sim)
