@@ -30,6 +30,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [Tracking clocks at full load](tracking-at-full-load.md) | Why did drifting clocks cost five cores? | Not for the estimator: records that differ fell off every quick path. |
 | [Waiting for a cause](waiting-for-a-cause.md) | How long does an effect wait, and whom does it ask? | Until its cause is delivered or lost. It asks the cause's writer. |
 | [Standby gateways](standby-gateways.md) | How does a second gateway take over without loss or repeats? | The pair is symmetric, and either opens a new stream when the other falls silent. |
+| [An old catalogue](an-old-catalogue.md) | Where is a retry sought, if the writer has not heard of a move? | In the groups that the note of the move lists. |
 | [The cost of a record](cost-of-a-record.md) | How does one thread take 2 million records a second? | One cache line for each sensor, which also takes stragglers, and one run for a frame of them. |
 | [A busy gateway](a-busy-gateway.md) | What if one thread is not enough? | Others take over its sockets, and the core stays as it is. |
 | [Taking device streams](taking-device-streams.md) | What is a C37.118 frame's key? | Its report number since 1970, so that every gateway gives it the same one. |

@@ -15,11 +15,14 @@ constexpr std::size_t offers_at_once = 8;
 // One run of a gateway's process.
 class Substation::Station final : public Machine, private Source {
  public:
-  Station(Substation& site, Process& process)
+  Station(Substation& site, Process& process, const CatalogPtr& catalog)
       : site_(site),
         world_(site.cluster_.world()),
-        core_(process, {site.options_, process.name(), world_.random().next()}, site.catalog_(),
+        core_(process, {site.options_, process.name(), world_.random().next()}, catalog,
               process.now()) {
+    if (catalog != site.catalog_()) {
+      refresh_at_ = process.now().steady + world_.random().any_scale(10ms, 500ms);
+    }
     REQUIRE(core_.adopt(site.sensors_, process.now()), "a gateway refuses its sensors");
     core_.add_source(*this);
     // A standby drops what is beneath the frontier, so a pair's old records would get no verdict.
@@ -81,12 +84,30 @@ Substation::Substation(Cluster& cluster, const Samples& samples, std::vector<Sen
       catalog_(std::move(catalog)) {
   options_.on_verdicts = [this](const Verdicts& verdicts) { on_verdicts(verdicts); };
   for (int copies = options_.standby ? 2 : 1; copies > 0; --copies) {
-    Process& process = cluster.add_client(
-        fmt::format("g{}", cluster.clients().size()),
-        [this](Process& self) { return std::make_unique<Station>(*this, self); });
+    Process& process =
+        cluster.add_client(fmt::format("g{}", cluster.clients().size()), [this](Process& self) {
+          return std::make_unique<Station>(*this, self, catalog_to_start_with());
+        });
     gateways_.push_back(&process);
     process.start();
   }
+}
+
+// With the directory away, it may be from before the moves, and before their groups were made.
+CatalogPtr Substation::catalog_to_start_with() {
+  CatalogPtr latest = catalog_();
+  const Dataset& dataset = *latest->find(options_.dataset);
+  const auto has_moved = [&](SensorId id) { return !dataset.find(id)->former_groups.empty(); };
+  if (std::ranges::none_of(sensors_, has_moved) || cluster_.world().random().one_in(3)) {
+    return latest;
+  }
+  cluster_.world().note("a gateway starts with an old catalogue");
+  const auto old = std::make_shared<Catalog>(*first_catalog_);
+  std::erase_if(old->groups, [&](const auto& entry) {
+    return std::ranges::none_of(
+        sensors_, [&](SensorId id) { return dataset.find(id)->home() == entry.first; });
+  });
+  return old;
 }
 
 void Substation::arrive(const Key& key) {

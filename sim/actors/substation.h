@@ -27,6 +27,7 @@ class Substation {
  private:
   class Station;
 
+  CatalogPtr catalog_to_start_with();
   void on_verdicts(const Verdicts& verdicts);
 
   Cluster& cluster_;
@@ -34,6 +35,7 @@ class Substation {
   std::vector<SensorId> sensors_;
   GatewayOptions options_;
   std::function<CatalogPtr()> catalog_;
+  CatalogPtr first_catalog_ = catalog_();
   std::vector<Process*> gateways_;
   std::map<Key, Instant> unanswered_;  // With the time of arrival.
   std::uint64_t saved_ = 0;

@@ -156,7 +156,7 @@ void Judge::look_up(std::uint32_t index, Held held) {
     not_before =
         std::max(std::min(not_before, held.base) - context_.dataset->max_skew, beginning_of_time);
   }
-  lookups_.add(std::move(held), not_before, sensors_[index].arrived_after);
+  lookups_.add(std::move(held), not_before, sensors_[index]);
 }
 
 // A cause earlier in this stream needs no wait: a stream is delivered in order, or not at all.

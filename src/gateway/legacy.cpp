@@ -7,7 +7,8 @@ namespace freezeframe::gateway {
 // The `clock` of a SensorNote.
 struct Legacy {
   std::optional<ClockTracker::Memory> correction;
-  std::optional<SensorTail> tail;  // With a move: the next writer may not visit every group.
+  std::optional<SensorTail> tail;      // With a move: the next writer may not visit every group.
+  std::vector<GroupId> former_groups;  // Likewise.
 };
 
 namespace {
@@ -30,7 +31,10 @@ SensorNote note_of(Sensors& sensors, std::uint32_t index, std::optional<SensorNo
   const SensorId id = sensors[index].id;
   Legacy legacy;
   if (sensors.clock(index).corrects()) legacy.correction = sensors.clock(index).memory();
-  if (move) legacy.tail = sensors.stamper(index).tail(id);
+  if (move) {
+    legacy.tail = sensors.stamper(index).tail(id);
+    legacy.former_groups = sensors[index].former_groups;
+  }
   return {id, move, serialize(legacy)};
 }
 
@@ -47,6 +51,7 @@ void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail)
   for (const auto& each : {sensors[index].carried, legacy.tail, std::optional(tail)}) {
     if (each) stamper.inherit(*each);
   }
+  include(sensors[index].former_groups, legacy.former_groups);
   inherit_correction(sensors, index, legacy);
 }
 

@@ -16,9 +16,9 @@ constexpr std::size_t slowdown_max = 50;
 
 }  // namespace
 
-void Lookups::add(Held held, Instant not_before, Instant arrived_after) {
+void Lookups::add(Held held, Instant not_before, const SensorState& sensor) {
   RARE_PATH("gateway: a key is looked up");
-  arrived_after_ = std::max(arrived_after_, arrived_after);
+  arrived_after_ = std::max(arrived_after_, sensor.arrived_after);
   hold_ = std::min(hold_, context_.hold_for(held, seal_));
   context_.held_bytes += held.bytes();
   Sought& sought = asking_[held.key];
@@ -26,6 +26,9 @@ void Lookups::add(Held held, Instant not_before, Instant arrived_after) {
   // If it was rejected, it is in the late log at its own base time.
   sought.not_before = std::min({sought.not_before, not_before, held.base});
   sought.offers.push_back(std::move(held));
+  if (sensor.former_groups.empty()) return;
+  include(sought.groups, sensor.former_groups);
+  include(sought.groups, context_.groups_of(sensor.id));
 }
 
 std::vector<Held> Lookups::withdraw(std::optional<SensorId> sensor) {
@@ -69,13 +72,12 @@ void Lookups::start_round(const StreamWriter& writer, std::uint64_t count) {
     bytes += sought.offers[0].values.size();
     since = std::min(since, sought.not_before);
     until = std::max(until, sought.offers[0].base);
-    if (arrived_after_ == beginning_of_time) continue;
-    for (const GroupId group : context_.groups_of(key.sensor)) {
+    for (const GroupId group : sought.groups) {
       // A frontier past the move shows that all the sensor's batches there are delivered.
       AskVerdicts& ask = round.unanswered[group];
       ask.request = round.request;
       ask.frontier = arrived_after_ + 1ns;
-      if (ask.keys.empty() || ask.keys.back() != key) ask.keys.push_back(key);
+      ask.keys.push_back(key);
     }
   }
   round.unanswered[group_] = {round.request, writer.config()->term, writer.stream(),

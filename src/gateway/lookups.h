@@ -5,6 +5,7 @@
 
 #include "gateway/context.h"
 #include "gateway/draft.h"
+#include "gateway/sensor_state.h"
 #include "stream/stream_writer.h"
 
 namespace freezeframe::gateway {
@@ -20,9 +21,9 @@ class Lookups {
 
   Lookups(Context& context, GroupId group) : context_(context), group_(group) {}
 
-  // The search goes back to `not_before`. If the sensor came here by a move, after
-  // `arrived_after`, its former groups are asked too.
-  void add(Held held, Instant not_before, Instant arrived_after);
+  // The search goes back to `not_before`. If the sensor came here by a move, its former groups are
+  // asked too.
+  void add(Held held, Instant not_before, const SensorState& sensor);
 
   // Takes back the offers of one sensor, or of all.
   std::vector<Held> withdraw(std::optional<SensorId> sensor = {});
@@ -44,6 +45,7 @@ class Lookups {
   struct Sought {
     std::vector<Held> offers;
     Instant not_before = end_of_time;
+    std::vector<GroupId> groups;  // None, if its sensor has never moved.
   };
 
   struct Round {

@@ -226,6 +226,7 @@ void Outlet::start_or_end_stream() {
     if (wants_stream() && context_.now.steady >= tenure_.may_start_at()) start_stream();
     return;
   }
+  if (tenure_.asks_the_wrong_nodes()) start_stream();
   const bool busy = touched && !finishing_ && !claims_.stopped() && sensors_.any_present();
   if (busy || tenure_.closing() || wants_stream()) return;
   // An Open may still take effect, and only its stream can be closed cleanly. A standby's cannot.
@@ -320,6 +321,8 @@ void Outlet::expect_after(std::uint32_t index, Instant after) {
 
 void Outlet::note_move(std::uint32_t index, SensorNote::Move move) {
   CHECK(sensors_.holds(index) && move.after >= seal(), "a move must be noted above the seal");
+  // Notes from an earlier release list no groups.
+  include(sensors_[index].former_groups, context_.groups_of(sensors_[index].id));
   sealer_.write_note(index, move);
   sensors_[index].presence = Presence::leaving;
   sensors_.close_window(index);
@@ -337,6 +340,7 @@ Migrant Outlet::release(const Departure& departure) {
   SensorState& sensor = migrant.state;
   sensor.listed = sensor.moved_away = false;
   sensor.arrived_after = departure.move.after;
+  include(sensor.former_groups, {group_});
   sensor.carried = migrant.stamper.tail(sensor.id);
   for (Held& held : sensor.queue) held.cleared = false;
   return migrant;

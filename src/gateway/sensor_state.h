@@ -47,6 +47,16 @@ struct SensorState {
   // From the group that it moved here from. Its stamps here are above `arrived_after`.
   Instant arrived_after = beginning_of_time;
   std::optional<SensorTail> carried;
+
+  // Every group that it has left. This gateway's catalogue may be too old to show them all.
+  std::vector<GroupId> former_groups;
 };
+
+// Adds those that are not there already.
+inline void include(std::vector<GroupId>& groups, const std::vector<GroupId>& more) {
+  for (const GroupId group : more) {
+    if (std::ranges::find(groups, group) == groups.end()) groups.push_back(group);
+  }
+}
 
 }  // namespace freezeframe::gateway

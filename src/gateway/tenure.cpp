@@ -26,6 +26,12 @@ void Tenure::start(std::vector<SensorId> claims, Duration patience) {
   writer_.emplace(context_.network, std::move(stream));
 }
 
+bool Tenure::asks_the_wrong_nodes() const {
+  const auto is_asked = [this](NodeId node) { return contains(writer_->replicas(), node); };
+  return writer_ && writer_->config() == nullptr &&
+         !std::ranges::all_of(context_.roster_of(group_), is_asked);
+}
+
 Tenure::News Tenure::on_message(NodeId from, const GroupMessage& message) {
   writer_->on_message(from, message, context_.now);
   News news;

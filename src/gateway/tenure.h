@@ -20,6 +20,9 @@ class Tenure {
   void start(std::vector<SensorId> claims, Duration patience);
   Uptime may_start_at() const { return start_at_; }
 
+  // No replica has answered, and the catalogue has since named one that is not being asked.
+  bool asks_the_wrong_nodes() const;
+
   News on_message(NodeId from, const GroupMessage& message);
 
   // Closes the open stream once all is acked.

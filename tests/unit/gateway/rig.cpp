@@ -35,7 +35,8 @@ Station::Station(Rig& rig, Seat& its_seat, GatewayOptions options) : seat(its_se
                 events.push_back(event);
                 wants_catalog = wants_catalog || event.kind == Event::Kind::catalog_needed;
               }};
-  seat.machine = std::make_unique<Core>(seat, std::move(setup), rig.catalog(), seat.now());
+  CatalogPtr catalog = rig.first_catalog ? rig.first_catalog : rig.catalog();
+  seat.machine = std::make_unique<Core>(seat, std::move(setup), std::move(catalog), seat.now());
   core().add_source(*this);
 }
 

@@ -133,7 +133,8 @@ class Rig {
 
   // These apply to gateways added later.
   Duration gateway_clock_error{};
-  bool on_demand = false;  // Otherwise batches are cut as if somebody always waited.
+  CatalogPtr first_catalog;  // Otherwise they start with the latest.
+  bool on_demand = false;    // Otherwise batches are cut as if somebody always waited.
 
  private:
   struct Flight {
