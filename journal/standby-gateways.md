@@ -79,3 +79,20 @@ seal on. So now it is patient until the frontier is past its start, and its stre
 That still leaves a standby that was cut off while the writer restarted. It alone has those records, and has no stream to log
 them in. Answering `unknown` would leave no trace in the late log, and keeping them until some later takeover might be for ever.
 So it takes over at once, which costs the other nothing but its place.
+
+The audit then lost 79,600 records in that very case. The standby did take over, but fell silent for 10 ms over its backlog, and the
+other took the group back. Having had a stream since, it no longer saw the gap. Now all that it held when it took over for a gap is
+kept until it has verdicts, through any number of takeovers.
+
+## A writer that lacks a sensor
+
+A restarted gateway may write a group before it has admitted every device. Making it wait for them all was the cheapest rule, but
+a dead device would then have to be given up on, and the loss comes back when it returns. The config already lists the writer's
+claims, so the standby compares them with its own sensors, once for each term. It keeps the records of any that are missing, and takes
+over if there are some. One that was frozen may see only a config in which the claim is already made, so a stream's `hears_from`
+now rises with its claims. Two gateways that each lack a sensor would take over without end, so they take turns.
+
+**What is still open.** A writer that has claimed a sensor and then misses its records, or gets them much later, looks to the standby
+like one that stored them. With the copies 20 ms apart and the writer killed in between, a late record got no verdict in 10 tries of 10.
+A longer margin only moves that limit, and lengthens every takeover. Asking about each key would double a standby's traffic. We think
+the cure is a digest of keys with each frontier, which changes the wire, and have not built it. The promises state the limit.

@@ -150,6 +150,7 @@ void Outlet::on_closed() {
   std::vector<Held> offers = take_back_unacked();
   std::ranges::move(lookups_.withdraw(), std::back_inserter(offers));
   tenure_.on_closed();
+  standby_.on_closed();
   sealer_.on_closed();
   noted_moves_.clear();
   drafts_.restart(seal());
@@ -213,7 +214,7 @@ Uptime Outlet::on_turn() {
       next = std::min(next, std::max(active_at_, context_.now.steady) + script_idle_max);
     }
   }
-  if (context_.setup.options.standby && !archive_ && !tenure_.opened()) {
+  if (context_.setup.options.standby && !archive_) {
     writer->set_hears_from(standby_.hears_from());
   }
   return std::min(next, writer->on_turn(context_.now));
@@ -262,7 +263,7 @@ std::uint32_t Outlet::add(const Sensor& sensor, Presence presence) {
   const auto [index, is_new] = sensors_.add(sensor, presence);
   if (!is_new) return index;
   standby_.doubt_frontier_after(beginning_of_time);
-  if (presence == Presence::here) standby_.on_adopted();
+  if (presence == Presence::here) standby_.on_adopted(index);
   wake();
   claims_.want(index);
   return index;

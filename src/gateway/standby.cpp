@@ -17,9 +17,11 @@ constexpr Duration pair_arrivals_apart = 5ms;
 constexpr Duration lead_unseen = 15ms;
 constexpr Duration lead_lasts = 10s;
 
-// Sources start once their gateway is ready, and may skip what is within `lateness` of that. This
-// is for the time that they take to start, and that a request to open takes.
-constexpr Duration start_slack = 30ms;
+// Two gateways that each have records that the other lacks take turns. These grow longer, so that
+// each gets its work done, until none has been needed for a while.
+constexpr Duration turn_min = 50ms;
+constexpr Duration turn_max = 1s;
+constexpr Duration contest_lasts = 3 * turn_max;
 
 // Taking over before it hears everything would make the other's records late. So until then a
 // standby waits this many times the `lateness`, which is about how much it may lack.
@@ -47,15 +49,17 @@ Standby::Standby(Context& context, GroupId group, Judge::Parts parts, Judge& jud
       drafts_(parts.drafts),
       judge_(judge),
       tenure_(tenure),
-      backlog_(context) {}
+      backlog_(context),
+      blind_spots_(context, parts.sensors, parts.queues, tenure) {}
 
 Instant Standby::hears_from() const {
   const Instant ready = ready_at_ ? context_.clock_at(*ready_at_) : context_.clock;
   return ready + tenure_.lateness() + start_slack;
 }
 
-void Standby::on_adopted() {
+void Standby::on_adopted(std::uint32_t index) {
   if (ready_at_) ready_at_ = context_.now.steady;
+  if (tenure_.standing_by()) blind_spots_.check(index);
 }
 
 // ---- While the other writes ----
@@ -91,14 +95,24 @@ std::optional<Instant> Standby::start_of_gap() const {
   Instant end_before = beginning_of_time;
   for (const Stream& stream : tenure_.writer()->config()->streams) {
     if (stream.slot != context_.slot) continue;
-    if (stream.id > tenure_.last_stream() &&
-        stream.hears_from > std::max({end_before, frontier_, hears_from()}) &&
-        stream.hears_from >= least_base()) {
+    const Instant from = blind_spots_.hears_from(stream);
+    if (stream.id > own_stream_ && stream.id != tenure_.last_stream() &&
+        from > std::max({end_before, frontier_, hears_from()}) && from >= least_base()) {
       return end_before;
     }
     end_before = stream.cut.seal;
   }
   return std::nullopt;
+}
+
+bool Standby::is_contested() const {
+  return context_.now.steady < blind_spots_.covers_all_until() + contest_lasts;
+}
+
+// Before it hears everything itself, the other would only take over again.
+bool Standby::should_answer_for_blind_spots() const {
+  return frontier_ >= hears_from() && context_.now.steady >= next_turn_at_ &&
+         blind_spots_.has_queued();
 }
 
 Instant Standby::least_base() const {
@@ -115,8 +129,6 @@ void Standby::on_frontier(const Frontier& answer) {
   if (answer.since > frontier_ || answer.term > tenure_.writer()->config()->term) return;
   note_lead(answer.frontier);
   const std::optional<Instant> gap = start_of_gap();
-  sole_witness_ = gap.has_value();
-  if (gap) RARE_PATH("gateway: a standby has records that no writer heard");
   Instant frontier = std::min(answer.frontier, gap.value_or(end_of_time));
   for (const MovedSensor& move : answer.moves) {
     const std::optional<std::uint32_t> index = sensors_.find(move.sensor);
@@ -128,7 +140,16 @@ void Standby::on_frontier(const Frontier& answer) {
     claims_.on_news();
   }
   frontier_ = std::max(frontier_, frontier);
+  blind_spots_.review();
+  blind_spots_.tidy(backlog_.oldest());
   trim();
+  sole_witness_ = gap || should_answer_for_blind_spots();
+  if (sole_witness_) RARE_PATH("gateway: a standby has records that no writer heard");
+}
+
+void Standby::doubt_frontier_after(Instant instant) {
+  frontier_ = std::min(frontier_, instant);
+  blind_spots_.on_new_sensor();
 }
 
 bool Standby::knows_moves_through(Instant instant) const {
@@ -164,10 +185,11 @@ void Standby::trim() {
   while (!backlog_.empty()) {
     const Backlog::Parcel& parcel = backlog_.front();
     if (!has_passed_arrival(parcel.offered_by, pair_arrivals_apart)) break;
-    if (parcel.greatest_base <= frontier_) {
+    const bool unheard = blind_spots_.covers_any_of(parcel);
+    if (!unheard && parcel.greatest_base <= frontier_) {
       context_.answered += parcel.records.size();
       backlog_.pop_front();
-    } else if (has_passed_arrival(parcel.offered_by, ahead_waited)) {
+    } else if (unheard || has_passed_arrival(parcel.offered_by, ahead_waited)) {
       replay_front(true);
     } else {
       break;
@@ -175,7 +197,8 @@ void Standby::trim() {
   }
   for (const std::uint32_t index : queues_.listed()) {
     context_.answered += queues_.pop_while(index, [&](const Held& held) {
-      return has_passed_arrival(held.offered_by, pair_arrivals_apart) && has_passed_base(held.base);
+      return has_passed_arrival(held.offered_by, pair_arrivals_apart) &&
+             has_passed_base(held.base) && !blind_spots_.covers(held.key.sensor, 1, held.since);
     });
   }
   queues_.tidy();
@@ -185,10 +208,18 @@ void Standby::trim() {
 
 void Standby::on_opened(Instant floor) {
   if (!ready_at_) ready_at_ = context_.now.steady;
+  if (start_of_gap() || blind_spots_.has_queued()) {
+    turn_ = is_contested() ? std::min(2 * turn_, turn_max) : turn_min;
+    blind_spots_.cover_all_so_far();
+  }
+  own_stream_ = tenure_.last_stream();
   sole_witness_ = false;
+  blind_spots_.on_opened();
   floor_ = floor;
   recent_ = {};
 }
+
+void Standby::on_closed() { next_turn_at_ = context_.now.steady + (is_contested() ? turn_ : 0ms); }
 
 Instant Standby::recall_after() const {
   const Instant seal = drafts_.seal();
@@ -240,7 +271,8 @@ void Standby::end() {
 void Standby::replay_front(bool trimming) {
   const Backlog::Parcel& parcel = backlog_.front();
   for (const RunTable::Run& run : parcel.records.runs()) {
-    if (trimming && has_passed_base(run.stamp)) {
+    if (trimming && has_passed_base(run.stamp) &&
+        !blind_spots_.covers(run.key.sensor, run.count, parcel.since)) {
       context_.answered += run.count;
       continue;
     }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/backlog.h"
+#include "gateway/blind_spots.h"
 #include "gateway/judge.h"
 #include "gateway/recent.h"
 #include "gateway/tenure.h"
@@ -15,7 +16,7 @@ class Standby {
 
   // A gateway that has just taken sensors on may lack their records with base times up to this.
   Instant hears_from() const;
-  void on_adopted();
+  void on_adopted(std::uint32_t index);
 
   // ---- While the other writes ----
 
@@ -34,7 +35,7 @@ class Standby {
   void on_frontier(const Frontier& answer);
 
   // The frontier says nothing of a sensor that has only been here since then.
-  void doubt_frontier_after(Instant instant) { frontier_ = std::min(frontier_, instant); }
+  void doubt_frontier_after(Instant instant);
 
   // Whether none of the sensors here can have been moved away, unnoticed, at or before `instant`.
   bool knows_moves_through(Instant instant) const;
@@ -42,6 +43,7 @@ class Standby {
   // ---- Taking over ----
 
   void on_opened(Instant floor);
+  void on_closed();
 
   // Seeing what was saved just beneath the floor spares a look-up for each record.
   Instant recall_after() const;
@@ -66,6 +68,8 @@ class Standby {
 
  private:
   std::optional<Instant> start_of_gap() const;
+  bool is_contested() const;
+  bool should_answer_for_blind_spots() const;
   Instant least_base() const;
   void note_lead(Instant frontier);
   void trim();
@@ -85,9 +89,13 @@ class Standby {
   Judge& judge_;
   const Tenure& tenure_;
   Backlog backlog_;
+  BlindSpots blind_spots_;
   bool keeping_ = false;
   bool sole_witness_ = false;  // It keeps records that no writer has heard.
   std::optional<Uptime> ready_at_;
+  StreamId own_stream_{};  // Its latest, but the one before while that is being opened.
+  Duration turn_{};  // It leaves the other this long before it takes over for blind spots again.
+  Uptime next_turn_at_ = long_ago;
   Instant frontier_ = beginning_of_time;  // But no further than a move that is yet to be followed.
   std::size_t frontier_asks_ = 0;
   Duration writer_lead_{};  // The most that the frontier has lately been ahead of this clock.

@@ -37,7 +37,9 @@ bool extend_claims(Config& config, Stream& stream, const std::vector<SensorId>& 
 bool apply_open(Config& config, const Open& open, const Circumstances& circumstances) {
   if (const auto mine = std::ranges::find(config.streams, open.nonce, &Stream::nonce);
       mine != config.streams.end()) {
-    return !mine->closed && extend_claims(config, *mine, open.claims);
+    if (mine->closed || !extend_claims(config, *mine, open.claims)) return false;
+    mine->hears_from = std::max(mine->hears_from, open.hears_from);
+    return true;
   }
   const Stream* latest = config.latest_in(open.slot);
   if (open.replaces != (latest != nullptr ? latest->id : StreamId{})) return false;

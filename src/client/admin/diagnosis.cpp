@@ -197,6 +197,20 @@ void take_clocks(const Survey& survey, const Dataset& dataset, Diagnosis& diagno
   }
 }
 
+// It counts only if every group that has sensors is well within the lateness.
+std::optional<Holdup> held_by_empty_group(const Diagnosis& diagnosis, const GroupDiagnosis& last) {
+  std::optional<Duration> lag;
+  for (const GroupDiagnosis& group : diagnosis.groups) {
+    if (group.sensors > 0) lag = std::max(lag, std::optional(group.lag.value_or(24h)));
+  }
+  if (last.sensors > 0 || !lag || *lag + lag_allowed >= diagnosis.lateness) return std::nullopt;
+  return Holdup{.group = last.id,
+                .kind = Holdup::Kind::empty,
+                .why = fmt::format("{} has no sensors, so it waits out the lateness. Move one "
+                                   "there with `freezeframe sensors NAME --move-to {}`",
+                                   describe_group(last.id), raw(last.id))};
+}
+
 void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
   std::map<GroupId, std::size_t> sensors;
   for (const Sensor& sensor : dataset.sensors) sensors[sensor.group] += sensor.retired ? 0 : 1;
@@ -215,6 +229,7 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
     held_at = group.frontier;
     diagnosis.held_by = group.holdup;
   }
+  if (!diagnosis.held_by) diagnosis.held_by = held_by_empty_group(diagnosis, last);
   take_reports(survey, dataset, diagnosis);
   take_clocks(survey, dataset, diagnosis);
 }

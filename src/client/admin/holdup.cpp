@@ -11,8 +11,6 @@ namespace {
 
 using Kind = Holdup::Kind;
 
-// A frontier is called held only when it is well past what a busy machine would explain.
-constexpr Duration lag_allowed = 25ms;
 constexpr std::size_t majority = 2;
 
 template <class Test>
@@ -175,7 +173,7 @@ std::optional<Holdup> holdup_of_live(const Survey& survey, const Group& group,
 }  // namespace
 
 std::string_view name_of(Holdup::Kind kind) {
-  constexpr std::array names{"replica", "gateway", "sensor", "archive", "lost"};
+  constexpr std::array names{"replica", "gateway", "sensor", "archive", "lost", "empty"};
   return names.at(static_cast<std::size_t>(kind));
 }
 

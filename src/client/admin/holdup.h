@@ -5,6 +5,9 @@
 
 namespace freezeframe {
 
+// A frontier is called held only when it is well past what a busy machine would explain.
+constexpr Duration lag_allowed = 25ms;
+
 struct Holdup {
   enum class Kind {
     replica,  // `nodes` are down, slow or recovering.
@@ -12,6 +15,7 @@ struct Holdup {
     sensor,
     archive,  // It is not finished.
     lost,     // Too few of the group's disks have its data.
+    empty,    // It has no sensors, so it waits out the lateness.
   };
 
   GroupId group{};

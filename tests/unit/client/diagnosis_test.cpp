@@ -87,6 +87,22 @@ TEST_F(Diagnose, NamesTheSensorThatUsesUpALongLateness) {
   EXPECT_EQ(diagnosis().held_by.value().sensor, "pmu-7");
 }
 
+TEST_F(Diagnose, NamesAGroupWithNoSensorsThatUsesUpALongLateness) {
+  constexpr GroupId empty{1};
+  Catalog catalog = *survey.catalog;
+  catalog.groups[empty] = {empty, "live", Group::State::ready, catalog.groups[group].roster};
+  catalog.datasets["live"].groups.push_back(empty);
+  catalog.datasets["live"].lateness = 1s;
+  survey.catalog = std::make_shared<Catalog>(catalog);
+  for (auto& [node, each] : survey.status[group]) each.config->settings.lateness = 1s;
+  set_lag(1s);
+  survey.status[empty] = survey.status[group];
+  EXPECT_FALSE(diagnosis().held_by);
+  set_lag(1ms);
+  EXPECT_EQ(diagnosis().held_by.value().group, empty);
+  EXPECT_THAT(diagnosis().held_by.value().why, HasSubstr("group 1 has no sensors"));
+}
+
 TEST_F(Diagnose, NamesTheMemberThatLacksWhatAnotherHolds) {
   set_lag(200ms);
   replica(0).streams[0].held = {200, now - 1ms};

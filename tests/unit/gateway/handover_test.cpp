@@ -178,6 +178,20 @@ TEST_F(Handover, ARecordThatOnlyTheStandbyGotBeforeTheTakeoverHasAVerdict) {
   EXPECT_EQ(standby.answer(overtaken).verdict, Verdict::late);
 }
 
+// As far apart as docs/writing.md allows. The writer dies just before its copy would have come.
+TEST_F(Handover, ARecordThatWouldHaveReachedTheWriterFiveMillisecondsLaterHasAVerdict) {
+  Station* writer = &start(paired);
+  for (int phase = 0; phase < 10; ++phase) {
+    Station& standby = start(paired);
+    run(100 + phase);
+    const std::uint64_t ticket =
+        standby.send({sensors[0], 1, rig.now() - 1s, 0, {}, 0, 2U + phase});
+    run(5);
+    std::exchange(writer, &standby)->kill();
+    EXPECT_EQ(standby.answer(ticket).verdict, Verdict::late);
+  }
+}
+
 TEST_F(Handover, ALateRecordInTheBacklogOfAFrozenPrimaryHasAVerdict) {
   Station& primary = start(paired);
   Station& standby = start(paired);
@@ -235,6 +249,36 @@ TEST_F(Handover, WhatOnlyACutOffStandbyHeardIsLoggedThoughTheWriterHasRestarted)
   EXPECT_LE(standby.core().status().streams_opened, 2U);
 }
 
+// The standby stalls so many ticks after it has taken over for those records, and is taken over.
+class TakenBack : public Handover, public testing::WithParamInterface<int> {};
+
+TEST_P(TakenBack, WhatOnlyTheStandbyHeardIsStillLogged) {
+  Station& primary = start(paired);
+  Station& standby = start(paired);
+  run(100);
+  standby.seat.cut_off_from = GroupId{1};
+  primary.kill();
+  const auto in_group_1 = [&](int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) { send({{sensors[2], seq, rig.now()}}); });
+  };
+  const std::uint64_t first = standby.send({sensors[2], 1, rig.now(), 0, {}, 0, 0});
+  in_group_1(700);
+  start(paired, false);
+  in_group_1(200);
+  standby.seat.cut_off_from.reset();
+  ASSERT_TRUE(rig.run_until([&] { return standby.core().status().streams_opened == 2; }));
+  rig.run_for(GetParam() * Rig::tick);
+  standby.seat.paused = true;
+  in_group_1(30);
+  standby.seat.paused = false;
+  in_group_1(200);
+  for (std::uint64_t ticket = first; ticket <= first + 700; ++ticket) {
+    ASSERT_TRUE(standby.answers.contains(ticket)) << ticket - first;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AtEachStep, TakenBack, testing::Values(0, 2, 4, 6, 10, 40));
+
 TEST(Restart, AStandbyThatDoesNotYetHearEverythingSitsOutAHiccup) {
   Rig rig({.lateness = 100ms});
   const SensorId sensor = rig.add_sensor(0, rising);
@@ -262,6 +306,122 @@ TEST_F(Handover, AGatewayThatHasStoppedAnswersForAStreamThatClosesLater) {
   first.seat.cut_off_from.reset();
   EXPECT_EQ(first.answer(ticket).verdict, Verdict::unknown);
 }
+
+// The gateways of a pair take sensors on at different times, as they do devices.
+class Admission : public testing::Test {
+ protected:
+  Station& start(const std::vector<SensorId>& sensors) {
+    Station& gateway = rig.add_gateway(sensors, paired);
+    heard[&gateway] = sensors;
+    return gateway;
+  }
+
+  void admit(Station& gateway, SensorId sensor) {
+    ASSERT_TRUE(gateway.core().adopt({&sensor, 1}, gateway.seat.now()));
+    heard[&gateway].push_back(sensor);
+  }
+
+  void run(int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      for (const auto& [gateway, sensors] : heard) {
+        for (const SensorId sensor : sensors) {
+          gateway->send({sensor, seq, rig.now()});
+          sent.insert({sensor, 1, seq});
+        }
+      }
+    });
+  }
+
+  std::size_t unanswered() {
+    rig.run_for(1500ms);
+    return std::ranges::count_if(sent, [&](const Key& key) {
+      return std::ranges::none_of(
+          heard, [&](const auto& each) { return each.first->by_key.contains(key); });
+    });
+  }
+
+  Rig rig{{}};
+  const SensorId common = rig.add_sensor(0, rising);
+  const SensorId east = rig.add_sensor(0, rising);
+  const SensorId west = rig.add_sensor(0, rising);
+  std::map<Station*, std::vector<SensorId>> heard;
+  std::set<Key> sent;
+};
+
+TEST_F(Admission, AGatewayThatTookOverWithoutASensorGivesWay) {
+  Station& whole = start({common, east});
+  Station& partial = start({common});
+  run(1200);
+  whole.seat.paused = true;
+  run(30);
+  whole.seat.paused = false;
+  run(300);
+  admit(partial, east);
+  run(100);
+  EXPECT_EQ(unanswered(), 0U);
+  EXPECT_LT(whole.count(Verdict::late), 60U);
+}
+
+TEST_F(Admission, AFrozenGatewayLearnsThatTheOtherTookASensorOnLate) {
+  Station& whole = start({common, east});
+  Station& partial = start({common});
+  run(200);
+  whole.seat.paused = true;
+  whole.seat.cut_off_from = GroupId{0};
+  run(200);
+  admit(partial, east);
+  run(200);
+  whole.seat.paused = false;
+  whole.seat.cut_off_from.reset();
+  run(200);
+  EXPECT_EQ(unanswered(), 0U);
+}
+
+TEST_F(Admission, ASensorThatReachesTheWriterFirstCausesNoTakeover) {
+  Station& writer = start({common});
+  Station& standby = start({common});
+  run(200);
+  admit(writer, east);
+  run(100);
+  admit(standby, east);
+  run(200);
+  EXPECT_EQ(writer.count(Verdict::saved), sent.size());
+  EXPECT_EQ(standby.core().status().streams_opened, 0U);
+}
+
+TEST_F(Admission, ASilentSensorThatTheWriterLacksCausesNoTakeover) {
+  start({common});
+  Station& standby = start({common, east});
+  heard[&standby] = {common};
+  run(300);
+  EXPECT_EQ(standby.core().status().streams_opened, 0U);
+  EXPECT_LT(standby.core().status().pending, 30U);
+}
+
+TEST_F(Admission, GatewaysThatEachLackASensorTakeTurnsEverLessOften) {
+  Station& first = start({common, east});
+  start({common, west});
+  run(4000);
+  const std::uint64_t opened = first.core().status().streams_opened;
+  run(4000);
+  EXPECT_LE(first.core().status().streams_opened, opened + 2);
+  EXPECT_EQ(unanswered(), 0U);
+}
+
+class AdmissionLead : public Admission, public testing::WithParamInterface<int> {};
+
+TEST_P(AdmissionLead, ASensorThatReachesTheStandbyFirstLosesNothing) {
+  Station& writer = start({common});
+  Station& standby = start({common});
+  run(200);
+  admit(standby, east);
+  run(GetParam());
+  admit(writer, east);
+  run(200);
+  EXPECT_EQ(unanswered(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(ByMilliseconds, AdmissionLead, testing::Values(1, 4, 15, 40, 300));
 
 // The primary loses one of the two groups, so many milliseconds into a move.
 class SplitMove : public Handover,
