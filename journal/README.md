@@ -16,7 +16,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 |---|---|---|
 | [How rows travel](how-rows-travel.md) | Who finds out that an instant is final? | Whoever waits. The gateway and the reader combine the replicas' rows themselves. |
 | [Batches on demand](batches-on-demand.md) | When is a batch cut? | When a reader waits for it, and otherwise every few milliseconds. |
-| [Getting past a straggler](passing-a-straggler.md) | How does a group go on when a replica pauses? | The other two evict it with a view: one round trip, no sync. |
+| [Getting past a straggler](passing-a-straggler.md) | How does a group go on when a replica pauses? | The other two evict it with a view, after a delay that the writer measures. A majority frontier is a setting. |
 | [The directory](directory.md) | Who gives out ids and mends groups? | One more group, whose single writer logs outcomes and steers the rest. |
 | [Many sensors](many-sensors.md) | What grows with the number of sensors? | Copies of the catalogue, and batches that no single one supersedes. |
 | [Matching a filter](matching-a-filter.md) | How does a read by glob know that its catalogue is new enough? | The groups say so, and the directory stays off the path. |
@@ -74,6 +74,6 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [Checking every answer](checking-every-answer.md) | How does a benchmark check 40 million records a second? | Records follow from the seed, so only runs of verdicts are kept. |
 | [Auditing from outside](independent-audit.md) | Do the real commands keep the documented promises? | One history is built from all that clients saw, and every answer is held to it. |
 | [The baseline](baseline.md) | How much faster is this than the first working version? | About 19 cores in place of 26, and that slack takes the p99 from tens of milliseconds to 4. |
-| [Real machines](real-machines.md) | Do the figures hold across a network? | Safety does. The p99 is 11 to 14 ms, and groups mostly run on two members. |
+| [Real machines](real-machines.md) | Do the figures hold across a network? | Safety does, on 300 machines too. The p99 is 17 to 20 ms on 30, about twice the floor's. |
 | [Measuring two peers](peers.md) | How do others do on the same job? | Derecho is as quick until a replica pauses. ClickHouse has a hundred times the lag. |
 | [The family](family.md) | What do we take from earlier systems? | History as a log, a table of rows and closed timestamps, among others. |

@@ -22,24 +22,79 @@ first two rounds, and the first figure for the view is from a run in which even 
 | Term | 8.8, 6.9, 5.5 | 14.7, 12.2, 8.8 |
 | Majority | 6.4, 2.9, 2.6 | 11.4, 3.0, 2.9 |
 
-## Why the view
-
-The majority frontier is the quickest, by the 3 ms that we wait before evicting. But P1 says that an ack
-comes from *every member of the current epoch*, and with it the words "epoch" and "member" would mean nothing. With
-views, a record saved in quiet times is on three disks, and `status` can say when it is on only two. The view's
-eviction fits the 10 ms, so we kept the wording and did not add a setting. One run of the majority frontier on
-[separate machines](real-machines.md) was no better than the view's best.
-
 A term costs about 3 to 6 ms more than a view even where syncs are free, and on a real disk two syncs more.
+
+## Why the view, and why a setting too
+
+The majority frontier is the quickest, by the time that we wait before evicting. But an instant is meant to be stable only once
+*every member of the current epoch* holds it, and the view keeps that and fits the 10 ms. So the view is the default.
+
+We first removed the majority frontier altogether, on the strength of one run on [separate machines](real-machines.md) in which it
+was no better. That run was drowned in other trouble. Once that was gone we ran the two in turn on 30 machines:
+
+| p99 ms | Runs of 20 s, while tuning | Runs of 60 s, 60ef5be |
+|---|---|---|
+| View | 15.5, 21.8, 14.9, 13.2, 13.0, 16.2 | 18.7, 19.5, 16.9 |
+| Majority | 61.3, 10.0, 10.4, 17.8, 8.5, 8.5 | 14.4, 11.2, 24.8 |
+
+It won six pairs of nine, and by the median run it is 11 ms against 16. It cannot help when a gateway or the reader freezes, which is
+what we saw in the worst of its losses. Its p50 is about 1 ms lower in the long runs, and it is the only one that ever met 10 ms, so it is now a
+setting: `dataset set NAME --frontier majority`. On 300 machines, where the readers' link was the limit, its one long run was worse.
+
+It is not what we built the first time. Then, any two rows also gave the ack, and nobody was ever evicted. Now only the frontier
+changes: an ack still needs every member, so a saved record is normally on three disks either way. The rule is safe for the reason
+that a view of two is: only a term can undo what a majority holds, and every term hears from one of them. It is off during a
+replacement, so that a reader need not know two rosters. The simulation draws it for a fifth of its live datasets, and switches
+it in mid-run.
 
 ## How a straggler is recognised
 
 A timeout on silence would have to be longer than the slowest sync and the gateway's batch period together. Instead a
-replica is timed against its peers: once a majority holds a batch, the third has 3 ms to hold it too. A slow gateway,
-or disks that are all slow, then make nobody a straggler, and the same rule catches a pause, a slow link and a slow disk.
+replica is timed against its peers: once a majority holds a batch, the third has the group's *patience* to hold it too. A slow
+gateway then makes nobody a straggler, and the same rule catches a pause, a slow link and a slow disk.
 
 The clock for this is the judge's own running time. A replica that wakes from a pause finds every timer overdue, and
 would otherwise evict both healthy peers.
 
-A false eviction costs one round trip, and a spell on two copies. It is rare while cores are free: 3 to 32 in a
-minute at 100 groups. On a saturated machine it is the rule, and groups spent up to 87% of the time on two members.
+### Three milliseconds were right only on loopback
+
+The patience began as a constant 3 ms, and each eviction doubled the time before readmission, up to 1.3 s. On separate machines that
+gave thousands of evictions a minute, and groups were on two members for 94% of the time. It also missed a replica that stops for 5 ms
+in every 20. Peers hear of each other only inside the next batch, so such a stop was over before anyone had waited 3 ms for it, and the
+p99 was 5.4 to 6.3 ms.
+
+Both need a measurement, and the replicas are badly placed to make one.
+
+| Who measures | Why not |
+|---|---|
+| Each replica, by pings | It gives the round trip, but not the sync or how healthy replicas differ. Ten a second would not see a stutter. |
+| Each replica, by how long peers trail | The wait for the next batch is longer than what is being measured. |
+| The clock in each row | Clocks differ and step, and a row may be overtaken before it is passed on. |
+| The replica that stopped | It notices only if a timer was due, and never notices its own slow link. |
+| **The writer** | It sends to all three at one instant and hears each ack. That costs 52 bytes a batch, and no message. |
+
+So the writer passes on how long each ack took, and the patience is twice what a majority takes nine times in ten. That is 3 ms, the least,
+on loopback, and about 4.4 ms on our machines. We had feared that a delay which is learnt would learn to wait for a stutterer. It cannot:
+every figure is the *second* of the three replicas', it follows a quantile, so that the length of a stall counts for nothing, and it stops at 25 ms.
+
+### A penalty in place of doubling
+
+Doubling punishes the wrong thing. Every machine freezes now and then, and should be back the moment that it has caught up. What must stay out is a
+replica that is late *often*. So each late ack adds 100 ms to a penalty and each stall 200, time wears it off, and only a replica that
+runs up over half a second is kept out. That also evicts a stutterer whose stops are each too short.
+
+What counts as late took three tries.
+
+| An ack is late if it trails the majority's by | Separate machines, on two members | `stuttering-replica` at full load, 10 s, p99 ms |
+|---|---|---|
+| the majority's usual time | 15 to 28% | not run |
+| twice that | 9%; 24% in a later, noisier sitting | 4.3, 5.3, 6.4; and 19.9 with an unrelated stall |
+| what the second worst replica does once in 200 acks | 22 to 35% in that sitting; once 49% | 4.3, 4.9 |
+
+The first row is from before we fixed the [syncs of new segments](real-machines.md#where-the-lag-went), so it overstates the difference. The second
+seems to have missed most stops on a busy machine, where a gateway that is slow to read its acks adds to all three times alike. The third
+measures only the spread. We kept it for that goal, though it may cost some time on three members where all machines are noisy; we had
+only one run of the second rule to compare. With penalties of under a third, groups were on two members for 3 to 6% of the time with no clear change in the
+p99, but such a penalty would hardly outrun a stutter of 50 stops a second.
+
+A paused replica cost 5.1 and 4.2 ms at worst, in two runs of 10 s at full load.

@@ -1,117 +1,119 @@
-# Real machines, and the long run
+# Real machines
 
 ## The problem
 
-Everything had been tuned on loopback, in runs of seconds. We wanted to know what breaks when the network has a delay,
-the disks really lose power, and faults go on for hours. Four things broke, and the speed goal was missed.
+Everything had been tuned on loopback. We wanted to know what breaks when the network has a delay, the disks really lose power, and
+each node has a machine of its own. Several things broke, and the speed goals are missed.
 
-The machines were virtual, on shared hosts, with a tunnelled network that uses their own cores. The least round trip
-was about 1 ms, and some lost a tenth of their time to other guests. Read every lag below beside the floor's.
-
-## The soak
-
-26 machines of 8 cores each ran `chaos` on fresh seeds, at 5 or 6 groups with 6 spares: about 600 node processes at
-once. That is many small clusters, and not one of 300 nodes.
-
-| Build | Runs | Group-hours | Failed | Wrong | Lost | Reads refused |
-|---|---|---|---|---|---|---|
-| a9cd97f | 137 | 27.4 | 70 could not keep their rate | 0 | 0 | 32% |
-| dabafdd | 62 | 17.7 | 2, see below | 1 verdict | 0 | 25% |
-| db8254d | 61 | 17.7 | 1 could not keep its rate | 0 | 0 | 3% |
-| About 4574572 | 33 | 12.5 | 1 could not keep its rate | 0 | 0 | 13% |
-| About 0d9afa2 | 62 | 21.4 | 0, but 12 missed some read-backs | 0 | 0 | 1% |
-
-That is 97 group-hours and 123,000 million saved records. We stopped 16 more runs to change the build, so the longest
-that finished was 16 minutes, and not the hour that we wanted. In the nine runs of over ten minutes no node passed 93 MB.
-
-`membership-change` ran 40 times at 6 groups, for 4 more group-hours. Its 23,141 changes of epoch brought no wrong
-answer, no refusal, and no record lost or rejected.
-
-### A node of 6.7 GB
-
-The first runs had one gateway, because scaling rounded 1.2 gateways down. It carried more than any gateway of the full
-scenario, and half the runs could not keep their rate. We took that for a fault of the benchmark alone, and it hid a
-worse one. With two gateways, causes cross from one to the other, and nearly every run had a node of over 900 MB and
-stalls of up to 78 s.
-
-A replica that is asked about a cause reads its sensor's tail. If the ledger of tails is behind, as it is after a
-restart, that means reading the whole backlog on a worker. Each turn with a new cause started another such job, up to
-256, each with its own list of the backlog. The job that advances the ledger waited behind them all, so the backlog
-only grew. Now one runs at a time, for all the causes that have gathered (8998282). The largest node fell to 112 MB, and
-refused reads from a quarter to 3%.
-
-Two runs failed outright in that state. We have since [reproduced both symptoms](simulation.md#overload), and fixed those causes.
-
-- Seed 15754398 had a record both stored and rejected. The run stalled for 36 s, with a retention of 4 s, and gave two
-  verdicts of `invalid`. That is what a duplicate gets once its key has expired, so we think that this was one.
-- Seed 1134673 rejected 48,714 records that were on time. A gateway's streams had lapsed just before.
-
-### A checker of 28 GB
-
-One judge could not keep up with the read-backs around so many faults, and the answers piled up. Runs with faults now get
-more judges, and the read-back pauses if they still fall behind (0d9afa2). A run that skips any is counted as incomplete.
-
-### What is left
-
-With 5 groups, one gateway has exactly Tidewater's share. On the slower machines it needed all its core, and took
-many seconds to clear a backlog. Its three runs of 16 minutes refused 17% to 69% of reads. We did not separate the
-gateway's cost from that of the simulated sensors, which share its thread.
+The machines were virtual, of two cores, on shared hosts, with a tunnelled network that uses those cores. The least round trip was
+0.7 to 1 ms, and they freeze for tens of milliseconds at random. Like runs differ by a factor of two, so read every lag beside the floor's.
 
 ## Faults on 30 machines
 
 One node ran on each, with five pairs of gateways on ten more, at 4 M records/s. No run gave a wrong answer or lost a
-saved record.
+saved record. The partitions cut off a node, a node one way and then another the other way, a group three ways, a rack, and a majority of one group,
+for 4 or 5 s each.
 
-| Fault | Rejected as late | Longest stall |
-|---|---|---|
-| Five partitions: a node, one way, a group three ways, a rack, a majority | 6.1 M | 5.1 s |
-| Power loss of one group, and then of every node | 20.4 M of 160 M | 19 s |
-| The same after the fix below | 0 | 1.7 s |
-| A machine destroyed; a spare took its place unasked | 0 | 56 ms |
+| Faults | Build | On time, but rejected | Longest stall |
+|---|---|---|---|
+| Partitions | The first | 6.1 M | 5.1 s |
+| Power loss of one group, and then of every node | The first | 20.4 M | 19 s |
+| Power losses | After the first fix below | 0 | 1.7 s |
+| Partitions | After the first fix | 2.0 M | 5.0 s |
+| Partitions | After the second | 0 | 7.2 s |
+| Power losses of 3 and 2 s | 1ed0f8f | 0 | 5.3 s |
+| The same, and a machine destroyed; a spare took its place unasked | 4a6f835 | 0 | 5.4 s |
+| Partitions and power losses in one run | 60ef5be | 0 | 8.6 s |
+| The same with the majority frontier, and a machine destroyed | 60ef5be | 0 | 6.7 s |
 
-The first two *passed*, because the benchmark excuses records that a stalled gateway rejects. We saw the fault only by
-reading the counts. The partitions were not run again after the fix.
+The first two *passed*, because the benchmark then excused records that a stalled gateway rejects. We saw the fault only by
+reading the counts.
 
-When a group came back, the standby reconnected first and took over after 10 ms. It judged seconds of backlog in one
-turn, so it fell silent, and the other took over from it. Each round made the backlog longer, until both streams lapsed
-and the clock stream sealed past it all. On loopback this takes one power loss with `standby = true`, but no scenario
-had both. Now a standby waits longer while the frontier is behind, and a gateway judges a backlog 16,000 records at
+**Two gateways that took over from each other.** When a group came back, the standby reconnected first and took over after 10 ms. It judged
+seconds of backlog in one turn, so it fell silent, and the other took over from it. Each round made the backlog longer, until both streams lapsed
+and the clock stream sealed past it all. Now a standby waits longer while the frontier is behind, and a gateway judges a backlog a part at
 a time (4574572).
 
-## Lag
+**A majority with nobody to talk to.** We took that to explain the partitions too, but when we ran them again they still rejected five seconds of one
+group. Two of its replicas, cut off from everyone else, were a working majority whose gateway had fallen silent, so after the grace they
+closed its stream and sealed on by their clocks. They cannot tell that from a dead gateway. But the grace exists to serve readers, and they had
+none. So when a peer is missing *and* no client is heard, the grace starts again once somebody gets through (5f6e614). The price is that, with
+a replica and a gateway both dead, the first read after a quiet spell waits a grace. A gateway that is cut off from a majority which readers
+*can* reach still loses its stream, as it must.
 
-Runs of 60 s on 27 machines at 3.6 M records/s, with synced disks and every answer checked. The floor ran four times in
-the ten minutes before the three runs, between others that a wrong clock spoiled.
+## Where the lag went
+
+The first runs had a p99 of 11 to 18 ms, with groups on two members for 76 to 95% of the time. We logged when each replica's reply to each
+read came, and sorted the slow ones by group and by time.
+
+**Delays chosen on loopback.** [They now follow what the writer measures](passing-a-straggler.md#how-a-straggler-is-recognised). That took the
+share from about 80% to about 20%, and did nothing for the p99: a group on two members had been waiting for only two.
+
+**Sixteen syncs of an empty file.** The slow reads came in bursts 670 ms apart, in every group at once, and stopped when retention began. That
+is the time to fill a segment. A growing log zeroes its next segment beforehand, and it synced each 256 KB so that the log's own sync would never
+find much ahead of it. We guessed that the pieces were still too large. Smaller ones were far worse: it is the *syncs* of a second file that
+hold up the log's, probably through the file system's journal. And all three replicas reach the same offset together.
+
+| Filling a segment, in a log that keeps growing | Evictions in 12 s |
+|---|---|
+| A sync for each 256 KB | 414, 465 |
+| One write and one sync | 170, 193 |
+| Each 256 KB written out, and one sync (kept) | 112, 135 |
+| The same, resting 5 ms between pieces | 112, 109 |
+
+Pacing the writing of blocks in the same way gained nothing (217 and 223 evictions in 16 s, against 232 and 195), and with a sync for each
+64 KB it made over 1,100.
+
+**Terms that changed nothing.** After one run a group had been through 49 terms, and its gateways had opened a stream only twice. To a replica whose own
+link stalls for 10 ms the writer is silent, and a standby is waiting, so it wedges the group; the others' reports then show that nothing was
+wrong. We reproduced that in a story, though we did not count how many of the 49 it explains. A replica now acts on a silence only if it has heard a peer in its second half (7161eec).
+
+**What is left** is mostly two things. A member that freezes costs the patience and about four round trips, since the reader must first ask, then the
+peers, and then the view must go round. That is 12 ms or more, on over 1% of pictures. And a gateway that freezes holds its groups until its standby has taken over, which
+takes 20 to 25 ms here. A vote takes 2 ms to save, but with the nodes on tmpfs a takeover was no quicker, so we left that alone. Having the writer
+name the straggler would save two round trips of the first, and is what we would try next.
+
+### The result on 30 machines
+
+Runs of 60 s in turn, on 60ef5be, with every answer checked. This sitting was noisier than the one in which we tuned, where the floor's p99 for
+all three replicas was mostly under 20 ms.
+
+| | p50 ms | p99 ms | Evictions | On two members |
+|---|---|---|---|---|
+| The first release, once | 6.0 | 28.2 | 6,620 | 94% |
+| The store | 5.5, 5.7, 5.5 | 18.7, 19.5, 16.9 | 444, 352, 474 | 26, 32, 35% |
+| With the majority frontier | 4.4, 4.5, 4.8 | 14.4, 11.2, 24.8 | 468, 402, 422 | 35, 22, 28% |
+| The floor, any two replicas | 2.7, 2.6, 3.6 | 8.7, 6.9, 13.2 | | |
+| The floor, all three | 5.1, 5.3, 7.5 | 38.3, 32.5, 58.9 | | |
+
+The goals of 10 ms and of 1.3 times the floor are **missed**: the ratios to the floor that waits for any two are 2.1, 2.8 and 1.3. The store
+takes half the time or less of the floor that waits for all three. An ack means three disks for about 70% of the time here, and for 91% in the quieter sitting.
+
+## Three hundred machines
+
+300 nodes, one on each machine, took 40 M records/s and 1.5 GB/s from 50 pairs of gateways on 50 more. It worked at the first attempt: in three
+runs of 60 s, all 7,200 M records were saved and all 18,000 pictures were right. The lag is another matter.
 
 | ms | p50 | p99 | Greatest |
 |---|---|---|---|
-| The store | 5.0, 4.8, 4.8 | 14.0, 10.7, 13.0 | 50, 62, 69 |
-| The floor, any two replicas | 4.8, 4.5, 5.4, 4.9 | 9.2, 6.8, 12.4, 9.2 | 23, 16, 20, 19 |
-| The floor, all three | 8.8, 5.7, 7.7, 9.2 | 25.6, 15.0, 20.2, 32.2 | 78, 29, 102, 69 |
+| The store | 41.7, 35.4, 43.3 | 170, 100, 114 | 350, 343, 204 |
+| The floor, any two replicas | 20.6, 19.8, 18.5 | 76, 89, 57 | 134, 198, 140 |
+| The floor, all three | 34.2, 33.5, 30.8 | 110, 118, 107 | 185, 212, 164 |
+| The store with the majority frontier, which refused 37 reads | 49.3 | 818 | |
+| The store at 25 pictures/s | 19.4 | 60 | 163 |
 
-The goal was a p99 of 10 ms, and 1.3 times the floor's. Both are **missed**: the ratios to the last floor are 1.5, 1.2
-and 1.4. The runs had 3,659, 3,328 and 2,757 evictions with no fault injected, and were on two members for 95%, 95% and
-89% of the time.
+The floor ran before each of the three. A fourth run was cut short by our own script, with medians of 39 to 49 ms and nothing wrong.
 
-An earlier sitting on 30 machines, with the readers on another machine, was far worse. In alternating runs of 20 s the
-store's p99 was 19, 129 and 246 ms, and the floor's 13, 30 and 25. The median rose with the round trip to the readers'
-machine while acks stayed at 5 ms, so we blame that machine for much of it. We did not explain the tail.
+Acks took 5 ms, and 15 to 19 at the p99, so the groups were well. The limit is the readers' machine. A hundred pictures a second are 30,000 replies,
+which is near all that its tunnel passes: even the floor's *single* replica has a median of 12 ms there, against 1.7 ms at 30 machines. The store also sends as many
+requests, which the floor does not. So these figures say more about that link than about the design, and the majority frontier, which asks learners too, only
+adds to the queue. To make room we read back 20,000 records a second in place of 250,000, and checked a tenth as many answers twice. The gateways' clocks
+are set over the same link, and were known only to within 9 ms.
 
-**Groups spend about 90% of the time on two members.** The 3 ms before an eviction was chosen on loopback. Here, asking a
-peer for its row takes half of that, so somebody is always late, and probation soon reaches its longest. The third
-replica still has the data a few milliseconds later, but an ack means two disks and not three.
+We had tried this link beforehand, with ten readers of ten groups. Every read was refused: each part that queued was asked for again, which lengthened
+the queue. A reader now widens its delay when a second request proves wasted (bd7dd97).
 
-In the earlier sitting we tried two remedies, one run of 20 s each, against 3,300 to 4,500 evictions with the defaults.
-
-| Remedy | Evictions | On two members | p50 ms | p99 ms | Ack p99 ms |
-|---|---|---|---|---|---|
-| Evict after 6 ms, with the related delays raised too | 337 | 67% | 7.3 | 36 | 10.9 |
-| The majority frontier of e28bd9f | 0 | | 6.6 | 21 | 11.9 |
-| The defaults, best and worst of three | 3,333; 3,767 | 94%; 93% | 7.1; 8.3 | 19; 246 | 11.5; 14.5 |
-
-Neither was clearly quicker than the defaults' best, so we changed nothing. A fixed 6 ms would cost the 10 ms goal on a
-quick network. The next thing to try is a delay that follows the measured round trip. One that followed how late
-replicas usually are would learn to wait for a stuttering one.
+Each group had about one eviction a second, and was on two members for 26 to 29% of the time.
 
 ## A right clock, outvoted
 
@@ -124,8 +126,3 @@ Before any sensor has spoken, nodes that differ by 50 ms outvote a gateway. Afte
 and the sensors', so nothing ever moved it back. Now it returns to its wall clock when the sensors side with that
 (d69a2b2). With the same skew, no record was rejected after the warm-up. For up to half a second after the first record,
 some still can be. One run before the fix also left 17,120 records with no verdict: [standbys had dropped them](standby-gateways.md#clocks-that-differ).
-
-## Not measured
-
-We could not get 300 machines, so the full load on separate machines is unmeasured. The readers' machine spent over
-half a core on its tunnel at a tenth of that load, and may be the first limit.
