@@ -87,7 +87,7 @@ all three replicas was mostly under 20 ms.
 | The floor, all three | 5.1, 5.3, 7.5 | 38.3, 32.5, 58.9 | | |
 
 The goals of 10 ms and of 1.3 times the floor are **missed**: the ratios to the floor that waits for any two are 2.1, 2.8 and 1.3. The store
-takes half the time or less of the floor that waits for all three. An ack means three disks for about 70% of the time here, and for 91% in the quieter sitting.
+takes 0.3 to 0.6 times as long as the floor that waits for all three. An ack means three disks for about 70% of the time here, and for 91% in the quieter sitting.
 
 ## Three hundred machines
 
