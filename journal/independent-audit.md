@@ -16,7 +16,12 @@ the documents alone, without reading either. [Promises](../docs/promises.md#the-
 
 The third was built. Each record carries a unique number from which its other values follow, so a row is checked by itself.
 
-To show that it can fail, 36 faults are planted in a small record. And once, beyond the promises, all ten disks of a running
+Sensors in step make ten million records a minute, too many to keep as objects. For them the first option serves: they have no
+retention, the last reading is held to the frames that were sent, and every other answer is held to that reading, as arrays.
+A gateway prints no verdicts, so a frame is owed if any gateway was listening, and one of the pair is failed only once all that
+it alone heard is accounted for.
+
+To show that it can fail, 67 faults are planted in two small records. And once, beyond the promises, all ten disks of a running
 cluster were put back by three seconds. It reported changed bytes, keys with two verdicts and a wrong late log. With `fsync`
 made to do nothing, a run with `--power-loss` fails too.
 
@@ -36,12 +41,42 @@ replaced, and got a promise from it. After its next restart that node had a prom
 and nobody had a reason to speak to it. `/healthz` answered 503, which would stop a rolling upgrade. Health now ignores such a
 replica. Erasing the promise was the other option, but that would have been a change to the protocol for the sake of a report.
 
+## A second reviewer, and a heavier load
+
+The first audit offered 4,000 records a second through scripts, so it never reached the standby, pictures cut from a batch, row
+subscriptions, strips or the matching of globs. A second reviewer added a concentrator with a gateway pair, array writes, renames and
+fast readers. A profile and breakpoints showed which paths a run then took. Subscriptions were still missed: `watch` asks for one
+picture at a time, however short its period. Bursts of 100 reads reach them.
+
+No picture, range, summary or digest was ever wrong. Every fault was in a gateway's verdicts, and most needed a process to start in the
+middle of another fault.
+
+**A pair lost records without a word.** A gateway that had just restarted could take over, and seal past frames that it never had. The
+other took the frontier to mean that they were stored, and dropped them. It showed in 5 of the first 27 runs, once with no fault in
+force: a hiccup of 10 ms during a rolling restart was enough. The first fix let the witness take over to log them. But the other
+took the group back within 30 ms, and the witness forgot why it had come. [Standby gateways](standby-gateways.md) has both fixes.
+
+**A writer with an old catalogue gave a key two verdicts, or hung.** One that started just as every node died had only the start of the
+catalogue. It followed a sensor to its true group, moved it back to where the catalogue had it, looked its keys up in too few groups,
+and logged saved records as late. Sent to a group that it had never heard of, it waited for ever. This showed once in 36 runs.
+Reading the gateway gave no cause. A second case did, since both writers had started within 100 ms of the same kind of fault; a fault
+that does just that then showed it in one run of six.
+
+**Effects of saved causes were rejected, in two ways.** Time counted against a cause while the gateway could not fetch the catalogue that
+named its new group. And a replica that was cut off, and knew of no writer for the sensor, gave its clock as proof of progress.
+
+**A group with no sensors** waits out the whole `lateness`, and `status` said that nothing held the frontier. It now names the group.
+
+Two changes to tests were checked against the released code itself. It writes the old fixture of indexes byte for byte, and reads and
+extends the new one, so the files' version rightly stayed. The history tests pass with the kernel's cache always hit, and never.
+
 ## Where the auditor was wrong
 
 | It reported | In fact | Now |
 |---|---|---|
 | A replica never caught up | On a busy machine one of three is nearly always a learner, which is verified all the same | It waits for `member` or `learner`, and for `/healthz` |
 | A record lifted too far | It followed one whose answer was lost, and which expired before anyone read it | A lift to exactly such a record's time is allowed, and with a retention a reader follows the whole stream |
+| A pair lost frames | It had killed the only gateway that held them, once the frontier was past | It first waits until they are stored or logged, and fails if they never are |
 | An effect of a saved cause was rejected | The cause was itself waiting for a stalled group for more than the documented second, or had expired | It demands this only of causes that were saved when named, and are still kept |
 
 Its clock faults also did nothing for a while, unnoticed: the program became static, and ignored the preloaded library. That came out
@@ -60,8 +95,8 @@ seeds passed two at a time, which proves little, since a seed does not fix the t
 
 ## What it cannot see
 
-- Separate machines. `--cluster` is for that, but no such run has been made.
-- Standby gateways and C37.118 devices, archives and TLS. Other system tests cover them.
+- Archives, TLS, tags, tracked clocks and a device's own faults. Other system tests and the benchmarks cover them.
+- With `--cluster`, all clients share one machine and its clock, and a late frame is always excused, since the cuts are not known.
 - Whether a record with a time of its own was on time: from outside, nobody knows when it reached the gateway.
 - The logical counter, which JSON does not show. A cause and its effect may share a nanosecond.
-- Full load. Python offers about 4,000 records a second at most.
+- Full load, and lag. It offers 200,000 records a second, a two-hundredth of the reference load.

@@ -76,6 +76,15 @@ def kill_writer(scene: ClientScene) -> None:
     writer.pipes[-1].process.kill()
 
 
+def kill_cluster_as_writers_start(scene: Scene) -> None:
+    """They may be left with only the start of the catalogue."""
+    for writer in scene.writers:
+        writer.pipes[-1].process.kill()
+        time.sleep(scene.draw.uniform(0, 0.015))
+    scene.site.note("every writer is killed")
+    kill_cluster(scene)
+
+
 def pause_writer(scene: ClientScene) -> None:
     writer = scene.draw.choice(scene.writers)
     (process := writer.pipes[-1].process).send_signal(signal.SIGSTOP)
@@ -271,7 +280,8 @@ CLIENT_FAULTS: list[Callable[[ClientScene], None]] = [
 
 def possible_faults(site: Site) -> list[Fault]:
     faults: list[Fault] = [
-        *BAD_DISKS, *CLIENT_FAULTS, pause_node, kill_nodes, kill_cluster, replace_node, rebalance]
+        *BAD_DISKS, *CLIENT_FAULTS, pause_node, kill_nodes, kill_cluster,
+        kill_cluster_as_writers_start, replace_node, rebalance]
     faults += [step_clock, step_gateway_clock] if site.steps_clocks(site.nodes[0]) else []
     faults += [fill_disks] if site.isolated and site.fills_disks else []
     faults += [cut_links] * 3 if site.isolated and shutil.which("nft") else []

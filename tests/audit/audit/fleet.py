@@ -31,7 +31,7 @@ class Fleet:
         client.run("dataset", "create", PMUS, "--groups", 2,
                    "--lateness", f"{PMU_LATENESS}ns").check_returncode()
         rate = rate_for(period_s)
-        self.pair = Pair(client, record, f"{client.address}:{DEVICE_PORT}")
+        self.pair = Pair(client, record, f"{client.address}:{DEVICE_PORT}", rate)
         with socket.create_server((client.address, DEVICE_PORT)) as server:
             self.writers = {
                 PMUS: Worker(record, client.folder, Concentrator(server, rate).run),

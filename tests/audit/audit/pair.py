@@ -1,20 +1,23 @@
 """Two gateways that stand by for each other, each started again whenever it ends."""
 
 import contextlib
+import json
 import signal
 import subprocess
 import threading
 import time
 from collections.abc import Iterator
 
-from .frames import NEVER, PMUS
+from .frames import NEVER, PMUS, WIDTH
 from .record import UNAVAILABLE, UNSAFE, Record
 from .site import GATEWAYS, PATIENCE_S, Client, Process
 
 
 class Pair:
-    def __init__(self, client: Client, record: Record, device: str) -> None:
+    def __init__(self, client: Client, record: Record, device: str, rate: int) -> None:
         self._client, self._record = client, record
+        self._period = 10**9 // rate
+        self._settled: tuple[int, int] | None = None  # An instant, and the records up to it.
         self._config = client.folder / "devices.toml"
         self._config.write_text(f'dataset = "{PMUS}"\nstandby = true\ndevices = ["{device}"]\n')
         self.processes: dict[str, Process] = {}
@@ -37,17 +40,28 @@ class Pair:
                 self._record.troubles.append(f"{host} exited {process.returncode}")
 
     def is_redundant(self) -> bool:
-        """Both have heard every frame that is not stored yet, so either may fail."""
-        since = max(self.ready_at.values())
-        return since != NEVER and self._client.run(
-            "at", f"@{since}", "--dataset", PMUS, "--format", "raw").returncode == 0
+        """Every frame that only one of them heard is stored or logged, so either may fail."""
+        if (since := max(self.ready_at.values())) == NEVER:
+            return False
+        digest = self._client.run("digest", f"@{since}", "--dataset", PMUS, "--json")
+        if digest.returncode != 0:
+            return False
+        stored = json.loads(digest.stdout)["records"]
+        start, before = self._settled or (since, stored)
+        if unstored := (since // self._period - start // self._period) * WIDTH - stored + before:
+            late = self._client.run("late", f"@{start}", f"@{since}", "--dataset", PMUS,
+                                    "--all", "--json")
+            if late.stdout.count(b"\n") < unstored:
+                return False
+        self._settled = since, stored
+        return True
 
     @contextlib.contextmanager
     def one_may_fail(self) -> Iterator[None]:
         with self._turn:
             deadline = time.monotonic() + PATIENCE_S
             while not self.is_redundant():
-                assert time.monotonic() < deadline, "the gateways never both became ready"
+                assert time.monotonic() < deadline, f"frames after {self._settled} are not kept"
                 time.sleep(0.1)
             yield
 
