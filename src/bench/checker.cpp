@@ -29,8 +29,8 @@ constexpr double picture_rows_max = 20e6;
 
 constexpr double records_per_judge_second = 10e6;
 
-// About 600 MB of answers.
-constexpr std::size_t rows_unchecked_max = 10'000'000;
+// About 2 GB of answers: twice what the read-back asks for when a rack fails at full load.
+constexpr std::size_t rows_unchecked_max = 30'000'000;
 
 std::size_t rows_in(const Answer& answer) { return answer.records ? answer.records->size() : 0; }
 
@@ -56,6 +56,8 @@ std::uint32_t judges_for(const Fleet& fleet) {
   double rows = fleet.scenario().records_per_second();
   for (const ReaderClass& kind : fleet.scenario().readers) {
     rows += 6 * kind.count * kind.rate * (kind.subset > 0 ? kind.subset : fleet.size());
+    // A digest has every record hashed.
+    if (kind.kind == ReadKind::digest) rows += 4 * fleet.scenario().records_per_second();
   }
   // A record with a stamp of its own takes longer. And on a machine that is nearly full, a judge
   // gets only what is left of one core.
