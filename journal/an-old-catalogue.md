@@ -29,4 +29,5 @@ The last note of a chain has the whole list, since each writer passes on what it
 none, so until such a sensor next moves, its groups are those passed through and those in the catalogue.
 
 A request for a stream that no replica has answered is now made again when the catalogue names other nodes. Simulated gateways
-often restart with the first catalogue of the run.
+often restart with the first catalogue of the run. With the hang planted again, seed 189 finds it. A few thousand seeds did not find
+the second verdict, which only the unit tests and the audit show.

@@ -198,7 +198,9 @@ class Gateway::Impl {
   void keep_in_touch() {
     while (rest()) {
       if (admin_->catalog(refresh_wait)) {
-        thread_.call([&](Core& core, Now /*now*/) { core.on_catalog_fetched(catalog()); });
+        // Without the directory this is the old catalogue, which shows nothing to be missing.
+        const auto tell = admin_->stale() ? &Core::set_catalog : &Core::on_catalog_fetched;
+        thread_.call([&](Core& core, Now /*now*/) { (core.*tell)(catalog()); });
       }
       send_report(false);
     }
