@@ -1,6 +1,6 @@
 #include "snapshot/block.h"
 
-#include "wire/records_encoding.h"
+#include "snapshot/late_part.h"
 
 namespace freezeframe::storage {
 
@@ -111,11 +111,7 @@ Result<bool> Block::scan(Instant after, Instant through, const Selection& select
 
 Result<> Block::late(Records& records, std::vector<Verdict>& reasons) {
   const std::size_t parts = contents_.part_sizes.size();
-  LatePart part = TRY(deserialize<LatePart>(TRY(file_.read(parts - 1, parts)).front()));
-  TRY(decode_records(part.records, records));
-  reasons = std::move(part.reasons);
-  if (reasons.size() != records.size()) return fail(ErrorCode::damaged, "its late log is uneven");
-  return {};
+  return get_late_part(TRY(file_.read(parts - 1, parts)).front(), records, reasons);
 }
 
 }  // namespace freezeframe::storage

@@ -11,11 +11,6 @@
 
 namespace freezeframe::storage {
 
-struct LatePart {
-  Bytes records;
-  std::vector<Verdict> reasons;
-};
-
 // For one read. Every call blocks.
 class Block {
  public:

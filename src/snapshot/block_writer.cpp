@@ -3,8 +3,8 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "snapshot/late_part.h"
 #include "snapshot/page.h"
-#include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -166,9 +166,7 @@ Result<FileRef> BlockWriter::save(const Folder& folder) {
   file_.bytes().reserve(bytes_ + bytes_ / 32 + 4096);
   put_bands();
   slices_.clear();
-  LatePart late{{}, reasons_};
-  encode_records(rejected_, late.records);
-  codec::Writer(file_.bytes()).put(late);
+  put_late_part(file_.bytes(), rejected_, reasons_);
   file_.end_part();
   return file_.save(folder, 0, rejected_span_);
 }
