@@ -11,7 +11,12 @@ TEST(LatePart, HoldsMoreRecordsThanFitInOneTable) {
   std::vector<Verdict> reasons;
   for (std::uint8_t seq = 0; seq < 10; ++seq) {
     const Bytes values(sizeof(float), seq);
-    records.push_back({{SensorId{1}, 1, seq}, {Instant{seq * 1ms}}, SensorTime{seq * 1ms}, 0, &layout, values});
+    records.push_back({{SensorId{1}, 1, seq},
+                       {Instant{Duration{seq}}},
+                       SensorTime{Duration{seq}},
+                       0,
+                       &layout,
+                       values});
     reasons.push_back(seq % 3 == 0 ? Verdict::future : Verdict::late);
   }
   for (const std::size_t table_max : {1, 3, 5, 9, 10}) {
