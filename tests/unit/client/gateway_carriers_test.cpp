@@ -16,7 +16,7 @@ class CarriersTest : public testing::Test, Machine {
     carriers.machine = this;
     home->start(carriers);
   }
-  ~CarriersTest() override { home->stop(); }
+  void TearDown() override { home->stop(); }
 
   std::unique_ptr<EventLoop> new_loop() const {
     return EventLoop::create(cluster.file, {.role = Role::writer}).value();
