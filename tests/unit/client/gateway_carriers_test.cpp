@@ -12,7 +12,7 @@ using namespace runtime;
 // Stands for a core whose messages a node echoes.
 class CarriersTest : public testing::Test, Machine {
  protected:
-  CarriersTest() {
+  void SetUp() override {
     carriers.machine = this;
     home->start(carriers);
   }
