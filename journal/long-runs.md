@@ -1,0 +1,168 @@
+# Long runs
+
+## The problem
+
+We wanted one cluster of 300 nodes, at 1.5 GB/s, to go through a thousand changes of membership and then an hour of
+`chaos`. The one machine that holds that load could not be spared for an hour, and `bench` could cause faults only where it
+ran. So a first soak used many small clusters. It is at the end of this page. It could not have found most of what follows.
+
+## Faults on other machines
+
+| Design | For | Against |
+|---|---|---|
+| Cause them from outside, as `--cluster` does | No new code | No disk or link faults, and the checker does not know what to excuse or read back |
+| The conductor sends each fault to an agent | One view of who has which seat | A port with no authentication that kills processes and wipes folders on request; a fault arrives late when the link is full |
+| Each host draws the same plan from the seed | Only the scenario and the time cross the network | Hosts may differ on a roster, or on whether a replica has recovered |
+
+We built the last. Where hosts might differ, only the one that has the drawn replica decides, and it strikes only its own
+processes. A run on one machine uses the same `Crew` and `Saboteur`, with every process its own.
+
+The machines were virtual, with 8 cores each, on shared hosts. Their network is a tunnel that uses their own cores, and carries
+about 400 MB/s into one machine. So each gateway sits beside the groups that it writes. **Most batches therefore cross only
+loopback.** Reads, causes, the group that is added and every replica that has been replaced cross the network.
+
+## What broke
+
+Ingest was never the trouble: it took 20 of the 160 cores. Everything else led to the one link into the readers' machine, where
+pictures need 155 MB/s and the checker as much again. Three parts of the store met a full link by sending more.
+
+| What was wrong | How we knew | Now |
+|---|---|---|
+| A picture takes 4 ms to cross that link, and the reader hedged after 1 ms. Then it repeated each request at 20, 40 and 80 ms, and every repeat brought the data again. | All reads were refused for 22 s, and halving their rate changed nothing. The link carried 385 MB/s either way. | A hedge that the first replica beats doubles the wait before the next. A request is not repeated while its replica is still answering earlier ones (bd7dd97). |
+| A replica behind a queue answers old polls while it drops duplicates. To its writer it looked stuck, so every unacked batch was sent again each 15 ms. | 10 MB/s on streams of 0.6 MB/s, for as long as the run lasted | A resend is repeated only after 60, 120 and 240 ms (bd7dd97). |
+| Such a replica read nothing new for longer than the grace, and closed the stream. | On-time records rejected as late, beside `stream_closed` | Any batch counts as a sign of life (37a338f). |
+
+The change to resends also shifted the simulator's timing, and one of its first 600 seeds then revived a former roster after two
+replacements (e081b35). And one starved run gave a record both stored and rejected: a duplicate whose key had expired was called
+`invalid`. It is now `unknown` (7527ded).
+
+The benchmark had four faults of its own, none of which shows in a minute on one machine.
+
+- **Chains put sensors out of step.** A hop shifts its sensor's later numbers, so after a minute a tick was no longer one run of
+  verdicts, and each gateway sent 10 MB/s of them. They are now folded by sensor (953e4d8).
+- **The checker fell 25 GB behind**, with a third of its machine's time spent looking up hops. Each ledger now remembers its place.
+- **A restarted gateway planned the whole hour's chains**, which took 9 to 15 s and 2 GB. It is now sent its own hops.
+- **The read-back came in bursts of 450 MB/s.** It now keeps about 12 reads in flight. The first version measured only answers,
+  so after one stall it was slow enough for every record to expire, and never recovered.
+
+We guessed wrong twice. We first shrank the hosts to 60 cores in all, since ingest needed so few, and `chaos` saturated them as soon
+as a group was added: late reads and searches for causes scan the log, and a backlog makes both longer. That collapse is real, and
+we avoided it with more cores; it is not fixed. And we blamed the pictures for filling the link before we had counted the requests.
+
+## The runs
+
+All are at 100 groups and 40 M records/s, with logs on tmpfs and a warm-up of 10 s. Unless a row says otherwise there were 20 hosts,
+and one more machine for the readers and the checker. **No run lost a saved record. The hour was not reached.**
+
+| Scenario | Build | Length | Result |
+|---|---|---|---|
+| `membership-change` | 7ec471f | 40 s | Failed: 55% of reads refused, and read-backs missed. A second, with half the readers' rate, refused 87%. |
+| The same, on 10 hosts | With the leeway | 30 s | Passed: 1,427 changes, 16% of reads refused. |
+| The same | About 62ae9bc | 60 s | **Passed**: 3,016 changes, 2,400 M records saved, none rejected, no read refused. Lag p50 17 ms, p99 139 ms. |
+| `chaos`, on 10 hosts of 6 cores | Before 953e4d8, and with it | 180 s; 70 s | Both collapsed when the group was added, and rejected 10 M and 33 M on-time records. The first had the one wrong verdict. |
+| `chaos` | Before ad7ffe5 | 120 s; 60 s; 260 s | Nothing wrong, but each missed read-backs. We stopped the third, whose checker was behind. |
+| `long-run` | About 62ae9bc | 3 of about 3 min | Nothing wrong. We stopped each to change the build or a machine. |
+| `long-run`, seed 899177800 | acee1d7 | 17 min | **Failed.** A gateway exited at 7 min, and the run collapsed at 11. No wrong answer. |
+| The same again | 423d6d8 | 23 min | **Failed.** It held for 16 min, refusing 16% of reads, and then collapsed. Two nodes aborted, and two answers were called wrong. |
+| `chaos`, seed 417730561 | 423d6d8 | 13 min so far | Nothing wrong or rejected, but read-backs were missed. |
+| `many-sensors` | About 62ae9bc | 3 of 60 s | Failed: every record was saved, but 27%, 91% and 100% of pictures were refused, and almost nothing was read back. |
+
+`long-run` adds 1,000 chains a second among 4,000 sensors whose clocks are 20 ms apart. In the 16 minutes that it held, about a million
+chains were made under faults, and no link was found broken, then or afterwards. The run was stopped, so we have no count of the links
+that were checked, and do not claim the million.
+
+The nodes' memory climbs for about ten minutes, and then nearly levels: in `long-run` 4.1 GB at 30 s, 7.1 GB at 10 min and 7.5 GB at 15. No node passed
+71 MB before the collapse. Each is restarted every few minutes, which would hide a slow leak.
+
+### What the two attempts at the hour found
+
+**A gateway that did not know its own sensors.** A restarted gateway gave the directory a second to send the catalogue, went on with the
+part that had come, and exited with `not_found`. It now waits, and says `unavailable` if it must (423d6d8). That has no test of its own.
+
+**Replicas that aborted.** A block cannot end between records that were rejected under one seal, and its late log was one table of at
+most four million. One group and a gateway paused for 16 s reproduce it: every replica rewrites the same batches. A late log may now be
+several tables (6bdc748).
+
+**Two wrong answers that were right.** Each said that a drifting sensor's record "has a changed time". The simulated gateway's code for
+newer processors fused a multiply and an add, and the checker's did not, so their drifts differed in the last bit. We recomputed both
+sensors. Each has one record in hundreds of thousands whose time then differs, by a nanosecond, and it is the one named. The benchmark
+is now compiled without fusing (1845084).
+
+### The collapse, which is not fixed
+
+The first began while several hundred other machines shared the network, and ended with seven hosts timing out; we did not find its
+cause. In the second, one host lost touch with the others for about ten seconds, and a stream of its gateway was closed. That costs records
+by design. But seven minutes later no read had been answered, and 78 M on-time records had been rejected.
+
+It needs no slow network. On one machine at 15 groups, we took `long-run`'s sensors and cut one gateway of 2 M records/s off for 10 s,
+with no other fault. Each figure is from one run.
+
+| | No chains | 165 chains a second |
+|---|---|---|
+| Rejected from the outage | 21 M | 21 M |
+| On time, yet rejected after it | 5.6 M | 5.3 M |
+| Longest stall of reads | 10.6 s | To the end of the run, 38 s |
+| The gateway's memory | 1.6 GB | 1.6 GB |
+
+So there are three faults.
+
+1. **The gateway reopens late.** By the count of those records, its streams came back about 3 s after the link did, and the groups had sealed past
+   all that arrived meanwhile. We have not found why.
+2. **It rejects a backlog no faster than records arrive**: 2 M a second without chains, and about 1 M with them. Each record waits in its
+   sensor's queue, in memory of its own, and then goes to the late log. Meanwhile the stream's seal holds every reader. A gateway that was away
+   for 10 s thus stalls the dataset for 10 s more, where the grace was meant to bound that at half a second.
+3. **With chains the backlog spreads and stays.** Effects in other gateways wait for causes that are in it, and hold their own sensors' queues.
+   A fifth of the gateways' time went to `malloc`, and an eighth to scanning those queues for their oldest record. We did not separate the
+   waiting from the cost.
+
+We think that this is what kept the long run down, on slower machines and with other faults still coming. What we
+would try first is to reject a closed stream's backlog in bulk, beneath a seal that moves at once.
+
+## The first soak: many small clusters
+
+26 machines of 8 cores each ran `chaos` on fresh seeds, at 5 or 6 groups with 6 spares: about 600 node processes at
+once. That is many small clusters, and not one of 300 nodes.
+
+| Build | Runs | Group-hours | Failed | Wrong | Lost | Reads refused |
+|---|---|---|---|---|---|---|
+| a9cd97f | 137 | 27.4 | 70 could not keep their rate | 0 | 0 | 32% |
+| dabafdd | 62 | 17.7 | 2, see below | 1 verdict | 0 | 25% |
+| db8254d | 61 | 17.7 | 1 could not keep its rate | 0 | 0 | 3% |
+| About 4574572 | 33 | 12.5 | 1 could not keep its rate | 0 | 0 | 13% |
+| About 0d9afa2 | 62 | 21.4 | 0, but 12 missed some read-backs | 0 | 0 | 1% |
+
+That is 97 group-hours and 123,000 million saved records. We stopped 16 more runs to change the build, so the longest
+that finished was 16 minutes, and not the hour that we wanted. In the nine runs of over ten minutes no node passed 93 MB.
+
+`membership-change` ran 40 times at 6 groups, for 4 more group-hours. Its 23,141 changes of epoch brought no wrong
+answer, no refusal, and no record lost or rejected.
+
+### A node of 6.7 GB
+
+The first runs had one gateway, because scaling rounded 1.2 gateways down. It carried more than any gateway of the full
+scenario, and half the runs could not keep their rate. We took that for a fault of the benchmark alone, and it hid a
+worse one. With two gateways, causes cross from one to the other, and nearly every run had a node of over 900 MB and
+stalls of up to 78 s.
+
+A replica that is asked about a cause reads its sensor's tail. If the ledger of tails is behind, as it is after a
+restart, that means reading the whole backlog on a worker. Each turn with a new cause started another such job, up to
+256, each with its own list of the backlog. The job that advances the ledger waited behind them all, so the backlog
+only grew. Now one runs at a time, for all the causes that have gathered (8998282). The largest node fell to 112 MB, and
+refused reads from a quarter to 3%.
+
+Two runs failed outright in that state, and we did not prove the cause of either.
+
+- Seed 15754398 had a record both stored and rejected. The run stalled for 36 s, with a retention of 4 s, and gave two
+  verdicts of `invalid`. That is what a duplicate gets once its key has expired, so we think that this was one.
+- Seed 1134673 rejected 48,714 records that were on time. A gateway's streams had lapsed just before.
+
+### A checker of 28 GB
+
+One judge could not keep up with the read-backs around so many faults, and the answers piled up. Runs with faults now get
+more judges, and the read-back pauses if they still fall behind (0d9afa2). A run that skips any is counted as incomplete.
+
+### What is left
+
+With 5 groups, one gateway has exactly Tidewater's share. On the slower machines it needed all its core, and took
+many seconds to clear a backlog. Its three runs of 16 minutes refused 17% to 69% of reads. We did not separate the
+gateway's cost from that of the simulated sensors, which share its thread.
