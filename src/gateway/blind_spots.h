@@ -30,7 +30,6 @@ class BlindSpots {
 
   // It has taken over for such records, and may be taken over again before they have verdicts.
   void cover_all_so_far() { all_until_ = context_.now.steady; }
-  Uptime covers_all_until() const { return all_until_; }
 
   // Whether the writer may lack such records, offered no earlier than `since`.
   bool covers(SensorId first, std::uint32_t count, Uptime since) const;

@@ -17,8 +17,8 @@ constexpr Duration pair_arrivals_apart = 5ms;
 constexpr Duration lead_unseen = 15ms;
 constexpr Duration lead_lasts = 10s;
 
-// Two gateways that each have records that the other lacks take turns. These grow longer, so that
-// each gets its work done, until none has been needed for a while.
+// A gateway that is taken over again and again leaves the other a turn. These grow longer, so that
+// each gets its work done however it stalls over it, until none has been needed for a while.
 constexpr Duration turn_min = 50ms;
 constexpr Duration turn_max = 1s;
 constexpr Duration contest_lasts = 3 * turn_max;
@@ -52,8 +52,10 @@ Standby::Standby(Context& context, GroupId group, Judge::Parts parts, Judge& jud
       backlog_(context),
       blind_spots_(context, parts.sensors, parts.queues, tenure) {}
 
-Instant Standby::hears_from() const {
-  const Instant ready = ready_at_ ? context_.clock_at(*ready_at_) : context_.clock;
+Instant Standby::hears_from() const { return hears_from(ready_at_.value_or(never)); }
+
+Instant Standby::hears_from(Uptime ready_at) const {
+  const Instant ready = ready_at != never ? context_.clock_at(ready_at) : context_.clock;
   return ready + tenure_.lateness() + start_slack;
 }
 
@@ -77,7 +79,8 @@ Duration Standby::patience() const {
   const Duration lateness = tenure_.lateness();
   const Duration behind = context_.clock - lateness - std::max(frontier_, context_.clock - 1h);
   const Duration wanted =
-      std::max(behind / 4, frontier_ < hears_from() ? deaf_patience * lateness : 0ms);
+      std::max({behind / 4, frontier_ < hears_from() ? deaf_patience * lateness : 0ms,
+                is_others_turn() ? turn_ : 0ms});
   return std::max(context_.setup.options.takeover_after,
                   std::min(wanted, context_.grace() * 3 / 4));
 }
@@ -92,12 +95,14 @@ void Standby::ask_frontier() {
 // A writer that had only just started has sealed past records that it never had. If some of those
 // are kept here, the frontier counts only as far as the stream before that writer's.
 std::optional<Instant> Standby::start_of_gap() const {
+  // Some sensors may have been heard long before this group was reached, or the last was taken on.
+  const Instant own = std::min(hears_from(), hears_from(first_offered()));
   Instant end_before = beginning_of_time;
   for (const Stream& stream : tenure_.writer()->config()->streams) {
     if (stream.slot != context_.slot) continue;
     const Instant from = blind_spots_.hears_from(stream);
     if (stream.id > own_stream_ && stream.id != tenure_.last_stream() &&
-        from > std::max({end_before, frontier_, hears_from()}) && from >= least_base()) {
+        from > std::max({end_before, frontier_, own}) && from >= least_base()) {
       return end_before;
     }
     end_before = stream.cut.seal;
@@ -105,14 +110,9 @@ std::optional<Instant> Standby::start_of_gap() const {
   return std::nullopt;
 }
 
-bool Standby::is_contested() const {
-  return context_.now.steady < blind_spots_.covers_all_until() + contest_lasts;
-}
-
 // Before it hears everything itself, the other would only take over again.
 bool Standby::should_answer_for_blind_spots() const {
-  return frontier_ >= hears_from() && context_.now.steady >= next_turn_at_ &&
-         blind_spots_.has_queued();
+  return frontier_ >= hears_from() && blind_spots_.has_queued();
 }
 
 Instant Standby::least_base() const {
@@ -122,6 +122,15 @@ Instant Standby::least_base() const {
     if (!queue.empty()) least = std::min(least, queue.front().base);
   }
   return least;
+}
+
+Uptime Standby::first_offered() const {
+  Uptime first = backlog_.oldest();
+  for (const std::uint32_t index : queues_.listed()) {
+    const HeldQueue& queue = sensors_[index].queue;
+    if (!queue.empty()) first = std::min(first, queue.front().since);
+  }
+  return first;
 }
 
 // The frontier says nothing of a sensor's records past its move, so it counts only up to there.
@@ -143,7 +152,7 @@ void Standby::on_frontier(const Frontier& answer) {
   blind_spots_.review();
   blind_spots_.tidy(backlog_.oldest());
   trim();
-  sole_witness_ = gap || should_answer_for_blind_spots();
+  sole_witness_ = !is_others_turn() && (gap || should_answer_for_blind_spots());
   if (sole_witness_) RARE_PATH("gateway: a standby has records that no writer heard");
 }
 
@@ -208,10 +217,7 @@ void Standby::trim() {
 
 void Standby::on_opened(Instant floor) {
   if (!ready_at_) ready_at_ = context_.now.steady;
-  if (start_of_gap() || blind_spots_.has_queued()) {
-    turn_ = is_contested() ? std::min(2 * turn_, turn_max) : turn_min;
-    blind_spots_.cover_all_so_far();
-  }
+  if (start_of_gap() || blind_spots_.has_queued()) blind_spots_.cover_all_so_far();
   own_stream_ = tenure_.last_stream();
   sole_witness_ = false;
   blind_spots_.on_opened();
@@ -219,7 +225,11 @@ void Standby::on_opened(Instant floor) {
   recent_ = {};
 }
 
-void Standby::on_closed() { next_turn_at_ = context_.now.steady + (is_contested() ? turn_ : 0ms); }
+void Standby::on_closed() {
+  const bool contested = context_.now.steady < next_turn_at_ + contest_lasts;
+  turn_ = contested ? std::clamp(2 * turn_, turn_min, turn_max) : 0ms;
+  next_turn_at_ = context_.now.steady + turn_;
+}
 
 Instant Standby::recall_after() const {
   const Instant seal = drafts_.seal();

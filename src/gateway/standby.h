@@ -67,10 +67,12 @@ class Standby {
   const Backlog& backlog() const { return backlog_; }
 
  private:
+  Instant hears_from(Uptime ready_at) const;
   std::optional<Instant> start_of_gap() const;
-  bool is_contested() const;
+  bool is_others_turn() const { return context_.now.steady < next_turn_at_; }
   bool should_answer_for_blind_spots() const;
   Instant least_base() const;
+  Uptime first_offered() const;
   void note_lead(Instant frontier);
   void trim();
   bool has_passed_arrival(Uptime offered_by, Duration margin) const;
@@ -94,7 +96,7 @@ class Standby {
   bool sole_witness_ = false;  // It keeps records that no writer has heard.
   std::optional<Uptime> ready_at_;
   StreamId own_stream_{};  // Its latest, but the one before while that is being opened.
-  Duration turn_{};  // It leaves the other this long before it takes over for blind spots again.
+  Duration turn_{};        // Once taken over, it leaves the other alone for this long.
   Uptime next_turn_at_ = long_ago;
   Instant frontier_ = beginning_of_time;  // But no further than a move that is yet to be followed.
   std::size_t frontier_asks_ = 0;

@@ -279,6 +279,75 @@ TEST_P(TakenBack, WhatOnlyTheStandbyHeardIsStillLogged) {
 
 INSTANTIATE_TEST_SUITE_P(AtEachStep, TakenBack, testing::Values(0, 2, 4, 6, 10, 40));
 
+// The writer restarts while the witness, which alone hears the records between, is cut off.
+class Witness : public Handover {
+ protected:
+  void offer_for(int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) { send({{sensor, seq, rig.now()}}); });
+  }
+
+  void restart_unseen(Station& writer, Station& witness) {
+    witness.seat.cut_off_from = GroupId{1};
+    writer.kill();
+    first = witness.send({sensor, 1, rig.now(), 0, {}, 0, 0});
+    offer_for(700);
+    start(paired, false);
+    offer_for(200);
+  }
+
+  std::size_t unanswered(const Station& witness) const {
+    const auto& answers = witness.answers;
+    return 701 - std::distance(answers.lower_bound(first), answers.upper_bound(first + 700));
+  }
+
+  SensorId sensor = sensors[2];
+  std::uint64_t first = 0;
+};
+
+TEST_F(Witness, GetsItsWorkDoneThoughItStallsAtEveryTakeover) {
+  Station& writer = start(paired);
+  Station& witness = start(paired);
+  run(100);
+  restart_unseen(writer, witness);
+  witness.seat.cut_off_from.reset();
+  const auto opened = [&] { return witness.core().status().streams_opened; };
+  for (const Instant end = rig.now() + 3s; rig.now() < end;) {
+    if (!rig.run_until([&, before = opened()] { return opened() > before; }, 1s)) break;
+    witness.seat.paused = true;
+    offer_for(30);
+    witness.seat.paused = false;
+  }
+  EXPECT_EQ(unanswered(witness), 0U);
+  EXPECT_LE(opened(), 5U);
+}
+
+TEST_F(Witness, NeedNotHaveStoodByInTheGroupThatItsSensorMovedTo) {
+  sensor = sensors[0];
+  sensors = {sensors[0], sensors[1]};
+  Station& writer = start(paired);
+  rig.move_sensor(sensor, 1);
+  offer_for(100);
+  Station& witness = start(paired, false);
+  witness.seat.cut_off_from = GroupId{1};
+  offer_for(100);
+  restart_unseen(writer, witness);
+  witness.seat.cut_off_from.reset();
+  offer_for(500);
+  EXPECT_EQ(unanswered(witness), 0U);
+}
+
+TEST_F(Witness, MayHaveTakenAnotherSensorOnSince) {
+  const SensorId another = rig.add_sensor(1, rising);
+  Station& writer = start(paired);
+  Station& witness = start(paired);
+  run(100);
+  restart_unseen(writer, witness);
+  ASSERT_TRUE(witness.core().adopt({&another, 1}, witness.seat.now()));
+  witness.seat.cut_off_from.reset();
+  offer_for(500);
+  EXPECT_EQ(unanswered(witness), 0U);
+}
+
 TEST(Restart, AStandbyThatDoesNotYetHearEverythingSitsOutAHiccup) {
   Rig rig({.lateness = 100ms});
   const SensorId sensor = rig.add_sensor(0, rising);
