@@ -24,6 +24,13 @@ three causes, none of which we had guessed.
 With the first two remedies the longest stall of `rack-killed` fell from 39 and 62 ms to 10.5 ms, in single runs of 8 s.
 With the third, the worst answer of `replacement` fell from 27 to 5.3 ms.
 
+They are rarer now, but not gone: about one run of 60 s in two still has an answer of 25 to 60 ms, which we have not traced.
+
+## The hypervisor does set the p99
+
+Over runs of 60 s, the p99 follows the time that the hypervisor kept from the machine. Runs that lost under 3 s, of the 1,920 that 32 cores have,
+had a p99 of 4.6 to 4.9 ms. Those that lost 9 to 20 s had 6 to 8. Every answer waits for all 32 cores, so it waits for whichever is woken last.
+
 ## What gained nothing
 
 A node's profile is flat, so we expected much from fewer misses of the TLB. Four builds ran side by side on 8 cores each, at
@@ -39,3 +46,8 @@ A node's profile is flat, so we expected much from fewer misses of the TLB. Four
 None is outside the noise, so the allocator stays. The digest is the largest single function in a node, at 6% of its time. Keeping
 both its chains in registers took it from 4.8 to 4.2 ns a record at best: it is bound by its arithmetic, which is part of the format.
 Over a third of a node's time is the kernel's: waking it, TCP, and copying into the page cache.
+
+Gateways one priority above the nodes lost again, now with a third of the machine idle: a p99 of 9.1 and 7.0 ms against 4.5, and 23 cores against 20.
+
+`bench` now shares the cores out by each process's measured work, since fixed weights fitted only one scenario. In one pair of runs of
+`tidewater` the p99 was 4.5 ms against 4.9, which is within the noise. We have no clean pair for the heavier scenarios.

@@ -82,7 +82,7 @@ The last two causes rest on traces, and on tests that set up such faults.
 
 ## After those fixes
 
-The million seeds have not been run again. 30,000 new ones on bcacf3c found two more stalls. In each, a member stopped while it held
+30,000 new seeds on bcacf3c found two more stalls. In each, a member stopped while it held
 every batch and its writer could send no more, so it never seemed to trail and was not evicted.
 
 | Bug | Fix |
@@ -127,15 +127,35 @@ first roster after a power loss, and nothing in the group can tell. The promises
 **Nobody would propose.** A leaver may not. After a cancelled replacement and a power loss, A and B each knew only the config in which it
 was the leaver, and C was empty. Now such a replica tries after a second, and the reports decide.
 
+## The second million
+
+Seeds 20,000,000 to 20,999,999 on 3df3c9b had the faults above, frames, old catalogues and the majority frontier as well. None gave a wrong picture,
+range or digest, or lost a saved record. 15 failed, and we have not found their causes. Each replays on that commit.
+
+| Failure | Seeds |
+|---|---|
+| A saved key is called `invalid`, by a gateway that started with an old catalogue | 20076479 |
+| An on-time record is late (P10) | 20026481, 20054365, 20103901, 20434511 |
+| The frontier does not move after the faults | 20029415, 20316985, 20615435, 20846890 |
+| No answers after the faults | 20271844, 20904709 |
+| An operator's change does not finish | 20047524, 20140685 |
+| No acks, or a site saves nothing | 20670712, 20893434 |
+
+They reached 74 of the 80 rare paths.
+
+| Times reached | Paths |
+|---|---|
+| Never | Three limits on queues; a writer whose stream is forgotten; a group that the reader's catalogue lacks; a former roster that is not revived |
+| 2, 4 and 45 | A sensor with another writer; a leap second; a read that is shed |
+| 288 to 977 | An accepted cut overruled; a whole base copied for a damaged file; a replacement given up; a query's file deleted; damage found by the scrubber |
+| Over 1,000 | The other 66 |
+
 ## What still fails
 
 Beyond the model, [damage to a log's last writes](log-recovery.md#damage-that-cannot-be-known) cannot be told from a torn tail.
 
 An effect whose cause is invented holds its group's frontier for up to a second. At several a second the frontier never catches up, and a
 seed can fail for want of a live answer. We have seen one such seed, and left the workload as it is.
-
-Five of 71 rare paths were never reached in the million. Three are limits on queues; the others are a writer whose stream has been
-forgotten, and a reader that hears of a group which its catalogue lacks.
 
 ## Where the simulator was wrong
 
