@@ -85,9 +85,10 @@ other took the group back. Having had a stream since, it no longer saw the gap. 
 kept until it has verdicts, through any number of takeovers.
 
 That was not enough. The records were kept, but in 90 s none of 306,800 was logged: the other took the group back within 30 ms, every
-time. We had made only the witness wait its turn. We think that it stalled over its backlog at each takeover; we have no trace of
-that, but a test that stalls it so fails in the same way. Now any gateway that loses a group twice running leaves the other a turn,
-whatever its own reason to take over. Patience after the first loss would have slowed every ordinary second takeover.
+time. We had made only the witness wait its turn. We suspected the other of having no patience, since the two logged their streams
+as little as 0.3 ms apart. But in the stretch that we read it had waited 22 ms or more since losing its own: the witness, busy
+with what it kept, was up to 22 ms late to notice that it had the group. Now any gateway that loses a group twice running leaves the
+other a turn, whatever its own reason to take over. Patience after the first loss would have slowed every ordinary second takeover.
 
 Another run lost 53,460 records because the witness dated its own hearing from when it first reached the group, which was after the
 cut. Taking one more sensor on hid a gap in the same way. It now goes by the arrival of the oldest record that it keeps. What its own
