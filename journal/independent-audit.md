@@ -48,17 +48,18 @@ subscriptions, strips or the matching of globs. A second reviewer added a concen
 fast readers. A profile and breakpoints showed which paths a run then took. Subscriptions were still missed: `watch` asks for one
 picture at a time, however short its period. Bursts of 100 reads reach them.
 
-No picture, range, summary or digest was ever wrong. Every fault was in a gateway's verdicts, and most needed a process to start in the
+No two answers ever disagreed, and no saved record was lost. Every fault was in a gateway's verdicts, and most needed a process to start in the
 middle of another fault.
 
 **A pair lost records without a word.** A gateway that had just restarted could take over, and seal past frames that it never had. The
 other took the frontier to mean that they were stored, and dropped them. It showed in 5 of the first 27 runs, once with no fault in
 force: a hiccup of 10 ms during a rolling restart was enough. The first fix let the witness take over to log them. But the other
-took the group back within 30 ms, and the witness forgot why it had come. [Standby gateways](standby-gateways.md) has both fixes.
+took the group back within 30 ms, and the witness forgot why it had come. After the second it remembered, and was displaced at every try.
+[Standby gateways](standby-gateways.md) has all three fixes. One run in a dozen that aim at this still fails, for a cause not yet found.
 
 **A writer with an old catalogue gave a key two verdicts, or hung.** One that started just as every node died had only the start of the
 catalogue. It followed a sensor to its true group, moved it back to where the catalogue had it, looked its keys up in too few groups,
-and logged saved records as late. Sent to a group that it had never heard of, it waited for ever. This showed once in 36 runs.
+and logged saved records as late. Sent to a group that it had never heard of, it waited for ever. This showed once in 37 runs.
 Reading the gateway gave no cause. A second case did, since both writers had started within 100 ms of the same kind of fault; a fault
 that does just that then showed it in one run of six.
 
@@ -66,6 +67,9 @@ that does just that then showed it in one run of six.
 named its new group. And a replica that was cut off, and knew of no writer for the sensor, gave its clock as proof of progress.
 
 **A group with no sensors** waits out the whole `lateness`, and `status` said that nothing held the frontier. It now names the group.
+
+**Two faults of clocks are open.** A gateway that stalled for 160 ms rejected four frames as `future`; probably it had read its clock before the
+stall, and its socket after. And a writer that started 30 s slow judged a read of 16 s before to be in the future.
 
 Two changes to tests were checked against the released code itself. It writes the old fixture of indexes byte for byte, and reads and
 extends the new one, so the files' version rightly stayed. The history tests pass with the kernel's cache always hit, and never.
