@@ -94,6 +94,10 @@ Another run lost 53,460 records because the witness dated its own hearing from w
 cut. Taking one more sensor on hid a gap in the same way. It now goes by the arrival of the oldest record that it keeps. What its own
 stream declares is still the later time, since that must hold for every sensor.
 
+With both mended, the audit's densest mix of cuts and restarts failed 1 run in 12, where it had failed 4 in 8. That run left 28,120
+records out of the late log, and we have not found why. One untested guess: a gap is judged by the records that are kept, so any that
+still wait in a socket when the frontier passes them go unnoticed. The promises state the fault.
+
 ## A writer that lacks a sensor
 
 A restarted gateway may write a group before it has admitted every device. Making it wait for them all was the cheapest rule, but
