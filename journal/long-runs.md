@@ -64,15 +64,19 @@ and one more machine for the readers and the checker. **No run lost a saved reco
 | `long-run` | About 62ae9bc | 3 of about 3 min | Nothing wrong. We stopped each to change the build or a machine. |
 | `long-run`, seed 899177800 | acee1d7 | 17 min | **Failed.** A gateway exited at 7 min, and the run collapsed at 11. No wrong answer. |
 | The same again | 423d6d8 | 23 min | **Failed.** It held for 16 min, refusing 16% of reads, and then collapsed. Two nodes aborted, and two answers were called wrong. |
-| `chaos`, seed 417730561 | 423d6d8 | 13 min so far | Nothing wrong or rejected, but read-backs were missed. |
+| `chaos`, seed 417730561 | 423d6d8 | 33 min | **Failed as incomplete**: 5,924 read-backs were missed. Otherwise it held; see below. |
 | `many-sensors` | About 62ae9bc | 3 of 60 s | Failed: every record was saved, but 27%, 91% and 100% of pictures were refused, and almost nothing was read back. |
 
 `long-run` adds 1,000 chains a second among 4,000 sensors whose clocks are 20 ms apart. In the 16 minutes that it held, about a million
 chains were made under faults, and no link was found broken, then or afterwards. The run was stopped, so we have no count of the links
 that were checked, and do not claim the million.
 
-The nodes' memory climbs for about ten minutes, and then nearly levels: in `long-run` 4.1 GB at 30 s, 7.1 GB at 10 min and 7.5 GB at 15. No node passed
-71 MB before the collapse. Each is restarted every few minutes, which would hide a slow leak.
+The 33 minutes of `chaos` saved 79,206 M records through 183,523 changes of epoch. None of 181,376 answers was wrong, none of 395,997 causal links was
+broken, and no on-time record was rejected. But 17% of reads were refused, nearly all as `overloaded`, the median lag was 123 ms, and once no
+picture was answered for 27 s. Gateways that were down missed 139 M records.
+
+Its memory climbed for twelve minutes and then was nearly level: 5.0 GB in all at 30 s, 8.8 GB at 12 min, 8.9 GB at 24 and 9.1 GB at the end. No node passed
+79 MB. Each is restarted every few minutes, which would hide a slow leak.
 
 ### What the two attempts at the hour found
 
