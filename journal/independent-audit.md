@@ -48,14 +48,14 @@ subscriptions, strips or the matching of globs. A second reviewer added a concen
 fast readers. A profile and breakpoints showed which paths a run then took. Subscriptions were still missed: `watch` asks for one
 picture at a time, however short its period. Bursts of 100 reads reach them.
 
-No two answers ever disagreed, and no saved record was lost. Every fault was in a gateway's verdicts, and most needed a process to start in the
+No saved record was lost, and today's readers never gave a wrong answer. Every fault was in a gateway's verdicts, and most needed a process to start in the
 middle of another fault.
 
 **A pair lost records without a word.** A gateway that had just restarted could take over, and seal past frames that it never had. The
 other took the frontier to mean that they were stored, and dropped them. It showed in 5 of the first 27 runs, once with no fault in
 force: a hiccup of 10 ms during a rolling restart was enough. The first fix let the witness take over to log them. But the other
 took the group back within 30 ms, and the witness forgot why it had come. After the second it remembered, and was displaced at every try.
-[Standby gateways](standby-gateways.md) has all three fixes. One run in a dozen that aim at this still fails, for a cause not yet found.
+[Standby gateways](standby-gateways.md) has all three fixes. One of 15 runs that aim at this still fails, for a cause not yet found.
 
 **A writer with an old catalogue gave a key two verdicts, or hung.** One that started just as every node died had only the start of the
 catalogue. It followed a sensor to its true group, moved it back to where the catalogue had it, looked its keys up in too few groups,
@@ -74,12 +74,32 @@ stall, and its socket after. And a writer that started 30 s slow judged a read o
 Two changes to tests were checked against the released code itself. It writes the old fixture of indexes byte for byte, and reads and
 extends the new one, so the files' version rightly stayed. The history tests pass with the kernel's cache always hit, and never.
 
+### The runs
+
+Each had 40 to 250 s of faults, on virtual machines. A seed fixes the faults but not their timing, so a failed seed that passes later proves little.
+
+| Where | Commit | Runs | Failed |
+|---|---|---|---|
+| One machine, some after an upgrade | 578f9ba, 9a32fc0 | 27 | 6: the pair, and causes |
+| | ba1da2d, 9f1dda8 | 14 | 2: the pair, and an old catalogue |
+| | 48516cd | 20 | 3: the two faults of clocks, and 0.1.0's `write` with an old catalogue |
+| | dc8debc | 20 | 2: the auditor's own, and 0.1.0's reader, whose glob missed a new sensor |
+| Twelve nodes on a machine each, and one machine for the clients | 578f9ba, 9a32fc0, 48516cd, dc8debc | 4 | 0 |
+| The same, upgraded from 0.1.0 under its clients | 9a32fc0, 48516cd | 2 | 1: 0.1.0's pair lost frames at a restart |
+| One machine, with only the faults that aim at the pair | 9f1dda8, b7c4afd, dc8debc | 15, 8, 15 | 5, 4, 1 |
+| With only those that aim at an old catalogue | 9f1dda8, b7c4afd, 48516cd | 6, 14, 10 | 1, 1, 0 |
+
+The separate machines were partitioned one way and both, and lost power singly, by the group and all at once. They were also paused, had their disks
+slowed and their clocks stepped, and in three runs one was destroyed. The last run stored 41 million records and checked 210,000 answers.
+No upgrade did harm itself, but 0.1.0's clients keep their own faults against new nodes.
+
 ## Where the auditor was wrong
 
 | It reported | In fact | Now |
 |---|---|---|
 | A replica never caught up | On a busy machine one of three is nearly always a learner, which is verified all the same | It waits for `member` or `learner`, and for `/healthz` |
 | A record lifted too far | It followed one whose answer was lost, and which expired before anyone read it | A lift to exactly such a record's time is allowed, and with a retention a reader follows the whole stream |
+| A replica never caught up, again | It had tried to put an old copy on a disk that it had just filled | It waits for room |
 | A pair lost frames | It had killed the only gateway that held them, once the frontier was past | It first waits until they are stored or logged, and fails if they never are |
 | An effect of a saved cause was rejected | The cause was itself waiting for a stalled group for more than the documented second, or had expired | It demands this only of causes that were saved when named, and are still kept |
 

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from .fleet import Fleet
 from .frames import ARRAYS, PMUS
+from .jobs import wait_for
 from .record import Record
 from .site import DISK_BYTES, GATEWAYS, HUB, Client, Site
 from .writers import MS, Writer
@@ -146,6 +147,13 @@ def wipe_disk(scene: Scene) -> None:
         scene.lasts(f"{node} is wiped")
 
 
+def _copied(backup: Path, disk: Path) -> bool:
+    with contextlib.suppress(shutil.Error):  # Another fault may have filled the disk.
+        shutil.copytree(backup, disk, dirs_exist_ok=True)
+        return True
+    return False
+
+
 def roll_back_disk(scene: Scene) -> None:
     backup = scene.site.folder / f"{(node := scene.node())}.backup"
     if not backup.exists():
@@ -154,7 +162,7 @@ def roll_back_disk(scene: Scene) -> None:
         time.sleep(1)
     with scene.site.stopped(node) as disk:
         _empty(disk)
-        shutil.copytree(backup, disk, dirs_exist_ok=True)
+        wait_for(scene.record, "room for the old copy", lambda: _copied(backup, disk))
         scene.lasts(f"{node} is put back from an old copy")
 
 
