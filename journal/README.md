@@ -62,7 +62,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 |---|---|---|
 | [Waiting and sending](waiting-and-sending.md) | Asio, epoll or io_uring? | epoll. The cost is in TCP and the wake-up, which io_uring does not save. |
 | [Scheduling](scheduling.md) | How do 300 nodes share 32 cores? | With real-time priority, a pair of cores each, and static linking. |
-| [Rare stalls](rare-stalls.md) | What took 50 ms, once a minute? | The heap's lock, a replica catching up, and freeing a map. |
+| [Rare stalls](rare-stalls.md) | What took 50 ms, once a minute? | The heap's lock, a replica catching up, and freeing a map. Others remain. |
 | [Losing a connection](losing-a-connection.md) | How is a vanished peer told from a paused one? | By asking TCP, and dialling beside the old connection. |
 
 ## Evidence

@@ -97,3 +97,9 @@ Inserts are in the Native format and already sorted by the table's key, (time, s
 
 Derecho listens on every address, and has no setting against it. So both peers run in a network namespace that has only
 loopback. We found no crash reporter or cloud look-up in this ClickHouse, and we write its whole configuration ourselves.
+
+## freezeframe on the same terms
+
+The peers chose their sharding, so we did too: 20 groups, each with its own gateway. At 40 M records/s that took 13 cores where 100 groups take 19, with a
+p99 of 3.0 ms. It held 60 M/s at 10.5 ms and 24 cores, and not 80. So the rate is level with Derecho's, and not twice it. What is left is spent for each
+record, on cold memory: three copies are each received, hashed and written to the page cache.

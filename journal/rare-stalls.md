@@ -24,12 +24,12 @@ three causes, none of which we had guessed.
 With the first two remedies the longest stall of `rack-killed` fell from 39 and 62 ms to 10.5 ms, in single runs of 8 s.
 With the third, the worst answer of `replacement` fell from 27 to 5.3 ms.
 
-They are rarer now, but not gone: about one run of 60 s in two still has an answer of 25 to 60 ms, which we have not traced.
+Those three are gone, but stalls are not: about one run of 60 s in two still has an answer of 25 to 130 ms, which we have not traced.
 
 ## The hypervisor does set the p99
 
-Over runs of 60 s, the p99 follows the time that the hypervisor kept from the machine. Runs that lost under 3 s, of the 1,920 that 32 cores have,
-had a p99 of 4.6 to 4.9 ms. Those that lost 9 to 20 s had 6 to 8. Every answer waits for all 32 cores, so it waits for whichever is woken last.
+Over runs of 60 s, the p99 follows the time that the hypervisor kept from the machine. With the plain load and at most one replica struck, runs that lost under 3 s, of
+about 2,100, had a p99 of 4.4 to 4.9 ms. Those that lost 9 to 24 s had 6 to 8. Every answer waits for all 32 cores, so it waits for whichever is woken last.
 
 ## What gained nothing
 

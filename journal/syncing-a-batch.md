@@ -61,3 +61,6 @@ real-time priority, just after batches on demand came in (9a7b65d):
 About 0.7 ms of the product's figure is the wait for a seal, which the floor leaves out. The tail is the disk's. Tracing one
 node showed each replica replacing its base file every 230 ms (retention was 2 s), at 5 to 11 ms a time, and the log's own
 syncs reaching 4 to 6 ms about as often. All twelve nodes shared the one disk. That is the best suspect, and is not proven.
+
+Four groups were too few: the goal is for as many as the disk holds. At 10 groups the disk is the limit, and a batch every 3 or 4 ms
+needs a third of the floor's syncs. The ratio was then 1.0, 1.2, 1.2 and 1.4 in four pairs of runs, and 1.2 in one at 16 groups.
