@@ -23,7 +23,8 @@ struct LongLatePart {
 
 void put_late_part(Bytes& out, const Records& records, const std::vector<Verdict>& reasons,
                    std::size_t table_max) {
-  if (records.size() <= table_max) return codec::Writer(out).put(LatePart{encoded(records), reasons});
+  if (records.size() <= table_max)
+    return codec::Writer(out).put(LatePart{encoded(records), reasons});
   LongLatePart part{.reasons = reasons};
   for (std::size_t first = 0; first < records.size(); first += table_max) {
     Records table;
