@@ -228,53 +228,59 @@ TEST_F(Handover, RecordsGetVerdictsThoughTheWritersClockIsAheadOfTheStandbys) {
   EXPECT_EQ(unanswered, 0U);
 }
 
-TEST_F(Handover, WhatOnlyACutOffStandbyHeardIsLoggedThoughTheWriterHasRestarted) {
-  Station& primary = start(paired);
-  Station& standby = start(paired);
-  run(100);
-  standby.seat.cut_off_from = GroupId{1};
-  primary.kill();
-  const auto in_group_1 = [&](int rounds) {
-    rig.run_rounds(rounds, [&](std::uint64_t seq) { send({{sensors[2], seq, rig.now()}}); });
-  };
-  const std::uint64_t first = standby.send({sensors[2], 1, rig.now(), 0, {}, 0, 0});
-  in_group_1(700);
-  start(paired, false);
-  in_group_1(200);
-  standby.seat.cut_off_from.reset();
-  in_group_1(500);
-  for (std::uint64_t ticket = first; ticket <= first + 700; ++ticket) {
-    ASSERT_TRUE(standby.answers.contains(ticket)) << ticket - first;
+// The standby is cut off from one group while the writer is down, and is let back once that has
+// restarted.
+class CutOffStandby : public Handover {
+ protected:
+  static constexpr int rounds_heard_alone = 700;
+
+  Station& cut_off_through_a_restart() {
+    Station& primary = start(paired);
+    Station& standby = start(paired);
+    run(100);
+    standby.seat.cut_off_from = GroupId{1};
+    primary.kill();
+    first_ = standby.send({sensors[2], 1, rig.now(), 0, {}, 0, 0});
+    in_group_1(rounds_heard_alone);
+    start(paired, false);
+    in_group_1(200);
+    standby.seat.cut_off_from.reset();
+    return standby;
   }
+
+  void in_group_1(int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) { send({{sensors[2], seq, rig.now()}}); });
+  }
+
+  void expect_all_answered(const Station& standby) const {
+    for (std::uint64_t ticket = first_; ticket <= first_ + rounds_heard_alone; ++ticket) {
+      ASSERT_TRUE(standby.answers.contains(ticket)) << ticket - first_;
+    }
+  }
+
+ private:
+  std::uint64_t first_ = 0;
+};
+
+TEST_F(CutOffStandby, WhatOnlyItHeardIsLoggedThoughTheWriterHasRestarted) {
+  Station& standby = cut_off_through_a_restart();
+  in_group_1(500);
+  expect_all_answered(standby);
   EXPECT_LE(standby.core().status().streams_opened, 2U);
 }
 
 // The standby stalls so many ticks after it has taken over for those records, and is taken over.
-class TakenBack : public Handover, public testing::WithParamInterface<int> {};
+class TakenBack : public CutOffStandby, public testing::WithParamInterface<int> {};
 
 TEST_P(TakenBack, WhatOnlyTheStandbyHeardIsStillLogged) {
-  Station& primary = start(paired);
-  Station& standby = start(paired);
-  run(100);
-  standby.seat.cut_off_from = GroupId{1};
-  primary.kill();
-  const auto in_group_1 = [&](int rounds) {
-    rig.run_rounds(rounds, [&](std::uint64_t seq) { send({{sensors[2], seq, rig.now()}}); });
-  };
-  const std::uint64_t first = standby.send({sensors[2], 1, rig.now(), 0, {}, 0, 0});
-  in_group_1(700);
-  start(paired, false);
-  in_group_1(200);
-  standby.seat.cut_off_from.reset();
+  Station& standby = cut_off_through_a_restart();
   ASSERT_TRUE(rig.run_until([&] { return standby.core().status().streams_opened == 2; }));
   rig.run_for(GetParam() * Rig::tick);
   standby.seat.paused = true;
   in_group_1(30);
   standby.seat.paused = false;
   in_group_1(200);
-  for (std::uint64_t ticket = first; ticket <= first + 700; ++ticket) {
-    ASSERT_TRUE(standby.answers.contains(ticket)) << ticket - first;
-  }
+  expect_all_answered(standby);
 }
 
 INSTANTIATE_TEST_SUITE_P(AtEachStep, TakenBack, testing::Values(0, 2, 4, 6, 10, 40));
