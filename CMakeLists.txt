@@ -27,8 +27,8 @@ include(cmake/dependencies.cmake)
 
 # A folder of src/ may include only those before it; scripts/check-layers enforces that. The core
 # is deterministic, and is all that the simulator links.
-set(core_parts base wire stream gateway log snapshot group reader directory node)
-set(outer_parts text formats runtime client bench)
+set(core_parts base wire stream gateway log group history query reader directory node)
+set(outer_parts text formats runtime admin client devices import write web bench)
 
 function(add_parts library)
   add_library(${library} STATIC)
@@ -65,4 +65,4 @@ endif()
 add_subdirectory(sim)
 add_subdirectory(python)
 add_subdirectory(packaging)
-add_subdirectory(bench/storage)
+add_subdirectory(benchmarks/storage)

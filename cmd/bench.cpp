@@ -2,8 +2,8 @@
 
 #include <fstream>
 
-#include "bench/conductor.h"
-#include "bench/machine.h"
+#include "bench/run/coordinator.h"
+#include "bench/run/machine.h"
 #include "scenario_options.h"
 #include "text/time_text.h"
 

@@ -1,6 +1,6 @@
 // The processes that `bench` starts, or that somebody starts for it on other machines.
-#include "bench/host.h"
-#include "bench/parts.h"
+#include "bench/run/host.h"
+#include "bench/run/parts.h"
 #include "command.h"
 #include "runtime/log.h"
 
@@ -32,7 +32,7 @@ Action define_gateway(CLI::App& app) {
   app.add_option("--switchboard", part->switchboard)->group("");
   app.add_option("--process", part->process)->group("");
   return [part, join]() -> Result<> {
-    part->conductor = TRY(parse_address(*join));
+    part->coordinator = TRY(parse_address(*join));
     start_logging();
     return bench::run_bench_gateway(*part);
   };
@@ -46,7 +46,7 @@ Action define_host(CLI::App& app) {
                  "Keep the nodes' files under this folder; by default, on tmpfs");
   app.add_flag("--keep", part->keep, "Leave the nodes' logs and data behind");
   return [part, join]() -> Result<> {
-    part->conductor = TRY(parse_address(*join));
+    part->coordinator = TRY(parse_address(*join));
     return bench::run_bench_host(*part);
   };
 }

@@ -1,11 +1,11 @@
 // A short tour on a small real cluster, through the same classes that any program would use.
 #include <fmt/ranges.h>
 
+#include "admin/admin.h"
 #include "base/bytes.h"
-#include "bench/agenda.h"
-#include "bench/machine.h"
-#include "bench/simulation.h"
-#include "client/admin/admin.h"
+#include "bench/load/simulation.h"
+#include "bench/run/machine.h"
+#include "bench/run/schedule.h"
 #include "command.h"
 #include "freezeframe/reader.h"
 #include "runtime/local_cluster.h"

@@ -1,9 +1,9 @@
 // The options with which `simulate` acts as C37.118 devices, and needs no cluster.
 #pragma once
 
-#include "bench/agenda.h"
-#include "client/devices/simulated.h"
+#include "bench/run/schedule.h"
 #include "command.h"
+#include "devices/simulated.h"
 #include "runtime/clock.h"
 
 namespace freezeframe {

@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
 
-#include "bench/agenda.h"
-#include "client/devices/device_gateway.h"
+#include "bench/run/schedule.h"
 #include "command.h"
+#include "devices/device_gateway.h"
 #include "runtime/log.h"
 #include "runtime/whole_file.h"
 #include "text/json_line.h"

@@ -1,7 +1,7 @@
-#include "client/read_arguments.h"
 #include "operator.h"
 #include "text/table.h"
 #include "text/time_text.h"
+#include "web/read_arguments.h"
 
 namespace freezeframe {
 namespace {

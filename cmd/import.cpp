@@ -1,4 +1,4 @@
-#include "client/import/import.h"
+#include "import/import.h"
 
 #include <unistd.h>
 

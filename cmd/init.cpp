@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "client/admin/admin.h"
+#include "admin/admin.h"
 #include "command.h"
 #include "runtime/certificates.h"
 #include "runtime/host_list.h"

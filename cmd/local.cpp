@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "client/admin/admin.h"
+#include "admin/admin.h"
 #include "command.h"
 #include "runtime/descriptor.h"
 #include "runtime/local_cluster.h"

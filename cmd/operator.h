@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "client/admin/admin.h"
+#include "admin/admin.h"
 #include "command.h"
 
 namespace freezeframe {

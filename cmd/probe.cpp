@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 
-#include "client/devices/device.h"
 #include "command.h"
+#include "devices/device.h"
 #include "formats/c37/data.h"
 #include "operator.h"
 #include "runtime/clock.h"

@@ -1,9 +1,9 @@
 // What the commands that read have in common: their options, and where their output goes.
 #pragma once
 
-#include "client/read_arguments.h"
 #include "command.h"
 #include "text/record_printer.h"
+#include "web/read_arguments.h"
 
 namespace freezeframe {
 

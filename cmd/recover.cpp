@@ -3,7 +3,7 @@
 #include <iostream>
 #include <thread>
 
-#include "client/admin/holdup.h"
+#include "admin/holdup.h"
 #include "operator.h"
 
 namespace freezeframe {

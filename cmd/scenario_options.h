@@ -3,7 +3,7 @@
 
 #include <cmath>
 
-#include "bench/scenario.h"
+#include "bench/load/scenario.h"
 #include "command.h"
 
 namespace freezeframe {

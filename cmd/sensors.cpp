@@ -1,7 +1,7 @@
-#include "client/admin/sensor_listing.h"
-#include "client/read_arguments.h"
+#include "admin/sensor_listing.h"
 #include "operator.h"
 #include "text/cells.h"
+#include "web/read_arguments.h"
 
 namespace freezeframe {
 namespace {

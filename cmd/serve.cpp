@@ -1,6 +1,6 @@
-#include "client/web/server.h"
-#include "client/web/site.h"
 #include "command.h"
+#include "web/server.h"
+#include "web/site.h"
 
 namespace freezeframe {
 namespace {

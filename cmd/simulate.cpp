@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "bench/agenda.h"
-#include "bench/simulation.h"
+#include "bench/load/simulation.h"
+#include "bench/run/schedule.h"
 #include "device_options.h"
 #include "scenario_options.h"
 #include "text/json_line.h"

@@ -1,4 +1,4 @@
-#include "client/admin/diagnosis.h"
+#include "admin/diagnosis.h"
 #include "operator.h"
 #include "text/table.h"
 #include "text/time_text.h"

@@ -1,8 +1,8 @@
 #include <unistd.h>
 
-#include "client/write/line_writer.h"
 #include "command.h"
 #include "text/time_text.h"
+#include "write/line_writer.h"
 
 namespace freezeframe {
 namespace {

@@ -2,7 +2,7 @@
 
 A lag of a few milliseconds means little until something else has run the same job on the same machine.
 We chose Derecho, as the family's own, and ClickHouse, as what a utility would otherwise deploy. Our goal
-was twice the rate and half the lag of the better one. The scripts are in [bench/peers](../bench/peers).
+was twice the rate and half the lag of the better one. The scripts are in [benchmarks/peers](../benchmarks/peers).
 This page records the measurements as they were made, before freezeframe itself could run.
 
 ## The job

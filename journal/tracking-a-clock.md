@@ -6,7 +6,7 @@ moves late records to fit, which is the silent insert that the store promises ne
 
 ## The estimators
 
-`bench/estimators/compare.cpp` feeds each the same arrivals: 40 sensors for 30 s at 1,000 records a second, offsets within
+`benchmarks/estimators/compare.cpp` feeds each the same arrivals: 40 sensors for 30 s at 1,000 records a second, offsets within
 10 ms, drifts within 100 ppm, jitter of up to 1 ms, `lateness` of 2 ms. Each cell is the p99 error of accepted records in
 microseconds / on-time records called late / late records let in. The run is deterministic.
 

@@ -137,7 +137,7 @@ void Cluster::ask(Administrator::Request request) {
 }
 
 void Cluster::create(GroupId group, const Config& first) {
-  const Ledger& ledger = ledgers_.try_emplace(group, group, first, truth_).first->second;
+  const VerdictLog& ledger = ledgers_.try_emplace(group, group, first, truth_).first->second;
   ask({{group, Create{first}},
        [&ledger] { return ledger.latest().term == Term() ? ledger.latest().roster : Nodes(); }});
 }

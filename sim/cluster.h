@@ -25,8 +25,8 @@ class Cluster {
   Fabric& fabric() { return fabric_; }
   Truth& truth() { return truth_; }
   Inspector& inspector() { return inspector_; }
-  std::map<GroupId, Ledger>& ledgers() { return ledgers_; }
-  Ledger& ledger(GroupId group) { return ledgers_.at(group); }
+  std::map<GroupId, VerdictLog>& ledgers() { return ledgers_; }
+  VerdictLog& ledger(GroupId group) { return ledgers_.at(group); }
 
   std::vector<Process*>& nodes() { return nodes_; }
   std::vector<Process*>& clients() { return clients_; }
@@ -74,7 +74,7 @@ class Cluster {
   Fabric fabric_;
   Truth truth_;
   Inspector inspector_;
-  std::map<GroupId, Ledger> ledgers_;
+  std::map<GroupId, VerdictLog> ledgers_;
   std::uint64_t spot_check_odds_;
   std::deque<Process> processes_;
   std::vector<Process*> nodes_;

@@ -88,7 +88,7 @@ class Run {
   }
 
  private:
-  static bool is_live(const Ledger& ledger) {
+  static bool is_live(const VerdictLog& ledger) {
     return ledger.latest().settings.kind == DatasetKind::live;
   }
 

@@ -243,7 +243,7 @@ class Stage {
 
   Process& process(Line& line) { return find(line.word(), line); }
   NodeId node(Line& line) { return process(line).node().value(); }
-  Ledger& ledger() { return cluster_.ledger(the_group); }
+  VerdictLog& ledger() { return cluster_.ledger(the_group); }
   static BatchWriter& writer_in(Process& self) {
     return dynamic_cast<BatchWriter&>(*self.machine());
   }

@@ -12,7 +12,7 @@ constexpr Duration standby_silence = 30ms;
 
 }  // namespace
 
-BatchWriter::BatchWriter(World& world, Process& process, Ledger& ledger, Habits habits)
+BatchWriter::BatchWriter(World& world, Process& process, VerdictLog& ledger, Habits habits)
     : world_(world), process_(process), ledger_(ledger), habits_(std::move(habits)) {
   open();
 }

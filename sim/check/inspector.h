@@ -1,8 +1,8 @@
 // Asks replicas' stores directly for instants that they call stable, and judges the answers.
 #pragma once
 
-#include "check/ledger.h"
-#include "snapshot/history.h"
+#include "check/verdict_log.h"
+#include "query/history.h"
 #include "world/world.h"
 
 namespace freezeframe::sim {
@@ -14,7 +14,7 @@ class Inspector {
     NodeId node{};
     GroupId group{};
     History* history = nullptr;
-    const Ledger* ledger = nullptr;
+    const VerdictLog* ledger = nullptr;
     Instant frontier;
   };
 

@@ -5,7 +5,7 @@
 #include <array>
 #include <thread>
 
-#include "client/admin/admin.h"
+#include "admin/admin.h"
 #include "client/gateway_thread.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"

@@ -2,8 +2,8 @@
 
 #include <future>
 
+#include "admin/admin.h"
 #include "base/fail.h"
-#include "client/admin/admin.h"
 #include "client/reader_loops.h"
 #include "reader/matcher.h"
 #include "reader/pictures.h"

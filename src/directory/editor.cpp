@@ -34,7 +34,7 @@ Editor::Editor(NodeId node, Network& network, EntryLog& log, const Nodes& roster
                         .slot = directory_slot,
                         .nonce = Nonce{seed},
                         .owner = fmt::format("node {}", raw(node))}),
-      steward_(network) {}
+      reconciler_(network) {}
 
 bool Editor::in_charge() const {
   return writer_.state() == StreamWriter::State::open && log_.stream() == writer_.stream();
@@ -57,7 +57,7 @@ void Editor::submit(Peer from, RequestId id, Change change) {
 
 void Editor::on_group_message(NodeId from, GroupId group, const GroupMessage& message, Now now) {
   if (const auto* status = std::get_if<ReplicaStatus>(&message)) {
-    steward_.on_status(from, group, *status, now);
+    reconciler_.on_status(from, group, *status, now);
   } else if (group == directory_group) {
     writer_.on_message(from, message, now);
     answer_acked();
@@ -70,10 +70,11 @@ Uptime Editor::on_turn(Now now) {
   if (catalog_.version < log_.entries().size()) {
     replay_some();
     next = now.steady;
-  } else if (writer_.unacked().empty() && steward_.due() <= now.steady) {
-    // The steward acts on other groups, so it must see nothing that may yet be undone.
-    Edits edits = steward_.tend(catalog_, *writer_.config(), now);
-    if (!edits.empty()) CHECK(write({.edits = std::move(edits)}, now), "the steward's edits fit");
+  } else if (writer_.unacked().empty() && reconciler_.due() <= now.steady) {
+    // The reconciler acts on other groups, so it must see nothing that may yet be undone.
+    Edits edits = reconciler_.tend(catalog_, *writer_.config(), now);
+    if (!edits.empty())
+      CHECK(write({.edits = std::move(edits)}, now), "the reconciler's edits fit");
     next = now.steady;
   } else if (!requests_.empty() && writer_.unacked().size() < unacked_batches_max &&
              writer_.unacked_bytes() < unacked_bytes_max) {
@@ -81,7 +82,7 @@ Uptime Editor::on_turn(Now now) {
     requests_.pop_front();
     next = now.steady;
   } else if (writer_.unacked().empty()) {
-    next = steward_.due();
+    next = reconciler_.due();
   }
   return std::min(next, writer_.on_turn(now));
 }
@@ -127,7 +128,7 @@ Result<> Editor::write(const Entry& entry, Now now) {
   CHECK(apply_entry(entry, catalog_), "a decided edit applies");
   served_.insert(entry.request);
   writer_.send(writer_.sent().seal, content, now);
-  steward_.notice(entry, catalog_);
+  reconciler_.notice(entry, catalog_);
   return {};
 }
 

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "directory/entry_log.h"
-#include "directory/steward.h"
+#include "directory/reconciler.h"
 #include "stream/stream_writer.h"
 
 namespace freezeframe::directory {
@@ -49,7 +49,7 @@ class Editor {
   Network& network_;
   EntryLog& log_;
   StreamWriter writer_;
-  Steward steward_;
+  Reconciler reconciler_;
   Catalog catalog_;
   std::set<RequestId> served_;
   std::deque<Request> requests_;

@@ -6,7 +6,8 @@
 
 namespace freezeframe::protocol {
 
-Uptime raise_clock_stream(const ReplicaState& state, const Roll& roll, Instant wanted, Now now) {
+Uptime raise_clock_stream(const ReplicaState& state, const RollCall& roll, Instant wanted,
+                          Now now) {
   const Stream* stream = state.working() ? state.current->latest_in(clock_slot) : nullptr;
   if (stream == nullptr) return never;
   const auto count_by = [&](Instant instant) -> std::uint64_t {

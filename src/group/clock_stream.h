@@ -3,11 +3,11 @@
 // delivered and cut like any other stream, so no replica ever serves by its own clock alone.
 #pragma once
 
-#include "group/roll.h"
+#include "group/roll_call.h"
 
 namespace freezeframe::protocol {
 
 // Raises the stream if it is open. `wanted` is the least instant that a reader waits for.
-Uptime raise_clock_stream(const ReplicaState& state, const Roll& roll, Instant wanted, Now now);
+Uptime raise_clock_stream(const ReplicaState& state, const RollCall& roll, Instant wanted, Now now);
 
 }  // namespace freezeframe::protocol

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "group/intake.h"
-#include "group/roll.h"
+#include "group/roll_call.h"
 #include "group/timing.h"
 
 namespace freezeframe::protocol {
@@ -10,7 +10,7 @@ namespace freezeframe::protocol {
 // One request is under way at a time, which is what keeps a long copy off the live path.
 class Fetcher {
  public:
-  Fetcher(const ReplicaState& state, const Roll& roll, Intake& intake)
+  Fetcher(const ReplicaState& state, const RollCall& roll, Intake& intake)
       : state_(state), roll_(roll), intake_(intake) {}
 
   void on_fetch(NodeId from, Fetch fetch);
@@ -39,7 +39,7 @@ class Fetcher {
   void give_up_on(NodeId source, Now now);
 
   const ReplicaState& state_;
-  const Roll& roll_;
+  const RollCall& roll_;
   Intake& intake_;
   std::optional<Request> request_;
   Nodes failed_sources_;

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "group/next_config.h"
-#include "group/roll.h"
+#include "group/roll_call.h"
 #include "group/silence.h"
 #include "group/timing.h"
 
@@ -12,7 +12,7 @@ namespace freezeframe::protocol {
 
 class Proposer {
  public:
-  Proposer(const ReplicaState& state, Roll& roll, const Silence& silence, std::uint64_t seed)
+  Proposer(const ReplicaState& state, RollCall& roll, const Silence& silence, std::uint64_t seed)
       : state_(state), roll_(roll), silence_(silence), random_(seed) {}
 
   template <class Request>
@@ -49,7 +49,7 @@ class Proposer {
   Duration stagger(Now now);
 
   const ReplicaState& state_;
-  Roll& roll_;
+  RollCall& roll_;
   const Silence& silence_;
   std::mt19937_64 random_;
   Requests requests_;

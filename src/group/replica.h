@@ -2,7 +2,7 @@
 //
 //   Intake     stores batches in order                  Terms      promises, accepts and commits
 //   Fetcher    gets the ones that were missed           Proposer   starts a term when one is needed
-//   Delivery   keeps the row, the view and the frontier Roll       knows which peers are up
+//   Delivery   keeps the row, the view and the frontier RollCall       knows which peers are up
 //   Publisher  sends the row to writers and peers       Silence    times each writer's grace
 #pragma once
 
@@ -62,7 +62,7 @@ class Replica final : public Standing {
   void describe_wait(ReplicaStatus& status, Now now) const;
 
   ReplicaState state_;
-  Roll roll_{state_};
+  RollCall roll_{state_};
   Silence silence_{state_};
   Proposer proposer_;
   Terms terms_{state_, roll_, silence_, proposer_};

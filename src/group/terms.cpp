@@ -5,7 +5,7 @@
 
 namespace freezeframe::protocol {
 
-Terms::Terms(ReplicaState& state, Roll& roll, const Silence& silence, Proposer& proposer)
+Terms::Terms(ReplicaState& state, RollCall& roll, const Silence& silence, Proposer& proposer)
     : state_(state), roll_(roll), silence_(silence), proposer_(proposer) {
   // A vote that cannot be read is an empty disk, which has promised nothing (S2).
   state_.vote = deserialize<Vote>(state_.store.vote()).value_or(Vote{});

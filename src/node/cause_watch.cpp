@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "snapshot/history.h"
+#include "query/history.h"
 #include "stream/opening.h"
 #include "wire/message.h"
 

@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
-#include "snapshot/history.h"
+#include "query/history.h"
 #include "wire/message.h"
 #include "wire/records_encoding.h"
 

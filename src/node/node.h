@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/host.h"
-#include "snapshot/history.h"
+#include "query/history.h"
 #include "wire/message.h"
 
 namespace freezeframe {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "snapshot/history.h"
+#include "query/history.h"
 #include "wire/message.h"
 
 namespace freezeframe {

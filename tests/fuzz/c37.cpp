@@ -1,5 +1,5 @@
 // Any bytes, as a capture or as a gateway's settings, are read or get an error.
-#include "client/devices/settings.h"
+#include "devices/settings.h"
 #include "field_data.h"
 #include "formats/c37/capture.h"
 #include "formats/c37/frame.h"

@@ -1,6 +1,6 @@
 // Any text, as a cluster file, a scenario or an argument, is understood or gets an error.
 #include "base/check.h"
-#include "bench/scenario.h"
+#include "bench/load/scenario.h"
 #include "freezeframe/token.h"
 #include "runtime/cluster_file.h"
 #include "text/time_text.h"

@@ -2,7 +2,7 @@
 // Whatever they are, the store opens or says why not, and each answer is right or is refused.
 #include "base/check.h"
 #include "base/codec.h"
-#include "snapshot/history.h"
+#include "query/history.h"
 #include "support/manual_workers.h"
 #include "support/memory_disk.h"
 

@@ -1,9 +1,9 @@
 // What the checker adds to its judges: digests, second reads and refusals.
-#include "bench/checker.h"
+#include "bench/check/checker.h"
 
 #include <gtest/gtest.h>
 
-#include "snapshot/digest.h"
+#include "history/digest.h"
 
 namespace freezeframe::bench {
 namespace {
@@ -17,7 +17,7 @@ class CheckerTest : public testing::Test {
     const Layout layout = layout_of(channels_of(fleet_[0].kind()));
     Bytes values(size_of(layout));
     for (SensorIndex sensor = 0; sensor < fleet_.size(); ++sensor) {
-      Fates fates;
+      VerdictRuns fates;
       for (Number number = 0; number < record_count; ++number) {
         const Elapsed taken = fleet_[sensor].taken(number);
         fleet_[sensor].values(number, values.data());
@@ -46,7 +46,7 @@ class CheckerTest : public testing::Test {
   )",
                                     "test")
                          .value()};
-  const Roll roll_{{SensorId{1}, SensorId{0}}, origin};
+  const FleetIds roll_{{SensorId{1}, SensorId{0}}, origin};
   Records stored_;
   Checker checker_{fleet_, roll_};
 };

@@ -1,7 +1,7 @@
 // A run passes only on the excuses that the promises allow, and only if its check was complete.
 #include <gmock/gmock.h>
 
-#include "bench/report.h"
+#include "bench/report/report.h"
 
 namespace freezeframe::bench {
 namespace {

@@ -1,10 +1,10 @@
-#include "bench/faulty_disk.h"
+#include "bench/faults/faulty_disk.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "bench/machine.h"
+#include "bench/run/machine.h"
 #include "runtime/data_folder.h"
 
 namespace freezeframe::bench {

@@ -1,4 +1,4 @@
-#include "bench/fleet.h"
+#include "bench/load/fleet.h"
 
 #include <gtest/gtest.h>
 
@@ -6,10 +6,10 @@
 #include <cmath>
 #include <map>
 
-#include "bench/fates.h"
-#include "bench/feed.h"
-#include "bench/histogram.h"
-#include "bench/true_clock.h"
+#include "bench/check/verdict_runs.h"
+#include "bench/load/feed.h"
+#include "bench/load/true_clock.h"
+#include "bench/report/histogram.h"
 
 namespace freezeframe::bench {
 namespace {
@@ -159,11 +159,11 @@ TEST(Values, ManyAtOnceAreTheSameAsOneAtATime) {
 }
 
 // Long runs, in which one row at a time is given each thing that must end a run.
-TEST(Fates, TellEveryRowOfTheVerdictsAsItWas) {
+TEST(VerdictRuns, TellEveryRowOfTheVerdictsAsItWas) {
   using Told = std::tuple<SensorIndex, Number, Fate, std::int64_t>;
   std::vector<SensorId> ids;
   for (std::uint32_t id = 0; id < 50; ++id) ids.push_back(SensorId{id + id / 40 * 7});
-  const Roll roll(ids, Instant{});
+  const FleetIds roll(ids, Instant{});
   const Layout layout;
   Dice dice(1);
   for (int round = 0; round < 400; ++round) {
@@ -188,7 +188,7 @@ TEST(Fates, TellEveryRowOfTheVerdictsAsItWas) {
                             fate_of(verdicts[each]),
                             verdicts[each] == Verdict::saved ? Lift(records, each).bits() : 0);
     }
-    Fates fates;
+    VerdictRuns fates;
     fates.add(Verdicts{records, verdicts}, roll);
     ASSERT_TRUE(fates.well_formed());
     std::vector<Told> told;

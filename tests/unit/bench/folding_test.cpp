@@ -3,12 +3,12 @@
 #include <set>
 
 #include "base/codec.h"
-#include "bench/fates.h"
+#include "bench/check/verdict_runs.h"
 
 namespace freezeframe::bench {
 namespace {
 
-auto contents_of(const Fates& fates) {
+auto contents_of(const VerdictRuns& fates) {
   std::multiset<std::tuple<SensorIndex, Number, Fate, std::int64_t>> contents;
   fates.for_each([&](SensorIndex sensor, Number number, Fate fate, Lift lift) {
     contents.emplace(sensor, number, fate, lift.bits());
@@ -17,7 +17,7 @@ auto contents_of(const Fates& fates) {
 }
 
 TEST(Folding, KeepsEveryVerdictInFarFewerBytes) {
-  Fates fates;
+  VerdictRuns fates;
   for (Number tick = 0; tick < 300; ++tick) {
     for (SensorIndex sensor = 5; sensor < 105; ++sensor) {
       const Number number = tick + (sensor == 50 ? 100'000 : sensor * 7 % 11);
@@ -29,7 +29,7 @@ TEST(Folding, KeepsEveryVerdictInFarFewerBytes) {
     }
     fates.add(200, tick / 2, fate_of(Verdict::saved), 3);  // Each of these comes twice.
   }
-  Fates folded = fates;
+  VerdictRuns folded = fates;
   folded.fold();
   EXPECT_TRUE(folded.well_formed());
   EXPECT_EQ(contents_of(folded), contents_of(fates));

@@ -1,8 +1,8 @@
-#include "bench/scenario.h"
+#include "bench/load/scenario.h"
 
 #include <gmock/gmock.h>
 
-#include "bench/fault_plan.h"
+#include "bench/faults/fault_plan.h"
 
 namespace freezeframe::bench {
 namespace {

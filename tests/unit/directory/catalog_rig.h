@@ -45,7 +45,7 @@ struct CatalogRig {
     return result ? Error{} : result.error();
   }
 
-  // What the steward does once the replicas answer.
+  // What the reconciler does once the replicas answer.
   void form() {
     for (auto& [id, group] : catalog.groups) {
       Dataset& dataset = catalog.datasets.at(group.dataset);

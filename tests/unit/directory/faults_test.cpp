@@ -178,7 +178,7 @@ bool has_roster(const Catalog& catalog, GroupId id, const std::vector<std::uint3
   return !group.replacement && std::ranges::equal(group.roster, nodes, {}, raw<NodeId>);
 }
 
-TEST(Steward, ReplacesEachOfTheDirectorysOwnNodesFromItsRack) {
+TEST(Reconciler, ReplacesEachOfTheDirectorysOwnNodesFromItsRack) {
   for (std::uint64_t seed = 0; seed < seed_count() / 4 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     SimulatedDirectory directory(seed, 1, 3);
@@ -198,7 +198,7 @@ TEST(Steward, ReplacesEachOfTheDirectorysOwnNodesFromItsRack) {
   }
 }
 
-TEST(Steward, ReplacesADeadReplicaWhileItsSettingsKeepChanging) {
+TEST(Reconciler, ReplacesADeadReplicaWhileItsSettingsKeepChanging) {
   SimulatedDirectory directory(1, 2, 1);
   ASSERT_TRUE(directory.change(SetReplaceAfter{1s}));
   directory.node(4).kill();
@@ -209,7 +209,7 @@ TEST(Steward, ReplacesADeadReplicaWhileItsSettingsKeepChanging) {
   EXPECT_TRUE(has_roster(*directory.fetch(), GroupId{1}, {3, 6, 5})) << directory.describe();
 }
 
-TEST(Steward, ANewGroupOutlivesALostDiskThoughOneReplicaWasHardToReach) {
+TEST(Reconciler, ANewGroupOutlivesALostDiskThoughOneReplicaWasHardToReach) {
   SimulatedDirectory directory(1, 1, 3);
   for (const char* kind : {"Create", "Install", "Committed"}) {
     directory.fabric().block({.to = &directory.node(5), .kind = kind});
@@ -226,7 +226,7 @@ TEST(Steward, ANewGroupOutlivesALostDiskThoughOneReplicaWasHardToReach) {
       << directory.describe();
 }
 
-TEST(Steward, LeavesAReplicaThatOnlyItCannotReach) {
+TEST(Reconciler, LeavesAReplicaThatOnlyItCannotReach) {
   SimulatedDirectory directory(1, 2, 1);
   ASSERT_TRUE(directory.change(SetReplaceAfter{1s}));
   for (std::uint32_t node = 0; node < 3; ++node) {
@@ -236,7 +236,7 @@ TEST(Steward, LeavesAReplicaThatOnlyItCannotReach) {
   EXPECT_TRUE(has_roster(*directory.fetch(), GroupId{1}, {3, 4, 5}));
 }
 
-TEST(Steward, TakesAnotherSpareWhenTheNewcomerDies) {
+TEST(Reconciler, TakesAnotherSpareWhenTheNewcomerDies) {
   SimulatedDirectory directory(1, 2, 2);
   ASSERT_TRUE(directory.change(SetReplaceAfter{1s}));
   directory.node(3).kill();
@@ -247,7 +247,7 @@ TEST(Steward, TakesAnotherSpareWhenTheNewcomerDies) {
   }));
 }
 
-TEST(Steward, ReplacesAReplicaThatDiesWhileAnotherIsLeaving) {
+TEST(Reconciler, ReplacesAReplicaThatDiesWhileAnotherIsLeaving) {
   for (const bool unasked : {true, false}) {
     SimulatedDirectory directory(1, 2, 1);
     ASSERT_TRUE(
@@ -264,7 +264,7 @@ TEST(Steward, ReplacesAReplicaThatDiesWhileAnotherIsLeaving) {
   }
 }
 
-TEST(Steward, NeverMakesAGroupAgainThatHasLostEveryDisk) {
+TEST(Reconciler, NeverMakesAGroupAgainThatHasLostEveryDisk) {
   SimulatedDirectory directory(1, 2, 1);
   ASSERT_TRUE(directory.change(SetReplaceAfter{1s}));
   for (const std::uint32_t node : {3, 4, 5}) directory.node(node).kill();
@@ -277,7 +277,7 @@ TEST(Steward, NeverMakesAGroupAgainThatHasLostEveryDisk) {
   EXPECT_EQ(directory.status(NodeId{3}, GroupId{1}).role, ReplicaStatus::Role::absent);
 }
 
-TEST(Steward, ANewGroupTakesNoSensorUntilTheAnchorListsItAndItHasPassedThatBound) {
+TEST(Reconciler, ANewGroupTakesNoSensorUntilTheAnchorListsItAndItHasPassedThatBound) {
   SimulatedDirectory directory(1, 1, 3);
   for (const std::uint32_t node : {3, 4, 5}) directory.node(node).clock_error = -3s;
   const Instant asked_at = directory.world().now() + 1s;
@@ -291,7 +291,7 @@ TEST(Steward, ANewGroupTakesNoSensorUntilTheAnchorListsItAndItHasPassedThatBound
   EXPECT_GT(directory.status(NodeId{3}, GroupId{1}).frontier, asked_at);
 }
 
-TEST(Steward, TheNextWriterCompletesAFinish) {
+TEST(Reconciler, TheNextWriterCompletesAFinish) {
   SimulatedDirectory directory(1, 2, 0);
   ASSERT_TRUE(
       directory.change(CreateDataset{"event", true, {}, {{NodeId{3}, NodeId{4}, NodeId{5}}}}));

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "snapshot/history.h"
+#include "query/history.h"
 #include "support/manual_workers.h"
 #include "support/memory_disk.h"
 #include "wire/message.h"

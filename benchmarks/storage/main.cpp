@@ -1,0 +1,267 @@
+// Times one replica's storage alone, checking every answer. docs/storage.md says how to run it.
+#include <fmt/core.h>
+#include <malloc.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "history/planes.h"
+#include "readings.h"
+#include "real_files.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::storage_bench {
+namespace {
+
+struct Options {
+  std::filesystem::path folder;
+  std::uint32_t sensors = 400;
+  std::uint64_t seconds = 30;
+  std::size_t replicas = 10;
+  std::uint32_t spread_ms = 0;
+  std::uint64_t period_ms = 1;
+  std::uint32_t page = page_records_max;
+  bool phases = false;
+  bool keep_log = false;
+  bool keep = false;
+  std::string only;
+  HistoryShape shape;
+};
+
+double in_us(Duration time) { return static_cast<double>(time.count()) / 1e3; }
+
+void report(std::string_view what, std::vector<Duration> times) {
+  std::ranges::sort(times);
+  const Duration mean = std::reduce(times.begin(), times.end()) / std::ssize(times);
+  fmt::print(
+      "{:<30} mean {:>9.1f} us   p50 {:>9.1f} us   p99 {:>9.1f} us   max {:>9.1f} us   ({} runs)\n",
+      what, in_us(mean), in_us(times[times.size() / 2]), in_us(times[times.size() * 99 / 100]),
+      in_us(times.back()), times.size());
+}
+
+void report_memory() {
+  std::ifstream status("/proc/self/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("VmHWM") || line.starts_with("VmRSS")) fmt::print("{}\n", line);
+  }
+}
+
+Duration time_picture(LoneReplica& replica, const Readings& readings, Instant at) {
+  QueryAnswer answer;
+  const Duration time = timed([&] { answer = replica.ask(PictureQuery{at}); });
+  Records picture;
+  CHECK(decode_records(std::get<PictureAnswer>(answer.body).records.span(), picture), "no table");
+  CHECK(picture.size() == readings.sensors(), "a sensor is missing");
+  for (std::uint32_t row = 0; row < picture.size(); ++row) {
+    CHECK(picture.seq[row] == readings.count_by(row, at), "not the latest record");
+  }
+  readings.check(picture);
+  return time;
+}
+
+Duration time_digest(LoneReplica& replica, const Readings& readings, Instant at) {
+  QueryAnswer answer;
+  const Duration time = timed([&] { answer = replica.ask(DigestQuery{at}); });
+  std::uint64_t records = 0;
+  for (std::uint32_t id = 0; id < readings.sensors(); ++id) records += readings.count_by(id, at);
+  CHECK(std::get<DigestSum>(answer.body).records == records, "a wrong digest");
+  return time;
+}
+
+Duration time_range(LoneReplica& replica, const Readings& readings, RangeQuery query) {
+  const std::uint64_t sensors = query.sensors ? query.sensors->size() : readings.sensors();
+  std::uint64_t expected = sensors * ((query.to - query.from) / 1ms);
+  Duration time{};
+  Records page;
+  for (bool more = true; more; more = query.after.has_value()) {
+    QueryAnswer answer;
+    time += timed([&] { answer = replica.ask(query); });
+    CHECK(decode_records(std::get<RangeAnswer>(answer.body).records.span(), page), "no table");
+    readings.check(page);
+    expected -= page.size();
+    query.after = std::get<RangeAnswer>(answer.body).next;
+  }
+  CHECK(expected == 0, "a range has too many records, or too few");
+  return time;
+}
+
+Duration time_summary(LoneReplica& replica, const Readings& readings, const SummaryQuery& query) {
+  QueryAnswer answer;
+  const Duration time = timed([&] { answer = replica.ask(query); });
+  const SensorSummary& summary = std::get<SummaryAnswer>(answer.body).sensors.at(0);
+  const std::uint32_t sensor = raw(summary.sensor);
+  CHECK(summary.windows.size() == query.points, "a window is missing");
+  for (std::uint32_t window = 0; window < query.points; ++window) {
+    const std::uint64_t first = readings.count_by(sensor, query.edge(window)) + 1;
+    const std::uint64_t last = readings.count_by(sensor, query.edge(window + 1));
+    double sum = 0;  // Exact, for so few floats of one size.
+    for (auto number = first; number <= last; ++number) sum += Readings::values(sensor, number)[0];
+    const Aggregate& cell = summary.cells[window * Readings::channels];
+    CHECK(cell.count == last + 1 - first && cell.mean() == sum / cell.count, "a wrong summary");
+  }
+  return time;
+}
+
+// Replicas take turns, as they do on a crowded core, so each finds the caches cold.
+void live(const Options& options) {
+  Settings settings;
+  settings.retention = 2s;
+  std::deque<LoneReplica> replicas;
+  for (std::size_t i = 0; i < options.replicas; ++i) {
+    replicas.emplace_back(options.folder / std::to_string(i), settings, options.shape);
+  }
+  Readings readings(options.sensors, !options.phases, options.spread_ms);
+  std::map<std::string, std::vector<Duration>> times;
+  for (std::uint64_t number = 1; number <= options.seconds * 1000 / options.period_ms; ++number) {
+    const Batch batch = readings.batch(number, options.period_ms);
+    const bool warming_up = batch.seal < Readings::start + 3s;  // Until segments are recycled.
+    for (LoneReplica& replica : replicas) {
+      Batch received = batch;
+      received.body = SharedBytes(batch.body.span());
+      replica.take(received);
+      const Duration time = std::exchange(replica.live_time, {});
+      if (warming_up) {
+        replica.upkeep_time = {};
+        continue;
+      }
+      times["each batch, with its write"].push_back(time);
+      for (const Duration age : {0ms, 5ms, 1000ms}) {
+        if (number % 100 != static_cast<std::uint64_t>(age / 1ms % 97)) continue;
+        times[fmt::format("picture {} ms back", age / 1ms)].push_back(
+            time_picture(replica, readings, batch.seal - age));
+      }
+    }
+  }
+  for (const auto& [what, list] : times) report(what, list);
+  fmt::print("other lanes {:.2f} us a millisecond; {} MB stored\n",
+             in_us(replicas[0].upkeep_time) / (options.seconds - 3) / 1000,
+             replicas[0].bytes_in("") >> 20);
+  report_memory();
+  replicas.clear();
+  std::filesystem::remove(options.folder);
+}
+
+// What compressing each batch on the live path would gain, and cost.
+void squeeze(const Options& options) {
+  Readings readings(options.sensors, !options.phases, options.spread_ms);
+  std::vector<Duration> packing;
+  std::vector<Duration> expanding;
+  double plain_bytes = 0;
+  double packed_bytes = 0;
+  BatchContent content;
+  for (std::uint64_t number = 1; number <= 2000; ++number) {
+    const Batch batch = readings.batch(number, options.period_ms);
+    CHECK(decode_batch(batch, content), "no batch");
+    const Records& records = content.saved;
+    std::vector<std::uint32_t> rows(records.size());
+    std::iota(rows.begin(), rows.end(), 0);
+    Bytes packed;
+    Bytes values;
+    packing.push_back(timed([&] { packed = storage::compress_values(records, rows); }));
+    expanding.push_back(timed(
+        [&] { values = must(storage::expand_values(packed, records.layouts[0], rows.size())); }));
+    CHECK(values == records.values, "the values changed");
+    plain_bytes += static_cast<double>(batch.body.size());
+    packed_bytes += static_cast<double>(batch.body.size() - values.size() + packed.size());
+  }
+  report("compress", packing);
+  report("expand", expanding);
+  fmt::print("{:.2f} of the size\n", packed_bytes / plain_bytes);
+}
+
+void time_reads(LoneReplica& replica, const Readings& readings, const Options& options, bool cold) {
+  const Duration span = 1s * static_cast<std::int64_t>(options.seconds);
+  std::mt19937_64 random(std::random_device{}());
+  const auto any_instant = [&] {
+    return Readings::start + 2ms + Duration(random() % (span - 2ms).count());
+  };
+  const auto any_sensor = [&] { return std::vector{SensorId(random() % readings.sensors())}; };
+  const auto measure = [&](std::string_view what, int runs, auto run) {
+    const std::string name = fmt::format("{} {}", cold ? "cold" : "warm", what);
+    if (name.find(options.only) == std::string::npos) return;
+    // The same reads are made twice, since the kernel may have dropped what was only written.
+    const std::mt19937_64 start = random;
+    for (int i = 0; i < runs && !cold; ++i) run();
+    random = start;
+    std::vector<Duration> times;
+    for (int i = 0; i < runs; ++i) {
+      if (cold) replica.make_cold();
+      times.push_back(run());
+    }
+    report(name, times);
+  };
+  const Instant end = Readings::start + span;
+  measure("picture", cold ? 200 : 2000,
+          [&] { return time_picture(replica, readings, any_instant()); });
+  measure("digest", 100, [&] { return time_digest(replica, readings, any_instant()); });
+  measure("all sensors over 1 s", 5, [&] {
+    const Instant from = std::min(any_instant(), end - 1s);
+    return time_range(replica, readings, {from, from + 1s, {}, {}, options.page});
+  });
+  measure("one sensor over all", 5, [&] {
+    return time_range(replica, readings, {Readings::start, end, any_sensor(), {}, options.page});
+  });
+  measure("summary of all", 5, [&] {
+    return time_summary(replica, readings, {Readings::start, end, 1000, any_sensor()});
+  });
+  measure("summary of any span", 50, [&] {
+    // From a second to all, with each order of magnitude as likely.
+    const double seconds = std::pow(options.seconds, std::uniform_real_distribution()(random));
+    const Duration length = std::min(span, Duration(static_cast<std::int64_t>(seconds * 1e9)));
+    const Instant from = Readings::start + Duration(random() % ((span - length).count() + 1));
+    return time_summary(replica, readings, {from, from + length, 1000, any_sensor()});
+  });
+  measure("restart", 3, [&] { return timed([&] { replica.restart(); }); });
+}
+
+void past(Options options) {
+  if (options.keep_log) options.shape.log_bytes = SIZE_MAX / 4;
+  options.shape.scrub_rest = 24h;
+  LoneReplica replica(options.folder, {}, options.shape, options.keep);
+  Readings readings(options.sensors, !options.phases, options.spread_ms);
+  const std::uint64_t batches = options.seconds * 1000 / options.period_ms;
+  for (auto number = replica->held(LoneReplica::stream).count + 1; number <= batches; ++number) {
+    replica.take(readings.batch(number, options.period_ms));
+  }
+  const auto records = static_cast<double>(options.seconds * 1000 * options.sensors);
+  fmt::print("{:.0f} records in {} MB, {:.2f} bytes each; compactor {:.1f} ns each\n", records,
+             replica.bytes_in("") >> 20, static_cast<double>(replica.bytes_in("")) / records,
+             static_cast<double>(replica.upkeep_time.count()) / records);
+  report_memory();
+  for (const bool cold : {false, true}) time_reads(replica, readings, options, cold);
+}
+
+}  // namespace
+}  // namespace freezeframe::storage_bench
+
+int main(int argc, char** argv) {
+  using namespace freezeframe::storage_bench;
+  // As in a node.
+  mallopt(M_MMAP_THRESHOLD, 8 << 20);
+  mallopt(M_TRIM_THRESHOLD, 16 << 20);
+  Options options;
+  CLI::App app("Times one replica's storage");
+  app.fallthrough()->require_subcommand(1);
+  app.add_option("--dir", options.folder, "A new folder, deleted afterwards")->required();
+  app.add_flag("--keep", options.keep, "With `past`: keep the folder, and use what is there");
+  app.add_option("--only", options.only, "With `past`: time the reads whose names have this");
+  app.add_option("--sensors", options.sensors);
+  app.add_option("--seconds", options.seconds, "Of history")->check(CLI::Range(4, 1 << 20));
+  app.add_flag("--phases", options.phases, "Sensors do not report in step");
+  app.add_option("--spread", options.spread_ms, "Milliseconds by which paths differ in delay");
+  app.add_option("--band-bytes", options.shape.band_bytes);
+  app.add_option("--page", options.page, "Records in a page of a range");
+  app.add_option("--period", options.period_ms, "Milliseconds in a batch");
+  std::vector<std::string> paths;
+  app.add_subcommand("files", "The stored size of real recordings")
+      ->callback([&] { compare_sizes(options.folder, paths); })
+      ->add_option("paths", paths);
+  app.add_subcommand("squeeze", "Compression of a live batch")->callback([&] { squeeze(options); });
+  app.add_subcommand("live", "The cost of a batch and of a recent picture")
+      ->callback([&] { live(options); })
+      ->add_option("--replicas", options.replicas);
+  app.add_subcommand("past", "Reads of history, its size, and a restart")
+      ->callback([&] { past(options); })
+      ->add_flag("--keep-log", options.keep_log, "Never rewrite the log into blocks");
+  CLI11_PARSE(app, argc, argv);
+}

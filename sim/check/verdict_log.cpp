@@ -1,0 +1,200 @@
+#include "check/verdict_log.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "world/describe.h"
+#include "world/world.h"
+
+namespace freezeframe::sim {
+
+void VerdictLog::on_sent(std::optional<NodeId> sender, const Message& message) {
+  if (const auto* body = std::get_if<GroupMessage>(&message.body)) on_group_message(sender, *body);
+  const auto* reply = std::get_if<ReadReply>(std::get_if<ReadMessage>(&message.body));
+  if (reply != nullptr && reply->row) on_row(*reply->row);
+}
+
+void VerdictLog::on_group_message(std::optional<NodeId> sender, const GroupMessage& message) {
+  if (const auto* append = std::get_if<Append>(&message)) {
+    on_batch(append->batch);
+  } else if (const auto* update = std::get_if<RowUpdate>(&message)) {
+    const Row& row = update->row;
+    if (sender != row.from) {
+      const auto covers = [](const Row::Entry& sent, const Row::Entry& relayed) {
+        return sent.stream == relayed.stream && sent.mark == relayed.mark &&
+               sent.held >= relayed.held;
+      };
+      const std::map<NodeId, Row>& rows = rows_[row.epoch];
+      REQUIRE(rows.contains(row.from) &&
+                  std::ranges::equal(rows.at(row.from).entries, row.entries, covers),
+              "a row is passed on that {} never sent", show(row.from));
+      return;
+    }
+    REQUIRE(row.epoch.term >= pledges_[row.from].promised,
+            "T2: {} is active in {} after promising {}", show(row.from), show(row.epoch.term),
+            show(pledges_[row.from].promised));
+    on_row(row);
+  } else if (const auto* report = std::get_if<Report>(&message); report != nullptr && sender) {
+    on_report(*sender, *report);
+  } else if (const auto* install = std::get_if<Install>(&message)) {
+    on_config(install->config);
+  } else if (const auto* committed = std::get_if<Committed>(&message)) {
+    on_committed(committed->config);
+  }
+}
+
+void VerdictLog::on_batch(const Batch& batch) {
+  std::vector<Batch>& sent = accounts_[batch.stream].sent;
+  if (batch.number == sent.size() + 1) sent.push_back(batch);
+  REQUIRE(batch.number <= sent.size() && sent[batch.number - 1].checksum == batch.checksum,
+          "batch {} of stream {} has two contents", batch.number, raw(batch.stream));
+}
+
+void VerdictLog::on_row(const Row& row) {
+  std::map<NodeId, Row>& rows = rows_[row.epoch];
+  Row& known = rows.try_emplace(row.from, row).first->second;
+  for (std::size_t i = 0; i < row.entries.size(); ++i) {
+    const Row::Entry& entry = row.entries[i];
+    known.entries.at(i).held = std::max(known.entries.at(i).held, entry.held);
+    std::uint64_t& pledged = pledges_[row.from].held[entry.stream];
+    pledged = std::max(pledged, entry.held);
+  }
+  deliver_by_members(row);
+  deliver_by_majority(row);
+}
+
+// D4 and D5 over again, so that an ack is not judged by the code that gave it.
+void VerdictLog::deliver_by_members(const Row& row) {
+  std::map<NodeId, Row>& rows = rows_[row.epoch];
+  const Nodes& members = row.epoch.view.members;
+  if (!std::ranges::all_of(members, [&](NodeId node) { return rows.contains(node); })) return;
+  boost::container::small_vector<std::uint64_t, 4> least(row.entries.size(), UINT64_MAX);
+  for (std::size_t i = 0; i < least.size(); ++i) {
+    std::uint64_t mark = 0;
+    for (const NodeId member : members) {
+      least[i] = std::min(least[i], rows[member].entries.at(i).held);
+      mark = std::max(mark, rows[member].entries.at(i).mark);
+    }
+    if (least[i] < mark) return;
+  }
+  if (const auto config = configs_.find(row.epoch.term); config != configs_.end()) {
+    REQUIRE(config->second.is_majority(members), "P1: members {} are no majority", show(members));
+    on_committed(config->second);
+  }
+  epoch_ = std::max(epoch_, row.epoch);
+  for (std::size_t i = 0; i < least.size(); ++i) allow_acks(row.entries[i].stream, least[i]);
+}
+
+// D8 over again.
+void VerdictLog::deliver_by_majority(const Row& row) {
+  const auto config = configs_.find(row.epoch.term);
+  if (config == configs_.end() || !config->second.settings.majority_frontier) return;
+  for (const Row::Entry& entry : row.entries) {
+    std::map<NodeId, std::uint64_t>& shown = shown_[{row.epoch.term, entry.stream}];
+    shown[row.from] = std::max(shown[row.from], entry.held);
+    if (!committed_.contains(row.epoch.term)) continue;
+    for (const auto& [candidate, count] : shown) {
+      Nodes holders;
+      for (const auto& [node, held] : shown) {
+        if (held >= count) holders.push_back(node);
+      }
+      if (config->second.is_majority(holders)) deliver(entry.stream, count);
+    }
+  }
+}
+
+void VerdictLog::allow_acks(StreamId stream, std::uint64_t count) {
+  deliver(stream, count);
+  accounts_[stream].on_members = std::max(accounts_[stream].on_members, count);
+}
+
+void VerdictLog::on_report(NodeId node, const Report& report) {
+  Pledge& pledge = pledges_[node];
+  pledge.promised = std::max(pledge.promised, report.term);
+}
+
+void VerdictLog::on_config(const Config& config) {
+  const auto [known, added] = configs_.try_emplace(config.term, config);
+  REQUIRE(added || serialize(known->second) == serialize(config), "T4: two configs: {} and {}",
+          show(known->second), show(config));
+}
+
+void VerdictLog::on_committed(const Config& config) {
+  if (config.term == Term() || !committed_.insert(config.term).second) return;
+  on_config(config);
+  if (config.term > latest_.term) latest_ = config;
+  settings_.push_back(config.settings);
+  for (const Stream& stream : config.streams) {
+    Account& account = accounts_[stream.id];
+    account.is_clock = stream.slot == clock_slot;
+    if (stream.closed) {
+      REQUIRE(account.end.value_or(stream.cut.count) == stream.cut.count,
+              "P3: stream {} has a second end in {}", raw(stream.id), show(config));
+      REQUIRE(stream.cut.count >= account.delivered,
+              "P2: {} ends stream {} before delivered batch {}", show(config), raw(stream.id),
+              account.delivered);
+      account.end = stream.cut.count;
+    }
+    allow_acks(stream.id, stream.cut.count);
+  }
+}
+
+void VerdictLog::deliver(StreamId stream, std::uint64_t count) {
+  Account& account = accounts_[stream];
+  if (count <= account.delivered) return;
+  REQUIRE(count <= account.end.value_or(count),
+          "P4: batch {} of stream {} is delivered past its end", count, raw(stream));
+  if (account.is_clock) account.delivered = count;
+  for (BatchContent content; account.delivered < count; ++account.delivered) {
+    REQUIRE(account.delivered < account.sent.size(), "batch {} of stream {} was never sent", count,
+            raw(stream));
+    const Batch& batch = account.sent[account.delivered];
+    REQUIRE(batch.least > stable_ || batch.least == end_of_time,
+            "P7: batch {} of stream {} adds a record at {}, but {} was stable", batch.number,
+            raw(stream), show(batch.least), show(stable_));
+    REQUIRE(decode_batch(batch, content), "a batch that does not decode is delivered");
+    truth_.add(group_, content);
+  }
+}
+
+void VerdictLog::on_acked(StreamId stream, std::uint64_t number) {
+  ++acks_;
+  REQUIRE(number <= accounts_[stream].on_members,
+          "P1: batch {} of stream {} is acked before all members hold it", number, raw(stream));
+}
+
+// A replica also counts its own row, which it may not have sent to anyone. So its word is taken,
+// and held against all that happens later.
+void VerdictLog::on_turn_of(NodeId node, const Standing& replica) {
+  if (!contains(latest_.roster, node)) pledges_.erase(node);  // It may wipe itself.
+  const Config* current = replica.current();
+  if (current == nullptr) return;
+  on_committed(*current);
+  for (const Stream& stream : current->streams) {
+    if (!stream.closed) deliver(stream.id, replica.delivered(stream.id));
+  }
+  if (replica.verified()) stable_ = std::max(stable_, replica.frontier());
+}
+
+void VerdictLog::on_restart_of(NodeId node, const Store& store) const {
+  const auto pledge = pledges_.find(node);
+  if (pledge == pledges_.end() || !contains(latest_.roster, node)) return;
+  for (const auto& [stream, count] : pledge->second.held) {
+    const Stream* known = latest_.find(stream);
+    if (known == nullptr) continue;
+    const std::uint64_t owed = known->closed ? std::min(count, known->cut.count) : count;
+    REQUIRE(store.held(stream).count >= owed,
+            "P1: {} said it held {} batches of stream {}, and restarts with {}", show(node), owed,
+            raw(stream), store.held(stream).count);
+  }
+}
+
+bool VerdictLog::may_have_expired(Instant from, Instant to) const {
+  return std::ranges::any_of(settings_, [&](const Settings& settings) {
+    const auto keeps = [&](const Hold& hold) { return hold.from <= from && to <= hold.to; };
+    return settings.retention && from < stable_ - *settings.retention &&
+           std::ranges::none_of(settings.holds, keeps);
+  });
+}
+
+}  // namespace freezeframe::sim

@@ -1,0 +1,80 @@
+// One group as an outsider sees it: every batch, row and config that was sent, and every claim
+// that something is delivered or stable. It fails as soon as two of these contradict each other.
+#pragma once
+
+#include <algorithm>
+#include <set>
+
+#include "check/truth.h"
+#include "group/standing.h"
+#include "log/store.h"
+#include "wire/message.h"
+
+namespace freezeframe::sim {
+
+class VerdictLog {
+ public:
+  VerdictLog(GroupId group, Config first, Truth& truth)
+      : group_(group), truth_(truth), latest_(std::move(first)) {}
+
+  // `sender` is empty for a client.
+  void on_sent(std::optional<NodeId> sender, const Message& message);
+  void on_answered(Instant at) { stable_ = std::max(stable_, at); }
+  void on_acked(StreamId stream, std::uint64_t number);
+  void on_turn_of(NodeId node, const Standing& replica);
+
+  // A replica whose disk was left alone must come back with all that it ever said it held.
+  void on_restart_of(NodeId node, const Store& store) const;
+  void on_disk_harmed(NodeId node) { pledges_.erase(node); }
+
+  // The highest frontier that any replica has had, and the highest committed config.
+  Instant stable() const { return stable_; }
+  const Config& latest() const { return latest_; }
+  std::uint64_t acks() const { return acks_; }
+  const Epoch& epoch() const { return epoch_; }  // The highest that has been in force.
+
+  // Whether the operator's settings, at any time, let some of this span go.
+  bool may_have_expired(Instant from, Instant to) const;
+
+ private:
+  struct Account {
+    std::vector<Batch> sent;
+    std::uint64_t delivered = 0;
+    std::uint64_t on_members = 0;  // Less than `delivered` only by D8.
+    std::optional<std::uint64_t> end;
+    bool is_clock = false;
+  };
+
+  // What a replica has told others, and so may never go back on.
+  struct Pledge {
+    Term promised;
+    std::map<StreamId, std::uint64_t> held;
+  };
+
+  void on_group_message(std::optional<NodeId> sender, const GroupMessage& message);
+  void on_batch(const Batch& batch);
+  void on_row(const Row& row);
+  void deliver_by_members(const Row& row);
+  void deliver_by_majority(const Row& row);
+  void allow_acks(StreamId stream, std::uint64_t count);
+  void on_report(NodeId node, const Report& report);
+  void on_config(const Config& config);
+  void on_committed(const Config& config);
+  void deliver(StreamId stream, std::uint64_t count);
+
+  GroupId group_;
+  Truth& truth_;
+  std::map<StreamId, Account> accounts_;
+  std::map<Term, Config> configs_;
+  std::set<Term> committed_;
+  std::map<Epoch, std::map<NodeId, Row>> rows_;
+  std::map<std::pair<Term, StreamId>, std::map<NodeId, std::uint64_t>> shown_;  // For D8.
+  std::map<NodeId, Pledge> pledges_;
+  Config latest_;
+  Epoch epoch_;
+  Instant stable_ = beginning_of_time;
+  std::vector<Settings> settings_;
+  std::uint64_t acks_ = 0;
+};
+
+}  // namespace freezeframe::sim

@@ -1,0 +1,149 @@
+// The part of Admin that makes a new cluster, and takes care never to make one twice.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "admin/admin.h"
+#include "admin/directory_link.h"
+#include "base/fail.h"
+#include "directory/placement.h"
+#include "runtime/whole_file.h"
+
+namespace freezeframe {
+namespace {
+
+using directory::choose_rosters;
+using directory::roster_size;
+
+constexpr Duration round_wait = 500ms;
+constexpr Duration round_pause = 5ms;
+
+// A replica that takes longer is copying, or waits for an operator. `status` shows which.
+constexpr Duration verify_wait = 5s;
+
+// Nodes whose disks are all gone look new. This file, which has the cluster's id, says otherwise.
+std::filesystem::path birth_record_of(const ClusterFile& cluster) {
+  return std::filesystem::path(cluster.path).replace_extension("created");
+}
+
+bool was_created(const ClusterFile& cluster) {
+  return read_whole_file(birth_record_of(cluster)).value_or("") == cluster.id + "\n";
+}
+
+Error directory_lost(const ClusterFile& cluster) {
+  return {
+      ErrorCode::lost,
+      fmt::format("the cluster of {} has been used, but no node has its directory. Restore the "
+                  "nodes' data folders (see 'A lost group' in docs/operations.md); or, to start "
+                  "again with nothing, remove them all and {}",
+                  cluster.path.string(), birth_record_of(cluster).string())};
+}
+
+std::set<NodeId> nodes_in(const ClusterFile& cluster) {
+  std::set<NodeId> nodes;
+  for (const NodeEntry& node : cluster.nodes) nodes.insert(node.id);
+  return nodes;
+}
+
+std::set<NodeId> first_of(const std::set<NodeId>& nodes, std::size_t count) {
+  return {nodes.begin(), std::next(nodes.begin(), std::ptrdiff_t(std::min(count, nodes.size())))};
+}
+
+bool has_formed(const GroupStatus& status) {
+  return std::ranges::any_of(status, [](const auto& each) {
+    return each.second.config && each.second.config->term != Term{};
+  });
+}
+
+Error silence_of(const Nodes& nodes, const GroupStatus& status) {
+  std::vector<std::uint32_t> silent;
+  for (const NodeId node : nodes) {
+    if (!status.contains(node)) silent.push_back(raw(node));
+  }
+  return {ErrorCode::unavailable,
+          fmt::format("a new cluster needs every node running, and these do not answer: {}",
+                      fmt::join(silent, ", "))};
+}
+
+}  // namespace
+
+Result<> Admin::bootstrap(std::size_t groups, const DatasetOptions& live) {
+  const std::set<NodeId> nodes = nodes_in(cluster());
+  if (groups == 0 || nodes.size() < roster_size) {
+    return fail(ErrorCode::usage, "a cluster needs at least one group and three nodes");
+  }
+  TRY(make_directory());
+  TRY(learn_nodes());
+  if (!was_created(cluster())) {
+    // It is a second guard, and the cluster file may be in a folder that cannot be written.
+    std::ignore = replace_whole_file(birth_record_of(cluster()), cluster().id + "\n");
+  }
+  if (cached()->find("live") == nullptr) {
+    const std::set<NodeId> first = first_of(nodes, groups * roster_size);
+    Result<> made =
+        change(CreateDataset{"live", false, live, choose_rosters(*cached(), first, groups)});
+    // Someone else may be doing the same.
+    if (!made && cached()->find("live") == nullptr) return made;
+  }
+  TRY(await_state("live", Dataset::State::open));
+  await_replicas();
+  return {};
+}
+
+// A second directory would give out the ids of the first one's sensors again. So every node must
+// say that it has seen none, and has no data either.
+Result<> Admin::make_directory() {
+  const std::set<NodeId> ids = nodes_in(cluster());
+  const Nodes nodes(ids.begin(), ids.end());
+  std::map<GroupId, Nodes> asked{{directory_group, nodes}, {GroupId{0}, nodes}};
+  for (std::uint32_t i = roster_size; i < nodes.size(); ++i) {
+    asked[static_cast<GroupId>(i / roster_size)].push_back(nodes[i]);
+  }
+  const Uptime deadline = link_->now().steady + patience_.load();
+  while (true) {
+    ClusterStatus status = link_->poll(asked, AskStatus{}, round_wait);
+    if (has_formed(status[directory_group])) return {};
+    const auto silent = std::ranges::find_if(
+        asked, [&](const auto& each) { return status[each.first].size() < each.second.size(); });
+    if (silent == asked.end()) {
+      const auto has_data = [](const auto& each) { return has_formed(each.second); };
+      if (was_created(cluster()) || std::ranges::any_of(status, has_data)) {
+        return fail(directory_lost(cluster()));
+      }
+      const Nodes roster(nodes.begin(), nodes.begin() + roster_size);
+      const Create create{first_config(roster, {.version = 1, .kind = DatasetKind::archive})};
+      const ClusterStatus made = link_->poll({{directory_group, roster}}, create, round_wait);
+      if (made.at(directory_group).size() == roster_size) return {};
+    } else if (link_->now().steady >= deadline) {
+      return fail(link_->explain(silence_of(silent->second, status[silent->first])));
+    }
+    std::this_thread::sleep_for(round_pause);
+  }
+}
+
+Error Admin::explain_no_catalog(Error error) {
+  const std::set<NodeId> ids = nodes_in(cluster());
+  const GroupStatus status = link_->poll({{directory_group, Nodes(ids.begin(), ids.end())}},
+                                         AskStatus{}, round_wait)[directory_group];
+  const auto has_none = [](const auto& each) {
+    return each.second.role == ReplicaStatus::Role::absent;
+  };
+  if (status.size() < ids.size() || !std::ranges::all_of(status, has_none)) return error;
+  if (was_created(cluster())) return directory_lost(cluster());
+  return {ErrorCode::not_found,
+          "no node has a directory. If the cluster is new, run `freezeframe init HOSTS --create`"};
+}
+
+void Admin::await_replicas() {
+  const Uptime deadline = link_->now().steady + verify_wait;
+  const auto all_verified = [](const auto& group) {
+    return std::ranges::all_of(group.second, [](const auto& each) {
+      return is_verified(each.second) || each.second.role == ReplicaStatus::Role::retired;
+    });
+  };
+  while (!std::ranges::all_of(status(round_wait), all_verified) && link_->now().steady < deadline) {
+    std::this_thread::sleep_for(round_pause);
+  }
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,263 @@
+#include "admin/diagnosis.h"
+
+#include <algorithm>
+
+#include "admin/sensor_listing.h"
+#include "base/fail.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+// What a replica writes as it starts is no rate.
+constexpr Duration shortest_sample = 10s;
+constexpr Duration forecast_max = 24h * 365 * 10;
+constexpr Duration warn_of_full_disk = 24h * 7;
+constexpr Duration rejections_shown_for = 60s;
+constexpr std::size_t worst_clocks_shown = 8;
+
+GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
+  const GroupStatus& status = survey.status.at(group.id);
+  GroupDiagnosis diagnosis{.id = group.id,
+                           .frontier = frontier_of(status),
+                           .holdup = holdup_of(survey, group),
+                           .replacement = group.replacement};
+  Nodes roster(group.roster.begin(), group.roster.end());
+  if (const ReplicaStatus* best = best_informed(status)) {
+    diagnosis.epoch = {best->config->term, best->view};
+    diagnosis.members = best->view.members;
+    roster = best->config->replicas();
+    if (best->config->settings.kind == DatasetKind::live &&
+        diagnosis.frontier > beginning_of_time) {
+      diagnosis.lag = std::max(best->clock - diagnosis.frontier, 0ns);
+    }
+  }
+  for (const NodeId node : roster) {
+    if (!contains(diagnosis.members, node)) diagnosis.learners.push_back(node);
+  }
+  return diagnosis;
+}
+
+std::string_view state_in(const Group& group, const GroupStatus& status, NodeId node) {
+  const auto found = status.find(node);
+  if (found == status.end()) return "down";
+  if (found->second.role == ReplicaStatus::Role::failed) return "failed";
+  if (group.replacement && group.replacement->joining == node) return "joining";
+  if (!is_verified(found->second)) return "recovering";
+  return contains(best_informed(status)->view.members, node) ? "member" : "learner";
+}
+
+// How a node's replicas will grow, at the mean rate of each since it started.
+struct Growth {
+  double bytes_per_second = 0;
+  double bytes_to_come = 0;  // Infinite without a retention limit.
+};
+
+void add_growth(Growth& growth, const ReplicaStatus& replica) {
+  if (!replica.config || replica.config->settings.kind != DatasetKind::live) return;
+  if (replica.written_bytes == 0) return;
+  const double rate = static_cast<double>(replica.written_bytes) /
+                      Seconds(std::max(replica.uptime, shortest_sample)).count();
+  const std::optional<Duration>& retention = replica.config->settings.retention;
+  growth.bytes_per_second += rate;
+  growth.bytes_to_come +=
+      retention ? std::max(0.0, rate * Seconds(*retention).count() - double(replica.stored_bytes))
+                : std::numeric_limits<double>::infinity();
+}
+
+// Nodes on one host with about as much free space are taken to share a disk.
+void forecast_disks(std::vector<NodeDiagnosis>& nodes, std::map<NodeId, Growth>& growth) {
+  for (NodeDiagnosis& node : nodes) {
+    if (!node.free_bytes) continue;
+    const auto free = static_cast<double>(*node.free_bytes);
+    Growth total;
+    for (const NodeDiagnosis& other : nodes) {
+      if (!other.free_bytes || other.machine.host != node.machine.host ||
+          std::abs(static_cast<double>(*other.free_bytes) - free) > free / 20) {
+        continue;
+      }
+      total.bytes_per_second += growth[other.id].bytes_per_second;
+      total.bytes_to_come += growth[other.id].bytes_to_come;
+    }
+    if (total.bytes_to_come > free &&
+        free < total.bytes_per_second * Seconds(forecast_max).count()) {
+      node.full_in = std::chrono::duration_cast<Duration>(Seconds(free / total.bytes_per_second));
+    }
+  }
+}
+
+std::vector<NodeDiagnosis> diagnose_nodes(const Survey& survey, const std::string& dataset) {
+  std::map<NodeId, NodeDiagnosis> by_id;
+  // With no catalogue, a node that seems spare may hold a group's last copy.
+  const bool has_catalog = survey.has_writer || !survey.catalog->datasets.empty();
+  const std::string_view unplaced = has_catalog ? "spare" : "unknown";
+  for (const auto& [id, machine] : survey.nodes) {
+    by_id[id] = {id, machine, machine.running ? unplaced : "down"};
+  }
+  std::map<NodeId, Growth> growth;
+  for (const auto& [id, group] : survey.catalog->groups) {
+    const GroupStatus& status = survey.status.at(id);
+    for (const NodeId node : replicas_of(group)) {
+      const auto known = by_id.find(node);
+      if (known == by_id.end()) continue;
+      NodeDiagnosis& diagnosis = known->second;
+      // Its part in this dataset says most, and then its part in any other.
+      if (group.dataset == dataset || diagnosis.state == unplaced) {
+        diagnosis.state = state_in(group, status, node);
+      }
+      const auto replica = status.find(node);
+      if (replica == status.end() || !replica->second.config) continue;
+      diagnosis.stored_bytes += replica->second.stored_bytes;
+      if (replica->second.free_bytes > 0) diagnosis.free_bytes = replica->second.free_bytes;
+      add_growth(growth[node], replica->second);
+    }
+  }
+  std::vector<NodeDiagnosis> nodes;
+  nodes.reserve(by_id.size());
+  for (auto& [id, diagnosis] : by_id) nodes.push_back(std::move(diagnosis));
+  forecast_disks(nodes, growth);
+  return nodes;
+}
+
+void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
+  for (const auto& [id, group] : survey.catalog->groups) {
+    const std::optional<Holdup> holdup = holdup_of(survey, group);
+    const bool shown = diagnosis.held_by && diagnosis.held_by->group == id;
+    if (holdup && !shown && holdup->kind != Holdup::Kind::archive) {
+      diagnosis.warnings.push_back(holdup->why);
+    }
+    for (const auto& [node, replica] : survey.status.at(id)) {
+      if (replica.trouble.empty()) continue;
+      diagnosis.warnings.push_back(
+          fmt::format("node {}, in {}: {}", raw(node), describe_group(id), replica.trouble));
+    }
+    if (group.replacement) {
+      diagnosis.warnings.push_back(fmt::format("{} is replacing node {} with node {}",
+                                               describe_group(id), raw(group.replacement->leaving),
+                                               raw(group.replacement->joining)));
+    }
+  }
+}
+
+void warn_of_nodes(const Survey& survey, Diagnosis& diagnosis) {
+  Nodes down;
+  const NodeDiagnosis* first_full = nullptr;
+  bool has_spare = false;
+  for (const NodeDiagnosis& node : diagnosis.nodes) {
+    if (node.state == "down") down.push_back(node.id);
+    has_spare = has_spare || node.state == "spare";
+    if (node.full_in && (first_full == nullptr || node.full_in < first_full->full_in)) {
+      first_full = &node;
+    }
+  }
+  if (!down.empty()) {
+    const std::optional<Duration>& after = survey.catalog->replace_after;
+    diagnosis.warnings.push_back(fmt::format(
+        "no answer from {}; {}", describe_nodes(down),
+        after && has_spare ? "a spare takes a dead replica's place after " + format_duration(*after)
+                           : "no spare will take a dead replica's place"));
+  }
+  if (first_full != nullptr && first_full->full_in < warn_of_full_disk) {
+    diagnosis.warnings.push_back(
+        fmt::format("the disk of node {} fills in {}; set a retention, or add groups",
+                    raw(first_full->id), describe_duration(*first_full->full_in)));
+  }
+}
+
+void take_reports(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
+  for (const GatewayReport& report : survey.reports) {
+    if (report.dataset != dataset.name) continue;
+    for (const RejectionReport& rejection : report.rejections) {
+      const Sensor* sensor = dataset.find(rejection.sensor);
+      if (sensor == nullptr || rejection.latest < survey.taken_at - rejections_shown_for) continue;
+      diagnosis.rejections.push_back({sensor->name, report.gateway, rejection});
+    }
+    for (const std::string& alarm : report.alarms) {
+      diagnosis.warnings.push_back(fmt::format("gateway '{}': {}", report.gateway, alarm));
+    }
+  }
+  std::ranges::stable_sort(diagnosis.rejections, std::greater(),
+                           [](const Rejections& each) { return each.report.latest; });
+}
+
+void take_clocks(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
+  const SensorListing listing(dataset, survey.reports);
+  std::vector<ClockReport> tracked;
+  for (const auto& [id, clock] : listing.clocks()) {
+    if (clock.tracked && dataset.find(id) != nullptr) tracked.push_back(clock);
+  }
+  diagnosis.clocks_tracked = tracked.size();
+  std::ranges::stable_sort(tracked, std::greater(),
+                           [](const ClockReport& clock) { return std::chrono::abs(clock.offset); });
+  tracked.resize(std::min(tracked.size(), worst_clocks_shown));
+  for (const ClockReport& clock : tracked) {
+    diagnosis.worst_clocks.push_back({dataset.find(clock.sensor)->name, clock});
+  }
+}
+
+// It counts only if every group that has sensors is well within the lateness.
+std::optional<Holdup> held_by_empty_group(const Diagnosis& diagnosis, const GroupDiagnosis& last) {
+  std::optional<Duration> lag;
+  for (const GroupDiagnosis& group : diagnosis.groups) {
+    if (group.sensors > 0) lag = std::max(lag, std::optional(group.lag.value_or(24h)));
+  }
+  if (last.sensors > 0 || !lag || *lag + lag_allowed >= diagnosis.lateness) return std::nullopt;
+  return Holdup{.group = last.id,
+                .kind = Holdup::Kind::empty,
+                .why = fmt::format("{} has no sensors, so it waits out the lateness. Move one "
+                                   "there with `freezeframe sensors NAME --move-to {}`",
+                                   describe_group(last.id), raw(last.id))};
+}
+
+void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
+  std::map<GroupId, std::size_t> sensors;
+  for (const Sensor& sensor : dataset.sensors) sensors[sensor.group] += sensor.retired ? 0 : 1;
+  for (const GroupId id : dataset.groups) {
+    diagnosis.groups.push_back(diagnose_group(survey, *survey.catalog->find(id)));
+    diagnosis.groups.back().sensors = sensors[id];
+  }
+  const GroupDiagnosis& last =
+      *std::ranges::min_element(diagnosis.groups, {}, &GroupDiagnosis::frontier);
+  diagnosis.frontier = last.frontier;
+  diagnosis.lag = last.lag;
+  if (!dataset.archive) diagnosis.lateness = dataset.lateness;
+  Instant held_at = Instant::max();
+  for (const GroupDiagnosis& group : diagnosis.groups) {
+    if (!group.holdup || group.frontier >= held_at) continue;
+    held_at = group.frontier;
+    diagnosis.held_by = group.holdup;
+  }
+  if (!diagnosis.held_by) diagnosis.held_by = held_by_empty_group(diagnosis, last);
+  take_reports(survey, dataset, diagnosis);
+  take_clocks(survey, dataset, diagnosis);
+}
+
+}  // namespace
+
+Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
+  Diagnosis diagnosis{.dataset = dataset,
+                      .taken_at = survey.taken_at,
+                      .directory = diagnose_group(survey, *survey.catalog->find(directory_group)),
+                      .nodes = diagnose_nodes(survey, dataset)};
+  const Result<const Dataset*> found = survey.catalog->dataset(dataset);
+  for (const auto& [name, each] : survey.catalog->datasets) diagnosis.datasets.push_back(name);
+  if (found) {
+    diagnose_dataset(survey, **found, diagnosis);
+  } else if (survey.has_writer) {
+    return fail(found.error());
+  } else {
+    diagnosis.held_by = diagnosis.directory.holdup;
+  }
+  if (!survey.has_writer) {
+    diagnosis.warnings.emplace_back(
+        "the directory is down: running gateways and readers go on, but the catalogue cannot "
+        "change");
+  }
+  warn_of_groups(survey, diagnosis);
+  warn_of_nodes(survey, diagnosis);
+  return diagnosis;
+}
+
+}  // namespace freezeframe

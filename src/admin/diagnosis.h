@@ -1,0 +1,65 @@
+// A survey, made sense of for one dataset. `status` prints it and /v1/status serves it.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "admin/holdup.h"
+
+namespace freezeframe {
+
+struct GroupDiagnosis {
+  GroupId id{};
+  std::optional<Epoch> epoch;  // Empty if no replica has caught up.
+  Nodes members;
+  Nodes learners;  // The rest of the roster.
+  Instant frontier = beginning_of_time;
+  std::optional<Duration> lag;  // Of a live group.
+  std::optional<Holdup> holdup;
+  std::optional<Group::Replacement> replacement;
+  std::size_t sensors = 0;
+};
+
+struct NodeDiagnosis {
+  NodeId id{};
+  Survey::Machine machine;
+  // "member", "learner", "joining", "recovering", "failed", "spare", "unknown" or "down".
+  std::string_view state;
+  std::uint64_t stored_bytes = 0;
+  std::optional<std::uint64_t> free_bytes;
+  std::optional<Duration> full_in;  // Empty if the disk is not expected to fill.
+};
+
+struct Rejections {
+  std::string sensor;
+  std::string gateway;
+  RejectionReport report;
+};
+
+struct TrackedClock {
+  std::string sensor;
+  ClockReport report;
+};
+
+struct Diagnosis {
+  std::string dataset;
+  Instant taken_at;
+  Instant frontier = beginning_of_time;
+  std::optional<Duration> lag;
+  std::optional<Duration> lateness;  // Of a live dataset.
+  std::optional<Holdup> held_by;
+  std::vector<GroupDiagnosis> groups;
+  GroupDiagnosis directory;
+  std::vector<NodeDiagnosis> nodes;
+  std::vector<Rejections> rejections;  // The latest first.
+  std::vector<std::string> datasets;   // All of the cluster's.
+  std::size_t clocks_tracked = 0;
+  std::vector<TrackedClock> worst_clocks;  // A few of those, the furthest off first.
+  std::vector<std::string> warnings;
+};
+
+// Fails if the directory is up and has no such dataset.
+Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset);
+
+nlohmann::ordered_json to_json(const Diagnosis& diagnosis);
+
+}  // namespace freezeframe

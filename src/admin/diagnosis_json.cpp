@@ -1,0 +1,116 @@
+#include <nlohmann/json.hpp>
+
+#include "admin/diagnosis.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// An epoch is a term and a view. As one number that only rises, it is term x 1,000,000 + view.
+constexpr std::uint64_t views_per_term = 1'000'000;
+
+template <class T>
+Json or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+Json instant_json(Instant instant) {
+  return instant > beginning_of_time ? Json(format_instant(instant)) : Json();
+}
+
+template <class Unit>
+Json count_json(const std::optional<Duration>& duration) {
+  return duration ? Json(std::chrono::duration<double, Unit>(*duration).count()) : Json();
+}
+
+Json nodes_json(const Nodes& nodes) { return std::vector(nodes.begin(), nodes.end()); }
+
+Json group_id_json(GroupId id) { return id == directory_group ? Json("directory") : Json(id); }
+
+Json holdup_json(const std::optional<Holdup>& holdup) {
+  if (!holdup) return {};
+  Json json{{"group", group_id_json(holdup->group)}, {"kind", name_of(holdup->kind)}};
+  if (!holdup->nodes.empty()) json["nodes"] = nodes_json(holdup->nodes);
+  if (!holdup->gateway.empty()) json["gateway"] = holdup->gateway;
+  if (!holdup->sensor.empty()) json["sensor"] = holdup->sensor;
+  json["why"] = holdup->why;
+  return json;
+}
+
+Json group_json(const GroupDiagnosis& group) {
+  const Epoch epoch = group.epoch.value_or(Epoch{});
+  Json replacing;
+  if (group.replacement) {
+    replacing = {{"leaving", group.replacement->leaving}, {"joining", group.replacement->joining}};
+  }
+  return {{"id", group_id_json(group.id)},
+          {"epoch",
+           epoch.term.counter * views_per_term + std::min(epoch.view.number, views_per_term - 1)},
+          {"members", nodes_json(group.members)},
+          {"learners", nodes_json(group.learners)},
+          {"frontier", instant_json(group.frontier)},
+          {"term", epoch.term.counter},
+          {"view", epoch.view.number},
+          {"lag_ms", count_json<std::milli>(group.lag)},
+          {"sensors", group.sensors},
+          {"held_by", holdup_json(group.holdup)},
+          {"replacing", replacing}};
+}
+
+Json node_json(const NodeDiagnosis& node) {
+  return {{"id", node.id},
+          {"pid", or_null(node.machine.pid)},
+          {"address", node.machine.address},
+          {"state", node.state},
+          {"rack", node.machine.rack},
+          {"stored_bytes", node.stored_bytes},
+          {"free_bytes", or_null(node.free_bytes)},
+          {"full_in_s", count_json<std::ratio<1>>(node.full_in)}};
+}
+
+Json rejections_json(const Rejections& rejections) {
+  return {{"sensor", rejections.sensor},
+          {"gateway", rejections.gateway},
+          {"status", name_of(rejections.report.verdict)},
+          {"count", rejections.report.count},
+          {"latest", instant_json(rejections.report.latest)},
+          {"error", rejections.report.message}};
+}
+
+Json clock_json(const TrackedClock& clock) {
+  return {{"sensor", clock.sensor},
+          {"offset_ns", clock.report.offset.count()},
+          {"drift_ppm", clock.report.drift_ppm},
+          {"uncertainty_ns", clock.report.uncertainty.count()}};
+}
+
+template <class T>
+Json list_json(const std::vector<T>& items, Json (*item_json)(const T&)) {
+  Json list = Json::array();
+  for (const T& item : items) list.push_back(item_json(item));
+  return list;
+}
+
+}  // namespace
+
+Json to_json(const Diagnosis& diagnosis) {
+  return {{"frontier", instant_json(diagnosis.frontier)},
+          {"held_by", holdup_json(diagnosis.held_by)},
+          {"groups", list_json(diagnosis.groups, group_json)},
+          {"nodes", list_json(diagnosis.nodes, node_json)},
+          {"dataset", diagnosis.dataset},
+          {"now", instant_json(diagnosis.taken_at)},
+          {"lag_ms", count_json<std::milli>(diagnosis.lag)},
+          {"lateness_ms", count_json<std::milli>(diagnosis.lateness)},
+          {"directory", group_json(diagnosis.directory)},
+          {"rejections", list_json(diagnosis.rejections, rejections_json)},
+          {"clocks",
+           {{"tracked", diagnosis.clocks_tracked},
+            {"worst", list_json(diagnosis.worst_clocks, clock_json)}}},
+          {"datasets", diagnosis.datasets},
+          {"warnings", diagnosis.warnings}};
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,116 @@
+#include "admin/directory_link.h"
+
+#include "base/fail.h"
+#include "directory/status_poll.h"
+#include "runtime/clock.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+std::vector<NodeId> ids_in(const ClusterFile& cluster) {
+  std::vector<NodeId> ids;
+  for (const NodeEntry& node : cluster.nodes) ids.push_back(node.id);
+  return ids;
+}
+
+}  // namespace
+
+DirectoryLink::DirectoryLink(ClusterFile cluster, std::unique_ptr<EventLoop> loop)
+    : cluster_(std::move(cluster)),
+      loop_(std::move(loop)),
+      client_(loop_->network(), ids_in(cluster_), random_seed()) {
+  loop_->start(*this);
+}
+
+DirectoryLink::~DirectoryLink() { loop_->stop(); }
+
+Result<> DirectoryLink::refresh(Duration wait) {
+  const std::scoped_lock lock(turn_);
+  Result<> outcome = run_client([this](Now now) { client_.refresh(now); }, wait);
+  stale_ = !outcome;
+  return outcome;
+}
+
+Result<DirectoryMessage::Body> DirectoryLink::ask(DirectoryMessage::Body request, Duration wait) {
+  const std::scoped_lock lock(turn_);
+  TRY(run_client([&](Now now) { client_.ask(std::move(request), now); }, wait));
+  return *client_.answer();
+}
+
+ClusterStatus DirectoryLink::poll(const std::map<GroupId, Nodes>& replicas,
+                                  const GroupMessage& request, Duration wait) {
+  const std::scoped_lock lock(turn_);
+  directory::StatusPoll poll(loop_->network(), replicas, request);
+  const auto done = [&] { return poll.done(); };
+  run(poll, {}, done, wait);
+  return poll.answers();
+}
+
+std::optional<int> DirectoryLink::process_of(NodeId node) {
+  return loop_->call([&] { return loop_->process_of(node); });
+}
+
+std::optional<GroupId> DirectoryLink::group_of(const std::string& dataset,
+                                               const std::string& sensor) {
+  const std::scoped_lock lock(turn_);
+  const Dataset* found = client_.catalog().find(dataset);
+  const Sensor* known = found == nullptr ? nullptr : found->find(sensor);
+  return known == nullptr ? std::nullopt : std::optional(known->group);
+}
+
+CatalogPtr DirectoryLink::publish() {
+  const std::scoped_lock lock(turn_);
+  CatalogPtr latest = client_.snapshot();
+  CatalogPtr replaced;  // Freed once `cached` is open to others again.
+  const std::scoped_lock cached_lock(cached_mutex_);
+  replaced = std::exchange(cached_, latest);
+  return latest;
+}
+
+CatalogPtr DirectoryLink::cached() const {
+  const std::scoped_lock lock(cached_mutex_);
+  return cached_;
+}
+
+bool DirectoryLink::run(Machine& machine, const std::function<void(Now)>& start,
+                        std::function<bool()> done, Duration wait) {
+  std::future<bool> outcome = loop_->call([&] {
+    const Now now = loop_->now();
+    if (start) start(now);
+    errand_ = {&machine, std::move(done), now.steady + std::min(wait, never - now.steady)};
+    return errand_->outcome.get_future();
+  });
+  return outcome.get();
+}
+
+Result<> DirectoryLink::run_client(const std::function<void(Now)>& start, Duration wait) {
+  const auto done = [this] { return !client_.busy(); };
+  const bool answered = run(client_, start, done, wait);
+  if (client_.trouble()) return fail(*client_.trouble());
+  if (answered) return {};
+  return fail(explain({ErrorCode::unavailable,
+                       fmt::format("the directory of {} did not answer within {}; are its nodes "
+                                   "running? See `freezeframe status`",
+                                   cluster_.path.string(), describe_duration(wait))}));
+}
+
+void DirectoryLink::on_message(Peer from, Message&& message, Now now) {
+  if (errand_) errand_->machine->on_message(from, std::move(message), now);
+}
+
+void DirectoryLink::on_disconnect(Peer peer, Now now) {
+  if (errand_) errand_->machine->on_disconnect(peer, now);
+}
+
+Uptime DirectoryLink::on_turn(Now now) {
+  if (!errand_) return never;
+  const bool done = errand_->done();
+  if (!done && now.steady < errand_->deadline) {
+    return std::min(errand_->machine->on_turn(now), errand_->deadline);
+  }
+  std::exchange(errand_, std::nullopt)->outcome.set_value(done);
+  return never;
+}
+
+}  // namespace freezeframe

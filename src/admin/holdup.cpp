@@ -1,0 +1,217 @@
+#include "admin/holdup.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "group/timing.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+using Kind = Holdup::Kind;
+
+constexpr std::size_t majority = 2;
+
+template <class Test>
+Nodes replicas_where(const Group& group, const GroupStatus& status, Test test) {
+  Nodes nodes;
+  for (const NodeId node : group.roster) {
+    const auto found = status.find(node);
+    if (test(found == status.end() ? nullptr : &found->second)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+bool is_out(const ReplicaStatus* replica) {
+  return replica == nullptr || replica->role == ReplicaStatus::Role::failed;
+}
+
+bool is_unverified(const ReplicaStatus* replica) {
+  return replica == nullptr || !is_verified(*replica);
+}
+
+bool is_intact(const ReplicaStatus* replica) { return !is_out(replica) && replica->intact; }
+
+std::string why_out(const Nodes& nodes, const GroupStatus& status) {
+  if (std::ranges::none_of(nodes, [&](NodeId node) { return status.contains(node); })) {
+    return nodes.size() == 1 ? "it does not answer" : "they do not answer";
+  }
+  std::string why;
+  for (const NodeId node : nodes) {
+    const auto found = status.find(node);
+    why += fmt::format(
+        "{}node {} {}", why.empty() ? "" : "; ", raw(node),
+        found == status.end() ? "does not answer" : "has failed (" + found->second.trouble + ")");
+  }
+  return why;
+}
+
+Holdup without_majority(const Group& group, const GroupStatus& status) {
+  const std::string name = describe_group(group.id);
+  const Nodes out = replicas_where(group, status, is_out);
+  const bool can_trust = trusting_disks_would_help(group, status);
+  if (!out.empty()) {
+    return {.group = group.id,
+            .kind = Kind::replica,
+            .nodes = out,
+            .why = fmt::format("{} waits for {}: {}. Bring {} back{}", name, describe_nodes(out),
+                               why_out(out, status), out.size() == 1 ? "it" : "them",
+                               can_trust ? ", or run `freezeframe recover --trust-disks`" : "")};
+  }
+  const Nodes spoiled = replicas_where(group, status, std::not_fn(is_intact));
+  if (group.state == Group::State::forming || spoiled.size() < majority) {
+    const Nodes late = replicas_where(group, status, is_unverified);
+    return {.group = group.id,
+            .kind = Kind::replica,
+            .nodes = late,
+            .why = fmt::format("{} waits for {} to catch up", name, describe_nodes(late))};
+  }
+  return {.group = group.id,
+          .kind = Kind::lost,
+          .nodes = spoiled,
+          .why = fmt::format("{} has lost the disks of {}. Restore their data folders{}", name,
+                             describe_nodes(spoiled),
+                             can_trust ? ", or run `freezeframe recover --trust-disks`"
+                                       : ", or see 'A lost group' in docs/operations.md")};
+}
+
+// The most that any replica holds of a stream, and for how long all have heard nothing more.
+ReplicaStatus::Progress furthest(const GroupStatus& status, ReplicaStatus::Progress progress) {
+  for (const auto& [node, replica] : status) {
+    for (const ReplicaStatus::Progress& other : replica.streams) {
+      if (other.stream != progress.stream || !is_verified(replica)) continue;
+      progress.held = std::max(progress.held, other.held);
+      progress.silent_for = std::min(progress.silent_for, other.silent_for);
+    }
+  }
+  return progress;
+}
+
+std::optional<Holdup> held_by_sensor(const Survey& survey, const Group& group, const Stream& stream,
+                                     Duration lag) {
+  for (const GatewayReport& report : survey.reports) {
+    if (report.dataset != group.dataset || report.gateway != stream.owner) continue;
+    for (const LaggardReport& laggard : report.laggards) {
+      const Sensor* sensor = survey.catalog->find(group.dataset)->find(laggard.sensor);
+      if (laggard.group != group.id || sensor == nullptr) continue;
+      return Holdup{
+          group.id,
+          Kind::sensor,
+          {},
+          stream.owner,
+          sensor->name,
+          fmt::format("sensor '{}' {}, so gateway '{}' keeps {} back by {}", sensor->name,
+                      laggard.why, stream.owner, describe_group(group.id), describe_duration(lag))};
+    }
+  }
+  return std::nullopt;
+}
+
+Holdup held_by_gateway(const Group& group, const Stream& stream, Duration silent_for,
+                       Duration lag) {
+  const std::string why =
+      silent_for > lag_allowed
+          ? fmt::format("gateway '{}' has sent {} nothing for {}. Its stream is closed after {}",
+                        stream.owner, describe_group(group.id), describe_duration(silent_for),
+                        describe_duration(stream.grace))
+          : fmt::format(
+                "gateway '{}' is sending to {}, but its seal is {} behind. It has a "
+                "backlog, or its clock is slow",
+                stream.owner, describe_group(group.id), describe_duration(lag));
+  return {group.id, Kind::gateway, {}, stream.owner, {}, why};
+}
+
+// Some replica holds what the frontier needs, and a member does not.
+Holdup held_by_member(const Group& group, const GroupStatus& status, const ReplicaStatus& best,
+                      StreamId stream) {
+  const auto held = [&](NodeId node) -> std::optional<Prefix> {
+    const auto found = status.find(node);
+    if (found == status.end()) return std::nullopt;
+    const auto& streams = found->second.streams;
+    const auto progress = std::ranges::find(streams, stream, &ReplicaStatus::Progress::stream);
+    return progress == streams.end() ? Prefix{} : progress->held;
+  };
+  const Nodes members = best.view.members.empty() ? replicas_of(group) : best.view.members;
+  const NodeId slowest = std::ranges::min(members, {}, held);
+  return {.group = group.id,
+          .kind = Kind::replica,
+          .nodes = {slowest},
+          .why = fmt::format("node {} {}, and {} has no better member to put in its place",
+                             raw(slowest), held(slowest) ? "is behind" : "does not answer",
+                             describe_group(group.id))};
+}
+
+std::optional<Holdup> holdup_of_live(const Survey& survey, const Group& group,
+                                     const GroupStatus& status, const ReplicaStatus& best) {
+  std::optional<ReplicaStatus::Progress> last;
+  for (const ReplicaStatus::Progress& each : best.streams) {
+    const ReplicaStatus::Progress progress = furthest(status, each);
+    if (!last || progress.held.seal < last->held.seal) last = progress;
+  }
+  const Stream* stream = last ? best.config->find(last->stream) : nullptr;
+  if (stream == nullptr) return std::nullopt;
+  // The least lag that any replica sees, so that one wrong clock blames nobody.
+  Duration lag = Duration::max();
+  for (const auto& [node, replica] : status) {
+    if (is_verified(replica)) lag = std::min(lag, replica.clock - frontier_of(status));
+  }
+  const bool idle = stream->slot == clock_slot;
+  const Duration expected = best.config->settings.lateness + lag_allowed +
+                            (idle ? 2 * protocol::timing::idle_clock_step : 0ms);
+  const bool stream_is_behind = !idle && last->held.seal - frontier_of(status) < lag / 2;
+  if (stream_is_behind && lag > lag_allowed) {
+    if (last->silent_for <= lag_allowed) {
+      if (std::optional<Holdup> holdup = held_by_sensor(survey, group, *stream, lag)) return holdup;
+    }
+    if (lag > expected) return held_by_gateway(group, *stream, last->silent_for, lag);
+  }
+  if (lag <= expected) return std::nullopt;
+  return held_by_member(group, status, best, stream->id);
+}
+
+}  // namespace
+
+std::string_view name_of(Holdup::Kind kind) {
+  constexpr std::array names{"replica", "gateway", "sensor", "archive", "lost", "empty"};
+  return names.at(static_cast<std::size_t>(kind));
+}
+
+std::optional<Holdup> holdup_of(const Survey& survey, const Group& group) {
+  const GroupStatus& status = survey.status.at(group.id);
+  const ReplicaStatus* best = best_informed(status);
+  if (best != nullptr && best->config->finished()) return std::nullopt;
+  if (best == nullptr || lacks_majority(group, status)) return without_majority(group, status);
+  if (group.id == directory_group) return std::nullopt;
+  if (best->config->settings.kind == DatasetKind::live) {
+    return holdup_of_live(survey, group, status, *best);
+  }
+  return Holdup{.group = group.id,
+                .kind = Kind::archive,
+                .why = fmt::format("archive '{0}' is still open. It can be read after "
+                                   "`freezeframe dataset finish {0}`",
+                                   group.dataset)};
+}
+
+bool lacks_majority(const Group& group, const GroupStatus& status) {
+  return group.roster.size() < majority + replicas_where(group, status, is_unverified).size();
+}
+
+bool trusting_disks_would_help(const Group& group, const GroupStatus& status) {
+  const std::size_t out = replicas_where(group, status, is_out).size();
+  const std::size_t intact = replicas_where(group, status, is_intact).size();
+  const bool recovers_by_itself = out == 0 && intact >= majority;
+  return lacks_majority(group, status) && !recovers_by_itself &&
+         group.roster.size() >= majority + out && intact > 0;
+}
+
+std::string describe_nodes(const Nodes& nodes) {
+  std::string text = nodes.size() == 1 ? "node " : "nodes ";
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (i > 0) text += i + 1 == nodes.size() ? " and " : ", ";
+    text += std::to_string(raw(nodes[i]));
+  }
+  return text;
+}
+
+}  // namespace freezeframe

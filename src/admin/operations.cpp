@@ -1,0 +1,140 @@
+// The part of Admin that concerns nodes: growing the cluster, and replacing replicas.
+#include "admin/admin.h"
+#include "admin/directory_link.h"
+#include "base/fail.h"
+#include "directory/placement.h"
+
+namespace freezeframe {
+namespace {
+
+using directory::choose_rosters;
+using directory::roster_size;
+using directory::spares_of;
+
+constexpr Duration round_wait = 500ms;
+constexpr std::size_t moves_per_request = 2000;
+
+}  // namespace
+
+// The cluster file is where an operator adds nodes.
+Result<> Admin::learn_nodes() {
+  const CatalogPtr known = TRY(catalog(patience_));
+  PutNodes news;
+  const ClusterFile file = TRY(read_cluster_file(cluster().path));
+  for (const NodeEntry& node : file.nodes) {
+    const auto rack = known->racks.find(node.id);
+    if (rack == known->racks.end() || rack->second != node.rack) {
+      news.nodes.push_back({node.id, node.rack});
+    }
+  }
+  return news.nodes.empty() ? Result<>() : change(std::move(news));
+}
+
+// A group's first term needs its whole roster, so only nodes that answer are chosen.
+Result<std::vector<Nodes>> Admin::pick_rosters(std::set<NodeId> candidates, std::size_t count) {
+  while (candidates.size() >= roster_size) {
+    std::vector<Nodes> rosters = choose_rosters(*cached(), candidates, count);
+    std::set<NodeId> chosen;
+    for (const Nodes& roster : rosters) chosen.insert(roster.begin(), roster.end());
+    const std::set<NodeId> answered = running(chosen, round_wait);
+    if (answered == chosen) return rosters;
+    std::erase_if(candidates,
+                  [&](NodeId node) { return chosen.contains(node) && !answered.contains(node); });
+  }
+  return fail(link_->explain(
+      {ErrorCode::unavailable, "a new group needs three running nodes, and there are fewer"}));
+}
+
+Result<> Admin::create_dataset(const std::string& name, bool archive, const DatasetOptions& options,
+                               std::size_t groups) {
+  const CatalogPtr known = TRY(catalog(patience_));
+  if (known->find(name) != nullptr) {
+    return fail(ErrorCode::invalid, "dataset '{}' exists already", name);
+  }
+  if (groups == 0 || groups > known->racks.size()) {
+    return fail(ErrorCode::usage, "this cluster can give a dataset from 1 to {} groups",
+                known->racks.size());
+  }
+  // Spares stay spare while there are other nodes.
+  std::set<NodeId> all;
+  for (const auto& [node, rack] : known->racks) all.insert(node);
+  std::set<NodeId> in_use = all;
+  for (const NodeId spare : spares_of(*known)) in_use.erase(spare);
+  Result<std::vector<Nodes>> rosters = pick_rosters(in_use, groups);
+  if (!rosters) rosters = pick_rosters(all, groups);
+  TRY(change(CreateDataset{name, archive, options, TRY(rosters)}));
+  return await_state(name, Dataset::State::open);
+}
+
+Result<GroupId> Admin::add_group(const std::string& dataset) {
+  TRY(learn_nodes());
+  const Result<std::vector<Nodes>> rosters = pick_rosters(spares_of(*cached()), 1);
+  if (!rosters) {
+    return fail(ErrorCode::unavailable,
+                "a new group needs three running spares; add nodes to the cluster file and start "
+                "them");
+  }
+  const Nodes& roster = rosters->front();
+  TRY(change(AddGroup{dataset, roster}));
+  GroupId added{};
+  const CatalogPtr catalog = cached();
+  for (const auto& [id, group] : catalog->groups) {
+    if (group.dataset == dataset && std::ranges::equal(group.roster, roster)) added = id;
+  }
+  TRY(await_catalog("adding " + describe_group(added), [&](const Catalog& latest) {
+    return latest.groups.at(added).state == Group::State::ready;
+  }));
+  return added;
+}
+
+Result<std::vector<MoveSensors::Move>> Admin::rebalance(const std::string& dataset) {
+  TRY(learn_nodes());
+  const CatalogPtr known = cached();
+  const std::vector<MoveSensors::Move> moves =
+      TRY(directory::plan_rebalance(*known, *TRY(known->dataset(dataset))));
+  TRY(move_sensors(dataset, moves));
+  return moves;
+}
+
+Result<> Admin::move_sensors(const std::string& dataset, std::span<const MoveSensors::Move> moves) {
+  while (!moves.empty()) {
+    const auto some = moves.first(std::min(moves_per_request, moves.size()));
+    TRY(change(MoveSensors{dataset, {some.begin(), some.end()}}));
+    moves = moves.subspan(some.size());
+  }
+  return {};
+}
+
+Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
+  const CatalogPtr known = TRY(catalog());
+  std::map<GroupId, Nodes> affected;
+  for (const auto& [id, group] : known->groups) {
+    if (std::ranges::count(group.roster, leaving) != 0) affected[id] = replicas_of(group);
+  }
+  if (affected.empty()) {
+    return fail(ErrorCode::not_found, "node {} has no replica to replace", raw(leaving));
+  }
+  for (const auto& [id, status] : link_->poll(affected, AskStatus{}, 2 * round_wait)) {
+    TRY(check_can_replace(known->groups.at(id), status, leaving));
+  }
+  TRY(learn_nodes());
+  std::set<NodeId> candidates = joining ? std::set{*joining} : spares_of(*cached());
+  if (known->successors.contains(leaving)) candidates.insert(known->successors.at(leaving));
+  candidates.erase(leaving);
+  candidates = running(candidates, round_wait);
+  if (joining && !candidates.contains(*joining)) {
+    return fail(ErrorCode::unsafe, "node {} cannot take its place: it is not another running node",
+                raw(*joining));
+  }
+  // Groups of live datasets come first, so theirs are the racks that decide.
+  for (const auto& [id, replicas] : affected) {
+    const CatalogPtr latest = cached();
+    const Group& group = latest->groups.at(id);
+    const NodeId chosen =
+        joining ? *joining : TRY(choose_replacement(*latest, group, leaving, candidates));
+    TRY(change(ReplaceReplica{id, leaving, chosen}));
+  }
+  return {};
+}
+
+}  // namespace freezeframe

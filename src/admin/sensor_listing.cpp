@@ -1,0 +1,140 @@
+#include "admin/sensor_listing.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "text/cells.h"
+#include "text/table.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+constexpr std::size_t channels_shown = 6;
+
+std::string written(std::string_view text, Notation notation) {
+  std::string out;
+  append_text(out, text, notation);
+  return out;
+}
+
+std::string json_text(std::string_view text) { return written(text, Notation::json); }
+
+const char* clock_state(const Sensor& sensor, const ClockReport* clock) {
+  const bool tracked =
+      sensor.timing.clock == ClockKind::tracked || (clock != nullptr && clock->tracked);
+  return tracked ? "tracked" : "trusted";
+}
+
+std::string channel_names(const std::vector<Channel>& channels) {
+  std::string text;
+  for (std::size_t i = 0; i < std::min(channels.size(), channels_shown); ++i) {
+    text += (i == 0 ? "" : " ") + channels[i].name;
+  }
+  if (channels.size() > channels_shown)
+    text += fmt::format(" +{}", channels.size() - channels_shown);
+  return written(text, Notation::table);
+}
+
+std::string notes_on(const Sensor& sensor, const RejectionReport* rejections) {
+  std::vector<std::string> notes;
+  for (const Tag& tag : sensor.tags) notes.push_back(tag.key + "=" + tag.value);
+  if (sensor.retired) notes.emplace_back("(retired)");
+  if (rejections != nullptr) {
+    notes.push_back(fmt::format("({} rejected: {})", rejections->count, rejections->message));
+  }
+  return written(fmt::to_string(fmt::join(notes, " ")), Notation::table);
+}
+
+void append_channels(std::string& out, const std::vector<Channel>& channels) {
+  for (const Channel& channel : channels) {
+    fmt::format_to(std::back_inserter(out), R"({}{{"name":{},"type":"{}","unit":{}}})",
+                   &channel == channels.data() ? "" : ",", json_text(channel.name),
+                   name_of(channel.field.type), json_text(channel.unit));
+  }
+}
+
+void append_clock(std::string& out, const Sensor& sensor, const ClockReport* clock) {
+  fmt::format_to(std::back_inserter(out), R"({{"state":"{}",)", clock_state(sensor, clock));
+  if (clock == nullptr) {
+    out += R"("offset_ns":null,"drift_ppm":null,"uncertainty_ns":null})";
+    return;
+  }
+  fmt::format_to(std::back_inserter(out), R"("offset_ns":{},"drift_ppm":)", clock->offset.count());
+  append_number(out, clock->drift_ppm, Notation::json);
+  fmt::format_to(std::back_inserter(out), R"(,"uncertainty_ns":{}}})", clock->uncertainty.count());
+}
+
+}  // namespace
+
+SensorListing::SensorListing(const Dataset& dataset, std::vector<GatewayReport> reports)
+    : dataset_(dataset) {
+  // A sensor that changed gateways is in two reports, and the newer one counts.
+  std::ranges::sort(reports, {}, &GatewayReport::age);
+  for (const GatewayReport& report : reports) {
+    if (report.dataset != dataset.name) continue;
+    for (const ClockReport& clock : report.clocks) clocks_.try_emplace(clock.sensor, clock);
+    for (const RejectionReport& each : report.rejections)
+      rejections_.try_emplace(each.sensor, each);
+  }
+}
+
+const ClockReport* SensorListing::clock_of(SensorId id) const {
+  const auto found = clocks_.find(id);
+  return found == clocks_.end() ? nullptr : &found->second;
+}
+
+const RejectionReport* SensorListing::rejections_of(SensorId id) const {
+  const auto found = rejections_.find(id);
+  return found == rejections_.end() ? nullptr : &found->second;
+}
+
+std::string SensorListing::table(std::span<const SensorId> ids) const {
+  Table table(
+      {"SENSOR", "GROUP", "RATE", "CLOCK", "OFFSET", "DRIFT", "UNCERTAINTY", "CHANNELS", "TAGS"});
+  for (const SensorId id : ids) {
+    const Sensor& sensor = *dataset_.find(id);
+    const ClockReport* clock = clock_of(id);
+    table.add({written(sensor.name, Notation::table), std::to_string(raw(sensor.group)),
+               sensor.timing.rate > 0 ? fmt::format("{:g}/s", sensor.timing.rate) : "-",
+               clock_state(sensor, clock),
+               clock != nullptr ? describe_duration(clock->offset) : "-",
+               clock != nullptr ? fmt::format("{:.1f} ppm", clock->drift_ppm) : "-",
+               clock != nullptr ? describe_duration(clock->uncertainty) : "-",
+               channel_names(sensor.schema->channels), notes_on(sensor, rejections_of(id))});
+  }
+  return table.take();
+}
+
+void SensorListing::append_json(std::string& out, const Sensor& sensor) const {
+  const auto to = std::back_inserter(out);
+  fmt::format_to(to, R"({{"name":{},"id":{},"group":{},"rate":{},"retired":{},"tags":{{)",
+                 json_text(sensor.name), raw(sensor.id), raw(sensor.group), sensor.timing.rate,
+                 sensor.retired);
+  for (const Tag& tag : sensor.tags) {
+    fmt::format_to(to, "{}{}:{}", &tag == sensor.tags.data() ? "" : ",", json_text(tag.key),
+                   json_text(tag.value));
+  }
+  out += R"(},"channels":[)";
+  append_channels(out, sensor.schema->channels);
+  out += R"(],"clock":)";
+  append_clock(out, sensor, clock_of(sensor.id));
+  if (const RejectionReport* rejections = rejections_of(sensor.id)) {
+    fmt::format_to(to, R"(,"rejected":{{"status":"{}","count":{},"error":{}}}}})",
+                   name_of(rejections->verdict), rejections->count, json_text(rejections->message));
+  } else {
+    out += R"(,"rejected":null})";
+  }
+}
+
+std::string SensorListing::json(std::span<const SensorId> ids) const {
+  std::string out = fmt::format(R"({{"dataset":{},"sensors":[)", json_text(dataset_.name));
+  for (const SensorId& id : ids) {
+    if (&id != ids.data()) out += ',';
+    append_json(out, *dataset_.find(id));
+  }
+  return out + "]}\n";
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,79 @@
+#include "admin/survey.h"
+
+#include "base/fail.h"
+#include "directory/placement.h"
+#include "runtime/clock.h"
+#include "runtime/local_cluster.h"
+
+namespace freezeframe {
+namespace {
+
+constexpr Duration answer_wait = 500ms;
+
+// With no catalogue to be had, the directory's own replicas can still say where it is.
+CatalogPtr directory_alone(const GroupStatus& answers, const Nodes& nodes) {
+  const auto first = static_cast<std::ptrdiff_t>(std::min(nodes.size(), directory::roster_size));
+  Group group{.id = directory_group,
+              .state = Group::State::ready,
+              .roster{nodes.begin(), nodes.begin() + first}};
+  for (const auto& [node, replica] : answers) {
+    if (!replica.config || replica.config->term.counter < group.roster_term) continue;
+    group.roster.assign(replica.config->roster.begin(), replica.config->roster.end());
+    group.roster_term = replica.config->term.counter;
+  }
+  return std::make_shared<Catalog>(Catalog{.groups{{directory_group, group}}});
+}
+
+// Where a replica kept us waiting, its peers' answers are old by now. They may have evicted it.
+void ask_again_where_one_was_silent(Admin& admin, Survey& survey) {
+  std::map<GroupId, Nodes> again;
+  for (const auto& [id, group] : survey.catalog->groups) {
+    const GroupStatus& status = survey.status[id];
+    if (status.size() == replicas_of(group).size()) continue;
+    for (const auto& [node, replica] : status) again[id].push_back(node);
+  }
+  for (auto& [id, status] : admin.ask_replicas(again, AskStatus{}, answer_wait)) {
+    survey.status[id] = std::move(status);
+  }
+}
+
+}  // namespace
+
+Result<Survey> take_survey(Admin& admin) {
+  const ClusterFile cluster = TRY(read_cluster_file(admin.cluster().path));
+  const Result<CatalogPtr> catalog = admin.catalog();
+  if (!catalog && catalog.error().code != ErrorCode::unavailable &&
+      catalog.error().code != ErrorCode::lost) {
+    return fail(catalog.error());
+  }
+  Survey survey{.catalog = admin.cached(), .has_writer = !admin.stale()};
+  if (survey.has_writer) survey.reports = admin.reports().value_or(survey.reports);
+
+  std::map<GroupId, Nodes> asked;
+  for (const auto& [id, group] : survey.catalog->groups) asked[id] = replicas_of(group);
+  Nodes& everyone = asked[directory_group] = {};
+  for (const NodeEntry& node : cluster.nodes) everyone.push_back(node.id);
+  survey.status = admin.ask_replicas(asked, AskStatus{}, answer_wait);
+  GroupStatus& answers = survey.status[directory_group];
+  if (answers.empty()) {
+    return fail(admin.explain(
+        {ErrorCode::unavailable,
+         fmt::format("no node of {} answers; is the cluster running?", cluster.path.string())}));
+  }
+  for (const NodeEntry& node : cluster.nodes) {
+    const bool running = answers.contains(node.id);
+    survey.nodes[node.id] = {
+        node.address.host, node.address.text(), node.rack, running,
+        running ? admin.process_of(node.id) : local_process_of(cluster, node.id)};
+  }
+  if (survey.catalog->find(directory_group) == nullptr) {
+    survey.catalog = directory_alone(answers, everyone);
+  }
+  const Nodes replicas = replicas_of(*survey.catalog->find(directory_group));
+  std::erase_if(answers, [&](const auto& each) { return !contains(replicas, each.first); });
+  ask_again_where_one_was_silent(admin, survey);
+  survey.taken_at = wall_now();
+  return survey;
+}
+
+}  // namespace freezeframe

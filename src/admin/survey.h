@@ -1,0 +1,28 @@
+// Everything that can be learned about a cluster's health at one moment.
+#pragma once
+
+#include "admin/admin.h"
+
+namespace freezeframe {
+
+struct Survey {
+  struct Machine {
+    std::string host;
+    std::string address;
+    std::string rack;
+    bool running = false;
+    std::optional<int> pid;
+  };
+
+  CatalogPtr catalog;
+  bool has_writer = false;  // Otherwise the catalogue may be old, or list only the directory.
+  std::map<NodeId, Machine> nodes;
+  ClusterStatus status;  // Has each group of the catalogue.
+  std::vector<GatewayReport> reports;
+  Instant taken_at;
+};
+
+// Works while the directory is down. Fails only if no node at all answers.
+Result<Survey> take_survey(Admin& admin);
+
+}  // namespace freezeframe

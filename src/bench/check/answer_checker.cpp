@@ -1,0 +1,344 @@
+#include "bench/check/answer_checker.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/fail.h"
+#include "text/time_text.h"
+
+namespace freezeframe::bench {
+namespace {
+
+constexpr std::uint32_t not_mine = 0xFFFF'FFFF;
+constexpr Number stamp_error_sampling = 16;
+
+// Clocks of different machines are matched only so well.
+constexpr Duration clock_tolerance = 5ms;
+
+// By words, as the expected ones were just written. A wider load would wait for those stores.
+bool same_values(ByteSpan shown, ByteSpan expected) {
+  using Word = std::uint32_t;
+  if (shown.size() != expected.size()) return false;
+  std::size_t at = 0;
+  for (; at + sizeof(Word) <= shown.size(); at += sizeof(Word)) {
+    if (load<Word>(&shown[at]) != load<Word>(&expected[at])) return false;
+  }
+  return std::ranges::equal(shown.subspan(at), expected.subspan(at));
+}
+
+// Facts mostly come for one sensor after another, and memory takes about this many.
+constexpr SensorIndex sensors_ahead = 8;
+
+std::string describe(Lift lift) {
+  return fmt::format("its time {:+} ns, logical {}, flags {}", lift.span().count(), lift.logical(),
+                     lift.flags());
+}
+
+std::string describe(const Objection& objection) {
+  switch (objection.kind) {
+    case Objection::missing:
+      return "is stored but left out";
+    case Objection::restamped:
+      return fmt::format("has had two stamps: {}; then {}", describe(objection.former),
+                         describe(objection.latter));
+    case Objection::two_fates:
+      return "is stored, though it was rejected or never sent";
+    case Objection::inserted_late:
+      return "was left out of an answer that covers its stamp";
+    case Objection::out_of_order:
+      return "is stamped out of order with its sensor's other records";
+  }
+  return {};
+}
+
+}  // namespace
+
+AnswerChecker::AnswerChecker(const Fleet& fleet, const FleetIds& roll, Links& links,
+                             std::uint32_t share, std::span<const std::uint32_t> share_of)
+    : fleet_(fleet),
+      roll_(roll),
+      links_(links),
+      judges_strangers_(share == 0),
+      entry_index_(fleet.size(), not_mine),
+      outages_(fleet.gateways(), Outages(fleet.scenario().cluster.standby)),
+      wrong_clock_(fleet.gateways()) {
+  if (std::ranges::count(fleet.scenario().readers, ReadKind::digest, &ReaderClass::kind) > 0) {
+    digests_.emplace(fleet, roll);
+  }
+  for (SensorIndex index = 0; index < fleet.size(); ++index) {
+    const SimulatedSensor& sensor = fleet[index];
+    if (!share_of.empty() && share_of[index] != share) continue;
+    entry_index_[index] = static_cast<std::uint32_t>(entries_.size());
+    entries_.push_back({SensorFacts(sensor), index, sensor.count_before(fleet.scenario().warmup),
+                        sensor.count_before(fleet.scenario().end())});
+    findings_.taken += entries_.back().measured_end - entries_.back().measured_first;
+    expected_values_.resize(std::max(expected_values_.size(), sensor.kind().values_size()));
+  }
+}
+
+AnswerChecker::Entry* AnswerChecker::entry_of(SensorIndex sensor) {
+  const bool mine = sensor < entry_index_.size() && entry_index_[sensor] != not_mine;
+  return mine ? &entries_[entry_index_[sensor]] : nullptr;
+}
+
+void AnswerChecker::on_outage(const Outage& outage) { outages_[outage.gateway].add(outage); }
+
+void AnswerChecker::on_fates(const VerdictRuns& fates) {
+  fates.for_each([this](SensorIndex sensor, Number number, Fate fate, Lift lift) {
+    Entry* entry = entry_of(sensor);
+    if (entry == nullptr) return;
+    if (const Entry* soon = entry_of(sensor + sensors_ahead)) soon->ledger.prefetch();
+    if (fate == fate_of(Verdict::saved)) {
+      on_saved(*entry, number, lift);
+    } else {
+      on_not_stored(*entry, number, fate);
+    }
+  });
+}
+
+void AnswerChecker::on_saved(Entry& entry, Number number, Lift lift) {
+  const SimulatedSensor& sensor = fleet_[entry.sensor];
+  book(entry, number, lift);
+  bool is_news = false;
+  if (const Fit objection = entry.ledger.on_saved(number, lift, is_news)) {
+    blame_verdict(entry, number, describe(*objection));
+  }
+  if (lift.span() != 0ns && sensor.always_locked() && sensor.hops().empty()) {
+    blame_verdict(entry, number, "was moved from its sensor time, with no cause to follow");
+  }
+  if (!is_news || !entry.measures(number)) return;
+  ++findings_.verdicts[raw(Verdict::saved)];
+  findings_.saved_bytes += sensor.kind().record_size();
+  if ((number + entry.sensor) % stamp_error_sampling == 0) {
+    const Elapsed taken = entry.ledger.taken(number);
+    findings_.stamp_error.add(std::chrono::abs(sensor.clock_at(taken) + lift.span() - taken));
+  }
+}
+
+void AnswerChecker::book(const Entry& entry, Number number, Lift lift) {
+  if (digests_ && !entry.ledger.stamp_of(number) && !entry.ledger.unacked().contains(number)) {
+    digests_->add(entry.sensor, number, lift);
+  }
+}
+
+HashSum AnswerChecker::hash_up_to(Elapsed time) {
+  auto [edge, total] = digests_->sum_up_to_about(time);
+  for (const Entry& entry : entries_) {
+    for (const auto& [number, lift] : entry.ledger.stored_in(edge, time)) {
+      total += digests_->hash(entry.sensor, number, lift);
+    }
+  }
+  return total;
+}
+
+void AnswerChecker::on_not_stored(Entry& entry, Number number, Fate fate) {
+  // It denies nothing. If the record gets no other verdict, the report misses it.
+  if (fate == fate_of(Verdict::unknown)) return;
+  // Being overloaded is not final: a second copy of the record may yet be saved.
+  bool is_news = true;
+  if (fate != fate_of(Verdict::overloaded)) {
+    if (const Fit objection = entry.ledger.on_not_stored(number, is_news)) {
+      blame_verdict(entry, number, describe(*objection));
+    }
+  }
+  if (!is_news || !entry.measures(number)) return;
+  if (fate == Fate::lost_on_the_way) {
+    ++findings_.lost_on_the_way;
+  } else {
+    ++findings_.verdicts.at(raw(fate));
+    judge_timeliness(entry, number, Verdict{raw(fate)});
+  }
+}
+
+void AnswerChecker::judge_timeliness(const Entry& entry, Number number, Verdict verdict) {
+  if (verdict == Verdict::cause_rejected || verdict == Verdict::overloaded) return;
+  const SimulatedSensor& sensor = fleet_[entry.sensor];
+  const Elapsed taken = entry.ledger.taken(number);
+  const Elapsed arrival = sensor.arrival(number, taken);
+  const bool locked = sensor.locked_at(taken);
+  const Duration delay = arrival - (locked ? sensor.clock_at(taken) : taken);
+  const Duration lateness = fleet_.scenario().cluster.lateness;
+  if (delay > lateness || (verdict == Verdict::future && delay < -lateness)) return;
+
+  if (verdict == Verdict::late && outages_[sensor.gateway()].excuse(arrival)) {
+    ++findings_.rejected_in_outage;
+    return;
+  }
+  ++findings_.on_time_rejected;
+  // A gateway cannot know true time better than the clocks do. And a record that must be lifted
+  // may find that a later one of its sensor, which overtook it, is already stamped lower.
+  const bool overtaken = verdict == Verdict::out_of_order && sensor.kind().jitter.most > 0ns &&
+                         (!sensor.hops().empty() || !sensor.times_rise());
+  const bool with_reason = wrong_clock_[sensor.gateway()] || !locked || overtaken;
+  const std::uint64_t of_its_kind =
+      with_reason ? ++findings_.on_time_rejected_with_reason
+                  : findings_.on_time_rejected - findings_.on_time_rejected_with_reason;
+  if (of_its_kind > 1) return;
+  findings_.note(fmt::format("record {} of {}, taken at {}, was on time but rejected as {}{}",
+                             number, fleet_.name(entry.sensor),
+                             format_instant(roll_.origin() + taken), name_of(verdict),
+                             with_reason ? ", which no promise forbids" : ""));
+}
+
+void AnswerChecker::blame_verdict(const Entry& entry, Number number, std::string_view why) {
+  if (++findings_.wrong_verdicts > Findings::examples_max) return;
+  findings_.note(fmt::format("record {} of {} {}", number, fleet_.name(entry.sensor), why));
+}
+
+// Each judge has a small share of a picture, and finding that anew would cost more than judging it.
+void AnswerChecker::find_share(const Answer& answer, Share& share) {
+  share.asked.clear();
+  for (const SensorIndex sensor : *answer.sensors) {
+    if (Entry* entry = entry_of(sensor)) share.asked.push_back(entry);
+  }
+  const std::vector<SensorId>& ids = answer.records->sensor;
+  share.rows.clear();
+  for (std::size_t row = 0; row < ids.size(); ++row) {
+    const SensorIndex sensor = roll_.index_of(ids[row]);
+    Entry* entry = entry_of(sensor);
+    if (entry != nullptr || (sensor == FleetIds::stranger && judges_strangers_)) {
+      share.rows.emplace_back(row, entry);
+    }
+  }
+  share.one_row_each = std::ranges::equal(share.asked, share.rows, {}, {}, &Share::Row::second);
+}
+
+bool AnswerChecker::check(const Answer& answer, bool like_last_picture) {
+  ++answers_;
+  Share& share = answer.from ? range_share_ : picture_share_;
+  if (!like_last_picture) find_share(answer, share);
+  const auto open = [this](Entry& entry) {
+    entry.asked_in = answers_;
+    entry.shown_end = 0;
+  };
+  const auto close = [&](Entry& entry) { return check_gap(answer, entry, Gap::open_end); };
+
+  // With one row each, a sensor is dealt with while it is in cache.
+  const std::span<Entry*> apart = share.one_row_each ? std::span<Entry*>() : share.asked;
+  for (Entry* entry : apart) open(*entry);
+  bool right = true;
+  for (std::size_t index = 0; index < share.rows.size(); ++index) {
+    prefetch(*answer.records, std::span(share.rows).subspan(index));
+    const auto [row, entry] = share.rows[index];
+    if (share.one_row_each) open(*entry);
+    right &= entry != nullptr
+                 ? check_row(answer, row, *entry)
+                 : blame(answer, FleetIds::stranger, answer.records->seq[row], "was never sent");
+    if (share.one_row_each) right &= close(*entry);
+  }
+  for (Entry* entry : apart) right &= close(*entry);
+  return right;
+}
+
+inline void AnswerChecker::prefetch(const Records& records, std::span<const Share::Row> next) {
+  const auto ahead = [&](std::size_t by) { return next[std::min(by, next.size() - 1)]; };
+  if (const auto [row, entry] = ahead(2 * sensors_ahead); entry != nullptr)
+    entry->ledger.prefetch();
+  if (const auto [row, entry] = ahead(sensors_ahead); entry != nullptr) {
+    entry->ledger.prefetch(static_cast<Number>(records.seq[row]));
+  }
+}
+
+bool AnswerChecker::check_row(const Answer& answer, std::size_t row, Entry& entry) {
+  const Records& records = *answer.records;
+  const auto wrong = [&](std::string_view why) {
+    return blame(answer, entry.sensor, records.seq[row], why);
+  };
+  const SimulatedSensor& sensor = fleet_[entry.sensor];
+  const auto number = static_cast<Number>(records.seq[row]);
+  const Elapsed stamp = records.stamp[row] - roll_.origin();
+  ++findings_.records_checked;
+  if (entry.asked_in != answers_) return wrong("was not asked for");
+  if (records.seq[row] >= Gap::open_end || records.session[row] != roll_.session()) {
+    return wrong("was never sent");
+  }
+  if (answer.from ? number < entry.shown_end : entry.shown_end != 0) {
+    return wrong("is repeated or out of order");
+  }
+  const bool nothing_skipped = !answer.from || check_gap(answer, entry, number);
+  entry.shown_end = number + 1;
+
+  if (stamp > answer.through || stamp <= answer.from) return wrong("is stamped outside the read");
+  if (const char* flaw = flaw_in(records, row, entry)) return wrong(flaw);
+  if (sensor.arrival(number, entry.ledger.taken(number)) > answer.received + clock_tolerance) {
+    return wrong("had not been sent yet");
+  }
+  const Lift lift(records, row);
+  book(entry, number, lift);
+  if (const Fit objection = entry.ledger.on_shown(number, lift)) {
+    return blame(answer, entry.sensor, objection->number, describe(*objection));
+  }
+  if (answer.errand == Errand::read_back && entry.measures(number)) ++findings_.records_read_back;
+  return nothing_skipped;
+}
+
+// How the row differs from the record that was sent, or null.
+const char* AnswerChecker::flaw_in(const Records& records, std::size_t row, const Entry& entry) {
+  const SimulatedSensor& sensor = fleet_[entry.sensor];
+  const auto number = static_cast<Number>(records.seq[row]);
+  const Elapsed taken = entry.ledger.taken(number);
+  if (records.time[row] != roll_.sensor_time(sensor.clock_at(taken))) return "has a changed time";
+
+  const Lift lift(records, row);
+  if (records.flags[row] != (sensor.flags_at(taken) | lift.flags()) ||
+      (lift.span() != 0ns && lift.flags() == 0)) {
+    return "has wrong flags";
+  }
+  sensor.values(number, expected_values_.data());
+  const ByteSpan expected(expected_values_.data(), sensor.kind().values_size());
+  return same_values(records.values_of(row), expected) ? nullptr : "has a changed value";
+}
+
+// The answer shows none of the sensor's records from its last row so far up to number `end`.
+bool AnswerChecker::check_gap(const Answer& answer, Entry& entry, Number end) {
+  const Fit objection =
+      entry.ledger.on_gap({entry.shown_end, end, answer.from.value_or(-forever), answer.through});
+  if (!objection) return true;
+  if (answer.errand == Errand::read_back) ++findings_.lost_saved;
+  return blame(answer, entry.sensor, objection->number, describe(*objection));
+}
+
+bool AnswerChecker::blame(const Answer& answer, SensorIndex sensor, std::uint64_t number,
+                          std::string_view why) {
+  if (findings_.examples.size() >= Findings::examples_max) return false;
+  findings_.note(
+      fmt::format("the {} {}: record {} of {} {}", answer.from ? "range up to" : "picture at",
+                  format_instant(roll_.origin() + answer.through), number,
+                  sensor == FleetIds::stranger ? "an unknown sensor" : fleet_.name(sensor), why));
+  return false;
+}
+
+void AnswerChecker::retire_hops(Entry& entry, Elapsed time) {
+  const std::span<const Hop> hops = fleet_[entry.sensor].hops();
+  for (; entry.hops_retired < hops.size(); ++entry.hops_retired) {
+    const Hop& hop = hops[entry.hops_retired];
+    const Links::End end{entry.ledger.stamp_of(hop.number),
+                         entry.ledger.known_not_stored(hop.number)};
+    if ((end.stamp ? std::min(end.stamp->time, hop.taken) : hop.taken) >= time) return;
+    if (hop.has_effect) links_.post(fleet_, entry.sensor, hop.number, true, end, findings_);
+    if (hop.has_cause) {
+      links_.post(fleet_, hop.cause_sensor, hop.cause_number, false, end, findings_);
+    }
+  }
+}
+
+void AnswerChecker::retire_before(Elapsed time) {
+  for (Entry& entry : entries_) {
+    retire_hops(entry, time);
+    entry.ledger.forget_before(time - ExpectedDigests::Slot{1});  // A digest looks back so far.
+  }
+  if (digests_) digests_->merge_before(time);
+  // A frozen process tells of its outage only afterwards.
+  for (Outages& outages : outages_) outages.forget_before(time - 1min);
+}
+
+Findings AnswerChecker::finish() {
+  for (Entry& entry : entries_) {
+    retire_hops(entry, forever);
+    findings_.stored_unacked +=
+        entry.ledger.unacked().count_in(entry.measured_first, entry.measured_end);
+  }
+  return findings_;
+}
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,195 @@
+#include "bench/check/read_back.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+namespace freezeframe::bench {
+namespace {
+
+// In records a second. Past the first, reading everything back would disturb what is measured.
+constexpr double whole_load_max = 1e6;
+constexpr double sampling_rate = 250e3;
+
+constexpr double records_per_task = 10'000;
+constexpr double sampled_slots_per_second_max = 200;
+constexpr Duration around_a_fault = 50ms;
+constexpr Duration settling = 150ms;  // Verdicts, and news of faults, come well within this.
+
+// A fault of a whole rack asks for millions of records. They are spread out, so that reading them
+// is not a fault of its own.
+constexpr double records_per_second_max = 12e6;
+constexpr Duration task_spacing_min = 200us;
+
+// A link may carry less than that. So many tasks are 5 MB, which the readers' answers queue behind.
+constexpr int in_flight_wanted = 12;
+
+// A replica that is down is asked again until the records expire or are this old, or much longer
+// if no majority has given them. The checker must remember them for as long.
+constexpr Duration age_max = 6s;
+constexpr Duration unchecked_age_max = 60s;
+constexpr Duration retry_pause = 100ms;
+
+Duration seconds(double count) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(count));
+}
+
+}  // namespace
+
+ReadBack::ReadBack(Readers readers, std::vector<Selection> groups, ReadContext context)
+    : groups_(std::move(groups)), context_(context), readers_(std::move(readers)) {
+  const Scenario& scenario = context_.fleet.scenario();
+  const auto group_count = static_cast<double>(groups_.size());
+  group_rate_ = scenario.records_per_second() / group_count;
+  slot_ = seconds(std::clamp(records_per_task / group_rate_, 0.005, 0.2));
+  const double slots_per_second = group_count / std::chrono::duration<double>(slot_).count();
+  const double load = scenario.records_per_second();
+  const double rate =
+      scenario.read_back_rate.value_or(load <= whole_load_max ? load : sampling_rate);
+  share_ = std::min({1.0, rate / load, sampled_slots_per_second_max / slots_per_second});
+  planned_until_ = (scenario.first_read() / slot_ - 1) * slot_;
+  thread_ = std::jthread(std::bind_front(&ReadBack::run, this));
+}
+
+ReadBack::~ReadBack() {
+  thread_ = {};
+  readers_ = {};
+}
+
+void ReadBack::on_fault(std::size_t group, Elapsed time) {
+  const std::lock_guard lock(mutex_);
+  faults_.emplace(time, group);
+  coverage_.on_fault(group);
+}
+
+Elapsed ReadBack::oldest_wanted() const {
+  const std::lock_guard lock(mutex_);
+  return coverage_.oldest().value_or(planned_until_);
+}
+
+bool ReadBack::done() const { return oldest_wanted() > context_.fleet.scenario().end() + slot_; }
+
+MissedReadBacks ReadBack::missed() const {
+  const std::lock_guard lock(mutex_);
+  return coverage_.missed();
+}
+
+void ReadBack::run(const std::stop_token& stop) {
+  const Duration spacing =
+      std::max(task_spacing_min,
+               std::chrono::duration_cast<Duration>(slot_ * group_rate_ / records_per_second_max));
+  for (Elapsed due = context_.now(); !stop.stop_requested(); context_.sleep_until(due)) {
+    const Elapsed now = context_.now();
+    const std::optional<Task> task = next_task(now);
+    if (!task) {
+      due = now + spacing;
+      continue;
+    }
+    const bool urgent = !task->asked && now - task->slot.from > retention() / 2;
+    // A busy machine wakes this thread late. That must not slow it, or records would expire unread.
+    due = std::max(due, now - settling) +
+          std::max(urgent ? spacing / 2 : spacing, spacing_for_the_link());
+    if (context_.checker.swamped()) {
+      retry_or_give_up({task->slot, task->replica}, false);
+    } else {
+      send(*task);
+    }
+  }
+}
+
+// First tries go first: asking a dead replica over and over must not keep the others waiting.
+std::optional<ReadBack::Task> ReadBack::next_task(Elapsed now) {
+  const Elapsed end = context_.fleet.scenario().end() + slot_;
+  const std::lock_guard lock(mutex_);
+  while (planned_until_ <= end && planned_until_ + slot_ + settling <= now) plan_slot();
+  if (!fresh_.empty()) {
+    const Task task = fresh_.front();
+    fresh_.pop_front();
+    return task;
+  }
+  if (retries_.empty() || retries_.begin()->first > now) return {};
+  return retries_.extract(retries_.begin()).mapped();
+}
+
+void ReadBack::plan_slot() {
+  const Elapsed from = std::exchange(planned_until_, planned_until_ + slot_);
+  std::vector<bool> wanted(groups_.size());
+  faults_.erase(faults_.begin(), faults_.lower_bound(from - around_a_fault));
+  for (const auto& [time, group] : faults_) {
+    if (time < planned_until_ + around_a_fault) wanted[group] = true;
+  }
+  const auto slot_number = static_cast<double>(from / slot_);
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    // Each group's turns come evenly, and the golden ratio keeps the groups out of step.
+    const double phase = slot_number * share_ + static_cast<double>(group) * std::numbers::phi;
+    const bool sampled = phase - std::floor(phase) < share_;
+    if (groups_[group]->empty() || !(sampled || wanted[group])) continue;
+    for (unsigned replica = 0; replica < replicas_read_back; ++replica) {
+      fresh_.push_back({{from, group}, replica});
+    }
+    coverage_.plan({from, group});
+  }
+}
+
+void ReadBack::note_round_trip(Duration took) {
+  const std::lock_guard lock(mutex_);
+  std::shift_left(took_.begin(), took_.end(), 1);
+  took_.back() = took;
+}
+
+// The quickest recent answer waited for no fault, only for the link.
+Duration ReadBack::spacing_for_the_link() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::min(took_) / in_flight_wanted;
+}
+
+void ReadBack::send(Task task) {
+  task.sent = context_.now();
+  const Answer answer{.sensors = groups_[task.slot.group],
+                      .from = task.slot.from,
+                      .through = task.slot.from + slot_,
+                      .errand = Errand::read_back};
+  ReadOptions options = context_.options_for(answer.sensors);
+  options.replica = task.replica;
+  const Instant from = context_.roll.origin() + task.slot.from;
+  // A first try that comes only after the records may have expired says nothing of the replica.
+  task.asked |= context_.now() - task.slot.from < retention();
+  readers_.at(task.replica)
+      ->async_range(from, from + slot_, options,
+                    std::bind_front(&ReadBack::on_result, this, task, answer));
+}
+
+void ReadBack::on_result(const Task& task, Answer answer, Result<Records> records) {
+  const Elapsed now = context_.now();
+  // Refusals count too, or a pace that lets everything expire would never recover.
+  if (records || records.error().code == ErrorCode::expired) note_round_trip(now - task.sent);
+  if (!records) {
+    const ErrorCode code = records.error().code;
+    context_.checker.on_refusal(answer, now, records.error());
+    return retry_or_give_up(task, code == ErrorCode::expired || code == ErrorCode::lost);
+  }
+  answer.received = now;
+  answer.records = std::make_shared<Records>(std::move(*records));
+  context_.checker.submit(std::make_shared<Answer>(std::move(answer)));
+  const std::lock_guard lock(mutex_);
+  coverage_.settle(task.slot, Coverage::Outcome::given);
+}
+
+void ReadBack::retry_or_give_up(const Task& task, bool gone) {
+  using Outcome = Coverage::Outcome;
+  const Elapsed now = context_.now();
+  const std::lock_guard lock(mutex_);
+  const bool may_do_without = task.asked && coverage_.majority_gave(task.slot);
+  const Duration patience = may_do_without ? std::min(age_max, retention()) : unchecked_age_max;
+  if (!gone && now - task.slot.from < patience) {
+    retries_.emplace(now + retry_pause, task);
+  } else {
+    coverage_.settle(task.slot, task.asked ? Outcome::withheld : Outcome::not_asked);
+  }
+}
+
+Duration ReadBack::retention() const {
+  return context_.fleet.scenario().cluster.retention.value_or(forever);
+}
+
+}  // namespace freezeframe::bench

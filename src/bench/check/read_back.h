@@ -1,0 +1,67 @@
+// Reads saved records back from each replica before they expire, for the checker: all of them if
+// the scenario's `read_back_rate` allows, or else an even sample and all those around a fault.
+#pragma once
+
+#include <deque>
+
+#include "bench/check/coverage.h"
+#include "bench/load/simulated_reader.h"
+
+namespace freezeframe::bench {
+
+class ReadBack {
+ public:
+  // One for each roster position. A reader keeps few reads open in a group, so with only one, those
+  // that wait for a restarting replica would hold up the rest.
+  using Readers = std::array<std::unique_ptr<Reader>, replicas_read_back>;
+
+  // `groups` has the sensors of each group. Starts at once.
+  ReadBack(Readers readers, std::vector<Selection> groups, ReadContext context);
+  ~ReadBack();
+
+  // Thread-safe. Call it when the fault starts or ends.
+  void on_fault(std::size_t group, Elapsed time);
+
+  // It may yet read from here on.
+  Elapsed oldest_wanted() const;
+  bool done() const;
+
+  MissedReadBacks missed() const;
+
+ private:
+  struct Task {
+    Coverage::Slot slot;
+    unsigned replica = 0;
+    bool asked = false;  // While the records were retained, and not put off since.
+    Elapsed sent{};
+  };
+
+  void run(const std::stop_token& stop);
+  void plan_slot();
+  std::optional<Task> next_task(Elapsed now);
+  void note_round_trip(Duration took);
+  Duration spacing_for_the_link() const;
+  void send(Task task);
+  void on_result(const Task& task, Answer answer, Result<Records> records);
+  void retry_or_give_up(const Task& task, bool gone);
+  Duration retention() const;
+
+  std::vector<Selection> groups_;
+  ReadContext context_;
+  double group_rate_;
+  Duration slot_;
+  double share_;
+
+  mutable std::mutex mutex_;
+  Elapsed planned_until_{};
+  std::multimap<Elapsed, std::size_t> faults_;
+  std::deque<Task> fresh_;
+  std::multimap<Elapsed, Task> retries_;  // By when they are due.
+  Coverage coverage_;
+  std::array<Duration, 16> took_{};  // The last that were answered.
+
+  Readers readers_;
+  std::jthread thread_;
+};
+
+}  // namespace freezeframe::bench

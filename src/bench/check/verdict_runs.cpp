@@ -1,0 +1,196 @@
+#include "bench/check/verdict_runs.h"
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+
+#include "base/vectorised.h"
+#include "bench/load/run_length.h"
+
+namespace freezeframe::bench {
+namespace {
+
+constexpr std::size_t run_length_max = std::numeric_limits<std::uint16_t>::max();
+
+// The rows of some verdicts from one on, beside the sensors that would make them a run.
+struct Rows {
+  Rows(const Verdicts& all, std::size_t first, std::span<const SensorId> consecutive)
+      : most(std::min({consecutive.size(), all.size() - first, run_length_max})),
+        ids(consecutive.data()),
+        verdict(&all.verdicts[first]),
+        sensor(&all.records.sensor[first]),
+        seq(&all.records.seq[first]),
+        stamp(&all.records.stamp[first]),
+        logical(&all.records.logical[first]),
+        time(&all.records.time[first]),
+        flags(&all.records.flags[first]) {}
+
+  std::int64_t span(std::size_t row) const {
+    return stamp[row].time_since_epoch().count() - time[row].time_since_epoch().count();
+  }
+  std::uint64_t lead(std::size_t row) const { return seq[row] - seq[0]; }
+
+  // Each is zero if the row is of the next sensor, and has the first's verdict; if, further, it has
+  // the first's number; and so on.
+  std::uint64_t stray(std::size_t row) const {
+    return (raw(sensor[row]) ^ raw(ids[row])) | (raw(verdict[row]) ^ raw(verdict[0]));
+  }
+  std::uint64_t unlike(std::size_t row) const { return stray(row) | lead(row); }
+  std::uint64_t not_plain(std::size_t row) const {
+    return unlike(row) | span(row) | logical[row] | (flags[row] & Lift::stamping_flags);
+  }
+  std::uint64_t not_corrected(std::size_t row) const {
+    return stray(row) | (lead(row) + (1U << 15)) >> 16 |
+           static_cast<std::uint64_t>(span(row) + (1LL << 31)) >> 32 | logical[row] |
+           ((flags[row] & Lift::stamping_flags) ^ flag::corrected);
+  }
+
+  std::size_t most;
+  const SensorId* ids;
+  const Verdict* verdict;
+  const SensorId* sensor;
+  const std::uint64_t* seq;
+  const Instant* stamp;
+  const std::uint32_t* logical;
+  const SensorTime* time;
+  const std::uint32_t* flags;
+};
+
+VECTORISED std::size_t run_of(const Rows& rows, Fate fate) {
+  if (fate == Fate::saved_and_corrected) {
+    return streak(rows.most, [&](std::size_t row) { return rows.not_corrected(row); });
+  }
+  if (fate == fate_of(Verdict::saved)) {
+    return streak(rows.most, [&](std::size_t row) { return rows.not_plain(row); });
+  }
+  return streak(rows.most, [&](std::size_t row) { return rows.unlike(row); });
+}
+
+VECTORISED void note_corrections(Rows rows, std::size_t length, std::int32_t* __restrict spans,
+                                 std::int16_t* __restrict leads) {
+  for (std::size_t row = 0; row < length; ++row) {
+    spans[row] = static_cast<std::int32_t>(rows.span(row));
+    leads[row] = static_cast<std::int16_t>(rows.lead(row));
+  }
+}
+
+Fate first_fate_of(const Rows& rows) {
+  if (rows.verdict[0] != Verdict::saved || rows.not_plain(0) == 0) return fate_of(rows.verdict[0]);
+  return rows.not_corrected(0) == 0 ? Fate::saved_and_corrected : Fate::saved_and_lifted;
+}
+
+// Consecutive records of one sensor.
+struct InARow {
+  Number first = 0;
+  std::uint8_t length = 0;
+};
+
+void add_row(VerdictRuns& fates, SensorIndex sensor, InARow row) {
+  const bool follows = !fates.fate.empty() && fates.fate.back() == Fate::saved_in_a_row &&
+                       fates.first_sensor.back() + fates.sensor_count.back() == sensor &&
+                       fates.sensor_count.back() < run_length_max &&
+                       std::in_range<std::int16_t>(std::int64_t{row.first} - fates.number.back());
+  if (!follows) fates.add(sensor, row.first, Fate::saved_in_a_row, 0);
+  ++fates.sensor_count.back();
+  fates.row_leads.push_back(static_cast<std::int16_t>(row.first - fates.number.back()));
+  fates.row_lengths.push_back(row.length);
+}
+
+}  // namespace
+
+VerdictRuns VerdictRuns::with_room(Size size) {
+  VerdictRuns fates;
+  const auto reserve = [](std::size_t count, auto&... columns) {
+    (columns.reserve(count * 3 / 2), ...);
+  };
+  reserve(size.runs, fates.first_sensor, fates.sensor_count, fates.number, fates.fate);
+  reserve(size.corrections, fates.corrections, fates.leads);
+  return fates;
+}
+
+void VerdictRuns::add_saved(SensorIndex sensor, Number of, Lift lift) {
+  if (lift == Lift{}) return add(sensor, of, fate_of(Verdict::saved));
+  add(sensor, of, Fate::saved_and_lifted);
+  lifts.push_back(lift.bits());
+}
+
+[[gnu::flatten]] void VerdictRuns::add(const Verdicts& verdicts, const FleetIds& roll) {
+  const Records& records = verdicts.records;
+  for (std::size_t first = 0; first < verdicts.size();) {
+    const SensorIndex sensor = roll.index_of(records.sensor[first]);
+    // Where records come in no order this is all, and it has to be quick.
+    const std::size_t next = first + 1;
+    if (next < records.size() && raw(records.sensor[next]) != raw(records.sensor[first]) + 1 &&
+        Lift(records, first) == Lift{}) {
+      add(sensor, static_cast<Number>(records.seq[first]), fate_of(verdicts.verdicts[first]));
+      first = next;
+      continue;
+    }
+    const Rows rows(verdicts, first, std::span(roll.ids()).subspan(sensor));
+    const Fate what = first_fate_of(rows);
+    const bool alone = what == Fate::saved_and_lifted || rows.most == 1 || rows.stray(1) != 0;
+    const std::size_t length = alone ? 1 : run_of(rows, what);
+    add(sensor, static_cast<Number>(rows.seq[0]), what, static_cast<std::uint16_t>(length));
+    if (what == Fate::saved_and_lifted) lifts.push_back(Lift(records, first).bits());
+    if (what == Fate::saved_and_corrected) {
+      const std::size_t before = corrections.size();
+      corrections.resize(before + length);
+      leads.resize(before + length);
+      note_corrections(rows, length, &corrections[before], &leads[before]);
+    }
+    first += length;
+  }
+}
+
+void VerdictRuns::fold() {
+  constexpr Fate saved = fate_of(Verdict::saved);
+  constexpr std::size_t short_run = 16;
+  const std::size_t records =
+      std::accumulate(sensor_count.begin(), sensor_count.end(), std::size_t{0});
+  if (records >= short_run * fate.size()) return;
+
+  const auto [least, most] = std::ranges::minmax(first_sensor);
+  std::vector<InARow> rows(most - least + std::ranges::max(sensor_count));
+  VerdictRuns folded{
+      .lifts = std::move(lifts), .corrections = std::move(corrections), .leads = std::move(leads)};
+  for (std::size_t run = 0; run < fate.size(); ++run) {
+    const SensorIndex first = first_sensor[run];
+    if (fate[run] != saved) {
+      folded.add(first, number[run], fate[run], sensor_count[run]);
+      continue;
+    }
+    for (SensorIndex sensor = first; sensor < first + sensor_count[run]; ++sensor) {
+      InARow& row = rows[sensor - least];
+      if (row.length == 0 || row.first + row.length != number[run] || row.length == UINT8_MAX) {
+        if (row.length > 0) add_row(folded, sensor, row);
+        row = {number[run], 0};
+      }
+      ++row.length;
+    }
+  }
+  for (SensorIndex offset = 0; offset < rows.size(); ++offset) {
+    if (rows[offset].length > 0) add_row(folded, least + offset, rows[offset]);
+  }
+  *this = std::move(folded);
+}
+
+bool VerdictRuns::well_formed() const {
+  if (first_sensor.size() != fate.size() || sensor_count.size() != fate.size() ||
+      number.size() != fate.size()) {
+    return false;
+  }
+  std::size_t lifted = 0;
+  std::size_t corrected = 0;
+  std::size_t rows = 0;
+  for (std::size_t run = 0; run < fate.size(); ++run) {
+    const Fate what = fate[run];
+    if (what > fate_of(Verdict::unknown) && what < Fate::saved_in_a_row) return false;
+    if (what == Fate::saved_in_a_row) rows += sensor_count[run];
+    if (what == Fate::saved_and_lifted) lifted += sensor_count[run];
+    if (what == Fate::saved_and_corrected) corrected += sensor_count[run];
+  }
+  return lifted == lifts.size() && corrected == corrections.size() && corrected == leads.size() &&
+         rows == row_leads.size() && rows == row_lengths.size();
+}
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,125 @@
+// What a gateway was told of its records, in runs, as it passes that on to the checker.
+#pragma once
+
+#include <vector>
+
+#include "bench/load/fleet_ids.h"
+#include "freezeframe/offer.h"
+
+namespace freezeframe::bench {
+
+// What stamping did to a saved record, in eight bytes: how far its stamp lies above its sensor
+// time, and the flags that say why.
+class Lift {
+ public:
+  static constexpr std::uint32_t stamping_flags = flag::corrected | flag::lifted;
+
+  Lift() = default;
+  Lift(Duration span, std::uint32_t logical, std::uint32_t flags = flag::lifted)
+      : bits_((span.count() << logical_bits | (logical & logical_mask)) << flag_bits |
+              (flags & stamping_flags)) {}
+  Lift(const Records& records, std::size_t row)
+      : Lift(records.stamp[row].time_since_epoch() - records.time[row].time_since_epoch(),
+             records.logical[row], records.flags[row]) {}
+  explicit Lift(std::int64_t bits) : bits_(bits) {}
+
+  Duration span() const { return Duration{bits_ >> (logical_bits + flag_bits)}; }
+  std::uint32_t logical() const { return bits_ >> flag_bits & logical_mask; }
+  std::uint32_t flags() const { return bits_ & stamping_flags; }
+  std::int64_t bits() const { return bits_; }
+  Lift plus(Duration more) const {
+    return Lift(bits_ + (more.count() << (logical_bits + flag_bits)));
+  }
+  bool operator==(const Lift&) const = default;
+
+ private:
+  static constexpr unsigned flag_bits = 2;
+  static constexpr unsigned logical_bits = 18;  // Leaves room for spans of two hours.
+  static constexpr std::uint32_t logical_mask = (1U << logical_bits) - 1;
+  static_assert(stamping_flags >> flag_bits == 0);
+
+  std::int64_t bits_ = 0;
+};
+
+// A Verdict, or one of these.
+enum class Fate : std::uint8_t {
+  saved_in_a_row = 0xFC,       // Plain, and several records of each sensor.
+  saved_and_corrected = 0xFD,  // By under two seconds, and not lifted as well.
+  saved_and_lifted = 0xFE,     // Plain `saved` means that the stamp is the sensor time.
+  lost_on_the_way = 0xFF,
+};
+
+constexpr Fate fate_of(Verdict verdict) { return Fate{raw(verdict)}; }
+
+// Each run is one record of each of some consecutive sensors, so a whole tick is often a single
+// run.
+struct VerdictRuns {
+  struct Size {
+    std::size_t runs = 0;
+    std::size_t corrections = 0;
+  };
+
+  std::vector<SensorIndex> first_sensor;
+  std::vector<std::uint16_t> sensor_count;
+  std::vector<Number> number;
+  std::vector<Fate> fate;
+  std::vector<std::int64_t> lifts;  // One for each record of the lifted runs.
+
+  // For each record of the corrected runs: nanoseconds, and its number less its run's. Those differ
+  // once chains have added records to some sensors.
+  std::vector<std::int32_t> corrections;
+  std::vector<std::int16_t> leads;
+
+  // For each sensor of the runs that are saved in a row: its first number less its run's, and how
+  // many records it has.
+  std::vector<std::int16_t> row_leads;
+  std::vector<std::uint8_t> row_lengths;
+
+  static VerdictRuns with_room(Size size);
+  Size size() const { return {fate.size(), corrections.size()}; }
+
+  void add(SensorIndex sensor, Number of, Fate what, std::uint16_t sensors = 1) {
+    first_sensor.push_back(sensor);
+    sensor_count.push_back(sensors);
+    number.push_back(of);
+    fate.push_back(what);
+  }
+  void add_saved(SensorIndex sensor, Number of, Lift lift);
+  void add(const Verdicts& verdicts, const FleetIds& roll);
+
+  // Once chains have added records to most sensors, no two neighbours have the same number, and
+  // runs are of one record. This puts such runs together by sensor, in a twentieth of the bytes.
+  void fold();  // Once, and last.
+
+  // Whether the columns agree, as those from another process might not.
+  bool well_formed() const;
+
+  // Calls `visit(sensor, number, fate, lift)` for each record. Every saved one has plain `saved`.
+  template <class Visit>
+  void for_each(const Visit& visit) const {
+    constexpr Fate saved = fate_of(Verdict::saved);
+    std::size_t lifted = 0;
+    std::size_t corrected = 0;
+    std::size_t rows = 0;
+    for (std::size_t run = 0; run < fate.size(); ++run) {
+      for (std::uint32_t offset = 0; offset < sensor_count[run]; ++offset) {
+        const SensorIndex sensor = first_sensor[run] + offset;
+        if (fate[run] == Fate::saved_and_corrected) {
+          const Lift lift(Duration{corrections[corrected]}, 0, flag::corrected);
+          visit(sensor, number[run] + leads[corrected++], saved, lift);
+        } else if (fate[run] == Fate::saved_in_a_row) {
+          const Number first = number[run] + row_leads[rows];
+          for (Number next = first, end = first + row_lengths[rows++]; next != end; ++next) {
+            visit(sensor, next, saved, Lift{});
+          }
+        } else if (fate[run] == Fate::saved_and_lifted) {
+          visit(sensor, number[run], saved, Lift{lifts[lifted++]});
+        } else {
+          visit(sensor, number[run], fate[run], Lift{});
+        }
+      }
+    }
+  }
+};
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,51 @@
+// The coordinator's part in a scenario's events: it warns the checker and the auditor of each, and
+// acts as the operator. Saboteurs strike the processes.
+#pragma once
+
+#include <future>
+#include <list>
+
+#include "admin/admin.h"
+#include "bench/check/read_back.h"
+#include "bench/check/verdict_receiver.h"
+#include "bench/faults/fault_plan.h"
+#include "bench/run/schedule.h"
+
+namespace freezeframe::bench {
+
+class OperatorActions {
+ public:
+  struct Stage {
+    const Fleet& fleet;
+    const FleetIds& roll;
+    Schedule& agenda;
+    Admin& admin;
+    const VerdictReceiver& hearing;
+    Checker& checker;
+    ReadBack& auditor;
+  };
+
+  // Puts every event on the agenda.
+  explicit OperatorActions(Stage stage);
+
+  // The nodes that any event has struck.
+  const std::set<NodeId>& struck() const { return struck_; }
+
+  // Waits for the operations under way, and gives the reasons for any that were refused.
+  std::set<std::string> finish();
+
+ private:
+  const Event& event_of(const Strike& strike) const;
+  void begin(const Strike& strike);
+  void tell_the_checker(const Strike& strike);
+  void tell_the_auditor(const Strike& strike);
+  void operate(std::function<Result<>()> operation);
+
+  Stage stage_;
+  const std::vector<Strike> strikes_;
+  std::vector<GroupId> groups_;
+  std::set<NodeId> struck_;
+  std::list<std::future<Result<>>> operations_;
+};
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,266 @@
+#include "bench/load/feed.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/vectorised.h"
+
+namespace freezeframe::bench {
+namespace {
+
+constexpr Duration slot_length = 250us;
+constexpr std::size_t slots_max = 256;
+constexpr Duration step_length = 1ms;
+constexpr std::size_t block_size = 32;
+constexpr std::size_t cursors_ahead = 8;
+constexpr std::uint16_t in_step_max = 0xFFFF;
+
+// Bounds a turn of the gateway when seconds of records arrive at once.
+constexpr std::size_t records_at_once = 1 << 13;
+
+constexpr Arrival no_hop{.taken = forever};
+
+// Copied whole, a record that was just made goes through memory, and the processor stalls on it.
+void place(const Arrival& record, Arrival& into) {
+  into.sensor = record.sensor;
+  into.number = record.number;
+  into.taken = record.taken;
+  into.arrival = record.arrival;
+  into.breed = record.breed;
+  into.hops = record.hops;
+}
+
+// More slots than the jitter spans would only take room in the cache.
+std::size_t slots_for(const Scenario& scenario) {
+  Duration longest{};
+  for (const SensorClass& kind : scenario.sensors) {
+    longest = std::max(longest, kind.jitter.most - kind.jitter.least);
+  }
+  return std::min(std::bit_ceil(static_cast<std::size_t>(longest / slot_length) + 2), slots_max);
+}
+
+}  // namespace
+
+Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed from, Elapsed until)
+    : fleet_(fleet),
+      from_(from),
+      until_(until),
+      turns_max_(std::max<std::size_t>(records_at_once / sensors.size(), 1)),
+      hops_{no_hop},
+      hops_taken_(fleet.size()),
+      in_flight_(slots_for(fleet.scenario())),
+      slot_due_(in_flight_.size(), forever) {
+  for (const SensorIndex index : sensors) {
+    if (!cursors_.empty() && cursors_.back().sensor + cursors_.back().sensors == index &&
+        cursors_.back().sensors < in_step_max && fleet[index].in_step_with(fleet[index - 1])) {
+      ++cursors_.back().sensors;
+      continue;
+    }
+    const auto breed = std::ranges::find(breeds_, &fleet[index].breed()) - breeds_.begin();
+    if (breed == std::ssize(breeds_)) breeds_.push_back(&fleet[index].breed());
+    cursors_.push_back({.sensor = index, .sensors = 1, .breed = static_cast<std::uint16_t>(breed)});
+  }
+  for (Cursor& cursor : cursors_) start(cursor);
+  std::ranges::stable_sort(cursors_, {}, &Cursor::due);
+  for (std::size_t first = 0; first < cursors_.size(); first += block_size) {
+    block_due_.push_back(cursors_[first].due);
+  }
+  next_due_ = block_due_.front();
+}
+
+void Feed::start(Cursor& cursor) {
+  const Elapsed since = from_ - fleet_[cursor.sensor].latest_arrival(0s);
+  cursor.regulars = fleet_[cursor.sensor].regular_before(since);
+  const auto first_hop = static_cast<std::uint32_t>(hops_.size());
+  for (SensorIndex sensor = cursor.sensor; sensor < cursor.sensor + cursor.sensors; ++sensor) {
+    for (const Hop& hop : fleet_[sensor].hops()) {
+      if (hop.taken < since) {
+        ++hops_taken_[sensor];
+      } else {
+        hops_.push_back({sensor, hop.number, hop.taken, {}, cursor.breed, 1});
+      }
+    }
+  }
+  if (hops_.size() > first_hop) {
+    std::ranges::stable_sort(std::span(hops_).subspan(first_hop), {}, &Arrival::taken);
+    hops_.push_back(no_hop);
+    cursor.next_hop = first_hop;
+  }
+  aim(cursor, fleet_[cursor.sensor]);
+}
+
+void Feed::aim(Cursor& cursor, const SimulatedSensor& sensor) const {
+  cursor.taken = std::min(sensor.regular(cursor.regulars), hops_[cursor.next_hop].taken);
+  cursor.due = sensor.earliest_arrival(cursor.taken);
+  const bool held_past_the_end = cursor.due > sensor.latest_arrival(until_);
+  if (held_past_the_end) cursor.due = cursor.taken + sensor.delay();
+  if (cursor.taken >= until_) cursor.due = forever;
+}
+
+// A backlog goes in short steps, so that records come in about the order of their arrival.
+void Feed::take(Elapsed now, const Listener& listener) {
+  listener_ = &listener;
+  for (given_ = 0; next() <= now && given_ < records_at_once;) {
+    horizon_ = std::min(now, next() + step_length - 1ns);
+    step();
+  }
+  hand_over();
+}
+
+void Feed::hand_over() {
+  if (arrived_count_ > 0) (*listener_)(std::span(arrived_).first(std::exchange(arrived_count_, 0)));
+}
+
+void Feed::step() {
+  while (next_in_flight_ <= horizon_) land();
+  if (next_due_ > horizon_) return;
+
+  next_due_ = forever;
+  for (std::size_t block = 0; block < block_due_.size(); ++block) {
+    if (block_due_[block] <= horizon_) {
+      const std::span<Cursor> rest = std::span(cursors_).subspan(block * block_size);
+      block_due_[block] = advance(rest.first(std::min(rest.size(), block_size)));
+    }
+    next_due_ = std::min(next_due_, block_due_[block]);
+  }
+  send_departures();
+}
+
+// Returns when the block is next due.
+[[gnu::flatten]] Elapsed Feed::advance(std::span<Cursor> block) {
+  Elapsed due = forever;
+  for (Cursor& cursor : block) {
+    __builtin_prefetch(&fleet_[std::min(&cursor + cursors_ahead, &cursors_.back())->sensor]);
+    for (std::size_t turn = 0; cursor.due <= horizon_ && turn < turns_max_; ++turn) {
+      const SimulatedSensor& first = fleet_[cursor.sensor];
+      send_next(cursor, first);
+      aim(cursor, first);
+    }
+    due = std::min(due, cursor.due);
+  }
+  return due;
+}
+
+void Feed::send_next(Cursor& cursor, const SimulatedSensor& first) {
+  if (const Arrival& hop = hops_[cursor.next_hop]; hop.taken == cursor.taken) {
+    ++cursor.next_hop;
+    ++hops_taken_[hop.sensor];
+    return depart(hop);
+  }
+  if (cursor.sensors > 1 && cursor.due >= from_ &&
+      cursor.due == first.earliest_arrival(cursor.taken)) {
+    send_in_step(cursor);
+  } else {
+    for (SensorIndex sensor = cursor.sensor; sensor < cursor.sensor + cursor.sensors; ++sensor) {
+      depart({sensor, cursor.regulars + hops_taken_[sensor], cursor.taken, {}, cursor.breed});
+    }
+  }
+  ++cursor.regulars;
+}
+
+[[gnu::noinline]] void Feed::send_in_step(Cursor cursor) {
+  send_departures();
+  const Number* const hops_taken = hops_taken_.data();
+  given_ += cursor.sensors;
+  for (SensorIndex sensor = cursor.sensor, end = sensor + cursor.sensors; sensor < end;) {
+    const std::size_t count = std::min<std::size_t>(end - sensor, arrived_.size() - arrived_count_);
+    for (Arrival& record : std::span(arrived_).subspan(arrived_count_, count)) {
+      const Number number = cursor.regulars + hops_taken[sensor];
+      record = {sensor++, number, cursor.taken, cursor.due, cursor.breed};
+    }
+    arrived_count_ += count;
+    if (arrived_count_ == arrived_.size()) hand_over();
+  }
+}
+
+// ---- Records whose path is a matter of chance ----
+
+void Feed::depart(const Arrival& record) {
+  Departures& all = departures_;
+  if (all.count == arrivals_at_once || all.breed != record.breed) send_departures();
+  all.breed = record.breed;
+  all.sensor[all.count] = record.sensor;
+  all.number[all.count] = record.number;
+  all.hops[all.count] = record.hops;
+  all.taken[all.count++] = record.taken.count();
+}
+
+VECTORISED void Feed::draw_paths(const Breed& breed, Departures& __restrict departures) {
+  for (std::size_t row = 0; row < departures.count; ++row) {
+    const SimulatedSensor sensor(breed, static_cast<SensorIndex>(departures.sensor[row]));
+    const auto number = static_cast<Number>(departures.number[row]);
+    departures.arrival[row] = departures.taken[row] + sensor.path(number).count();
+    departures.lost[row] = sensor.lost(number) ? 1 : 0;
+    departures.repeated[row] = sensor.repeated(number) ? 1 : 0;
+  }
+}
+
+[[gnu::noinline, gnu::flatten]] void Feed::send_departures() {
+  Departures& all = departures_;
+  if (all.count == 0) return;
+  draw_paths(breed(all.breed), all);
+  const Script* const script = breed(all.breed).script;
+  given_ += all.count;
+  for (std::size_t row = 0, count = std::exchange(all.count, 0); row < count; ++row) {
+    Arrival record{static_cast<SensorIndex>(all.sensor[row]),
+                   static_cast<Number>(all.number[row]),
+                   Elapsed{all.taken[row]},
+                   Elapsed{all.arrival[row]},
+                   all.breed,
+                   static_cast<std::uint32_t>(all.hops[row])};
+    const SimulatedSensor& sensor = fleet_[record.sensor];
+    if (script != nullptr) record.arrival = script->release(record.arrival);
+    const bool held_past_the_end =
+        script != nullptr && record.arrival > sensor.latest_arrival(until_);
+    if (held_past_the_end || (all.lost[row] != 0 && record.hops == 0)) {
+      place(record, lost_.emplace_back());
+    } else if (record.arrival >= from_) {
+      record.arrival <= horizon_ ? arrive(record) : fly(record);
+      if (all.repeated[row] == 0) continue;
+      record.arrival += sensor.echo(record.number);
+      fly(record);
+    }
+  }
+}
+
+inline void Feed::arrive(const Arrival& record) {
+  place(record, arrived_[arrived_count_]);
+  if (++arrived_count_ == arrived_.size()) hand_over();
+}
+
+std::size_t Feed::slot_at(Elapsed time) const {
+  return static_cast<std::size_t>(time / slot_length) & (in_flight_.size() - 1);
+}
+
+[[gnu::always_inline]] inline void Feed::fly(const Arrival& record) {
+  const std::size_t slot = slot_at(record.arrival);
+  place(record, in_flight_[slot].emplace_back());
+  slot_due_[slot] = std::min(slot_due_[slot], record.arrival);
+  next_in_flight_ = std::min(next_in_flight_, record.arrival);
+}
+
+// Whether a record has arrived cannot be foreseen, so it is copied both ways, with no branch.
+void Feed::land() {
+  const Elapsed horizon = horizon_;
+  const std::size_t slot = slot_at(next_in_flight_);
+  std::vector<Arrival>& records = in_flight_[slot];
+  std::size_t kept = 0;
+  std::size_t count = arrived_count_;
+  Elapsed due = forever;
+  Arrival* const staying = records.data();
+  for (const Arrival& record : records) {
+    const auto stays = static_cast<std::uint64_t>((horizon - record.arrival).count()) >> 63;
+    arrived_[count] = record;
+    staying[kept] = record;
+    count += 1 - stays;
+    kept += stays;
+    if (count == arrived_.size()) (*listener_)(std::span(arrived_).first(std::exchange(count, 0)));
+  }
+  arrived_count_ = count;
+  records.resize(kept);
+  for (const Arrival& record : records) due = std::min(due, record.arrival);
+  slot_due_[slot] = due;
+  next_in_flight_ = std::ranges::min(slot_due_);
+}
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,225 @@
+#include "bench/load/simulated_gateway.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "admin/admin.h"
+#include "base/fail.h"
+#include "base/vectorised.h"
+#include "bench/load/run_length.h"
+
+namespace freezeframe::bench {
+namespace {
+
+// Unaligned sensors would ask for a wake-up for every record. A real gateway's reads gather too.
+constexpr Duration wake_up_step = 250us;
+
+// Some records of one breed, in columns.
+struct Readings {
+  template <class T>
+  using Column = std::array<T, Feed::arrivals_at_once>;
+
+  void add(const Arrival& record) {
+    sensors[count] = record.sensor;
+    draws[count] = record.number;
+    times[count++] = record.taken.count();
+  }
+
+  std::uint32_t count = 0;
+  Column<std::uint64_t> sensors;
+  Column<std::uint64_t> draws;  // Until they are taken, their numbers.
+  Column<Elapsed::rep> times;   // Until they are taken, in true time.
+};
+
+VECTORISED void take(const Breed& breed, Readings& __restrict readings) {
+  for (std::size_t row = 0; row < readings.count; ++row) {
+    const SimulatedSensor sensor(breed, static_cast<SensorIndex>(readings.sensors[row]));
+    readings.draws[row] = sensor.draw(static_cast<Number>(readings.draws[row]));
+    readings.times[row] = sensor.drifted(Elapsed{readings.times[row]}).count();
+  }
+}
+
+VECTORISED std::size_t long_run_of(std::span<const std::uint64_t> tickets) {
+  return streak(tickets.size(), [&](std::size_t row) { return tickets[row] ^ tickets[0]; });
+}
+
+std::size_t equal_tickets(std::span<const std::uint64_t> tickets) {
+  return tickets.size() > 1 && tickets[1] == tickets[0] ? long_run_of(tickets) : 1;
+}
+
+SensorSpec spec_of(const Fleet& fleet, SensorIndex index) {
+  const SimulatedSensor& sensor = fleet[index];
+  const SensorClass& kind = sensor.kind();
+  Timing timing{.rate = kind.rate, .rising = sensor.times_rise()};
+  if (kind.delay_known) timing.path_delay = sensor.delay() + kind.jitter.least;
+  return {fleet.name(index), channels_of(kind), {{"class", kind.name}}, timing};
+}
+
+}  // namespace
+
+Result<std::vector<SensorId>> register_fleet(Admin& admin, const std::string& dataset,
+                                             const Fleet& fleet) {
+  std::vector<SensorId> ids(fleet.size());
+  for (std::uint32_t gateway = 0; gateway < fleet.gateways(); ++gateway) {
+    const std::vector<SensorIndex>& sensors = fleet.sensors_of(gateway);
+    std::vector<SensorSpec> specs;
+    specs.reserve(sensors.size());
+    for (const SensorIndex sensor : sensors) specs.push_back(spec_of(fleet, sensor));
+    const std::vector<SensorId> given =
+        TRY(admin.register_sensors(dataset, specs, fleet.scenario().records_per_second()));
+    for (std::size_t index = 0; index < sensors.size(); ++index) ids[sensors[index]] = given[index];
+  }
+  return ids;
+}
+
+Instant choose_origin(const Scenario& scenario, Instant now) {
+  const Instant soonest = now + 200ms;
+  const bool tenths_do = std::ranges::all_of(
+      scenario.sensors, [](const SensorClass& kind) { return std::fmod(kind.rate, 10) == 0; });
+  if (tenths_do) return std::chrono::ceil<std::chrono::duration<std::int64_t, std::deci>>(soonest);
+  return std::chrono::ceil<std::chrono::seconds>(soonest);
+}
+
+Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
+    const std::string& cluster_file, GatewayOptions options, const Fleet& fleet,
+    std::span<const SensorId> ids, std::uint32_t index, const TrueClock& clock) {
+  std::unique_ptr<SimulatedGateway> self(new SimulatedGateway(fleet, index, clock));
+  const ClusterShape& cluster = fleet.scenario().cluster;
+  options.slot = fmt::format("{}-gateway-{}", fleet.scenario().sensors.front().name, index);
+  if (cluster.batch_period) options.batch_period = options.unawaited_period = *cluster.batch_period;
+  options.takeover_after = std::max(options.takeover_after, 4 * options.batch_period);
+  options.grace = std::max<Duration>(500ms, 4 * options.batch_period);
+  options.on_verdicts = std::bind_front(&SimulatedGateway::on_verdicts, self.get());
+  self->gateway_ = TRY(Gateway::open(cluster_file, std::move(options)));
+
+  std::vector<SensorId> own;
+  for (const SensorIndex sensor : fleet.sensors_of(index)) {
+    own.push_back(ids[sensor]);
+    self->values_size_max_ = std::max(self->values_size_max_, fleet[sensor].kind().values_size());
+  }
+  TRY(self->gateway_->adopt(own));
+  TRY(self->gateway_->wait_until_ready());
+  return self;
+}
+
+Result<> SimulatedGateway::start(const FleetIds& roll, Elapsed until) {
+  roll_ = &roll;
+  until_ = until;
+  next_arrival_ = std::max(clock_.now() - roll.origin(), Elapsed{});
+  values_.resize(offers_.size() * values_size_max_);
+  return gateway_->add_source(*this);
+}
+
+// The gateway's clock may be wrong, and the thread may have been held up since it was read. Taking
+// that for time that records had waited would make their clocks look fast.
+Instant SimulatedGateway::true_time_of(Instant gateway_clock) {
+  std::shift_left(clock_errors_.begin(), clock_errors_.end(), 1);
+  clock_errors_.back() = clock_.now() - gateway_clock;
+  return gateway_clock + std::ranges::min(clock_errors_);
+}
+
+Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
+  const Elapsed elapsed = true_time_of(now) - roll_->origin();
+  if (!feed_) feed_.emplace(fleet_, fleet_.sensors_of(index_), elapsed, until_);
+
+  feed_->take(elapsed, [&](std::span<const Arrival> arrived) {
+    for (std::size_t made = 0; made < arrived.size();) made = make_offers(arrived, made, elapsed);
+    intake.offer(std::span(offers_).first(arrived.size()));
+  });
+  note_lost(feed_->take_lost());
+
+  const Elapsed next = feed_->next();
+  next_arrival_ = next;
+  if (next == forever) return {};
+  if (next <= elapsed) {
+    return {.due = now, .backlog = true, .offered_through = now - (elapsed - next) - 1ns};
+  }
+  const Elapsed wake_up = (next + wake_up_step - 1ns) / wake_up_step * wake_up_step;
+  return {.due = now + (wake_up - elapsed)};
+}
+
+// From `first` on, for as long as the sensors are of one breed. Returns where that ends.
+std::size_t SimulatedGateway::make_offers(std::span<const Arrival> arrived, std::size_t first,
+                                          Elapsed now) {
+  const std::uint32_t kin = arrived[first].breed;
+  Readings readings;  // NOLINT(*-member-init)
+  for (const Arrival& record : arrived.subspan(first)) {
+    if (record.breed != kin) break;
+    readings.add(record);
+  }
+  const Breed& breed = feed_->breed(kin);
+  take(breed, readings);
+  std::uint8_t* const values = &values_[first * values_size_max_];
+  fill_values(breed.kind, std::span(readings.draws).first(readings.count), values);
+
+  const SimulatedSensor any(breed, 0);
+  const std::size_t size = breed.kind.values_size();
+  const std::span<const SensorId> ids = roll_->ids();
+  const std::uint32_t session = roll_->session();
+  const SensorTime origin = roll_->sensor_time(0s);
+  for (std::size_t index = 0, row = first; index < readings.count; ++index, ++row) {
+    const Arrival& record = arrived[row];
+    Offer& offer = offers_[row];
+    offer.key = {ids[record.sensor], session, record.number};
+    offer.time = origin + Elapsed{readings.times[index]} + any.clock_error(record.taken);
+    offer.flags = any.flags_at(record.taken);
+    offer.values = {values + index * size, size};
+    offer.causes = record.hops > 0 ? causes_of(record, causes_[row]) : std::span<const Token>();
+    offer.ticket = static_cast<std::uint64_t>(record.arrival.count());
+    offer.waited = now - record.arrival;
+  }
+  return first + readings.count;
+}
+
+std::span<const Token> SimulatedGateway::causes_of(const Arrival& record, Token& room) const {
+  const Hop& hop = *fleet_[record.sensor].hop(record.number);
+  if (!hop.has_cause) return {};
+  room = gateway_->token(roll_->key(hop.cause_sensor, hop.cause_number));
+  return {&room, 1};
+}
+
+void SimulatedGateway::note_lost(std::span<const Arrival> lost) {
+  if (lost.empty()) return;
+  const std::lock_guard lock(mutex_);
+  for (const Arrival& record : lost) {
+    news_.fates.add(record.sensor, record.number, Fate::lost_on_the_way);
+  }
+}
+
+void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
+  const std::lock_guard lock(mutex_);
+  news_.fates.add(verdicts, *roll_);
+  if (news_.rejection.empty() && verdicts.verdicts.front() != Verdict::saved) {
+    news_.rejection = gateway_->explain(verdicts, 0);
+  }
+  time_acks(verdicts);
+}
+
+void SimulatedGateway::time_acks(const Verdicts& verdicts) {
+  const Elapsed now = clock_.now() - roll_->origin();
+  const std::span<const std::uint64_t> tickets = verdicts.tickets;
+  for (std::size_t first = 0; first < tickets.size();) {
+    const std::size_t length = equal_tickets(tickets.subspan(first));
+    const Elapsed arrival{tickets[first]};
+    if (fleet_.scenario().measures(arrival)) news_.ack.add(now - arrival, length);
+    first += length;
+  }
+}
+
+SimulatedGateway::News SimulatedGateway::take_news() {
+  // Room is made here, so that the gateway's thread need not.
+  News fresh{.fates = VerdictRuns::with_room(room_)};
+  {
+    const std::lock_guard lock(mutex_);
+    std::swap(news_, fresh);
+  }
+  room_ = fresh.fates.size();
+  fresh.fates.fold();
+  return fresh;
+}
+
+Duration SimulatedGateway::behind() const {
+  return std::max(clock_.now() - roll_->origin() - next_arrival_.load(), Duration{});
+}
+
+}  // namespace freezeframe::bench

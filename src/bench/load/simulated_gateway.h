@@ -1,0 +1,85 @@
+// A real Gateway, fed by the simulated sensors that belong to it.
+#pragma once
+
+#include <mutex>
+
+#include "bench/check/verdict_runs.h"
+#include "bench/load/feed.h"
+#include "bench/load/fleet_ids.h"
+#include "bench/load/true_clock.h"
+#include "bench/report/histogram.h"
+#include "freezeframe/gateway.h"
+
+namespace freezeframe {
+class Admin;
+}
+
+namespace freezeframe::bench {
+
+// Registers the whole fleet, a gateway's sensors at a time, and gives the ids in fleet order.
+Result<std::vector<SensorId>> register_fleet(Admin& admin, const std::string& dataset,
+                                             const Fleet& fleet);
+
+// The next instant, not too soon, from which every aligned sensor's ticks fall on the second.
+Instant choose_origin(const Scenario& scenario, Instant now);
+
+class SimulatedGateway : private Source {
+ public:
+  // What has happened since it was last taken.
+  struct News {
+    VerdictRuns fates;
+    Histogram ack;          // From arrival to verdict, after the warm-up.
+    std::string rejection;  // The gateway's words on one rejected record.
+  };
+
+  // Returns once the gateway is ready for on-time records.
+  static Result<std::unique_ptr<SimulatedGateway>> open(const std::string& cluster_file,
+                                                        GatewayOptions options, const Fleet& fleet,
+                                                        std::span<const SensorId> ids,
+                                                        std::uint32_t index,
+                                                        const TrueClock& clock);
+
+  // Offers what arrives from now on, of the records taken before `until`.
+  Result<> start(const FleetIds& roll, Elapsed until);
+
+  News take_news();
+  Gateway& gateway() { return *gateway_; }
+
+  // How long the oldest record that has arrived, and is not yet offered, has waited.
+  Duration behind() const;
+  bool exhausted() const { return next_arrival_.load() == forever; }
+
+ private:
+  SimulatedGateway(const Fleet& fleet, std::uint32_t index, const TrueClock& clock)
+      : fleet_(fleet), index_(index), clock_(clock) {}
+
+  Instant true_time_of(Instant gateway_clock);
+  Progress poll(Instant now, Intake& intake) override;
+  std::size_t make_offers(std::span<const Arrival> arrived, std::size_t first, Elapsed now);
+  std::span<const Token> causes_of(const Arrival& record, Token& room) const;
+  void note_lost(std::span<const Arrival> lost);
+  void on_verdicts(const Verdicts& verdicts);
+  void time_acks(const Verdicts& verdicts);
+
+  const Fleet& fleet_;
+  std::uint32_t index_;
+  const TrueClock& clock_;
+  const FleetIds* roll_ = nullptr;
+  Elapsed until_{};
+  std::size_t values_size_max_ = 0;
+
+  // Of the gateway's thread.
+  std::array<Duration, 3> clock_errors_{forever, forever, forever};  // At the last few polls.
+  std::optional<Feed> feed_;
+  std::array<Offer, Feed::arrivals_at_once> offers_;
+  std::array<Token, Feed::arrivals_at_once> causes_;
+  Bytes values_;
+
+  std::atomic<Elapsed> next_arrival_{};
+  std::mutex mutex_;
+  News news_;
+  VerdictRuns::Size room_;            // Of the thread that takes the news.
+  std::unique_ptr<Gateway> gateway_;  // Last, so that its thread ends first.
+};
+
+}  // namespace freezeframe::bench

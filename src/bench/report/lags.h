@@ -1,0 +1,66 @@
+// How long reads took.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "bench/load/scenario.h"
+#include "bench/report/histogram.h"
+
+namespace freezeframe::bench {
+
+struct LagFigures {
+  // The live reads of one of `column_count` equal parts of the run.
+  struct Column {
+    std::uint64_t reads = 0;
+    Duration total{};
+    Duration worst{};
+  };
+  static constexpr std::size_t column_count = 400;
+
+  std::uint64_t answered = 0;
+  std::map<ErrorCode, std::uint64_t> refused;
+  std::string refusal;  // The words of the first.
+  Histogram answer;
+  Histogram stable;
+  Histogram history;
+  Histogram past_picture;  // Those of `history` that are pictures.
+  Duration longest_stall{};
+  Duration at_faults{};
+  std::vector<Column> timeline{column_count};
+};
+
+// When a live read's instant passed, its last group answered, and the reader held all of it.
+struct LiveAnswer {
+  Elapsed at{};
+  Elapsed stable{};
+  Elapsed whole{};
+};
+
+// Thread-safe. It is told only of reads that were due after the warm-up.
+class Lags {
+ public:
+  explicit Lags(const Scenario& scenario);
+
+  void on_live_answer(const LiveAnswer& answer);
+  void on_history_answer(ReadKind kind, Duration took);
+  void on_refusal(bool live, Elapsed due, Elapsed now, const Error& error);
+
+  // Some of the live answers since the last call.
+  std::vector<LiveAnswer> take_samples();
+
+  LagFigures finish(Elapsed now);
+
+ private:
+  void note_live(Elapsed at, Duration lag);
+
+  const Scenario& scenario_;
+  std::vector<Elapsed> edges_;  // When events start and end, in order.
+  std::mutex mutex_;
+  LagFigures figures_;
+  std::vector<LiveAnswer> samples_;
+  std::optional<Elapsed> stalled_since_;  // The first refused instant that no answer has passed.
+  Elapsed latest_answered_{};
+};
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,100 @@
+#include "bench/run/host.h"
+
+#include "bench/faults/fault_injector.h"
+#include "bench/run/coordinator_link.h"
+#include "bench/run/machine.h"
+#include "bench/run/placement.h"
+
+namespace freezeframe::bench {
+namespace {
+
+constexpr Duration vitals_period = 250ms;
+
+class Host {
+ public:
+  Host(const Fleet& fleet, LocalProcesses& crew, std::unique_ptr<CoordinatorLink> witness,
+       const Interruptions& interruptions)
+      : fleet_(fleet), crew_(crew), interruptions_(interruptions), witness_(std::move(witness)) {}
+
+  Result<> run(const Address& coordinator) {
+    TRY(witness_->steer(crew_.true_clock()));
+    witness_->listen();
+    TRY(crew_.start_nodes());
+    TRY(crew_.start_gateways(coordinator, false));
+    if (fleet_.scenario().cluster.standby) TRY(crew_.start_gateways(coordinator, true));
+    const std::unique_ptr<Admin> admin = TRY(Admin::connect(crew_.cluster().path));
+    Schedule agenda(interruptions_, TRY(await_start()), crew_.true_clock());
+    TRY(admin->catalog(CoordinatorLink::patience));
+    const FaultInjector saboteur({fleet_, agenda, crew_, *admin});
+    const Elapsed end = fleet_.scenario().end();
+    while (!witness_->dismissed()) {
+      report(agenda.now() >= end);
+      TRY(agenda.run_until(agenda.now() + vitals_period));
+    }
+    if (agenda.now() >= end) return {};
+    return fail(ErrorCode::unavailable, "the benchmark hung up before the end of the run");
+  }
+
+ private:
+  Result<Instant> await_start() {
+    std::future<Result<Instant>> start = TRY(witness_->report_ready());
+    do {
+      report(false);
+      TRY(interruptions_.sleep(0s));
+    } while (start.wait_for(vitals_period) != std::future_status::ready);
+    return start.get();
+  }
+
+  void report(bool sensors_done) {
+    const Result<> alive = crew_.check_alive(sensors_done);
+    // If the line has failed, the witness is about to be dismissed.
+    std::ignore = witness_->tell(ProcessStats{.usage = crew_.usage(),
+                                              .memory = crew_.memory(),
+                                              .storage = crew_.storage(),
+                                              .scheduling = crew_.scheduling(),
+                                              .clock_error_bound = witness_->clock_error_bound(),
+                                              .mishap = alive ? "" : alive.error().message});
+  }
+
+  const Fleet& fleet_;
+  LocalProcesses& crew_;
+  const Interruptions& interruptions_;
+  std::unique_ptr<CoordinatorLink> witness_;  // It steers a clock on the crew's switchboard.
+};
+
+}  // namespace
+
+Result<ClusterFile> write_cluster_file_of(const Assignment& assignment, const Fleet& fleet,
+                                          const std::filesystem::path& folder) {
+  constexpr std::uint32_t racks = 3;
+  const std::vector<std::uint32_t> hosts = deal_to_hosts(fleet, assignment.addresses.size());
+  ClusterFile cluster{.path = folder / "cluster.toml", .id = assignment.cluster, .insecure = true};
+  for (ProcessIndex node = 0; node < fleet.scenario().cluster.nodes(); ++node) {
+    const auto port = static_cast<std::uint16_t>(assignment.first_port + node);
+    cluster.nodes.push_back({NodeId{node},
+                             {assignment.addresses[hosts[node]], port},
+                             fmt::format("rack-{}", node % racks)});
+  }
+  TRY(write_cluster_file(cluster));
+  return cluster;
+}
+
+Result<> run_bench_host(const HostPart& part) {
+  std::unique_ptr<CoordinatorLink> witness = TRY(CoordinatorLink::dial(part.coordinator));
+  const auto assignment = TRY(witness->ask<Assignment>(Enlist{}));
+  const auto hosts = static_cast<std::uint32_t>(assignment.addresses.size());
+  if (assignment.host >= hosts) return fail(ErrorCode::invalid, "the benchmark has no such host");
+  const Interruptions interruptions;
+  const Fleet fleet(assignment.scenario.without_chains());
+
+  Scenario share = fleet.scenario();
+  share.scale_to((share.cluster.groups + hosts - 1) / hosts);
+  const auto scratch = TRY(Scratch::create(part.folder, share));
+  if (part.keep) scratch->keep();
+  const std::unique_ptr<LocalProcesses> crew = TRY(LocalProcesses::assemble(
+      fleet, TRY(write_cluster_file_of(assignment, fleet, scratch->path())),
+      {.host = assignment.host, .hosts = hosts, .remote = true}));
+  return Host(fleet, *crew, std::move(witness), interruptions).run(part.coordinator);
+}
+
+}  // namespace freezeframe::bench

@@ -1,0 +1,164 @@
+#include "bench/run/parts.h"
+
+#include <csignal>
+#include <thread>
+
+#include "bench/faults/faulty_disk.h"
+#include "bench/faults/faulty_link.h"
+#include "bench/report/cpu_time.h"
+#include "bench/run/coordinator_link.h"
+#include "runtime/local_cluster.h"
+#include "runtime/run_node.h"
+
+namespace freezeframe::bench {
+namespace {
+
+constexpr Duration testimony_period = 10ms;
+constexpr Duration remote_testimony_period = 50ms;       // It shares the readers' link.
+constexpr std::uint64_t testimonies_per_histogram = 25;  // It is larger than the verdicts.
+
+// Long enough for a batch or two to be written and never synced.
+constexpr Duration brownout = 3ms;
+
+void await_power_loss(Switches& switches, FaultyDisk& disk) {
+  sigset_t all;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  while (::sem_wait(&switches.power_fails) != 0) continue;
+  disk.stall_syncs();
+  std::this_thread::sleep_for(brownout);
+  const auto dark = disk.lose_power(Dice(random_seed()));
+  ::kill(::getpid(), SIGKILL);
+}
+
+Hooks link_and_clock_hooks(const FaultSwitches& board, ProcessIndex process,
+                           std::optional<NodeId> node) {
+  Switches& switches = board[process];
+  Hooks hooks{.network = [&switches, node] { return make_faulty_link(switches, node); }};
+  if (switches.cpu.load()) hooks.cpu = [&switches] { return switches.cpu.load().value_or(0); };
+  if (board.needs().clock) {
+    hooks.wall_clock = [&switches, clock = board.true_clock()](Instant /*own*/) {
+      return clock.now() + Duration{switches.clock_offset_ns};
+    };
+  }
+  return hooks;
+}
+
+// Reports a gateway's verdicts as they come.
+class Testifier {
+ public:
+  // `switches` is null if no crew started this process.
+  Testifier(CoordinatorLink& witness, const TrueClock& clock, Instant origin, Switches* switches)
+      : witness_(witness), clock_(clock), origin_(origin), switches_(switches) {}
+
+  // Only a sleep that overran while no other thread worked is a freeze. A gateway that is too busy
+  // to answer has no excuse.
+  void rest() {
+    const Uptime start = steady_now();
+    const Duration worked = cpu_time_of(CLOCK_PROCESS_CPUTIME_ID);
+    std::this_thread::sleep_for(switches_ != nullptr ? testimony_period : remote_testimony_period);
+    const bool idle = cpu_time_of(CLOCK_PROCESS_CPUTIME_ID) - worked < 4 * testimony_period;
+    if (idle) frozen_for_ = steady_now() - start;
+  }
+
+  Result<> testify(SimulatedGateway& gateway, bool last) {
+    const GatewayStatus status = gateway.gateway().status();
+    const Elapsed now = clock_.now() - origin_;
+    if (switches_ != nullptr) switches_->writing = status.groups_writing > 0;
+    SimulatedGateway::News news = gateway.take_news();
+    acks_.merge(std::exchange(news.ack, {}));
+    if (last || ++testimonies_ % testimonies_per_histogram == 0) std::swap(news.ack, acks_);
+    return witness_.tell(
+        VerdictReport{.news = std::move(news),
+                      .pending = status.pending,
+                      .writing = status.groups_writing > 0,
+                      .full = status.buffered_bytes >= GatewayOptions{}.buffer_bytes,
+                      .behind = gateway.behind(),
+                      .frozen_for = std::exchange(frozen_for_, {}),
+                      .now = now,
+                      .clock_error_bound = witness_.clock_error_bound(),
+                      .last = last});
+  }
+
+ private:
+  CoordinatorLink& witness_;
+  const TrueClock& clock_;
+  Instant origin_;
+  Switches* switches_;
+  Duration frozen_for_{};
+  Histogram acks_;
+  std::uint64_t testimonies_ = 0;
+};
+
+// Testifies until every record has been offered and has its verdict. The coordinator hangs up on a
+// gateway that is not done when it stops waiting.
+Result<> serve(Testifier testifier, SimulatedGateway& gateway) {
+  while (!gateway.exhausted() || gateway.gateway().status().pending > 0) {
+    testifier.rest();
+    TRY(testifier.testify(gateway, false));
+    if (const GatewayStatus status = gateway.gateway().status(); status.stopped) {
+      return fail(status.trouble.value_or(Error{ErrorCode::failed, "the gateway has stopped"}));
+    }
+  }
+  TRY(testifier.testify(gateway, true));
+  return gateway.gateway().finish();
+}
+
+}  // namespace
+
+Result<> run_bench_node(const std::string& cluster_file, NodeId node,
+                        const std::filesystem::path& switchboard) {
+  const ClusterFile cluster = TRY(read_cluster_file(cluster_file));
+  const std::filesystem::path folder = data_folder_of(cluster, node);
+  const FaultSwitches board = TRY(FaultSwitches::open(switchboard));
+  Hooks hooks = link_and_clock_hooks(board, raw(node), node);
+  if (board.needs().disk) {
+    hooks.disk = [&](std::unique_ptr<Disk> real) {
+      Switches& switches = board[raw(node)];
+      const bool mortal = board.needs().power;
+      auto disk = std::make_unique<FaultyDisk>(std::move(real), folder, switches, mortal);
+      if (mortal) std::thread(await_power_loss, std::ref(switches), std::ref(*disk)).detach();
+      return disk;
+    };
+  }
+  return run_node(cluster, node, folder, hooks);
+}
+
+Result<> run_bench_gateway(const GatewayPart& part) {
+  const std::unique_ptr<CoordinatorLink> witness = TRY(CoordinatorLink::dial(part.coordinator));
+  auto welcome = TRY(witness->ask<Welcome>(Join{part.gateway, part.standby}));
+  std::optional<FaultSwitches> board;
+  TrueClock clock;
+  Hooks hooks;
+  if (part.switchboard.empty()) {
+    // In the field a time service would keep the gateway's clock true.
+    TRY(witness->steer(clock));
+    hooks.wall_clock = [&clock](Instant /*own*/) { return clock.now(); };
+  } else {
+    board = TRY(FaultSwitches::open(part.switchboard));
+    clock = board->true_clock();
+    hooks = link_and_clock_hooks(*board, part.process, std::nullopt);
+  }
+  witness->listen();
+  Fleet fleet(welcome.scenario.without_chains());
+  fleet.set_hops_of(part.gateway, std::move(welcome.hops));
+  const GatewayOptions options{.dataset = welcome.dataset,
+                               .standby = fleet.scenario().cluster.standby,
+                               .patience = 24h,
+                               .hooks = &hooks};
+  std::optional<FleetIds> roll;
+  // A gateway that restarts while the directory is down keeps trying, as its supervisor would.
+  Result<std::unique_ptr<SimulatedGateway>> opened;
+  const Uptime deadline = steady_now() + CoordinatorLink::patience;
+  do {
+    opened =
+        SimulatedGateway::open(part.cluster_file, options, fleet, welcome.ids, part.gateway, clock);
+  } while (!opened && opened.error().code == ErrorCode::unavailable && steady_now() < deadline);
+  const std::unique_ptr<SimulatedGateway> gateway = TRY(std::move(opened));
+  roll.emplace(welcome.ids, TRY(TRY(witness->report_ready()).get()));
+  TRY(gateway->start(*roll, fleet.scenario().end() + run_on));
+  return serve({*witness, clock, roll->origin(), board ? &(*board)[part.process] : nullptr},
+               *gateway);
+}
+
+}  // namespace freezeframe::bench

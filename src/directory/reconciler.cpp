@@ -1,0 +1,283 @@
+#include "directory/reconciler.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "directory/decide.h"
+#include "directory/placement.h"
+#include "wire/message.h"
+
+namespace freezeframe::directory {
+namespace {
+
+// A group with something to do is asked at once, then less and less often.
+constexpr Duration busy_interval_min = 2ms;
+constexpr Duration busy_interval_max = 100ms;
+
+// A thousand quiet replicas then cost the writer 500 small messages a second.
+constexpr Duration quiet_interval_max = 2s;
+
+// A status older than this says nothing of the present.
+constexpr Duration status_life = 500ms;
+
+Duration quiet_interval(const Catalog& catalog) {
+  return std::min(quiet_interval_max, catalog.replace_after.value_or(1h) / 4);
+}
+
+const Config* config_of(const GroupStatus& status) {
+  const ReplicaStatus* best = best_informed(status);
+  return best == nullptr ? nullptr : &*best->config;
+}
+
+std::optional<NodeId> joiner_in(const Config& config) {
+  for (const NodeId node : config.next_roster) {
+    if (!contains(config.roster, node)) return node;
+  }
+  return std::nullopt;
+}
+
+// What the group has yet to do, if anything.
+std::optional<Amend> amendment_for(const Dataset* dataset, const Group& group,
+                                   const Config& config) {
+  Amend amend;
+  if (dataset != nullptr) {
+    Settings wanted = settings_for(*dataset, group.id);
+    if (!settings_agree(config.settings, wanted)) amend.settings = std::move(wanted);
+    amend.finish = dataset->state == Dataset::State::finishing && !config.finished();
+  }
+  const std::optional<NodeId> joiner = joiner_in(config);
+  if (joiner && (!group.replacement || group.replacement->joining != *joiner ||
+                 contains(config.next_roster, group.replacement->leaving))) {
+    amend.cancel_joining = joiner;
+  } else if (group.replacement) {
+    amend.replace = {group.replacement->leaving, group.replacement->joining, config.replacements};
+  }
+  if (!amend.settings && !amend.finish && !amend.cancel_joining && !amend.replace) return {};
+  return amend;
+}
+
+// Create is never sent once a group is known to have formed, because it would make a group that
+// has lost every disk start again, empty, and answer as if nothing had been written.
+GroupMessage request_for(const Catalog& catalog, const Group& group, const Config* config) {
+  const Dataset* dataset = catalog.find(group.dataset);
+  if (config != nullptr) {
+    if (std::optional<Amend> amend = amendment_for(dataset, group, *config)) return *amend;
+  } else if (group.state == Group::State::forming) {
+    return Create{first_config(replicas_of(group), settings_for(*dataset, group.id))};
+  }
+  return AskStatus{};
+}
+
+// The group's entry with the roster of `config`, if that is news.
+std::optional<Group> with_roster_of(const Config& config, Group group) {
+  if (config.term.counter <= group.roster_term || std::ranges::equal(config.roster, group.roster)) {
+    return std::nullopt;
+  }
+  group.roster.assign(config.roster.begin(), config.roster.end());
+  group.roster_term = config.term.counter;
+  if (group.replacement && (!contains(config.roster, group.replacement->leaving) ||
+                            contains(config.roster, group.replacement->joining))) {
+    group.replacement.reset();
+  }
+  return group;
+}
+
+Edit in_state(Group group, Group::State state) {
+  group.state = state;
+  return PutGroup{std::move(group)};
+}
+
+}  // namespace
+
+void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& status, Now now) {
+  if (status.role != ReplicaStatus::Role::failed) heard_at_[from] = now.steady;
+  const auto found = watches_.find(group);
+  if (found == watches_.end() || !found->second.silent_for.contains(from)) return;
+  Watch& watch = found->second;
+  ReplicaStatus& kept = watch.status[from] = status;
+  if (kept.config) kept.config->streams = std::vector<Stream>();
+  watch.silent_for[from] = {};
+  if (status.role != ReplicaStatus::Role::failed) watch.dead_for[from] = {};
+  watch.news = true;
+  due_ = long_ago;
+}
+
+void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
+  for (const Edit& edit : entry.edits) {
+    if (const auto* put = std::get_if<PutGroup>(&edit)) hasten(put->group.id);
+    if (const auto* put = std::get_if<PutDataset>(&edit)) {
+      for (const GroupId id : put->head.groups) {
+        const Config* config = config_of(watches_[id].status);
+        if (!std::holds_alternative<AskStatus>(request_for(catalog, *catalog.find(id), config))) {
+          hasten(id);
+        }
+      }
+    }
+  }
+}
+
+void Reconciler::hasten(GroupId group) {
+  Watch& watch = watches_[group];
+  watch.ask_at = long_ago;
+  watch.hastened = true;
+  due_ = long_ago;
+}
+
+Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
+  if (catalog.find(directory_group) == nullptr) {
+    return {PutGroup{{.id = directory_group,
+                      .state = Group::State::ready,
+                      .roster{own.roster.begin(), own.roster.end()}}}};
+  }
+  Edits edits;
+  due_ = never;
+  for (const auto& [id, group] : catalog.groups) {
+    Watch& watch = watches_[id];
+    const bool ask_now = now.steady >= watch.ask_at;
+    // A review may assume that no other has made edits which `catalog` lacks.
+    if (edits.empty() && (std::exchange(watch.news, false) || ask_now)) {
+      edits = review(catalog, group, watch, now);
+    }
+    if (ask_now) ask(catalog, group, watch, now);
+    due_ = std::min(due_, watch.ask_at);
+  }
+  if (!edits.empty()) due_ = long_ago;
+  return edits;
+}
+
+Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watch, Now now) {
+  const Config* config = config_of(watch.status);
+  if (config == nullptr) return {};
+  if (std::optional<Group> changed = with_roster_of(*config, group)) return {PutGroup{*changed}};
+  if (const Dataset* dataset = catalog.find(group.dataset)) {
+    if (dataset->state == Dataset::State::forming) return review_dataset(catalog, *dataset);
+    if (dataset->state == Dataset::State::finishing) {
+      if (Edits edits = review_dataset(catalog, *dataset); !edits.empty()) return edits;
+    }
+    if (group.state == Group::State::forming) {
+      DatasetHead head = *dataset;
+      head.groups.push_back(group.id);
+      ++head.settings_version;
+      return {in_state(group, Group::State::joining), PutDataset{std::move(head)}};
+    }
+    if (group.state == Group::State::joining && has_joined(*dataset, group, watch)) {
+      return {in_state(group, Group::State::ready)};
+    }
+  }
+  return replace_the_dead(catalog, group, watch, now);
+}
+
+// A reader with the old list may have been answered up to the bound of the anchor's term that
+// lists the group. So the group takes no sensor until it can take no record beneath that bound.
+bool Reconciler::has_joined(const Dataset& dataset, const Group& group, Watch& watch) {
+  const Config* anchor = config_of(watches_[dataset.groups.front()].status);
+  if (!watch.listed_at && anchor != nullptr &&
+      std::ranges::count(anchor->settings.groups, group.id) != 0) {
+    watch.listed_at = anchor->bound;
+  }
+  return watch.listed_at && frontier_of(watch.status) >= *watch.listed_at;
+}
+
+Edits Reconciler::review_dataset(const Catalog& catalog, const Dataset& dataset) {
+  const bool forming = dataset.state == Dataset::State::forming;
+  for (const GroupId id : dataset.groups) {
+    const Config* config = config_of(watches_[id].status);
+    if (config == nullptr || (!forming && !config->finished())) return {};
+  }
+  DatasetHead head = dataset;
+  head.state = forming ? Dataset::State::open : Dataset::State::finished;
+  Edits edits{PutDataset{std::move(head)}};
+  if (!forming) return edits;
+  for (const GroupId id : dataset.groups) {
+    edits.push_back(in_state(*catalog.find(id), Group::State::ready));
+  }
+  return edits;
+}
+
+Edits Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, const Watch& watch,
+                                   Now now) {
+  const auto is_dead = [&](NodeId node) {
+    const auto found = watch.dead_for.find(node);
+    return catalog.replace_after && found != watch.dead_for.end() &&
+           found->second > *catalog.replace_after;
+  };
+  if (group.replacement) {
+    // It ends only when the whole new roster is up, so any death there must be dealt with first.
+    const bool stayer_died =
+        !is_dead(group.replacement->leaving) && std::ranges::any_of(group.roster, is_dead);
+    if (!stayer_died && !is_dead(group.replacement->joining)) return {};
+    RARE_PATH("directory: a replacement is given up");
+    Group without = group;
+    without.replacement.reset();
+    return {PutGroup{std::move(without)}};
+  }
+  const auto dead = std::ranges::find_if(group.roster, is_dead);
+  if (dead == group.roster.end() || !check_can_replace(group, watch.status, *dead)) return {};
+  const ReplicaStatus& best = *best_informed(watch.status);
+  // A live group evicts a dead member. If it has not, the fault is in the link from here.
+  if (best.config->settings.kind == DatasetKind::live && contains(best.view.members, *dead)) {
+    return {};
+  }
+  const Result<NodeId> joining =
+      choose_replacement(catalog, group, *dead, running_spares(catalog, now));
+  if (!joining) return {};
+  RARE_PATH("directory: a dead replica is replaced");
+  Group with = group;
+  with.replacement = {*dead, *joining};
+  return {PutGroup{std::move(with)}};
+}
+
+// Spares are asked only while one is wanted, and none is chosen until all have had time to answer.
+std::set<NodeId> Reconciler::running_spares(const Catalog& catalog, Now now) {
+  const Duration interval = quiet_interval(catalog);
+  if (now.steady >= ask_spares_at_ + 2 * interval) spares_known_at_ = now.steady + interval / 2;
+  if (now.steady >= ask_spares_at_) {
+    ask_spares_at_ = now.steady + interval / 2;
+    for (const NodeId node : spares_of(catalog)) {
+      network_.send(peer_of(node), {directory_group, AskStatus{}});
+    }
+  }
+  std::set<NodeId> running;
+  if (now.steady < spares_known_at_) return running;
+  for (const auto& [node, heard_at] : heard_at_) {
+    if (now.steady - heard_at < 2 * interval) running.insert(node);
+  }
+  return running;
+}
+
+// Silence is counted in rounds of asking, so that a pause of this process condemns nobody.
+void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, Now now) {
+  const Nodes replicas = replicas_of(group);
+  const auto gone = [&](const auto& each) { return !contains(replicas, each.first); };
+  std::erase_if(watch.status, gone);
+  std::erase_if(watch.silent_for, gone);
+  std::erase_if(watch.dead_for, gone);
+  for (const NodeId node : replicas) {
+    if (watch.silent_for[node] >= status_life) watch.status.erase(node);
+  }
+
+  const Config* config = config_of(watch.status);
+  const GroupMessage request = request_for(catalog, group, config);
+  // A round that was cut short counts for what it lasted, or frequent changes would hide a death.
+  const Duration round = std::min(now.steady, watch.asked_at + watch.interval) - watch.asked_at;
+  for (const NodeId node : replicas) {
+    network_.send(peer_of(node), {group.id, request});
+    watch.silent_for[node] += round;
+    watch.dead_for[node] += round;
+  }
+  if (std::exchange(watch.hastened, false)) watch.interval = {};
+
+  const bool quiet = config != nullptr && group.state == Group::State::ready &&
+                     std::holds_alternative<AskStatus>(request);
+  if (quiet) {
+    // A little apart for each group, so that the answers do not all come at once.
+    const Duration interval = quiet_interval(catalog);
+    watch.interval = interval - interval / 1024 * (raw(group.id) % 256);
+  } else {
+    watch.interval = std::clamp(watch.interval * 3 / 2, busy_interval_min, busy_interval_max);
+  }
+  watch.asked_at = now.steady;
+  watch.ask_at = now.steady + watch.interval;
+}
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,56 @@
+// Keeps the groups as the catalogue says, and the catalogue as the groups are. It makes new groups,
+// hands out settings, finishes archives, and replaces replicas that stay dead.
+#pragma once
+
+#include "base/host.h"
+#include "directory/edit.h"
+#include "directory/health.h"
+
+namespace freezeframe::directory {
+
+// It keeps nothing that it cannot learn again, so whatever one writer began, the next completes.
+class Reconciler {
+ public:
+  explicit Reconciler(Network& network) : network_(network) {}
+
+  void on_status(NodeId from, GroupId group, const ReplicaStatus& status, Now now);
+
+  // `catalog` has just taken `entry`: looks soon at the groups that this concerns.
+  void notice(const Entry& entry, const Catalog& catalog);
+
+  Uptime due() const { return due_; }
+
+  // Sends the requests that are due, and returns the edits that the answers so far call for.
+  // All of `catalog` must be saved. `own` is the directory's config.
+  Edits tend(const Catalog& catalog, const Config& own, Now now);
+
+ private:
+  struct Watch {
+    GroupStatus status;                     // Of the replicas that have answered lately.
+    std::map<NodeId, Duration> silent_for;  // Since each last answered.
+    std::map<NodeId, Duration> dead_for;    // Since each last answered with a working disk.
+    std::optional<Instant> listed_at;       // A bound of the anchor, once it lists this group.
+    Uptime asked_at = long_ago;
+    Uptime ask_at = long_ago;
+    Duration interval{};  // Planned between the last round of asking and the next.
+    bool hastened = false;
+    bool news = false;
+  };
+
+  Edits review(const Catalog& catalog, const Group& group, Watch& watch, Now now);
+  bool has_joined(const Dataset& dataset, const Group& group, Watch& watch);
+  Edits review_dataset(const Catalog& catalog, const Dataset& dataset);
+  Edits replace_the_dead(const Catalog& catalog, const Group& group, const Watch& watch, Now now);
+  std::set<NodeId> running_spares(const Catalog& catalog, Now now);
+  void ask(const Catalog& catalog, const Group& group, Watch& watch, Now now);
+  void hasten(GroupId group);
+
+  Network& network_;
+  std::map<GroupId, Watch> watches_;
+  Uptime due_ = long_ago;
+  std::map<NodeId, Uptime> heard_at_;
+  Uptime ask_spares_at_ = long_ago;
+  Uptime spares_known_at_ = never;
+};
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,130 @@
+#include "group/roll_call.h"
+
+#include <algorithm>
+
+#include "group/timing.h"
+
+namespace freezeframe::protocol {
+
+void RollCall::on_hello(NodeId from, const Hello& hello, Now now) {
+  Entry& peer = peers_[from];
+  peer.hello = hello;
+  peer.hello_at = now.steady;
+  const Term mine = state_.committed_term();
+  if (hello.committed < mine) state_.send(peer_of(from), Committed{*state_.committed});  // T6
+  if (hello.answer_wanted || hello.committed > mine) greet(from);
+}
+
+void RollCall::on_clock(NodeId from, Instant clock, Now now) {
+  if (clock <= beginning_of_time || clock >= end_of_time) return;
+  peers_[from].clock_ahead_of_uptime = clock.time_since_epoch() - now.steady.time_since_epoch();
+}
+
+void RollCall::on_any_message(NodeId from, Now now) { peers_[from].heard_at = now.steady; }
+
+Uptime RollCall::on_turn(Now now) {
+  if (!state_.in_roster()) return never;
+  const bool urgent = !state_.working();
+  const Duration period = urgent ? timing::urgent_heartbeat : timing::heartbeat;
+  if (now.steady >= greeted_at_ + period) {
+    greeted_at_ = now.steady;
+    for (const NodeId node : replicas()) {
+      if (node != state_.self) greet(node, urgent);
+    }
+  }
+  return greeted_at_ + period;
+}
+
+void RollCall::greet(NodeId node, bool answer_wanted) const {
+  const bool proposes = state_.latest() != nullptr && may_propose(*state_.latest(), state_.self);
+  state_.send(peer_of(node),
+              Hello{state_.incarnation, state_.committed_term(), state_.verified, state_.intact(),
+                    answer_wanted, proposes ? Term{} : state_.vote.promised, state_.heard_in_vain});
+}
+
+void RollCall::ask_all() const {
+  for (const NodeId node : replicas()) {
+    if (node != state_.self) greet(node, true);
+  }
+}
+
+Nodes RollCall::replicas() const {
+  Nodes nodes = state_.latest() != nullptr ? state_.latest()->replicas() : Nodes();
+  for (const NodeId node : rumoured_) {
+    if (!contains(nodes, node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+Voters RollCall::present(Now now) const {
+  Voters voters{{state_.self, state_.verified, state_.intact()}};
+  for (const auto& [node, peer] : peers_) {
+    if (now.steady < peer.hello_at + timing::presence) {
+      voters.push_back({node, peer.hello.verified, peer.hello.intact});
+    }
+  }
+  return voters;
+}
+
+bool RollCall::hears_majority(Now now) const {
+  Nodes heard{state_.self};
+  for (const auto& [node, peer] : peers_) {
+    if (now.steady < peer.hello_at + timing::presence) heard.push_back(node);
+  }
+  return state_.latest() != nullptr && state_.latest()->is_majority(heard);
+}
+
+bool RollCall::in_touch(Now now) const {
+  const Uptime lately = now.steady - timing::touch_lasts;
+  return client_heard_at_ > lately || std::ranges::all_of(replicas(), [&](NodeId node) {
+           return node == state_.self || heard_at(node) > lately;
+         });
+}
+
+Names RollCall::names() const {
+  Names names;
+  for (const NodeId node : replicas()) {
+    const auto peer = peers_.find(node);
+    if (node == state_.self) {
+      names.push_back({node, state_.incarnation});
+    } else if (peer != peers_.end() && peer->second.hello_at != long_ago) {
+      names.push_back({node, peer->second.hello.incarnation});
+    }
+  }
+  return names;
+}
+
+bool RollCall::has_stranger(const Config& config, Now now) const {
+  const Nodes replicas = config.replicas();
+  return !has_name(config.names, state_.self, state_.incarnation) ||
+         std::ranges::any_of(peers_, [&](const auto& entry) {
+           const auto& [node, peer] = entry;
+           return contains(replicas, node) && now.steady < peer.hello_at + timing::presence &&
+                  (!has_name(config.names, node, peer.hello.incarnation) ||
+                   peer.hello.awaited > config.term);
+         });
+}
+
+Uptime RollCall::heard_at(NodeId node) const {
+  const auto peer = peers_.find(node);
+  return peer != peers_.end() ? peer->second.heard_at : long_ago;
+}
+
+Uptime RollCall::last_heard_a_peer() const {
+  Uptime last = long_ago;
+  for (const auto& [node, peer] : peers_) last = std::max(last, peer.heard_at);
+  return last;
+}
+
+Instant RollCall::latest_clock(Now now) const {
+  Instant latest = beginning_of_time;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.clock_ahead_of_uptime && now.steady < peer.heard_at + timing::presence) {
+      latest =
+          std::max(latest, Instant{now.steady.time_since_epoch() + *peer.clock_ahead_of_uptime});
+    }
+  }
+  return latest;
+}
+
+}  // namespace freezeframe::protocol

@@ -1,0 +1,64 @@
+// The roll call: which peers are up, under what incarnation, and what their clocks say.
+#pragma once
+
+#include <map>
+
+#include "group/quorum.h"
+#include "group/state.h"
+
+namespace freezeframe::protocol {
+
+class RollCall {
+ public:
+  explicit RollCall(const ReplicaState& state) : state_(state) {}
+
+  void on_hello(NodeId from, const Hello& hello, Now now);
+  void on_clock(NodeId from, Instant clock, Now now);
+  void on_any_message(NodeId from, Now now);
+  void on_client_heard(Now now) { client_heard_at_ = now.steady; }
+  Uptime on_turn(Now now);
+
+  void greet(NodeId node, bool answer_wanted = false) const;
+  void ask_all() const;  // For a Hello.
+  void greet_all_now() { greeted_at_ = long_ago; }
+
+  // The replicas of the latest config, and any that a report has brought up.
+  Nodes replicas() const;
+  void hear_of(const Nodes& nodes) { rumoured_ = nodes; }
+
+  // This replica, and the peers that are up.
+  Voters present(Now now) const;
+  bool hears_majority(Now now) const;
+
+  // Whether it has lately heard a client, or else every peer.
+  bool in_touch(Now now) const;
+
+  // T1: the latest incarnation known of each replica.
+  Names names() const;
+
+  // Whether a replica that is up cannot take part in the config, which does not name its
+  // incarnation or lies beneath its promise (T8).
+  bool has_stranger(const Config& config, Now now) const;
+
+  Uptime heard_at(NodeId node) const;
+  Uptime last_heard_a_peer() const;
+
+  // What the furthest ahead of the peers' clocks says now.
+  Instant latest_clock(Now now) const;
+
+ private:
+  struct Entry {
+    Hello hello;
+    Uptime hello_at = long_ago;
+    Uptime heard_at = long_ago;
+    std::optional<Duration> clock_ahead_of_uptime;
+  };
+
+  const ReplicaState& state_;
+  std::map<NodeId, Entry> peers_;
+  Nodes rumoured_;
+  Uptime greeted_at_ = long_ago;
+  Uptime client_heard_at_ = long_ago;
+};
+
+}  // namespace freezeframe::protocol

@@ -1,0 +1,50 @@
+#include "history/base.h"
+
+#include <algorithm>
+
+namespace freezeframe::storage {
+
+Spans merged(std::vector<Hold> holds) {
+  std::ranges::sort(holds, {}, &Hold::from);
+  Spans spans;
+  for (Hold hold : holds) {
+    if (hold.to < hold.from || hold.from >= end_of_time) continue;
+    // A single instant is kept by a block of one nanosecond.
+    hold.to = std::max(hold.to, hold.from + 1ns);
+    if (!spans.empty() && hold.from <= spans.back().to) {
+      spans.back().to = std::max(spans.back().to, hold.to);
+    } else {
+      spans.push_back(hold);
+    }
+  }
+  return spans;
+}
+
+Spans common(const Spans& a, const Spans& b) {
+  Spans spans;
+  for (auto i = a.begin(), j = b.begin(); i != a.end() && j != b.end(); i->to < j->to ? ++i : ++j) {
+    const Hold both{std::max(i->from, j->from), std::min(i->to, j->to)};
+    if (both.from < both.to) spans.push_back(both);
+  }
+  return spans;
+}
+
+void Base::add_lapsed(Key key) {
+  const auto place = std::ranges::lower_bound(lapsed, key.sensor, {}, &Key::sensor);
+  if (place == lapsed.end() || place->sensor != key.sensor) {
+    lapsed.insert(place, key);
+  } else {
+    *place = std::max(*place, key);
+  }
+}
+
+bool Base::keeps(Instant from, Instant to) const {
+  return std::ranges::any_of(kept, [&](Hold span) { return span.from <= from && to <= span.to; });
+}
+
+bool Base::keeps(const FileRef& file) const {
+  return std::ranges::any_of(kept,
+                             [&](Hold span) { return span.from < file.to && file.from < span.to; });
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,109 @@
+#include "history/batch_digester.h"
+
+#include <cstring>
+
+#include "base/vectorised.h"
+#include "history/digest.h"
+#include "log/entry.h"
+#include "wire/table_view.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// 10 kB, which stays in the first level of cache.
+constexpr std::size_t chunk_rows = 128;
+
+// Sensors with ids further apart are not tracked.
+constexpr std::size_t sensor_span_max = 1 << 16;
+
+// Each batch is compared with all that wait, so this bounds the work: about 3 us. It lets 4,000
+// sensors take 100 ms to report in turn.
+constexpr std::size_t waiting_marks_max = 128 << 10;
+constexpr std::size_t waiting_batches_max = 32;
+
+// Batches differ in length, so even in a steady stream a few in a row may supersede nothing.
+constexpr std::uint64_t steady_for_batches = 3;
+
+VECTORISED void clear_marks(std::span<std::uint8_t> marks, const std::uint8_t* __restrict cleared) {
+  for (std::size_t i = 0; i < marks.size(); ++i) marks[i] &= ~cleared[i];
+}
+
+VECTORISED TimeSpan span_of(const std::vector<Instant>& stamps) {
+  auto least = Duration::max().count();
+  auto greatest = Duration::min().count();
+  for (const Instant stamp : stamps) {
+    least = std::min(least, stamp.time_since_epoch().count());
+    greatest = std::max(greatest, stamp.time_since_epoch().count());
+  }
+  return {Instant{Duration{least}}, Instant{Duration{greatest}}};
+}
+
+VECTORISED void mark(const std::vector<SensorId>& sensors, std::uint32_t least,
+                     std::vector<std::uint8_t>& has) {
+  std::uint32_t greatest = 0;
+  for (const SensorId sensor : sensors) greatest = std::max(greatest, raw(sensor) - least);
+  if (greatest >= has.size()) has.resize(greatest + 1);
+  std::uint8_t* __restrict marks = has.data();
+  for (const SensorId sensor : sensors) marks[raw(sensor) - least] = 1;
+}
+
+}  // namespace
+
+bool BatchDigester::Coverage::strike(const Coverage& later) {
+  const std::uint64_t first = std::max(least_sensor, later.least_sensor);
+  const std::uint64_t end =
+      std::min(least_sensor + has.size(), later.least_sensor + later.has.size());
+  if (later.session != session || first >= end) return false;
+  clear_marks(std::span(has).subspan(first - least_sensor, end - first),
+              &later.has[first - later.least_sensor]);
+  struck_through = std::max(struck_through, later.greatest);
+  return std::memchr(has.data(), 1, has.size()) == nullptr;
+}
+
+void BatchDigester::supersede(const Batch& batch, Waiting& waiting, Skim& skim) {
+  std::vector<std::uint8_t> spare;
+  std::size_t marks = next_.has.size();
+  for (std::size_t place = waiting.batches.size(), kept = 1; place-- > 0;) {
+    Coverage& earlier = waiting.batches[place];
+    if (batch.least > earlier.greatest && earlier.strike(next_)) {
+      skim.superseded.push_back({earlier.number, earlier.struck_through});
+      waiting.steady_through = batch.number + steady_for_batches;
+    } else {
+      marks += earlier.has.size();
+      if (marks <= waiting_marks_max && ++kept <= waiting_batches_max) continue;
+    }
+    spare = std::move(earlier.has);
+    waiting.batches.erase(waiting.batches.begin() + static_cast<std::ptrdiff_t>(place));
+  }
+  waiting.batches.push_back(std::exchange(next_, {.has = std::move(spare)}));
+  skim.steady = batch.number <= waiting.steady_through;
+}
+
+std::optional<BatchDigester::Skim> BatchDigester::skim(const Batch& batch) {
+  const std::optional<TableView> table = TableView::of(batch);
+  if (!table) return {};
+
+  // Within one session of a live sensor, a later stamp means a later key. In an archive it may not.
+  const bool tracked = batch.seal != beginning_of_time && table->sessions().width == 0 &&
+                       std::size_t{1} << 8 * table->sensors().width <= sensor_span_max;
+  next_.number = batch.number;
+  next_.greatest = batch.greatest;
+  next_.session = table->sessions().base;
+  next_.least_sensor = static_cast<std::uint32_t>(table->sensors().base);
+  next_.has.clear();
+
+  Skim skim{static_cast<std::uint32_t>(table->size())};
+  TimeSpan stamps;
+  for (std::size_t first = 0; first < table->size(); first += chunk_rows) {
+    table->get_rows(first, std::min(chunk_rows, table->size() - first), rows_);
+    stamps.cover(span_of(rows_.stamp));
+    skim.digest += digest_of(rows_, Instant::min(), Instant::max());
+    if (tracked) mark(rows_.sensor, next_.least_sensor, next_.has);
+  }
+  if (stamps != TimeSpan{batch.least, batch.greatest}) return {};
+
+  if (tracked) supersede(batch, streams_[batch.stream], skim);
+  return skim;
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,53 @@
+// Reading a block: a span of history, rewritten into compressed columns.
+//
+// It is a grid of tiles: slices of time by bands of sensors. A picture reads one tile of each band,
+// and one sensor's records lie in one band, whose tiles are adjacent. The last part is the late
+// log.
+#pragma once
+
+#include "history/checkpoint.h"
+#include "history/run.h"
+#include "history/tree_file.h"
+
+namespace freezeframe::storage {
+
+// For one read. Every call blocks.
+class Block {
+ public:
+  explicit Block(TreeFile& file) : file_(file), contents_(file.contents()) {}
+
+  Result<Records> picture(Instant at, const Selection& selection);
+  Result<DigestSum> digest(Instant at);
+
+  // Gives the selected records stamped in (after, through], some slices at a time and by sensor
+  // within those, for as long as `take` returns true. Returns whether it got to the end.
+  // A slice that has many times `records_wanted` is given in pieces of time.
+  using Take = std::function<Result<bool>(const Records&)>;
+  Result<bool> scan(Instant after, Instant through, const Selection& selection, const Take& take,
+                    std::size_t records_wanted = SIZE_MAX);
+
+  Result<> late(Records& records, std::vector<Verdict>& reasons);
+
+ private:
+  std::size_t slice_at(Instant at) const;
+  Records empty_table() const;
+  std::vector<Instant> cuts_of(std::size_t slice, const std::vector<std::size_t>& bands,
+                               std::size_t records_wanted) const;
+
+  // Slices [first, last). If the disk is needed, it is asked at once for all up to `ahead`.
+  struct Slices {
+    std::size_t first = 0;
+    std::size_t last = first + 1;
+    std::size_t ahead = last;
+  };
+  template <class Visit>
+  Result<> for_each_run(const std::vector<std::size_t>& bands, Slices slices,
+                        const Selection& selection, Visit visit);
+
+  TreeFile& file_;
+  const FileContents& contents_;
+  RunCodec codec_;
+  bool prefetched_ = false;
+};
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,51 @@
+#include "history/checkpoint.h"
+
+#include "history/in_step.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::storage {
+
+Result<Checkpoint> Checkpoint::from(const CheckpointEntry& entry) {
+  Records rows;
+  if (!entry.latest.empty()) TRY(decode_records(entry.latest, rows));
+  return Checkpoint{entry.at, entry.digest, Latest(std::move(rows))};
+}
+
+CheckpointEntry Checkpoint::entry() const {
+  CheckpointEntry entry{at, digest, {}};
+  encode_records(latest.rows(), entry.latest);
+  return entry;
+}
+
+Result<> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
+                             const Ring::Tables& tables, BatchReader& reader) {
+  for (const BatchRef& batch : batches) {
+    if (batch.has_digest_for(at, to)) digest += *batch.digest;
+    if (!batch.matters_for(at, to)) continue;
+    const Records* round = batch.has_digest_for(at, to) ? last_round_of(batch) : nullptr;
+    const Records& records = round != nullptr ? *round : TRY(reader.read(batch))->saved;
+    if (!batch.has_digest_for(at, to)) digest += digest_of(records, at, to);
+    latest.offer(records, to);
+  }
+  for (const auto& table : tables) digest += digest_of(*table, at, to);
+  latest.offer_newest_first(tables, to);
+  at = to;
+  return {};
+}
+
+Result<std::shared_ptr<const Checkpoint>> CheckpointRef::load(bool may_block) const {
+  if (loaded) return loaded;
+  // A larger one would hold up the next batch while it was decoded.
+  constexpr std::size_t cached_bytes_max = 256 << 10;
+  std::optional<LogEntry> entry;
+  if (may_block) {
+    entry = TRY(read_entry(place));
+  } else if (place.size <= cached_bytes_max) {
+    entry = read_cached_entry(place);
+  }
+  if (!entry) return would_block();
+  return std::make_shared<const Checkpoint>(
+      TRY(Checkpoint::from(std::get<CheckpointEntry>(*entry))));
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,34 @@
+// The snapshot at one instant, in brief: its picture and its digest.
+#pragma once
+
+#include "history/digest.h"
+#include "history/latest.h"
+#include "history/ring.h"
+#include "log/batch_reader.h"
+
+namespace freezeframe::storage {
+
+struct Checkpoint {
+  Instant at = beginning_of_time;
+  DigestSum digest;
+  Latest latest;
+
+  static Result<Checkpoint> from(const CheckpointEntry& entry);
+  CheckpointEntry entry() const;
+
+  // The batches and tables have each record of (at, to] once. On failure this is left half done.
+  Result<> advance(Instant to, const std::vector<BatchRef>& batches, const Ring::Tables& tables,
+                   BatchReader& reader);
+};
+
+// A checkpoint in memory, or else in the log.
+struct CheckpointRef {
+  Instant at;
+  std::shared_ptr<const Checkpoint> loaded;
+  EntryPlace place;
+
+  // Fails as `overloaded` if it would have to block and may not.
+  Result<std::shared_ptr<const Checkpoint>> load(bool may_block) const;
+};
+
+}  // namespace freezeframe::storage

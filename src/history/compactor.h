@@ -1,0 +1,60 @@
+// Raising the base: dropping what has expired, rewriting the rest of the old log into blocks, and
+// taking over a peer's base. One change is under way at a time.
+#pragma once
+
+#include "history/holdings.h"
+
+namespace freezeframe::storage {
+
+class Compactor {
+ public:
+  // `on_installed` follows each change, and `on_damaged` names a file that needs repair.
+  Compactor(Holdings& holdings, std::function<void()> on_installed,
+            std::function<void(const FileRef&)> on_damaged);
+
+  void configure(const Settings& settings);
+
+  // Starts the change that is due, if any. With `thorough` it also looks for segments to free.
+  // Returns whether there is nothing to do for now.
+  bool start_next(bool thorough);
+
+  // The peer's files are all here, and its base is not beneath ours. Call it only when idle.
+  void adopt(Base offered);
+
+  bool busy() const { return busy_; }
+  const std::string& trouble() const { return trouble_; }
+
+  struct Step {
+    Instant to;            // The new base; but a block may end sooner.
+    bool rewrite = false;  // Otherwise the records up to there are dropped.
+    Instant horizon;       // Or the new base, if that is earlier.
+  };
+
+  // What a job makes.
+  struct Change {
+    Base base;
+    Checkpoint checkpoint;
+    std::optional<FileRef> damaged;
+  };
+
+ private:
+  std::optional<Step> plan_expiry() const;
+  std::optional<Step> plan_rewrite() const;
+  void build(const Step& step);
+  void commit(Change change, bool adopted);
+  void tidy(std::vector<FileRef> doomed);
+  void stop(const Error& error);
+
+  Holdings& holdings_;
+  const std::function<void()> on_installed_;
+  const std::function<void(const FileRef&)> on_damaged_;
+  bool configured_ = false;
+  std::optional<Duration> retention_;
+  Spans holds_;
+  Duration stamps_ahead_max_{};  // Of the seal of their batch.
+  bool busy_ = false;
+  bool swept_ = false;  // Whether files that a crash or a copy left behind have been removed.
+  std::string trouble_;
+};
+
+}  // namespace freezeframe::storage

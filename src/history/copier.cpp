@@ -1,0 +1,229 @@
+#include "history/copier.h"
+
+#include "base/check.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// 400,000 sensors in one group would need a tenth of this.
+constexpr std::uint64_t base_size_max = 512 << 20;
+
+// Half the time for which the peer pins its base.
+constexpr Duration offer_life = 500ms;
+
+// A file may expire at the peer in mid-copy. One that is missing each time is damaged there.
+constexpr unsigned setbacks_max = 3;
+
+// However polite, a copy takes a file this many times faster than its records were written.
+constexpr std::int64_t lead_over_ingest = 8;
+
+constexpr std::size_t lacking_max = 1024;
+constexpr std::size_t damaged_max = 64;
+constexpr Duration repair_pause = 1s;
+
+// Lists the files that are not here, and returns whether there are none. It looks at tables of
+// contents only, and leaves the rest to the scrubber.
+bool list_lacking(Tree& tree, const std::vector<FileRef>& files, std::set<FileName>& complete,
+                  std::vector<FileRef>& lacking) {
+  bool all_here = true;
+  for (const FileRef& ref : files) {
+    if (!tree.base().keeps(ref) || complete.contains(ref.name)) continue;
+    if (lacking.size() >= lacking_max) return false;
+    const Result<TreeFile> file = TreeFile::open(tree.folder(), ref);
+    if (!file) lacking.push_back(ref);
+    if (file && list_lacking(tree, file->contents().children, complete, lacking)) {
+      for (const FileRef& child : file->contents().children) complete.erase(child.name);
+      complete.insert(ref.name);
+    } else {
+      all_here = false;
+    }
+  }
+  return all_here;
+}
+
+}  // namespace
+
+Copier::Copier(Holdings& holdings, Compactor& compactor, CopySource::Send send,
+               std::function<void()> on_stopped)
+    : holdings_(holdings),
+      compactor_(compactor),
+      send_(std::move(send)),
+      on_stopped_(std::move(on_stopped)) {}
+
+void Copier::copy_base(NodeId from) {
+  if (copy_) return;
+  copy_ = Copy{from};
+  copy_->complete = std::make_shared<std::set<FileName>>();
+  for (const FileRef& root : holdings_.base->roots) copy_->complete->insert(root.name);
+  download_.reset();
+  ++task_;
+}
+
+void Copier::on_installed() {
+  if (copy_ && copy_->adopting) {
+    copy_.reset();
+    damaged_.clear();  // Any that the new base shares will be found again.
+  }
+}
+
+void Copier::repair(const FileRef& file) {
+  if (damaged_.size() < damaged_max &&
+      std::ranges::find(damaged_, file.name, &FileRef::name) == damaged_.end()) {
+    damaged_.push_back(file);
+  }
+}
+
+std::string Copier::trouble() const {
+  if (damaged_.empty()) return {};
+  return fmt::format("{} is damaged or missing, and no peer has sent a good copy yet",
+                     holdings_.tree_folder.path_of(file_name(damaged_.front().name)));
+}
+
+void Copier::on_chunk(Peer from, const FileChunk& chunk, Now now) {
+  if (download_) download_->on_chunk(from, chunk, now);
+}
+
+Uptime Copier::on_turn(Now now) {
+  while (!job_) {
+    if (!download_ && copy_) start_copy_step(now);
+    if (!download_ && !copy_ && !job_) start_repair_step(now);
+    if (!download_) break;
+    if (const std::optional<AskChunk> ask = download_->on_turn(now)) {
+      serial_ = download_->next_serial();
+      send_(peer_of(download_->peer()), *ask);
+    }
+    if (download_->state() == Download::State::running) return download_->due();
+    finish_download(now);
+  }
+  if (job_ || copy_ || damaged_.empty() || peers_.empty()) return never;
+  return next_repair_;
+}
+
+void Copier::download(NodeId peer, FileName file, std::uint64_t size_max, Duration pause) {
+  download_.emplace(peer, file, size_max, serial_++, pause);
+}
+
+void Copier::start_copy_step(Now now) {
+  // The compactor's sweep would remove the new files, which no base lists yet.
+  if (compactor_.busy() || copy_->adopting) return;
+  if (!copy_->offer || (copy_->offer_outdated && copy_->lacking.empty() &&
+                        now.steady > copy_->offered + offer_life)) {
+    download(copy_->peer, current_base, base_size_max, copy_->pause);
+  } else if (!copy_->lacking.empty()) {
+    copy_->offer_outdated = true;
+    const FileRef& file = copy_->lacking.back();
+    const auto chunks = static_cast<std::int64_t>(file.size / holdings_.shape.chunk_bytes + 1);
+    const Duration gaining = (file.to - file.from) / chunks / lead_over_ingest;
+    download(copy_->peer, file.name, file.size, std::min(copy_->pause, gaining));
+  } else {
+    find_lacking();
+  }
+}
+
+void Copier::start_repair_step(Now now) {
+  while (!damaged_.empty() && !holdings_.base->keeps(damaged_.front())) damaged_.pop_front();
+  if (damaged_.empty() || peers_.empty() || now.steady < next_repair_) return;
+  if (peers_asked_ < peers_.size()) {
+    return download(peers_[peers_asked_++], damaged_.front().name, damaged_.front().size,
+                    chunk_pause);
+  }
+  RARE_PATH("no peer has a damaged file, so a whole base is copied");
+  peers_asked_ = 0;
+  next_repair_ = now.steady + repair_pause;
+  // A file that nobody has must not keep the others waiting.
+  std::rotate(damaged_.begin(), damaged_.begin() + 1, damaged_.end());
+  copy_base(peers_[whole_copies_++ % peers_.size()]);
+  start_copy_step(now);
+}
+
+void Copier::finish_download(Now now) {
+  Download done = *std::exchange(download_, std::nullopt);
+  const bool complete = done.state() == Download::State::complete;
+  if (copy_ && done.state() == Download::State::silent) return stop_copy();
+  if (!complete) return on_file(fail({ErrorCode::not_found, {}}));
+  if (!copy_) return save(damaged_.front(), done.take());
+  if (!copy_->lacking.empty()) return save(copy_->lacking.back(), done.take());
+  take_offer(done.take(), now);
+}
+
+void Copier::take_offer(const Bytes& bytes, Now now) {
+  const auto parse = [&]() -> Result<Base> {
+    Base base = TRY(deserialize<Base>(TRY(unwrap(bytes))));
+    TRY(Checkpoint::from(base.checkpoint));
+    return base;
+  };
+  Result<Base> offer = parse();
+  if (!offer || offer->at() < holdings_.base->at()) return stop_copy();
+  // Nothing that has expired here comes back, so its files are not needed.
+  offer->horizon = std::max(offer->horizon, holdings_.base->horizon);
+  offer->kept = common(offer->kept, holdings_.base->kept);
+  // The copy must gain on the ingest, however fast that is, so each further round is less polite.
+  if (copy_->offer_outdated) copy_->pause = copy_->pause == chunk_pause ? chunk_pause / 4 : 0ns;
+  copy_->offer = std::make_shared<Base>(std::move(*offer));
+  copy_->offered = now.steady;
+  copy_->offer_outdated = false;
+}
+
+void Copier::find_lacking() {
+  job_ = true;
+  holdings_.jobs.run(
+      Lane::upkeep,
+      [tree = Tree(holdings_.tree_folder, copy_->offer), complete = copy_->complete]() mutable {
+        std::vector<FileRef> lacking;
+        list_lacking(tree, tree.base().roots, *complete, lacking);
+        return lacking;
+      },
+      [this](std::vector<FileRef> lacking) {
+        job_ = false;
+        copy_->lacking = std::move(lacking);
+        if (!copy_->lacking.empty()) return;
+        RARE_PATH("a peer's base is adopted");
+        copy_->adopting = true;
+        compactor_.adopt(*copy_->offer);
+      });
+}
+
+void Copier::save(const FileRef& file, Bytes bytes) {
+  job_ = true;
+  holdings_.jobs.run(
+      Lane::upkeep,
+      [folder = holdings_.tree_folder, file, bytes = std::move(bytes)]() -> Result<> {
+        if (!TreeFile::check(file, bytes)) return fail({ErrorCode::not_found, {}});
+        return TreeFile::save_copy(folder, file, bytes);
+      },
+      [this, task = task_](const Result<>& saved) {
+        job_ = false;
+        if (!saved && saved.error().code != ErrorCode::not_found &&
+            saved.error().code != ErrorCode::no_space) {
+          return holdings_.on_failed(saved.error());
+        }
+        if (task == task_) on_file(saved);
+      });
+}
+
+void Copier::on_file(const Result<>& saved) {
+  if (!copy_) {
+    if (!saved) return;
+    RARE_PATH("a damaged file is repaired from a peer");
+    damaged_.pop_front();
+    peers_asked_ = 0;
+  } else if (saved) {
+    copy_->lacking.pop_back();
+    copy_->setbacks = 0;
+  } else if (++copy_->setbacks < setbacks_max) {
+    copy_->offer.reset();
+    copy_->lacking.clear();
+  } else {
+    stop_copy();
+  }
+}
+
+void Copier::stop_copy() {
+  RARE_PATH("the copy of a base is given up");
+  copy_.reset();
+  // A listener is never called inside a call to the store.
+  holdings_.jobs.run(
+      Lane::upkeep, [] { return true; }, [this](bool) { on_stopped_(); });
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,75 @@
+// Brings files from peers: a whole base with the files that we lack, or one file to repair ours.
+#pragma once
+
+#include "history/copy_source.h"
+#include "history/download.h"
+
+namespace freezeframe::storage {
+
+class Copier {
+ public:
+  // `on_stopped` is called, from the `done` of a job, when the copy of a base ends with no change.
+  Copier(Holdings& holdings, Compactor& compactor, CopySource::Send send,
+         std::function<void()> on_stopped);
+
+  void set_peers(Nodes peers) { peers_ = std::move(peers); }
+
+  void copy_base(NodeId from);
+  bool copying() const { return copy_.has_value(); }
+
+  // The compactor has installed a base, or given up.
+  void on_installed();
+
+  // Asks each peer in turn for the same file. Replicas nearly always write the same ones; if no
+  // peer has it, a peer's whole base takes the place of ours.
+  void repair(const FileRef& file);
+  std::string trouble() const;
+
+  void on_chunk(Peer from, const FileChunk& chunk, Now now);
+  Uptime on_turn(Now now);
+
+ private:
+  static constexpr Duration chunk_pause = 4ms;
+
+  struct Copy {
+    NodeId peer{};
+    std::shared_ptr<Base> offer;
+    Uptime offered;
+    bool offer_outdated = false;  // Files were fetched since, which may have taken long.
+    std::vector<FileRef> lacking;
+    std::shared_ptr<std::set<FileName>> complete;  // Files that are here with all beneath them.
+    Duration pause = chunk_pause;
+    unsigned setbacks = 0;
+    bool adopting = false;
+  };
+
+  void start_copy_step(Now now);
+  void start_repair_step(Now now);
+  void download(NodeId peer, FileName file, std::uint64_t size_max, Duration pause);
+  void finish_download(Now now);
+  void take_offer(const Bytes& bytes, Now now);
+  void find_lacking();
+  void save(const FileRef& file, Bytes bytes);
+  void on_file(const Result<>& saved);
+  void stop_copy();
+
+  Holdings& holdings_;
+  Compactor& compactor_;
+  const CopySource::Send send_;
+  const std::function<void()> on_stopped_;
+  Nodes peers_;
+
+  std::optional<Copy> copy_;
+  std::deque<FileRef> damaged_;
+  std::size_t peers_asked_ = 0;  // For the first of `damaged_`.
+  std::size_t whole_copies_ = 0;
+  Uptime next_repair_ = long_ago;
+
+  std::optional<Download> download_;
+  std::uint64_t serial_ = 0;
+  std::uint64_t task_ =
+      0;  // Changes when a copy starts, so that an earlier job's result is dropped.
+  bool job_ = false;
+};
+
+}  // namespace freezeframe::storage

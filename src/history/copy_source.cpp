@@ -1,0 +1,59 @@
+#include "history/copy_source.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// Fetching outruns ingest many times over, so this head start is plenty.
+constexpr Duration pin_time = 1s;
+
+// Between two pins, so that a peer which keeps asking cannot stop retention.
+constexpr Duration pin_rest = 200ms;
+
+// Further asks are dropped, and their senders try again.
+constexpr std::size_t reads_max = 4;
+
+Result<FileChunk> read_chunk(const Folder& folder, const AskChunk& ask, std::size_t size_max) {
+  const std::shared_ptr<File> file = TRY(folder.disk->open(folder.path_of(file_name(ask.file))));
+  const std::uint64_t size = TRY(file->size());
+  Bytes bytes(std::min<std::uint64_t>(size - std::min(size, ask.offset), size_max));
+  if (!bytes.empty()) TRY(read_exactly(*file, ask.offset, bytes));
+  return FileChunk{ask.serial, ask.file, ask.offset, size, SharedBytes(std::move(bytes))};
+}
+
+}  // namespace
+
+void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
+  if (ask.file == current_base) {
+    if (now.steady >= pinned_until_ + pin_rest) pinned_until_ = now.steady + pin_time;
+    waiting_[from] = ask;
+  } else if (ask.file == offer_name_) {
+    send_base(from, ask);
+  } else if (reads_ < reads_max) {
+    ++reads_;
+    holdings_.jobs.run(
+        Lane::upkeep,
+        [folder = holdings_.tree_folder, ask, size_max = holdings_.shape.chunk_bytes] {
+          return read_chunk(folder, ask, size_max);
+        },
+        [this, from, ask](Result<FileChunk> chunk) {
+          --reads_;
+          send_(from, std::move(chunk).value_or(FileChunk{ask.serial, ask.file, ask.offset}));
+        });
+  }
+}
+
+void CopySource::on_turn() {
+  if (waiting_.empty() || compactor_.busy()) return;
+  offer_ = wrap(serialize(*holdings_.base));
+  offer_name_ = FileName{checksum(offer_)};
+  for (const auto& [peer, ask] : std::exchange(waiting_, {})) send_base(peer, ask);
+}
+
+void CopySource::send_base(Peer to, const AskChunk& ask) {
+  const ByteSpan rest =
+      ByteSpan(offer_).subspan(std::min<std::uint64_t>(ask.offset, offer_.size()));
+  send_(to, FileChunk{ask.serial, offer_name_, ask.offset, offer_.size(),
+                      SharedBytes(rest.first(std::min(rest.size(), holdings_.shape.chunk_bytes)))});
+}
+
+}  // namespace freezeframe::storage

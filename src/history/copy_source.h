@@ -1,0 +1,35 @@
+// Serves a peer that copies the base, or files of the tree.
+#pragma once
+
+#include "history/compactor.h"
+
+namespace freezeframe::storage {
+
+class CopySource {
+ public:
+  using Send = std::function<void(Peer, CopyMessage)>;
+
+  CopySource(Holdings& holdings, const Compactor& compactor, Send send)
+      : holdings_(holdings), compactor_(compactor), send_(std::move(send)) {}
+
+  void on_ask(Peer from, const AskChunk& ask, Now now);
+  void on_turn();
+
+  // While this lasts the base should stay put, so that the peer can fetch the batches just above
+  // it.
+  bool pins_base(Now now) const { return now.steady < pinned_until_; }
+
+ private:
+  void send_base(Peer to, const AskChunk& ask);
+
+  Holdings& holdings_;
+  const Compactor& compactor_;
+  const Send send_;
+  Uptime pinned_until_ = long_ago;
+  std::map<Peer, AskChunk> waiting_;  // For the base, while it is changing.
+  Bytes offer_;
+  FileName offer_name_{};
+  std::size_t reads_ = 0;
+};
+
+}  // namespace freezeframe::storage

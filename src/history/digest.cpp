@@ -1,0 +1,130 @@
+#include "history/digest.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/container/small_vector.hpp>
+
+#include "base/vectorised.h"
+
+// Every replica hashes every record, so the hash is one that runs down columns, eight records to
+// an instruction. Calling XXH3 for each record took a third of all the time that storage used.
+
+namespace freezeframe::storage {
+namespace {
+
+constexpr std::size_t chunk_rows = 64;
+
+// Longer values are replaced by their XXH3.
+constexpr std::size_t value_words = 4;
+using ValueWords = std::array<std::uint64_t, value_words>;
+
+using Column = std::array<std::uint64_t, chunk_rows>;
+
+// The finaliser of SplitMix64: one-to-one, and each bit in changes half the bits out.
+constexpr std::uint64_t mix(std::uint64_t word) {
+  word = (word ^ word >> 30) * 0xBF58476D1CE4E5B9;
+  word = (word ^ word >> 27) * 0x94D049BB133111EB;
+  return word ^ word >> 31;
+}
+
+struct LayoutFacts {
+  std::uint64_t seed = 1;
+  std::size_t size = 0;
+  ValueWords mask{};
+};
+
+LayoutFacts facts_of(const Layout& layout) {
+  LayoutFacts facts;
+  for (const Field& field : layout) {
+    facts.seed = mix(facts.seed + (std::uint64_t{field.size} << 8 | raw(field.type)));
+    facts.size += field.size;
+  }
+  std::memset(facts.mask.data(), 0xFF, std::min(facts.size, sizeof facts.mask));
+  return facts;
+}
+
+// `values` starts with the record's own, and may go on past them.
+void get_words(ByteSpan values, const LayoutFacts& facts, ValueWords& words) {
+  if (facts.size > sizeof words) {
+    const XXH128_hash_t hash = XXH3_128bits(values.data(), facts.size);
+    words = {hash.low64, hash.high64};
+  } else if (values.size() >= sizeof words) {
+    for (std::size_t i = 0; i < value_words; ++i) {
+      words[i] = load<std::uint64_t>(&values[i * sizeof words[i]]) & facts.mask[i];
+    }
+  } else {
+    words = {};
+    std::ranges::copy(values.first(facts.size), reinterpret_cast<std::uint8_t*>(words.data()));
+  }
+}
+
+// Two chains of 64 bits for each row, which differ in how they start.
+struct Hashes {
+  std::size_t count;
+  Column low;
+  Column high;
+
+  template <class Word>
+  void absorb(Word word) {
+    for (std::size_t i = 0; i < count; ++i) {
+      const std::uint64_t next = word(i);
+      low[i] = mix(low[i] + next);
+      high[i] = mix(high[i] + next);
+    }
+  }
+};
+
+VECTORISED void hash_rows(const Records& records, std::size_t first, const LayoutFacts* layouts,
+                          Hashes& result) {
+  Hashes hashes;  // A local, so that the compiler knows that nothing else points to it.
+  hashes.count = result.count;
+  std::array<ValueWords, chunk_rows> values;
+  for (std::size_t i = 0; i < hashes.count; ++i) {
+    const LayoutFacts& facts = layouts[records.layout[first + i]];
+    hashes.low[i] = facts.seed;
+    hashes.high[i] = ~facts.seed;
+    get_words(ByteSpan(records.values).subspan(records.offset[first + i]), facts, values[i]);
+  }
+  const auto pair = [first](const auto& low, const auto& high) {
+    return [low = &low[first], high = &high[first]](std::size_t i) {
+      return static_cast<std::uint64_t>(low[i]) | std::uint64_t{high[i]} << 32;
+    };
+  };
+  const auto ticks = [first](const auto& times) {
+    return [times = &times[first]](std::size_t i) { return times[i].time_since_epoch().count(); };
+  };
+  hashes.absorb(pair(records.sensor, records.session));
+  hashes.absorb([seq = &records.seq[first]](std::size_t i) { return seq[i]; });
+  hashes.absorb(ticks(records.stamp));
+  hashes.absorb(pair(records.logical, records.flags));
+  hashes.absorb(ticks(records.time));
+  hashes.absorb([&](std::size_t i) { return values[i][0]; });
+  hashes.absorb([&](std::size_t i) { return values[i][1]; });
+  hashes.absorb([&](std::size_t i) { return values[i][2]; });
+  hashes.absorb([&](std::size_t i) { return values[i][3]; });
+  result = hashes;
+}
+
+}  // namespace
+
+DigestSum digest_of(const Records& records, Instant after, Instant through) {
+  boost::container::small_vector<LayoutFacts, 4> layouts;
+  for (const Layout& layout : records.layouts) layouts.push_back(facts_of(layout));
+  const auto counts = [&](Instant stamp) { return stamp > after && stamp <= through; };
+  DigestSum digest;
+  Hashes hashes;
+  for (std::size_t first = 0; first < records.size(); first += chunk_rows) {
+    hashes.count = std::min(chunk_rows, records.size() - first);
+    const std::span<const Instant> stamps(&records.stamp[first], hashes.count);
+    if (std::ranges::none_of(stamps, counts)) continue;
+    hash_rows(records, first, layouts.data(), hashes);
+    for (std::size_t i = 0; i < hashes.count; ++i) {
+      if (counts(stamps[i])) digest += {1, hashes.low[i], hashes.high[i]};
+    }
+  }
+  return digest;
+}
+
+}  // namespace freezeframe::storage

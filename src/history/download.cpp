@@ -1,0 +1,39 @@
+#include "history/download.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// Counting asks rather than time means that a pause of our own is not blamed on the peer.
+constexpr Duration retry_after = 100ms;
+constexpr unsigned unanswered_max = 10;
+
+}  // namespace
+
+void Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
+  if (state_ != State::running || from != peer_of(peer_) || chunk.serial != ask_.serial ||
+      chunk.offset != ask_.offset || (ask_.file != current_base && chunk.file != ask_.file)) {
+    return;
+  }
+  if (chunk.bytes.empty() || chunk.file_size > size_max_ ||
+      bytes_.size() + chunk.bytes.size() > chunk.file_size) {
+    state_ = State::missing;
+    return;
+  }
+  bytes_.insert(bytes_.end(), chunk.bytes.span().begin(), chunk.bytes.span().end());
+  if (bytes_.size() == chunk.file_size) state_ = State::complete;
+  ask_ = {ask_.serial + 1, chunk.file, bytes_.size()};
+  unanswered_ = 0;
+  due_ = std::max(now.steady, due_ - retry_after + pause_);
+}
+
+std::optional<AskChunk> Download::on_turn(Now now) {
+  if (state_ != State::running || now.steady < due_) return {};
+  if (unanswered_++ == unanswered_max) {
+    state_ = State::silent;
+    return {};
+  }
+  due_ = now.steady + retry_after;
+  return ask_;
+}
+
+}  // namespace freezeframe::storage

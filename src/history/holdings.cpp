@@ -1,0 +1,293 @@
+#include "history/holdings.h"
+
+#include "base/check.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// One step on the machine's thread takes about this much of the log: 25 ms of a group at full load,
+// in 0.2 ms.
+constexpr std::size_t step_bytes = 256 << 10;
+
+BatchEntry entry_for(const Batch& batch, const BatchContent& content) {
+  BatchEntry entry{batch, static_cast<std::uint32_t>(content.saved.size())};
+  for (const Instant stamp : content.rejected.stamp) entry.rejected.cover({stamp, stamp});
+  for (const SensorNote& note : content.notes) {
+    if (note.move) entry.moves.push_back({note.sensor, note.move->group, note.move->after});
+  }
+  return entry;
+}
+
+std::size_t weight_of(const std::vector<BatchRef>& batches) {
+  std::size_t weight = 0;
+  for (const BatchRef& batch : batches) weight += batch.weight();
+  return weight;
+}
+
+// Whether those that matter can be decoded here without holding up the next batch.
+template <class Matters>
+bool at_hand(const std::vector<BatchRef>& batches, Matters matters) {
+  std::size_t weight = 0;
+  for (const BatchRef& batch : batches) {
+    if (!matters(batch)) continue;
+    if (!batch.recent) return false;
+    weight += batch.weight();
+  }
+  return weight <= 3 * step_bytes;
+}
+
+}  // namespace
+
+Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& workers, Base base,
+                   Checkpoint checkpoint, RecoveredLog& recovered,
+                   std::function<void(Result<>)> on_flushed, std::function<void(Error)> on_failed)
+    : shape(shape),
+      folder(folder),
+      tree_folder{folder.disk, folder.path_of(tree_name)},
+      on_failed(std::move(on_failed)),
+      jobs(workers),
+      log(folder, jobs, shape.segment_bytes, recovered, std::move(on_flushed)),
+      index(base.streams, base.clocks, recovered.entries),
+      settled(base.at()),
+      edge(std::make_shared<Checkpoint>(checkpoint)),
+      ledger(std::make_shared<SensorTails>(base.ledger)),
+      ring_(shape.pending_bytes) {
+  for (const RecoveredEntry& found : recovered.entries) {
+    if (const auto* batch = std::get_if<BatchEntry>(&found.entry)) {
+      moves.insert(batch->moves.begin(), batch->moves.end());
+    } else if (const auto* saved = std::get_if<CheckpointEntry>(&found.entry)) {
+      if (checkpoints_.empty() || saved->at > checkpoints_.back().at) {
+        checkpoints_.push_back({saved->at, nullptr, found.place});
+      }
+    }
+  }
+  install(std::make_shared<const Base>(std::move(base)), std::move(checkpoint));
+  if (checkpoints_.empty()) return;
+  // Recovery has just read it, so this can hardly fail; and if it does, the base will serve.
+  if (const auto newest = checkpoints_.back().load(true)) {
+    *edge = **newest;
+  } else {
+    checkpoints_.clear();
+  }
+}
+
+Result<> Holdings::append(const Batch& batch) {
+  bool in_ring = false;
+  const auto skim = Ring::is_wide(batch) ? std::nullopt : digester_.skim(batch);
+  if (skim) {
+    const BatchEntry entry{batch, skim->saved};
+    BatchRef& added = index.add(entry, log.append(entry));
+    added.digest = skim->digest;
+    for (const auto& [number, at] : skim->superseded) index.supersede(number, added, at);
+  } else {
+    const BatchContent& content = *TRY(reader.decode(batch));
+    const BatchEntry entry = entry_for(batch, content);
+    in_ring = ring_.add(batch, content.saved);
+    index.add(entry, log.append(entry)).in_ring = in_ring;
+    moves.insert(entry.moves.begin(), entry.moves.end());
+  }
+  if (!batch.body.empty() && (!skim || !skim->steady)) {
+    Instant& until = in_ring ? ledger_eager_until_ : eager_until_;
+    until = std::max({until, batch.greatest, batch.seal + 1ns});
+  }
+  return {};
+}
+
+void Holdings::discard(const EndEntry& entry) {
+  index.discard(entry);
+  digester_.forget(entry.stream);
+  log.append(entry);
+  empty_ring();
+}
+
+void Holdings::forget(StreamId stream) {
+  if (!index[stream].batches.empty()) empty_ring();
+  index.forget(stream);
+  digester_.forget(stream);
+  std::erase_if(unshared(ledger).progress,
+                [&](const SensorTails::Progress& progress) { return progress.stream == stream; });
+}
+
+// It cannot tell whose records it has, so those that remain are read from their batches again.
+void Holdings::empty_ring() {
+  ring_ = Ring(shape.pending_bytes);
+  index.leave_ring();
+}
+
+CheckpointRef Holdings::checkpoint_before(Instant at) const {
+  if (at >= edge->at) return {edge->at, edge, {}};
+  auto past = std::ranges::upper_bound(checkpoints_, at, {}, &CheckpointRef::at);
+  while (past != checkpoints_.begin()) {
+    if ((--past)->place.ordinal < log.synced_ordinal()) return *past;
+  }
+  return base_checkpoint_;
+}
+
+Sources Holdings::sources_at(Instant at) const {
+  Sources sources = sources_of({});
+  if (at < base->at()) return sources;
+  sources.before = checkpoint_before(at);
+  if (sources.before.at == at) return sources;
+  if (at > edge->at) {
+    sources.batches = index.outside_ring(edge->at, at);
+    sources.tables = ring_.through(at);
+  } else {
+    sources.batches = index.overlapping(sources.before.at, at);
+    // The edge is in memory, so it is the better one if the instant is recent.
+    const auto next = std::ranges::upper_bound(checkpoints_, at, {}, &CheckpointRef::at);
+    const bool old = next != checkpoints_.end() && next->place.ordinal < log.synced_ordinal() &&
+                     (sources.batches.empty() || !sources.batches.back().recent);
+    sources.after = old ? *next : CheckpointRef{edge->at, edge, {}};
+  }
+  return sources;
+}
+
+Sources Holdings::sources_of(std::vector<BatchRef> batches) const {
+  return {tree(), base_checkpoint_, {}, std::move(batches)};
+}
+
+std::vector<BatchRef> Holdings::unledgered(std::size_t bytes_max) const {
+  std::vector<BatchRef> batches;
+  for (const auto& [stream, state] : index.streams()) {
+    if (state.batches.empty()) continue;
+    std::ranges::move(index.unsuperseded(stream, ledger->count(stream), bytes_max),
+                      std::back_inserter(batches));
+  }
+  return batches;
+}
+
+bool Holdings::advance() {
+  // Each step decodes a record of every sensor, so with many sensors the steps are longer. But a
+  // read must not find the edge so far behind that it has to wait.
+  const std::size_t stride = std::max(shape.checkpoint_bytes / 2,
+                                      std::min(8 * checkpoint_size_, shape.backlog_bytes * 3 / 4));
+  if (edge->at < eager_until_ || settled == end_of_time ||
+      index.weight_between(edge->at, settled) >= stride) {
+    const bool more_for_ledger = advance_ledger();
+    if (advance_edge() || more_for_ledger) return true;
+  } else if (edge->at < ledger_eager_until_ && advance_ledger()) {
+    return true;
+  }
+  ring_.drop_through(edge->at);
+  index.evict(edge->at, settled, shape.recent_bytes, shape.pending_bytes);
+  return false;
+}
+
+void Holdings::infer_delivery() {
+  index.deliver_through(below_frontier());
+  advance_ledger();
+}
+
+bool Holdings::advance_ledger() {
+  reader.stay_in_memory(SIZE_MAX);
+  if (ledger_job_) return false;
+  std::vector<BatchRef> batches = unledgered(step_bytes);
+  if (batches.empty()) return false;
+  if (at_hand(batches, [](const BatchRef&) { return true; })) {
+    CHECK(unshared(ledger).add(batches, reader), "a batch that was checked does not decode");
+    return !unledgered(1).empty();
+  }
+  ledger_job_ = true;
+  jobs.run(
+      Lane::query,
+      [from = ledger, batches = unledgered(16 * step_bytes)]() -> Result<SensorTails> {
+        SensorTails next = *from;
+        BatchReader reader;
+        TRY(next.add(batches, reader));
+        return next;
+      },
+      [this, from = ledger](Result<SensorTails> next) {
+        ledger_job_ = false;
+        if (!next) return on_failed(next.error());
+        // Otherwise a peer's has been put in its place.
+        if (ledger == from) ledger = std::make_shared<SensorTails>(std::move(*next));
+      });
+  return false;
+}
+
+// Tracked clocks spread a tick's stamps a little past its seal. A step that ended among them would
+// decode and hash that batch, and so would the next.
+Instant Holdings::between_batches_by(Instant instant) const {
+  if (instant == end_of_time || edge->at >= instant || edge->at < eager_until_) return instant;
+  const std::vector<BatchRef> cut = index.overlapping(instant - 1ns, instant);
+  if (cut.size() != 1 || cut.front().stamps.greatest <= instant) return instant;
+  const Instant before = cut.front().stamps.least - 1ns;
+  return before > edge->at && before < instant && index.overlapping(before - 1ns, before).empty()
+             ? before
+             : instant;
+}
+
+bool Holdings::advance_edge() {
+  // Part of a table costs as much to hash as all of it.
+  const Instant goal = between_batches_by(ring_.boundary_by(settled));
+  if (edge_job_ || edge->at >= goal) return false;
+  // All the way, if that needs few batches; or else one step.
+  for (const std::size_t weight : {16 * step_bytes, step_bytes}) {
+    const Instant to =
+        index.weight_between(edge->at, goal) > weight ? *index.cut(edge->at, weight) : goal;
+    const std::vector<BatchRef> batches = index.outside_ring(edge->at, to);
+    const auto matters = [&](const BatchRef& batch) { return batch.matters_for(edge->at, to); };
+    if (!at_hand(batches, matters)) continue;
+    CHECK(unshared(edge).advance(to, batches, ring_.through(to), reader),
+          "a batch that was checked does not decode");
+    return to < goal;
+  }
+  advance_edge_in_job();
+  return false;
+}
+
+void Holdings::advance_edge_in_job() {
+  RARE_PATH("the edge catches up from the log");
+  // An archive's batches may all overlap, and then short steps would read them again and again.
+  const std::size_t weight =
+      std::max(weight_of(index.overlapping(edge->at, edge->at + 1ns)), 4 * shape.checkpoint_bytes);
+  const Instant to = std::min(settled, index.cut(edge->at, weight).value_or(settled));
+  std::vector<BatchRef> batches = index.overlapping(edge->at, to);
+  edge_job_ = true;
+  jobs.run(
+      Lane::query,
+      [from = edge, to, batches = std::move(batches)]() -> Result<Checkpoint> {
+        Checkpoint next = *from;
+        BatchReader reader;
+        TRY(next.advance(to, batches, {}, reader));
+        return next;
+      },
+      [this](Result<Checkpoint> next) {
+        edge_job_ = false;
+        if (!next) return on_failed(next.error());
+        if (next->at > edge->at) edge = std::make_shared<Checkpoint>(std::move(*next));
+      });
+}
+
+void Holdings::save_checkpoint() {
+  const Instant last = checkpoints_.empty() ? base->at() : checkpoints_.back().at;
+  const std::size_t gap =
+      std::max(shape.checkpoint_bytes, shape.checkpoint_spacing * checkpoint_size_);
+  if (edge->at <= last || index.weight_between(last, edge->at) < gap) return;
+  checkpoints_.push_back({edge->at, nullptr, log.append(edge->entry())});
+  checkpoint_size_ = checkpoints_.back().place.size;
+}
+
+void Holdings::describe_log(Base& next) const {
+  next.clocks = index.clocks();
+  next.first_ordinal =
+      std::min(log.synced_ordinal(), index.first_ordinal(next.streams).value_or(UINT64_MAX));
+  const auto first = std::ranges::upper_bound(checkpoints_, next.at(), {}, &CheckpointRef::at);
+  if (first != checkpoints_.end()) {
+    next.first_ordinal = std::min(next.first_ordinal, first->place.ordinal);
+  }
+}
+
+void Holdings::install(std::shared_ptr<const Base> next, Checkpoint checkpoint) {
+  CHECK(!base || next->at() >= base->at(), "the base is falling");
+  base = std::move(next);
+  base_checkpoint_ = {base->at(), std::make_shared<const Checkpoint>(std::move(checkpoint)), {}};
+  if (edge->at < base->at()) edge = std::make_shared<Checkpoint>(*base_checkpoint_.loaded);
+  while (!checkpoints_.empty() && checkpoints_.front().at <= base->at()) checkpoints_.pop_front();
+  settled = std::max(settled, base->at());
+  moves.insert(base->moves.begin(), base->moves.end());
+  index.raise_base(base->streams);
+  log.release(base->first_ordinal);
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,105 @@
+// What a replica holds, as the machine's thread sees it. The parts of a History share this.
+#pragma once
+
+#include <set>
+
+#include "history/batch_digester.h"
+#include "history/shape.h"
+#include "history/sources.h"
+#include "log/log.h"
+#include "log/store.h"
+#include "wire/copy_messages.h"
+#include "wire/query.h"
+
+namespace freezeframe::storage {
+
+class Holdings {
+ public:
+  // Both callbacks are called from the `done` of a job.
+  Holdings(const HistoryShape& shape, const Folder& folder, Workers& workers, Base base,
+           Checkpoint checkpoint, RecoveredLog& recovered, std::function<void(Result<>)> on_flushed,
+           std::function<void(Error)> on_failed);
+
+  const HistoryShape shape;
+  const Folder folder;
+  const Folder tree_folder;
+  const std::function<void(Error)> on_failed;
+  Jobs jobs;
+  Log log;
+  BatchIndex index;
+  BatchReader reader;  // For this thread, so it stays in memory.
+
+  std::shared_ptr<const Base> base;
+  std::uint64_t adoptions = 0;  // Of a peer's base.
+  Instant settled;
+  // As the protocol last gave it. A peer's base raises `settled` but proves nothing about our own
+  // batches, which may lie past an end that we have not heard of.
+  Instant frontier = beginning_of_time;
+  std::set<MovedSensor> moves;
+
+  // The newest checkpoint, which follows `settled`, and the ledger, which follows delivery. They
+  // change in place unless a job shares them.
+  std::shared_ptr<Checkpoint> edge;
+  std::shared_ptr<SensorTails> ledger;
+
+  // Every batch that reaches no further is delivered. One whose seal equals the frontier may not
+  // be.
+  Instant below_frontier() const { return frontier == end_of_time ? frontier : frontier - 1ns; }
+
+  // The batch is the next of its stream. Fails, and stores nothing, if it does not decode.
+  Result<> append(const Batch& batch);
+  void discard(const EndEntry& entry);
+  void forget(StreamId stream);
+
+  // Whether a job that started at that count of adoptions may just have had the file deleted.
+  bool may_have_dropped(const FileRef& file, std::uint64_t adoptions_then) const {
+    return adoptions != adoptions_then || !base->keeps(file);
+  }
+
+  Tree tree() const { return {tree_folder, base}; }
+  Sources sources_at(Instant at) const;
+  Sources sources_of(std::vector<BatchRef> batches) const;
+
+  // The latest checkpoint that is at or before `at`, which must not be beneath the base.
+  CheckpointRef checkpoint_before(Instant at) const;
+
+  // Delivered batches that the ledger lacks: about `bytes_max` of each stream at most.
+  std::vector<BatchRef> unledgered(std::size_t bytes_max = SIZE_MAX) const;
+
+  // Brings the edge and the ledger a step forward. Returns whether another step can follow at once.
+  bool advance();
+
+  // Delivers what the frontier proves, and brings the ledger forward even if it could wait.
+  void infer_delivery();
+
+  // Appends the edge to the log, if the last checkpoint there is far enough back.
+  void save_checkpoint();
+
+  // Fills in which part of this replica's log a base with these streams would still need.
+  void describe_log(Base& next) const;
+
+  // `next` is durable, and `checkpoint` is its own, decoded.
+  void install(std::shared_ptr<const Base> next, Checkpoint checkpoint);
+
+ private:
+  void empty_ring();
+  bool advance_ledger();
+  Instant between_batches_by(Instant instant) const;
+  bool advance_edge();
+  void advance_edge_in_job();
+
+  BatchDigester digester_;
+  Ring ring_;
+  // The edge and the ledger wait for many batches at a time, since only the last will be decoded.
+  // But they keep up with every step until they have passed a batch that was not steady.
+  Instant eager_until_ = beginning_of_time;
+  // For a batch that is in the ring, only the ledger does, while that is still decoded.
+  Instant ledger_eager_until_ = beginning_of_time;
+  CheckpointRef base_checkpoint_;
+  std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
+  std::size_t checkpoint_size_ = 0;
+  bool edge_job_ = false;
+  bool ledger_job_ = false;
+};
+
+}  // namespace freezeframe::storage

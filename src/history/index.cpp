@@ -1,0 +1,226 @@
+#include "history/index.h"
+
+#include <map>
+
+namespace freezeframe::storage {
+namespace {
+
+// A read of a moment costs a whole strip, so one of large records ends at this size.
+constexpr std::size_t strip_bytes_max = 64 << 10;
+
+using TotalsBySensor = std::map<SensorId, std::vector<SensorTotals>>;
+
+SensorTotals no_totals(std::uint32_t child, const Layout& layout, Key key) {
+  return {child, key.sensor, layout, key, key, std::vector<Aggregate>(layout.size())};
+}
+
+// Adds up one band of a block.
+class BandTotals {
+ public:
+  BandTotals(std::uint32_t child, std::size_t strip_records)
+      : child_(child), strip_records_(strip_records) {}
+
+  // The rows are a run's own, and the tile that has it is bytes [start, end) of the block.
+  void add(const Records& rows, std::uint64_t start, std::uint64_t end) {
+    Tally& tally = tallies_[rows.sensor[0]];
+    const Layout& layout = *rows[0].layout;
+    const bool changed = !tally.list.empty() && tally.list.back().layout != layout;
+    tally.one_layout &= !changed;
+    if (tally.list.empty() || changed || is_complete(tally, start)) {
+      tally.list.emplace_back(no_totals(child_, layout, rows[0].key)).strip = Strip{start};
+      tally.records = 0;
+    }
+    tally.records += rows.size();
+    SensorTotals& totals = tally.list.back();
+    totals.strip->size = end - totals.strip->offset;
+    totals.strip->stamps.cover({rows.stamp.front(), rows.stamp.back()});
+    for (std::size_t row = 0; row < rows.size(); ++row) {
+      const Key key{totals.sensor, rows.session[row], rows.seq[row]};
+      if (key > totals.greatest_key) {
+        totals.greatest_key = key;
+      } else {
+        totals.least_key = std::min(totals.least_key, key);
+      }
+    }
+    aggregate(rows, 0, rows.size(), totals.channels.data());
+  }
+
+  // The band's bytes lie at `offset` in the block.
+  void finish(const std::uint8_t* bytes, std::uint64_t offset, TotalsBySensor& all) {
+    for (auto& [sensor, tally] : tallies_) {
+      for (SensorTotals& totals : tally.list) {
+        Strip& strip = *totals.strip;
+        strip.checksum = checksum({bytes + (strip.offset - offset), strip.size});
+        if (!tally.one_layout) totals.strip.reset();
+        all[sensor].push_back(std::move(totals));
+      }
+    }
+  }
+
+ private:
+  struct Tally {
+    std::vector<SensorTotals> list;
+    std::size_t records = 0;  // In the last.
+    bool one_layout = true;
+  };
+
+  bool is_complete(const Tally& tally, std::uint64_t next_tile) const {
+    const Strip& strip = *tally.list.back().strip;
+    return next_tile >= strip.offset + strip.size &&
+           (tally.records >= strip_records_ || strip.size >= strip_bytes_max);
+  }
+
+  std::uint32_t child_;
+  std::size_t strip_records_;
+  std::map<SensorId, Tally> tallies_;
+};
+
+Result<> total_block(TreeFile& file, std::uint32_t child, std::size_t strip_records,
+                     TotalsBySensor& all) {
+  const FileContents& contents = file.contents();
+  const std::size_t slices = contents.slice_starts.size();
+  Records rows{.layouts = contents.layouts};
+  RunCodec codec;
+  const std::function<void()> prefetch = [&] { file.prefetch({0}, contents.part_sizes.size()); };
+  for (std::size_t first = 0; first < contents.bands.size() * slices; first += slices) {
+    const auto tiles = TRY(file.read(first, first + slices, prefetch));
+    BandTotals band(child, strip_records);
+    for (std::size_t part = first; part < first + slices; ++part) {
+      for (codec::Reader tile(tiles[part - first]); !tile.at_end();) {
+        rows.clear();
+        TRY(codec.get_range(TRY(RunCodec::next(tile)), beginning_of_time, end_of_time, rows));
+        if (!rows.empty()) band.add(rows, file.offset_of(part), file.offset_of(part + 1));
+      }
+    }
+    band.finish(tiles.front().data(), file.offset_of(first), all);
+  }
+  return {};
+}
+
+Result<> total_index(TreeFile& file, std::uint32_t child, TotalsBySensor& all) {
+  const std::vector<SensorTotals> parts = TRY(read_totals(file, {}));
+  for (const SensorTotals& part : parts) {
+    std::vector<SensorTotals>& list = all[part.sensor];
+    if (list.empty() || list.back().child != child || list.back().layout != part.layout) {
+      list.push_back(no_totals(child, part.layout, part.least_key));
+    }
+    SensorTotals& totals = list.back();
+    totals.least_key = std::min(totals.least_key, part.least_key);
+    totals.greatest_key = std::max(totals.greatest_key, part.greatest_key);
+    for (std::size_t i = 0; i < part.channels.size(); ++i) {
+      totals.channels[i].merge(part.channels[i]);
+    }
+  }
+  return {};
+}
+
+bool fits(const SensorTotals& totals, const std::vector<FileRef>& children) {
+  if (totals.child >= children.size() || totals.channels.size() != totals.layout.size()) {
+    return false;
+  }
+  return !totals.strip || totals.strip->size <= children[totals.child].size;
+}
+
+}  // namespace
+
+bool have_strips(const std::vector<SensorTotals>& all) {
+  return std::ranges::all_of(all, [](const auto& totals) { return totals.strip.has_value(); });
+}
+
+void aggregate(const Records& records, std::size_t first, std::size_t last, Aggregate* channels) {
+  const ByteSpan values = records.values_of(first);
+  const std::uint8_t* channel = values.data();
+  for (const Field& field : records.layouts[records.layout[first]]) {
+    (channels++)->add(field.type, channel, values.size(), last - first);
+    channel += field.size;
+  }
+}
+
+Result<std::vector<SensorTotals>> read_totals(TreeFile& index, const Selection& selection) {
+  std::vector<std::size_t> bands = index.contents().bands_of(selection);
+  std::erase_if(bands,
+                [&](auto band) { return !selects(selection, index.contents().bands[band]); });
+  if (bands.size() > 1) index.prefetch(bands, 1);
+  std::vector<SensorTotals> all;
+  for (const std::size_t band : bands) {
+    auto part = TRY(deserialize<std::vector<SensorTotals>>(TRY(index.read(band, band + 1))[0]));
+    for (SensorTotals& totals : part) {
+      if (!fits(totals, index.contents().children)) {
+        return fail(ErrorCode::damaged, "its totals contradict its contents");
+      }
+      all.push_back(std::move(totals));
+    }
+  }
+  return all;
+}
+
+Result<std::vector<std::vector<SensorTotals>>> read_totals_by_child(TreeFile& index,
+                                                                    const Selection& selection) {
+  std::vector<SensorTotals> all = TRY(read_totals(index, selection));
+  std::vector<std::vector<SensorTotals>> by_child(index.contents().children.size());
+  for (SensorTotals& totals : all) by_child[totals.child].push_back(std::move(totals));
+  return by_child;
+}
+
+Result<FileRef> write_index(Tree& tree, std::span<const FileRef> children,
+                            std::size_t strip_records) {
+  TotalsBySensor all;
+  TimeSpan rejected;
+  for (std::uint32_t child = 0; child < children.size(); ++child) {
+    TRY(tree.open(children[child], [&](TreeFile& file) {
+      return children[child].level == 0 ? total_block(file, child, strip_records, all)
+                                        : total_index(file, child, all);
+    }));
+    rejected.cover(children[child].rejected);
+  }
+  TreeFileWriter index;
+  index.contents.from = children.front().from;
+  index.contents.to = children.back().to;
+  index.contents.children.assign(children.begin(), children.end());
+  for (const auto& [sensor, totals] : all) {
+    index.contents.bands.push_back(sensor);
+    codec::Writer(index.bytes()).put(totals);
+    index.end_part();
+  }
+  return index.save(tree.folder(), children.front().level + 1, rejected);
+}
+
+Result<File*> StripReader::file_of(std::uint32_t child) {
+  const Folder& folder = tree_.folder();
+  if (!files_[child]) {
+    files_[child] = TRY(folder.disk->open(folder.path_of(file_name(blocks_[child].name))));
+  }
+  return files_[child].get();
+}
+
+void StripReader::expect(const SensorTotals& totals) {
+  const Result<File*> file = file_of(totals.child);
+  if (file) (*file)->prefetch(totals.strip->offset, totals.strip->size);
+}
+
+Result<> StripReader::read(const SensorTotals& totals, Instant after, Instant through,
+                           Records& into) {
+  return tree_.blame(blocks_[totals.child], decode(totals, after, through, into));
+}
+
+Result<> StripReader::decode(const SensorTotals& totals, Instant after, Instant through,
+                             Records& into) {
+  const Strip& strip = *totals.strip;
+  bytes_.resize(strip.size);
+  TRY(read_exactly(*TRY(file_of(totals.child)), strip.offset, bytes_));
+  if (checksum(bytes_) != strip.checksum) {
+    return fail(ErrorCode::damaged, "the checksum of the strip at byte {} does not match",
+                strip.offset);
+  }
+  const std::uint32_t layout = into.intern(totals.layout);
+  for (codec::Reader tiles(bytes_); !tiles.at_end();) {
+    SensorRun run = TRY(RunCodec::next(tiles));
+    // A record that is only carried may have an earlier layout.
+    if (run.sensor != totals.sensor || (run.carried && run.count == 1)) continue;
+    run.layout = layout;
+    TRY(codec_.get_range(run, after, through, into));
+  }
+  return {};
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,71 @@
+// An index: each sensor's totals in each child, and, if those are blocks, where its records lie.
+#pragma once
+
+#include "history/tree.h"
+
+namespace freezeframe::storage {
+
+// Adjacent tiles of one band. With this, one sensor is read without the block's table of contents,
+// which is several times larger than its records.
+struct Strip {
+  std::uint64_t offset = 0;
+  std::uint32_t size = 0;
+  std::uint64_t checksum = 0;
+  TimeSpan stamps;  // Of the sensor's records.
+};
+
+// What one sensor has in one child of an index, or in one strip of it.
+struct SensorTotals {
+  std::uint32_t child = 0;
+  SensorId sensor{};
+  Layout layout;
+  Key least_key;
+  Key greatest_key;
+  std::vector<Aggregate> channels;
+  // Absent if the child is an index, or has the sensor in two layouts; and in early indexes.
+  std::optional<Strip> strip;
+};
+
+// Whether so few sensors are selected that looking each up in an index saves time.
+inline bool is_narrow(const Selection& selection) { return selection && selection->size() <= 16; }
+
+bool have_strips(const std::vector<SensorTotals>& all);
+
+// Adds rows [first, last), which have one layout, to one aggregate for each channel.
+void aggregate(const Records& records, std::size_t first, std::size_t last, Aggregate* channels);
+
+// All that follows blocks.
+
+// The totals of the selected sensors: by sensor, then by child; or the other way round.
+Result<std::vector<SensorTotals>> read_totals(TreeFile& index, const Selection& selection);
+Result<std::vector<std::vector<SensorTotals>>> read_totals_by_child(TreeFile& index,
+                                                                    const Selection& selection);
+
+// A strip ends with the tile in which it reaches `strip_records`.
+Result<FileRef> write_index(Tree& tree, std::span<const FileRef> children,
+                            std::size_t strip_records);
+
+// Reads the strips that one index lists.
+class StripReader {
+ public:
+  StripReader(Tree& tree, const std::vector<FileRef>& blocks)
+      : tree_(tree), blocks_(blocks), files_(blocks.size()) {}
+
+  // Starts to bring it from the disk.
+  void expect(const SensorTotals& totals);
+
+  // Appends the sensor's records that are stamped in (after, through].
+  Result<> read(const SensorTotals& totals, Instant after, Instant through, Records& into);
+
+ private:
+  Result<File*> file_of(std::uint32_t child);
+  Result<> decode(const SensorTotals& totals, Instant after, Instant through, Records& into);
+
+  Tree& tree_;
+  const std::vector<FileRef>& blocks_;
+  std::vector<std::shared_ptr<File>> files_;
+  Bytes bytes_;
+  RunCodec codec_;
+};
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,192 @@
+#include "history/page.h"
+
+#include <numeric>
+
+#include "base/columns.h"
+#include "history/latest.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// A stable radix sort. A comparison sort would spend its time on ties, since hundreds of sensors
+// share each stamp and are mostly in order already.
+void sort_by_stamp(const std::vector<Instant>& stamps, std::vector<std::uint32_t>& order) {
+  constexpr unsigned digit_bits = 11;
+  const auto [least, greatest] = std::ranges::minmax(stamps);
+  const auto distance = [least = least](Instant stamp) {
+    return static_cast<std::uint64_t>(stamp.time_since_epoch().count()) -
+           static_cast<std::uint64_t>(least.time_since_epoch().count());
+  };
+  std::vector<std::uint32_t> sorted(order.size());
+  for (unsigned shift = 0; shift < std::bit_width(distance(greatest)); shift += digit_bits) {
+    const auto digit = [&](Instant stamp) {
+      return (distance(stamp) >> shift) % (1 << digit_bits);
+    };
+    std::vector<std::uint32_t> starts(1 << digit_bits);
+    for (const Instant stamp : stamps) ++starts[digit(stamp)];
+    std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
+    for (const std::uint32_t row : order) sorted[starts[digit(stamps[row])]++] = row;
+    order.swap(sorted);
+  }
+}
+
+std::vector<std::uint32_t> range_order(const Records& records) {
+  std::vector<std::uint32_t> order(records.size());
+  std::iota(order.begin(), order.end(), 0);
+  if (!std::ranges::is_sorted(records.stamp)) sort_by_stamp(records.stamp, order);
+  const auto before = [&](std::uint32_t a, std::uint32_t b) {
+    return std::tie(records.logical[a], records.sensor[a], records.session[a], records.seq[a]) <
+           std::tie(records.logical[b], records.sensor[b], records.session[b], records.seq[b]);
+  };
+  for (auto first = order.begin(); first != order.end();) {
+    const auto last = std::find_if(first, order.end(), [&](std::uint32_t row) {
+      return records.stamp[row] != records.stamp[*first];
+    });
+    if (!std::is_sorted(first, last, before)) std::stable_sort(first, last, before);
+    first = last;
+  }
+  return order;
+}
+
+void cut_to(RangePage& page, std::size_t count) {
+  Records& records = page.records;
+  if (count == records.size()) return;
+  records.values.resize(records.offset[count]);
+  for_each_plain_column([&](auto column) { (records.*column).resize(count); });
+  records.layout.resize(count);
+  records.offset.resize(count);
+  if (!page.reasons.empty()) page.reasons.resize(count);
+}
+
+}  // namespace
+
+RangePosition position_through(Instant instant) {
+  return {{instant, UINT32_MAX}, {SensorId{UINT32_MAX}, UINT32_MAX, UINT64_MAX}};
+}
+
+Instant start_of(const RangeQuery& query) {
+  if (!query.after || query.after->stamp.instant <= query.from) return query.from;
+  const Instant reached = query.after->stamp.instant;
+  return *query.after == position_through(reached) ? reached : reached - 1ns;
+}
+
+RangePosition PageBuilder::first() const {
+  const RangePosition from = position_through(query_.from);
+  return std::max(from, query_.after.value_or(from));
+}
+
+void PageBuilder::add(const Records& records, std::span<const Verdict> reasons) {
+  const RangePosition first = this->first();
+  const RangePosition last = this->last();
+  rows_.clear();
+  for (std::uint32_t row = 0; row < records.size(); ++row) {
+    const Instant stamp = records.stamp[row];
+    if (selects(query_.sensors, records.sensor[row]) &&
+        (stamp > first.stamp.instant || position_of(records, row) > first) &&
+        (stamp < last.stamp.instant || position_of(records, row) <= last)) {
+      rows_.push_back(row);
+    }
+  }
+  if (rows_.size() == records.size()) {
+    page_.records.append(records, 0, records.size());
+  } else {
+    page_.records.append(records, rows_);
+  }
+  if (!reasons.empty()) {
+    for (const std::uint32_t row : rows_) page_.reasons.push_back(reasons[row]);
+  }
+  trim_if_large();
+}
+
+void PageBuilder::add_selected(const Records& records) {
+  if (records.empty()) return;
+  const auto [least, greatest] = std::ranges::minmax(records.stamp);
+  if (least <= first().stamp.instant || position_through(greatest) > last()) return add(records);
+  page_.records.append(records, 0, records.size());
+  trim_if_large();
+}
+
+// Trimming sorts, so after the first time it waits for as much again.
+void PageBuilder::trim_if_large() {
+  const std::size_t slack = last_ ? 2 : 1;
+  if (page_.records.size() > slack * query_.records_max ||
+      page_.records.values.size() > slack * values_max_ + values_size_max) {
+    trim();
+  }
+}
+
+Result<> PageBuilder::add_saved(const std::vector<BatchRef>& batches, BatchReader& reader) {
+  return add_batches(batches, reader, false);
+}
+
+Result<> PageBuilder::add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader) {
+  return add_batches(batches, reader, true);
+}
+
+Result<> PageBuilder::add_batches(const std::vector<BatchRef>& batches, BatchReader& reader,
+                                  bool rejected) {
+  const Instant start = start_of(query_);
+  std::vector<std::pair<Instant, std::size_t>> order;
+  for (std::size_t i = 0; i < batches.size(); ++i) {
+    const TimeSpan& span = rejected ? batches[i].rejected : batches[i].stamps;
+    if (span.meets(start, query_.to)) order.emplace_back(span.least, i);
+  }
+  std::ranges::sort(order);
+  for (const auto& [least, i] : order) {
+    if (!has_room_for(least)) break;
+    if (rejected) {
+      const BatchContent& content = *TRY(reader.read(batches[i]));
+      add(content.rejected, content.reasons);
+    } else if (query_.sensors) {
+      add(*TRY(reader.read_saved(batches[i], query_.sensors)));
+    } else {
+      add_selected(TRY(reader.read(batches[i]))->saved);
+    }
+  }
+  return {};
+}
+
+bool PageBuilder::half_full() const {
+  return 2 * page_.records.size() > query_.records_max ||
+         2 * page_.records.values.size() > values_max_;
+}
+
+void PageBuilder::trim() {
+  const Records& records = page_.records;
+  const bool fits = records.size() <= query_.records_max && records.values.size() <= values_max_;
+  // One sensor's stamps usually rise.
+  if (records.size() == trimmed_ ||
+      (fits &&
+       std::ranges::adjacent_find(records.stamp, std::greater_equal()) == records.stamp.end())) {
+    return;
+  }
+  std::vector<std::uint32_t> order = range_order(records);
+  std::size_t count = 0;
+  for (std::size_t values = 0;
+       count < order.size() && count < query_.records_max && values < values_max_; ++count) {
+    values += records.values_of(order[count]).size();
+  }
+  // A key may be rejected twice, and the next page could not start between the two.
+  while (count < order.size() &&
+         position_of(records, order[count]) == position_of(records, order[count - 1])) {
+    ++count;
+  }
+  if (count < order.size()) last_ = position_of(records, order[count - 1]);
+  trimmed_ = count;
+  if (std::ranges::is_sorted(order)) return cut_to(page_, count);
+  order.resize(count);
+  RangePage trimmed{{.layouts = records.layouts}};
+  trimmed.records.append(records, order);
+  if (!page_.reasons.empty()) {
+    for (const std::uint32_t row : order) trimmed.reasons.push_back(page_.reasons[row]);
+  }
+  page_ = std::move(trimmed);
+}
+
+RangePage PageBuilder::finish() {
+  trim();
+  page_.cut_short = last_.has_value();
+  return std::move(page_);
+}
+
+}  // namespace freezeframe::storage

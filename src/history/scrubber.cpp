@@ -1,0 +1,125 @@
+#include "history/scrubber.h"
+
+#include "base/check.h"
+#include "log/twin_file.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// 32 MB/s: a week for 20 TB.
+Duration time_for(std::uint64_t bytes) { return 10ms + 30ns * bytes; }
+
+constexpr std::size_t log_step_bytes = 1 << 20;
+
+struct FileCheck {
+  Instant through;
+  std::uint64_t bytes = 0;
+  std::optional<FileRef> damaged;
+};
+
+// Checks the first block that reaches past `after`, and any index that starts with it.
+FileCheck check_after(const Tree& tree, Instant after) {
+  FileCheck check{tree.base().at()};
+  for (std::vector<FileRef> files = tree.base().roots; !files.empty();) {
+    const auto next = std::ranges::find_if(
+        files, [&](const FileRef& ref) { return ref.to > after && tree.base().keeps(ref); });
+    if (next == files.end()) break;
+    const FileRef ref = *next;
+    check.through = ref.to;
+    const bool unchecked = ref.from >= after || ref.level == 0;
+    if (unchecked) check.bytes += ref.size;
+    Result<TreeFile> file = TreeFile::open(tree.folder(), ref);
+    if (!file || (unchecked && !TreeFile::check(tree.folder(), ref))) {
+      check.damaged = ref;
+      break;
+    }
+    files = file->contents().children;
+  }
+  return check;
+}
+
+Result<> check_small_files(const Folder& folder) {
+  const auto [twin, base] = TwinFile(folder, base_name).names();
+  for (const std::string& name : {std::string(vote_name), twin, base}) {
+    const Result<Bytes> bytes = folder.read(name);
+    if (bytes && !unwrap(*bytes)) {
+      return fail(ErrorCode::damaged, "{}: its checksum does not match", folder.path_of(name));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Uptime Scrubber::on_turn(Now now) {
+  if (job_) return never;
+  // The log has only just been read, and a restart has more pressing work.
+  if (!due_) pause_ = 1s;
+  if (pause_ > 0ns) due_ = now.steady + std::exchange(pause_, 0ns);
+  if (now.steady < *due_) return *due_;
+
+  if (!pass_ends_) pass_ends_ = holdings_.base->at();
+  if (checked_through_ < *pass_ends_) {
+    check_next_file();
+  } else if (!check_next_batches()) {
+    checked_through_ = beginning_of_time;
+    pass_ends_.reset();
+    stream_ = {};
+    job_ = true;
+    holdings_.jobs.run(
+        Lane::upkeep, [folder = holdings_.folder] { return check_small_files(folder); },
+        [this](const Result<>& checked) {
+          job_ = false;
+          pause_ = holdings_.shape.scrub_rest;
+          if (!checked) holdings_.on_failed(checked.error());
+        });
+  }
+  return never;
+}
+
+void Scrubber::check_next_file() {
+  job_ = true;
+  holdings_.jobs.run(
+      Lane::upkeep,
+      [tree = holdings_.tree(), after = checked_through_] { return check_after(tree, after); },
+      [this, adoptions = holdings_.adoptions](const FileCheck& check) {
+        job_ = false;
+        pause_ = time_for(check.bytes);
+        if (check.damaged && holdings_.may_have_dropped(*check.damaged, adoptions)) return;
+        checked_through_ = check.through;
+        if (!check.damaged) return;
+        RARE_PATH("the scrubber finds a damaged file");
+        on_damaged_(*check.damaged);
+      });
+}
+
+bool Scrubber::check_next_batches() {
+  const auto& streams = holdings_.index.streams();
+  for (auto found = streams.lower_bound(stream_); found != streams.end(); ++found) {
+    const auto& [stream, state] = *found;
+    if (std::exchange(stream_, stream) != stream) {
+      number_ = 0;
+      last_number_ = state.held.count;
+    }
+    std::vector<BatchRef> batches = holdings_.index.slice(
+        stream, number_ + 1, std::min(last_number_, state.held.count), log_step_bytes);
+    if (batches.empty()) continue;
+    number_ = batches.back().number;
+    job_ = true;
+    holdings_.jobs.run(
+        Lane::upkeep,
+        [batches = std::move(batches)]() -> Result<> {
+          for (const BatchRef& batch : batches) TRY(read_entry(batch.place));
+          return {};
+        },
+        [this](const Result<>& checked) {
+          job_ = false;
+          pause_ = time_for(log_step_bytes);
+          if (!checked) holdings_.on_failed(checked.error());
+        });
+    return true;
+  }
+  return false;
+}
+
+}  // namespace freezeframe::storage

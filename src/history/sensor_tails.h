@@ -1,0 +1,48 @@
+// What a sensor's next writer must know. It follows delivery, and so runs ahead of the frontier.
+#pragma once
+
+#include "log/batch_reader.h"
+
+namespace freezeframe::storage {
+
+// Stored as it is. Adding a batch twice, or streams in any order, gives the same result.
+struct SensorTails {
+  struct Keys {
+    SensorId sensor{};
+    std::uint32_t last_session = 0;
+    std::uint64_t last_seq = 0;
+    // The latest saved record, if its stamp is not minus infinity.
+    Instant stamp = beginning_of_time;
+    std::uint32_t logical = 0;
+    std::uint32_t session = 0;
+    std::uint64_t seq = 0;
+    SensorTime time;
+    std::uint32_t flags = 0;
+  };
+
+  struct Notes {
+    SensorId sensor{};
+    std::optional<SensorNote::Move> move;
+    std::optional<Bytes> clock;
+    Instant clock_seal = beginning_of_time;  // Of the batch that it came in.
+  };
+
+  struct Progress {
+    StreamId stream{};
+    std::uint64_t count = 0;
+  };
+
+  std::vector<Keys> keys;    // By sensor.
+  std::vector<Notes> notes;  // By sensor.
+  std::vector<Progress> progress;
+
+  // How many of the stream's batches are included.
+  std::uint64_t count(StreamId stream) const;
+
+  // Each stream's batches must come in order.
+  Result<> add(const std::vector<BatchRef>& batches, BatchReader& reader);
+
+  std::optional<SensorTail> tail(SensorId sensor) const;
+};
+
+}  // namespace freezeframe::storage

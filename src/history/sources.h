@@ -1,0 +1,22 @@
+// What one query may read, from the log above the base and the tree beneath it.
+#pragma once
+
+#include "history/tree.h"
+
+namespace freezeframe::storage {
+
+// Nothing in it changes or is recycled while the query runs, so any thread may use it.
+struct Sources {
+  Tree tree;
+  CheckpointRef before;                // For an instant above the base: the last at or before it,
+  std::optional<CheckpointRef> after;  // and the first after it.
+  std::vector<BatchRef> batches;       // Those that matter.
+  Ring::Tables tables;            // For an instant above the edge: in place of the wide batches.
+  Instant through = end_of_time;  // `batches` may lack records stamped after this.
+  Workers* workers = nullptr;     // For a query that is worth several threads.
+};
+
+// If the reader must stay in memory and cannot, this fails as `overloaded`.
+Result<Checkpoint> checkpoint_at(Sources& sources, BatchReader& reader, Instant at);
+
+}  // namespace freezeframe::storage

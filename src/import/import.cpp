@@ -1,0 +1,350 @@
+#include "import/import.h"
+
+#include <algorithm>
+#include <atomic>
+#include <numeric>
+#include <set>
+
+#include "admin/admin.h"
+#include "base/bytes.h"
+#include "base/fail.h"
+#include "directory/names.h"
+#include "freezeframe/gateway.h"
+#include "import/pieces.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+using formats::Recording;
+
+// Inputs beyond this are checked, dropped, and read again when their turn comes.
+constexpr std::size_t kept_bytes_max = std::size_t{2} << 30;
+constexpr std::size_t unsaved_bytes_max = 64 << 20;
+constexpr std::size_t offered_bytes_max = 256 << 10;
+constexpr std::size_t noted_bytes_max = 256 << 10;
+
+// An archive's stream stays open if its writer dies, so a rerun must come in the same slot.
+constexpr const char* slot = "import";
+
+// Keys follow from the rows alone, so a rerun offers the same keys and nothing is stored twice. The
+// session is their first second, so that files in time order have rising keys.
+Key first_key_of(const ImportedRows& rows) {
+  return {rows.sensor, rows.session, (rows.hash >> 34) << 32};
+}
+
+Result<> check(const Recording& recording) {
+  const auto refuse = [&](std::string_view why) {
+    return fail(ErrorCode::invalid, "{}: sensor '{}' {}", recording.origin, recording.sensor.name,
+                why);
+  };
+  const SensorSpec& sensor = recording.sensor;
+  for (const Result<>& named :
+       {directory::check_sensor(sensor), directory::check_channels(sensor.name, sensor.channels)}) {
+    if (!named) return fail(ErrorCode::invalid, "{}: {}", recording.origin, named.error().message);
+  }
+  if (recording.size() == 0) return refuse("has no rows");
+  if (recording.size() > UINT32_MAX) return refuse("has more than 4 billion rows: split it");
+  if (recording.values.size() != recording.size() * recording.row_size() ||
+      (!recording.flags.empty() && recording.flags.size() != recording.size())) {
+    return refuse("has columns of different lengths");
+  }
+  const auto [first, last] = std::ranges::minmax(recording.times);
+  if (as_instant(first) <= beginning_of_time || as_instant(last) >= end_of_time) {
+    return refuse("has a time outside the years 1823 to 2116");
+  }
+  return {};
+}
+
+Result<formats::Contents> load(const ImportSource& source) {
+  formats::Contents contents = TRY(source());
+  for (Recording& recording : contents.recordings) {
+    if (recording.origin.empty()) recording.origin = "the table";
+    TRY(check(recording));
+  }
+  return contents;
+}
+
+Result<> check_open(Admin& admin, const Dataset& dataset) {
+  if (!dataset.archive) {
+    return fail(ErrorCode::unsafe,
+                "'{}' is a live dataset, whose past is final: name a new archive with --dataset",
+                dataset.name);
+  }
+  if (dataset.state == Dataset::State::finishing) TRY(admin.finish_dataset(dataset.name));
+  if (dataset.state >= Dataset::State::finishing) {
+    return fail(ErrorCode::unsafe,
+                "the archive '{}' is finished, and so final: import into a new one, with "
+                "--keep-open if more files will follow",
+                dataset.name);
+  }
+  return {};
+}
+
+class Import {
+ public:
+  Import(const std::vector<ImportSource>& sources, const ImportOptions& options)
+      : sources_(sources), options_(options) {}
+
+  // Reads and checks every input. `existing` is the archive, if there is one yet.
+  Result<> survey(const Dataset* existing) {
+    std::size_t kept_bytes = 0;
+    for (const ImportSource& source : sources_) {
+      formats::Contents contents = TRY(load(source));
+      std::ranges::move(contents.notes, std::back_inserter(report_.notes));
+      Input& input = inputs_.emplace_back();
+      for (Recording& recording : contents.recordings) {
+        kept_bytes += recording.values.size() + recording.size() * sizeof(SensorTime);
+        TRY(survey(std::move(recording), existing, input));
+      }
+      if (kept_bytes > kept_bytes_max && &source != &sources_.back()) input.recordings.clear();
+    }
+    if (sensors_.empty()) return fail(ErrorCode::invalid, "there is nothing to import");
+    return {};
+  }
+
+  const std::vector<SensorSpec>& sensors() const { return sensors_; }
+
+  Result<ImportReport> write(const std::string& cluster_file, Admin& admin) {
+    const auto gateway = TRY(Gateway::open(
+        cluster_file, {.dataset = options_.dataset,
+                       .slot = slot,
+                       .keys_fix_times = true,
+                       .buffer_bytes = unsaved_bytes_max,
+                       .on_verdicts = [this](const Verdicts& verdicts) { tally(verdicts); }}));
+    const std::vector<SensorId> ids = TRY(gateway->declare(sensors_));
+    for (Input& input : inputs_) {
+      for (Part& part : input.parts) part.rows.sensor = ids[part.sensor];
+    }
+    TRY(note(admin, false));
+    TRY(gateway->wait_until_ready());
+    for (const std::size_t i : in_time_order()) {
+      std::vector<Recording> recordings = TRY(take_recordings(i));
+      for (std::size_t j = 0; j < recordings.size(); ++j) {
+        const Part& part = inputs_[i].parts[j];
+        if (part.copy) continue;
+        convert(recordings[j], sensors_[part.sensor].channels);
+        TRY(offer(*gateway, recordings[j], first_key_of(part.rows)));
+      }
+    }
+    TRY(gateway->finish());
+    show_progress();
+    if (saved_ != report_.rows) {
+      return fail(
+          ErrorCode::rejected,
+          "only {} of {} rows were saved (the first other was {}), so the archive is left open",
+          saved_.load(), report_.rows, name_of(first_rejection_));
+    }
+    TRY(note(admin, true));
+    report_.already_saved = repeated_;
+    return report_;
+  }
+
+ private:
+  struct Part {
+    std::size_t sensor = 0;  // An index into `sensors_`.
+    ImportedRows rows;
+    bool copy = false;  // Of an earlier part.
+  };
+
+  struct Input {
+    std::vector<Part> parts;
+    std::vector<Recording> recordings;  // One for each part, unless they were dropped.
+  };
+
+  Result<> survey(Recording recording, const Dataset* existing, Input& input) {
+    const std::size_t sensor = TRY(merge_sensor(recording, existing));
+    ImportReport::Part shown{
+        recording.sensor.name, recording.origin, recording.sensor.channels.size(), 0, 0,
+        end_of_time,           beginning_of_time};
+    for (ImportPiece& piece : TRY(cut_into_pieces(std::move(recording), imports_[sensor]))) {
+      if (!piece.known) add_import(sensor, piece.rows);
+      const bool copy = !seen_.emplace(sensor, piece.rows.session, piece.rows.hash).second;
+      if (copy) {
+        report_.notes.push_back(
+            fmt::format("{}: {} rows of '{}' are those of an earlier file, and are stored once",
+                        shown.origin, piece.rows.count, shown.sensor));
+      } else {
+        shown.rows += piece.rows.count;
+        shown.shared_times += count_shared_times(piece.recording);
+        shown.first = std::min(shown.first, as_instant(piece.rows.first));
+        shown.last = std::max(shown.last, as_instant(piece.rows.last));
+      }
+      double& rate = sensors_[sensor].timing.rate;
+      if (rate == 0) rate = usual_rate(piece.recording);
+      input.parts.push_back({sensor, std::move(piece.rows), copy});
+      input.recordings.push_back(std::move(piece.recording));
+    }
+    report_.rows += shown.rows;
+    if (shown.rows > 0) report_.parts.push_back(std::move(shown));
+    return {};
+  }
+
+  void add_import(std::size_t sensor, const ImportedRows& rows) {
+    std::vector<ImportedRows>& earlier = imports_[sensor];
+    const auto other = std::ranges::find_if(earlier, [&](const ImportedRows& each) {
+      return each.first <= rows.last && rows.first <= each.last;
+    });
+    if (other != earlier.end()) {
+      report_.notes.push_back(
+          fmt::format("{}: its new rows of '{}' overlap in time those from {}; all are kept",
+                      rows.origin, sensors_[sensor].name, other->origin));
+    }
+    earlier.push_back(rows);
+  }
+
+  // The directory will not finish an archive between the two notes.
+  Result<> note(Admin& admin, bool saved) const {
+    NoteImports note{options_.dataset};
+    std::size_t bytes = 0;
+    for (const Input& input : inputs_) {
+      for (const Part& part : input.parts) {
+        if (part.copy || part.rows.saved) continue;
+        note.imports.emplace_back(part.rows).saved = saved;
+        bytes += sizeof part.rows + part.rows.origin.size();
+        if (bytes < noted_bytes_max) continue;
+        TRY(admin.change(std::exchange(note, {options_.dataset})));
+        bytes = 0;
+      }
+    }
+    return note.imports.empty() ? Result<>() : admin.change(std::move(note));
+  }
+
+  // Several inputs may hold rows of one sensor, whose channels must then suit them all.
+  Result<std::size_t> merge_sensor(const Recording& recording, const Dataset* existing) {
+    const SensorSpec& given = recording.sensor;
+    const Sensor* registered = existing != nullptr ? existing->find(given.name) : nullptr;
+    const auto [found, added] = sensor_by_name_.try_emplace(given.name, sensors_.size());
+    if (added) {
+      sensors_.push_back(given);
+      imports_.emplace_back();
+      if (registered != nullptr) {
+        sensors_.back().channels = registered->schema->channels;
+        const auto noted = existing->imports.find(registered->id);
+        if (noted != existing->imports.end()) imports_.back() = noted->second;
+      }
+    }
+    SensorSpec& sensor = sensors_[found->second];
+    auto common = formats::common_channels(sensor.channels, given.channels);
+    if (common && registered != nullptr && *common != sensor.channels) {
+      common = fail(ErrorCode::invalid, "some of its values need a wider type");
+    }
+    if (!common) {
+      return fail(
+          ErrorCode::invalid,
+          "{} does not match the earlier rows of sensor '{}': {}; --sensor gives it another name",
+          recording.origin, given.name, common.error().message);
+    }
+    sensor.channels = std::move(*common);
+    return found->second;
+  }
+
+  // Indexes into `inputs_`. Keys that rise need no look-up.
+  std::vector<std::size_t> in_time_order() const {
+    std::vector<std::size_t> order(inputs_.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {}, [&](std::size_t i) {
+      return inputs_[i].parts.empty() ? Key() : first_key_of(inputs_[i].parts.front().rows);
+    });
+    return order;
+  }
+
+  Result<std::vector<Recording>> take_recordings(std::size_t index) {
+    Input& input = inputs_[index];
+    if (input.recordings.size() == input.parts.size()) return std::move(input.recordings);
+    const auto changed = [&] {
+      return fail(ErrorCode::failed, "input {} changed while it was being imported", index + 1);
+    };
+    formats::Contents contents = TRY(load(sources_[index]));
+    std::vector<Recording> recordings;
+    for (Recording& recording : contents.recordings) {
+      const auto sensor = sensor_by_name_.find(recording.sensor.name);
+      if (sensor == sensor_by_name_.end()) return changed();
+      const std::vector<Channel>& channels = sensors_[sensor->second].channels;
+      if (formats::common_channels(channels, recording.sensor.channels) != channels) {
+        return changed();
+      }
+      auto pieces = TRY(cut_into_pieces(std::move(recording), imports_[sensor->second]));
+      for (ImportPiece& piece : pieces) {
+        if (recordings.size() == input.parts.size()) return changed();
+        const Part& part = input.parts[recordings.size()];
+        if (part.sensor != sensor->second || part.rows.hash != piece.rows.hash) return changed();
+        recordings.push_back(std::move(piece.recording));
+      }
+    }
+    if (recordings.size() != input.parts.size()) return changed();
+    return recordings;
+  }
+
+  Result<> offer(Gateway& gateway, const Recording& recording, Key first) {
+    const std::size_t row_size = recording.row_size();
+    const std::size_t rows_at_once = 1 + offered_bytes_max / (row_size + sizeof(Offer));
+    std::vector<Offer> offers;
+    for (std::size_t row = 0; row < recording.size(); ++row) {
+      offers.push_back({.key = {first.sensor, first.session, first.seq + row},
+                        .time = recording.times[row],
+                        .flags = recording.flags.empty() ? 0 : recording.flags[row],
+                        .values = ByteSpan(recording.values).subspan(row * row_size, row_size)});
+      if (offers.size() < rows_at_once && row + 1 < recording.size()) continue;
+      TRY(gateway.append(offers));
+      offers.clear();
+      show_progress();
+    }
+    return {};
+  }
+
+  // On the gateway's thread.
+  void tally(const Verdicts& verdicts) {
+    const auto saved = std::ranges::count(verdicts.verdicts, Verdict::saved);
+    saved_ += saved;
+    if (verdicts.repeats) repeated_ += saved;
+    for (const Verdict verdict : verdicts.verdicts) {
+      if (verdict != Verdict::saved && first_rejection_ == Verdict::saved)
+        first_rejection_ = verdict;
+    }
+  }
+
+  void show_progress() const {
+    if (options_.on_progress) options_.on_progress(saved_, report_.rows);
+  }
+
+  const std::vector<ImportSource>& sources_;
+  const ImportOptions& options_;
+  std::vector<Input> inputs_;
+  std::vector<SensorSpec> sensors_;
+  std::unordered_map<std::string, std::size_t> sensor_by_name_;
+  std::vector<std::vector<ImportedRows>> imports_;  // Of each sensor, those to come included.
+  std::set<std::tuple<std::size_t, std::uint32_t, std::uint64_t>> seen_;  // Sensor, session, hash.
+  ImportReport report_;
+  std::atomic<std::uint64_t> saved_ = 0;
+  std::atomic<std::uint64_t> repeated_ = 0;
+  std::atomic<Verdict> first_rejection_ = Verdict::saved;
+};
+
+}  // namespace
+
+Result<ImportReport> import_sources(const std::string& cluster_file,
+                                    const std::vector<ImportSource>& sources,
+                                    const ImportOptions& options) {
+  const auto admin = TRY(Admin::connect(cluster_file, Role::writer));
+  const CatalogPtr catalog = TRY(admin->catalog(Admin::default_patience));
+  const Dataset* existing = catalog->find(options.dataset);
+  if (existing != nullptr) TRY(check_open(*admin, *existing));
+
+  Import import(sources, options);
+  TRY(import.survey(existing));
+  if (existing == nullptr) TRY(admin->create_dataset(options.dataset, true));
+  ImportReport report = TRY(import.write(cluster_file, *admin));
+  if (!options.keep_open) TRY(admin->finish_dataset(options.dataset));
+  return report;
+}
+
+Result<ImportReport> import_recordings(const std::string& cluster_file,
+                                       std::vector<Recording> recordings,
+                                       const ImportOptions& options) {
+  // The last source is never dropped, so it is called only once.
+  return import_sources(cluster_file, {[&] { return formats::Contents{std::move(recordings)}; }},
+                        options);
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,78 @@
+#include "query/answers.h"
+
+#include "history/in_step.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// Works back from the checkpoint after the instant. That names the sensors to look for, so the
+// search ends with the batch that has the last of them: usually the first or second.
+Result<Records> picture_between(Sources& sources, BatchReader& reader, const PictureQuery& query) {
+  Latest latest = TRY(sources.after->load(reader.may_block()))->latest.only(query.sensors);
+  const std::vector<SensorId> sought = latest.blank_after(query.at);
+  for (const BatchRef& batch : sources.batches) {
+    if (latest.least_stamp(sought) > batch.stamps.greatest) break;
+    latest.offer(TRY(reader.read(batch))->saved, query.at, query.sensors);
+  }
+  if (latest.least_stamp(sought) <= sources.before.at) {
+    const auto before = TRY(sources.before.load(reader.may_block()));
+    latest.offer(before->latest.rows(), query.at, query.sensors);
+    latest.drop_blanks();
+  }
+  return std::move(latest).rows();
+}
+
+}  // namespace
+
+Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQuery& query) {
+  if (query.at < sources.tree.base().at()) {
+    if (!reader.may_block()) return would_block();
+    Records picture;
+    TRY(sources.tree.with_block_at(query.at, [&](Block& block) -> Result<> {
+      picture = TRY(block.picture(query.at, query.sensors));
+      return {};
+    }));
+    return picture;
+  }
+  std::erase_if(sources.batches,
+                [&](const BatchRef& batch) { return batch.superseded_at <= query.at; });
+  // Newest first, so that most records of the other batches lose at a glance.
+  std::ranges::sort(sources.batches, std::greater(),
+                    [](const BatchRef& batch) { return batch.stamps.greatest; });
+  if (sources.after) return picture_between(sources, reader, query);
+  Latest latest = TRY(sources.before.load(reader.may_block()))->latest.only(query.sensors);
+  for (const BatchRef& batch : sources.batches) {
+    latest.offer(TRY(reader.read(batch))->saved, query.at, query.sensors);
+  }
+  latest.offer_newest_first(sources.tables, query.at, query.sensors);
+  return std::move(latest).rows();
+}
+
+Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const PictureQuery& query) {
+  if (auto round =
+          query.sensors || query.last_only ? std::nullopt : picture_in_step(sources, query.at)) {
+    return PictureAnswer{SharedBytes(std::move(*round))};
+  }
+  Records picture = TRY(picture_at(sources, reader, query));
+  if (query.last_only && !picture.empty()) {
+    const Records whole = std::exchange(picture, {});
+    picture.append(whole, whole.size() - 1, whole.size());
+  }
+  return PictureAnswer{SharedBytes(encoded(picture))};
+}
+
+Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const DigestQuery& query) {
+  if (query.at >= sources.tree.base().at()) {
+    return TRY(checkpoint_at(sources, reader, query.at)).digest;
+  }
+  if (!reader.may_block()) return would_block();
+  DigestSum digest;
+  TRY(sources.tree.with_block_at(query.at, [&](Block& block) -> Result<> {
+    digest = TRY(block.digest(query.at));
+    return {};
+  }));
+  return digest;
+}
+
+}  // namespace freezeframe::storage

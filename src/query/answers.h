@@ -1,0 +1,36 @@
+// How each query is answered, from the log above the base and the tree beneath it.
+#pragma once
+
+#include "history/sources.h"
+
+namespace freezeframe::storage {
+
+// Gives `work(number, tree)` for each number below `count`, run side by side.
+template <class T, class Work>
+Result<std::vector<T>> in_shares(Sources& sources, std::size_t count, Work work) {
+  std::vector<Tree> trees(count, sources.tree);
+  std::vector<Result<T>> results(count);
+  sources.workers->share(count, [&](std::size_t i) { results[i] = work(i, trees[i]); });
+  std::vector<T> all;
+  for (std::size_t i = 0; i < count; ++i) {
+    if (!results[i]) sources.tree = trees[i];  // It knows which file is damaged.
+    all.push_back(TRY(std::move(results[i])));
+  }
+  return all;
+}
+
+// If the reader must stay in memory and cannot, these fail as `overloaded`.
+Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQuery& query);
+
+using AnswerBody = decltype(QueryAnswer::body);
+Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const PictureQuery& query);
+Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const DigestQuery& query);
+Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const RangeQuery& query);
+Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const LateQuery& query);
+Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const SummaryQuery& query);
+
+// `keys` are sorted and distinct.
+Result<FoundKeys> search_keys(Sources& sources, BatchReader& reader, const std::vector<Key>& keys,
+                              TimeSpan span);
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,301 @@
+#include "query/history.h"
+
+#include "base/check.h"
+#include "history/copier.h"
+#include "history/scrubber.h"
+#include "log/twin_file.h"
+#include "query/queries.h"
+#include "wire/message.h"
+
+namespace freezeframe {
+namespace storage {
+namespace {
+
+// How often the compactor is considered, and how often the chores that walk the whole index are.
+constexpr Duration tick = 20ms;
+constexpr Duration slow_tick = 1s;
+
+struct Recovered {
+  Base base;
+  Checkpoint checkpoint;
+  RecoveredLog log;
+  std::uint64_t free_bytes = 0;
+};
+
+Result<Base> load_base(const TwinFile& file) {
+  const Bytes bytes = TRY(file.recover());
+  codec::Reader reader(bytes);
+  Base base = reader.next<Base>();
+  if (!reader.ok()) return fail(ErrorCode::invalid, "the base is from a later version");
+  return base;
+}
+
+Result<Recovered> recover(const Folder& folder) {
+  const TwinFile base_file(folder, base_name);
+  Result<Base> base = load_base(base_file);
+  const bool damaged = !base && base.error().code == ErrorCode::damaged;
+  if (!base && !damaged && base.error().code != ErrorCode::not_found) return fail(base.error());
+  Recovered recovered{std::move(base).value_or(Base())};
+  recovered.checkpoint = TRY(Checkpoint::from(recovered.base.checkpoint));
+  recovered.log = TRY(recover_log(folder, recovered.base.first_ordinal));
+  if (damaged) {
+    // As good as an empty disk, except that a copy will find the files that it can reuse.
+    RARE_PATH("the base is damaged");
+    recovered.log.vote.damaged = true;
+    TRY(folder.save(vote_name, recovered.log.vote));
+    TRY(base_file.remove());
+  }
+  recovered.free_bytes = TRY(folder.disk->free_bytes());
+  return recovered;
+}
+
+class StoredHistory final : public History {
+ public:
+  StoredHistory(const Folder& folder, Workers& workers, Network& network, GroupId group,
+                Listener& listener, const HistoryShape& shape, Recovered& recovered)
+      : listener_(listener),
+        send_([&network, group](Peer to, CopyMessage message) {
+          network.send(to, {group, std::move(message)});
+        }),
+        holdings_(
+            shape, folder, workers, std::move(recovered.base), std::move(recovered.checkpoint),
+            recovered.log, [this](const Result<>& flushed) { on_flushed(flushed); },
+            [this](const Error& error) { on_failed(error); }),
+        compactor_(
+            holdings_, [this] { on_installed(); }, repair_),
+        source_(holdings_, compactor_, send_),
+        copier_(holdings_, compactor_, send_, [this] { listener_.on_synced(); }),
+        scrubber_(holdings_, repair_),
+        queries_(holdings_, workers, repair_),
+        lane_(group == directory_group ? Lane::archive : Lane::log),
+        free_bytes_(recovered.free_bytes) {}
+
+  const Bytes& vote() const override { return holdings_.log.vote(); }
+  void save_vote(Bytes vote) override { holdings_.log.save_vote(std::move(vote)); }
+  bool damaged() const override { return holdings_.log.damaged(); }
+  void mark_repaired() override { holdings_.log.set_damaged(false); }
+
+  Prefix held(StreamId stream) const override { return holdings_.index[stream].held; }
+  Prefix appended(StreamId stream) const override { return holdings_.index[stream].appended; }
+  bool synced() const override { return holdings_.log.synced(); }
+  std::size_t unsynced_bytes() const override { return holdings_.log.unsynced_bytes(); }
+
+  Result<> append(const Batch& batch) override {
+    if (!batch.body.empty() && is_full()) return fail({ErrorCode::no_space, full_message()});
+    return holdings_.append(batch);
+  }
+
+  void skip_to(StreamId stream, Prefix prefix) override {
+    if (prefix.count <= appended(stream).count) return;
+    const SkipEntry entry{stream, prefix};
+    holdings_.index.skip(entry, holdings_.log.append(entry));
+  }
+
+  void discard_after(StreamId stream, Prefix end) override {
+    if (appended(stream).count > end.count) holdings_.discard({stream, end});
+  }
+
+  void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
+                    Done<std::vector<Batch>> done) override {
+    queries_.read_batches(stream, first, bytes_max, std::move(done));
+  }
+
+  void configure(const Config& current) override {
+    lane_ = current.settings.kind == DatasetKind::live ? Lane::log : Lane::archive;
+    compactor_.configure(current.settings);
+    copier_.set_peers(current.replicas());
+    remembered_ = {current.forgotten, current.streams_opened, {}};
+    for (const Stream& stream : current.streams) remembered_.streams.insert(stream.id);
+    forget_streams();
+    next_slow_tick_ = next_tick_ = long_ago;
+  }
+
+  void deliver(StreamId stream, std::uint64_t count) override {
+    holdings_.index.deliver(stream, count);
+  }
+  void settle(Instant frontier) override {
+    if (frontier <= holdings_.frontier) return;
+    holdings_.frontier = frontier;
+    holdings_.settled = std::max(holdings_.settled, frontier);
+    upkeep_is_due_ = true;
+  }
+  Instant settled() const override { return holdings_.settled; }
+
+  Instant base() const override { return holdings_.base->at(); }
+  std::uint64_t beneath_base(StreamId stream) const override {
+    return holdings_.index[stream].base.count;
+  }
+  void copy_base(NodeId from) override { copier_.copy_base(from); }
+  bool copying() const override { return copier_.copying(); }
+
+  void query(Query query, Done<QueryAnswer> done) override {
+    queries_.query(std::move(query), std::move(done));
+  }
+  void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) override {
+    queries_.tails(std::move(sensors), std::move(done));
+  }
+  void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done,
+                 Instant until) override {
+    queries_.find_keys(std::move(keys), {since, until}, std::move(done));
+  }
+  std::vector<MovedSensor> moves(Instant since, Instant before) const override {
+    std::vector<MovedSensor> found;
+    std::ranges::copy_if(holdings_.moves, std::back_inserter(found), [&](const MovedSensor& move) {
+      return move.after >= since && move.after < before;
+    });
+    return found;
+  }
+  Instant horizon() const override { return holdings_.base->horizon; }
+
+  Usage usage() const override {
+    Usage usage{holdings_.log.stored_bytes() + holdings_.base->tree_bytes, free_bytes_,
+                holdings_.log.written_bytes(), copier_.trouble()};
+    if (usage.trouble.empty()) usage.trouble = is_full() ? full_message() : compactor_.trouble();
+    return usage;
+  }
+
+  void on_message(Peer from, CopyMessage&& message, Now now) override {
+    if (failed_ || !is_node(from)) return;
+    if (const auto* ask = std::get_if<AskChunk>(&message)) source_.on_ask(from, *ask, now);
+    if (const auto* chunk = std::get_if<FileChunk>(&message)) copier_.on_chunk(from, *chunk, now);
+  }
+
+  Uptime on_turn(Now now) override {
+    if (failed_) return never;
+    // A live checkpoint rides along with a batch, so that it never costs a sync of its own.
+    if (holdings_.log.waiting() || lane_ == Lane::archive) holdings_.save_checkpoint();
+    holdings_.log.flush(lane_);
+    const bool behind = holdings_.advance();
+    const bool answered = queries_.resume();
+    source_.on_turn();
+    const Uptime due = std::min({copier_.on_turn(now), scrubber_.on_turn(now), keep_up(now)});
+    return behind || answered ? now.steady : due;
+  }
+
+ private:
+  struct Remembered {
+    Instant forgotten = end_of_time;
+    std::uint64_t streams_opened = 0;
+    std::set<StreamId> streams;
+  };
+
+  bool is_full() const { return free_bytes_ < holdings_.shape.reserve_bytes; }
+  std::string full_message() const {
+    return fmt::format("the disk of {} is full, with {} MB left: make room, or set a retention",
+                       holdings_.folder.path, free_bytes_ >> 20);
+  }
+
+  Uptime keep_up(Now now) {
+    const bool thorough = now.steady >= next_slow_tick_;
+    if (thorough) {
+      next_slow_tick_ = now.steady + slow_tick;
+      holdings_.reader.shrink();
+    }
+    if (thorough ||
+        holdings_.log.written_bytes() > measured_at_ + holdings_.shape.reserve_bytes / 8) {
+      measure_free_bytes();
+    }
+    if (thorough || (upkeep_is_due_ && now.steady >= next_tick_)) {
+      next_tick_ = now.steady + tick;
+      upkeep_is_due_ =
+          copier_.copying() || source_.pins_base(now) || !compactor_.start_next(thorough);
+    }
+    return upkeep_is_due_ ? std::min(next_tick_, next_slow_tick_) : next_slow_tick_;
+  }
+
+  void measure_free_bytes() {
+    measured_at_ = holdings_.log.written_bytes();
+    if (std::exchange(measuring_, true)) return;
+    holdings_.jobs.run(
+        Lane::upkeep, [disk = holdings_.folder.disk] { return disk->free_bytes(); },
+        [this](const Result<std::uint64_t>& bytes) {
+          measuring_ = false;
+          free_bytes_ = bytes.value_or(free_bytes_);
+        });
+  }
+
+  // Whatever is still indexed of such a stream lies past an end that we never heard of.
+  void forget_streams() {
+    if (base() < remembered_.forgotten) return;
+    const auto is_forgotten = [this](StreamId stream) {
+      return raw(stream) <= remembered_.streams_opened && !remembered_.streams.contains(stream);
+    };
+    std::vector<StreamId> forgotten;
+    for (const auto& [stream, state] : holdings_.index.streams()) {
+      if (is_forgotten(stream)) forgotten.push_back(stream);
+    }
+    for (const StreamId stream : forgotten) holdings_.forget(stream);
+  }
+
+  void on_flushed(const Result<>& flushed) {
+    if (!flushed) return on_failed(flushed.error());
+    holdings_.index.mark_synced(holdings_.log.synced_ordinal());
+    listener_.on_synced();
+  }
+
+  void on_installed() {
+    forget_streams();
+    copier_.on_installed();
+    upkeep_is_due_ = true;
+    next_tick_ = long_ago;
+    listener_.on_synced();
+  }
+
+  void on_failed(const Error& error) {
+    if (std::exchange(failed_, true)) return;
+    holdings_.jobs.abandon();
+    listener_.on_failed(error);
+  }
+
+  Listener& listener_;
+  const CopySource::Send send_;
+  const std::function<void(const FileRef&)> repair_ = [this](const FileRef& file) {
+    copier_.repair(file);
+  };
+  Holdings holdings_;
+  Compactor compactor_;
+  CopySource source_;
+  Copier copier_;
+  Scrubber scrubber_;
+  Queries queries_;
+
+  Lane lane_;
+  Remembered remembered_;
+  bool failed_ = false;
+  bool upkeep_is_due_ = false;
+  Uptime next_tick_ = long_ago;
+  Uptime next_slow_tick_ = long_ago;
+  std::uint64_t free_bytes_;
+  std::uint64_t measured_at_ = 0;  // The bytes written by then.
+  bool measuring_ = false;
+};
+
+}  // namespace
+}  // namespace storage
+
+Result<std::unique_ptr<History>> History::open(Disk& disk, Workers& workers, Network& network,
+                                               GroupId group, std::string folder,
+                                               Listener& listener, const HistoryShape& shape) {
+  const storage::Folder place{&disk, std::move(folder)};
+  storage::Recovered recovered = TRY(storage::recover(place));
+  return std::make_unique<storage::StoredHistory>(place, workers, network, group, listener, shape,
+                                                  recovered);
+}
+
+Result<> History::erase(Disk& disk, const std::string& folder) {
+  // The vote and the base go first: without them, what a crash leaves here is an old disk.
+  const storage::Folder place{&disk, folder};
+  std::ignore = disk.remove(place.path_of(storage::vote_name));
+  TRY(storage::TwinFile(place, storage::base_name).remove());
+  TRY(disk.sync_folder(folder));
+  for (const std::string& path : {fmt::format("{}/{}", folder, storage::tree_name), folder}) {
+    const std::vector<std::string> names = TRY(disk.list(path));
+    for (const std::string& name : names) {
+      if (name != storage::retired_name) TRY(disk.remove(fmt::format("{}/{}", path, name)));
+    }
+    TRY(disk.sync_folder(path));
+  }
+  return {};
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,290 @@
+#include "query/queries.h"
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "history/page.h"
+#include "query/answers.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// The most of the log that one query may decode on the machine's thread: about 0.15 ms.
+constexpr std::size_t inline_bytes_max = 512 << 10;
+
+// Each pins some of the log, and a longer queue would outlast any caller's patience.
+constexpr std::size_t jobs_max = 256;
+
+// The rest wait here and not in the lane, which the edge and urgent work must get through quickly.
+constexpr std::size_t started_max = 2;
+
+// The most of the log that one page of a range looks at.
+constexpr std::size_t page_log_bytes_max = 16 << 20;
+
+const Selection& selection_of(const Query& query) {
+  static const Selection everything;
+  return std::visit(
+      Overloaded{[](const DigestQuery&) -> const Selection& { return everything; },
+                 [](const LateQuery& late) -> const Selection& { return late.range.sensors; },
+                 [](const auto& other) -> const Selection& { return other.sensors; }},
+      query);
+}
+
+bool is_of_an_instant(const Query& query) {
+  return std::holds_alternative<PictureQuery>(query) || std::holds_alternative<DigestQuery>(query);
+}
+
+// Queries come from the network, so they may hold any numbers.
+Result<> make_safe(Query& query) {
+  const auto clamp = [](Instant& instant) {
+    instant = std::clamp(instant, beginning_of_time, end_of_time);
+  };
+  const auto clamp_span = [&](auto& span) -> Result<> {
+    clamp(span.from);
+    clamp(span.to);
+    if (span.from > span.to) return fail(ErrorCode::usage, "the span ends before it starts");
+    return {};
+  };
+  const auto clamp_range = [&](RangeQuery& range) {
+    range.records_max = std::clamp(range.records_max, 1U, page_records_max);
+    if (range.after) clamp(range.after->stamp.instant);
+    return clamp_span(range);
+  };
+  if (const Selection& sensors = selection_of(query);
+      sensors && std::ranges::adjacent_find(*sensors, std::greater_equal()) != sensors->end()) {
+    return fail(ErrorCode::usage, "the sensors of a query must be sorted and distinct");
+  }
+  return std::visit(Overloaded{[&](RangeQuery& range) { return clamp_range(range); },
+                               [&](LateQuery& late) { return clamp_range(late.range); },
+                               [&](SummaryQuery& summary) -> Result<> {
+                                 if (summary.points > 0) return clamp_span(summary);
+                                 return fail(ErrorCode::usage, "a summary needs at least 1 point");
+                               },
+                               [&](auto& instant) -> Result<> {
+                                 clamp(instant.at);
+                                 return {};
+                               }},
+                    query);
+}
+
+std::vector<SensorTail> tails_in(const SensorTails& ledger, const std::vector<SensorId>& sensors) {
+  std::vector<SensorTail> tails;
+  for (const SensorId sensor : sensors) {
+    if (std::optional<SensorTail> tail = ledger.tail(sensor)) tails.push_back(std::move(*tail));
+  }
+  return tails;
+}
+
+tl::unexpected<Error> too_many() {
+  return fail(ErrorCode::overloaded, "{} queries are waiting for the disk", jobs_max);
+}
+
+// For work that reads only the log, where no file can vanish.
+constexpr auto never_again = [](auto&&) { CHECK(false, "a read of the log blamed the tree"); };
+
+}  // namespace
+
+template <class T, class Work, class Again>
+void Queries::run(Priority priority, Sources sources, Work work, Again again, Done<T> done) {
+  const bool lookup = priority == Priority::lookup;
+  holdings_.reader.stay_in_memory(inline_bytes_max, lookup);
+  if (Result<T> result = work(sources, holdings_.reader);
+      result || result.error().code != ErrorCode::overloaded) {
+    return done(std::move(result));
+  }
+  const bool urgent = priority == Priority::urgent;
+  Line& line = lookup ? lookups_ : others_;
+  if ((urgent ? line.started : lookups_.queued.size() + others_.queued.size()) >= jobs_max)
+    return done(too_many());
+  sources.workers = &workers_;
+  auto job = [sources = std::move(sources), work = std::move(work)]() mutable {
+    BatchReader reader;
+    auto result = std::make_shared<Result<T>>(work(sources, reader));
+    return std::pair(std::move(result), sources.tree.damaged());
+  };
+  using Outcome = std::pair<std::shared_ptr<Result<T>>, std::optional<FileRef>>;
+  auto finish = [this, &line, adoptions = holdings_.adoptions, again = std::move(again),
+                 done = std::move(done)](const Outcome& outcome) {
+    --line.started;
+    line.start_jobs();
+    Result<T> result = *outcome.first;
+    const std::optional<FileRef>& damaged = outcome.second;
+    if (line.spent.size() < started_max) line.spent.push_back(outcome.first);
+    if (result || result.error().code != ErrorCode::damaged) return done(std::move(result));
+    if (damaged && holdings_.may_have_dropped(*damaged, adoptions)) {
+      RARE_PATH("a query's file is deleted under it");
+      return again(done);
+    }
+    const Error error = result.error();
+    done(std::move(result));
+    if (damaged) return on_damaged_(*damaged);
+    RARE_PATH("a read finds the log damaged");
+    holdings_.on_failed(error);
+  };
+  auto start = [this, &line, job = std::move(job), finish = std::move(finish)]() mutable {
+    ++line.started;
+    auto tidy_job = [job = std::move(job), spent = std::exchange(line.spent, {})]() mutable {
+      spent.clear();
+      return job();
+    };
+    jobs_.run(line.lane, std::move(tidy_job), std::move(finish));
+  };
+  if (urgent) return start();
+  line.queued.emplace_back(std::move(start));
+  line.start_jobs();
+}
+
+void Queries::Line::start_jobs() {
+  for (; started < started_max && !queued.empty(); queued.pop_front()) queued.front()();
+}
+
+// After a stall, each of a hundred live reads a second would scan the same backlog, more slowly
+// than it grows. The edge scans it once. Until the frontier gets near, no answer can be final.
+bool Queries::is_far_ahead(const Query& query) const {
+  if (!is_of_an_instant(query)) return false;
+  return holdings_.index.weight_between(holdings_.edge->at, instant_needed(query)) >
+         holdings_.shape.backlog_bytes;
+}
+
+bool Queries::resume() {
+  if (parked_.empty() || std::exchange(parked_at_, holdings_.edge->at) == holdings_.edge->at) {
+    return false;
+  }
+  for (Parked& parked : std::exchange(parked_, {})) {
+    query(std::move(parked.query), std::move(parked.done));
+  }
+  return true;
+}
+
+Result<> Queries::check_kept(Instant from, Instant to) const {
+  if (holdings_.base->keeps(from, to)) return {};
+  return fail(ErrorCode::expired, "@{} is past the retention; the history starts at @{}",
+              from.time_since_epoch().count(), holdings_.base->horizon.time_since_epoch().count());
+}
+
+Result<Sources> Queries::gather(const PictureQuery& query) const {
+  TRY(check_kept(query.at, query.at));
+  return holdings_.sources_at(query.at);
+}
+
+Result<Sources> Queries::gather(const DigestQuery& query) const {
+  return gather(PictureQuery{query.at});
+}
+
+Result<Sources> Queries::gather(const RangeQuery& query) const {
+  const Instant start = std::min(start_of(query), query.to);
+  TRY(check_kept(start, query.to));
+  Sources sources = holdings_.sources_of({});
+  if (start < holdings_.base->at()) return sources;
+  // Past the instant of the cursor, so that each page gets somewhere.
+  const Instant reached = start + 1ns;
+  sources.through = holdings_.index.cut(reached, page_log_bytes_max).value_or(end_of_time);
+  sources.batches = holdings_.index.overlapping(start, std::min(query.to, sources.through));
+  return sources;
+}
+
+Result<Sources> Queries::gather(const LateQuery& query) const {
+  return holdings_.sources_of(
+      holdings_.index.with_rejections(start_of(query.range), query.range.to));
+}
+
+Result<Sources> Queries::gather(const SummaryQuery& query) const {
+  TRY(check_kept(query.from, query.to));
+  const Instant from = std::max(query.from, holdings_.base->at());
+  if (from >= query.to) return holdings_.sources_of({});
+  return holdings_.sources_of(holdings_.index.overlapping(from, query.to));
+}
+
+std::vector<MovedSensor> Queries::moves_for(const Query& query) const {
+  const Instant last =
+      std::holds_alternative<LateQuery>(query) ? end_of_time : instant_needed(query);
+  std::vector<MovedSensor> moves;
+  for (const MovedSensor& move : holdings_.moves) {
+    if (move.after < last && selects(selection_of(query), move.sensor)) moves.push_back(move);
+  }
+  return moves;
+}
+
+void Queries::query(Query query, Done<QueryAnswer> done) {
+  if (Result<> safe = make_safe(query); !safe) return done(fail(safe.error()));
+  if (std::holds_alternative<LateQuery>(query)) holdings_.infer_delivery();
+  if (auto* picture = std::get_if<PictureQuery>(&query); picture != nullptr && picture->last_only) {
+    picture->at = std::max(picture->at, holdings_.edge->at);  // It is in memory.
+  }
+  if (is_far_ahead(query)) {
+    RARE_PATH("a query waits for the edge");
+    parked_.push_back({std::move(query), std::move(done)});
+    if (parked_.size() <= jobs_max) return;
+    const Parked oldest = std::move(parked_.front());
+    parked_.pop_front();
+    return oldest.done(too_many());
+  }
+  Result<Sources> gathered = std::visit([this](const auto& kind) { return gather(kind); }, query);
+  if (!gathered) return done(fail(gathered.error()));
+  auto shared = std::make_shared<const Query>(std::move(query));
+  run(
+      is_of_an_instant(*shared) ? Priority::lookup : Priority::ordinary, std::move(*gathered),
+      [shared, moves = moves_for(*shared)](Sources& sources,
+                                           BatchReader& reader) -> Result<QueryAnswer> {
+        const auto answer_it = [&](const auto& kind) { return answer(sources, reader, kind); };
+        return QueryAnswer{TRY(std::visit(answer_it, *shared)), moves};
+      },
+      [this, shared](Done<QueryAnswer> done) { this->query(*shared, std::move(done)); },
+      std::move(done));
+}
+
+void Queries::tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) {
+  holdings_.infer_delivery();
+  run(
+      Priority::urgent, holdings_.sources_of(holdings_.unledgered()),
+      [ledger = holdings_.ledger, sensors = std::move(sensors)](
+          Sources& sources, BatchReader& reader) -> Result<std::vector<SensorTail>> {
+        if (sources.batches.empty()) return tails_in(*ledger, sensors);
+        SensorTails whole = *ledger;
+        TRY(whole.add(sources.batches, reader));
+        return tails_in(whole, sensors);
+      },
+      never_again, std::move(done));
+}
+
+void Queries::find_keys(std::vector<Key> keys, TimeSpan span, Done<FoundKeys> done) {
+  holdings_.infer_delivery();
+  span.least = std::clamp(span.least, beginning_of_time, end_of_time);
+  if (holdings_.unledgered(1).empty()) {
+    // A key above its sensor's last would otherwise be sought all the way back.
+    std::erase_if(keys, [this](const Key& key) {
+      const std::optional<SensorTail> tail = holdings_.ledger->tail(key.sensor);
+      return !tail || key > tail->last_key;
+    });
+  }
+  if (keys.empty()) return done(FoundKeys());
+  run(
+      Priority::urgent, holdings_.sources_of(holdings_.index.delivered_in(span)),
+      [keys, span](Sources& sources, BatchReader& reader) {
+        return search_keys(sources, reader, keys, span);
+      },
+      [this, keys, span](Done<FoundKeys> done) { find_keys(keys, span, std::move(done)); },
+      std::move(done));
+}
+
+void Queries::read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
+                           Done<std::vector<Batch>> done) {
+  const BatchIndex::StreamState& state = holdings_.index[stream];
+  if (first <= state.base.count) {
+    return done(
+        fail(ErrorCode::expired, "batch {} of stream {} is beneath the base", first, raw(stream)));
+  }
+  run(
+      Priority::urgent,
+      holdings_.sources_of(holdings_.index.slice(stream, first, state.held.count, bytes_max)),
+      [](Sources& sources, BatchReader& reader) -> Result<std::vector<Batch>> {
+        std::vector<Batch> batches;
+        for (const BatchRef& ref : sources.batches) {
+          if (!ref.recent && !reader.may_block()) return would_block();
+          batches.push_back(TRY(read_batch(ref)));
+        }
+        return batches;
+      },
+      never_again, std::move(done));
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,78 @@
+// Runs queries: at once if all that they need is in memory, and otherwise on a worker.
+#pragma once
+
+#include "history/holdings.h"
+#include "query/history.h"
+
+namespace freezeframe::storage {
+
+class Queries {
+ public:
+  template <class T>
+  using Done = History::Done<T>;
+
+  Queries(Holdings& holdings, Workers& workers, std::function<void(const FileRef&)> on_damaged)
+      : holdings_(holdings),
+        workers_(workers),
+        jobs_(workers),
+        on_damaged_(std::move(on_damaged)) {}
+
+  // As in a History.
+  void query(Query query, Done<QueryAnswer> done);
+  void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done);
+  void find_keys(std::vector<Key> keys, TimeSpan span, Done<FoundKeys> done);
+  void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
+                    Done<std::vector<Batch>> done);
+
+  // Takes up the queries that were waiting for the edge. Returns whether there were any.
+  bool resume();
+
+ private:
+  // Writers and lagging peers wait for `urgent` work, so it goes ahead of reads of history.
+  // A `lookup` is short, and has a lane of its own.
+  enum class Priority { ordinary, lookup, urgent };
+
+  // The jobs of one lane.
+  struct Line {
+    Lane lane;
+    std::size_t started = 0;
+    std::deque<std::function<void()>> queued;  // Each starts a job.
+    // Results that have been given. The next job frees them: that takes the lock of the worker's
+    // heap, which the machine's thread must not wait for, since the worker may be kept off the
+    // cores.
+    std::vector<std::shared_ptr<void>> spent;
+
+    void start_jobs();
+  };
+
+  struct Parked {
+    Query query;
+    Done<QueryAnswer> done;
+  };
+
+  // Gives `done` the result of `work(sources, reader)`. If a file of the tree fails because the
+  // base has changed meanwhile, it calls `again(done)` instead.
+  template <class T, class Work, class Again>
+  void run(Priority priority, Sources sources, Work work, Again again, Done<T> done);
+
+  bool is_far_ahead(const Query& query) const;
+
+  Result<> check_kept(Instant from, Instant to) const;
+  Result<Sources> gather(const PictureQuery& query) const;
+  Result<Sources> gather(const DigestQuery& query) const;
+  Result<Sources> gather(const RangeQuery& query) const;
+  Result<Sources> gather(const LateQuery& query) const;
+  Result<Sources> gather(const SummaryQuery& query) const;
+  std::vector<MovedSensor> moves_for(const Query& query) const;
+
+  Holdings& holdings_;
+  Workers& workers_;
+  Jobs jobs_;  // Its own, since the others are abandoned when a write fails.
+  const std::function<void(const FileRef&)> on_damaged_;
+  Line lookups_{Lane::lookup};
+  Line others_{Lane::query};
+  std::deque<Parked> parked_;
+  Instant parked_at_;  // The edge, when they were last looked at.
+};
+
+}  // namespace freezeframe::storage

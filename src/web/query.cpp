@@ -1,0 +1,38 @@
+#include "web/query.h"
+
+#include <absl/strings/numbers.h>
+
+namespace freezeframe::web {
+
+std::optional<std::string> Query::take(const std::string& name) {
+  const auto [first, last] = left_.equal_range(name);
+  if (first == last) return std::nullopt;
+  return std::move(left_.extract(first).mapped());
+}
+
+std::vector<std::string> Query::take_all(const std::string& name) {
+  std::vector<std::string> values;
+  while (std::optional<std::string> value = take(name)) values.push_back(std::move(*value));
+  return values;
+}
+
+Result<std::optional<unsigned>> Query::take_number(const std::string& name) {
+  const std::optional<std::string> text = take(name);
+  if (!text) return std::optional<unsigned>();
+  unsigned number = 0;
+  if (absl::SimpleAtoi(*text, &number)) return std::optional(number);
+  return fail(ErrorCode::usage, "{}={} is not a whole number", name, *text);
+}
+
+Result<std::string> Query::require(const std::string& name) {
+  if (std::optional<std::string> value = take(name)) return std::move(*value);
+  return fail(ErrorCode::usage, "the parameter '{}' is missing", name);
+}
+
+Result<> Query::finish() const {
+  if (left_.empty()) return {};
+  return fail(ErrorCode::usage, "the parameter '{}' is unknown here, or repeated",
+              left_.begin()->first);
+}
+
+}  // namespace freezeframe::web

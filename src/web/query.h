@@ -1,0 +1,24 @@
+// The parameters of a request. Each is taken once, and one that nobody takes is an error.
+#pragma once
+
+#include "web/exchange.h"
+
+namespace freezeframe::web {
+
+class Query {
+ public:
+  explicit Query(const Request& request) : left_(request.query) {}
+
+  std::vector<std::string> take_all(const std::string& name);
+  std::optional<std::string> take(const std::string& name);
+  Result<std::optional<unsigned>> take_number(const std::string& name);
+  Result<std::string> require(const std::string& name);
+
+  // Fails if a parameter was misspelt or repeated, which would otherwise change the answer unseen.
+  Result<> finish() const;
+
+ private:
+  std::multimap<std::string, std::string> left_;
+};
+
+}  // namespace freezeframe::web

@@ -1,0 +1,60 @@
+#include "web/read_arguments.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "runtime/clock.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+template <class T>
+Result<T> as_usage(Result<T> parsed) {
+  if (!parsed) parsed.error().code = ErrorCode::usage;
+  return parsed;
+}
+
+}  // namespace
+
+Result<std::vector<Tag>> parse_tags(const std::vector<std::string>& texts) {
+  std::vector<Tag> tags;
+  for (const std::string& text : texts) {
+    const std::size_t equals = text.find('=');
+    if (equals == std::string::npos)
+      return fail(ErrorCode::usage, "the tag '{}' is not KEY=VALUE", text);
+    tags.push_back({text.substr(0, equals), text.substr(equals + 1)});
+  }
+  return tags;
+}
+
+Result<ReadOptions> ReadArguments::parse() const {
+  ReadOptions options{.filter{.globs = globs}, .replica = replica};
+  options.filter.tags = TRY(parse_tags(tags));
+  options.wait = TRY(as_usage(parse_duration(wait)));
+  if (options.wait < Duration{}) return fail(ErrorCode::usage, "the wait cannot be negative");
+  if (replica > 2U) return fail(ErrorCode::usage, "the replica must be 0, 1 or 2");
+  return options;
+}
+
+Result<Moments> Moments::parse(const std::vector<std::string>& texts, const std::string& zone) {
+  const Zone in_zone = TRY(as_usage(parse_zone(zone)));
+  const Instant now = wall_now();
+  Moments moments;
+  for (const std::string& text : texts) {
+    std::optional<Instant>& instant = moments.instants_.emplace_back();
+    if (text != "stable") instant = TRY(as_usage(parse_instant(text, in_zone, now)));
+  }
+  return moments;
+}
+
+Result<std::vector<Instant>> Moments::resolve(Reader& reader, const ReadOptions& options) const {
+  const bool frontier_needed = std::ranges::count(instants_, std::optional<Instant>()) > 0;
+  const Instant stable = frontier_needed ? TRY(reader.stable(options)) : Instant();
+  std::vector<Instant> instants;
+  instants.reserve(instants_.size());
+  for (const auto& instant : instants_) instants.push_back(instant.value_or(stable));
+  return instants;
+}
+
+}  // namespace freezeframe

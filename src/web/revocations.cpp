@@ -1,0 +1,23 @@
+#include "web/revocations.h"
+
+#include "runtime/certificates.h"
+#include "runtime/clock.h"
+
+namespace freezeframe::web {
+namespace {
+
+constexpr Duration read_every = 1s;
+
+}  // namespace
+
+Result<> Revocations::check(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  if (steady_now() >= read_at_) {
+    Result<ClusterFile> fresh = read_cluster_file(cluster_.path);
+    if (fresh && fresh->id == cluster_.id) cluster_ = std::move(*fresh);
+    read_at_ = steady_now() + read_every;
+  }
+  return check_not_revoked(cluster_, name);
+}
+
+}  // namespace freezeframe::web

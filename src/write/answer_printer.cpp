@@ -1,0 +1,126 @@
+#include "write/answer_printer.h"
+
+#include <fmt/core.h>
+
+#include "text/cells.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+// The gateway's thread may be waiting for the lock.
+constexpr std::size_t places_at_once_max = 4096;
+
+}  // namespace
+
+AnswerPrinter::AnswerPrinter(std::FILE* out)
+    : out_(out), thread_([this] { print_until_closed(); }) {}
+
+std::uint64_t AnswerPrinter::expect(std::size_t line) {
+  const std::lock_guard lock(mutex_);
+  places_.push_back({line});
+  return first_ticket_ + places_.size() - 1;
+}
+
+void AnswerPrinter::answer(const Verdicts& verdicts, const Gateway& gateway) {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t row = 0; row < verdicts.size(); ++row) {
+    Place& place = places_.at(verdicts.tickets[row] - first_ticket_);
+    place.answered = true;
+    place.verdict = verdicts.verdicts[row];
+    place.token = verdicts.token(row);
+    if (place.verdict == Verdict::saved) continue;
+    place.error = gateway.explain(verdicts, row);
+    ++rejected_;
+  }
+  changed_.notify_all();
+}
+
+void AnswerPrinter::refuse(std::uint64_t ticket, const std::string& why) {
+  const std::lock_guard lock(mutex_);
+  Place& place = places_.at(ticket - first_ticket_);
+  place = {place.line, true, Verdict::invalid, {}, why};
+  ++rejected_;
+  changed_.notify_all();
+}
+
+void AnswerPrinter::append_answer(const Place& place, std::string& out) {
+  out += R"({"status": ")";
+  out += name_of(place.verdict);
+  if (place.verdict == Verdict::saved) {
+    out += R"(", "stamp": ")";
+    append_instant(out, place.token.instant);
+    out += '"';
+  } else {
+    out += R"(", "error": )";
+    append_text(out,
+                place.verdict == Verdict::invalid
+                    ? fmt::format("line {}: {}", place.line, place.error)
+                    : place.error,
+                Notation::json);
+  }
+  // A record in the late log has a token too, and whatever names it as a cause is rejected.
+  if (place.verdict <= Verdict::cause_rejected) {
+    out += R"(, "token": ")" + format_token(place.token) + '"';
+  }
+  out += "}\n";
+}
+
+void AnswerPrinter::print_until_closed() {
+  std::vector<Place> ready;
+  std::string text;
+  while (true) {
+    {
+      std::unique_lock lock(mutex_);
+      changed_.wait(lock, [&] { return closed_ || can_print(); });
+      if (!can_print()) return;
+      for (; can_print() && ready.size() < places_at_once_max; places_.pop_front()) {
+        ready.push_back(std::move(places_.front()));
+        ++first_ticket_;
+      }
+    }
+    changed_.notify_all();
+    for (const Place& place : ready) append_answer(place, text);
+    std::fwrite(text.data(), 1, text.size(), out_);
+    std::fflush(out_);
+    ready.clear();
+    text.clear();
+  }
+}
+
+std::size_t AnswerPrinter::unprinted() const {
+  const std::lock_guard lock(mutex_);
+  return places_.size();
+}
+
+void AnswerPrinter::drain() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return !can_print(); });
+}
+
+void AnswerPrinter::close() {
+  {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+  }
+  changed_.notify_all();
+  if (thread_.joinable()) thread_.join();
+}
+
+std::uint64_t AnswerPrinter::expected() const {
+  const std::lock_guard lock(mutex_);
+  return first_ticket_ + places_.size();
+}
+
+std::uint64_t AnswerPrinter::rejected() const {
+  const std::lock_guard lock(mutex_);
+  return rejected_;
+}
+
+std::optional<std::size_t> AnswerPrinter::first_unanswered_line() const {
+  const std::lock_guard lock(mutex_);
+  const auto place = std::ranges::find(places_, false, &Place::answered);
+  return place != places_.end() ? std::optional(place->line) : std::nullopt;
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,127 @@
+#include "admin/diagnosis.h"
+
+#include <gmock/gmock.h>
+
+namespace freezeframe {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr Instant now{1000h};
+constexpr GroupId group{0};
+constexpr StreamId stream{1};
+
+// One group of three members, each 1 ms behind one gateway.
+struct Diagnose : testing::Test {
+  Diagnose() {
+    const std::vector roster{NodeId{0}, NodeId{1}, NodeId{2}};
+    Catalog catalog;
+    catalog.groups[group] = {group, "live", Group::State::ready, roster};
+    catalog.groups[directory_group] = {directory_group, "", Group::State::ready, roster};
+    Dataset& live = catalog.datasets["live"];
+    live.name = "live";
+    live.groups = {group};
+    live.sensors.push_back({.name = "pmu-7"});
+    survey = {std::make_shared<Catalog>(catalog), true};
+    survey.taken_at = now;
+    const Config config{
+        .roster{roster.begin(), roster.end()},
+        .streams{{.id = stream, .slot = Slot{5}, .grace = 500ms, .owner = "north"}}};
+    for (const NodeId node : roster) {
+      survey.nodes[node] = {.host = std::to_string(raw(node)), .running = true};
+      survey.status[directory_group][node] =
+          survey.status[group][node] = {.role = ReplicaStatus::Role::member,
+                                        .config = config,
+                                        .view{0, config.roster},
+                                        .clock = now};
+    }
+    set_lag(1ms);
+  }
+
+  void set_lag(Duration lag, Duration silent_for = 0ms) {
+    for (auto& [node, each] : survey.status[group]) {
+      each.frontier = now - lag;
+      each.streams = {{stream, {9, now - lag}, 9, silent_for}};
+    }
+  }
+
+  ReplicaStatus& replica(std::uint32_t node) { return survey.status[group][NodeId{node}]; }
+  Diagnosis diagnosis() const { return *diagnose(survey, "live"); }
+
+  Survey survey;
+};
+
+TEST_F(Diagnose, OneWrongClockOrOneDeadReplicaHoldsNothing) {
+  replica(0).clock += 1h;
+  EXPECT_FALSE(diagnosis().held_by);
+  survey.status[group].erase(NodeId{2});
+  EXPECT_FALSE(diagnosis().held_by);
+  EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("no answer from node 2")));
+}
+
+TEST_F(Diagnose, CallsNoNodeSpareWithoutACatalogue) {
+  survey.nodes[NodeId{3}] = {.running = true};
+  EXPECT_EQ(diagnosis().nodes[3].state, "spare");
+  const Group directory = *survey.catalog->find(directory_group);
+  survey.catalog = std::make_shared<Catalog>(Catalog{.groups{{directory_group, directory}}});
+  survey.has_writer = false;
+  EXPECT_EQ(diagnosis().nodes[0].state, "member");
+  EXPECT_EQ(diagnosis().nodes[3].state, "unknown");
+}
+
+TEST_F(Diagnose, TellsASilentGatewayFromASlowOne) {
+  set_lag(200ms, 199ms);
+  EXPECT_EQ(diagnosis().held_by.value().gateway, "north");
+  EXPECT_THAT(diagnosis().held_by.value().why, HasSubstr("nothing for 199 ms"));
+  set_lag(200ms);
+  EXPECT_THAT(diagnosis().held_by.value().why, HasSubstr("its seal is 200 ms behind"));
+}
+
+TEST_F(Diagnose, NamesTheSensorThatUsesUpALongLateness) {
+  for (auto& [node, each] : survey.status[group]) each.config->settings.lateness = 1s;
+  set_lag(1s);
+  survey.reports = {
+      {.dataset = "live", .gateway = "north", .laggards{{group, {}, "has not reported"}}}};
+  EXPECT_EQ(diagnosis().held_by.value().sensor, "pmu-7");
+}
+
+TEST_F(Diagnose, NamesAGroupWithNoSensorsThatUsesUpALongLateness) {
+  constexpr GroupId empty{1};
+  Catalog catalog = *survey.catalog;
+  catalog.groups[empty] = {empty, "live", Group::State::ready, catalog.groups[group].roster};
+  catalog.datasets["live"].groups.push_back(empty);
+  catalog.datasets["live"].lateness = 1s;
+  survey.catalog = std::make_shared<Catalog>(catalog);
+  for (auto& [node, each] : survey.status[group]) each.config->settings.lateness = 1s;
+  set_lag(1s);
+  survey.status[empty] = survey.status[group];
+  EXPECT_FALSE(diagnosis().held_by);
+  set_lag(1ms);
+  EXPECT_EQ(diagnosis().held_by.value().group, empty);
+  EXPECT_THAT(diagnosis().held_by.value().why, HasSubstr("group 1 has no sensors"));
+}
+
+TEST_F(Diagnose, NamesTheMemberThatLacksWhatAnotherHolds) {
+  set_lag(200ms);
+  replica(0).streams[0].held = {200, now - 1ms};
+  replica(2).streams[0].held = {20, now - 190ms};
+  EXPECT_EQ(diagnosis().held_by.value().kind, Holdup::Kind::replica);
+  EXPECT_THAT(diagnosis().held_by.value().nodes, ElementsAre(NodeId{1}));
+}
+
+TEST_F(Diagnose, ForecastsAFullDiskUnlessRetentionLevelsOffFirst) {
+  replica(1).written_bytes = replica(1).stored_bytes = 100'000'000;
+  replica(1).uptime = 100s;
+  replica(1).free_bytes = 3'600'000'000;
+  EXPECT_EQ(diagnosis().nodes[1].full_in, 1h);
+  EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("the disk of node 1 fills")));
+  replica(1).config->settings.retention = 2h;
+  EXPECT_EQ(diagnosis().nodes[1].full_in, 1h);
+  replica(1).config->settings.retention = 30min;
+  EXPECT_FALSE(diagnosis().nodes[1].full_in);
+}
+
+}  // namespace
+}  // namespace freezeframe

@@ -1,0 +1,143 @@
+#include "history/column.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <set>
+
+#include "base/host.h"
+#include "history/digest.h"
+#include "history/run.h"
+
+namespace freezeframe::storage {
+namespace {
+
+using Values = std::vector<std::uint64_t>;
+
+Bytes packed(Values values) {
+  Bytes bytes;
+  put_packed(bytes, values);
+  return bytes;
+}
+
+TEST(Column, GivesBackAnyPrefixOfAnyValues) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 20000; ++round) {
+    Values values(1 + random() % 70);
+    const auto noise = [&, bits = random() % 64] { return random() >> bits; };
+    const std::uint64_t shift = random() % 40;
+    std::uint64_t level = random();
+    std::uint64_t slope = random() % 2 * noise();
+    for (std::uint64_t& value : values) {
+      if (round % 4 == 1) level += noise();
+      if (round % 4 == 2) slope += noise();
+      value = ((level += slope) + (round % 4 == 0 ? noise() : 0)) << shift;
+    }
+    const Bytes bytes = packed(values);
+    codec::Reader in(bytes);
+    Values prefix(random() % (values.size() + 1));
+    get_packed(in, values.size(), prefix);
+    ASSERT_TRUE(in.ok() && in.at_end());
+    values.resize(prefix.size());
+    ASSERT_EQ(prefix, values);
+  }
+}
+
+TEST(Column, HasTheDocumentedBytes) {
+  EXPECT_EQ(packed({5, 7, 9, 11}), (Bytes{0x00, 10, 4}));
+  EXPECT_EQ(packed({8, 20, 12, 16}), (Bytes{2 << 2 | 1, 16, 2, 0b10'01'11'00}));
+}
+
+TEST(Run, ALongOneOfFewDistinctValuesGoesIntoPlanesAndComesBack) {
+  using enum ChannelType;
+  const Layout layout{field_of(float64), field_of(blob, 4), field_of(text, 3),
+                      field_of(uint16),  field_of(boolean), field_of(float32)};
+  std::mt19937_64 random(1);
+  std::array<Bytes, 3> choices;
+  for (Bytes& values : choices) std::generate_n(std::back_inserter(values), 22, std::ref(random));
+  Records records;
+  std::vector<std::uint32_t> rows;
+  for (std::uint32_t row = 0; row < 1000; ++row) {
+    records.push_back({{}, {Instant{1ns * row}}, {}, 0, &layout, choices.at(random() % 3)});
+    rows.push_back(row);
+  }
+  RunCodec codec;
+  Bytes bytes;
+  codec.put(bytes, records, rows, 0, false);
+  codec::Reader tile(bytes);
+  const SensorRun run = RunCodec::next(tile).value();
+  EXPECT_TRUE(run.in_planes);
+  Records back{.layouts = {layout}};
+  ASSERT_TRUE(codec.get_range(run, beginning_of_time, Instant{499ns}, back));
+  ASSERT_TRUE(codec.get_latest(run, Instant{500ns}, back));
+  ASSERT_TRUE(codec.get_range(run, Instant{500ns}, end_of_time, back));
+  EXPECT_EQ(back.values, records.values);
+}
+
+TEST(Run, SurvivesAnyBytes) {
+  Records records;
+  const Layout layout{field_of(ChannelType::float32), field_of(ChannelType::blob, 3)};
+  std::mt19937_64 random(1);
+  std::vector<std::uint32_t> rows;
+  for (std::uint32_t row = 0; row < 40; ++row) {
+    const Bytes values(7, random());
+    records.push_back({{SensorId{1}, 0, row}, {Instant{1ns * row * row}}, {}, 0, &layout, values});
+    rows.push_back(row);
+  }
+  RunCodec codec;
+  Bytes whole;
+  codec.put(whole, records, rows, 0, false);
+  int refused = 0;
+  for (int round = 0; round < 50000; ++round) {
+    Bytes bytes = whole;
+    for (int i = 0; i < 3; ++i) bytes[random() % bytes.size()] = random();
+    codec::Reader tile(bytes);
+    const Result<SensorRun> run = RunCodec::next(tile);
+    records.clear();
+    if (!run || !codec.get_range(*run, beginning_of_time, end_of_time, records)) ++refused;
+    ASSERT_EQ(records.values.size(), 7 * records.size());
+  }
+  EXPECT_GT(refused, 0);
+}
+
+// The figures come from the definition in docs/storage.md, worked out in Python.
+TEST(Digest, IsAsDocumented) {
+  const Layout layout{field_of(ChannelType::uint16)};
+  const Bytes values{8, 9};
+  Records records;
+  for (int i = 0; i < 100; ++i) {
+    const Instant stamp{i == 0 || i == 99 ? 4ns : 9ns};
+    records.push_back({{SensorId{1}, 2, 3}, {stamp, 5}, SensorTime{6ns}, 7, &layout, values});
+  }
+  const DigestSum one{1, 0x72C5DC0F59C7FF71, 0xEED49905D9944C05};
+  DigestSum two = one;
+  EXPECT_EQ(digest_of(records, Instant{3ns}, Instant{4ns}), two += one);
+}
+
+TEST(Digest, DependsOnEveryFieldOfARecord) {
+  const Layout layout{field_of(ChannelType::float64)};
+  const Layout other_layout{field_of(ChannelType::int64)};
+  const Bytes values(8);
+  const Bytes other_values{0, 0, 0, 0, 0, 0, 0, 1};
+  std::vector<Record> all(10, Record{.layout = &layout, .values = values});
+  all[1].key.sensor = SensorId{1};
+  all[2].key.session = 1;
+  all[3].key.seq = 1;
+  all[4].stamp.instant += 1ns;
+  all[5].stamp.logical = 1;
+  all[6].time += 1ns;
+  all[7].flags = 1;
+  all[8].layout = &other_layout;
+  all[9].values = other_values;
+  std::set<std::uint64_t> hashes;
+  for (const Record& record : all) {
+    Records records;
+    records.push_back(record);
+    hashes.insert(digest_of(records, beginning_of_time, end_of_time).low);
+  }
+  EXPECT_EQ(hashes.size(), all.size());
+}
+
+}  // namespace
+}  // namespace freezeframe::storage

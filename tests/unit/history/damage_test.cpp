@@ -1,0 +1,218 @@
+// Damage never changes an answer, and is mended from peers.
+#include "base/codec.h"
+#include "history/tree.h"
+#include "log/twin_file.h"
+#include "unit/history/traffic.h"
+
+namespace freezeframe::storage {
+namespace {
+
+using Files = std::map<std::string, Bytes>;
+
+class Damage : public testing::Test {
+ protected:
+  void fill(int milliseconds) {
+    traffic.grow(milliseconds);
+    for (Rig* each : {&rig, &peer}) {
+      each->configure(traffic.config);
+      traffic.feed(*each);
+    }
+  }
+
+  static Files tree_of(const Rig& rig) {
+    Files files = rig.disk.files();
+    std::erase_if(files,
+                  [](const auto& file) { return !file.first.starts_with("group/history/"); });
+    return files;
+  }
+
+  std::map<std::string, FileRef> refs_by_path() {
+    const Bytes bytes = TwinFile({&rig.disk, "group"}, base_name).recover().value();
+    Tree tree(tree_folder(), std::make_shared<Base>(codec::Reader(bytes).next<Base>()));
+    const std::vector<FileRef> all = tree.list([](const FileRef&) { return true; }).value();
+    std::map<std::string, FileRef> refs;
+    for (const FileRef& ref : all) refs[tree_folder().path_of(file_name(ref.name))] = ref;
+    return refs;
+  }
+
+  Folder tree_folder() { return {&rig.disk, "group/history"}; }
+
+  // In place, so that a file which is open shows it.
+  void flip(const std::string& path, std::size_t offset) {
+    const std::shared_ptr<File> file = rig.disk.open(path).value();
+    Bytes byte(1);
+    ASSERT_TRUE(file->read(offset, byte));
+    byte[0] ^= 0x10;
+    ASSERT_TRUE(file->write(offset, byte));
+  }
+
+  // Between them these read every byte of every file of the tree.
+  std::vector<Query> thorough_queries() const {
+    const Instant base = rig->base();
+    return {RangeQuery{beginning_of_time, base}, LateQuery{{beginning_of_time, end_of_time}},
+            SummaryQuery{beginning_of_time, base, 1}};
+  }
+
+  Traffic traffic{3, DatasetKind::live};
+  Rig rig{NodeId{0}};
+  Rig peer{NodeId{1}};
+};
+
+TEST_F(Damage, AtAnyOffsetOfTheTreeIsNoticedAndGivesNoAnswer) {
+  fill(44);
+  const Files files = tree_of(rig);
+  ASSERT_GE(files.size(), 4);
+  const std::vector<Query> queries = thorough_queries();
+  std::vector<Bytes> right;
+  right.reserve(queries.size());
+  for (const Query& query : queries) right.push_back(serialize(rig.ask(query).value()));
+  const std::map<std::string, FileRef> refs = refs_by_path();
+  for (const auto& [path, whole] : files) {
+    ASSERT_TRUE(TreeFile::check(tree_folder(), refs.at(path)));
+    for (std::size_t offset = 0; offset < whole.size(); ++offset) {
+      Bytes flipped = whole;
+      flipped[offset] ^= 1 << offset % 8;
+      for (const Bytes& bytes : {flipped, Bytes(whole.data(), whole.data() + offset)}) {
+        rig.disk.put(path, bytes);
+        // As the scrubber does, and as a copy does.
+        ASSERT_FALSE(TreeFile::check(tree_folder(), refs.at(path))) << path << " at " << offset;
+        ASSERT_FALSE(TreeFile::check(refs.at(path), bytes)) << path << " at " << offset;
+        for (std::size_t i = 0; i < queries.size(); ++i) {
+          const Result<QueryAnswer> answer = rig.ask(queries[i]);
+          ASSERT_TRUE(answer ? serialize(*answer) == right[i]
+                             : answer.error().code == ErrorCode::damaged)
+              << path << " at " << offset;
+        }
+      }
+    }
+    rig.disk.put(path, whole);
+  }
+  EXPECT_NE(rig->usage().trouble, "");
+  EXPECT_FALSE(rig.failure);
+}
+
+TEST_F(Damage, ReplicasWriteTheSameFilesHoweverTheBatchesArrive) {
+  rig.configure(traffic.config);
+  for (int round = 0; round < 100; ++round, rig.restart()) {
+    traffic.grow(3);
+    traffic.feed(rig);
+  }
+  fill(0);
+  EXPECT_GT(tree_of(rig).size(), 50);
+  EXPECT_EQ(tree_of(rig), tree_of(peer));
+}
+
+TEST_F(Damage, FoundByAReadIsRepairedFromAPeer) {
+  fill(100);
+  const Files files = tree_of(rig);
+  for (const auto& [path, bytes] : files) ASSERT_TRUE(rig.disk.remove(path));
+  EXPECT_EQ(rig.ask(PictureQuery{Traffic::start + 5ms}).error().code, ErrorCode::damaged);
+  for (int level = 0; level < 5 && !rig.ask(PictureQuery{Traffic::start + 5ms}); ++level) {
+    rig.run_with({&peer}, 100ms);
+  }
+  EXPECT_TRUE(rig.ask(PictureQuery{Traffic::start + 5ms}));
+}
+
+TEST_F(Damage, ThatNobodyReadsIsFoundByTheScrubber) {
+  fill(100);
+  const Files files = tree_of(rig);
+  for (const auto& [path, bytes] : files) flip(path, traffic.below(bytes.size()));
+  rig.run_with({&peer}, 20s);
+  EXPECT_EQ(tree_of(rig), files);
+  EXPECT_EQ(rig->usage().trouble, "");
+  traffic.check_all(rig);
+}
+
+TEST_F(Damage, InAFileThatNoPeerHasIsRepairedByTakingAPeersBase) {
+  peer.shape.slice_records = 50;
+  peer.restart();
+  fill(100);
+  Files only_here = tree_of(rig);
+  for (const auto& [path, bytes] : tree_of(peer)) only_here.erase(path);
+  ASSERT_FALSE(only_here.empty());
+  flip(only_here.begin()->first, 0);
+  rig.run_with({&peer}, 10s);
+  EXPECT_EQ(tree_of(rig), tree_of(peer));
+  traffic.check_all(rig);
+}
+
+TEST_F(Damage, IsNotCopied) {
+  fill(100);
+  flip(tree_of(rig).begin()->first, 0);
+  Rig empty(NodeId{2});
+  empty->copy_base(rig.node);
+  empty.run_with({&rig}, 5s);
+  EXPECT_FALSE(empty->copying());
+  EXPECT_EQ(empty->base(), beginning_of_time);
+  empty->copy_base(peer.node);
+  empty.run_with({&peer}, 5s);
+  EXPECT_EQ(tree_of(empty), tree_of(peer));
+}
+
+// The parameter is how far apart the damaged bytes of a file are.
+class SpreadDamage : public Damage, public testing::WithParamInterface<std::size_t> {};
+constexpr std::size_t one_byte_only = 1 << 30;
+INSTANTIATE_TEST_SUITE_P(Bytes, SpreadDamage, testing::Values(500, one_byte_only));
+
+TEST_P(SpreadDamage, InAnyFileOfTheLogOrInTheBaseIsMadeGoodAfterAStart) {
+  fill(100);
+  rig->save_vote({1});
+  rig.run();
+  // Damage to the last write would look like a torn one, so that write is kept in a file apart.
+  rig.restart();
+  rig->skip_to(StreamId{9}, {1});
+  rig.run();
+  const Files files = rig.disk.files();
+  int losses = 0;
+  for (const auto& [path, bytes] : files) {
+    if (path.starts_with("group/history/")) continue;
+    Rig hurt(NodeId{2});
+    hurt.stop();
+    for (const auto& [other, same] : files) hurt.disk.put(other, same);
+    Bytes flipped = bytes;
+    for (std::size_t offset = 20; offset < bytes.size(); offset += GetParam()) flipped[offset] ^= 1;
+    hurt.disk.put(path, flipped);
+    if (path == "group/base" && GetParam() != one_byte_only)
+      hurt.disk.put("group/base.twin", flipped);
+    hurt.restart();
+    hurt.configure(traffic.config);
+    const auto state = [](const Rig& of) {
+      return std::tuple(of->vote(), of->base(), of->held(StreamId{1}), of->held(StreamId{2}));
+    };
+    EXPECT_TRUE(hurt->damaged() || state(hurt) == state(rig)) << path;
+    if (path.starts_with("group/base") && GetParam() == one_byte_only) {
+      EXPECT_TRUE(!hurt->damaged() && state(hurt) == state(rig)) << path;
+    }
+    losses += state(hurt) == state(rig) ? 0 : 1;
+    hurt->copy_base(peer.node);
+    hurt.run_with({&peer}, 200ms);
+    traffic.feed(hurt);
+    hurt.restart();
+    traffic.feed(hurt);
+    traffic.check_all(hurt, 3);
+  }
+  EXPECT_GE(losses, 3);
+}
+
+TEST_F(Damage, InTheLogWhileRunningStopsTheStore) {
+  fill(10);
+  flip("group/log-000000", 40);
+  rig.run(2s);
+  ASSERT_TRUE(rig.failure);
+  EXPECT_EQ(rig.failure->message,
+            "group/log-000000, the entry at byte 0: its checksum does not match");
+}
+
+// A change here is a change of the files. Old ones must still open, so add one to old_data/; and
+// the version must rise, unless earlier programs can read the new ones.
+TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
+  fill(100);
+  std::uint64_t sum = checksum(wrap(serialize(Base())));
+  for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
+  EXPECT_EQ(sum, 14127724546186811446U);
+  const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
+  EXPECT_EQ(digest.low, 7957433480148055075U);
+}
+
+}  // namespace
+}  // namespace freezeframe::storage

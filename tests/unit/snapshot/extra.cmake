@@ -1,1 +1,0 @@
-target_compile_definitions(unit-snapshot PRIVATE OLD_DATA="${CMAKE_CURRENT_LIST_DIR}/old_data")

@@ -1,0 +1,86 @@
+#include "write/json_record.h"
+
+#include <gmock/gmock.h>
+
+#include "base/bytes.h"
+#include "base/fail.h"
+
+namespace freezeframe {
+namespace {
+
+using testing::HasSubstr;
+
+Result<Bytes> packed(const std::string& line) {
+  const JsonRecord record = TRY(parse_json_record(line));
+  Bytes bytes;
+  TRY(pack_values(record, TRY(spec_of(record)).channels, bytes));
+  return bytes;
+}
+
+Result<Bytes> packed_as(const std::string& type, const std::string& value) {
+  return packed(
+      fmt::format(R"({{"sensor":"a","types":{{"x":"{}"}},"values":{{"x":{}}}}})", type, value));
+}
+
+TEST(JsonRecord, ReadsEveryField) {
+  const Token cause = Token::of_read(Instant{Duration{7}});
+  const JsonRecord record =
+      parse_json_record(
+          "\xEF\xBB\xBF"
+          R"({"sensor": "a", "time": "@1800000000000000001", "session": 2, "seq": 3,
+                            "flags": ["unlocked", "device=0x2000"], "values": {"on": true, "v": 0.5},
+                            "units": {"v": "V"}, "causes": [")" +
+          format_token(cause) + "\"]}\r")
+          .value();
+  EXPECT_EQ(record.time, Instant{Duration{1'800'000'000'000'000'001}});
+  EXPECT_EQ(record.session, 2U);
+  EXPECT_EQ(record.seq, 3U);
+  EXPECT_EQ(record.flags, flag::unlocked | 0x2000'0000U);
+  EXPECT_EQ(record.causes, std::vector{cause});
+  EXPECT_EQ(spec_of(record).value().channels,
+            (std::vector<Channel>{{"on", field_of(ChannelType::boolean)}, {"v", {}, "V"}}));
+}
+
+TEST(JsonRecord, TakesANumberOnlyIfItKeepsItsDigits) {
+  for (const char* kept : {"0.1", "0.10000000000000001", "9007199254740992", "1e308", "5e-324",
+                           "-0.0", "1.500000000000000000000", "18446744073709551616", "\"NaN\""}) {
+    EXPECT_TRUE(packed_as("float64", kept)) << kept;
+  }
+  for (const char* lost : {"9007199254740993", "0.1234567890123456789", "1e-400", "1e400",
+                           "1800000000000000100", "\"1\"", "null"}) {
+    EXPECT_FALSE(packed_as("float64", lost)) << lost;
+  }
+  EXPECT_TRUE(packed_as("float32", "59.98"));
+  EXPECT_FALSE(packed_as("float32", "59.98000001"));
+  EXPECT_EQ(load<std::int64_t>(packed_as("int64", "9007199254740993").value().data()),
+            9007199254740993);
+  EXPECT_FALSE(packed_as("int64", "1.5"));
+  EXPECT_FALSE(packed_as("uint16", "65536"));
+  EXPECT_FALSE(packed_as("bool", "2"));
+  EXPECT_EQ(packed_as("blob", "\"0x00fF\"").value(), (Bytes{0, 255}));
+}
+
+TEST(JsonRecord, NamesWhatIsWrong) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"[1]", "one JSON object"},
+      {R"({"sensor": "a", "values": {"x": 1})", "not JSON at byte"},
+      {R"({"sensor": "a", "volts": 1})", "\"volts\" is not a field"},
+      {R"({"values": {"x": 1}})", "\"sensor\""},
+      {R"({"sensor": "a", "values": {"x": [1]}})", "value of \"x\""},
+      {R"({"sensor": "a", "values": {"x": 1, "x": 2}})", "x"},
+      {R"({"sensor": "a", "sensor": "b"})", "given twice"},
+      {R"({"sensor": "a", "time": 1800000000, "values": {"x": 1}})", "RFC 3339"},
+      {R"({"sensor": "a", "seq": -1, "values": {"x": 1}})", "whole number"},
+      {R"({"sensor": "a", "session": 1, "values": {"x": 1}})", "needs a \"seq\""},
+      {R"({"sensor": "a", "types": {"x": "real"}, "values": {"x": 1}})", "not a type"},
+      {"{\"sensor\": \"\xFF\"}", "UTF-8"},
+  };
+  for (const auto& [line, cause] : cases) {
+    const Result<Bytes> result = packed(line);
+    ASSERT_FALSE(result) << line;
+    EXPECT_THAT(result.error().message, HasSubstr(cause)) << line;
+  }
+}
+
+}  // namespace
+}  // namespace freezeframe
