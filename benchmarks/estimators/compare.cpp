@@ -10,7 +10,7 @@
 #include <random>
 
 #include "base/host.h"
-#include "gateway/clock_tracker.h"
+#include "gateway/clock/clock_tracker.h"
 
 namespace freezeframe {
 namespace {

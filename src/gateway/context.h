@@ -6,7 +6,7 @@
 #include "base/fail.h"
 #include "base/host.h"
 #include "freezeframe/gateway.h"
-#include "gateway/clock_tracker.h"
+#include "gateway/clock/clock_tracker.h"
 #include "gateway/held.h"
 #include "gateway/layouts.h"
 #include "wire/message.h"

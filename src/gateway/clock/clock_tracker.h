@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "freezeframe/catalog.h"
-#include "gateway/envelope.h"
+#include "gateway/clock/envelope.h"
 
 namespace freezeframe::gateway {
 

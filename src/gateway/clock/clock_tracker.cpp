@@ -1,4 +1,4 @@
-#include "gateway/clock_tracker.h"
+#include "gateway/clock/clock_tracker.h"
 
 #include <utility>
 

@@ -1,4 +1,4 @@
-#include "gateway/envelope.h"
+#include "gateway/clock/envelope.h"
 
 #include <algorithm>
 
