@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.22)
-project(freezeframe VERSION 0.1.0 LANGUAGES CXX)
+project(freezeframe VERSION 0.2.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -52,11 +52,14 @@ target_sources(outer PRIVATE src/base/check.cpp)
 file(GLOB command_sources CONFIGURE_DEPENDS cmd/*.cpp)
 add_executable(freezeframe ${command_sources})
 target_link_libraries(freezeframe PRIVATE outer)
-# One file that runs anywhere. It also takes 15% less CPU when many nodes share a machine.
-if(NOT FREEZEFRAME_SANITIZE)
-  target_link_options(freezeframe PRIVATE -static)
-endif()
 target_precompile_headers(freezeframe PRIVATE <CLI/CLI.hpp> <fmt/format.h> <nlohmann/json.hpp>)
+
+# The same program as one file to copy anywhere. It takes 15% less CPU when many nodes share a
+# machine, but gets no fixes from the system's OpenSSL and C library.
+add_executable(freezeframe-static EXCLUDE_FROM_ALL $<TARGET_OBJECTS:freezeframe>)
+target_link_libraries(freezeframe-static PRIVATE outer)
+target_link_options(freezeframe-static PRIVATE -static)
+set_target_properties(freezeframe-static PROPERTIES LINKS_ARCHIVES ON)
 
 if(FREEZEFRAME_TESTS)
   enable_testing()

@@ -5,9 +5,12 @@ PYTHON ?= /usr/bin/python3
 CORES := $(shell nproc)
 NINJA := ninja -C $(BUILD) -j $(CORES)
 
-.PHONY: all demo test lint clean
+.PHONY: all static demo test lint clean
 all: $(BUILD)/build.ninja
 	@$(NINJA) freezeframe
+
+static: $(BUILD)/build.ninja
+	@$(NINJA) freezeframe-static
 
 demo: all
 	@$(BUILD)/freezeframe demo

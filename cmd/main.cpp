@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdio>
 
+#include "base/version.h"
 #include "command.h"
 #include "freezeframe/ids.h"
 
@@ -71,7 +72,7 @@ Actions define_commands(CLI::App& app) {
 int run(int argc, char** argv) {
   keep_heaps_still();
   CLI::App app("An exact, never-changing picture of every sensor at any instant.", "freezeframe");
-  app.set_version_flag("--version", FREEZEFRAME_VERSION);
+  app.set_version_flag("--version", release_version());
   app.require_subcommand(0, 1);
   const Actions actions = define_commands(app);
   try {

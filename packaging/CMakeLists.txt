@@ -14,6 +14,7 @@ endforeach()
 get_target_property(archives dependencies INTERFACE_LINK_LIBRARIES)
 list(FILTER archives INCLUDE REGEX "\\.a$")
 list(TRANSFORM archives REPLACE ".*/" "")
+list(PREPEND archives ssl crypto)
 configure_file(freezeframe-config.cmake.in freezeframe-config.cmake @ONLY)
 write_basic_package_version_file(freezeframe-config-version.cmake COMPATIBILITY SameMinorVersion)
 
@@ -42,11 +43,8 @@ set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_NAME freezeframe)
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PROGRAM_DESCRIPTION "A replicated store for live sensor data, and its commands.")
-# The C and C++ libraries are not linked in, and the program cannot start on older ones than it was
-# built with.
-execute_process(COMMAND getconf GNU_LIBC_VERSION OUTPUT_VARIABLE libc ERROR_QUIET)
-string(REGEX MATCH "[0-9.]+" libc "${libc}")
-set(CPACK_DEBIAN_PROGRAM_PACKAGE_DEPENDS "adduser, tzdata, libc6 (>= ${libc}), libstdc++6")
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_DEPENDS "adduser, tzdata")
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA
     ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
 

@@ -21,7 +21,7 @@ find_package(absl REQUIRED)
 target_link_libraries(_native PRIVATE absl::time absl::time_zone absl::civil_time absl::int128
                       absl::strings outer)
 target_link_options(_native PRIVATE LINKER:--no-as-needed)
-# pyarrow brings its own OpenSSL and zstd, which must not meet ours.
+# pyarrow brings its own zstd, which must not meet ours.
 target_link_options(_native PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(_native PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package})
 

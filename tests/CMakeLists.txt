@@ -21,8 +21,3 @@ foreach(folder IN LISTS folders)
   add_dependencies(unit-tests unit-${folder})
   include(unit/${folder}/extra.cmake OPTIONAL)
 endforeach()
-
-# The audit steps clocks with a preloaded library, which the static program would ignore.
-add_executable(freezeframe-dynamic $<TARGET_OBJECTS:freezeframe>)
-target_link_libraries(freezeframe-dynamic PRIVATE outer)
-set_target_properties(freezeframe-dynamic PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})

@@ -1,3 +1,4 @@
+#include "base/version.h"
 #include "binding.h"
 #include "freezeframe/token.h"
 #include "runtime/clock.h"
@@ -13,7 +14,7 @@ void raise(const Error& error) {
 }
 
 PYBIND11_MODULE(_native, module) {
-  module.attr("version") = FREEZEFRAME_VERSION;
+  module.attr("version") = release_version();
 
   py::class_<Buffer>(module, "Buffer", py::buffer_protocol()).def_buffer([](const Buffer& buffer) {
     static const std::uint8_t nothing = 0;  // NumPy takes a null pointer as a request to allocate.

@@ -5,6 +5,8 @@
 #include <ctime>
 #include <fstream>
 
+#include "base/version.h"
+
 namespace freezeframe {
 namespace {
 
@@ -52,7 +54,7 @@ std::string Metrics::text() const {
 
 void add_process_metrics(Metrics& metrics) {
   metrics.gauge("build_info", "Always 1; the label names the release.", 1,
-                {{"version", FREEZEFRAME_VERSION}});
+                {{"version", release_version()}});
   metrics.counter("process_cpu_seconds_total", "User and system CPU time.",
                   static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   double mapped_pages = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/version.h"
 #include "node/node.h"
 #include "runtime/clock.h"
 #include "runtime/data_folder.h"
@@ -93,7 +94,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
               {{"node", std::to_string(raw(id))},
                {"address", self->address.text()},
                {"storage", in_memory ? "memory, which survives no power loss" : "disk"},
-               {"version", FREEZEFRAME_VERSION}});
+               {"version", release_version()}});
   } else {
     loop->stop();  // It runs all the same, to end any jobs before the node is destroyed.
   }

@@ -1,6 +1,7 @@
 """The machines of an audit: their processes, disks, links and clocks."""
 
 import contextlib
+import functools
 import http.client
 import importlib
 import json
@@ -29,6 +30,15 @@ Process = subprocess.Popen[bytes]
 
 def shell(words: str, script: str = "") -> None:
     subprocess.run(words.split(), input=script, text=True, check=True)
+
+
+@functools.cache
+def _preloadable(program: Path) -> Path | None:
+    """A static program ignores a preloaded library, so 0.1's build has a twin that does not."""
+    for each in (Path(f"{program}-dynamic"), program):
+        if subprocess.run(["ldd", each], capture_output=True).returncode == 0:
+            return each
+    return None
 
 
 class Client:
@@ -136,8 +146,7 @@ class Site(Client):
             self._check_that_clocks_step(self.hosts[-1])
 
     def steps_clocks(self, host: str) -> bool:
-        """It takes the same objects as the program, linked so that a library can be preloaded."""
-        return bool(FAKETIME) and Path(f"{self.programs[host]}-dynamic").exists()
+        return bool(FAKETIME) and _preloadable(Path(self.programs[host])) is not None
 
     def _check_that_clocks_step(self, host: str) -> None:
         self.set_clock(host, 86400)
@@ -151,8 +160,8 @@ class Site(Client):
         clock = ["env", f"LD_PRELOAD={FAKETIME}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
                  "FAKETIME_FORCE_MONOTONIC_FIX=0", "FAKETIME_DISABLE_SHM=1", "NO_FAKE_STAT=1",
                  "FAKETIME_CACHE_DURATION=1", f"FAKETIME_TIMESTAMP_FILE={self.folder}/{host}.clock"]
-        program = self.programs[host]
-        words = [*clock, f"{program}-dynamic"] if self.steps_clocks(host) else [str(program)]
+        program = Path(self.programs[host])
+        words = [*clock, str(_preloadable(program))] if self.steps_clocks(host) else [str(program)]
         return [*(self._enter(host).split() if self.isolated else []), *words]
 
     def spawn(self, host: str, *args: object, **options: Any) -> Process:
