@@ -11,14 +11,15 @@ Action define_node(CLI::App& app) {
   struct Options {
     std::string cluster_file;
     std::uint32_t id = 0;
-    std::string switchboard;
+    std::string switches_file;
   };
   const auto options = std::make_shared<Options>();
   add_cluster_option(app, options->cluster_file);
   app.add_option("--id", options->id)->required();
-  app.add_option("--switchboard", options->switchboard)->required();
+  app.add_option("--switches", options->switches_file)->required();
   return [options] {
-    return bench::run_bench_node(options->cluster_file, NodeId{options->id}, options->switchboard);
+    return bench::run_bench_node(options->cluster_file, NodeId{options->id},
+                                 options->switches_file);
   };
 }
 
@@ -29,7 +30,7 @@ Action define_gateway(CLI::App& app) {
   app.add_option("--id", part->gateway, "Which of the scenario's gateways, from 0")->required();
   app.add_option("--join", *join, "The HOST:PORT given to `bench --listen`")->required();
   app.add_flag("--standby", part->standby, "Be that gateway's standby");
-  app.add_option("--switchboard", part->switchboard)->group("");
+  app.add_option("--switches", part->switches_file)->group("");
   app.add_option("--process", part->process)->group("");
   return [part, join]() -> Result<> {
     part->coordinator = TRY(parse_address(*join));

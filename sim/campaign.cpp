@@ -42,12 +42,12 @@ struct Seeds {
   std::exit(0);  // NOLINT(concurrency-mt-unsafe): one thread, and the leak check runs at exit.
 }
 
-class Conductor {
+class Runner {
  public:
-  explicit Conductor(const Campaign& campaign)
+  explicit Runner(const Campaign& campaign)
       : campaign_(campaign), waiting_{{campaign.first, campaign.first + campaign.count}} {}
 
-  bool conduct() {
+  bool run_campaign() {
     do {
       while (children_.size() < campaign_.jobs && has_work()) spawn(take_seeds());
       if (!children_.empty()) reap();
@@ -130,6 +130,6 @@ class Conductor {
 
 }  // namespace
 
-bool conduct(const Campaign& campaign) { return Conductor(campaign).conduct(); }
+bool run_campaign(const Campaign& campaign) { return Runner(campaign).run_campaign(); }
 
 }  // namespace freezeframe::sim

@@ -20,6 +20,6 @@ struct Campaign {
 };
 
 // Prints each failure and a summary. True if every seed passed.
-bool conduct(const Campaign& campaign);
+bool run_campaign(const Campaign& campaign);
 
 }  // namespace freezeframe::sim

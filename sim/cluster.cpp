@@ -16,13 +16,13 @@ Node* node_in(Process& process) { return static_cast<Node*>(process.machine()); 
 Cluster::Cluster(World& world, const Plan& plan)
     : world_(world),
       fabric_(world),
-      inspector_(world, truth_),
+      store_checker_(world, truth_),
       spot_check_odds_(plan.spot_check_odds) {
   fabric_.add_tap([this](Process& from, const Message& message) {
     if (const auto* create = std::get_if<Create>(std::get_if<GroupMessage>(&message.body))) {
-      ledgers_.try_emplace(message.group, message.group, create->config, truth_);
+      checkers_.try_emplace(message.group, message.group, create->config, truth_);
     }
-    if (ledgers_.contains(message.group)) ledger(message.group).on_sent(from.node(), message);
+    if (checkers_.contains(message.group)) checker(message.group).on_sent(from.node(), message);
   });
   for (std::uint32_t id = 0; id < plan.nodes; ++id) add_node(NodeId{id}, plan.shape);
   operator_ =
@@ -50,8 +50,8 @@ void Cluster::add_node(NodeId id, const HistoryShape& shape) {
   Process& process = processes_.emplace_back(world_, fabric_, show(id), id, program);
   process.after_turn = [this, id] { check_turn_of(id); };
   process.on_start = [this, id] {
-    for (const auto& [group, ledger] : ledgers_) {
-      if (const auto found = hosted(id, group)) ledger.on_restart_of(id, *found->history);
+    for (const auto& [group, checker] : checkers_) {
+      if (const auto found = hosted(id, group)) checker.on_restart_of(id, *found->history);
     }
   };
   nodes_.push_back(&process);
@@ -72,13 +72,13 @@ std::vector<Process*> Cluster::processes() const {
 
 void Cluster::check_turn_of(NodeId node) {
   if (this->node(node).drive().damaged()) excuse_disk(node);
-  for (auto& [group, ledger] : ledgers_) {
+  for (auto& [group, checker] : checkers_) {
     const std::optional<Hosted> found = hosted(node, group);
     if (!found) continue;
-    ledger.on_turn_of(node, *found->replica);
+    checker.on_turn_of(node, *found->replica);
     if (!world_.random().one_in(spot_check_odds_)) continue;
     this->node(node).post([this, node, group = group] {
-      if (const auto subject = answering(node, group)) inspector_.spot_check(*subject);
+      if (const auto subject = answering(node, group)) store_checker_.spot_check(*subject);
     });
   }
 }
@@ -98,21 +98,21 @@ std::optional<ReplicaStatus> Cluster::status(NodeId node, GroupId group) {
   return std::move(all.at(group));
 }
 
-std::optional<Inspector::Subject> Cluster::answering(NodeId node, GroupId group) {
+std::optional<StoreChecker::Subject> Cluster::answering(NodeId node, GroupId group) {
   const std::optional<Hosted> found = hosted(node, group);
   if (!found || !found->replica->verified()) return std::nullopt;
-  return Inspector::Subject{node, group, found->history, &ledger(group),
-                            found->replica->frontier()};
+  return StoreChecker::Subject{node, group, found->history, &checker(group),
+                               found->replica->frontier()};
 }
 
 bool Cluster::caught_up(NodeId node) {
-  return std::ranges::all_of(ledgers_, [&](const auto& entry) {
+  return std::ranges::all_of(checkers_, [&](const auto& entry) {
     return !contains(entry.second.latest().replicas(), node) || answering(node, entry.first);
   });
 }
 
 std::function<bool()> Cluster::audit(NodeId node, GroupId group) {
-  return [this, node, group, stable = ledger(group).stable(), passed = std::make_shared<bool>(),
+  return [this, node, group, stable = checker(group).stable(), passed = std::make_shared<bool>(),
           ask_at = world_.now()]() mutable {
     const auto subject = answering(node, group);
     if (!subject || subject->frontier < stable) return false;
@@ -120,7 +120,7 @@ std::function<bool()> Cluster::audit(NodeId node, GroupId group) {
     if (stable == beginning_of_time) return true;
     if (!*passed && world_.now() >= ask_at) {
       ask_at = world_.now() + 50ms;
-      inspector_.audit(*subject, [passed] { *passed = true; });
+      store_checker_.audit(*subject, [passed] { *passed = true; });
       this->node(node).post([] {});
     }
     return *passed;
@@ -128,7 +128,7 @@ std::function<bool()> Cluster::audit(NodeId node, GroupId group) {
 }
 
 void Cluster::excuse_disk(NodeId node) {
-  for (auto& [group, ledger] : ledgers_) ledger.on_disk_harmed(node);
+  for (auto& [group, checker] : checkers_) checker.on_disk_harmed(node);
 }
 
 void Cluster::ask(Administrator::Request request) {
@@ -137,20 +137,20 @@ void Cluster::ask(Administrator::Request request) {
 }
 
 void Cluster::create(GroupId group, const Config& first) {
-  const VerdictLog& ledger = ledgers_.try_emplace(group, group, first, truth_).first->second;
+  const GroupChecker& checker = checkers_.try_emplace(group, group, first, truth_).first->second;
   ask({{group, Create{first}},
-       [&ledger] { return ledger.latest().term == Term() ? ledger.latest().roster : Nodes(); }});
+       [&checker] { return checker.latest().term == Term() ? checker.latest().roster : Nodes(); }});
 }
 
 void Cluster::amend(GroupId group, const Amend& amend, std::function<bool(const Config&)> done) {
-  ask({{group, amend}, [&ledger = ledger(group), done = std::move(done)] {
-         return done(ledger.latest()) ? Nodes() : ledger.latest().replicas();
+  ask({{group, amend}, [&checker = checker(group), done = std::move(done)] {
+         return done(checker.latest()) ? Nodes() : checker.latest().replicas();
        }});
 }
 
 void Cluster::replace(GroupId group, NodeId leaving, NodeId joining) {
   world_.note("{} is to replace {} in group {}", show(joining), show(leaving), raw(group));
-  const std::uint64_t after = ledger(group).latest().replacements;
+  const std::uint64_t after = checker(group).latest().replacements;
   amend(group, {.replace = Amend::Replace{leaving, joining, after}}, [after](const Config& config) {
     return config.replacements > after && config.next_roster.empty();
   });
@@ -164,10 +164,10 @@ void Cluster::cancel(GroupId group, NodeId joining) {
 
 std::string Cluster::survey() {
   std::string text;
-  for (const auto& [group, ledger] : ledgers_) {
+  for (const auto& [group, checker] : checkers_) {
     text += fmt::format("  at {}, group {} is stable to {} in {}\n", show(world_.now()), raw(group),
-                        show(ledger.stable()), show(ledger.latest()));
-    for (const NodeId node : ledger.latest().replicas()) {
+                        show(checker.stable()), show(checker.latest()));
+    for (const NodeId node : checker.latest().replicas()) {
       const std::optional<ReplicaStatus> found = status(node, group);
       text += fmt::format("    {}: {}\n", show(node), found ? show(*found) : "nothing");
     }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "actors/administrator.h"
-#include "check/inspector.h"
+#include "check/store_checker.h"
 #include "world/fabric.h"
 
 namespace freezeframe::sim {
@@ -24,9 +24,9 @@ class Cluster {
   World& world() { return world_; }
   Fabric& fabric() { return fabric_; }
   Truth& truth() { return truth_; }
-  Inspector& inspector() { return inspector_; }
-  std::map<GroupId, VerdictLog>& ledgers() { return ledgers_; }
-  VerdictLog& ledger(GroupId group) { return ledgers_.at(group); }
+  StoreChecker& store_checker() { return store_checker_; }
+  std::map<GroupId, GroupChecker>& checkers() { return checkers_; }
+  GroupChecker& checker(GroupId group) { return checkers_.at(group); }
 
   std::vector<Process*>& nodes() { return nodes_; }
   std::vector<Process*>& clients() { return clients_; }
@@ -36,7 +36,7 @@ class Cluster {
 
   // Of one replica. Nothing if its node is down or has no such replica.
   std::optional<ReplicaStatus> status(NodeId node, GroupId group);
-  std::optional<Inspector::Subject> answering(NodeId node, GroupId group);
+  std::optional<StoreChecker::Subject> answering(NodeId node, GroupId group);
 
   // Whether the node answers for every group that counts on it.
   bool caught_up(NodeId node);
@@ -51,7 +51,7 @@ class Cluster {
   void amend(GroupId group, const Amend& amend, std::function<bool(const Config&)> done);
   void replace(GroupId group, NodeId leaving, NodeId joining);
   void cancel(GroupId group, NodeId joining);
-  bool has_directory() const { return ledgers_.contains(directory_group); }
+  bool has_directory() const { return checkers_.contains(directory_group); }
   bool amending() { return !administrator().idle(); }
 
   // Each replica's status, for the report of a failure.
@@ -73,8 +73,8 @@ class Cluster {
   World& world_;
   Fabric fabric_;
   Truth truth_;
-  Inspector inspector_;
-  std::map<GroupId, VerdictLog> ledgers_;
+  StoreChecker store_checker_;
+  std::map<GroupId, GroupChecker> checkers_;
   std::uint64_t spot_check_odds_;
   std::deque<Process> processes_;
   std::vector<Process*> nodes_;

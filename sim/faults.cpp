@@ -267,7 +267,7 @@ void Faults::wipe_disk(Process& victim) {
 // After two replacements, only those who left remember that the backup's roster was changed.
 bool Faults::is_a_second_bad_disk(const Backup& backup, NodeId node) const {
   for (const auto& [group, then] : backup.configs) {
-    const Config& now = cluster_.ledger(group).latest();
+    const Config& now = cluster_.checker(group).latest();
     const std::uint64_t ended = then.replacements - (then.next_roster.empty() ? 0 : 1);
     if (now.replacements < ended + 2) continue;
     for (const auto& [other, at] : harmed_at_) {
@@ -283,7 +283,7 @@ void Faults::restore_old_disk(Process& victim) {
   std::vector<Backup>& backups = backups_[*victim.node()];
   if (backups.empty() || random_.one_in(3)) {
     std::map<GroupId, Config> configs;
-    for (const auto& [group, ledger] : cluster_.ledgers()) configs[group] = ledger.latest();
+    for (const auto& [group, checker] : cluster_.checkers()) configs[group] = checker.latest();
     for (Process* node : cluster_.nodes()) {
       if (node->drive().damaged()) continue;
       backups_[*node->node()].push_back({node->drive().image(), world_.now(), configs});
@@ -307,8 +307,8 @@ void Faults::damage_disk(Process& victim) {
 // ---- The operator ----
 
 void Faults::replace_replica(Process& victim) {
-  const auto& [group, ledger] = random_.pick(cluster_.ledgers());
-  const Config& config = ledger.latest();
+  const auto& [group, checker] = random_.pick(cluster_.checkers());
+  const Config& config = checker.latest();
   if (!victim.node() || contains(config.roster, *victim.node())) return;
   if (contains(config.next_roster, *victim.node())) {
     cluster_.cancel(group, *victim.node());
@@ -318,8 +318,8 @@ void Faults::replace_replica(Process& victim) {
 }
 
 void Faults::change_settings(Process& /*victim*/) {
-  const auto& [group, ledger] = random_.pick(cluster_.ledgers());
-  Settings settings = ledger.latest().settings;
+  const auto& [group, checker] = random_.pick(cluster_.checkers());
+  Settings settings = checker.latest().settings;
   ++settings.version;
   if (settings.kind == DatasetKind::live) settings.majority_frontier = random_.one_in(3);
   if (settings.retention) settings.retention = random_.any_scale(40ms, 1s);

@@ -48,7 +48,7 @@ int run_command_line(int argc, char** argv) {
     play(world);
     return world.fingerprint();
   };
-  return conduct(campaign) ? 0 : 1;
+  return run_campaign(campaign) ? 0 : 1;
 }
 
 }  // namespace

@@ -4,8 +4,8 @@
 
 #include "actors/analyst.h"
 #include "actors/batch_writer.h"
+#include "actors/catalog_changes.h"
 #include "actors/grid.h"
-#include "actors/office.h"
 #include "world/describe.h"
 
 namespace freezeframe::sim {
@@ -38,7 +38,7 @@ class Run {
   Run(World& world, Faults::Reach reach)
       : world_(world), cluster_(world, draw_plan(world.random())), faults_(cluster_, reach) {
     if (cluster_.has_directory()) {
-      workload_ = std::make_unique<Office>(cluster_);
+      workload_ = std::make_unique<CatalogChanges>(cluster_);
     } else if (reach == Faults::Reach::storage_only || world.random().one_in(3)) {
       workload_ = std::make_unique<Grid>(cluster_, reach == Faults::Reach::storage_only);
     } else {
@@ -79,17 +79,17 @@ class Run {
   }
 
   void finish_archive() {
-    for (const auto& [group, ledger] : cluster_.ledgers()) {
-      if (is_live(ledger) || group == directory_group) return;
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      if (is_live(checker) || group == directory_group) return;
       cluster_.amend(group, {.finish = true}, &Config::finished);
-      demand("the archive's end", [&ledger = ledger] { return ledger.stable() == end_of_time; });
+      demand("the archive's end", [&checker = checker] { return checker.stable() == end_of_time; });
     }
     demand_whole_replicas();
   }
 
  private:
-  static bool is_live(const VerdictLog& ledger) {
-    return ledger.latest().settings.kind == DatasetKind::live;
+  static bool is_live(const GroupChecker& checker) {
+    return checker.latest().settings.kind == DatasetKind::live;
   }
 
   void demand(const std::string& what, const std::function<bool()>& done) {
@@ -98,10 +98,10 @@ class Run {
   }
 
   void check_no_future_is_sealed() {
-    for (const auto& [group, ledger] : cluster_.ledgers()) {
-      const Instant limit = world_.now() + ledger.latest().settings.max_skew + Faults::skew_max;
-      REQUIRE(ledger.stable() <= (is_live(ledger) ? limit : beginning_of_time),
-              "group {} is stable at {}, at {}", raw(group), show(ledger.stable()),
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      const Instant limit = world_.now() + checker.latest().settings.max_skew + Faults::skew_max;
+      REQUIRE(checker.stable() <= (is_live(checker) ? limit : beginning_of_time),
+              "group {} is stable at {}, at {}", raw(group), show(checker.stable()),
               show(world_.now()));
     }
   }
@@ -111,19 +111,19 @@ class Run {
     const auto awaited = workload_->expect_progress();
     REQUIRE(world_.run_until([&] { return awaited().empty(); }, patience),
             "stuck: waited in vain for {} {}\n{}", awaited(), when, cluster_.survey());
-    for (const auto& [group, ledger] : cluster_.ledgers()) {
-      if (ledger.latest().term == Term()) continue;  // The directory is still making it.
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      if (checker.latest().term == Term()) continue;  // The directory is still making it.
       demand("the frontier " + when,
-             [&, &ledger = ledger] { return !is_live(ledger) || ledger.stable() >= now; });
+             [&, &checker = checker] { return !is_live(checker) || checker.stable() >= now; });
     }
-    if (has_reader_ && is_live(cluster_.ledger(GroupId{0}))) {
+    if (has_reader_ && is_live(cluster_.checker(GroupId{0}))) {
       demand("answers " + when, [this, before = answers_] { return answers_ >= before + 2; });
     }
   }
 
   void demand_whole_replicas() {
-    for (const auto& [group, ledger] : cluster_.ledgers()) {
-      for (const NodeId node : Nodes(ledger.latest().roster)) {
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      for (const NodeId node : Nodes(checker.latest().roster)) {
         demand(show(node) + "'s whole history", cluster_.audit(node, group));
       }
     }

@@ -136,7 +136,7 @@ class Stage {
     } else if (verb == "cancel") {
       cluster_.cancel(the_group, node(line));
     } else if (verb == "trust-disks") {
-      const Term term = ledger().latest().term;
+      const Term term = checker().latest().term;
       cluster_.amend(the_group, {.trust_disks = true},
                      [term](const Config& config) { return config.term > term; });
     } else if (verb == "finish-archive") {
@@ -191,7 +191,7 @@ class Stage {
     cluster_
         .add_client(name,
                     [this, habits](Process& self) {
-                      return std::make_unique<BatchWriter>(world_, self, ledger(), habits);
+                      return std::make_unique<BatchWriter>(world_, self, checker(), habits);
                     })
         .start();
   }
@@ -215,17 +215,17 @@ class Stage {
       return [&self, count] { return writer_in(self).acked() >= count; };
     }
     if (what == "members") {
-      return [this, names = line.word()] { return show(ledger().epoch().view.members) == names; };
+      return [this, names = line.word()] { return show(checker().epoch().view.members) == names; };
     }
     if (what == "new-term") {
-      return [this, term = ledger().latest().term] { return ledger().latest().term > term; };
+      return [this, term = checker().latest().term] { return checker().latest().term > term; };
     }
     if (what == "roster") {
-      return [this, names = line.word()] { return show(ledger().latest().replicas()) == names; };
+      return [this, names = line.word()] { return show(checker().latest().replicas()) == names; };
     }
     if (what == "stable") {
       const Instant at = world_.now() + line.duration_option("ahead").value_or(0ms);
-      return [this, at] { return ledger().stable() >= at; };
+      return [this, at] { return checker().stable() >= at; };
     }
     if (what == "verified") {
       return [this, id = node(line)] { return cluster_.answering(id, the_group).has_value(); };
@@ -243,7 +243,7 @@ class Stage {
 
   Process& process(Line& line) { return find(line.word(), line); }
   NodeId node(Line& line) { return process(line).node().value(); }
-  VerdictLog& ledger() { return cluster_.ledger(the_group); }
+  GroupChecker& checker() { return cluster_.checker(the_group); }
   static BatchWriter& writer_in(Process& self) {
     return dynamic_cast<BatchWriter&>(*self.machine());
   }

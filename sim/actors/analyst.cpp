@@ -33,8 +33,8 @@ Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, D
 }
 
 void Analyst::learn_rosters(reads::Placement& placement) {
-  for (const auto& [group, ledger] : cluster_.ledgers()) {
-    placement.add_group(group, ledger.latest().roster);
+  for (const auto& [group, checker] : cluster_.checkers()) {
+    placement.add_group(group, checker.latest().roster);
   }
 }
 
@@ -52,22 +52,22 @@ Uptime Analyst::on_turn(Now now) {
 
 void Analyst::read(Now now) {
   Random& random = cluster_.world().random();
-  Inspector& inspector = cluster_.inspector();
+  StoreChecker& store_checker = cluster_.store_checker();
   const Instant live = cluster_.world().now() + random.between(-3ms, 3ms);
-  const Instant at = random.one_in(4) ? inspector.draw_instant(live) : live;
+  const Instant at = random.one_in(4) ? store_checker.draw_instant(live) : live;
   reads::ReadTerms terms{now.steady + random.pick<Duration>({0ms, 10ms, 10ms, 200ms})};
   if (random.one_in(8)) terms.replica = random.below(3);
   ++reading_;
   if (random.one_in(5)) {
-    read_range({at - random.any_scale(1ms, 100ms), at, inspector.draw_filter(), {}, 16}, terms);
+    read_range({at - random.any_scale(1ms, 100ms), at, store_checker.draw_filter(), {}, 16}, terms);
   } else {
-    read_picture({at, inspector.draw_filter()}, terms);
+    read_picture({at, store_checker.draw_filter()}, terms);
   }
 }
 
 void Analyst::read_picture(const PictureQuery& query, const reads::ReadTerms& terms) {
   reader_.pictures().read(query, terms, [=, this](const auto& picture) {
-    if (!picture) return judge_refusal(query.at, query.at, terms, picture.error());
+    if (!picture) return check_refusal(query.at, query.at, terms, picture.error());
     accept(query.at, query.sensors, [&truth = cluster_.truth(), query, records = **picture] {
       require_same(records, truth.picture({}, query.at, query.sensors),
                    "the reader's picture at " + show(query.at));
@@ -78,7 +78,7 @@ void Analyst::read_picture(const PictureQuery& query, const reads::ReadTerms& te
 void Analyst::read_range(const RangeQuery& query, const reads::ReadTerms& terms) {
   const auto scan = reads::Scan::start(reader_.gatherer(), query, [terms] { return terms; });
   scan->collect([=, this](const Result<Records>& range) {
-    if (!range) return judge_refusal(query.from, query.to, terms, range.error());
+    if (!range) return check_refusal(query.from, query.to, terms, range.error());
     accept(query.to, query.sensors, [&truth = cluster_.truth(), query, records = *range] {
       require_same(records, truth.range({}, query.from, query.to, query.sensors),
                    "the reader's range up to " + show(query.to));
@@ -86,16 +86,16 @@ void Analyst::read_range(const RangeQuery& query, const reads::ReadTerms& terms)
   });
 }
 
-// A read of some sensors may pass over some groups, so it binds none. It is judged again instead.
-void Analyst::accept(Instant at, const Selection& sensors, std::function<void()> judge) {
+// A read of some sensors may pass over some groups, so it binds none. It is checked again instead.
+void Analyst::accept(Instant at, const Selection& sensors, std::function<void()> check) {
   --reading_;
   ++answers_;
-  judge();
-  if (sensors) return cluster_.world().after(100ms, std::move(judge));
-  for (auto& [group, ledger] : cluster_.ledgers()) ledger.on_answered(at);
+  check();
+  if (sensors) return cluster_.world().after(100ms, std::move(check));
+  for (auto& [group, checker] : cluster_.checkers()) checker.on_answered(at);
 }
 
-void Analyst::judge_refusal(Instant from, Instant at, const reads::ReadTerms& terms,
+void Analyst::check_refusal(Instant from, Instant at, const reads::ReadTerms& terms,
                             const Error& error) {
   if (dying_) return;
   --reading_;
@@ -107,7 +107,7 @@ void Analyst::judge_refusal(Instant from, Instant at, const reads::ReadTerms& te
     REQUIRE(process_.now().steady >= terms.deadline, "P6: a read was refused before its bound");
   }
   const auto lets_go = [&](const auto& entry) { return entry.second.may_have_expired(from, at); };
-  REQUIRE(error.code != ErrorCode::expired || std::ranges::any_of(cluster_.ledgers(), lets_go),
+  REQUIRE(error.code != ErrorCode::expired || std::ranges::any_of(cluster_.checkers(), lets_go),
           "P3: {} is refused as expired, within retention", show(at));
 }
 

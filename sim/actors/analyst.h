@@ -1,5 +1,5 @@
 // The product's own reader, asking for instants around the live edge and in the past. Every answer
-// that it accepts is judged at once, and binds the groups from then on.
+// that it accepts is checked at once, and binds the groups from then on.
 #pragma once
 
 #include "actors/workload.h"
@@ -24,8 +24,8 @@ class Analyst final : public Machine {
   void read(Now now);
   void read_picture(const PictureQuery& query, const reads::ReadTerms& terms);
   void read_range(const RangeQuery& query, const reads::ReadTerms& terms);
-  void accept(Instant at, const Selection& sensors, std::function<void()> judge);
-  void judge_refusal(Instant from, Instant at, const reads::ReadTerms& terms, const Error& error);
+  void accept(Instant at, const Selection& sensors, std::function<void()> check);
+  void check_refusal(Instant from, Instant at, const reads::ReadTerms& terms, const Error& error);
 
   Cluster& cluster_;
   Process& process_;

@@ -12,14 +12,14 @@ constexpr Duration standby_silence = 30ms;
 
 }  // namespace
 
-BatchWriter::BatchWriter(World& world, Process& process, VerdictLog& ledger, Habits habits)
-    : world_(world), process_(process), ledger_(ledger), habits_(std::move(habits)) {
+BatchWriter::BatchWriter(World& world, Process& process, GroupChecker& checker, Habits habits)
+    : world_(world), process_(process), checker_(checker), habits_(std::move(habits)) {
   open();
 }
 
 void BatchWriter::open() {
   stream_.emplace(
-      process_, StreamWriter::Options{habits_.group, ledger_.latest().roster, habits_.slot,
+      process_, StreamWriter::Options{habits_.group, checker_.latest().roster, habits_.slot,
                                       Nonce{world_.random().next()}, process_.name(), habits_.grace,
                                       habits_.sensors, habits_.standby});
   finishing_ = false;
@@ -33,7 +33,7 @@ void BatchWriter::on_message(Peer from, Message&& message, Now now) {
 
 Uptime BatchWriter::on_turn(Now now) {
   while (const std::optional<Batch> batch = stream_->take_acked()) {
-    ledger_.on_acked(batch->stream, batch->number);
+    checker_.on_acked(batch->stream, batch->number);
     ++acked_;
   }
   if (!habits_.period) return stream_->on_turn(now);
@@ -41,7 +41,7 @@ Uptime BatchWriter::on_turn(Now now) {
   Random& random = world_.random();
   if (now.steady >= next_at_) {
     next_at_ = now.steady + random.between(*habits_.period / 2, *habits_.period * 3 / 2);
-    if (stream_->state() >= StreamWriter::State::closed && !ledger_.latest().finished()) {
+    if (stream_->state() >= StreamWriter::State::closed && !checker_.latest().finished()) {
       if (stream_->taken_over()) habits_.standby = standby_silence;
       open();
     } else if (stream_->state() == StreamWriter::State::open && !finishing_ &&
@@ -82,7 +82,7 @@ void BatchWriter::send(Instant seal, std::size_t records, Now now) {
 }
 
 BatchWriters::BatchWriters(Cluster& cluster) : cluster_(cluster) {
-  for (const auto& [group, ledger] : cluster.ledgers()) {
+  for (const auto& [group, checker] : cluster.checkers()) {
     const std::uint32_t slots = cluster.world().random().pick({0, 1, 1, 1, 1, 2, 2, 3});
     for (std::uint32_t slot = 1; slot <= slots; ++slot) add_slot(group, slot, slots);
   }
@@ -100,7 +100,7 @@ void BatchWriters::add_slot(GroupId group, std::uint32_t slot, std::uint32_t slo
                              .blob_size = random.pick<std::size_t>({3, 40, 700})};
   for (int copies = random.pick({1, 1, 2}); copies > 0; --copies) {
     const auto program = [&cluster = cluster_, habits](Process& self) {
-      return std::make_unique<BatchWriter>(cluster.world(), self, cluster.ledger(habits.group),
+      return std::make_unique<BatchWriter>(cluster.world(), self, cluster.checker(habits.group),
                                            habits);
     };
     cluster_.add_client(fmt::format("w{}", cluster_.clients().size()), program).start();
@@ -111,10 +111,10 @@ void BatchWriters::add_slot(GroupId group, std::uint32_t slot, std::uint32_t slo
 
 std::function<std::string()> BatchWriters::expect_progress() {
   std::map<GroupId, std::uint64_t> acks;
-  for (const GroupId group : written_) acks[group] = cluster_.ledger(group).acks();
+  for (const GroupId group : written_) acks[group] = cluster_.checker(group).acks();
   return [this, acks]() -> std::string {
     const auto stalled = [this](const auto& each) {
-      return cluster_.ledger(each.first).acks() < each.second + 3;
+      return cluster_.checker(each.first).acks() < each.second + 3;
     };
     return std::ranges::any_of(acks, stalled) ? "acks" : "";
   };

@@ -21,7 +21,7 @@ class BatchWriter final : public Machine {
     std::size_t blob_size = 8;
   };
 
-  BatchWriter(World& world, Process& process, VerdictLog& ledger, Habits habits);
+  BatchWriter(World& world, Process& process, GroupChecker& checker, Habits habits);
 
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
@@ -38,7 +38,7 @@ class BatchWriter final : public Machine {
 
   World& world_;
   Process& process_;
-  VerdictLog& ledger_;
+  GroupChecker& checker_;
   Habits habits_;
   std::optional<StreamWriter> stream_;
   std::uint64_t seq_ = 0;

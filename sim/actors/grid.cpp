@@ -26,9 +26,9 @@ Grid::Grid(Cluster& cluster, bool only_storage_fails)
   };
   dataset().name = "live";
   dataset().state = Dataset::State::open;
-  for (const auto& [group, ledger] : cluster.ledgers()) {
-    dataset().archive = ledger.latest().settings.kind == DatasetKind::archive;
-    dataset().retention = ledger.latest().settings.retention;
+  for (const auto& [group, checker] : cluster.checkers()) {
+    dataset().archive = checker.latest().settings.kind == DatasetKind::archive;
+    dataset().retention = checker.latest().settings.retention;
     dataset().groups.push_back(group);
     catalog_.groups[group] = {group, "live", Group::State::ready};
   }
@@ -92,7 +92,7 @@ void Grid::add_site(std::size_t site) {
 
 CatalogPtr Grid::catalog() {
   for (auto& [id, group] : catalog_.groups) {
-    const Nodes& roster = cluster_.ledger(id).latest().roster;
+    const Nodes& roster = cluster_.checker(id).latest().roster;
     if (!std::ranges::equal(roster, group.roster)) published_.reset();
     group.roster.assign(roster.begin(), roster.end());
   }

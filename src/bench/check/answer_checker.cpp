@@ -34,18 +34,18 @@ std::string describe(Lift lift) {
                      lift.flags());
 }
 
-std::string describe(const Objection& objection) {
-  switch (objection.kind) {
-    case Objection::missing:
+std::string describe(const Conflict& conflict) {
+  switch (conflict.kind) {
+    case Conflict::missing:
       return "is stored but left out";
-    case Objection::restamped:
-      return fmt::format("has had two stamps: {}; then {}", describe(objection.former),
-                         describe(objection.latter));
-    case Objection::two_fates:
+    case Conflict::restamped:
+      return fmt::format("has had two stamps: {}; then {}", describe(conflict.former),
+                         describe(conflict.latter));
+    case Conflict::two_outcomes:
       return "is stored, though it was rejected or never sent";
-    case Objection::inserted_late:
+    case Conflict::inserted_late:
       return "was left out of an answer that covers its stamp";
-    case Objection::out_of_order:
+    case Conflict::out_of_order:
       return "is stamped out of order with its sensor's other records";
   }
   return {};
@@ -53,17 +53,17 @@ std::string describe(const Objection& objection) {
 
 }  // namespace
 
-AnswerChecker::AnswerChecker(const Fleet& fleet, const FleetIds& roll, Links& links,
+AnswerChecker::AnswerChecker(const Fleet& fleet, const FleetIds& ids, Links& links,
                              std::uint32_t share, std::span<const std::uint32_t> share_of)
     : fleet_(fleet),
-      roll_(roll),
+      ids_(ids),
       links_(links),
-      judges_strangers_(share == 0),
+      checks_strangers_(share == 0),
       entry_index_(fleet.size(), not_mine),
       outages_(fleet.gateways(), Outages(fleet.scenario().cluster.standby)),
       wrong_clock_(fleet.gateways()) {
   if (std::ranges::count(fleet.scenario().readers, ReadKind::digest, &ReaderClass::kind) > 0) {
-    digests_.emplace(fleet, roll);
+    digests_.emplace(fleet, ids);
   }
   for (SensorIndex index = 0; index < fleet.size(); ++index) {
     const SimulatedSensor& sensor = fleet[index];
@@ -83,25 +83,25 @@ AnswerChecker::Entry* AnswerChecker::entry_of(SensorIndex sensor) {
 
 void AnswerChecker::on_outage(const Outage& outage) { outages_[outage.gateway].add(outage); }
 
-void AnswerChecker::on_fates(const VerdictRuns& fates) {
-  fates.for_each([this](SensorIndex sensor, Number number, Fate fate, Lift lift) {
+void AnswerChecker::on_verdicts(const VerdictRuns& runs) {
+  runs.for_each([this](SensorIndex sensor, Number number, Outcome outcome, Lift lift) {
     Entry* entry = entry_of(sensor);
     if (entry == nullptr) return;
-    if (const Entry* soon = entry_of(sensor + sensors_ahead)) soon->ledger.prefetch();
-    if (fate == fate_of(Verdict::saved)) {
+    if (const Entry* soon = entry_of(sensor + sensors_ahead)) soon->facts.prefetch();
+    if (outcome == outcome_of(Verdict::saved)) {
       on_saved(*entry, number, lift);
     } else {
-      on_not_stored(*entry, number, fate);
+      on_not_stored(*entry, number, outcome);
     }
   });
 }
 
 void AnswerChecker::on_saved(Entry& entry, Number number, Lift lift) {
   const SimulatedSensor& sensor = fleet_[entry.sensor];
-  book(entry, number, lift);
+  add_to_digests(entry, number, lift);
   bool is_news = false;
-  if (const Fit objection = entry.ledger.on_saved(number, lift, is_news)) {
-    blame_verdict(entry, number, describe(*objection));
+  if (const Fit conflict = entry.facts.on_saved(number, lift, is_news)) {
+    blame_verdict(entry, number, describe(*conflict));
   }
   if (lift.span() != 0ns && sensor.always_locked() && sensor.hops().empty()) {
     blame_verdict(entry, number, "was moved from its sensor time, with no cause to follow");
@@ -110,13 +110,13 @@ void AnswerChecker::on_saved(Entry& entry, Number number, Lift lift) {
   ++findings_.verdicts[raw(Verdict::saved)];
   findings_.saved_bytes += sensor.kind().record_size();
   if ((number + entry.sensor) % stamp_error_sampling == 0) {
-    const Elapsed taken = entry.ledger.taken(number);
+    const Elapsed taken = entry.facts.taken(number);
     findings_.stamp_error.add(std::chrono::abs(sensor.clock_at(taken) + lift.span() - taken));
   }
 }
 
-void AnswerChecker::book(const Entry& entry, Number number, Lift lift) {
-  if (digests_ && !entry.ledger.stamp_of(number) && !entry.ledger.unacked().contains(number)) {
+void AnswerChecker::add_to_digests(const Entry& entry, Number number, Lift lift) {
+  if (digests_ && !entry.facts.stamp_of(number) && !entry.facts.unacked().contains(number)) {
     digests_->add(entry.sensor, number, lift);
   }
 }
@@ -124,36 +124,36 @@ void AnswerChecker::book(const Entry& entry, Number number, Lift lift) {
 HashSum AnswerChecker::hash_up_to(Elapsed time) {
   auto [edge, total] = digests_->sum_up_to_about(time);
   for (const Entry& entry : entries_) {
-    for (const auto& [number, lift] : entry.ledger.stored_in(edge, time)) {
+    for (const auto& [number, lift] : entry.facts.stored_in(edge, time)) {
       total += digests_->hash(entry.sensor, number, lift);
     }
   }
   return total;
 }
 
-void AnswerChecker::on_not_stored(Entry& entry, Number number, Fate fate) {
+void AnswerChecker::on_not_stored(Entry& entry, Number number, Outcome outcome) {
   // It denies nothing. If the record gets no other verdict, the report misses it.
-  if (fate == fate_of(Verdict::unknown)) return;
+  if (outcome == outcome_of(Verdict::unknown)) return;
   // Being overloaded is not final: a second copy of the record may yet be saved.
   bool is_news = true;
-  if (fate != fate_of(Verdict::overloaded)) {
-    if (const Fit objection = entry.ledger.on_not_stored(number, is_news)) {
-      blame_verdict(entry, number, describe(*objection));
+  if (outcome != outcome_of(Verdict::overloaded)) {
+    if (const Fit conflict = entry.facts.on_not_stored(number, is_news)) {
+      blame_verdict(entry, number, describe(*conflict));
     }
   }
   if (!is_news || !entry.measures(number)) return;
-  if (fate == Fate::lost_on_the_way) {
+  if (outcome == Outcome::lost_on_the_way) {
     ++findings_.lost_on_the_way;
   } else {
-    ++findings_.verdicts.at(raw(fate));
-    judge_timeliness(entry, number, Verdict{raw(fate)});
+    ++findings_.verdicts.at(raw(outcome));
+    check_timeliness(entry, number, Verdict{raw(outcome)});
   }
 }
 
-void AnswerChecker::judge_timeliness(const Entry& entry, Number number, Verdict verdict) {
+void AnswerChecker::check_timeliness(const Entry& entry, Number number, Verdict verdict) {
   if (verdict == Verdict::cause_rejected || verdict == Verdict::overloaded) return;
   const SimulatedSensor& sensor = fleet_[entry.sensor];
-  const Elapsed taken = entry.ledger.taken(number);
+  const Elapsed taken = entry.facts.taken(number);
   const Elapsed arrival = sensor.arrival(number, taken);
   const bool locked = sensor.locked_at(taken);
   const Duration delay = arrival - (locked ? sensor.clock_at(taken) : taken);
@@ -176,7 +176,7 @@ void AnswerChecker::judge_timeliness(const Entry& entry, Number number, Verdict 
   if (of_its_kind > 1) return;
   findings_.note(fmt::format("record {} of {}, taken at {}, was on time but rejected as {}{}",
                              number, fleet_.name(entry.sensor),
-                             format_instant(roll_.origin() + taken), name_of(verdict),
+                             format_instant(ids_.origin() + taken), name_of(verdict),
                              with_reason ? ", which no promise forbids" : ""));
 }
 
@@ -185,7 +185,8 @@ void AnswerChecker::blame_verdict(const Entry& entry, Number number, std::string
   findings_.note(fmt::format("record {} of {} {}", number, fleet_.name(entry.sensor), why));
 }
 
-// Each judge has a small share of a picture, and finding that anew would cost more than judging it.
+// Each checker has a small share of a picture, and finding that anew would cost more than checking
+// it.
 void AnswerChecker::find_share(const Answer& answer, Share& share) {
   share.asked.clear();
   for (const SensorIndex sensor : *answer.sensors) {
@@ -194,9 +195,9 @@ void AnswerChecker::find_share(const Answer& answer, Share& share) {
   const std::vector<SensorId>& ids = answer.records->sensor;
   share.rows.clear();
   for (std::size_t row = 0; row < ids.size(); ++row) {
-    const SensorIndex sensor = roll_.index_of(ids[row]);
+    const SensorIndex sensor = ids_.index_of(ids[row]);
     Entry* entry = entry_of(sensor);
-    if (entry != nullptr || (sensor == FleetIds::stranger && judges_strangers_)) {
+    if (entry != nullptr || (sensor == FleetIds::stranger && checks_strangers_)) {
       share.rows.emplace_back(row, entry);
     }
   }
@@ -232,10 +233,9 @@ bool AnswerChecker::check(const Answer& answer, bool like_last_picture) {
 
 inline void AnswerChecker::prefetch(const Records& records, std::span<const Share::Row> next) {
   const auto ahead = [&](std::size_t by) { return next[std::min(by, next.size() - 1)]; };
-  if (const auto [row, entry] = ahead(2 * sensors_ahead); entry != nullptr)
-    entry->ledger.prefetch();
+  if (const auto [row, entry] = ahead(2 * sensors_ahead); entry != nullptr) entry->facts.prefetch();
   if (const auto [row, entry] = ahead(sensors_ahead); entry != nullptr) {
-    entry->ledger.prefetch(static_cast<Number>(records.seq[row]));
+    entry->facts.prefetch(static_cast<Number>(records.seq[row]));
   }
 }
 
@@ -246,10 +246,10 @@ bool AnswerChecker::check_row(const Answer& answer, std::size_t row, Entry& entr
   };
   const SimulatedSensor& sensor = fleet_[entry.sensor];
   const auto number = static_cast<Number>(records.seq[row]);
-  const Elapsed stamp = records.stamp[row] - roll_.origin();
+  const Elapsed stamp = records.stamp[row] - ids_.origin();
   ++findings_.records_checked;
   if (entry.asked_in != answers_) return wrong("was not asked for");
-  if (records.seq[row] >= Gap::open_end || records.session[row] != roll_.session()) {
+  if (records.seq[row] >= Gap::open_end || records.session[row] != ids_.session()) {
     return wrong("was never sent");
   }
   if (answer.from ? number < entry.shown_end : entry.shown_end != 0) {
@@ -260,15 +260,16 @@ bool AnswerChecker::check_row(const Answer& answer, std::size_t row, Entry& entr
 
   if (stamp > answer.through || stamp <= answer.from) return wrong("is stamped outside the read");
   if (const char* flaw = flaw_in(records, row, entry)) return wrong(flaw);
-  if (sensor.arrival(number, entry.ledger.taken(number)) > answer.received + clock_tolerance) {
+  if (sensor.arrival(number, entry.facts.taken(number)) > answer.received + clock_tolerance) {
     return wrong("had not been sent yet");
   }
   const Lift lift(records, row);
-  book(entry, number, lift);
-  if (const Fit objection = entry.ledger.on_shown(number, lift)) {
-    return blame(answer, entry.sensor, objection->number, describe(*objection));
+  add_to_digests(entry, number, lift);
+  if (const Fit conflict = entry.facts.on_shown(number, lift)) {
+    return blame(answer, entry.sensor, conflict->number, describe(*conflict));
   }
-  if (answer.errand == Errand::read_back && entry.measures(number)) ++findings_.records_read_back;
+  if (answer.purpose == ReadPurpose::read_back && entry.measures(number))
+    ++findings_.records_read_back;
   return nothing_skipped;
 }
 
@@ -276,8 +277,8 @@ bool AnswerChecker::check_row(const Answer& answer, std::size_t row, Entry& entr
 const char* AnswerChecker::flaw_in(const Records& records, std::size_t row, const Entry& entry) {
   const SimulatedSensor& sensor = fleet_[entry.sensor];
   const auto number = static_cast<Number>(records.seq[row]);
-  const Elapsed taken = entry.ledger.taken(number);
-  if (records.time[row] != roll_.sensor_time(sensor.clock_at(taken))) return "has a changed time";
+  const Elapsed taken = entry.facts.taken(number);
+  if (records.time[row] != ids_.sensor_time(sensor.clock_at(taken))) return "has a changed time";
 
   const Lift lift(records, row);
   if (records.flags[row] != (sensor.flags_at(taken) | lift.flags()) ||
@@ -291,11 +292,11 @@ const char* AnswerChecker::flaw_in(const Records& records, std::size_t row, cons
 
 // The answer shows none of the sensor's records from its last row so far up to number `end`.
 bool AnswerChecker::check_gap(const Answer& answer, Entry& entry, Number end) {
-  const Fit objection =
-      entry.ledger.on_gap({entry.shown_end, end, answer.from.value_or(-forever), answer.through});
-  if (!objection) return true;
-  if (answer.errand == Errand::read_back) ++findings_.lost_saved;
-  return blame(answer, entry.sensor, objection->number, describe(*objection));
+  const Fit conflict =
+      entry.facts.on_gap({entry.shown_end, end, answer.from.value_or(-forever), answer.through});
+  if (!conflict) return true;
+  if (answer.purpose == ReadPurpose::read_back) ++findings_.lost_saved;
+  return blame(answer, entry.sensor, conflict->number, describe(*conflict));
 }
 
 bool AnswerChecker::blame(const Answer& answer, SensorIndex sensor, std::uint64_t number,
@@ -303,7 +304,7 @@ bool AnswerChecker::blame(const Answer& answer, SensorIndex sensor, std::uint64_
   if (findings_.examples.size() >= Findings::examples_max) return false;
   findings_.note(
       fmt::format("the {} {}: record {} of {} {}", answer.from ? "range up to" : "picture at",
-                  format_instant(roll_.origin() + answer.through), number,
+                  format_instant(ids_.origin() + answer.through), number,
                   sensor == FleetIds::stranger ? "an unknown sensor" : fleet_.name(sensor), why));
   return false;
 }
@@ -312,8 +313,8 @@ void AnswerChecker::retire_hops(Entry& entry, Elapsed time) {
   const std::span<const Hop> hops = fleet_[entry.sensor].hops();
   for (; entry.hops_retired < hops.size(); ++entry.hops_retired) {
     const Hop& hop = hops[entry.hops_retired];
-    const Links::End end{entry.ledger.stamp_of(hop.number),
-                         entry.ledger.known_not_stored(hop.number)};
+    const Links::End end{entry.facts.stamp_of(hop.number),
+                         entry.facts.known_not_stored(hop.number)};
     if ((end.stamp ? std::min(end.stamp->time, hop.taken) : hop.taken) >= time) return;
     if (hop.has_effect) links_.post(fleet_, entry.sensor, hop.number, true, end, findings_);
     if (hop.has_cause) {
@@ -325,7 +326,7 @@ void AnswerChecker::retire_hops(Entry& entry, Elapsed time) {
 void AnswerChecker::retire_before(Elapsed time) {
   for (Entry& entry : entries_) {
     retire_hops(entry, time);
-    entry.ledger.forget_before(time - ExpectedDigests::Slot{1});  // A digest looks back so far.
+    entry.facts.forget_before(time - ExpectedDigests::Slot{1});  // A digest looks back so far.
   }
   if (digests_) digests_->merge_before(time);
   // A frozen process tells of its outage only afterwards.
@@ -336,7 +337,7 @@ Findings AnswerChecker::finish() {
   for (Entry& entry : entries_) {
     retire_hops(entry, forever);
     findings_.stored_unacked +=
-        entry.ledger.unacked().count_in(entry.measured_first, entry.measured_end);
+        entry.facts.unacked().count_in(entry.measured_first, entry.measured_end);
   }
   return findings_;
 }

@@ -1,4 +1,4 @@
-// Judges answers against what was sent and what the gateways were told. It uses nothing of the
+// Checks answers against what was sent and what the gateways were told. It uses nothing of the
 // store's read path: only the fleet's pure functions and a SensorFacts for each sensor.
 #pragma once
 
@@ -19,7 +19,7 @@ namespace freezeframe::bench {
 using Selection = std::shared_ptr<const std::vector<SensorIndex>>;  // Ascending.
 
 // Why a read was made.
-enum class Errand : std::uint8_t { measured, warm_up, recheck, read_back };
+enum class ReadPurpose : std::uint8_t { measured, warm_up, recheck, read_back };
 
 // A picture at `through`, or the range (`from`, `through`].
 struct Answer {
@@ -29,7 +29,7 @@ struct Answer {
   Elapsed received{};
   std::shared_ptr<const Records> records;
   std::optional<Digest> digest;  // In place of the records.
-  Errand errand = Errand::measured;
+  ReadPurpose purpose = ReadPurpose::measured;
 };
 
 // Counts of records are of those taken after the warm-up, each once. Faults count at any time.
@@ -63,15 +63,15 @@ struct Findings {
 };
 
 // P5 for each link of each chain. An effect that is stored needs a stored cause with a lower stamp;
-// then no snapshot at any instant holds the one without the other. Shared by all judges.
+// then no snapshot at any instant holds the one without the other. Shared by all checkers.
 class Links {
  public:
   struct End {
     std::optional<Moment> stamp;
-    bool not_stored = false;  // If it has neither, its fate is unknown.
+    bool not_stored = false;  // If it has neither, its outcome is unknown.
   };
 
-  // Each link is posted twice, by its cause and by its effect, and judged the second time.
+  // Each link is posted twice, by its cause and by its effect, and checked the second time.
   void post(const Fleet& fleet, SensorIndex cause_sensor, Number cause_number, bool by_cause,
             End end, Findings& findings);
 
@@ -84,7 +84,7 @@ class Links {
 // it.
 class AnswerChecker {
  public:
-  AnswerChecker(const Fleet& fleet, const FleetIds& roll, Links& links, std::uint32_t share = 0,
+  AnswerChecker(const Fleet& fleet, const FleetIds& ids, Links& links, std::uint32_t share = 0,
                 std::span<const std::uint32_t> share_of = {});
 
   void on_outage(const Outage& outage);
@@ -92,13 +92,13 @@ class AnswerChecker {
   // The gateway's own clock is wrong, so it cannot tell which records are on time.
   void on_wrong_clock(std::uint32_t gateway) { wrong_clock_[gateway] = true; }
 
-  void on_fates(const VerdictRuns& fates);
+  void on_verdicts(const VerdictRuns& runs);
 
-  // Whether the answer is right, as far as this judge's sensors go. `like_last_picture` says that
+  // Whether the answer is right, as far as this checker's sensors go. `like_last_picture` says that
   // it is a picture, and asks for and shows the very same sensors as the last.
   bool check(const Answer& answer, bool like_last_picture = false);
 
-  // This judge's share of a digest, from the records that are known to be stored.
+  // This checker's share of a digest, from the records that are known to be stored.
   HashSum hash_up_to(Elapsed time);
 
   // No answer about anything earlier will follow.
@@ -109,7 +109,7 @@ class AnswerChecker {
 
  private:
   struct Entry {
-    SensorFacts ledger;
+    SensorFacts facts;
     SensorIndex sensor;
     Number measured_first;
     Number measured_end;
@@ -121,7 +121,7 @@ class AnswerChecker {
     bool measures(Number number) const { return number >= measured_first && number < measured_end; }
   };
 
-  // This judge's part of an answer.
+  // This checker's part of an answer.
   struct Share {
     using Row = std::pair<std::size_t, Entry*>;  // With no entry for a stranger.
 
@@ -134,9 +134,9 @@ class AnswerChecker {
   void find_share(const Answer& answer, Share& share);
   static void prefetch(const Records& records, std::span<const Share::Row> next);
   void on_saved(Entry& entry, Number number, Lift lift);
-  void book(const Entry& entry, Number number, Lift lift);
-  void on_not_stored(Entry& entry, Number number, Fate fate);
-  void judge_timeliness(const Entry& entry, Number number, Verdict verdict);
+  void add_to_digests(const Entry& entry, Number number, Lift lift);
+  void on_not_stored(Entry& entry, Number number, Outcome outcome);
+  void check_timeliness(const Entry& entry, Number number, Verdict verdict);
   void blame_verdict(const Entry& entry, Number number, std::string_view why);
   bool check_row(const Answer& answer, std::size_t row, Entry& entry);
   const char* flaw_in(const Records& records, std::size_t row, const Entry& entry);
@@ -145,9 +145,9 @@ class AnswerChecker {
   void retire_hops(Entry& entry, Elapsed time);
 
   const Fleet& fleet_;
-  const FleetIds& roll_;
+  const FleetIds& ids_;
   Links& links_;
-  bool judges_strangers_;
+  bool checks_strangers_;
   std::vector<Entry> entries_;
   std::vector<std::uint32_t> entry_index_;  // By sensor.
   std::vector<Outages> outages_;            // By gateway.

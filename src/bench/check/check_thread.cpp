@@ -11,28 +11,28 @@ constexpr Duration nap = 5ms;
 
 }  // namespace
 
-CheckThread::CheckThread(AnswerChecker judge)
-    : judge_(std::move(judge)), idle_thread_([this](const std::stop_token& stop) {
+CheckThread::CheckThread(AnswerChecker checker)
+    : checker_(std::move(checker)), idle_thread_([this](const std::stop_token& stop) {
         const sched_param none{};
         ::pthread_setschedparam(::pthread_self(), SCHED_IDLE, &none);
-        sit(stop);
+        work_until_stopped(stop);
       }) {}
 
-void CheckThread::open(Session session) {
-  session_ = std::move(session);
+void CheckThread::open(Tasks tasks) {
+  tasks_ = std::move(tasks);
   done_ = 0;
-  in_session_ = true;
+  busy_ = true;
 }
 
 void CheckThread::hurry() {
   if (normal_thread_.joinable()) return;
   normal_thread_ = std::jthread([this](const std::stop_token& stop) {
     idle_thread_ = {};
-    sit(stop);
+    work_until_stopped(stop);
   });
 }
 
-void CheckThread::sit(const std::stop_token& stop) {
+void CheckThread::work_until_stopped(const std::stop_token& stop) {
   const Duration before = cpu_time_;
   for (; !stop.stop_requested(); std::this_thread::sleep_for(nap)) {
     work(stop);
@@ -41,17 +41,17 @@ void CheckThread::sit(const std::stop_token& stop) {
 }
 
 void CheckThread::work(const std::stop_token& stop) {
-  if (!in_session_) return;
-  for (; done_ < session_.size() && !stop.stop_requested(); ++done_) session_[done_](judge_);
-  in_session_ = done_ < session_.size();
+  if (!busy_) return;
+  for (; done_ < tasks_.size() && !stop.stop_requested(); ++done_) tasks_[done_](checker_);
+  busy_ = done_ < tasks_.size();
 }
 
-Findings CheckThread::finish(const Session& last) {
+Findings CheckThread::finish(const Tasks& last) {
   normal_thread_ = {};
   idle_thread_ = {};
   work({});
-  for (const auto& item : last) item(judge_);
-  return judge_.finish();
+  for (const auto& item : last) item(checker_);
+  return checker_.finish();
 }
 
 }  // namespace freezeframe::bench

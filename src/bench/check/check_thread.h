@@ -1,4 +1,4 @@
-// One judge on a thread of its own, at idle priority.
+// One checker on a thread of its own, at idle priority.
 #pragma once
 
 #include <atomic>
@@ -10,41 +10,41 @@
 namespace freezeframe::bench {
 
 // On a busy machine an idle thread may be held up for seconds at any point. So it takes no lock
-// that another thread needs, and frees nothing of theirs: one clerk hands it a session at a time,
-// and takes that back when it is done.
+// that another thread needs, and frees nothing of theirs: one dispatcher hands it a list of tasks
+// at a time, and takes that back when it is done.
 class CheckThread {
  public:
-  using Session = std::vector<std::function<void(AnswerChecker&)>>;
+  using Tasks = std::vector<std::function<void(AnswerChecker&)>>;
 
-  explicit CheckThread(AnswerChecker judge);
+  explicit CheckThread(AnswerChecker checker);
 
-  // ---- For the clerk's thread ----
+  // ---- For the dispatcher's thread ----
 
-  bool in_session() const { return in_session_; }
-  void open(Session session);
+  bool busy() const { return busy_; }
+  void open(Tasks tasks);
 
-  // Only between sessions.
-  const Findings& so_far() const { return judge_.so_far(); }
+  // Only while it is not busy.
+  const Findings& so_far() const { return checker_.so_far(); }
 
   // Moves to normal priority, for good. A thread may not do that without privilege, so another
   // takes over from it.
   void hurry();
 
-  // Runs what is left of the session, and then `last`, on this thread.
-  Findings finish(const Session& last);
+  // Runs the tasks that are left, and then `last`, on this thread.
+  Findings finish(const Tasks& last);
 
   // ---- For any thread ----
 
   Duration cpu_time() const { return cpu_time_; }
 
  private:
-  void sit(const std::stop_token& stop);
+  void work_until_stopped(const std::stop_token& stop);
   void work(const std::stop_token& stop);
 
-  AnswerChecker judge_;
-  Session session_;
+  AnswerChecker checker_;
+  Tasks tasks_;
   std::size_t done_ = 0;
-  std::atomic<bool> in_session_ = false;
+  std::atomic<bool> busy_ = false;
   std::atomic<Duration> cpu_time_{};
   std::jthread idle_thread_;
   std::jthread normal_thread_;

@@ -1,4 +1,4 @@
-// Has every answer judged, off the timed path.
+// Has every answer checked, off the timed path.
 #pragma once
 
 #include <list>
@@ -10,19 +10,19 @@ namespace freezeframe::bench {
 
 struct CheckerReport {
   Findings findings;
-  std::array<std::uint64_t, raw(Errand::read_back) + 1> checked{};  // Answers, by errand.
+  std::array<std::uint64_t, raw(ReadPurpose::read_back) + 1> checked{};  // Answers, by purpose.
   std::uint64_t wrong_answers = 0;
   std::uint64_t too_old_to_check = 0;
   std::uint64_t digests_with_unacked_records = 0;  // Which those are, a digest does not say.
   bool left_idle_priority = false;
 };
 
-// Thread-safe. No call but `finish` waits for a judge: a clerk's thread stands between.
+// Thread-safe. No call but `finish` waits for a checker: a dispatcher stands between.
 class Checker {
  public:
-  Checker(const Fleet& fleet, const FleetIds& roll);
+  Checker(const Fleet& fleet, const FleetIds& ids);
 
-  void on_fates(std::uint32_t gateway, VerdictRuns fates);
+  void on_verdicts(std::uint32_t gateway, VerdictRuns runs);
   void on_outage(const Outage& outage);
   void on_wrong_clock(std::uint32_t gateway);
 
@@ -46,52 +46,53 @@ class Checker {
   // As of about a second ago.
   CheckerReport so_far() const;
 
-  // Judges whatever is waiting.
+  // Checks whatever is waiting.
   CheckerReport finish();
 
  private:
-  // An answer on its way through all the judges.
-  struct Case {
+  // An answer on its way through all the threads.
+  struct Pending {
     std::shared_ptr<const Answer> answer;
     std::shared_ptr<const Answer> earlier;
-    std::vector<HashSum> expected;  // Each judge's share of a digest.
+    std::vector<HashSum> expected;  // Each checker's share of a digest.
     bool like_last_picture = false;
-    std::atomic<std::size_t> judges_left = 0;
+    std::atomic<std::size_t> threads_left = 0;
     std::atomic<bool> wrong = false;
     std::atomic<bool> changed = false;
 
-    void hear(AnswerChecker& judge, std::size_t court);
+    void check_by(AnswerChecker& checker, std::size_t thread);
   };
 
   void post(std::uint32_t gateway, const std::function<void(AnswerChecker&)>& news);
   void do_rounds(const std::stop_token& stop);
-  void fill_dockets(Uptime now);
-  void add_to_dockets(std::unique_ptr<Case> next);
-  void close_cases();
-  void close(const Case& heard);
+  void dispatch_due(Uptime now);
+  void dispatch(std::unique_ptr<Pending> next);
+  void close_finished();
+  void close(const Pending& done);
 
   const Fleet& fleet_;
-  const FleetIds& roll_;
+  const FleetIds& ids_;
   Links links_;
-  std::vector<std::set<std::uint32_t>> courts_of_;  // For each gateway, those with its sensors.
+  std::vector<std::set<std::uint32_t>> threads_of_;  // For each gateway, those with its sensors.
   std::atomic<std::size_t> rows_unchecked_ = 0;
 
   mutable std::mutex mutex_;
-  std::vector<CheckThread::Session> news_;  // For each court.
-  std::multimap<Uptime, std::unique_ptr<Case>> waiting_;
+  std::vector<CheckThread::Tasks> news_;  // For each thread.
+  std::multimap<Uptime, std::unique_ptr<Pending>> waiting_;
   Elapsed retire_before_ = -forever;
   CheckerReport report_;
-  std::vector<Findings> interim_;  // For each court.
+  std::vector<Findings> interim_;  // For each thread.
 
-  // Of the clerk.
-  std::vector<CheckThread::Session> dockets_;  // For each court, its next session.
-  std::list<std::unique_ptr<Case>> open_;
+  // Of the dispatcher.
+  std::vector<CheckThread::Tasks> tasks_;  // For each thread, its next tasks.
+  std::list<std::unique_ptr<Pending>> open_;
   Selection last_asked_;  // In the last picture.
   std::vector<SensorId> last_shown_;
   Elapsed retired_before_{};
-  std::atomic<Duration> clerk_cpu_time_{};
-  std::vector<std::unique_ptr<CheckThread>> courts_;  // They end before the cases that they hear.
-  std::jthread clerk_;
+  std::atomic<Duration> dispatcher_cpu_time_{};
+  std::vector<std::unique_ptr<CheckThread>>
+      threads_;  // They end before the answers that they check.
+  std::jthread dispatcher_;
 };
 
 }  // namespace freezeframe::bench

@@ -29,8 +29,8 @@ std::uint64_t pair(std::uint32_t low, std::uint32_t high) {
 
 Digest HashSum::digest() const { return {records, fmt::format("{:032x}", sum)}; }
 
-ExpectedDigests::ExpectedDigests(const Fleet& fleet, const FleetIds& roll)
-    : fleet_(fleet), roll_(roll) {
+ExpectedDigests::ExpectedDigests(const Fleet& fleet, const FleetIds& ids)
+    : fleet_(fleet), ids_(ids) {
   for (const SensorClass& kind : fleet.scenario().sensors) {
     std::uint64_t& seed = seeds_.emplace_back(1);
     for (const Channel& channel : channels_of(kind)) {
@@ -42,8 +42,8 @@ ExpectedDigests::ExpectedDigests(const Fleet& fleet, const FleetIds& roll)
 HashSum ExpectedDigests::hash(SensorIndex sensor, Number number, Lift lift) {
   const SimulatedSensor& model = fleet_[sensor];
   const Elapsed taken = model.taken(number);
-  const std::uint64_t time = roll_.sensor_time(model.clock_at(taken)).time_since_epoch().count();
-  const Key key = roll_.key(sensor, number);
+  const std::uint64_t time = ids_.sensor_time(model.clock_at(taken)).time_since_epoch().count();
+  const Key key = ids_.key(sensor, number);
   bytes_.resize(model.kind().values_size());
   model.values(number, bytes_.data());
   const ValueWords values = words_of(bytes_);

@@ -28,7 +28,7 @@ class ExpectedDigests {
  public:
   using Slot = std::chrono::milliseconds;
 
-  ExpectedDigests(const Fleet& fleet, const FleetIds& roll);
+  ExpectedDigests(const Fleet& fleet, const FleetIds& ids);
 
   HashSum hash(SensorIndex sensor, Number number, Lift lift);
   void add(SensorIndex sensor, Number number, Lift lift);
@@ -40,7 +40,7 @@ class ExpectedDigests {
 
  private:
   const Fleet& fleet_;
-  const FleetIds& roll_;
+  const FleetIds& ids_;
   std::vector<std::uint64_t> seeds_;  // For each class of sensor.
   Bytes bytes_;
   std::map<Elapsed, HashSum> slots_;  // By their last instants.

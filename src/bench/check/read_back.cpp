@@ -148,10 +148,10 @@ void ReadBack::send(Task task) {
   const Answer answer{.sensors = groups_[task.slot.group],
                       .from = task.slot.from,
                       .through = task.slot.from + slot_,
-                      .errand = Errand::read_back};
+                      .purpose = ReadPurpose::read_back};
   ReadOptions options = context_.options_for(answer.sensors);
   options.replica = task.replica;
-  const Instant from = context_.roll.origin() + task.slot.from;
+  const Instant from = context_.ids.origin() + task.slot.from;
   // A first try that comes only after the records may have expired says nothing of the replica.
   task.asked |= context_.now() - task.slot.from < retention();
   readers_.at(task.replica)

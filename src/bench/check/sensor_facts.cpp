@@ -8,7 +8,7 @@ namespace freezeframe::bench {
 namespace {
 
 Fit same_lift(Number number, Lift former, Lift latter) {
-  return former == latter ? Fit{} : Objection{Objection::restamped, number, former, latter};
+  return former == latter ? Fit{} : Conflict{Conflict::restamped, number, former, latter};
 }
 
 }  // namespace
@@ -51,7 +51,7 @@ Fit SensorFacts::on_saved(Number number, Lift lift, bool& is_news) {
 
 Fit SensorFacts::on_not_stored(Number number, bool& is_news) {
   is_news = refused_.add(number);
-  return stamp_of(number) ? Objection{Objection::two_fates, number} : Fit{};
+  return stamp_of(number) ? Conflict{Conflict::two_outcomes, number} : Fit{};
 }
 
 Fit SensorFacts::on_shown(Number number, Lift lift) {
@@ -60,14 +60,14 @@ Fit SensorFacts::on_shown(Number number, Lift lift) {
     return same_lift(number, run->lift_of(number), lift);
   }
   // What is forgotten lies beneath a stored record that the answer should have shown instead.
-  if (number < forgotten_end_) return Objection{Objection::missing, stored_.front().first};
-  const Fit objection = store(number, lift);
-  if (!objection) unacked_.add(number);
-  return objection;
+  if (number < forgotten_end_) return Conflict{Conflict::missing, stored_.front().first};
+  const Fit conflict = store(number, lift);
+  if (!conflict) unacked_.add(number);
+  return conflict;
 }
 
 Fit SensorFacts::store(Number number, Lift lift) {
-  if (known_not_stored(number)) return Objection{Objection::two_fates, number};
+  if (known_not_stored(number)) return Conflict{Conflict::two_outcomes, number};
   const Moment moment = stamp(number, lift);
   const Fit late = number < doubts_end_ ? test_doubts(number, moment.time) : Fit{};
   if (!stored_.empty() && number < stored_.back().end) {
@@ -80,7 +80,7 @@ Fit SensorFacts::store(Number number, Lift lift) {
   const bool in_order = std::exchange(latest_, moment) < moment;
   if (late) return *late;
   if (in_order) return std::nullopt;
-  return Objection{Objection::out_of_order, number};
+  return Conflict{Conflict::out_of_order, number};
 }
 
 Fit SensorFacts::store_among_others(Number number, Lift lift, Moment moment) {
@@ -99,12 +99,12 @@ Fit SensorFacts::store_among_others(Number number, Lift lift, Moment moment) {
       stored_.erase(run);
     }
   }
-  return in_order ? Fit{} : Objection{Objection::out_of_order, number};
+  return in_order ? Fit{} : Conflict{Conflict::out_of_order, number};
 }
 
 // Stamps rise with numbers, so a record outside a gap's span of time also narrows the gap.
 Fit SensorFacts::test_doubts(Number number, Elapsed time) {
-  Fit objection;
+  Fit conflict;
   doubts_end_ = 0;
   for (Gap& gap : doubts_) {
     if (gap.first <= number && number < gap.end) {
@@ -113,13 +113,13 @@ Fit SensorFacts::test_doubts(Number number, Elapsed time) {
       } else if (time <= gap.from) {
         gap.first = number + 1;
       } else {
-        objection = Objection{Objection::inserted_late, number};
+        conflict = Conflict{Conflict::inserted_late, number};
       }
     }
     doubts_end_ = std::max(doubts_end_, gap.end);
   }
   std::erase_if(doubts_, [](const Gap& gap) { return gap.first >= gap.end; });
-  return objection;
+  return conflict;
 }
 
 // The number of the first stored record that is stamped after `time`, or `open_end`.
@@ -158,7 +158,7 @@ Fit SensorFacts::on_gap(const Gap& gap) {
   if (run != stored_.end()) {
     const Number next = std::max(start, run->first);
     if (next < gap.end && stamp(next, *run).time <= gap.through) {
-      return Objection{Objection::missing, next};
+      return Conflict{Conflict::missing, next};
     }
     if (next > run->first) return {};
     end = std::min(gap.end, next);

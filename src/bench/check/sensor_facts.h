@@ -13,11 +13,11 @@
 namespace freezeframe::bench {
 
 // Why a fact does not fit.
-struct Objection {
+struct Conflict {
   enum Kind : std::uint8_t {
     missing,        // An answer left out a stored record.
     restamped,      // One record has two stamps.
-    two_fates,      // One record is both stored and rejected.
+    two_outcomes,   // One record is both stored and rejected.
     inserted_late,  // A record was stored beneath an answer that had left it out.
     out_of_order,   // A later record of the sensor has an earlier stamp.
   };
@@ -27,7 +27,7 @@ struct Objection {
   Lift latter{};
 };
 
-using Fit = std::optional<Objection>;
+using Fit = std::optional<Conflict>;
 
 // A stamp, counted from the start of the run.
 struct Moment {
@@ -72,7 +72,7 @@ class SensorFacts {
   // Records that answers showed, and of which no gateway has reported an ack.
   const NumberSet& unacked() const { return unacked_; }
 
-  // Keeps memory level. Facts about earlier stamps can no longer be judged.
+  // Keeps memory level. Facts about earlier stamps can no longer be checked.
   void forget_before(Elapsed time);
 
  private:
@@ -118,7 +118,7 @@ class SensorFacts {
   Moment latest_{-forever};
   Number forgotten_end_ = 0;
   Number doubts_end_ = 0;
-  std::vector<Gap> doubts_;  // Gaps over records whose fate was unknown at the time.
+  std::vector<Gap> doubts_;  // Gaps over records whose outcome was unknown at the time.
   NumberSet refused_;
   NumberSet unacked_;
 };

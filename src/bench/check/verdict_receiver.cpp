@@ -21,11 +21,11 @@ Result<std::unique_ptr<VerdictReceiver>> VerdictReceiver::listen(const Address& 
       ::getsockname(listener.get(), bound, &local.size) != 0) {
     return fail_errno("listen at", address.text());
   }
-  std::unique_ptr<VerdictReceiver> hearing(new VerdictReceiver(fleet, std::move(welcome)));
-  hearing->address_ = TRY(parse_address(local.text()));
-  hearing->listener_ = std::move(listener);
-  hearing->acceptor_ = std::jthread(&VerdictReceiver::accept_all, hearing.get());
-  return hearing;
+  std::unique_ptr<VerdictReceiver> receiver(new VerdictReceiver(fleet, std::move(welcome)));
+  receiver->address_ = TRY(parse_address(local.text()));
+  receiver->listener_ = std::move(listener);
+  receiver->acceptor_ = std::jthread(&VerdictReceiver::accept_all, receiver.get());
+  return receiver;
 }
 
 VerdictReceiver::~VerdictReceiver() { finish(); }
@@ -63,8 +63,8 @@ Result<> VerdictReceiver::hear(Caller& caller) {
     Note note = TRY(caller.line->receive());
     if (const auto* question = std::get_if<AskTime>(&note)) {
       TRY(caller.line->send(TellTime{question->sent, wall_now()}));
-    } else if (auto* testimony = std::get_if<VerdictReport>(&note)) {
-      TRY(on_testimony(caller, std::move(*testimony)));
+    } else if (auto* report = std::get_if<VerdictReport>(&note)) {
+      TRY(on_report(caller, std::move(*report)));
     } else {
       TRY(on_ready(caller));
     }
@@ -80,29 +80,29 @@ Result<> VerdictReceiver::on_ready(Caller& caller) {
   return origin_ ? caller.line->send(Start{*origin_}) : Result<>{};
 }
 
-Result<> VerdictReceiver::on_testimony(Caller& caller, VerdictReport testimony) {
+Result<> VerdictReceiver::on_report(Caller& caller, VerdictReport report) {
   const Scenario& scenario = fleet_.scenario();
   const std::lock_guard lock(mutex_);
-  if (checker_ == nullptr || !testimony.news.fates.well_formed()) {
-    return fail(ErrorCode::invalid, "malformed testimony");
+  if (checker_ == nullptr || !report.news.runs.well_formed()) {
+    return fail(ErrorCode::invalid, "malformed report of verdicts");
   }
   // A machine may freeze a process without any event asking for it.
-  if (testimony.frozen_for > stream_may_close_after) {
+  if (report.frozen_for > stream_may_close_after) {
     if (scenario.cluster.standby) ++figures_.interruptions;
-    checker_->on_outage({caller.who->gateway, caller.who->standby,
-                         testimony.now - testimony.frozen_for, testimony.now});
+    checker_->on_outage(
+        {caller.who->gateway, caller.who->standby, report.now - report.frozen_for, report.now});
   }
-  checker_->on_fates(caller.who->gateway, std::move(testimony.news.fates));
-  figures_.ack.merge(testimony.news.ack);
-  if (scenario.measures(testimony.now)) {
-    figures_.behind.add(testimony.behind);
-    if (figures_.rejection.empty()) figures_.rejection = testimony.news.rejection;
+  checker_->on_verdicts(caller.who->gateway, std::move(report.news.runs));
+  figures_.ack.merge(report.news.ack);
+  if (scenario.measures(report.now)) {
+    figures_.behind.add(report.behind);
+    if (figures_.rejection.empty()) figures_.rejection = report.news.rejection;
   }
-  figures_.clock_error_bound = std::max(figures_.clock_error_bound, testimony.clock_error_bound);
-  figures_.pushed_back |= testimony.full;
-  caller.writing = testimony.writing;
-  caller.pending = testimony.pending;
-  caller.done = testimony.last;
+  figures_.clock_error_bound = std::max(figures_.clock_error_bound, report.clock_error_bound);
+  figures_.pushed_back |= report.full;
+  caller.writing = report.writing;
+  caller.pending = report.pending;
+  caller.done = report.last;
   return {};
 }
 

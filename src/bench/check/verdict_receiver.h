@@ -62,7 +62,7 @@ class VerdictReceiver {
   void accept_all();
   Result<> hear(Caller& caller);
   Result<> on_ready(Caller& caller);
-  Result<> on_testimony(Caller& caller, VerdictReport testimony);
+  Result<> on_report(Caller& caller, VerdictReport report);
   void on_gone(Caller& caller);
 
   const Fleet& fleet_;

@@ -56,11 +56,11 @@ struct Rows {
   const std::uint32_t* flags;
 };
 
-VECTORISED std::size_t run_of(const Rows& rows, Fate fate) {
-  if (fate == Fate::saved_and_corrected) {
+VECTORISED std::size_t run_of(const Rows& rows, Outcome outcome) {
+  if (outcome == Outcome::saved_and_corrected) {
     return streak(rows.most, [&](std::size_t row) { return rows.not_corrected(row); });
   }
-  if (fate == fate_of(Verdict::saved)) {
+  if (outcome == outcome_of(Verdict::saved)) {
     return streak(rows.most, [&](std::size_t row) { return rows.not_plain(row); });
   }
   return streak(rows.most, [&](std::size_t row) { return rows.unlike(row); });
@@ -74,9 +74,10 @@ VECTORISED void note_corrections(Rows rows, std::size_t length, std::int32_t* __
   }
 }
 
-Fate first_fate_of(const Rows& rows) {
-  if (rows.verdict[0] != Verdict::saved || rows.not_plain(0) == 0) return fate_of(rows.verdict[0]);
-  return rows.not_corrected(0) == 0 ? Fate::saved_and_corrected : Fate::saved_and_lifted;
+Outcome first_outcome_of(const Rows& rows) {
+  if (rows.verdict[0] != Verdict::saved || rows.not_plain(0) == 0)
+    return outcome_of(rows.verdict[0]);
+  return rows.not_corrected(0) == 0 ? Outcome::saved_and_corrected : Outcome::saved_and_lifted;
 }
 
 // Consecutive records of one sensor.
@@ -85,54 +86,54 @@ struct InARow {
   std::uint8_t length = 0;
 };
 
-void add_row(VerdictRuns& fates, SensorIndex sensor, InARow row) {
-  const bool follows = !fates.fate.empty() && fates.fate.back() == Fate::saved_in_a_row &&
-                       fates.first_sensor.back() + fates.sensor_count.back() == sensor &&
-                       fates.sensor_count.back() < run_length_max &&
-                       std::in_range<std::int16_t>(std::int64_t{row.first} - fates.number.back());
-  if (!follows) fates.add(sensor, row.first, Fate::saved_in_a_row, 0);
-  ++fates.sensor_count.back();
-  fates.row_leads.push_back(static_cast<std::int16_t>(row.first - fates.number.back()));
-  fates.row_lengths.push_back(row.length);
+void add_row(VerdictRuns& runs, SensorIndex sensor, InARow row) {
+  const bool follows = !runs.outcome.empty() && runs.outcome.back() == Outcome::saved_in_a_row &&
+                       runs.first_sensor.back() + runs.sensor_count.back() == sensor &&
+                       runs.sensor_count.back() < run_length_max &&
+                       std::in_range<std::int16_t>(std::int64_t{row.first} - runs.number.back());
+  if (!follows) runs.add(sensor, row.first, Outcome::saved_in_a_row, 0);
+  ++runs.sensor_count.back();
+  runs.row_leads.push_back(static_cast<std::int16_t>(row.first - runs.number.back()));
+  runs.row_lengths.push_back(row.length);
 }
 
 }  // namespace
 
 VerdictRuns VerdictRuns::with_room(Size size) {
-  VerdictRuns fates;
+  VerdictRuns runs;
   const auto reserve = [](std::size_t count, auto&... columns) {
     (columns.reserve(count * 3 / 2), ...);
   };
-  reserve(size.runs, fates.first_sensor, fates.sensor_count, fates.number, fates.fate);
-  reserve(size.corrections, fates.corrections, fates.leads);
-  return fates;
+  reserve(size.runs, runs.first_sensor, runs.sensor_count, runs.number, runs.outcome);
+  reserve(size.corrections, runs.corrections, runs.leads);
+  return runs;
 }
 
 void VerdictRuns::add_saved(SensorIndex sensor, Number of, Lift lift) {
-  if (lift == Lift{}) return add(sensor, of, fate_of(Verdict::saved));
-  add(sensor, of, Fate::saved_and_lifted);
+  if (lift == Lift{}) return add(sensor, of, outcome_of(Verdict::saved));
+  add(sensor, of, Outcome::saved_and_lifted);
   lifts.push_back(lift.bits());
 }
 
-[[gnu::flatten]] void VerdictRuns::add(const Verdicts& verdicts, const FleetIds& roll) {
+[[gnu::flatten]] void VerdictRuns::add(const Verdicts& verdicts, const FleetIds& ids) {
   const Records& records = verdicts.records;
   for (std::size_t first = 0; first < verdicts.size();) {
-    const SensorIndex sensor = roll.index_of(records.sensor[first]);
+    const SensorIndex sensor = ids.index_of(records.sensor[first]);
     // Where records come in no order this is all, and it has to be quick.
     const std::size_t next = first + 1;
     if (next < records.size() && raw(records.sensor[next]) != raw(records.sensor[first]) + 1 &&
         Lift(records, first) == Lift{}) {
-      add(sensor, static_cast<Number>(records.seq[first]), fate_of(verdicts.verdicts[first]));
+      add(sensor, static_cast<Number>(records.seq[first]), outcome_of(verdicts.verdicts[first]));
       first = next;
       continue;
     }
-    const Rows rows(verdicts, first, std::span(roll.ids()).subspan(sensor));
-    const Fate what = first_fate_of(rows);
-    const bool alone = what == Fate::saved_and_lifted || rows.most == 1 || rows.stray(1) != 0;
+    const Rows rows(verdicts, first, std::span(ids.all()).subspan(sensor));
+    const Outcome what = first_outcome_of(rows);
+    const bool alone = what == Outcome::saved_and_lifted || rows.most == 1 || rows.stray(1) != 0;
     const std::size_t length = alone ? 1 : run_of(rows, what);
     add(sensor, static_cast<Number>(rows.seq[0]), what, static_cast<std::uint16_t>(length));
-    if (what == Fate::saved_and_lifted) lifts.push_back(Lift(records, first).bits());
-    if (what == Fate::saved_and_corrected) {
+    if (what == Outcome::saved_and_lifted) lifts.push_back(Lift(records, first).bits());
+    if (what == Outcome::saved_and_corrected) {
       const std::size_t before = corrections.size();
       corrections.resize(before + length);
       leads.resize(before + length);
@@ -143,20 +144,20 @@ void VerdictRuns::add_saved(SensorIndex sensor, Number of, Lift lift) {
 }
 
 void VerdictRuns::fold() {
-  constexpr Fate saved = fate_of(Verdict::saved);
+  constexpr Outcome saved = outcome_of(Verdict::saved);
   constexpr std::size_t short_run = 16;
   const std::size_t records =
       std::accumulate(sensor_count.begin(), sensor_count.end(), std::size_t{0});
-  if (records >= short_run * fate.size()) return;
+  if (records >= short_run * outcome.size()) return;
 
   const auto [least, most] = std::ranges::minmax(first_sensor);
   std::vector<InARow> rows(most - least + std::ranges::max(sensor_count));
   VerdictRuns folded{
       .lifts = std::move(lifts), .corrections = std::move(corrections), .leads = std::move(leads)};
-  for (std::size_t run = 0; run < fate.size(); ++run) {
+  for (std::size_t run = 0; run < outcome.size(); ++run) {
     const SensorIndex first = first_sensor[run];
-    if (fate[run] != saved) {
-      folded.add(first, number[run], fate[run], sensor_count[run]);
+    if (outcome[run] != saved) {
+      folded.add(first, number[run], outcome[run], sensor_count[run]);
       continue;
     }
     for (SensorIndex sensor = first; sensor < first + sensor_count[run]; ++sensor) {
@@ -175,19 +176,19 @@ void VerdictRuns::fold() {
 }
 
 bool VerdictRuns::well_formed() const {
-  if (first_sensor.size() != fate.size() || sensor_count.size() != fate.size() ||
-      number.size() != fate.size()) {
+  if (first_sensor.size() != outcome.size() || sensor_count.size() != outcome.size() ||
+      number.size() != outcome.size()) {
     return false;
   }
   std::size_t lifted = 0;
   std::size_t corrected = 0;
   std::size_t rows = 0;
-  for (std::size_t run = 0; run < fate.size(); ++run) {
-    const Fate what = fate[run];
-    if (what > fate_of(Verdict::unknown) && what < Fate::saved_in_a_row) return false;
-    if (what == Fate::saved_in_a_row) rows += sensor_count[run];
-    if (what == Fate::saved_and_lifted) lifted += sensor_count[run];
-    if (what == Fate::saved_and_corrected) corrected += sensor_count[run];
+  for (std::size_t run = 0; run < outcome.size(); ++run) {
+    const Outcome what = outcome[run];
+    if (what > outcome_of(Verdict::unknown) && what < Outcome::saved_in_a_row) return false;
+    if (what == Outcome::saved_in_a_row) rows += sensor_count[run];
+    if (what == Outcome::saved_and_lifted) lifted += sensor_count[run];
+    if (what == Outcome::saved_and_corrected) corrected += sensor_count[run];
   }
   return lifted == lifts.size() && corrected == corrections.size() && corrected == leads.size() &&
          rows == row_leads.size() && rows == row_lengths.size();

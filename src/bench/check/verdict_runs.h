@@ -42,14 +42,14 @@ class Lift {
 };
 
 // A Verdict, or one of these.
-enum class Fate : std::uint8_t {
+enum class Outcome : std::uint8_t {
   saved_in_a_row = 0xFC,       // Plain, and several records of each sensor.
   saved_and_corrected = 0xFD,  // By under two seconds, and not lifted as well.
   saved_and_lifted = 0xFE,     // Plain `saved` means that the stamp is the sensor time.
   lost_on_the_way = 0xFF,
 };
 
-constexpr Fate fate_of(Verdict verdict) { return Fate{raw(verdict)}; }
+constexpr Outcome outcome_of(Verdict verdict) { return Outcome{raw(verdict)}; }
 
 // Each run is one record of each of some consecutive sensors, so a whole tick is often a single
 // run.
@@ -62,7 +62,7 @@ struct VerdictRuns {
   std::vector<SensorIndex> first_sensor;
   std::vector<std::uint16_t> sensor_count;
   std::vector<Number> number;
-  std::vector<Fate> fate;
+  std::vector<Outcome> outcome;
   std::vector<std::int64_t> lifts;  // One for each record of the lifted runs.
 
   // For each record of the corrected runs: nanoseconds, and its number less its run's. Those differ
@@ -76,16 +76,16 @@ struct VerdictRuns {
   std::vector<std::uint8_t> row_lengths;
 
   static VerdictRuns with_room(Size size);
-  Size size() const { return {fate.size(), corrections.size()}; }
+  Size size() const { return {outcome.size(), corrections.size()}; }
 
-  void add(SensorIndex sensor, Number of, Fate what, std::uint16_t sensors = 1) {
+  void add(SensorIndex sensor, Number of, Outcome what, std::uint16_t sensors = 1) {
     first_sensor.push_back(sensor);
     sensor_count.push_back(sensors);
     number.push_back(of);
-    fate.push_back(what);
+    outcome.push_back(what);
   }
   void add_saved(SensorIndex sensor, Number of, Lift lift);
-  void add(const Verdicts& verdicts, const FleetIds& roll);
+  void add(const Verdicts& verdicts, const FleetIds& ids);
 
   // Once chains have added records to most sensors, no two neighbours have the same number, and
   // runs are of one record. This puts such runs together by sensor, in a twentieth of the bytes.
@@ -94,28 +94,29 @@ struct VerdictRuns {
   // Whether the columns agree, as those from another process might not.
   bool well_formed() const;
 
-  // Calls `visit(sensor, number, fate, lift)` for each record. Every saved one has plain `saved`.
+  // Calls `visit(sensor, number, outcome, lift)` for each record. Every saved one has plain
+  // `saved`.
   template <class Visit>
   void for_each(const Visit& visit) const {
-    constexpr Fate saved = fate_of(Verdict::saved);
+    constexpr Outcome saved = outcome_of(Verdict::saved);
     std::size_t lifted = 0;
     std::size_t corrected = 0;
     std::size_t rows = 0;
-    for (std::size_t run = 0; run < fate.size(); ++run) {
+    for (std::size_t run = 0; run < outcome.size(); ++run) {
       for (std::uint32_t offset = 0; offset < sensor_count[run]; ++offset) {
         const SensorIndex sensor = first_sensor[run] + offset;
-        if (fate[run] == Fate::saved_and_corrected) {
+        if (outcome[run] == Outcome::saved_and_corrected) {
           const Lift lift(Duration{corrections[corrected]}, 0, flag::corrected);
           visit(sensor, number[run] + leads[corrected++], saved, lift);
-        } else if (fate[run] == Fate::saved_in_a_row) {
+        } else if (outcome[run] == Outcome::saved_in_a_row) {
           const Number first = number[run] + row_leads[rows];
           for (Number next = first, end = first + row_lengths[rows++]; next != end; ++next) {
             visit(sensor, next, saved, Lift{});
           }
-        } else if (fate[run] == Fate::saved_and_lifted) {
+        } else if (outcome[run] == Outcome::saved_and_lifted) {
           visit(sensor, number[run], saved, Lift{lifts[lifted++]});
         } else {
-          visit(sensor, number[run], fate[run], Lift{});
+          visit(sensor, number[run], outcome[run], Lift{});
         }
       }
     }

@@ -29,9 +29,9 @@ FaultInjector::FaultInjector(Stage stage)
       groups_(stage.admin.cached()->find("live")->groups) {
   for (const Strike& strike : strikes_) {
     if (event_of(strike).fault == Fault::old_disk) plan_backup(strike);
-    stage_.agenda.at(strike.when.from, [this, &strike] { return begin(strike); });
+    stage_.schedule.at(strike.when.from, [this, &strike] { return begin(strike); });
   }
-  stage_.agenda.every(survey_period, [this] {
+  stage_.schedule.every(survey_period, [this] {
     survey();
     return Result<>{};
   });
@@ -42,16 +42,17 @@ const Event& FaultInjector::event_of(const Strike& strike) const {
 }
 
 std::filesystem::path FaultInjector::backup_of(const Strike& strike, ProcessIndex process) const {
-  return stage_.crew.cluster().folder() /
+  return stage_.local.cluster().folder() /
          fmt::format("backup-{}-of-node-{}", &strike - strikes_.data(), process);
 }
 
 void FaultInjector::plan_backup(const Strike& strike) {
-  stage_.agenda.at(strike.when.from - event_of(strike).age, [this, &strike] {
+  stage_.schedule.at(strike.when.from - event_of(strike).age, [this, &strike] {
     for (const ProcessIndex process : victims_of(strike)) {
       const std::filesystem::path backup = backup_of(strike, process);
-      backups_[backup] = std::async(std::launch::async, back_up_folder,
-                                    data_folder_of(stage_.crew.cluster(), NodeId{process}), backup);
+      backups_[backup] =
+          std::async(std::launch::async, back_up_folder,
+                     data_folder_of(stage_.local.cluster(), NodeId{process}), backup);
     }
     return Result<>{};
   });
@@ -65,7 +66,7 @@ NodeId FaultInjector::node_at(const Seat& seat, const Event& event) const {
   const std::vector<NodeId> roster = stage_.admin.cached()->find(group)->roster;
   const NodeId node = roster.at(seat.position);
   const bool drawn = event.target == Target::replica || event.target == Target::rack;
-  if (!drawn || !destroys_data(event) || !stage_.crew.has(raw(node))) return node;
+  if (!drawn || !destroys_data(event) || !stage_.local.has(raw(node))) return node;
   const auto damaged = std::ranges::find_if(roster, [&](NodeId other) {
     return damaged_.contains({group, other});
   });
@@ -74,16 +75,16 @@ NodeId FaultInjector::node_at(const Seat& seat, const Event& event) const {
 
 FaultInjector::Victims FaultInjector::victims_of(const Strike& strike) const {
   const Event& event = event_of(strike);
-  const LocalProcesses& crew = stage_.crew;
+  const LocalProcesses& local = stage_.local;
   Victims victims;
   for (const Seat& seat : strike.seats) victims.push_back(raw(node_at(seat, event)));
   const bool both = event.target == Target::all && stage_.fleet.scenario().cluster.standby;
   for (const std::uint32_t gateway : strike.gateways) {
-    const bool standby = crew.switches(crew.gateway(gateway, true)).writing;
-    victims.push_back(crew.gateway(gateway, standby));
-    if (both) victims.push_back(crew.gateway(gateway, !standby));
+    const bool standby = local.switches(local.gateway(gateway, true)).writing;
+    victims.push_back(local.gateway(gateway, standby));
+    if (both) victims.push_back(local.gateway(gateway, !standby));
   }
-  std::erase_if(victims, [&](ProcessIndex process) { return !crew.has(process); });
+  std::erase_if(victims, [&](ProcessIndex process) { return !local.has(process); });
   return victims;
 }
 
@@ -97,7 +98,7 @@ Result<> FaultInjector::begin(const Strike& strike) {
     restart = std::max(restart, strike.when.until);
   }
   for (const ProcessIndex process : victims) inflict(strike, process);
-  stage_.agenda.at(strike.when.until, [this, &event, victims]() -> Result<> {
+  stage_.schedule.at(strike.when.until, [this, &event, victims]() -> Result<> {
     for (const ProcessIndex process : victims) TRY(undo(event, process));
     return {};
   });
@@ -120,7 +121,7 @@ void FaultInjector::survey() {
   for (const auto& [replica, restart] : damaged_) replicas[replica.first].push_back(replica.second);
   const bool rosters_change = stage_.fleet.scenario().cluster.spares > 0;
   if (replicas.empty() && !rosters_change) return;
-  surveyed_at_ = stage_.agenda.now();
+  surveyed_at_ = stage_.schedule.now();
   survey_ = std::async(std::launch::async, [&admin = stage_.admin, replicas, rosters_change] {
     if (rosters_change) std::ignore = admin.catalog();
     return admin.ask_replicas(replicas, AskStatus{}, survey_period);
@@ -129,22 +130,22 @@ void FaultInjector::survey() {
 
 void FaultInjector::inflict(const Strike& strike, ProcessIndex process) {
   const Event& event = event_of(strike);
-  LocalProcesses& crew = stage_.crew;
-  const std::filesystem::path folder = data_folder_of(crew.cluster(), NodeId{process});
-  if (kills(event.fault) && event.fault != Fault::power_loss) crew.kill(process);
+  LocalProcesses& local = stage_.local;
+  const std::filesystem::path folder = data_folder_of(local.cluster(), NodeId{process});
+  if (kills(event.fault) && event.fault != Fault::power_loss) local.kill(process);
   switch (event.fault) {
     case Fault::pause:
-      return crew.pause(process);
+      return local.pause(process);
     case Fault::stutter:
       return stutter(strike, process, strike.when.from);
     case Fault::power_loss:
-      return crew.cut_power(process);
+      return local.cut_power(process);
     case Fault::wipe:
-      return crew.while_down(process, [folder] { wipe_folder(folder); });
+      return local.while_down(process, [folder] { wipe_folder(folder); });
     case Fault::old_disk: {
       const std::filesystem::path backup = backup_of(strike, process);
       auto made = backups_.extract(backup);
-      return crew.while_down(
+      return local.while_down(
           process, [folder, backup, made = made ? made.mapped() : std::shared_future<void>()] {
             if (made.valid()) made.wait();
             restore_folder(folder, backup);
@@ -152,7 +153,7 @@ void FaultInjector::inflict(const Strike& strike, ProcessIndex process) {
     }
     case Fault::corrupt: {
       const Dice dice(stage_.fleet.scenario().seed, Purpose::faults, strike.when.from.count());
-      return crew.while_down(process, [folder, dice] { corrupt_folder(folder, dice); });
+      return local.while_down(process, [folder, dice] { corrupt_folder(folder, dice); });
     }
     default:
       return flip_switches(event, process, 1);
@@ -160,14 +161,14 @@ void FaultInjector::inflict(const Strike& strike, ProcessIndex process) {
 }
 
 Result<> FaultInjector::undo(const Event& event, ProcessIndex process) {
-  if (kills(event.fault)) return stage_.crew.restart(process);
-  if (event.fault == Fault::pause) stage_.crew.resume(process);
+  if (kills(event.fault)) return stage_.local.restart(process);
+  if (event.fault == Fault::pause) stage_.local.resume(process);
   flip_switches(event, process, -1);
   return {};
 }
 
 void FaultInjector::flip_switches(const Event& event, ProcessIndex process, int sign) {
-  Switches& switches = stage_.crew.switches(process);
+  Switches& switches = stage_.local.switches(process);
   if (event.fault == Fault::slow_disk) switches.sync_delay_ns += sign * event.delay.count();
   if (event.fault == Fault::slow_link) switches.link_delay_ns += sign * event.delay.count();
   if (event.fault == Fault::clock_step) switches.clock_offset_ns += sign * event.by.count();
@@ -181,12 +182,12 @@ void FaultInjector::flip_switches(const Event& event, ProcessIndex process, int 
 void FaultInjector::stutter(const Strike& strike, ProcessIndex process, Elapsed from) {
   if (from >= std::min(strike.when.until, stage_.fleet.scenario().end())) return;
   const Event& event = event_of(strike);
-  stage_.crew.pause(process);
-  stage_.agenda.at(from + event.stop, [this, process] {
-    stage_.crew.resume(process);
+  stage_.local.pause(process);
+  stage_.schedule.at(from + event.stop, [this, process] {
+    stage_.local.resume(process);
     return Result<>{};
   });
-  stage_.agenda.at(from + event.period, [this, &strike, process, next = from + event.period] {
+  stage_.schedule.at(from + event.period, [this, &strike, process, next = from + event.period] {
     stutter(strike, process, next);
     return Result<>{};
   });

@@ -13,12 +13,12 @@ class FaultInjector {
  public:
   struct Stage {
     const Fleet& fleet;
-    Schedule& agenda;
-    LocalProcesses& crew;
+    Schedule& schedule;
+    LocalProcesses& local;
     Admin& admin;
   };
 
-  // Puts every event on the agenda.
+  // Puts every event on the schedule.
   explicit FaultInjector(Stage stage);
 
  private:

@@ -7,7 +7,7 @@ OperatorActions::OperatorActions(Stage stage)
       strikes_(plan_faults(stage.fleet.scenario(), stage.fleet.gateways())),
       groups_(stage.admin.cached()->find("live")->groups) {
   for (const Strike& strike : strikes_) {
-    stage_.agenda.at(strike.when.from, [this, &strike] {
+    stage_.schedule.at(strike.when.from, [this, &strike] {
       begin(strike);
       return Result<>{};
     });
@@ -39,9 +39,9 @@ void OperatorActions::begin(const Strike& strike) {
       return {};
     });
   }
-  tell_the_auditor(strike);
-  stage_.agenda.at(strike.when.until, [this, &strike] {
-    tell_the_auditor(strike);
+  tell_the_read_back(strike);
+  stage_.schedule.at(strike.when.until, [this, &strike] {
+    tell_the_read_back(strike);
     return Result<>{};
   });
 }
@@ -62,7 +62,7 @@ void OperatorActions::tell_the_checker(const Strike& strike) {
   for (std::uint32_t gateway = 0; gateway < stage_.fleet.gateways(); ++gateway) {
     for (const bool standby : {false, true}) {
       const bool struck = std::ranges::count(strike.gateways, gateway) > 0 &&
-                          (both || standby == stage_.hearing.standby_writes(gateway));
+                          (both || standby == stage_.receiver.standby_writes(gateway));
       if (!deafens && !(struck && silences)) continue;
       stage_.checker.on_outage(
           {gateway, standby, strike.when.from, strike.when.until, kills(event.fault)});
@@ -70,7 +70,7 @@ void OperatorActions::tell_the_checker(const Strike& strike) {
   }
 }
 
-void OperatorActions::tell_the_auditor(const Strike& strike) {
+void OperatorActions::tell_the_read_back(const Strike& strike) {
   const Event& event = event_of(strike);
   std::vector<SensorIndex> sensors;
   if (event.target == Target::sensors) sensors = stage_.fleet.matching(event.sensors);
@@ -83,13 +83,13 @@ void OperatorActions::tell_the_auditor(const Strike& strike) {
   const CatalogPtr catalog = stage_.admin.cached();
   const Dataset& live = *catalog->find("live");
   for (const SensorIndex sensor : sensors) {
-    const GroupId home = live.find(stage_.roll.ids()[sensor])->home();
+    const GroupId home = live.find(stage_.ids.all()[sensor])->home();
     groups.insert(std::ranges::find(groups_, home) - groups_.begin());
   }
-  for (const std::size_t group : groups) stage_.auditor.on_fault(group, stage_.agenda.now());
+  for (const std::size_t group : groups) stage_.read_back.on_fault(group, stage_.schedule.now());
 }
 
-// An operator's commands block, so they run beside the agenda.
+// An operator's commands block, so they run beside the schedule.
 void OperatorActions::operate(std::function<Result<>()> operation) {
   operations_.push_back(std::async(std::launch::async, std::move(operation)));
 }

@@ -1,5 +1,5 @@
-// The coordinator's part in a scenario's events: it warns the checker and the auditor of each, and
-// acts as the operator. Saboteurs strike the processes.
+// The coordinator's part in a scenario's events: it warns the checker and the read-back of each,
+// and acts as the operator. FaultInjector strikes the processes.
 #pragma once
 
 #include <future>
@@ -17,15 +17,15 @@ class OperatorActions {
  public:
   struct Stage {
     const Fleet& fleet;
-    const FleetIds& roll;
-    Schedule& agenda;
+    const FleetIds& ids;
+    Schedule& schedule;
     Admin& admin;
-    const VerdictReceiver& hearing;
+    const VerdictReceiver& receiver;
     Checker& checker;
-    ReadBack& auditor;
+    ReadBack& read_back;
   };
 
-  // Puts every event on the agenda.
+  // Puts every event on the schedule.
   explicit OperatorActions(Stage stage);
 
   // The nodes that any event has struck.
@@ -38,7 +38,7 @@ class OperatorActions {
   const Event& event_of(const Strike& strike) const;
   void begin(const Strike& strike);
   void tell_the_checker(const Strike& strike);
-  void tell_the_auditor(const Strike& strike);
+  void tell_the_read_back(const Strike& strike);
   void operate(std::function<Result<>()> operation);
 
   Stage stage_;

@@ -26,7 +26,7 @@ void place(const Arrival& record, Arrival& into) {
   into.number = record.number;
   into.taken = record.taken;
   into.arrival = record.arrival;
-  into.breed = record.breed;
+  into.cohort = record.cohort;
   into.hops = record.hops;
 }
 
@@ -56,9 +56,10 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
       ++cursors_.back().sensors;
       continue;
     }
-    const auto breed = std::ranges::find(breeds_, &fleet[index].breed()) - breeds_.begin();
-    if (breed == std::ssize(breeds_)) breeds_.push_back(&fleet[index].breed());
-    cursors_.push_back({.sensor = index, .sensors = 1, .breed = static_cast<std::uint16_t>(breed)});
+    const auto cohort = std::ranges::find(cohorts_, &fleet[index].cohort()) - cohorts_.begin();
+    if (cohort == std::ssize(cohorts_)) cohorts_.push_back(&fleet[index].cohort());
+    cursors_.push_back(
+        {.sensor = index, .sensors = 1, .cohort = static_cast<std::uint16_t>(cohort)});
   }
   for (Cursor& cursor : cursors_) start(cursor);
   std::ranges::stable_sort(cursors_, {}, &Cursor::due);
@@ -77,7 +78,7 @@ void Feed::start(Cursor& cursor) {
       if (hop.taken < since) {
         ++hops_taken_[sensor];
       } else {
-        hops_.push_back({sensor, hop.number, hop.taken, {}, cursor.breed, 1});
+        hops_.push_back({sensor, hop.number, hop.taken, {}, cursor.cohort, 1});
       }
     }
   }
@@ -152,7 +153,7 @@ void Feed::send_next(Cursor& cursor, const SimulatedSensor& first) {
     send_in_step(cursor);
   } else {
     for (SensorIndex sensor = cursor.sensor; sensor < cursor.sensor + cursor.sensors; ++sensor) {
-      depart({sensor, cursor.regulars + hops_taken_[sensor], cursor.taken, {}, cursor.breed});
+      depart({sensor, cursor.regulars + hops_taken_[sensor], cursor.taken, {}, cursor.cohort});
     }
   }
   ++cursor.regulars;
@@ -166,7 +167,7 @@ void Feed::send_next(Cursor& cursor, const SimulatedSensor& first) {
     const std::size_t count = std::min<std::size_t>(end - sensor, arrived_.size() - arrived_count_);
     for (Arrival& record : std::span(arrived_).subspan(arrived_count_, count)) {
       const Number number = cursor.regulars + hops_taken[sensor];
-      record = {sensor++, number, cursor.taken, cursor.due, cursor.breed};
+      record = {sensor++, number, cursor.taken, cursor.due, cursor.cohort};
     }
     arrived_count_ += count;
     if (arrived_count_ == arrived_.size()) hand_over();
@@ -177,17 +178,17 @@ void Feed::send_next(Cursor& cursor, const SimulatedSensor& first) {
 
 void Feed::depart(const Arrival& record) {
   Departures& all = departures_;
-  if (all.count == arrivals_at_once || all.breed != record.breed) send_departures();
-  all.breed = record.breed;
+  if (all.count == arrivals_at_once || all.cohort != record.cohort) send_departures();
+  all.cohort = record.cohort;
   all.sensor[all.count] = record.sensor;
   all.number[all.count] = record.number;
   all.hops[all.count] = record.hops;
   all.taken[all.count++] = record.taken.count();
 }
 
-VECTORISED void Feed::draw_paths(const Breed& breed, Departures& __restrict departures) {
+VECTORISED void Feed::draw_paths(const Cohort& cohort, Departures& __restrict departures) {
   for (std::size_t row = 0; row < departures.count; ++row) {
-    const SimulatedSensor sensor(breed, static_cast<SensorIndex>(departures.sensor[row]));
+    const SimulatedSensor sensor(cohort, static_cast<SensorIndex>(departures.sensor[row]));
     const auto number = static_cast<Number>(departures.number[row]);
     departures.arrival[row] = departures.taken[row] + sensor.path(number).count();
     departures.lost[row] = sensor.lost(number) ? 1 : 0;
@@ -198,15 +199,15 @@ VECTORISED void Feed::draw_paths(const Breed& breed, Departures& __restrict depa
 [[gnu::noinline, gnu::flatten]] void Feed::send_departures() {
   Departures& all = departures_;
   if (all.count == 0) return;
-  draw_paths(breed(all.breed), all);
-  const Script* const script = breed(all.breed).script;
+  draw_paths(cohort(all.cohort), all);
+  const Script* const script = cohort(all.cohort).script;
   given_ += all.count;
   for (std::size_t row = 0, count = std::exchange(all.count, 0); row < count; ++row) {
     Arrival record{static_cast<SensorIndex>(all.sensor[row]),
                    static_cast<Number>(all.number[row]),
                    Elapsed{all.taken[row]},
                    Elapsed{all.arrival[row]},
-                   all.breed,
+                   all.cohort,
                    static_cast<std::uint32_t>(all.hops[row])};
     const SimulatedSensor& sensor = fleet_[record.sensor];
     if (script != nullptr) record.arrival = script->release(record.arrival);

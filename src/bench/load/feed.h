@@ -14,8 +14,8 @@ struct Arrival {
   Number number = 0;
   Elapsed taken{};
   Elapsed arrival{};
-  std::uint32_t breed = 0;  // See `Feed::breed`.
-  std::uint32_t hops = 0;   // One or none. A bool would leave padding, which triples a copy's cost.
+  std::uint32_t cohort = 0;  // See `Feed::cohort`.
+  std::uint32_t hops = 0;  // One or none. A bool would leave padding, which triples a copy's cost.
 };
 
 class Feed {
@@ -35,7 +35,7 @@ class Feed {
   // Gives what has arrived by `now` or, after a pause, the first few thousand of that.
   void take(Elapsed now, const Listener& listener);
 
-  const Breed& breed(std::uint32_t index) const { return *breeds_[index]; }
+  const Cohort& cohort(std::uint32_t index) const { return *cohorts_[index]; }
 
   // Those found since the last call that never will arrive.
   std::vector<Arrival> take_lost() { return std::exchange(lost_, {}); }
@@ -50,21 +50,21 @@ class Feed {
     Number regulars;         // How many each has taken.
     std::uint32_t next_hop;  // An index of `hops_`.
     std::uint16_t sensors;
-    std::uint16_t breed;
+    std::uint16_t cohort;
   };
 
-  // Records of one breed that have been taken, and whose paths are yet to be drawn, all together.
+  // Records of one cohort that have been taken, and whose paths are yet to be drawn, all together.
   struct Departures {
     template <class T>
     using Column = std::array<T, arrivals_at_once>;
 
     std::size_t count = 0;
-    std::uint32_t breed = 0;
+    std::uint32_t cohort = 0;
     Column<std::uint64_t> sensor, number, hops, lost, repeated;
     Column<Elapsed::rep> taken, arrival;
   };
 
-  static void draw_paths(const Breed& breed, Departures& departures);
+  static void draw_paths(const Cohort& cohort, Departures& departures);
   void start(Cursor& cursor);
   void step();
   Elapsed advance(std::span<Cursor> block);
@@ -82,7 +82,7 @@ class Feed {
   const Fleet& fleet_;
   Elapsed from_;
   Elapsed until_;
-  std::vector<const Breed*> breeds_;
+  std::vector<const Cohort*> cohorts_;
   // In order of their phases, so that a step can pass over most blocks of them unseen.
   std::vector<Cursor> cursors_;
   std::vector<Elapsed> block_due_;

@@ -68,15 +68,15 @@ Fleet::Fleet(Scenario scenario)
   const std::vector<const Script*> script = write_scripts();
   sensors_.reserve(names_.size());
   for (const SensorClass& kind : scenario_.sensors) {
-    std::map<const Script*, const Breed*> breed_with;
+    std::map<const Script*, const Cohort*> cohort_with;
     for (std::uint32_t left = kind.count; left > 0; --left) {
       const SensorIndex index = size();
-      const Breed*& breed = breed_with[script[index]];
-      if (breed == nullptr) {
-        breed =
-            &breeds_.emplace_back(Breed{kind, script[index], poisson_patterns_, scenario_.seed});
+      const Cohort*& cohort = cohort_with[script[index]];
+      if (cohort == nullptr) {
+        cohort =
+            &cohorts_.emplace_back(Cohort{kind, script[index], poisson_patterns_, scenario_.seed});
       }
-      sensors_.emplace_back(*breed, index, gateway[index]);
+      sensors_.emplace_back(*cohort, index, gateway[index]);
     }
   }
   add_chains();

@@ -29,7 +29,7 @@ constexpr std::size_t pattern_count = 256;  // See `make_poisson_patterns`.
 constexpr std::size_t pattern_length = 256;
 
 // What the sensors of one class, at which the same events aim, have in common.
-struct Breed {
+struct Cohort {
   const SensorClass& kind;
   const Script* script;  // Null if no event aims at them.
   std::span<const float> poisson_patterns;
@@ -41,9 +41,9 @@ struct Breed {
 // that for its records. Only those that the fleet keeps know their gateway and their hops.
 class alignas(64) SimulatedSensor {
  public:
-  SimulatedSensor(const Breed& breed, SensorIndex index, std::uint32_t gateway = 0)
-      : breed_(&breed), gateway_(gateway) {
-    Dice dice(breed.scenario_seed, Purpose::sensors, index);
+  SimulatedSensor(const Cohort& cohort, SensorIndex index, std::uint32_t gateway = 0)
+      : cohort_(&cohort), gateway_(gateway) {
+    Dice dice(cohort.scenario_seed, Purpose::sensors, index);
     seed_ = dice.bits();
     offset_ = kind().clock_offset.at(dice.uniform());
     drift_ = kind().clock_drift_ppm.at(dice.uniform()) * 1e-6;
@@ -51,8 +51,8 @@ class alignas(64) SimulatedSensor {
     delay_ = kind().delay.at(dice.uniform());
   }
 
-  const Breed& breed() const { return *breed_; }
-  const SensorClass& kind() const { return breed_->kind; }
+  const Cohort& cohort() const { return *cohort_; }
+  const SensorClass& kind() const { return cohort_->kind; }
   std::uint32_t gateway() const { return gateway_; }
   Duration delay() const { return delay_; }
   bool always_locked() const { return kind().locked && script() == nullptr; }
@@ -80,7 +80,7 @@ class alignas(64) SimulatedSensor {
   Elapsed regular(Number index) const {
     const bool poisson = kind().timing == Cadence::poisson;
     const double periods = poisson ? poisson_periods(index) : index + phase_;
-    const Elapsed time{static_cast<std::int64_t>(periods * breed_->period_ns)};
+    const Elapsed time{static_cast<std::int64_t>(periods * cohort_->period_ns)};
     return script() != nullptr ? script()->hurry(time) : time;
   }
 
@@ -151,7 +151,7 @@ class alignas(64) SimulatedSensor {
     return fraction(nth(seed_ + static_cast<std::uint64_t>(of), number));
   }
 
-  const Script* script() const { return breed_->script; }
+  const Script* script() const { return cohort_->script; }
   Elapsed release(Elapsed time) const {
     return script() != nullptr ? script()->release(time) : time;
   }
@@ -159,13 +159,13 @@ class alignas(64) SimulatedSensor {
     const Number block = index / pattern_length;
     const auto pattern = static_cast<std::size_t>(chance(Chance::pattern, block) * pattern_count);
     return static_cast<double>(block * pattern_length) +
-           breed_->poisson_patterns[pattern * pattern_length + index % pattern_length];
+           cohort_->poisson_patterns[pattern * pattern_length + index % pattern_length];
   }
   Interval interval_from(Number number) const;
   Number hops_before(Number number) const;
   Elapsed taken_among_hops(Number number) const;
 
-  const Breed* breed_;
+  const Cohort* cohort_;
   std::uint64_t seed_;
   Duration offset_;
   double drift_;
@@ -212,7 +212,7 @@ class Fleet {
   std::vector<float> poisson_patterns_;
   std::vector<std::string> names_;
   std::deque<Script> scripts_;
-  std::deque<Breed> breeds_;
+  std::deque<Cohort> cohorts_;
   std::vector<SimulatedSensor> sensors_;
   std::vector<std::vector<SensorIndex>> by_gateway_;
 };

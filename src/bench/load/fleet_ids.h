@@ -16,7 +16,7 @@ class FleetIds {
 
   static constexpr SensorIndex stranger = 0xFFFF'FFFF;
 
-  const std::vector<SensorId>& ids() const { return ids_; }
+  const std::vector<SensorId>& all() const { return ids_; }
   SensorIndex index_of(SensorId id) const {
     return raw(id) < indexes_.size() ? indexes_[raw(id)] : stranger;
   }

@@ -31,7 +31,7 @@ class Dice {
   Dice(std::uint64_t seed, Purpose purpose, std::uint64_t index = 0)
       : seed_(nth(nth(seed, static_cast<std::uint64_t>(purpose)), index)) {}
 
-  std::uint64_t bits() { return nth(seed_, rolls_++); }
+  std::uint64_t bits() { return nth(seed_, draws_++); }
   double uniform() { return fraction(bits()); }
   std::size_t below(std::size_t bound) { return bits() % bound; }
 
@@ -44,7 +44,7 @@ class Dice {
 
  private:
   std::uint64_t seed_;
-  std::uint64_t rolls_ = 0;
+  std::uint64_t draws_ = 0;
 };
 
 // Ranks 0 to count - 1, with weights of (rank + 1) to the power of minus `exponent`.

@@ -14,7 +14,7 @@ namespace {
 // Unaligned sensors would ask for a wake-up for every record. A real gateway's reads gather too.
 constexpr Duration wake_up_step = 250us;
 
-// Some records of one breed, in columns.
+// Some records of one cohort, in columns.
 struct Readings {
   template <class T>
   using Column = std::array<T, Feed::arrivals_at_once>;
@@ -31,9 +31,9 @@ struct Readings {
   Column<Elapsed::rep> times;   // Until they are taken, in true time.
 };
 
-VECTORISED void take(const Breed& breed, Readings& __restrict readings) {
+VECTORISED void take(const Cohort& cohort, Readings& __restrict readings) {
   for (std::size_t row = 0; row < readings.count; ++row) {
-    const SimulatedSensor sensor(breed, static_cast<SensorIndex>(readings.sensors[row]));
+    const SimulatedSensor sensor(cohort, static_cast<SensorIndex>(readings.sensors[row]));
     readings.draws[row] = sensor.draw(static_cast<Number>(readings.draws[row]));
     readings.times[row] = sensor.drifted(Elapsed{readings.times[row]}).count();
   }
@@ -102,10 +102,10 @@ Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
   return self;
 }
 
-Result<> SimulatedGateway::start(const FleetIds& roll, Elapsed until) {
-  roll_ = &roll;
+Result<> SimulatedGateway::start(const FleetIds& ids, Elapsed until) {
+  ids_ = &ids;
   until_ = until;
-  next_arrival_ = std::max(clock_.now() - roll.origin(), Elapsed{});
+  next_arrival_ = std::max(clock_.now() - ids.origin(), Elapsed{});
   values_.resize(offers_.size() * values_size_max_);
   return gateway_->add_source(*this);
 }
@@ -119,7 +119,7 @@ Instant SimulatedGateway::true_time_of(Instant gateway_clock) {
 }
 
 Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
-  const Elapsed elapsed = true_time_of(now) - roll_->origin();
+  const Elapsed elapsed = true_time_of(now) - ids_->origin();
   if (!feed_) feed_.emplace(fleet_, fleet_.sensors_of(index_), elapsed, until_);
 
   feed_->take(elapsed, [&](std::span<const Arrival> arrived) {
@@ -138,25 +138,25 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
   return {.due = now + (wake_up - elapsed)};
 }
 
-// From `first` on, for as long as the sensors are of one breed. Returns where that ends.
+// From `first` on, for as long as the sensors are of one cohort. Returns where that ends.
 std::size_t SimulatedGateway::make_offers(std::span<const Arrival> arrived, std::size_t first,
                                           Elapsed now) {
-  const std::uint32_t kin = arrived[first].breed;
+  const std::uint32_t cohort_index = arrived[first].cohort;
   Readings readings;  // NOLINT(*-member-init)
   for (const Arrival& record : arrived.subspan(first)) {
-    if (record.breed != kin) break;
+    if (record.cohort != cohort_index) break;
     readings.add(record);
   }
-  const Breed& breed = feed_->breed(kin);
-  take(breed, readings);
+  const Cohort& cohort = feed_->cohort(cohort_index);
+  take(cohort, readings);
   std::uint8_t* const values = &values_[first * values_size_max_];
-  fill_values(breed.kind, std::span(readings.draws).first(readings.count), values);
+  fill_values(cohort.kind, std::span(readings.draws).first(readings.count), values);
 
-  const SimulatedSensor any(breed, 0);
-  const std::size_t size = breed.kind.values_size();
-  const std::span<const SensorId> ids = roll_->ids();
-  const std::uint32_t session = roll_->session();
-  const SensorTime origin = roll_->sensor_time(0s);
+  const SimulatedSensor any(cohort, 0);
+  const std::size_t size = cohort.kind.values_size();
+  const std::span<const SensorId> ids = ids_->all();
+  const std::uint32_t session = ids_->session();
+  const SensorTime origin = ids_->sensor_time(0s);
   for (std::size_t index = 0, row = first; index < readings.count; ++index, ++row) {
     const Arrival& record = arrived[row];
     Offer& offer = offers_[row];
@@ -174,7 +174,7 @@ std::size_t SimulatedGateway::make_offers(std::span<const Arrival> arrived, std:
 std::span<const Token> SimulatedGateway::causes_of(const Arrival& record, Token& room) const {
   const Hop& hop = *fleet_[record.sensor].hop(record.number);
   if (!hop.has_cause) return {};
-  room = gateway_->token(roll_->key(hop.cause_sensor, hop.cause_number));
+  room = gateway_->token(ids_->key(hop.cause_sensor, hop.cause_number));
   return {&room, 1};
 }
 
@@ -182,13 +182,13 @@ void SimulatedGateway::note_lost(std::span<const Arrival> lost) {
   if (lost.empty()) return;
   const std::lock_guard lock(mutex_);
   for (const Arrival& record : lost) {
-    news_.fates.add(record.sensor, record.number, Fate::lost_on_the_way);
+    news_.runs.add(record.sensor, record.number, Outcome::lost_on_the_way);
   }
 }
 
 void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
   const std::lock_guard lock(mutex_);
-  news_.fates.add(verdicts, *roll_);
+  news_.runs.add(verdicts, *ids_);
   if (news_.rejection.empty() && verdicts.verdicts.front() != Verdict::saved) {
     news_.rejection = gateway_->explain(verdicts, 0);
   }
@@ -196,7 +196,7 @@ void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
 }
 
 void SimulatedGateway::time_acks(const Verdicts& verdicts) {
-  const Elapsed now = clock_.now() - roll_->origin();
+  const Elapsed now = clock_.now() - ids_->origin();
   const std::span<const std::uint64_t> tickets = verdicts.tickets;
   for (std::size_t first = 0; first < tickets.size();) {
     const std::size_t length = equal_tickets(tickets.subspan(first));
@@ -208,18 +208,18 @@ void SimulatedGateway::time_acks(const Verdicts& verdicts) {
 
 SimulatedGateway::News SimulatedGateway::take_news() {
   // Room is made here, so that the gateway's thread need not.
-  News fresh{.fates = VerdictRuns::with_room(room_)};
+  News fresh{.runs = VerdictRuns::with_room(room_)};
   {
     const std::lock_guard lock(mutex_);
     std::swap(news_, fresh);
   }
-  room_ = fresh.fates.size();
-  fresh.fates.fold();
+  room_ = fresh.runs.size();
+  fresh.runs.fold();
   return fresh;
 }
 
 Duration SimulatedGateway::behind() const {
-  return std::max(clock_.now() - roll_->origin() - next_arrival_.load(), Duration{});
+  return std::max(clock_.now() - ids_->origin() - next_arrival_.load(), Duration{});
 }
 
 }  // namespace freezeframe::bench

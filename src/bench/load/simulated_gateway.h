@@ -27,7 +27,7 @@ class SimulatedGateway : private Source {
  public:
   // What has happened since it was last taken.
   struct News {
-    VerdictRuns fates;
+    VerdictRuns runs;
     Histogram ack;          // From arrival to verdict, after the warm-up.
     std::string rejection;  // The gateway's words on one rejected record.
   };
@@ -40,7 +40,7 @@ class SimulatedGateway : private Source {
                                                         const TrueClock& clock);
 
   // Offers what arrives from now on, of the records taken before `until`.
-  Result<> start(const FleetIds& roll, Elapsed until);
+  Result<> start(const FleetIds& ids, Elapsed until);
 
   News take_news();
   Gateway& gateway() { return *gateway_; }
@@ -64,7 +64,7 @@ class SimulatedGateway : private Source {
   const Fleet& fleet_;
   std::uint32_t index_;
   const TrueClock& clock_;
-  const FleetIds* roll_ = nullptr;
+  const FleetIds* ids_ = nullptr;
   Elapsed until_{};
   std::size_t values_size_max_ = 0;
 

@@ -18,7 +18,7 @@ constexpr unsigned roster_size = 3;
 
 }  // namespace
 
-Elapsed ReadContext::now() const { return wall_now() - roll.origin(); }
+Elapsed ReadContext::now() const { return wall_now() - ids.origin(); }
 
 void ReadContext::sleep_until(Elapsed time) const { std::this_thread::sleep_for(time - now()); }
 
@@ -26,7 +26,7 @@ ReadOptions ReadContext::options_for(const Selection& sensors) const {
   ReadOptions options;
   if (sensors->size() == fleet.size()) return options;
   options.sensors.emplace();
-  for (const SensorIndex sensor : *sensors) options.sensors->push_back(roll.ids()[sensor]);
+  for (const SensorIndex sensor : *sensors) options.sensors->push_back(ids.all()[sensor]);
   return options;
 }
 
@@ -112,7 +112,8 @@ SimulatedReader::Read SimulatedReader::draw(Elapsed due) {
   wanted.sensors = draw_sensors();
   wanted.through = due - age.at(dice_.uniform());
   if (kind_.kind == ReadKind::range) wanted.from = wanted.through - kind_.window;
-  wanted.errand = context_.fleet.scenario().measures(due) ? Errand::measured : Errand::warm_up;
+  wanted.purpose =
+      context_.fleet.scenario().measures(due) ? ReadPurpose::measured : ReadPurpose::warm_up;
   return read;
 }
 
@@ -148,7 +149,7 @@ void SimulatedReader::send(Read read) {
   options.replica = read.replica;
   options.wait = std::max(read.due - context_.now(), 0ns) + kind_.wait;
   if (read.replica) options.wait = recheck_wait;
-  const Instant at = context_.roll.origin() + read.wanted.through;
+  const Instant at = context_.ids.origin() + read.wanted.through;
 
   switch (kind_.kind) {
     case ReadKind::picture:
@@ -179,13 +180,13 @@ void SimulatedReader::send(Read read) {
 void SimulatedReader::on_result(const Read& read, Result<Answer> answer,
                                 std::optional<Instant> gathered) {
   const Elapsed now = context_.now();
-  const bool measured = read.wanted.errand == Errand::measured;
+  const bool measured = read.wanted.purpose == ReadPurpose::measured;
   if (!answer) {
     if (measured) lags_.on_refusal(kind_.live(), read.due, now, answer.error());
     context_.checker.on_refusal(read.wanted, now, answer.error());
     return close(read);
   }
-  const Elapsed stable = gathered ? *gathered - context_.roll.origin() : now;
+  const Elapsed stable = gathered ? *gathered - context_.ids.origin() : now;
   if (measured && kind_.live()) lags_.on_live_answer({read.due, stable, now});
   if (measured && !kind_.live()) lags_.on_history_answer(kind_.kind, now - read.due);
 
@@ -194,7 +195,7 @@ void SimulatedReader::on_result(const Read& read, Result<Answer> answer,
   context_.checker.submit(shared, read.earlier);
   for (unsigned replica = 0; read.to_recheck && replica < roster_size; ++replica) {
     Read again{read.wanted, now + (replica + 1) * recheck_pause, false, replica, shared};
-    again.wanted.errand = Errand::recheck;
+    again.wanted.purpose = ReadPurpose::recheck;
     open(again);
     const std::lock_guard lock(mutex_);
     rechecks_.insert(std::ranges::upper_bound(rechecks_, again.due, {}, &Read::due), again);

@@ -14,7 +14,7 @@ namespace freezeframe::bench {
 // What the parts of a run that read have in common.
 struct ReadContext {
   const Fleet& fleet;
-  const FleetIds& roll;
+  const FleetIds& ids;
   Checker& checker;
 
   Elapsed now() const;

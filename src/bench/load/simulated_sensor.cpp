@@ -23,7 +23,7 @@ std::vector<float> make_poisson_patterns(std::uint64_t seed) {
 }
 
 bool SimulatedSensor::in_step_with(const SimulatedSensor& other) const {
-  return breed_ == other.breed_ && delay_ == other.delay_ && kind().timing == Cadence::aligned &&
+  return cohort_ == other.cohort_ && delay_ == other.delay_ && kind().timing == Cadence::aligned &&
          kind().jitter.least == kind().jitter.most && kind().loss == 0 && kind().duplicates == 0;
 }
 
@@ -52,7 +52,7 @@ Number SimulatedSensor::regular_before(Elapsed time) const {
   const auto reached = [&](std::int64_t index) {
     return regular(static_cast<Number>(index)) >= time;
   };
-  const auto periods = static_cast<double>(time.count()) / breed_->period_ns;
+  const auto periods = static_cast<double>(time.count()) / cohort_->period_ns;
   auto low = static_cast<std::int64_t>(std::clamp<double>(periods, 0, most));
   std::int64_t high = low;
   for (std::int64_t step = 1; low > 0 && reached(low); step *= 2) low -= std::min(step, low);

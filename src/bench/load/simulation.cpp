@@ -19,9 +19,9 @@ Result<std::unique_ptr<Simulation>> Simulation::start(Scenario scenario,
     self->gateways_.push_back(TRY(SimulatedGateway::open(cluster_file, {.dataset = dataset}, fleet,
                                                          ids, index, self->clock_)));
   }
-  self->roll_.emplace(std::move(ids), choose_origin(fleet.scenario(), wall_now()));
+  self->ids_.emplace(std::move(ids), choose_origin(fleet.scenario(), wall_now()));
   for (const auto& gateway : self->gateways_) {
-    TRY(gateway->start(*self->roll_, fleet.scenario().end()));
+    TRY(gateway->start(*self->ids_, fleet.scenario().end()));
   }
   return self;
 }

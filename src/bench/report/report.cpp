@@ -201,7 +201,7 @@ std::string describe_checks(const Report& report) {
   const CheckerReport& checks = report.checks;
   std::string text = fmt::format(
       "Checked  {} answers, {} second reads, {} records; {:.1f}% read back from each replica\n",
-      checks.checked[raw(Errand::measured)], checks.checked[raw(Errand::recheck)],
+      checks.checked[raw(ReadPurpose::measured)], checks.checked[raw(ReadPurpose::recheck)],
       checks.findings.records_checked, 100 * read_back_share(report));
   if (read_backs_excused(report) > 0) {
     text += fmt::format(
@@ -319,8 +319,8 @@ std::string as_json(const Report& report) {
                   {"pictures", report.reads.answered},
                   {"refused", refused(report)},
                   {"refused_as", refusals(report)},
-                  {"checked", report.checks.checked[raw(Errand::measured)]},
-                  {"rechecked", report.checks.checked[raw(Errand::recheck)]},
+                  {"checked", report.checks.checked[raw(ReadPurpose::measured)]},
+                  {"rechecked", report.checks.checked[raw(ReadPurpose::recheck)]},
                   {"records_checked", findings.records_checked},
                   {"causal_links_checked", findings.links_checked},
                   {"effects_without_cause", findings.effects_without_cause},

@@ -27,13 +27,13 @@ ReplicaStatus since(const ClusterStatus& first, GroupId group, NodeId node, Repl
 }  // namespace
 
 Sampler::Sampler(const Scenario& scenario, Instant origin, Admin& admin, Lags& lags,
-                 const Processes* processes, const LocalProcesses* crew)
+                 const Processes* processes, const LocalProcesses* local)
     : scenario_(scenario),
       origin_(origin),
       admin_(admin),
       lags_(lags),
       processes_(processes),
-      crew_(crew),
+      local_(local),
       thread_(std::bind_front(&Sampler::watch, this)) {}
 
 void Sampler::watch(const std::stop_token& stop) {
@@ -53,7 +53,7 @@ void Sampler::watch(const std::stop_token& stop) {
   for (Elapsed time = scenario_.warmup; processes_ != nullptr && sleep_until(time);
        time += period) {
     for (const LiveAnswer& answer : lags_.take_samples()) {
-      if (crew_ != nullptr) break_down(answer);
+      if (local_ != nullptr) break_down(answer);
     }
     if ((time - scenario_.warmup) % weighing_period != 0s) continue;
     weigh(time);
@@ -76,8 +76,8 @@ void Sampler::break_down(const LiveAnswer& answer) {
   Instant sealed = at;
   Instant received = at;
   Instant held = at;
-  for (ProcessIndex process = 0; process < crew_->size(); ++process) {
-    const std::optional<Trace::Mark> mark = crew_->switches(process).trace.first_to_pass(at);
+  for (ProcessIndex process = 0; process < local_->size(); ++process) {
+    const std::optional<Trace::Mark> mark = local_->switches(process).trace.first_to_pass(at);
     if (!mark || mark->done > stable) continue;  // The answer did not wait for this one.
     if (process >= scenario_.cluster.nodes()) {
       sealed = std::max(sealed, mark->done);

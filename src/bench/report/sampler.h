@@ -11,9 +11,10 @@ namespace freezeframe::bench {
 // Its calls to the cluster block, so it has a thread of its own.
 class Sampler {
  public:
-  // `processes` is null if somebody else runs them, and `crew` unless they are all on this machine.
+  // `processes` is null if somebody else runs them, and `local` unless they are all on this
+  // machine.
   Sampler(const Scenario& scenario, Instant origin, Admin& admin, Lags& lags,
-          const Processes* processes, const LocalProcesses* crew);
+          const Processes* processes, const LocalProcesses* local);
 
   // Takes a last reading.
   void finish(const std::set<NodeId>& struck, Report& report);
@@ -28,7 +29,7 @@ class Sampler {
   Admin& admin_;
   Lags& lags_;
   const Processes* processes_;
-  const LocalProcesses* crew_;
+  const LocalProcesses* local_;
   Stages stages_;
   ClusterStatus first_;
   Memory memory_;

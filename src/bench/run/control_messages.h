@@ -1,5 +1,5 @@
 // What a gateway or a host and the run tell each other, over one TCP connection. Only data travels
-// on it: the scenario one way, and verdicts or vitals the other.
+// on it: the scenario one way, and verdicts or process statistics the other.
 #pragma once
 
 #include <mutex>

@@ -35,10 +35,10 @@ void prepare_this_process() {
   ::mallopt(M_TRIM_THRESHOLD, 256 * megabyte);
 }
 
-std::vector<Selection> sensors_by_group(const Dataset& live, const FleetIds& roll) {
+std::vector<Selection> sensors_by_group(const Dataset& live, const FleetIds& ids) {
   std::map<GroupId, std::vector<SensorIndex>> members;
-  for (SensorIndex sensor = 0; sensor < roll.ids().size(); ++sensor) {
-    members[live.find(roll.ids()[sensor])->home()].push_back(sensor);
+  for (SensorIndex sensor = 0; sensor < ids.all().size(); ++sensor) {
+    members[live.find(ids.all()[sensor])->home()].push_back(sensor);
   }
   std::vector<Selection> groups;
   for (const GroupId group : live.groups) {
@@ -71,40 +71,42 @@ Result<> check_fit(const Fleet& fleet, std::uint32_t hosts, const Address& addre
 }
 
 // Who runs the nodes and gateways. With neither, it is somebody outside the run.
-struct Staff {
-  LocalProcesses* crew = nullptr;
+struct Runners {
+  LocalProcesses* local = nullptr;
   Hosts* hosts = nullptr;
 };
 
 // The members are in the order in which a run needs them, and end in the reverse.
 class Coordinator {
  public:
-  Coordinator(const Fleet& fleet, std::string cluster_file, Staff staff, const RunContext& context)
+  Coordinator(const Fleet& fleet, std::string cluster_file, Runners runners,
+              const RunContext& context)
       : fleet_(fleet),
         scenario_(fleet.scenario()),
         cluster_file_(std::move(cluster_file)),
-        crew_(staff.crew),
-        hosts_(staff.hosts),
-        processes_(crew_ != nullptr ? static_cast<Processes*>(crew_) : hosts_),
+        local_(runners.local),
+        hosts_(runners.hosts),
+        processes_(local_ != nullptr ? static_cast<Processes*>(local_) : hosts_),
         interruptions_(context.interruptions),
         progress_period_(context.progress_period),
         report_{.scenario = scenario_, .gateways = fleet.gateways(), .storage = "remote"},
         lags_(scenario_) {}
 
-  ~Coordinator() { hearing_.reset(); }  // It calls the checker.
+  ~Coordinator() { receiver_.reset(); }  // It calls the checker.
 
   Result<Report> run(const Address& address) {
     std::vector<SensorId> ids = TRY(form_the_cluster());
-    hearing_ = TRY(VerdictReceiver::listen(address, fleet_, {scenario_, ids, dataset}));
+    receiver_ = TRY(VerdictReceiver::listen(address, fleet_, {scenario_, ids, dataset}));
     TRY(gather_gateways(false));
     if (scenario_.cluster.standby) TRY(gather_gateways(true));
     TRY(start(std::move(ids)));
-    TRY(agenda_->run_until(scenario_.warmup));
+    TRY(schedule_->run_until(scenario_.warmup));
     count_cpu(-1);
-    if (progress_period_ > 0s) agenda_->every(progress_period_, [this] { return show_progress(); });
-    TRY(agenda_->run_until(scenario_.end()));
+    if (progress_period_ > 0s)
+      schedule_->every(progress_period_, [this] { return show_progress(); });
+    TRY(schedule_->run_until(scenario_.end()));
     count_cpu(1);
-    gauges_->finish(steward_ ? steward_->struck() : std::set<NodeId>{}, report_);
+    sampler_->finish(operator_ ? operator_->struck() : std::set<NodeId>{}, report_);
     TRY(drain());
     return finish();
   }
@@ -129,19 +131,19 @@ class Coordinator {
   }
 
   Result<> gather_gateways(bool standby) {
-    if (crew_ != nullptr) {
-      TRY(crew_->start_gateways(hearing_->address(), standby));
+    if (local_ != nullptr) {
+      TRY(local_->start_gateways(receiver_->address(), standby));
     } else if (hosts_ == nullptr) {
       fmt::print(stderr, "waiting for {} {} to join at {}\n", fleet_.gateways(),
-                 standby ? "standbys" : "gateways", hearing_->address().text());
+                 standby ? "standbys" : "gateways", receiver_->address().text());
     }
     const bool gathered = TRY(interruptions_.wait_for(start_patience, [&]() -> Result<bool> {
       if (processes_ != nullptr) TRY(processes_->check_alive(false));
-      return hearing_->ready(standby) == fleet_.gateways();
+      return receiver_->ready(standby) == fleet_.gateways();
     }));
     if (gathered) return {};
     return fail(ErrorCode::unavailable, "only {} of {} gateways were ready after {}",
-                hearing_->ready(standby), fleet_.gateways(), format_duration(start_patience));
+                receiver_->ready(standby), fleet_.gateways(), format_duration(start_patience));
   }
 
   Result<> start(std::vector<SensorId> ids) {
@@ -152,37 +154,37 @@ class Coordinator {
                                TRY(SimulatedReader::connect(cluster_file_, dataset, kind, fleet_)));
       }
     }
-    ReadBack::Readers for_audit;
-    for (auto& reader : for_audit) reader = TRY(connect_in_the_background(cluster_file_));
+    ReadBack::Readers for_read_back;
+    for (auto& reader : for_read_back) reader = TRY(connect_in_the_background(cluster_file_));
 
-    roll_.emplace(std::move(ids), choose_origin(scenario_, wall_now()));
-    checker_.emplace(fleet_, *roll_);
-    if (hosts_ != nullptr) TRY(hosts_->start(roll_->origin()));
-    hearing_->start(roll_->origin(), *checker_);
-    const ReadContext context{fleet_, *roll_, *checker_};
+    ids_.emplace(std::move(ids), choose_origin(scenario_, wall_now()));
+    checker_.emplace(fleet_, *ids_);
+    if (hosts_ != nullptr) TRY(hosts_->start(ids_->origin()));
+    receiver_->start(ids_->origin(), *checker_);
+    const ReadContext context{fleet_, *ids_, *checker_};
     for (auto& [kind, reader] : connected) {
       const Dice dice(scenario_.seed, Purpose::readers, readers_.size());
       readers_.emplace_back(std::move(reader), *kind, dice, context, lags_);
     }
-    auditor_.emplace(std::move(for_audit),
-                     sensors_by_group(*admin_->cached()->find(dataset), *roll_), context);
-    gauges_.emplace(scenario_, roll_->origin(), *admin_, lags_, processes_, crew_);
-    agenda_.emplace(interruptions_, roll_->origin());
-    agenda_->every(housekeeping_period, [this] { return keep_house(); });
+    read_back_.emplace(std::move(for_read_back),
+                       sensors_by_group(*admin_->cached()->find(dataset), *ids_), context);
+    sampler_.emplace(scenario_, ids_->origin(), *admin_, lags_, processes_, local_);
+    schedule_.emplace(interruptions_, ids_->origin());
+    schedule_->every(housekeeping_period, [this] { return housekeeping(); });
     if (processes_ != nullptr) {
-      steward_.emplace(OperatorActions::Stage{fleet_, *roll_, *agenda_, *admin_, *hearing_,
-                                              *checker_, *auditor_});
+      operator_.emplace(OperatorActions::Stage{fleet_, *ids_, *schedule_, *admin_, *receiver_,
+                                               *checker_, *read_back_});
     }
-    if (crew_ != nullptr) {
-      saboteur_.emplace(FaultInjector::Stage{fleet_, *agenda_, *crew_, *admin_});
-      crew_->plan_to_balance(fleet_, *agenda_);
+    if (local_ != nullptr) {
+      injector_.emplace(FaultInjector::Stage{fleet_, *schedule_, *local_, *admin_});
+      local_->plan_to_balance(fleet_, *schedule_);
     }
     return {};
   }
 
-  Result<> keep_house() {
-    const Elapsed now = agenda_->now();
-    Elapsed oldest_wanted = std::min(auditor_->oldest_wanted(), now - 1s);
+  Result<> housekeeping() {
+    const Elapsed now = schedule_->now();
+    Elapsed oldest_wanted = std::min(read_back_->oldest_wanted(), now - 1s);
     for (const SimulatedReader& reader : readers_) {
       oldest_wanted = std::min(oldest_wanted, reader.oldest_wanted());
     }
@@ -196,19 +198,19 @@ class Coordinator {
 
   Result<> show_progress() {
     Report so_far = report_;
-    so_far.reads = lags_.finish(agenda_->now());
-    so_far.writes = hearing_->so_far();
+    so_far.reads = lags_.finish(schedule_->now());
+    so_far.writes = receiver_->so_far();
     so_far.checks = checker_->so_far();
-    so_far.read_backs_missed = auditor_->missed();
+    so_far.read_backs_missed = read_back_->missed();
     if (processes_ != nullptr) so_far.memory = processes_->memory();
-    fmt::print(stderr, "{}", progress_.describe(agenda_->now(), so_far));
+    fmt::print(stderr, "{}", progress_.describe(schedule_->now(), so_far));
     return {};
   }
 
   // Called with -1 at the start of the measured time, and with 1 at its end.
   void count_cpu(int sign) {
     const Usage usage = processes_ != nullptr ? processes_->usage() : Usage{};
-    const Duration checker = checker_->cpu_time() + hearing_->cpu_time();
+    const Duration checker = checker_->cpu_time() + receiver_->cpu_time();
     report_.usage.node_cpu += sign * usage.node_cpu;
     report_.usage.gateway_cpu += sign * usage.gateway_cpu;
     report_.checker_cpu += sign * checker;
@@ -218,21 +220,21 @@ class Coordinator {
   // Waits for the last verdicts and answers. A gateway that is paused for good never ends.
   Result<> drain() {
     const Elapsed deadline = scenario_.end() + drain_patience;
-    while (!std::ranges::all_of(readers_, &SimulatedReader::done) || !auditor_->done() ||
-           !hearing_->all_done()) {
-      if (agenda_->now() > deadline) break;
-      TRY(agenda_->run_until(agenda_->now() + 20ms));
+    while (!std::ranges::all_of(readers_, &SimulatedReader::done) || !read_back_->done() ||
+           !receiver_->all_done()) {
+      if (schedule_->now() > deadline) break;
+      TRY(schedule_->run_until(schedule_->now() + 20ms));
     }
-    return keep_house();
+    return housekeeping();
   }
 
   Report finish() {
-    if (steward_) report_.refused_operations = steward_->finish();
+    if (operator_) report_.refused_operations = operator_->finish();
     readers_.clear();
-    report_.read_backs_missed = auditor_->missed();
-    auditor_.reset();
+    report_.read_backs_missed = read_back_->missed();
+    read_back_.reset();
     report_.reads = lags_.finish(scenario_.end());
-    report_.writes = hearing_->finish();
+    report_.writes = receiver_->finish();
     report_.checks = checker_->finish();
     if (processes_ != nullptr) {
       report_.storage = processes_->storage();
@@ -245,7 +247,7 @@ class Coordinator {
   const Fleet& fleet_;
   const Scenario& scenario_;
   std::string cluster_file_;
-  LocalProcesses* crew_;
+  LocalProcesses* local_;
   Hosts* hosts_;
   Processes* processes_;  // Whichever of those there is.
   const Interruptions& interruptions_;
@@ -254,15 +256,15 @@ class Coordinator {
   Report report_;
   Lags lags_;
   std::unique_ptr<Admin> admin_;
-  std::unique_ptr<VerdictReceiver> hearing_;
-  std::optional<FleetIds> roll_;
+  std::unique_ptr<VerdictReceiver> receiver_;
+  std::optional<FleetIds> ids_;
   std::optional<Checker> checker_;
   std::list<SimulatedReader> readers_;
-  std::optional<ReadBack> auditor_;
-  std::optional<Sampler> gauges_;
-  std::optional<Schedule> agenda_;
-  std::optional<OperatorActions> steward_;
-  std::optional<FaultInjector> saboteur_;
+  std::optional<ReadBack> read_back_;
+  std::optional<Sampler> sampler_;
+  std::optional<Schedule> schedule_;
+  std::optional<OperatorActions> operator_;
+  std::optional<FaultInjector> injector_;
 };
 
 }  // namespace
@@ -276,16 +278,16 @@ Result<Report> run_here(const Scenario& scenario, const std::filesystem::path& f
                        .host = private_loopback_host(),
                        .tls = scenario.cluster.tls};
   const ClusterFile cluster = TRY(plan_local_cluster(folder, plan));
-  const std::unique_ptr<LocalProcesses> crew = TRY(LocalProcesses::assemble(fleet, cluster, {}));
-  TRY(crew->start_nodes());
+  const std::unique_ptr<LocalProcesses> local = TRY(LocalProcesses::assemble(fleet, cluster, {}));
+  TRY(local->start_nodes());
   if (const Result<> up = wait_until_listening(cluster, start_patience); !up) {
-    TRY(crew->check_alive(false));
+    TRY(local->check_alive(false));
     return fail(up.error());
   }
   const Address address{plan.host, static_cast<std::uint16_t>(plan.port - 1)};
   Result<Report> report =
-      Coordinator(fleet, cluster.path, {.crew = crew.get()}, context).run(address);
-  if (!report) TRY(crew->check_alive(true));
+      Coordinator(fleet, cluster.path, {.local = local.get()}, context).run(address);
+  if (!report) TRY(local->check_alive(true));
   return report;
 }
 

@@ -8,58 +8,58 @@
 namespace freezeframe::bench {
 namespace {
 
-constexpr Duration vitals_period = 250ms;
+constexpr Duration stats_period = 250ms;
 
 class Host {
  public:
-  Host(const Fleet& fleet, LocalProcesses& crew, std::unique_ptr<CoordinatorLink> witness,
+  Host(const Fleet& fleet, LocalProcesses& local, std::unique_ptr<CoordinatorLink> link,
        const Interruptions& interruptions)
-      : fleet_(fleet), crew_(crew), interruptions_(interruptions), witness_(std::move(witness)) {}
+      : fleet_(fleet), local_(local), interruptions_(interruptions), link_(std::move(link)) {}
 
   Result<> run(const Address& coordinator) {
-    TRY(witness_->steer(crew_.true_clock()));
-    witness_->listen();
-    TRY(crew_.start_nodes());
-    TRY(crew_.start_gateways(coordinator, false));
-    if (fleet_.scenario().cluster.standby) TRY(crew_.start_gateways(coordinator, true));
-    const std::unique_ptr<Admin> admin = TRY(Admin::connect(crew_.cluster().path));
-    Schedule agenda(interruptions_, TRY(await_start()), crew_.true_clock());
+    TRY(link_->steer(local_.true_clock()));
+    link_->listen();
+    TRY(local_.start_nodes());
+    TRY(local_.start_gateways(coordinator, false));
+    if (fleet_.scenario().cluster.standby) TRY(local_.start_gateways(coordinator, true));
+    const std::unique_ptr<Admin> admin = TRY(Admin::connect(local_.cluster().path));
+    Schedule schedule(interruptions_, TRY(await_start()), local_.true_clock());
     TRY(admin->catalog(CoordinatorLink::patience));
-    const FaultInjector saboteur({fleet_, agenda, crew_, *admin});
+    const FaultInjector injector({fleet_, schedule, local_, *admin});
     const Elapsed end = fleet_.scenario().end();
-    while (!witness_->dismissed()) {
-      report(agenda.now() >= end);
-      TRY(agenda.run_until(agenda.now() + vitals_period));
+    while (!link_->dismissed()) {
+      report(schedule.now() >= end);
+      TRY(schedule.run_until(schedule.now() + stats_period));
     }
-    if (agenda.now() >= end) return {};
+    if (schedule.now() >= end) return {};
     return fail(ErrorCode::unavailable, "the benchmark hung up before the end of the run");
   }
 
  private:
   Result<Instant> await_start() {
-    std::future<Result<Instant>> start = TRY(witness_->report_ready());
+    std::future<Result<Instant>> start = TRY(link_->report_ready());
     do {
       report(false);
       TRY(interruptions_.sleep(0s));
-    } while (start.wait_for(vitals_period) != std::future_status::ready);
+    } while (start.wait_for(stats_period) != std::future_status::ready);
     return start.get();
   }
 
   void report(bool sensors_done) {
-    const Result<> alive = crew_.check_alive(sensors_done);
-    // If the line has failed, the witness is about to be dismissed.
-    std::ignore = witness_->tell(ProcessStats{.usage = crew_.usage(),
-                                              .memory = crew_.memory(),
-                                              .storage = crew_.storage(),
-                                              .scheduling = crew_.scheduling(),
-                                              .clock_error_bound = witness_->clock_error_bound(),
-                                              .mishap = alive ? "" : alive.error().message});
+    const Result<> alive = local_.check_alive(sensors_done);
+    // If the line has failed, the link is about to be dismissed.
+    std::ignore = link_->tell(ProcessStats{.usage = local_.usage(),
+                                           .memory = local_.memory(),
+                                           .storage = local_.storage(),
+                                           .scheduling = local_.scheduling(),
+                                           .clock_error_bound = link_->clock_error_bound(),
+                                           .mishap = alive ? "" : alive.error().message});
   }
 
   const Fleet& fleet_;
-  LocalProcesses& crew_;
+  LocalProcesses& local_;
   const Interruptions& interruptions_;
-  std::unique_ptr<CoordinatorLink> witness_;  // It steers a clock on the crew's switchboard.
+  std::unique_ptr<CoordinatorLink> link_;  // It steers a clock among the fault switches.
 };
 
 }  // namespace
@@ -80,8 +80,8 @@ Result<ClusterFile> write_cluster_file_of(const Assignment& assignment, const Fl
 }
 
 Result<> run_bench_host(const HostPart& part) {
-  std::unique_ptr<CoordinatorLink> witness = TRY(CoordinatorLink::dial(part.coordinator));
-  const auto assignment = TRY(witness->ask<Assignment>(Enlist{}));
+  std::unique_ptr<CoordinatorLink> link = TRY(CoordinatorLink::dial(part.coordinator));
+  const auto assignment = TRY(link->ask<Assignment>(Enlist{}));
   const auto hosts = static_cast<std::uint32_t>(assignment.addresses.size());
   if (assignment.host >= hosts) return fail(ErrorCode::invalid, "the benchmark has no such host");
   const Interruptions interruptions;
@@ -91,10 +91,10 @@ Result<> run_bench_host(const HostPart& part) {
   share.scale_to((share.cluster.groups + hosts - 1) / hosts);
   const auto scratch = TRY(Scratch::create(part.folder, share));
   if (part.keep) scratch->keep();
-  const std::unique_ptr<LocalProcesses> crew = TRY(LocalProcesses::assemble(
+  const std::unique_ptr<LocalProcesses> local = TRY(LocalProcesses::assemble(
       fleet, TRY(write_cluster_file_of(assignment, fleet, scratch->path())),
       {.host = assignment.host, .hosts = hosts, .remote = true}));
-  return Host(fleet, *crew, std::move(witness), interruptions).run(part.coordinator);
+  return Host(fleet, *local, std::move(link), interruptions).run(part.coordinator);
 }
 
 }  // namespace freezeframe::bench

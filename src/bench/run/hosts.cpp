@@ -57,13 +57,13 @@ Result<> Hosts::hear(Host& host) {
     Note note = TRY(host.line->receive());
     if (const auto* question = std::get_if<AskTime>(&note)) {
       TRY(host.line->send(TellTime{question->sent, wall_now()}));
-    } else if (auto* vitals = std::get_if<ProcessStats>(&note)) {
+    } else if (auto* stats = std::get_if<ProcessStats>(&note)) {
       const std::lock_guard lock(mutex_);
-      if (!vitals->mishap.empty()) {
-        mishaps_.push_back(fmt::format("at {}, {}", host.address, vitals->mishap));
+      if (!stats->mishap.empty()) {
+        mishaps_.push_back(fmt::format("at {}, {}", host.address, stats->mishap));
       }
-      clock_error_bound_ = std::max(clock_error_bound_, vitals->clock_error_bound);
-      host.vitals = std::move(*vitals);
+      clock_error_bound_ = std::max(clock_error_bound_, stats->clock_error_bound);
+      host.stats = std::move(*stats);
     }
   }
 }
@@ -85,7 +85,7 @@ Result<> Hosts::assign(Assignment assignment) {
 
 bool Hosts::ready() const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::all_of(hosts_, [](const Host& host) { return host.vitals.has_value(); });
+  return std::ranges::all_of(hosts_, [](const Host& host) { return host.stats.has_value(); });
 }
 
 Result<> Hosts::start(Instant origin) {
@@ -105,8 +105,8 @@ Usage Hosts::usage() const {
   const std::lock_guard lock(mutex_);
   Usage usage;
   for (const Host& host : hosts_) {
-    usage.node_cpu += host.vitals->usage.node_cpu;
-    usage.gateway_cpu += host.vitals->usage.gateway_cpu;
+    usage.node_cpu += host.stats->usage.node_cpu;
+    usage.gateway_cpu += host.stats->usage.gateway_cpu;
   }
   return usage;
 }
@@ -115,7 +115,7 @@ Memory Hosts::memory() const {
   Memory memory{.total = own_memory()};
   const std::lock_guard lock(mutex_);
   for (const Host& host : hosts_) {
-    const Memory& share = host.vitals->memory;
+    const Memory& share = host.stats->memory;
     memory = {std::max(memory.largest_node, share.largest_node),
               std::max(memory.largest_gateway, share.largest_gateway), memory.nodes + share.nodes,
               memory.total + share.total};
@@ -125,12 +125,12 @@ Memory Hosts::memory() const {
 
 std::string Hosts::storage() const {
   const std::lock_guard lock(mutex_);
-  return hosts_.front().vitals->storage;
+  return hosts_.front().stats->storage;
 }
 
 std::string Hosts::scheduling() const {
   const std::lock_guard lock(mutex_);
-  return hosts_.front().vitals->scheduling;
+  return hosts_.front().stats->scheduling;
 }
 
 Duration Hosts::clock_error_bound() const {

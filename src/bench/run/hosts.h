@@ -36,7 +36,7 @@ class Hosts : public Processes {
   struct Host {
     std::string address;
     std::unique_ptr<Line> line;
-    std::optional<ProcessStats> vitals;
+    std::optional<ProcessStats> stats;
     std::jthread thread;
   };
 

@@ -51,8 +51,8 @@ void bury(int process, Duration patience) {
   ::waitpid(process, nullptr, 0);
 }
 
-std::filesystem::path switchboard_in(const std::filesystem::path& folder) {
-  return folder / "switchboard";
+std::filesystem::path switches_file_in(const std::filesystem::path& folder) {
+  return folder / "switches_file";
 }
 
 FaultSwitches::Needs hooks_needed(const Scenario& scenario, HostPlace berth) {
@@ -74,15 +74,15 @@ Result<std::unique_ptr<LocalProcesses>> LocalProcesses::assemble(const Fleet& fl
   const Scenario& scenario = fleet.scenario();
   const std::vector<std::uint32_t> hosts = deal_to_hosts(fleet, berth.hosts);
   const FaultSwitches board = TRY(FaultSwitches::create(
-      switchboard_in(cluster.folder()), hosts.size(), hooks_needed(scenario, berth)));
-  std::unique_ptr<LocalProcesses> crew(new LocalProcesses(fleet, std::move(cluster), board));
+      switches_file_in(cluster.folder()), hosts.size(), hooks_needed(scenario, berth)));
+  std::unique_ptr<LocalProcesses> local(new LocalProcesses(fleet, std::move(cluster), board));
   Dice dice(scenario.seed, Purpose::clocks);
   for (ProcessIndex process = 0; process < hosts.size(); ++process) {
-    crew->members_[process].here = hosts[process] == berth.host;
+    local->members_[process].here = hosts[process] == berth.host;
     board[process].clock_offset_ns = scenario.cluster.clock_offset.at(dice.uniform()).count();
   }
   if (berth.hosts == 1) share_out_cores(fleet, board);
-  return crew;
+  return local;
 }
 
 LocalProcesses::LocalProcesses(const Fleet& fleet, ClusterFile cluster, FaultSwitches board)
@@ -135,8 +135,8 @@ Result<> LocalProcesses::start_gateways(const Address& coordinator, bool standby
 Result<> LocalProcesses::spawn(Member& member) {
   if (!member.here) return {};
   std::vector<std::string> arguments = member.arguments;
-  arguments.insert(arguments.end(), {"--cluster", cluster_.path.string(), "--switchboard",
-                                     switchboard_in(cluster_.folder()).string()});
+  arguments.insert(arguments.end(), {"--cluster", cluster_.path.string(), "--switches",
+                                     switches_file_in(cluster_.folder()).string()});
   member.id = TRY(spawn_self(arguments, log_of(member), Lifetime::with_parent));
   if (member.pauses > 0) ::kill(member.id, SIGSTOP);
   return {};
@@ -221,10 +221,10 @@ std::vector<Duration> LocalProcesses::cpu_times() const {
   return times;
 }
 
-void LocalProcesses::plan_to_balance(const Fleet& fleet, Schedule& agenda) const {
+void LocalProcesses::plan_to_balance(const Fleet& fleet, Schedule& schedule) const {
   const Duration warmup = fleet.scenario().warmup;
-  agenda.at(warmup * 3 / 4, [this, &fleet, &agenda, warmup]() -> Result<> {
-    agenda.at(warmup * 11 / 12, [this, &fleet, before = cpu_times()]() -> Result<> {
+  schedule.at(warmup * 3 / 4, [this, &fleet, &schedule, warmup]() -> Result<> {
+    schedule.at(warmup * 11 / 12, [this, &fleet, before = cpu_times()]() -> Result<> {
       std::vector<Duration> used = cpu_times();
       std::ranges::transform(used, before, used.begin(), std::minus());
       share_out_cores(fleet, board_, used);

@@ -52,7 +52,7 @@ class LocalProcesses : public Processes {
   void while_down(ProcessIndex process, std::function<void()> tamper);
 
   // Measures each process near the end of the warm-up, and shares the cores out again by that.
-  void plan_to_balance(const Fleet& fleet, Schedule& agenda) const;
+  void plan_to_balance(const Fleet& fleet, Schedule& schedule) const;
 
   Result<> check_alive(bool sensors_done) override;
   Usage usage() const override;

@@ -13,9 +13,9 @@
 namespace freezeframe::bench {
 namespace {
 
-constexpr Duration testimony_period = 10ms;
-constexpr Duration remote_testimony_period = 50ms;       // It shares the readers' link.
-constexpr std::uint64_t testimonies_per_histogram = 25;  // It is larger than the verdicts.
+constexpr Duration report_period = 10ms;
+constexpr Duration remote_report_period = 50ms;      // It shares the readers' link.
+constexpr std::uint64_t reports_per_histogram = 25;  // It is larger than the verdicts.
 
 // Long enough for a batch or two to be written and never synced.
 constexpr Duration brownout = 3ms;
@@ -45,72 +45,71 @@ Hooks link_and_clock_hooks(const FaultSwitches& board, ProcessIndex process,
 }
 
 // Reports a gateway's verdicts as they come.
-class Testifier {
+class Reporter {
  public:
-  // `switches` is null if no crew started this process.
-  Testifier(CoordinatorLink& witness, const TrueClock& clock, Instant origin, Switches* switches)
-      : witness_(witness), clock_(clock), origin_(origin), switches_(switches) {}
+  // `switches` is null if the run did not start this process.
+  Reporter(CoordinatorLink& link, const TrueClock& clock, Instant origin, Switches* switches)
+      : link_(link), clock_(clock), origin_(origin), switches_(switches) {}
 
   // Only a sleep that overran while no other thread worked is a freeze. A gateway that is too busy
   // to answer has no excuse.
   void rest() {
     const Uptime start = steady_now();
     const Duration worked = cpu_time_of(CLOCK_PROCESS_CPUTIME_ID);
-    std::this_thread::sleep_for(switches_ != nullptr ? testimony_period : remote_testimony_period);
-    const bool idle = cpu_time_of(CLOCK_PROCESS_CPUTIME_ID) - worked < 4 * testimony_period;
+    std::this_thread::sleep_for(switches_ != nullptr ? report_period : remote_report_period);
+    const bool idle = cpu_time_of(CLOCK_PROCESS_CPUTIME_ID) - worked < 4 * report_period;
     if (idle) frozen_for_ = steady_now() - start;
   }
 
-  Result<> testify(SimulatedGateway& gateway, bool last) {
+  Result<> report(SimulatedGateway& gateway, bool last) {
     const GatewayStatus status = gateway.gateway().status();
     const Elapsed now = clock_.now() - origin_;
     if (switches_ != nullptr) switches_->writing = status.groups_writing > 0;
     SimulatedGateway::News news = gateway.take_news();
     acks_.merge(std::exchange(news.ack, {}));
-    if (last || ++testimonies_ % testimonies_per_histogram == 0) std::swap(news.ack, acks_);
-    return witness_.tell(
-        VerdictReport{.news = std::move(news),
-                      .pending = status.pending,
-                      .writing = status.groups_writing > 0,
-                      .full = status.buffered_bytes >= GatewayOptions{}.buffer_bytes,
-                      .behind = gateway.behind(),
-                      .frozen_for = std::exchange(frozen_for_, {}),
-                      .now = now,
-                      .clock_error_bound = witness_.clock_error_bound(),
-                      .last = last});
+    if (last || ++reports_ % reports_per_histogram == 0) std::swap(news.ack, acks_);
+    return link_.tell(VerdictReport{.news = std::move(news),
+                                    .pending = status.pending,
+                                    .writing = status.groups_writing > 0,
+                                    .full = status.buffered_bytes >= GatewayOptions{}.buffer_bytes,
+                                    .behind = gateway.behind(),
+                                    .frozen_for = std::exchange(frozen_for_, {}),
+                                    .now = now,
+                                    .clock_error_bound = link_.clock_error_bound(),
+                                    .last = last});
   }
 
  private:
-  CoordinatorLink& witness_;
+  CoordinatorLink& link_;
   const TrueClock& clock_;
   Instant origin_;
   Switches* switches_;
   Duration frozen_for_{};
   Histogram acks_;
-  std::uint64_t testimonies_ = 0;
+  std::uint64_t reports_ = 0;
 };
 
-// Testifies until every record has been offered and has its verdict. The coordinator hangs up on a
+// Reports until every record has been offered and has its verdict. The coordinator hangs up on a
 // gateway that is not done when it stops waiting.
-Result<> serve(Testifier testifier, SimulatedGateway& gateway) {
+Result<> serve(Reporter reporter, SimulatedGateway& gateway) {
   while (!gateway.exhausted() || gateway.gateway().status().pending > 0) {
-    testifier.rest();
-    TRY(testifier.testify(gateway, false));
+    reporter.rest();
+    TRY(reporter.report(gateway, false));
     if (const GatewayStatus status = gateway.gateway().status(); status.stopped) {
       return fail(status.trouble.value_or(Error{ErrorCode::failed, "the gateway has stopped"}));
     }
   }
-  TRY(testifier.testify(gateway, true));
+  TRY(reporter.report(gateway, true));
   return gateway.gateway().finish();
 }
 
 }  // namespace
 
 Result<> run_bench_node(const std::string& cluster_file, NodeId node,
-                        const std::filesystem::path& switchboard) {
+                        const std::filesystem::path& switches_file) {
   const ClusterFile cluster = TRY(read_cluster_file(cluster_file));
   const std::filesystem::path folder = data_folder_of(cluster, node);
-  const FaultSwitches board = TRY(FaultSwitches::open(switchboard));
+  const FaultSwitches board = TRY(FaultSwitches::open(switches_file));
   Hooks hooks = link_and_clock_hooks(board, raw(node), node);
   if (board.needs().disk) {
     hooks.disk = [&](std::unique_ptr<Disk> real) {
@@ -125,28 +124,28 @@ Result<> run_bench_node(const std::string& cluster_file, NodeId node,
 }
 
 Result<> run_bench_gateway(const GatewayPart& part) {
-  const std::unique_ptr<CoordinatorLink> witness = TRY(CoordinatorLink::dial(part.coordinator));
-  auto welcome = TRY(witness->ask<Welcome>(Join{part.gateway, part.standby}));
+  const std::unique_ptr<CoordinatorLink> link = TRY(CoordinatorLink::dial(part.coordinator));
+  auto welcome = TRY(link->ask<Welcome>(Join{part.gateway, part.standby}));
   std::optional<FaultSwitches> board;
   TrueClock clock;
   Hooks hooks;
-  if (part.switchboard.empty()) {
+  if (part.switches_file.empty()) {
     // In the field a time service would keep the gateway's clock true.
-    TRY(witness->steer(clock));
+    TRY(link->steer(clock));
     hooks.wall_clock = [&clock](Instant /*own*/) { return clock.now(); };
   } else {
-    board = TRY(FaultSwitches::open(part.switchboard));
+    board = TRY(FaultSwitches::open(part.switches_file));
     clock = board->true_clock();
     hooks = link_and_clock_hooks(*board, part.process, std::nullopt);
   }
-  witness->listen();
+  link->listen();
   Fleet fleet(welcome.scenario.without_chains());
   fleet.set_hops_of(part.gateway, std::move(welcome.hops));
   const GatewayOptions options{.dataset = welcome.dataset,
                                .standby = fleet.scenario().cluster.standby,
                                .patience = 24h,
                                .hooks = &hooks};
-  std::optional<FleetIds> roll;
+  std::optional<FleetIds> ids;
   // A gateway that restarts while the directory is down keeps trying, as its supervisor would.
   Result<std::unique_ptr<SimulatedGateway>> opened;
   const Uptime deadline = steady_now() + CoordinatorLink::patience;
@@ -155,10 +154,9 @@ Result<> run_bench_gateway(const GatewayPart& part) {
         SimulatedGateway::open(part.cluster_file, options, fleet, welcome.ids, part.gateway, clock);
   } while (!opened && opened.error().code == ErrorCode::unavailable && steady_now() < deadline);
   const std::unique_ptr<SimulatedGateway> gateway = TRY(std::move(opened));
-  roll.emplace(welcome.ids, TRY(TRY(witness->report_ready()).get()));
-  TRY(gateway->start(*roll, fleet.scenario().end() + run_on));
-  return serve({*witness, clock, roll->origin(), board ? &(*board)[part.process] : nullptr},
-               *gateway);
+  ids.emplace(welcome.ids, TRY(TRY(link->report_ready()).get()));
+  TRY(gateway->start(*ids, fleet.scenario().end() + run_on));
+  return serve({*link, clock, ids->origin(), board ? &(*board)[part.process] : nullptr}, *gateway);
 }
 
 }  // namespace freezeframe::bench

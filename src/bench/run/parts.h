@@ -1,4 +1,4 @@
-// The processes that take part in a run, beside the one that conducts it.
+// The processes that take part in a run, beside the one that coordinates it.
 #pragma once
 
 #include <filesystem>
@@ -8,17 +8,17 @@
 
 namespace freezeframe::bench {
 
-// A storage node with the hooks that the switchboard asks for.
+// A storage node with the hooks that the fault switches ask for.
 Result<> run_bench_node(const std::string& cluster_file, NodeId node,
-                        const std::filesystem::path& switchboard);
+                        const std::filesystem::path& switches_file);
 
 struct GatewayPart {
   std::string cluster_file;
   Address coordinator;
   std::uint32_t gateway = 0;
   bool standby = false;
-  // Set if a crew started this process. If not, it keeps true time for itself.
-  std::filesystem::path switchboard;
+  // Set if the run started this process. If not, it keeps true time for itself.
+  std::filesystem::path switches_file;
   ProcessIndex process = 0;
 };
 

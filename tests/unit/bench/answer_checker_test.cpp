@@ -33,20 +33,20 @@ struct Shown {
   Lift lift{};
 };
 
-class JudgeTest : public testing::Test {
+class AnswerCheckerTest : public testing::Test {
  protected:
-  explicit JudgeTest(std::string_view more = "") : fleet_(scenario_of(more)) {}
+  explicit AnswerCheckerTest(std::string_view more = "") : fleet_(scenario_of(more)) {}
 
   void tell(SensorIndex sensor, Number number, Verdict verdict) {
-    VerdictRuns fates;
-    fates.add(sensor, number, fate_of(verdict));
-    judge_.on_fates(fates);
+    VerdictRuns runs;
+    runs.add(sensor, number, outcome_of(verdict));
+    checker_.on_verdicts(runs);
   }
 
   void ack(SensorIndex sensor, Number number, Lift lift = {}) {
-    VerdictRuns fates;
-    fates.add_saved(sensor, number, lift);
-    judge_.on_fates(fates);
+    VerdictRuns runs;
+    runs.add_saved(sensor, number, lift);
+    checker_.on_verdicts(runs);
   }
 
   // Record n of each sensor is taken at n ms.
@@ -71,9 +71,9 @@ class JudgeTest : public testing::Test {
       const Elapsed clock = sensor.clock_at(sensor.taken(number));
       Bytes values(size_of(layout));
       sensor.values(number, values.data());
-      records.push_back({roll_.key(index, number),
+      records.push_back({ids_.key(index, number),
                          {origin + clock + lift.span(), lift.logical()},
-                         roll_.sensor_time(clock),
+                         ids_.sensor_time(clock),
                          lift == Lift{} ? 0 : flag::lifted,
                          &layout,
                          values});
@@ -84,12 +84,12 @@ class JudgeTest : public testing::Test {
   bool accepts(std::optional<Elapsed> from, Elapsed through, Records records) {
     std::vector<SensorIndex> all(sensor_count);
     std::iota(all.begin(), all.end(), 0);
-    return judge_.check({.sensors = std::make_shared<std::vector<SensorIndex>>(all),
-                         .from = from,
-                         .through = through,
-                         .received = through + 3ms,
-                         .records = std::make_shared<Records>(std::move(records)),
-                         .errand = from ? Errand::read_back : Errand::measured});
+    return checker_.check({.sensors = std::make_shared<std::vector<SensorIndex>>(all),
+                           .from = from,
+                           .through = through,
+                           .received = through + 3ms,
+                           .records = std::make_shared<Records>(std::move(records)),
+                           .purpose = from ? ReadPurpose::read_back : ReadPurpose::measured});
   }
 
   bool accepts_picture(Elapsed at, const std::vector<Shown>& rows) {
@@ -97,31 +97,31 @@ class JudgeTest : public testing::Test {
   }
 
   const Fleet fleet_;
-  const FleetIds roll_{{SensorId{7}, SensorId{5}, SensorId{6}, SensorId{9}}, origin};
+  const FleetIds ids_{{SensorId{7}, SensorId{5}, SensorId{6}, SensorId{9}}, origin};
   Links links_;
-  AnswerChecker judge_{fleet_, roll_, links_};
+  AnswerChecker checker_{fleet_, ids_, links_};
 };
 
-TEST_F(JudgeTest, PassesAnHonestStore) {
+TEST_F(AnswerCheckerTest, PassesAnHonestStore) {
   ack_all(0, 20);
   EXPECT_TRUE(accepts_picture(-1ns, {}));
   EXPECT_TRUE(accepts_picture(10ms, ticks(10, 11)));
   EXPECT_TRUE(accepts_picture(11ms - 1ns, ticks(10, 11)));
   EXPECT_TRUE(accepts(3ms, 7ms, records_of(ticks(4, 8))));
   EXPECT_TRUE(accepts(3100us, 3900us, {}));
-  const Findings findings = judge_.finish();
+  const Findings findings = checker_.finish();
   EXPECT_EQ(findings.saved(), 80);
   EXPECT_EQ(findings.records_read_back, 16);
   EXPECT_THAT(findings.examples, testing::IsEmpty());
 }
 
-TEST_F(JudgeTest, CatchesASensorDroppedFromAPicture) {
+TEST_F(AnswerCheckerTest, CatchesASensorDroppedFromAPicture) {
   ack_all(0, 20);
   EXPECT_FALSE(accepts_picture(10ms, {{0, 10}, {1, 10}, {3, 10}}));
-  EXPECT_THAT(judge_.finish().examples, Contains(HasSubstr("pmu-00002 is stored but left out")));
+  EXPECT_THAT(checker_.finish().examples, Contains(HasSubstr("pmu-00002 is stored but left out")));
 }
 
-TEST_F(JudgeTest, CatchesEachRecordDroppedFromARange) {
+TEST_F(AnswerCheckerTest, CatchesEachRecordDroppedFromARange) {
   ack_all(0, 20);
   const std::vector<Shown> whole = ticks(4, 8);
   for (std::ptrdiff_t dropped = 0; dropped < std::ssize(whole); ++dropped) {
@@ -129,11 +129,11 @@ TEST_F(JudgeTest, CatchesEachRecordDroppedFromARange) {
     rows.erase(rows.begin() + dropped);
     EXPECT_FALSE(accepts(3ms, 7ms, records_of(rows))) << dropped;
   }
-  EXPECT_EQ(judge_.finish().lost_saved, whole.size());
+  EXPECT_EQ(checker_.finish().lost_saved, whole.size());
   EXPECT_FALSE(accepts(3ms, 7ms, {}));
 }
 
-TEST_F(JudgeTest, CatchesAChangeToAnyByteOfTheValues) {
+TEST_F(AnswerCheckerTest, CatchesAChangeToAnyByteOfTheValues) {
   ack_all(0, 20);
   const Records honest = records_of(ticks(10, 11));
   for (std::size_t byte = 0; byte < honest.values.size(); ++byte) {
@@ -143,7 +143,7 @@ TEST_F(JudgeTest, CatchesAChangeToAnyByteOfTheValues) {
   }
 }
 
-TEST_F(JudgeTest, CatchesAChangeToAnyOtherColumn) {
+TEST_F(AnswerCheckerTest, CatchesAChangeToAnyOtherColumn) {
   ack_all(0, 20);
   const std::vector<void (*)(Records&)> changes{
       [](Records& records) { records.sensor[1] = SensorId{8}; },
@@ -161,40 +161,40 @@ TEST_F(JudgeTest, CatchesAChangeToAnyOtherColumn) {
   }
 }
 
-TEST_F(JudgeTest, CatchesAFrontierThatRunsAheadOfAnAckedRecord) {
+TEST_F(AnswerCheckerTest, CatchesAFrontierThatRunsAheadOfAnAckedRecord) {
   ack_all(0, 20);
   EXPECT_FALSE(accepts_picture(10ms, {{0, 10}, {1, 9}, {2, 10}, {3, 10}}));
 }
 
-TEST_F(JudgeTest, CatchesAFrontierThatRunsAheadOfARecordAckedLater) {
+TEST_F(AnswerCheckerTest, CatchesAFrontierThatRunsAheadOfARecordAckedLater) {
   ack_all(0, 10);
   EXPECT_TRUE(accepts_picture(10ms, ticks(9, 10)));
   tell(0, 10, Verdict::late);
   ack(1, 11);
-  EXPECT_EQ(judge_.finish().wrong_verdicts, 0);
+  EXPECT_EQ(checker_.finish().wrong_verdicts, 0);
   ack(1, 10);
-  EXPECT_THAT(judge_.finish().examples, Contains(HasSubstr("was left out of an answer")));
+  EXPECT_THAT(checker_.finish().examples, Contains(HasSubstr("was left out of an answer")));
 }
 
-TEST_F(JudgeTest, CatchesARecordFromAfterTheInstant) {
+TEST_F(AnswerCheckerTest, CatchesARecordFromAfterTheInstant) {
   ack_all(0, 20);
   EXPECT_FALSE(accepts_picture(11ms - 1ns, {{0, 10}, {1, 11}, {2, 10}, {3, 10}}));
 }
 
-TEST_F(JudgeTest, CatchesARejectedRecordInAnAnswerWhicheverComesFirst) {
+TEST_F(AnswerCheckerTest, CatchesARejectedRecordInAnAnswerWhicheverComesFirst) {
   tell(0, 0, Verdict::late);
   EXPECT_FALSE(accepts_picture(0ms, {{0, 0}}));
   EXPECT_TRUE(accepts_picture(1ms, {{1, 1}}));
   tell(1, 1, Verdict::late);
-  EXPECT_EQ(judge_.finish().wrong_verdicts, 1);
+  EXPECT_EQ(checker_.finish().wrong_verdicts, 1);
 }
 
-TEST_F(JudgeTest, CatchesALateRecordThatWasMovedToFit) {
+TEST_F(AnswerCheckerTest, CatchesALateRecordThatWasMovedToFit) {
   ack(0, 0, Lift(500us, 0));
-  EXPECT_THAT(judge_.finish().examples, Contains(HasSubstr("was moved")));
+  EXPECT_THAT(checker_.finish().examples, Contains(HasSubstr("was moved")));
 }
 
-TEST_F(JudgeTest, ARecordWithNoAckMayBeStoredOrNotButNeverBoth) {
+TEST_F(AnswerCheckerTest, ARecordWithNoAckMayBeStoredOrNotButNeverBoth) {
   ack_all(0, 10);
   EXPECT_TRUE(accepts_picture(10ms, {{0, 10}, {1, 9}, {2, 9}, {3, 9}}));
   EXPECT_TRUE(accepts(9ms, 10ms, records_of({{0, 10}})));
@@ -202,50 +202,50 @@ TEST_F(JudgeTest, ARecordWithNoAckMayBeStoredOrNotButNeverBoth) {
   EXPECT_FALSE(accepts_picture(10ms, {{0, 10}, {1, 10}, {2, 9}, {3, 9}}));
 }
 
-TEST_F(JudgeTest, CountsARetryOnceAndCatchesOneWithAnotherVerdict) {
+TEST_F(AnswerCheckerTest, CountsARetryOnceAndCatchesOneWithAnotherVerdict) {
   ack(0, 0);
   ack(0, 0);
-  EXPECT_EQ(judge_.finish().saved(), 1);
-  EXPECT_EQ(judge_.finish().wrong_verdicts, 0);
+  EXPECT_EQ(checker_.finish().saved(), 1);
+  EXPECT_EQ(checker_.finish().wrong_verdicts, 0);
   tell(0, 0, Verdict::late);
-  EXPECT_EQ(judge_.finish().wrong_verdicts, 1);
+  EXPECT_EQ(checker_.finish().wrong_verdicts, 1);
 }
 
-TEST_F(JudgeTest, ARetryMayBeUnknownButNotInvalid) {
+TEST_F(AnswerCheckerTest, ARetryMayBeUnknownButNotInvalid) {
   ack(0, 0);
   tell(0, 0, Verdict::unknown);
-  EXPECT_EQ(judge_.finish().wrong_verdicts + judge_.finish().rejected(), 0);
+  EXPECT_EQ(checker_.finish().wrong_verdicts + checker_.finish().rejected(), 0);
   tell(0, 0, Verdict::invalid);
-  EXPECT_EQ(judge_.finish().wrong_verdicts, 1);
+  EXPECT_EQ(checker_.finish().wrong_verdicts, 1);
 }
 
-TEST_F(JudgeTest, ExcusesOnlyTheLateRecordsOfAGatewayThatWasSilentForItsGrace) {
+TEST_F(AnswerCheckerTest, ExcusesOnlyTheLateRecordsOfAGatewayThatWasSilentForItsGrace) {
   tell(0, 3, Verdict::late);  // Before the outage began.
-  judge_.on_outage({.from = 5ms, .until = 405ms});
+  checker_.on_outage({.from = 5ms, .until = 405ms});
   for (const Number number : {4, 5, 904}) tell(0, number, Verdict::late);
-  EXPECT_EQ(judge_.finish().rejected_in_outage, 3);
+  EXPECT_EQ(checker_.finish().rejected_in_outage, 3);
   tell(0, 905, Verdict::late);
   tell(0, 6, Verdict::invalid);
   tell(3, 6, Verdict::late);  // Of another gateway.
-  const Findings findings = judge_.finish();
+  const Findings findings = checker_.finish();
   EXPECT_EQ(findings.on_time_rejected, 4);
   EXPECT_EQ(findings.on_time_rejected_with_reason, 0);
   EXPECT_EQ(findings.rejected_in_outage, 3);
 }
 
-TEST_F(JudgeTest, StillKnowsAQuietSensorsLastRecordAfterForgetting) {
+TEST_F(AnswerCheckerTest, StillKnowsAQuietSensorsLastRecordAfterForgetting) {
   for (const Number number : {0, 2, 4}) ack(0, number);
-  judge_.retire_before(500ms);
+  checker_.retire_before(500ms);
   EXPECT_TRUE(accepts_picture(600ms, {{0, 4}}));
   EXPECT_FALSE(accepts_picture(600ms, {{0, 2}}));
   EXPECT_FALSE(accepts_picture(600ms, {}));
 }
 
 // One chain of two hops, between clocks that are up to 20 ms apart.
-class ChainTest : public JudgeTest {
+class ChainTest : public AnswerCheckerTest {
  protected:
   ChainTest()
-      : JudgeTest(R"(
+      : AnswerCheckerTest(R"(
           clock_offset = ["-10ms", "10ms"]
           [[chains]]
           rate = 1.5
@@ -273,7 +273,7 @@ class ChainTest : public JudgeTest {
 TEST_F(ChainTest, PassesAnEffectLiftedAboveItsCause) {
   ack(cause_.sensor, cause_.number);
   ack_effect(0ns, 1);
-  const Findings findings = judge_.finish();
+  const Findings findings = checker_.finish();
   EXPECT_EQ(findings.links_checked, 1);
   EXPECT_EQ(findings.effects_without_cause, 0);
 }
@@ -281,13 +281,13 @@ TEST_F(ChainTest, PassesAnEffectLiftedAboveItsCause) {
 TEST_F(ChainTest, CatchesAnEffectThatWasNotLifted) {
   ack(cause_.sensor, cause_.number);
   ack_effect(-1ns, 0);
-  EXPECT_EQ(judge_.finish().effects_without_cause, 1);
+  EXPECT_EQ(checker_.finish().effects_without_cause, 1);
 }
 
 TEST_F(ChainTest, CatchesAnEffectWhoseCauseWasRejected) {
   tell(cause_.sensor, cause_.number, Verdict::late);
   ack_effect(1ms, 0);
-  EXPECT_EQ(judge_.finish().effects_without_cause, 1);
+  EXPECT_EQ(checker_.finish().effects_without_cause, 1);
 }
 
 }  // namespace

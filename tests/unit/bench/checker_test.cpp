@@ -1,4 +1,4 @@
-// What the checker adds to its judges: digests, second reads and refusals.
+// What the checker adds to its checkers: digests, second reads and refusals.
 #include "bench/check/checker.h"
 
 #include <gtest/gtest.h>
@@ -17,19 +17,19 @@ class CheckerTest : public testing::Test {
     const Layout layout = layout_of(channels_of(fleet_[0].kind()));
     Bytes values(size_of(layout));
     for (SensorIndex sensor = 0; sensor < fleet_.size(); ++sensor) {
-      VerdictRuns fates;
+      VerdictRuns runs;
       for (Number number = 0; number < record_count; ++number) {
         const Elapsed taken = fleet_[sensor].taken(number);
         fleet_[sensor].values(number, values.data());
-        stored_.push_back({roll_.key(sensor, number),
+        stored_.push_back({ids_.key(sensor, number),
                            {origin + taken},
-                           roll_.sensor_time(taken),
+                           ids_.sensor_time(taken),
                            0,
                            &layout,
                            values});
-        fates.add_saved(sensor, number, {});
+        runs.add_saved(sensor, number, {});
       }
-      checker_.on_fates(fleet_[sensor].gateway(), fates);
+      checker_.on_verdicts(fleet_[sensor].gateway(), runs);
     }
   }
 
@@ -46,15 +46,15 @@ class CheckerTest : public testing::Test {
   )",
                                     "test")
                          .value()};
-  const FleetIds roll_{{SensorId{1}, SensorId{0}}, origin};
+  const FleetIds ids_{{SensorId{1}, SensorId{0}}, origin};
   Records stored_;
-  Checker checker_{fleet_, roll_};
+  Checker checker_{fleet_, ids_};
 };
 
 TEST_F(CheckerTest, PassesTrueDigests) {
   for (Elapsed time = 0ms; time < 20ms; time += 250us) checker_.submit(digest_at(time));
   const CheckerReport report = checker_.finish();
-  EXPECT_EQ(report.checked[raw(Errand::measured)], 80);
+  EXPECT_EQ(report.checked[raw(ReadPurpose::measured)], 80);
   EXPECT_EQ(report.wrong_answers, 0);
 }
 
@@ -91,7 +91,7 @@ TEST_F(CheckerTest, CatchesAFlawInAPictureThatFollowsARightOne) {
   submit(right, 1);
   submit(right);
   const CheckerReport report = checker_.finish();
-  EXPECT_EQ(report.checked[raw(Errand::measured)], 9);
+  EXPECT_EQ(report.checked[raw(ReadPurpose::measured)], 9);
   EXPECT_EQ(report.wrong_answers, 4);
 }
 

@@ -160,10 +160,10 @@ TEST(Values, ManyAtOnceAreTheSameAsOneAtATime) {
 
 // Long runs, in which one row at a time is given each thing that must end a run.
 TEST(VerdictRuns, TellEveryRowOfTheVerdictsAsItWas) {
-  using Told = std::tuple<SensorIndex, Number, Fate, std::int64_t>;
+  using Told = std::tuple<SensorIndex, Number, Outcome, std::int64_t>;
   std::vector<SensorId> ids;
   for (std::uint32_t id = 0; id < 50; ++id) ids.push_back(SensorId{id + id / 40 * 7});
-  const FleetIds roll(ids, Instant{});
+  const FleetIds fleet_ids(ids, Instant{});
   const Layout layout;
   Dice dice(1);
   for (int round = 0; round < 400; ++round) {
@@ -184,16 +184,16 @@ TEST(VerdictRuns, TellEveryRowOfTheVerdictsAsItWas) {
 
     std::vector<Told> expected;
     for (std::size_t each = 0; each < records.size(); ++each) {
-      expected.emplace_back(roll.index_of(records.sensor[each]), records.seq[each],
-                            fate_of(verdicts[each]),
+      expected.emplace_back(fleet_ids.index_of(records.sensor[each]), records.seq[each],
+                            outcome_of(verdicts[each]),
                             verdicts[each] == Verdict::saved ? Lift(records, each).bits() : 0);
     }
-    VerdictRuns fates;
-    fates.add(Verdicts{records, verdicts}, roll);
-    ASSERT_TRUE(fates.well_formed());
+    VerdictRuns runs;
+    runs.add(Verdicts{records, verdicts}, fleet_ids);
+    ASSERT_TRUE(runs.well_formed());
     std::vector<Told> told;
-    fates.for_each([&](SensorIndex sensor, Number number, Fate fate, Lift lift) {
-      told.emplace_back(sensor, number, fate, lift.bits());
+    runs.for_each([&](SensorIndex sensor, Number number, Outcome outcome, Lift lift) {
+      told.emplace_back(sensor, number, outcome, lift.bits());
     });
     ASSERT_EQ(told, expected);
   }

@@ -8,32 +8,32 @@
 namespace freezeframe::bench {
 namespace {
 
-auto contents_of(const VerdictRuns& fates) {
-  std::multiset<std::tuple<SensorIndex, Number, Fate, std::int64_t>> contents;
-  fates.for_each([&](SensorIndex sensor, Number number, Fate fate, Lift lift) {
-    contents.emplace(sensor, number, fate, lift.bits());
+auto contents_of(const VerdictRuns& runs) {
+  std::multiset<std::tuple<SensorIndex, Number, Outcome, std::int64_t>> contents;
+  runs.for_each([&](SensorIndex sensor, Number number, Outcome outcome, Lift lift) {
+    contents.emplace(sensor, number, outcome, lift.bits());
   });
   return contents;
 }
 
 TEST(Folding, KeepsEveryVerdictInFarFewerBytes) {
-  VerdictRuns fates;
+  VerdictRuns runs;
   for (Number tick = 0; tick < 300; ++tick) {
     for (SensorIndex sensor = 5; sensor < 105; ++sensor) {
       const Number number = tick + (sensor == 50 ? 100'000 : sensor * 7 % 11);
       if (tick == 20 && sensor % 10 == 0) {
-        fates.add(sensor, number, fate_of(Verdict::late));
+        runs.add(sensor, number, outcome_of(Verdict::late));
       } else {
-        fates.add_saved(sensor, number, tick == 30 && sensor == 7 ? Lift(1ms, 1) : Lift{});
+        runs.add_saved(sensor, number, tick == 30 && sensor == 7 ? Lift(1ms, 1) : Lift{});
       }
     }
-    fates.add(200, tick / 2, fate_of(Verdict::saved), 3);  // Each of these comes twice.
+    runs.add(200, tick / 2, outcome_of(Verdict::saved), 3);  // Each of these comes twice.
   }
-  VerdictRuns folded = fates;
+  VerdictRuns folded = runs;
   folded.fold();
   EXPECT_TRUE(folded.well_formed());
-  EXPECT_EQ(contents_of(folded), contents_of(fates));
-  EXPECT_LT(serialize(folded).size(), serialize(fates).size() / 20);
+  EXPECT_EQ(contents_of(folded), contents_of(runs));
+  EXPECT_LT(serialize(folded).size(), serialize(runs).size() / 20);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// The ledger's runs and shortcuts, against a plain list of records.
+// SensorFacts' runs and shortcuts, against a plain list of records.
 #include "bench/check/sensor_facts.h"
 
 #include <gtest/gtest.h>
@@ -11,7 +11,8 @@ namespace {
 
 constexpr Number record_count = 40;
 
-// One sensor's true history, in which record n is taken at n ms, and a ledger that hears of it.
+// One sensor's true history, in which record n is taken at n ms, and the facts that are heard of
+// it.
 class History {
  public:
   explicit History(std::uint64_t seed) : dice_(seed), untold_(record_count) {
@@ -25,8 +26,8 @@ class History {
   Fit tell_verdicts(std::size_t count) {
     for (bool is_news = false; count > 0 && !untold_.empty(); --count, untold_.pop_back()) {
       const Number number = untold_.back();
-      const Fit fit = stored_.contains(number) ? ledger_.on_saved(number, stored_[number], is_news)
-                                               : ledger_.on_not_stored(number, is_news);
+      const Fit fit = stored_.contains(number) ? facts_.on_saved(number, stored_[number], is_news)
+                                               : facts_.on_not_stored(number, is_news);
       if (fit) return fit;
     }
     return {};
@@ -42,21 +43,21 @@ class History {
       if (stamp <= from || stamp > through) continue;
       covered |= number == omitted;
       if (number == omitted) continue;
-      if (const Fit fit = ledger_.on_gap({shown_end, number, from, through})) return fit;
-      if (const Fit fit = ledger_.on_shown(number, lift)) return fit;
+      if (const Fit fit = facts_.on_gap({shown_end, number, from, through})) return fit;
+      if (const Fit fit = facts_.on_shown(number, lift)) return fit;
       shown_end = number + 1;
     }
-    return ledger_.on_gap({shown_end, Gap::open_end, from, through});
+    return facts_.on_gap({shown_end, Gap::open_end, from, through});
   }
 
  private:
   const SensorClass kind_;
-  const Breed breed_{kind_, nullptr};
-  const SimulatedSensor sensor_{breed_, 0};
+  const Cohort cohort_{kind_, nullptr};
+  const SimulatedSensor sensor_{cohort_, 0};
   Dice dice_;
   std::map<Number, Lift> stored_;
   std::vector<Number> untold_;
-  SensorFacts ledger_{sensor_};
+  SensorFacts facts_{sensor_};
 };
 
 TEST(SensorFacts, ObjectsExactlyWhenAnAnswerOmittedARecordWhateverTheOrderOfTheFacts) {
@@ -79,9 +80,9 @@ TEST(SensorFacts, ObjectsExactlyWhenAnAnswerOmittedARecordWhateverTheOrderOfTheF
 
 TEST(SensorFacts, RemembersEachLiftOfADriftingClockToTheNanosecond) {
   const SensorClass kind;
-  const Breed breed{kind, nullptr};
-  const SimulatedSensor sensor(breed, 0);
-  SensorFacts ledger(sensor);
+  const Cohort cohort{kind, nullptr};
+  const SimulatedSensor sensor(cohort, 0);
+  SensorFacts facts(sensor);
   const auto lift = [](Number number) {
     const Duration drift = number < 100 ? 0ns : -97ns * number + (number < 300 ? 0us : 40us);
     return Lift(drift - 3ms, number % 71 == 0 ? 1 : 0, flag::corrected);
@@ -89,14 +90,14 @@ TEST(SensorFacts, RemembersEachLiftOfADriftingClockToTheNanosecond) {
   bool is_news = false;
   for (Number number = 0; number < 500; ++number) {
     const Number told = number % 50 >= 48 ? number ^ 1 : number;  // Some are overtaken.
-    ASSERT_FALSE(ledger.on_saved(told, lift(told), is_news));
+    ASSERT_FALSE(facts.on_saved(told, lift(told), is_news));
   }
   for (Number number = 0; number < 500; ++number) {
-    ASSERT_FALSE(ledger.on_shown(number, lift(number)));
-    ASSERT_TRUE(ledger.on_shown(number, lift(number).plus(1ns)));
+    ASSERT_FALSE(facts.on_shown(number, lift(number)));
+    ASSERT_TRUE(facts.on_shown(number, lift(number).plus(1ns)));
     const Elapsed stamp = number * 1ms + lift(number).span();
-    ASSERT_FALSE(ledger.on_gap({.first = number, .through = stamp - 1ns}));
-    ASSERT_TRUE(ledger.on_gap({.first = number, .through = stamp}));
+    ASSERT_FALSE(facts.on_gap({.first = number, .through = stamp - 1ns}));
+    ASSERT_TRUE(facts.on_gap({.first = number, .through = stamp}));
   }
 }
 

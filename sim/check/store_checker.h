@@ -1,24 +1,24 @@
-// Asks replicas' stores directly for instants that they call stable, and judges the answers.
+// Asks replicas' stores directly for instants that they call stable, and checks the answers.
 #pragma once
 
-#include "check/verdict_log.h"
+#include "check/group_checker.h"
 #include "query/history.h"
 #include "world/world.h"
 
 namespace freezeframe::sim {
 
-class Inspector {
+class StoreChecker {
  public:
   // One replica, at a time when it would answer a reader.
   struct Subject {
     NodeId node{};
     GroupId group{};
     History* history = nullptr;
-    const VerdictLog* ledger = nullptr;
+    const GroupChecker* checker = nullptr;
     Instant frontier;
   };
 
-  Inspector(World& world, const Truth& truth) : world_(world), truth_(truth) {}
+  StoreChecker(World& world, const Truth& truth) : world_(world), truth_(truth) {}
 
   // One question, of any kind. A refusal is allowed.
   void spot_check(const Subject& subject);
@@ -32,7 +32,7 @@ class Inspector {
 
  private:
   void ask(const Subject& subject, const Query& query, Instant earliest,
-           std::function<void(const QueryAnswer&)> judge);
+           std::function<void(const QueryAnswer&)> check);
   void check_picture(const Subject& subject, const PictureQuery& query, const Action& passed);
   void check_range(const Subject& subject, const RangeQuery& query, const Records& so_far,
                    const Action& passed);

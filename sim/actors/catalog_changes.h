@@ -7,22 +7,22 @@
 
 namespace freezeframe::sim {
 
-class Office final : public Workload {
+class CatalogChanges final : public Workload {
  public:
-  explicit Office(Cluster& cluster);
+  explicit CatalogChanges(Cluster& cluster);
 
   std::function<std::string()> expect_progress() override;
 
  private:
-  class Clerk;
+  class Client;
 
   // `name` is that of the hold or sensor that the change adds, if it adds one.
-  struct Errand {
+  struct Request {
     Change change;
     std::string name;
   };
 
-  Errand next_errand(const Catalog& catalog);
+  Request next_request(const Catalog& catalog);
   Nodes draw_roster();
   void check(const Catalog& catalog, std::size_t confirmed_before);
   std::string unsettled() const;
@@ -30,7 +30,7 @@ class Office final : public Workload {
   Cluster& cluster_;
   Random& random_;
   std::vector<std::string> confirmed_;
-  std::uint64_t errands_ = 0;
+  std::uint64_t requests_ = 0;
   bool growing_ = true;  // Until the faults end.
   Catalog latest_;
 };

@@ -1,4 +1,4 @@
-#include "actors/office.h"
+#include "actors/catalog_changes.h"
 
 #include <algorithm>
 
@@ -19,10 +19,11 @@ std::vector<NodeId> ids_of(const std::vector<Process*>& nodes) {
 
 }  // namespace
 
-class Office::Clerk final : public Machine {
+class CatalogChanges::Client final : public Machine {
  public:
-  Clerk(Office& office, Process& process)
-      : office_(office), client_(process, ids_of(office.cluster_.nodes()), office.random_.next()) {
+  Client(CatalogChanges& changes, Process& process)
+      : changes_(changes),
+        client_(process, ids_of(changes.cluster_.nodes()), changes.random_.next()) {
     client_.refresh(process.now());
   }
 
@@ -32,46 +33,47 @@ class Office::Clerk final : public Machine {
   void on_disconnect(Peer peer, Now now) override { client_.on_disconnect(peer, now); }
 
   Uptime on_turn(Now now) override {
-    if (!client_.busy() && errand_) {
-      finish_errand();
-      next_at_ = now.steady + office_.random_.any_scale(1ms, 100ms);
+    if (!client_.busy() && request_) {
+      finish_request();
+      next_at_ = now.steady + changes_.random_.any_scale(1ms, 100ms);
     }
     if (!client_.busy() && now.steady >= next_at_) {
-      errand_ = office_.next_errand(client_.catalog());
-      confirmed_before_ = office_.confirmed_.size();
-      client_.ask(AskChange{errand_->change}, now);
+      request_ = changes_.next_request(client_.catalog());
+      confirmed_before_ = changes_.confirmed_.size();
+      client_.ask(AskChange{request_->change}, now);
     }
     const Uptime due = client_.on_turn(now);
     if (client_.busy()) return due;
-    return errand_ ? now.steady : next_at_;
+    return request_ ? now.steady : next_at_;
   }
 
  private:
-  void finish_errand() {
-    const Errand errand = *std::exchange(errand_, std::nullopt);
+  void finish_request() {
+    const Request request = *std::exchange(request_, std::nullopt);
     REQUIRE(!client_.trouble(), "the directory's log is unreadable: {}",
             client_.trouble()->message);
     const auto& changed = std::get<Changed>(client_.answer().value());
-    if (!changed.error && !errand.name.empty()) office_.confirmed_.push_back(errand.name);
+    if (!changed.error && !request.name.empty()) changes_.confirmed_.push_back(request.name);
     REQUIRE(client_.catalog().version >= changed.version, "a client misses its own change");
-    office_.check(client_.catalog(), confirmed_before_);
+    changes_.check(client_.catalog(), confirmed_before_);
   }
 
-  Office& office_;
+  CatalogChanges& changes_;
   directory::DirectoryClient client_;
-  std::optional<Errand> errand_;
+  std::optional<Request> request_;
   std::size_t confirmed_before_ = 0;
   Uptime next_at_ = long_ago;
 };
 
-Office::Office(Cluster& cluster) : cluster_(cluster), random_(cluster.world().random()) {
-  for (int clerks = random_.pick({1, 2}); clerks > 0; --clerks) {
-    const auto program = [this](Process& self) { return std::make_unique<Clerk>(*this, self); };
-    cluster.add_client(fmt::format("clerk{}", clerks), program).start();
+CatalogChanges::CatalogChanges(Cluster& cluster)
+    : cluster_(cluster), random_(cluster.world().random()) {
+  for (int clients = random_.pick({1, 2}); clients > 0; --clients) {
+    const auto program = [this](Process& self) { return std::make_unique<Client>(*this, self); };
+    cluster.add_client(fmt::format("client{}", clients), program).start();
   }
 }
 
-Office::Errand Office::next_errand(const Catalog& catalog) {
+CatalogChanges::Request CatalogChanges::next_request(const Catalog& catalog) {
   if (catalog.racks.empty()) {
     PutNodes put;
     for (const NodeId node : ids_of(cluster_.nodes())) put.nodes.push_back({node, ""});
@@ -82,18 +84,18 @@ Office::Errand Office::next_errand(const Catalog& catalog) {
   if (growing_ && catalog.groups.size() < groups_max && random_.one_in(30))
     return {AddGroup{"live", draw_roster()}};
 
-  const std::string name = fmt::format("errand-{}", ++errands_);
+  const std::string name = fmt::format("request-{}", ++requests_);
   if (random_.one_in(8)) return {AddHold{"live", start_of_run, start_of_run + 1ms, name}, name};
   const SensorSpec sensor{name, {{"value", field_of(ChannelType::float64)}}};
   return {RegisterSensors{"live", {sensor}}, name};
 }
 
-Nodes Office::draw_roster() {
+Nodes CatalogChanges::draw_roster() {
   const auto first = static_cast<std::uint32_t>(random_.below(cluster_.nodes().size() - 2));
   return {NodeId{first}, NodeId{first + 1}, NodeId{first + 2}};
 }
 
-void Office::check(const Catalog& catalog, std::size_t confirmed_before) {
+void CatalogChanges::check(const Catalog& catalog, std::size_t confirmed_before) {
   const Dataset* dataset = catalog.find("live");
   for (const std::string& name : std::span(confirmed_).first(confirmed_before)) {
     REQUIRE(dataset != nullptr, "the catalogue has lost its dataset");
@@ -104,7 +106,7 @@ void Office::check(const Catalog& catalog, std::size_t confirmed_before) {
   if (catalog.version > latest_.version) latest_ = catalog;
 }
 
-std::string Office::unsettled() const {
+std::string CatalogChanges::unsettled() const {
   for (const auto& entry : latest_.groups) {
     const Group& group = entry.second;
     const GroupId id = group.id;
@@ -113,7 +115,7 @@ std::string Office::unsettled() const {
     if (group.state == Group::State::forming && std::ranges::any_of(group.roster, stopped))
       continue;
     if (group.state != Group::State::ready || group.replacement ||
-        !std::ranges::equal(group.roster, cluster_.ledger(id).latest().replicas())) {
+        !std::ranges::equal(group.roster, cluster_.checker(id).latest().replicas())) {
       return fmt::format("group {} to be as the catalogue says", raw(id));
     }
     const auto can_join = [&](NodeId node) {
@@ -127,7 +129,7 @@ std::string Office::unsettled() const {
   return {};
 }
 
-std::function<std::string()> Office::expect_progress() {
+std::function<std::string()> CatalogChanges::expect_progress() {
   growing_ = false;
   return [this, before = confirmed_.size()] {
     return confirmed_.size() < before + 2 ? "changes to the catalogue" : unsettled();

@@ -1,4 +1,4 @@
-#include "check/verdict_log.h"
+#include "check/group_checker.h"
 
 #include <algorithm>
 
@@ -8,13 +8,13 @@
 
 namespace freezeframe::sim {
 
-void VerdictLog::on_sent(std::optional<NodeId> sender, const Message& message) {
+void GroupChecker::on_sent(std::optional<NodeId> sender, const Message& message) {
   if (const auto* body = std::get_if<GroupMessage>(&message.body)) on_group_message(sender, *body);
   const auto* reply = std::get_if<ReadReply>(std::get_if<ReadMessage>(&message.body));
   if (reply != nullptr && reply->row) on_row(*reply->row);
 }
 
-void VerdictLog::on_group_message(std::optional<NodeId> sender, const GroupMessage& message) {
+void GroupChecker::on_group_message(std::optional<NodeId> sender, const GroupMessage& message) {
   if (const auto* append = std::get_if<Append>(&message)) {
     on_batch(append->batch);
   } else if (const auto* update = std::get_if<RowUpdate>(&message)) {
@@ -43,14 +43,14 @@ void VerdictLog::on_group_message(std::optional<NodeId> sender, const GroupMessa
   }
 }
 
-void VerdictLog::on_batch(const Batch& batch) {
+void GroupChecker::on_batch(const Batch& batch) {
   std::vector<Batch>& sent = accounts_[batch.stream].sent;
   if (batch.number == sent.size() + 1) sent.push_back(batch);
   REQUIRE(batch.number <= sent.size() && sent[batch.number - 1].checksum == batch.checksum,
           "batch {} of stream {} has two contents", batch.number, raw(batch.stream));
 }
 
-void VerdictLog::on_row(const Row& row) {
+void GroupChecker::on_row(const Row& row) {
   std::map<NodeId, Row>& rows = rows_[row.epoch];
   Row& known = rows.try_emplace(row.from, row).first->second;
   for (std::size_t i = 0; i < row.entries.size(); ++i) {
@@ -63,8 +63,8 @@ void VerdictLog::on_row(const Row& row) {
   deliver_by_majority(row);
 }
 
-// D4 and D5 over again, so that an ack is not judged by the code that gave it.
-void VerdictLog::deliver_by_members(const Row& row) {
+// D4 and D5 over again, so that an ack is not checked by the code that gave it.
+void GroupChecker::deliver_by_members(const Row& row) {
   std::map<NodeId, Row>& rows = rows_[row.epoch];
   const Nodes& members = row.epoch.view.members;
   if (!std::ranges::all_of(members, [&](NodeId node) { return rows.contains(node); })) return;
@@ -86,7 +86,7 @@ void VerdictLog::deliver_by_members(const Row& row) {
 }
 
 // D8 over again.
-void VerdictLog::deliver_by_majority(const Row& row) {
+void GroupChecker::deliver_by_majority(const Row& row) {
   const auto config = configs_.find(row.epoch.term);
   if (config == configs_.end() || !config->second.settings.majority_frontier) return;
   for (const Row::Entry& entry : row.entries) {
@@ -103,23 +103,23 @@ void VerdictLog::deliver_by_majority(const Row& row) {
   }
 }
 
-void VerdictLog::allow_acks(StreamId stream, std::uint64_t count) {
+void GroupChecker::allow_acks(StreamId stream, std::uint64_t count) {
   deliver(stream, count);
   accounts_[stream].on_members = std::max(accounts_[stream].on_members, count);
 }
 
-void VerdictLog::on_report(NodeId node, const Report& report) {
+void GroupChecker::on_report(NodeId node, const Report& report) {
   Pledge& pledge = pledges_[node];
   pledge.promised = std::max(pledge.promised, report.term);
 }
 
-void VerdictLog::on_config(const Config& config) {
+void GroupChecker::on_config(const Config& config) {
   const auto [known, added] = configs_.try_emplace(config.term, config);
   REQUIRE(added || serialize(known->second) == serialize(config), "T4: two configs: {} and {}",
           show(known->second), show(config));
 }
 
-void VerdictLog::on_committed(const Config& config) {
+void GroupChecker::on_committed(const Config& config) {
   if (config.term == Term() || !committed_.insert(config.term).second) return;
   on_config(config);
   if (config.term > latest_.term) latest_ = config;
@@ -139,7 +139,7 @@ void VerdictLog::on_committed(const Config& config) {
   }
 }
 
-void VerdictLog::deliver(StreamId stream, std::uint64_t count) {
+void GroupChecker::deliver(StreamId stream, std::uint64_t count) {
   Account& account = accounts_[stream];
   if (count <= account.delivered) return;
   REQUIRE(count <= account.end.value_or(count),
@@ -157,7 +157,7 @@ void VerdictLog::deliver(StreamId stream, std::uint64_t count) {
   }
 }
 
-void VerdictLog::on_acked(StreamId stream, std::uint64_t number) {
+void GroupChecker::on_acked(StreamId stream, std::uint64_t number) {
   ++acks_;
   REQUIRE(number <= accounts_[stream].on_members,
           "P1: batch {} of stream {} is acked before all members hold it", number, raw(stream));
@@ -165,7 +165,7 @@ void VerdictLog::on_acked(StreamId stream, std::uint64_t number) {
 
 // A replica also counts its own row, which it may not have sent to anyone. So its word is taken,
 // and held against all that happens later.
-void VerdictLog::on_turn_of(NodeId node, const Standing& replica) {
+void GroupChecker::on_turn_of(NodeId node, const Standing& replica) {
   if (!contains(latest_.roster, node)) pledges_.erase(node);  // It may wipe itself.
   const Config* current = replica.current();
   if (current == nullptr) return;
@@ -176,7 +176,7 @@ void VerdictLog::on_turn_of(NodeId node, const Standing& replica) {
   if (replica.verified()) stable_ = std::max(stable_, replica.frontier());
 }
 
-void VerdictLog::on_restart_of(NodeId node, const Store& store) const {
+void GroupChecker::on_restart_of(NodeId node, const Store& store) const {
   const auto pledge = pledges_.find(node);
   if (pledge == pledges_.end() || !contains(latest_.roster, node)) return;
   for (const auto& [stream, count] : pledge->second.held) {
@@ -189,7 +189,7 @@ void VerdictLog::on_restart_of(NodeId node, const Store& store) const {
   }
 }
 
-bool VerdictLog::may_have_expired(Instant from, Instant to) const {
+bool GroupChecker::may_have_expired(Instant from, Instant to) const {
   return std::ranges::any_of(settings_, [&](const Settings& settings) {
     const auto keeps = [&](const Hold& hold) { return hold.from <= from && to <= hold.to; };
     return settings.retention && from < stable_ - *settings.retention &&

@@ -12,9 +12,9 @@
 
 namespace freezeframe::sim {
 
-class VerdictLog {
+class GroupChecker {
  public:
-  VerdictLog(GroupId group, Config first, Truth& truth)
+  GroupChecker(GroupId group, Config first, Truth& truth)
       : group_(group), truth_(truth), latest_(std::move(first)) {}
 
   // `sender` is empty for a client.

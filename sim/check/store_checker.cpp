@@ -1,4 +1,4 @@
-#include "check/inspector.h"
+#include "check/store_checker.h"
 
 #include <algorithm>
 
@@ -10,14 +10,14 @@ namespace {
 
 constexpr std::uint32_t sensor_ids_max = 24;
 
-std::string name(const Inspector::Subject& subject, std::string_view what, Instant at) {
+std::string name(const StoreChecker::Subject& subject, std::string_view what, Instant at) {
   return fmt::format("{}'s {} of group {} at {}", show(subject.node), what, raw(subject.group),
                      show(at));
 }
 
 }  // namespace
 
-Instant Inspector::draw_instant(Instant limit) {
+Instant StoreChecker::draw_instant(Instant limit) {
   Random& random = world_.random();
   const Instant recent = std::min(limit, world_.now());
   if (random.one_in(3) || limit < start_of_run - 24h) return limit;
@@ -27,7 +27,7 @@ Instant Inspector::draw_instant(Instant limit) {
   return near.empty() ? at : near.stamp[0] - Duration(random.below(2));
 }
 
-Selection Inspector::draw_filter() {
+Selection StoreChecker::draw_filter() {
   if (!world_.random().one_in(4)) return std::nullopt;
   std::vector<SensorId> sensors{SensorId{0}};
   for (std::uint32_t id = 1; id < sensor_ids_max; ++id) {
@@ -36,7 +36,7 @@ Selection Inspector::draw_filter() {
   return sensors;
 }
 
-void Inspector::spot_check(const Subject& subject) {
+void StoreChecker::spot_check(const Subject& subject) {
   if (subject.frontier == beginning_of_time) return;
   const Instant at = draw_instant(subject.frontier);
   const Action nothing = [] {};
@@ -53,9 +53,9 @@ void Inspector::spot_check(const Subject& subject) {
   }
 }
 
-void Inspector::audit(const Subject& subject, const Action& passed) {
+void StoreChecker::audit(const Subject& subject, const Action& passed) {
   // Well clear of the horizon, which goes on moving.
-  const std::optional<Duration> retention = subject.ledger->latest().settings.retention;
+  const std::optional<Duration> retention = subject.checker->latest().settings.retention;
   const Instant from = std::max(subject.history->horizon(),
                                 retention ? subject.frontier - *retention / 2 : beginning_of_time);
   check_range(subject, {std::min(from, subject.frontier), subject.frontier}, {}, [=, this] {
@@ -64,23 +64,23 @@ void Inspector::audit(const Subject& subject, const Action& passed) {
   });
 }
 
-void Inspector::ask(const Subject& subject, const Query& query, Instant earliest,
-                    std::function<void(const QueryAnswer&)> judge) {
-  subject.history->query(query, [=, this, judge = std::move(judge)](Result<QueryAnswer> answer) {
+void StoreChecker::ask(const Subject& subject, const Query& query, Instant earliest,
+                       std::function<void(const QueryAnswer&)> check) {
+  subject.history->query(query, [=, this, check = std::move(check)](Result<QueryAnswer> answer) {
     if (answer) {
-      judge(*answer);
+      check(*answer);
       return;
     }
     world_.note("{}: {}", name(subject, "refusal", earliest), answer.error().message);
     if (answer.error().code != ErrorCode::expired) return;
     RARE_PATH("sim: an instant has expired");
-    REQUIRE(subject.ledger->may_have_expired(earliest, instant_needed(query)),
+    REQUIRE(subject.checker->may_have_expired(earliest, instant_needed(query)),
             "P3: {} is within retention", name(subject, "refusal", earliest));
   });
 }
 
-void Inspector::check_picture(const Subject& subject, const PictureQuery& query,
-                              const Action& passed) {
+void StoreChecker::check_picture(const Subject& subject, const PictureQuery& query,
+                                 const Action& passed) {
   ask(subject, query, query.at, [=, this](const QueryAnswer& answer) {
     require_same(decoded(std::get<PictureAnswer>(answer.body).records),
                  truth_.picture(subject.group, query.at, query.sensors),
@@ -89,8 +89,8 @@ void Inspector::check_picture(const Subject& subject, const PictureQuery& query,
   });
 }
 
-void Inspector::check_range(const Subject& subject, const RangeQuery& query, const Records& so_far,
-                            const Action& passed) {
+void StoreChecker::check_range(const Subject& subject, const RangeQuery& query,
+                               const Records& so_far, const Action& passed) {
   ask(subject, query, query.from, [=, this](const QueryAnswer& answer) {
     const auto& page = std::get<RangeAnswer>(answer.body);
     const Records added = decoded(page.records);
@@ -109,7 +109,7 @@ void Inspector::check_range(const Subject& subject, const RangeQuery& query, con
   });
 }
 
-void Inspector::check_digest(const Subject& subject, Instant at, const Action& passed) {
+void StoreChecker::check_digest(const Subject& subject, Instant at, const Action& passed) {
   ask(subject, DigestQuery{at}, at, [=, this](const QueryAnswer& answer) {
     const auto& sum = std::get<DigestSum>(answer.body);
     const std::size_t count = truth_.range(subject.group, beginning_of_time, at, {}).size();
