@@ -104,8 +104,9 @@ void print_json(const Device& device) {
   for (const auto& pmu : device.config->pmus) {
     const SensorSpec sensor = sensor_of(pmu, device.config->rate());
     Json channels = Json::array();
-    for (const auto& [name, field, unit] : sensor.channels)
-      channels.push_back({{"name", name}, {"type", name_of(field.type)}, {"unit", unit}});
+    for (const Channel& channel : sensor.channels)
+      channels.push_back(
+          {{"name", channel.name}, {"type", name_of(channel.field.type)}, {"unit", channel.unit}});
     pmus.push_back({{"station", sensor.name},
                     {"id", pmu.id},
                     {"nominal_hz", pmu.nominal_hertz},
@@ -135,8 +136,9 @@ void print_text(const Device& device) {
   Table table({"SENSOR", "CHANNEL", "TYPE", "UNIT"});
   for (const auto& pmu : device.config->pmus) {
     const SensorSpec sensor = sensor_of(pmu, device.config->rate());
-    for (const auto& [name, field, unit] : sensor.channels) {
-      table.add({printable(sensor.name), printable(name), std::string(name_of(field.type)), unit});
+    for (const Channel& channel : sensor.channels) {
+      table.add({printable(sensor.name), printable(channel.name),
+                 std::string(name_of(channel.field.type)), channel.unit});
     }
   }
   const Measurement& measured = device.measurement;

@@ -15,11 +15,35 @@
 
 namespace freezeframe {
 
+// The instrument transformer that a channel is measured through.
+struct Transformer {
+  enum class Side : std::uint8_t { primary, secondary };
+
+  double primary = 1;
+  double secondary = 1;
+  Side side = Side::primary;  // On which the values are given.
+  auto operator<=>(const Transformer&) const = default;
+};
+
+enum class AngleUnit : std::uint8_t { none, radians, degrees };
+
+// Whatever is left empty is unknown.
 struct Channel {
   std::string name;
   Field field;
   std::string unit;
+  std::optional<Transformer> transformer;
+  std::string phase;                 // Such as "A" or "+".
+  std::string circuit;               // The line or equipment that it watches.
+  Duration skew{};                   // How long after a record's time it was sampled.
+  std::optional<bool> normal_state;  // Of a boolean, while its equipment is in steady service.
   auto operator<=>(const Channel&) const = default;
+
+  // A channel is an angle if its unit is one, such as "rad", "deg" or "°".
+  AngleUnit angle_unit() const;
+
+  // Whether the values of both may be kept as one channel: no fact that both state differs.
+  bool agrees_with(const Channel& other) const;
 };
 
 Layout layout_of(const std::vector<Channel>& channels);
@@ -47,12 +71,33 @@ struct Timing {
   std::uint64_t load() const;
 };
 
+// Where a sensor is installed. Whatever is left empty or zero is unknown.
+struct Installation {
+  std::string station;
+  std::string device;
+  double nominal_hertz = 0;  // Of the grid.
+  bool operator==(const Installation&) const = default;
+};
+
+// What a file said of one stretch of a sensor's records, such as one fault's.
+struct RecordingFacts {
+  SensorTime first;
+  SensorTime last;
+  std::optional<SensorTime> trigger;
+  std::optional<std::uint8_t> clock_quality;  // 0 is locked and 15 failed, as in IEEE C37.111.
+  std::optional<std::uint8_t> leap_second;    // That standard's code, from 0 to 3.
+  std::optional<Duration> site_utc_offset;    // Of the site's own zone.
+  bool operator==(const RecordingFacts&) const = default;
+};
+
 // What a writer says of a sensor in order to register it.
 struct SensorSpec {
   std::string name;
   std::vector<Channel> channels;
   std::vector<Tag> tags;
   Timing timing;
+  Installation installation;
+  std::vector<RecordingFacts> recordings;  // They are added to those that it has.
 };
 
 // Shared by sensors that were registered together with the same channels.
@@ -71,6 +116,8 @@ struct Sensor {
   // Where its gateway should write. After a move, the logs say when the gateway really did.
   GroupId group{};
   std::vector<GroupId> former_groups;  // Oldest first.
+  Installation installation;
+  std::vector<RecordingFacts> recordings;  // In the order in which they were added.
 
   GroupId home() const { return former_groups.empty() ? group : former_groups.front(); }
 };

@@ -55,6 +55,10 @@ constexpr std::uint32_t leap_second = 1U << 3;  // Taken during an inserted leap
 constexpr std::uint32_t bad_data = 1U << 4;     // The sensor said not to trust the values.
 constexpr std::uint32_t trigger = 1U << 5;      // The sensor saw an event.
 constexpr std::uint32_t untimed = 1U << 6;      // It came with no time and took the gateway's.
+// Four bits hold the clock's quality as the sensor states it: 0 locked or not stated, n from 1 to
+// 11 within 10^(n-10) s, 15 failed. IEEE C37.118 and C37.111 share that code.
+constexpr unsigned clock_quality_shift = 12;
+constexpr std::uint32_t clock_quality_mask = 0xFU << clock_quality_shift;
 constexpr unsigned device_shift = 16;
 }  // namespace flag
 

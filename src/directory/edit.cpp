@@ -22,6 +22,8 @@ void set_facts(Dataset& dataset, Sensor& sensor, const SensorFacts& facts) {
   sensor.timing = facts.timing;
   sensor.group = facts.group;
   sensor.retired = facts.retired;
+  sensor.installation = facts.installation;
+  std::ranges::copy(facts.new_recordings, std::back_inserter(sensor.recordings));
   if (!sensor.retired) dataset.loads[sensor.group] += sensor.timing.load();
 }
 
@@ -97,7 +99,8 @@ Result<> apply_edit(const NoteImports& edit, Catalog& catalog) {
 }  // namespace
 
 SensorFacts facts_of(const Sensor& sensor) {
-  return {sensor.name, sensor.tags, sensor.timing, sensor.group, sensor.retired};
+  return {sensor.name,  sensor.tags,    sensor.timing,
+          sensor.group, sensor.retired, sensor.installation};
 }
 
 Result<> apply_entry(const Entry& entry, Catalog& catalog) {

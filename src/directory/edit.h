@@ -21,6 +21,8 @@ struct SensorFacts {
   Timing timing;
   GroupId group{};
   bool retired = false;
+  Installation installation;
+  std::vector<RecordingFacts> new_recordings;
   bool operator==(const SensorFacts&) const = default;
 };
 

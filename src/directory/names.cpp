@@ -1,6 +1,7 @@
 #include "directory/names.h"
 
 #include <boost/locale/encoding_utf.hpp>
+#include <cmath>
 #include <set>
 
 #include "base/fail.h"
@@ -21,9 +22,18 @@ Result<> check_channel_list(const std::vector<Channel>& channels) {
                 fields_max);
   }
   std::set<std::string_view> names;
-  for (const auto& [name, field, unit] : channels) {
+  for (const Channel& channel : channels) {
+    const std::string& name = channel.name;
+    const Field field = channel.field;
     TRY(check_text("a channel's name", name));
-    TRY(check_optional_text("a unit", unit));
+    TRY(check_optional_text("a unit", channel.unit));
+    TRY(check_optional_text("a phase", channel.phase));
+    TRY(check_optional_text("a circuit", channel.circuit));
+    if (const auto& ratio = channel.transformer;
+        ratio && (!std::isfinite(ratio->primary) || !std::isfinite(ratio->secondary) ||
+                  ratio->side > Transformer::Side::secondary)) {
+      return fail(ErrorCode::invalid, "channel '{}' has no valid transformer ratio", name);
+    }
     if (!names.insert(name).second) {
       return fail(ErrorCode::invalid, "two channels are named '{}'", name);
     }
@@ -38,7 +48,7 @@ Result<> check_channel_list(const std::vector<Channel>& channels) {
   return {};
 }
 
-Result<> check_tags_and_timing(const SensorSpec& spec) {
+Result<> check_facts(const SensorSpec& spec) {
   if (spec.tags.size() > tags_max) {
     return fail(ErrorCode::invalid, "{} tags are more than the limit of {}", spec.tags.size(),
                 tags_max);
@@ -50,6 +60,11 @@ Result<> check_tags_and_timing(const SensorSpec& spec) {
   if (const bool in_range = spec.timing.rate >= 0 && spec.timing.rate <= rate_max; !in_range) {
     return fail(ErrorCode::invalid, "its rate is {}, and must be from 0 to {}", spec.timing.rate,
                 rate_max);
+  }
+  TRY(check_optional_text("a station's name", spec.installation.station));
+  TRY(check_optional_text("a device's name", spec.installation.device));
+  if (const double hertz = spec.installation.nominal_hertz; !std::isfinite(hertz) || hertz < 0) {
+    return fail(ErrorCode::invalid, "its nominal frequency cannot be {}", hertz);
   }
   if (spec.timing.clock > ClockKind::tracked) {
     return fail(ErrorCode::invalid, "its kind of clock is unknown");
@@ -84,7 +99,7 @@ Result<> check_channels(const std::string& sensor, const std::vector<Channel>& c
 
 Result<> check_sensor(const SensorSpec& spec) {
   TRY(check_text("a sensor's name", spec.name));
-  return about_sensor(spec.name, check_tags_and_timing(spec));
+  return about_sensor(spec.name, check_facts(spec));
 }
 
 std::string describe_channels(const std::vector<Channel>& channels) {
@@ -92,6 +107,13 @@ std::string describe_channels(const std::vector<Channel>& channels) {
   for (const Channel& channel : channels) {
     text +=
         fmt::format("{}{}:{}", text.empty() ? "" : ", ", channel.name, name_of(channel.field.type));
+    for (const std::string& fact : {channel.unit, channel.phase, channel.circuit}) {
+      if (!fact.empty()) text += " " + fact;
+    }
+    if (const auto& ratio = channel.transformer) {
+      text += fmt::format(" {}/{} {}", ratio->primary, ratio->secondary,
+                          ratio->side == Transformer::Side::primary ? "primary" : "secondary");
+    }
   }
   return text;
 }

@@ -14,12 +14,6 @@ namespace {
 constexpr std::size_t sensors_max = 4'000'000;
 constexpr double dataset_rate_max = 1e15;
 
-// A writer that knows nothing of units may still write the sensor.
-bool same_channel(const Channel& stored, const Channel& given) {
-  return stored.name == given.name && stored.field == given.field &&
-         (stored.unit == given.unit || stored.unit.empty() || given.unit.empty());
-}
-
 // Neighbours with the same channels share one edit, and then one Schema.
 Result<> add_sensors(const std::string& dataset, const std::vector<const SensorSpec*>& specs,
                      const std::vector<GroupId>& groups, Edits& edits) {
@@ -30,7 +24,8 @@ Result<> add_sensors(const std::string& dataset, const std::vector<const SensorS
       TRY(check_channels(spec.name, spec.channels));
       run = &std::get<AddSensors>(edits.emplace_back(AddSensors{dataset, spec.channels}));
     }
-    run->sensors.push_back({spec.name, spec.tags, spec.timing, groups[i]});
+    run->sensors.push_back(
+        {spec.name, spec.tags, spec.timing, groups[i], false, spec.installation, spec.recordings});
   }
   return {};
 }
@@ -43,16 +38,21 @@ Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSp
                 "sensor '{}' is retired; use `sensors --restore`, or rename it to free the name",
                 sensor.name);
   }
-  if (!std::ranges::equal(sensor.schema->channels, spec.channels, same_channel)) {
+  if (!std::ranges::equal(sensor.schema->channels, spec.channels, &Channel::agrees_with)) {
     return fail(ErrorCode::invalid,
-                "sensor '{}' has the channels ({}), not ({}). Channels and their units never "
-                "change: use a new name, or rename the old sensor",
+                "sensor '{}' has the channels ({}), not ({}). Channels, their units and their "
+                "ratios never change: use a new name, or rename the old sensor",
                 sensor.name, describe_channels(sensor.schema->channels),
                 describe_channels(spec.channels));
   }
   SensorFacts facts = facts_of(sensor);
   if (!spec.tags.empty()) facts.tags = spec.tags;
   if (spec.timing != Timing{}) facts.timing = spec.timing;
+  if (spec.installation != Installation{}) facts.installation = spec.installation;
+  for (const RecordingFacts& recording : spec.recordings) {
+    if (std::ranges::count(sensor.recordings, recording) == 0)
+      facts.new_recordings.push_back(recording);
+  }
   return facts;
 }
 
