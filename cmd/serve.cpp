@@ -1,6 +1,6 @@
 #include "command.h"
+#include "web/routes.h"
 #include "web/server.h"
-#include "web/site.h"
 
 namespace freezeframe {
 namespace {
@@ -18,10 +18,14 @@ Result<> run(const Options& options) {
   const Result<Address> address = parse_address(options.listen, options.port);
   if (!address) return fail(ErrorCode::usage, "--listen: {}", address.error().message);
   std::unique_ptr<Admin> admin = TRY(Admin::connect(options.cluster, Role::reader));
-  const web::Server server = TRY(web::Server::listen(admin->cluster(), *address));
+  web::Server server = TRY(web::Server::listen(admin->cluster(), *address));
   web::Site site(std::move(admin), options.dataset);
-  fmt::print(stderr, "The console is at {}://{}/\n", server.scheme(), address->text());
-  server.run(std::bind_front(&web::Site::handle, &site));
+  if (const Result<std::string> url = server.url()) {
+    fmt::print(stderr, "The console is at {}\n", *url);
+  } else {
+    fmt::print(stderr, "Listening at {}, but {}\n", address->text(), url.error().message);
+  }
+  server.run(std::bind_front(web::route, std::ref(site)));
 }
 
 Action define(CLI::App& app) {

@@ -46,6 +46,9 @@ class TlsContext {
   std::unique_ptr<TlsSession> dial() const;
   std::unique_ptr<TlsSession> accept() const;
 
+  // For a library that makes its own sessions.
+  SSL_CTX* native() const { return context_.get(); }
+
   Instant certificate_expiry() const;
 
  private:

@@ -1,7 +1,20 @@
 # The console's files go into the program.
-foreach(kind html css js)
-  set(console_file ${CMAKE_CURRENT_LIST_DIR}/console.${kind})
-  file(READ ${console_file} console_${kind})
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${console_file})
+set(type_of.html "text/html")
+set(type_of.css "text/css")
+set(type_of.js "text/javascript")
+set(type_of.txt "text/plain")
+set(console_files "")
+macro(add_console_file name file)
+  file(READ ${file} text)
+  get_filename_component(extension ${name} LAST_EXT)
+  string(APPEND console_files "ConsoleFile{\"/${name}\", \"${type_of${extension}}; charset=utf-8\", "
+         "R\"file(${text})file\"},\n")
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+endmacro()
+
+file(GLOB names CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_LIST_DIR}/console
+     ${CMAKE_CURRENT_LIST_DIR}/console/*)
+foreach(name IN LISTS names)
+  add_console_file(${name} ${CMAKE_CURRENT_LIST_DIR}/console/${name})
 endforeach()
 configure_file(${CMAKE_CURRENT_LIST_DIR}/console_files.h.in generated/console_files.h @ONLY)

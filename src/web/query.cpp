@@ -24,6 +24,13 @@ Result<std::optional<unsigned>> Query::take_number(const std::string& name) {
   return fail(ErrorCode::usage, "{}={} is not a whole number", name, *text);
 }
 
+Result<bool> Query::take_flag(const std::string& name) {
+  const std::optional<std::string> text = take(name);
+  bool on = text.has_value();
+  if (!text || text->empty() || absl::SimpleAtob(*text, &on)) return on;
+  return fail(ErrorCode::usage, "{}={} is neither true nor false", name, *text);
+}
+
 Result<std::string> Query::require(const std::string& name) {
   if (std::optional<std::string> value = take(name)) return std::move(*value);
   return fail(ErrorCode::usage, "the parameter '{}' is missing", name);

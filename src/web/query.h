@@ -1,7 +1,9 @@
 // The parameters of a request. Each is taken once, and one that nobody takes is an error.
 #pragma once
 
-#include "web/exchange.h"
+#include <optional>
+
+#include "web/http.h"
 
 namespace freezeframe::web {
 
@@ -12,6 +14,7 @@ class Query {
   std::vector<std::string> take_all(const std::string& name);
   std::optional<std::string> take(const std::string& name);
   Result<std::optional<unsigned>> take_number(const std::string& name);
+  Result<bool> take_flag(const std::string& name);  // "name", "name=1" or "name=true".
   Result<std::string> require(const std::string& name);
 
   // Fails if a parameter was misspelt or repeated, which would otherwise change the answer unseen.

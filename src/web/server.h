@@ -1,34 +1,31 @@
-// Accepts HTTP connections, and gives each a thread.
+// The HTTP server. One thread does all the I/O, and each request being answered has another.
 #pragma once
 
-#include <functional>
-
-#include "web/exchange.h"
-#include "web/revocations.h"
+#include "runtime/cluster_file.h"
+#include "web/http.h"
 
 namespace freezeframe::web {
 
 class Server {
  public:
-  // An error that it returns before responding becomes the response. Called on many threads.
-  using Handler = std::function<Result<>(const Request&, Exchange&)>;
-
   // Speaks mutual TLS if the cluster does. Otherwise only loopback is allowed, unless the cluster
   // file says `insecure`.
   static Result<Server> listen(const ClusterFile& cluster, const Address& address);
 
-  const char* scheme() const { return tls_ ? "https" : "http"; }
+  Server(Server&& other) noexcept;
+  ~Server();
 
-  [[noreturn]] void run(const Handler& handler) const;
+  // Where a client finds it, by a name that its certificate is valid for. If there is no such name,
+  // the error says how to get one.
+  Result<std::string> url() const;
+
+  [[noreturn]] void run(Handler handler);
 
  private:
-  void serve(Descriptor socket, const Handler& handler) const;
-  Result<> answer(Exchange& exchange, const Request& request, const Handler& handler) const;
+  class Impl;
+  explicit Server(std::unique_ptr<Impl> impl);
 
-  Descriptor listener_;
-  std::unique_ptr<runtime::TlsContext> tls_;
-  std::unique_ptr<Revocations> revocations_;  // With TLS.
-  bool local_only_ = false;
+  std::unique_ptr<Impl> impl_;
 };
 
 }  // namespace freezeframe::web

@@ -1,51 +1,24 @@
-"""`serve`: its pages, and its console in a real browser."""
+"""`serve`: its pages and its connections."""
 
+import contextlib
 import http.client
 import json
-import os
-import shutil
+import resource
 import socket
 import ssl
-from collections.abc import Callable, Iterator
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
 from typing import Any
-from urllib.parse import urlencode
 
 import pytest
-from harness import PATIENCE_S, Cluster, eventually
-
-PORT = 7380
-MARKUP = "<img src=x onerror=alert(1)>"
-
-
-class Site:
-    def __init__(self, cluster: Cluster) -> None:
-        self.cluster = cluster
-        self.url = f"http://{cluster.host}:{PORT}/"
-        process = cluster.spawn("serve", "--listen", f"{cluster.host}:{PORT}")
-        assert process.stderr and "console is at" in process.stderr.readline()
-
-    def request(self, target: str, method: str = "GET", **headers: str) -> tuple[int, bytes]:
-        connection = http.client.HTTPConnection(self.cluster.host, PORT, timeout=PATIENCE_S)
-        connection.request(method, target, headers=headers)
-        with connection.getresponse() as response:
-            return response.status, response.read()
-
-    def get(self, page: str, expect: int = 200, **query: object) -> bytes:
-        code, body = self.request(f"/v1/{page}?{urlencode(query, doseq=True)}")
-        assert code == expect, body
-        return body
+from harness import PATIENCE_S, Cluster, eventually, private_host
+from served import PORT, Site, write_some
 
 
 @pytest.fixture
 def site(cluster: Cluster) -> Site:
     return Site(cluster)
-
-
-def write_some(cluster: Cluster) -> str:
-    records = [{"sensor": name, "values": {"amps": n}}
-               for n in range(50) for name in ("north/relay 7", "south/meter", MARKUP)]
-    answers = cluster.run("write", input="\n".join(map(json.dumps, records))).stdout.splitlines()
-    return str(max(json.loads(answer)["stamp"] for answer in answers))
 
 
 def test_pages_give_the_bytes_that_the_commands_give(site: Site) -> None:
@@ -92,16 +65,72 @@ def test_refusals_have_a_status_a_name_and_no_data(site: Site) -> None:
     eventually(lambda: site.request("/healthz")[0] == 503)
 
 
-def test_garbage_and_idle_clients_disturb_nobody(site: Site) -> None:
+def test_healthz_names_the_group_that_is_down(site: Site) -> None:
+    site.cluster.kill(3)
+    assert site.request("/healthz")[0] == 200
+    site.cluster.kill(4)
+    site.cluster.kill(5)
+    eventually(lambda: b"group 1 waits for nodes 3, 4 and 5" in site.request("/healthz")[1])
+    assert site.request("/healthz")[0] == 503
+    site.cluster.up()
+    eventually(lambda: site.request("/healthz")[0] == 200)
+
+
+def test_garbage_is_refused(site: Site) -> None:
     address = site.cluster.host, PORT
-    idle = [socket.create_connection(address) for _ in range(20)]
-    for garbage in (b"\x00\xff" * 50, b"GET /%zz HTTP/1.1\r\n\r\n", b"GET /" + b"a" * 9000):
+    for garbage in (b"\x00\xff" * 50, b"GET /%zz HTTP/1.1\r\n\r\n", b"GET /" + b"a" * 90_000):
         with socket.create_connection(address, PATIENCE_S) as client:
             client.sendall(garbage)
             assert client.recv(12) == b"HTTP/1.1 400"
     site.get("status")
-    for client in idle:
-        client.close()
+
+
+@pytest.mark.parametrize("descriptors", [4096, 512])
+def test_idle_connections_hold_no_thread_and_shut_nobody_out(
+        cluster: Cluster, descriptors: int) -> None:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    site = Site(cluster)
+    resource.prlimit(site.process.pid, resource.RLIMIT_NOFILE, (descriptors, descriptors))
+    with contextlib.ExitStack() as stack:
+        idle = [stack.enter_context(socket.create_connection((cluster.host, PORT), PATIENCE_S))
+                for _ in range(1000)]
+        idle[-1].sendall(b"GET /healthz HTT")
+        assert site.request("/healthz")[0] == 200
+        assert len(list(Path(f"/proc/{site.process.pid}/task").iterdir())) < 20
+        # It answered without waiting for them to time out, or else it closed the oldest.
+        waiting = idle[0 if descriptors > 2000 else -2]
+        waiting.sendall(b"GET /healthz HTTP/1.1\r\n\r\n")
+        assert waiting.recv(12) == b"HTTP/1.1 200"
+        assert descriptors > 2000 or idle[0].recv(1) == b""
+
+
+def test_one_connection_serves_many_requests(site: Site) -> None:
+    end = write_many(site.cluster)
+    connection = http.client.HTTPConnection(site.cluster.host, PORT, timeout=PATIENCE_S)
+    connection.connect()
+    first = connection.sock
+    for method, target, status in [
+            ("GET", f"/v1/at?t={end}&wait=60s", 200), ("GET", "/v1/at", 400), ("HEAD", "/", 200),
+            ("GET", f"/v1/range?t0=@0&t1={end}", 200), ("HEAD", f"/v1/range?t0=@0&t1={end}", 200),
+            ("DELETE", "/", 405), ("GET", "/healthz", 200)]:
+        connection.request(method, target)
+        response = connection.getresponse()
+        assert (response.status, bool(response.read())) == (status, method != "HEAD")
+        assert connection.sock is first
+
+
+def write_many(cluster: Cluster) -> str:
+    """Enough for an answer to be sent in pieces."""
+    line = json.dumps({"sensor": "s" * 200, "values": {"amps": 1}}) + "\n"
+    answers = cluster.run("write", input=line * 2000).stdout.splitlines()
+    return str(json.loads(answers[-1])["stamp"])
+
+
+def test_http_1_0_gets_streams(site: Site) -> None:
+    end = write_many(site.cluster)
+    whole = site.get("range", t0="@0", t1=end, wait="60s")
+    assert whole.count(b"\n") == 2000
+    assert site.open(f"/v1/range?t0=@0&t1={end}", "1.0").read() == whole
 
 
 def test_with_tls_it_needs_a_certificate_that_is_not_revoked(
@@ -127,60 +156,27 @@ def test_with_tls_it_needs_a_certificate_that_is_not_revoked(
     eventually(lambda: ask() == 403)
 
 
-@pytest.fixture
-def browser() -> Iterator[Any]:
-    webdriver = pytest.importorskip("selenium.webdriver")
-    driver = shutil.which("chromedriver") or pytest.skip("needs chromium-driver")
-    options = webdriver.ChromeOptions()
-    for flag in ("headless", "disable-gpu", "disable-quic", "disable-background-networking",
-                 "disable-component-update", "disable-sync", "window-size=1300,1200",
-                 "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
-                 *(["no-sandbox"] if os.geteuid() == 0 else [])):
-        options.add_argument(f"--{flag}")
-    service = webdriver.chrome.service.Service(driver)
-    with webdriver.Chrome(service=service, options=options) as chrome:
-        yield chrome
+def test_the_https_address_that_it_prints_verifies(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(groups=1, tls=True)
+    context = ssl.create_default_context(cafile=cluster.dir / "certs" / "ca.pem")
+    context.load_cert_chain(cluster.dir / "certs" / "reader.pem")
 
+    def greeting(host: str, **env: str) -> str:
+        with socket.create_server((host, 0)) as probe:
+            port = probe.getsockname()[1]
+        process = cluster.spawn("serve", "--listen", f"{host}:{port}", env=cluster.env | env)
+        assert process.stderr
+        return str(process.stderr.readline())
 
-def test_the_console_shows_groups_a_picture_and_waveforms(site: Site, browser: Any) -> None:
-    def texts(selector: str) -> list[str]:
-        script = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)"
-        return list(browser.execute_script(script, selector))
+    def verifies(line: str) -> bool:
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+        return bool(opener.open(line.split()[-1] + "healthz").read() == b"ok\n")
 
-    def pick(instant: str) -> None:
-        field = browser.find_element("id", "instant")
-        field.clear()
-        field.send_keys(instant + "\n")
-
-    end = write_some(site.cluster)
-    site.cluster.run("at", end, "--wait", "60s")
-    browser.get(site.url)
-    eventually(lambda: texts(".group b") == ["0", "1", "directory"] and texts("#lag .trace"))
-    pick(end)
-    eventually(lambda: texts("#picture-note") == [f"3 sensors at {end}"])
-    assert texts("#picture td:last-child") == ["49"] * 3
-    assert MARKUP in texts("#picture button") and not texts("img")
-    browser.find_element("xpath", "//button[.='south/meter']").click()
-    eventually(lambda: texts("#waveforms-note") == ["south/meter around the instant"])
-    assert texts("#waveforms figcaption") == ["amps"]
-    assert browser.get_log("browser") == []
-
-    pick("now+1h")
-    eventually(lambda: "unstable" in texts("#picture-note")[0] and not texts("#picture td"))
-    site.cluster.kill(4)
-    site.cluster.kill(5)
-    eventually(lambda: texts(".held .down") == ["4", "5"])
-    assert "nodes 4 and 5" in texts("#verdict")[0]
-    loaded = browser.execute_script(
-        "return performance.getEntriesByType('resource').map(entry => entry.name)")
-    assert loaded and all(url.startswith(site.url) for url in loaded)
-
-
-def test_the_console_opens_an_archive_at_its_last_record(site: Site, browser: Any) -> None:
-    file = site.cluster.dir / "event.csv"
-    file.write_text("time,volts\n2020-01-01T00:00:00Z,1\n2020-01-01T00:00:00.1Z,2\n")
-    site.cluster.run("import", file, "--dataset", "event")
-    browser.get(site.url)
-    eventually(lambda: browser.find_elements("css selector", "option[value=event]"))[0].click()
-    eventually(lambda: "00:00:00.100000000Z" in browser.find_element("id", "picture-note").text)
-    eventually(lambda: browser.find_elements("css selector", "#waveforms .trace"))
+    assert verifies(greeting("127.0.0.1"))
+    other = private_host()
+    remedy = greeting(other)
+    assert "https://" not in remedy and f"--host {other}" in remedy
+    own = str(cluster.dir / "console.pem")
+    cluster.run("cert", "console", "--role", "reader", "--host", other, "--out", own)
+    assert verifies(greeting(other, FREEZEFRAME_CERT=own))

@@ -1,0 +1,48 @@
+#include "web/call.h"
+
+#include "web/read_arguments.h"
+
+namespace freezeframe::web {
+namespace {
+
+// A waiting request holds one of the places for reads.
+constexpr Duration wait_max = 60s;
+
+Result<std::string_view> type_of(const std::string& format, Shape shape) {
+  if (format == "json") return shape == Shape::rows ? "application/x-ndjson" : json_type;
+  if (format == "csv" && shape != Shape::object) return "text/csv; charset=utf-8";
+  if (format == "raw" && shape == Shape::picture) return "application/octet-stream";
+  constexpr std::array choices{"json, csv or raw", "json or csv", "json"};
+  return fail(ErrorCode::usage, "the format here must be {}", choices.at(raw(shape)));
+}
+
+}  // namespace
+
+std::string Call::take_dataset() { return query.take("dataset").value_or(site.default_dataset()); }
+
+Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instants) {
+  std::vector<std::string> texts;
+  texts.reserve(instants.size());
+  for (const std::string& name : instants) texts.push_back(TRY(query.require(name)));
+  const Moments moments = TRY(Moments::parse(texts, query.take("tz").value_or("UTC")));
+
+  ReadArguments arguments;
+  arguments.globs = query.take_all("sensors");
+  arguments.tags = query.take_all("tag");
+  arguments.wait = query.take("wait").value_or(arguments.wait);
+  arguments.replica = TRY(query.take_number("replica"));
+
+  const std::string format = query.take("format").value_or("json");
+  const std::string dataset = take_dataset();
+  TRY(query.finish());
+  response.type = TRY(type_of(format, shape));
+
+  Read read{.notation = format == "csv" ? Notation::csv : Notation::json, .raw = format == "raw"};
+  read.options = TRY(arguments.parse());
+  if (read.options.wait > wait_max) return fail(ErrorCode::usage, "the wait may be at most 60s");
+  read.reader = TRY(site.reader_of(dataset));
+  read.instants = TRY(moments.resolve(*read.reader, read.options));
+  return read;
+}
+
+}  // namespace freezeframe::web

@@ -1,0 +1,37 @@
+// One request, as a page's function gets it.
+#pragma once
+
+#include "text/cells.h"
+#include "web/query.h"
+#include "web/site.h"
+
+namespace freezeframe::web {
+
+struct Read {
+  std::shared_ptr<Reader> reader;
+  ReadOptions options;
+  std::vector<Instant> instants;
+  Notation notation = Notation::json;
+  bool raw = false;
+};
+
+// What a read gives, which decides its formats.
+enum class Shape {
+  picture,  // json, csv or raw.
+  rows,     // Lines of json, or csv.
+  object,   // json.
+};
+
+struct Call {
+  Site& site;
+  Query query;
+  Response& response;
+
+  std::string take_dataset();
+
+  // Takes the parameters that all reads have, and the instants with these names, and sets the
+  // response's type. It refuses any other, so a page takes its own first.
+  Result<Read> take_read(Shape shape, const std::vector<std::string>& instants);
+};
+
+}  // namespace freezeframe::web

@@ -1,0 +1,256 @@
+#include "web/connection.h"
+
+#include <poll.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl/ssl_stream.hpp>
+#include <boost/url.hpp>
+#include <boost/url/src.hpp>
+#include <future>
+#include <thread>
+
+namespace freezeframe::web {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+
+// A client gets this long to send its next request, and to take some more of an answer.
+constexpr std::chrono::seconds patience{60};
+
+// Room for a URL that names a thousand sensors.
+constexpr std::size_t head_size_max = 64 << 10;
+
+// The console may load only what this server has, and no other site may frame it.
+constexpr std::array<std::pair<const char*, const char*>, 4> common_headers{{
+    {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
+    {"X-Content-Type-Options", "nosniff"},
+    {"Cache-Control", "no-store"},
+    {"Allow", "GET, HEAD"},
+}};
+
+Result<Request> request_in(const http::request<http::empty_body>& message) {
+  const auto url = boost::urls::parse_origin_form(message.target());
+  if (!url) return fail(ErrorCode::usage, "the URL is malformed: {}", url.error().message());
+  Request request{
+      .reads = message.method() == http::verb::get || message.method() == http::verb::head,
+      .host{message[http::field::host]},
+      .path = url->path()};
+  boost::urls::encoding_opts as_forms_do;
+  as_forms_do.space_as_plus = true;
+  for (const auto& parameter : url->params(as_forms_do)) {
+    if (!parameter.key.empty()) request.query.emplace(parameter.key, parameter.value);
+  }
+  return request;
+}
+
+// Belongs to the server's thread. A handler's thread reaches it through a Reply.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(asio::ip::tcp::socket socket, SSL_CTX* tls, Connections& all)
+      : all_(all), tcp_(std::move(socket)), descriptor_(tcp_.socket().native_handle()) {
+    ++all_.open;
+    if (tls == nullptr) return;
+    SSL_CTX_up_ref(tls);
+    asio::ssl::context context(tls);  // Takes that reference, and the stream takes its own.
+    tls_.emplace(tcp_, context);
+  }
+
+  ~Connection() {
+    set_idle(false);
+    --all_.open;
+  }
+
+  void start() {
+    if (!tls_) return read_request();
+    set_idle(true);
+    tcp_.expires_after(patience);
+    tls_->async_handshake(asio::ssl::stream_base::server,
+                          [self = shared_from_this()](beast::error_code error) {
+                            // Lingering lets the client read the alert that says why it failed.
+                            error ? self->linger() : self->read_request();
+                          });
+  }
+
+ private:
+  class Reply;
+  using Serializer = http::response_serializer<http::buffer_body>;
+  using Sent = std::promise<beast::error_code>;
+
+  void set_idle(bool idle) {
+    if (idle_place_) all_.idle.erase(*std::exchange(idle_place_, std::nullopt));
+    if (idle) idle_place_ = all_.idle.insert(all_.idle.end(), &tcp_.socket());
+  }
+
+  void read_request() {
+    set_idle(true);
+    parser_.emplace().header_limit(head_size_max);
+    tcp_.expires_after(patience);
+    auto then = [self = shared_from_this()](beast::error_code error, std::size_t) {
+      self->on_request(error);
+    };
+    tls_ ? http::async_read_header(*tls_, input_, *parser_, std::move(then))
+         : http::async_read_header(tcp_, input_, *parser_, std::move(then));
+  }
+
+  void on_request(beast::error_code error);
+  static void answer(std::shared_ptr<Connection> self, const Result<Request>& request);
+
+  Result<> check_client() { return tls_ ? all_.check_client(*client_) : Result<>(); }
+
+  // Writes as much as the serializer has been given.
+  void write(Serializer& serializer, bool head_only, Sent sent) {
+    tcp_.expires_after(patience);
+    auto then = [this, &serializer, head_only, sent = std::move(sent)](beast::error_code error,
+                                                                       std::size_t) mutable {
+      if (error == http::error::need_buffer) return sent.set_value({});
+      const bool done = head_only ? serializer.is_header_done() : serializer.is_done();
+      error || done ? sent.set_value(error) : write(serializer, head_only, std::move(sent));
+    };
+    tls_ ? http::async_write_some(*tls_, serializer, std::move(then))
+         : http::async_write_some(tcp_, serializer, std::move(then));
+  }
+
+  void close() {
+    set_idle(true);
+    tcp_.expires_after(patience);
+    if (!tls_) return linger();
+    tls_->async_shutdown([self = shared_from_this()](beast::error_code) {});
+  }
+
+  // Closing a socket that has unread bytes resets it, and the client may then lose our last words.
+  void linger() {
+    ::shutdown(tcp_.socket().native_handle(), SHUT_WR);
+    input_.clear();
+    tcp_.async_read_some(input_.prepare(4096),
+                         [self = shared_from_this()](beast::error_code error, std::size_t) {
+                           if (!error) self->linger();
+                         });
+  }
+
+  // HTTP/1.0 has no last chunk, so only a reset tells it that an answer is not whole.
+  void reset() {
+    beast::error_code ignored;
+    tcp_.socket().set_option(asio::socket_base::linger(true, 0), ignored);
+    tcp_.close();
+  }
+
+  Connections& all_;
+  beast::tcp_stream tcp_;
+  const int descriptor_;
+  std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_;
+  const X509* client_ = nullptr;  // Owned by `tls_`.
+  beast::flat_buffer input_;
+  std::optional<http::request_parser<http::empty_body>> parser_;
+  std::optional<decltype(Connections::idle)::iterator> idle_place_;
+};
+
+class Connection::Reply final : public Response {
+ public:
+  explicit Reply(Connection& connection) : connection_(connection) {
+    const auto& request = connection.parser_->get();
+    const bool understood = connection.parser_->is_header_done();
+    message_.version(understood ? request.version() : 11);
+    // A body is never read, so nothing can follow a request that has one.
+    message_.keep_alive(connection.parser_->is_done() && request.keep_alive());
+    head_only_ = understood && request.method() == http::verb::head;
+  }
+
+  bool client_has_gone() const override {
+    pollfd watched{.fd = connection_.descriptor_, .events = POLLRDHUP};
+    return ::poll(&watched, 1, 0) > 0;
+  }
+
+  // Gives what the connection must do next.
+  auto finish(const Result<>& outcome) {
+    if (!outcome && !serializer_) refuse(outcome.error());
+    const bool whole = outcome || !serializer_ ? send(true).has_value() : head_only_;
+    if (!whole) return &Connection::reset;
+    return message_.keep_alive() ? &Connection::read_request : &Connection::close;
+  }
+
+ private:
+  Result<> send(bool last) override {
+    if (!serializer_) {
+      begin(last);
+    } else if (head_only_) {
+      return {};
+    } else {
+      TRY(connection_.check_client());  // A stream may go on for ever.
+    }
+    message_.body() = {held_.empty() ? nullptr : held_.data(), held_.size(), !last};
+    Sent sent;
+    std::future<beast::error_code> error = sent.get_future();
+    asio::post(connection_.tcp_.get_executor(), [this, sent = std::move(sent)]() mutable {
+      connection_.write(*serializer_, head_only_, std::move(sent));
+    });
+    if (error.get()) return fail(ErrorCode::failed, "the client has gone");
+    if (head_only_ && !last) return fail(ErrorCode::failed, "only the head was wanted");
+    return {};
+  }
+
+  void begin(bool whole) {
+    message_.result(status);
+    message_.set(http::field::content_type, type);
+    for (const auto& [name, value] : common_headers) message_.set(name, value);
+    for (const auto& [name, value] : headers) message_.insert(name, value);
+    if (whole) {
+      message_.content_length(held_.size());
+    } else if (message_.version() >= 11) {
+      message_.chunked(true);
+    } else {
+      message_.keep_alive(false);
+    }
+    // An empty first piece would keep the head back, unless that is split off.
+    serializer_.emplace(message_).split(head_only_ || held_.empty());
+  }
+
+  Connection& connection_;
+  http::response<http::buffer_body> message_;
+  std::optional<Serializer> serializer_;
+  bool head_only_ = false;
+};
+
+void Connection::on_request(beast::error_code error) {
+  const bool malformed = error.category() == make_error_code(http::error::bad_method).category() &&
+                         error != http::error::end_of_stream &&
+                         error != http::error::partial_message;
+  if (error && !malformed) return;
+  set_idle(false);
+  if (tls_) client_ = SSL_get0_peer_certificate(tls_->native_handle());
+  Result<Request> request =
+      malformed ? fail(ErrorCode::usage, "this is not an HTTP request: {}", error.message())
+                : request_in(parser_->get());
+  try {
+    std::thread(answer, shared_from_this(), std::move(request)).detach();
+  } catch (const std::system_error&) {
+    reset();
+  }
+}
+
+// Runs on a thread of its own, and hands `self` back, so that only the server's thread destroys it.
+void Connection::answer(std::shared_ptr<Connection> self, const Result<Request>& request) {
+  Reply reply(*self);
+  const auto next = reply.finish([&]() -> Result<> {
+    TRY(self->check_client());
+    try {
+      return self->all_.handler(TRY(request), reply);
+    } catch (const std::exception& error) {
+      return fail(ErrorCode::failed, "{}", error.what());
+    }
+  }());
+  const auto server_thread = self->tcp_.get_executor();
+  asio::post(server_thread, std::bind_front(next, std::move(self)));
+}
+
+}  // namespace
+
+void serve_connection(asio::ip::tcp::socket socket, SSL_CTX* tls, Connections& all) {
+  std::make_shared<Connection>(std::move(socket), tls, all)->start();
+}
+
+}  // namespace freezeframe::web

@@ -1,0 +1,60 @@
+// The pages that say how the cluster, and this server, are doing.
+#include <fmt/format.h>
+
+#include "admin/diagnosis.h"
+#include "text/json_line.h"
+#include "web/routes.h"
+
+namespace freezeframe::web {
+namespace {
+
+// A frontier this far behind is no hiccup, whatever holds it.
+constexpr Duration stalled_after = 5s;
+
+// Why new records cannot be saved or read. A slow gateway or one dead replica is no such reason.
+std::vector<std::string> outages_in(const Survey& survey, const Diagnosis& diagnosis) {
+  std::vector<std::string> outages;
+  for (const auto& [id, group] : survey.catalog->groups) {
+    const bool needed = id == directory_group || group.dataset == diagnosis.dataset;
+    if (!needed || !lacks_majority(group, survey.status.at(id))) continue;
+    if (const std::optional<Holdup> holdup = holdup_of(survey, group))
+      outages.push_back(holdup->why);
+  }
+  const bool stalled = diagnosis.lateness && diagnosis.lag > *diagnosis.lateness + stalled_after;
+  if (outages.empty() && stalled) {
+    outages.push_back(diagnosis.held_by ? diagnosis.held_by->why : "the frontier has stopped");
+  }
+  return outages;
+}
+
+}  // namespace
+
+Result<> serve_status(Call& call) {
+  const std::string dataset = call.take_dataset();
+  TRY(call.query.finish());
+  const Diagnosis diagnosis = TRY(diagnose(*TRY(call.site.recent_survey()), dataset));
+  return call.response.write(json_line(to_json(diagnosis)));
+}
+
+Result<> serve_healthz(Call& call) {
+  const std::shared_ptr<const Survey> survey = TRY(call.site.recent_survey());
+  const auto outages = outages_in(*survey, TRY(diagnose(*survey, call.take_dataset())));
+  if (!outages.empty()) return fail(ErrorCode::unavailable, "{}", fmt::join(outages, "; "));
+  call.response.type = text_type;
+  return call.response.write("ok\n");
+}
+
+Result<> serve_metrics(Call& call) {
+  const Site::Counts& counts = call.site.counts;
+  Metrics page;
+  add_process_metrics(page);
+  page.counter("http_requests_total", "HTTP requests.", static_cast<double>(counts.requests));
+  page.counter("http_failures_total", "HTTP requests that were refused or cut short.",
+               static_cast<double>(counts.failures));
+  page.gauge("http_reads_in_progress", "Reads being answered, subscriptions included.",
+             static_cast<double>(counts.reads_in_progress));
+  call.response.type = "text/plain; version=0.0.4; charset=utf-8";
+  return call.response.write(page.text());
+}
+
+}  // namespace freezeframe::web

@@ -1,0 +1,55 @@
+#include "web/http.h"
+
+#include "text/json_line.h"
+
+namespace freezeframe::web {
+namespace {
+
+constexpr std::size_t piece_size = 64 << 10;
+
+unsigned status_of(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::usage:
+    case ErrorCode::invalid:
+      return 400;
+    case ErrorCode::denied:
+      return 403;
+    case ErrorCode::not_found:
+      return 404;
+    case ErrorCode::unstable:
+      return 409;
+    case ErrorCode::expired:
+    case ErrorCode::lost:
+      return 410;
+    case ErrorCode::overloaded:
+      return 429;
+    case ErrorCode::unavailable:
+      return 503;
+    default:
+      return 500;
+  }
+}
+
+}  // namespace
+
+Result<> Response::write(std::string_view text) {
+  if (held_.size() >= piece_size) TRY(flush());
+  held_ += text;
+  return {};
+}
+
+Result<> Response::flush() {
+  Result<> sent = send(false);
+  held_.clear();
+  return sent;
+}
+
+void Response::refuse(const Error& error) {
+  status = status_of(error.code);
+  type = json_type;
+  headers.clear();
+  held_ =
+      json_line(nlohmann::ordered_json{{"error", name_of(error.code)}, {"message", error.message}});
+}
+
+}  // namespace freezeframe::web

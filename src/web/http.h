@@ -1,0 +1,54 @@
+// A request and its response, as the code that answers sees them.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/fail.h"
+
+namespace freezeframe::web {
+
+struct Request {
+  bool reads = false;  // GET or HEAD.
+  std::string host;
+  std::string path;
+  std::multimap<std::string, std::string> query;  // Decoded.
+};
+
+constexpr std::string_view json_type = "application/json";
+constexpr std::string_view text_type = "text/plain; charset=utf-8";
+
+// What is written is held until there is a good deal of it, so a short answer goes out whole, and
+// one that fails early becomes a plain refusal. One that fails later is cut off in a way that
+// clients report as an error.
+class Response {
+ public:
+  // These count until the first piece is sent.
+  unsigned status = 200;
+  std::string type{json_type};
+  std::vector<std::pair<std::string, std::string>> headers;
+
+  // Both block while the client is behind, and fail once it has gone.
+  Result<> write(std::string_view text);
+  Result<> flush();
+
+  // For a handler that waits with nothing to write.
+  virtual bool client_has_gone() const = 0;
+
+  // Puts `{"error": ..., "message": ...}` in the place of whatever is held.
+  void refuse(const Error& error);
+
+ protected:
+  ~Response() = default;
+
+  // Sends what is held, after the head if that has not gone yet.
+  virtual Result<> send(bool last) = 0;
+
+  std::string held_;
+};
+
+// Runs on a thread of its own, so it may block. An error that it returns becomes the response.
+using Handler = std::function<Result<>(const Request&, Response&)>;
+
+}  // namespace freezeframe::web

@@ -1,0 +1,66 @@
+#include "web/routes.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "console_files.h"
+
+namespace freezeframe::web {
+namespace {
+
+// Each holds a thread, and perhaps a whole picture as text.
+constexpr std::size_t reads_in_progress_max = 256;
+
+struct Route {
+  std::string_view path;
+  Result<> (*serve)(Call&);
+};
+
+constexpr std::array read_routes{
+    Route{"/v1/at", serve_at},
+    Route{"/v1/range", serve_range},
+    Route{"/v1/summary", serve_summary},
+};
+
+// These are answered however many reads are in progress.
+constexpr std::array health_routes{
+    Route{"/v1/status", serve_status},
+    Route{"/healthz", serve_healthz},
+    Route{"/metrics", serve_metrics},
+};
+
+Result<> run_read(const Route& route, Call& call) {
+  std::atomic<std::size_t>& in_progress = call.site.counts.reads_in_progress;
+  const absl::Cleanup leave = [&] { --in_progress; };
+  if (++in_progress <= reads_in_progress_max) return route.serve(call);
+  return fail(ErrorCode::overloaded, "{} reads are in progress already", reads_in_progress_max);
+}
+
+Result<> run(std::string_view path, Call& call) {
+  std::string known;
+  for (const Route& route : read_routes) {
+    if (route.path == path) return run_read(route, call);
+    known.append(", ").append(route.path);
+  }
+  for (const Route& route : health_routes) {
+    if (route.path == path) return route.serve(call);
+    known.append(", ").append(route.path);
+  }
+  for (const ConsoleFile& file : console_files) {
+    if (file.path != (path == "/" ? "/index.html" : path)) continue;
+    call.response.type = file.type;
+    return call.response.write(file.text);
+  }
+  return fail(ErrorCode::not_found, "there is no such page; try /{}", known);
+}
+
+}  // namespace
+
+Result<> route(Site& site, const Request& request, Response& response) {
+  ++site.counts.requests;
+  Call call{site, Query(request), response};
+  Result<> outcome = run(request.path, call);
+  if (!outcome) ++site.counts.failures;
+  return outcome;
+}
+
+}  // namespace freezeframe::web

@@ -1,0 +1,21 @@
+// The pages of `freezeframe serve`. docs/http.md describes them.
+#pragma once
+
+#include "web/call.h"
+
+namespace freezeframe::web {
+
+// Finds the page that a request names, and runs it.
+Result<> route(Site& site, const Request& request, Response& response);
+
+// reads.cpp
+Result<> serve_at(Call& call);
+Result<> serve_range(Call& call);
+Result<> serve_summary(Call& call);
+
+// health.cpp
+Result<> serve_status(Call& call);
+Result<> serve_healthz(Call& call);
+Result<> serve_metrics(Call& call);
+
+}  // namespace freezeframe::web
