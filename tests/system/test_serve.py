@@ -122,14 +122,14 @@ def test_one_connection_serves_many_requests(site: Site) -> None:
 def write_many(cluster: Cluster) -> str:
     """Enough for an answer to be sent in pieces."""
     line = json.dumps({"sensor": "s" * 200, "values": {"amps": 1}}) + "\n"
-    answers = cluster.run("write", input=line * 2000).stdout.splitlines()
+    answers = cluster.run("write", input=line * 20_000).stdout.splitlines()
     return str(json.loads(answers[-1])["stamp"])
 
 
 def test_http_1_0_gets_streams(site: Site) -> None:
     end = write_many(site.cluster)
     whole = site.get("range", t0="@0", t1=end, wait="60s")
-    assert whole.count(b"\n") == 2000
+    assert whole.count(b"\n") == 20_000
     assert site.open(f"/v1/range?t0=@0&t1={end}", "1.0").read() == whole
 
 
