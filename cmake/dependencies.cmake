@@ -19,3 +19,14 @@ foreach(name zstd xxhash absl_time absl_time_zone absl_civil_time absl_strings
   target_link_libraries(dependencies INTERFACE ${${name}_archive})
 endforeach()
 target_link_libraries(dependencies INTERFACE Boost::headers Threads::Threads ${CMAKE_DL_LIBS})
+
+# Reads packet captures. Debian's archive can also listen on D-Bus, which cannot be linked
+# statically; reading files never calls those two functions.
+find_library(pcap_shared libpcap.so REQUIRED)
+find_library(pcap_archive libpcap.a)
+add_library(pcap INTERFACE)
+set(links_archives $<BOOL:$<TARGET_PROPERTY:LINKS_ARCHIVES>>)
+target_link_libraries(pcap INTERFACE $<IF:${links_archives},${pcap_archive},${pcap_shared}>)
+foreach(function dbus_create dbus_findalldevs)
+  target_link_options(pcap INTERFACE $<${links_archives}:-Wl,--defsym=${function}=abort>)
+endforeach()

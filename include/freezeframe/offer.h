@@ -20,6 +20,8 @@ struct Offer {
   std::span<const Token> causes;
   std::uint64_t ticket = 0;  // Any number; it comes back with the verdict.
   Duration waited{};  // How long before this poll it arrived, if known. Sharpens corrections.
+  // An archive judges no clock: it stamps a record this long after its time, and keeps its flags.
+  Duration stamp_offset{};
 };
 
 // The final verdicts of some records, one for each offer. It lasts as long as the call that it is

@@ -21,8 +21,8 @@ constexpr Duration log_rejections_every = 10s;
 // count reports.
 bool continues(const SensorSpec& spec, const std::vector<Channel>& channels,
                const std::vector<Tag>& tags, const Timing& timing) {
-  return spec.channels == channels && spec.timing.rate == timing.rate &&
-         std::ranges::count(tags, spec.tags.front()) > 0;
+  return std::ranges::equal(spec.channels, channels, &Channel::agrees_with) &&
+         spec.timing.rate == timing.rate && std::ranges::count(tags, spec.tags.front()) > 0;
 }
 
 SensorSpec describe(const DeviceSettings& device, const c37::StreamConfig& config,

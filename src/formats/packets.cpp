@@ -1,10 +1,15 @@
 #include "formats/packets.h"
 
+#include <arpa/inet.h>
+#include <pcap/pcap.h>
+
+#include <algorithm>
+#include <array>
 #include <boost/endian/conversion.hpp>
 #include <map>
+#include <memory>
 #include <optional>
 
-#include "base/bytes.h"
 #include "base/fail.h"
 #include "formats/characters.h"
 
@@ -14,17 +19,8 @@ namespace {
 using boost::endian::load_big_u16;
 using boost::endian::load_big_u32;
 
-constexpr std::uint32_t pcap_micros = 0xA1B2'C3D4;
-constexpr std::uint32_t pcap_nanos = 0xA1B2'3C4D;
-constexpr std::uint32_t pcapng_section = 0x0A0D'0D0A;
-constexpr std::uint32_t pcapng_order = 0x1A2B'3C4D;
-constexpr std::uint8_t tcp = 6;
-constexpr std::uint8_t udp = 17;
-
 // Segments that may wait for an earlier one, before that is taken to be missing from the capture.
 constexpr std::size_t early_segments_max = 4096;
-
-bool is_pcap_magic(std::uint32_t word) { return word == pcap_micros || word == pcap_nanos; }
 
 ByteSpan after(ByteSpan bytes, std::size_t size) {
   return bytes.subspan(std::min(size, bytes.size()));
@@ -34,101 +30,176 @@ ByteSpan up_to(ByteSpan bytes, std::size_t size) {
 }
 
 // The IP packet inside a frame; or nothing, if it holds something else.
-Result<ByteSpan> strip_link(std::uint32_t link_type, ByteSpan frame) {
+Result<ByteSpan> strip_link(int link_type, ByteSpan frame) {
   std::size_t type_at = 12;
   std::size_t size = 14;
   switch (link_type) {
-    case 0:  // Loopback.
-    case 108:
+    case DLT_NULL:
+    case DLT_LOOP:
       return after(frame, 4);
-    case 101:  // Bare IP.
-    case 228:
-    case 229:
+    case DLT_RAW:
+    case DLT_IPV4:
+    case DLT_IPV6:
       return frame;
-    case 113:  // Linux's cooked captures.
+    case DLT_LINUX_SLL:
       type_at = 14;
       size = 16;
       break;
-    case 276:
+    case DLT_LINUX_SLL2:
       type_at = 0;
       size = 20;
       break;
-    case 1:
+    case DLT_EN10MB:
       break;
     default:
       return fail(ErrorCode::invalid, "its link type, {}, is not Ethernet, loopback or IP",
-                  link_type);
+                  pcap_datalink_val_to_description_or_dlt(link_type));
   }
-  for (; size <= frame.size(); type_at = size + 2, size += 4) {
+  for (; size <= frame.size(); type_at = size - 2) {
     const unsigned type = load_big_u16(&frame[type_at]);
     if (type == 0x0800 || type == 0x86DD) return after(frame, size);
-    if (type != 0x8100 && type != 0x88A8) break;  // Those are VLAN tags.
+    const bool vlan = type == 0x8100 || type == 0x88A8 || type == 0x9100;
+    if (!vlan && type != 0x892F) break;  // That is the tag of HSR, a substation's ring.
+    size += vlan ? 4 : 6;
   }
   return ByteSpan();
 }
 
+// What an IP packet carries. Only `bytes` of its `size` may have been captured.
+struct Carried {
+  std::string_view addresses;  // The sender's, then the receiver's.
+  std::uint8_t protocol = 0;
+  ByteSpan bytes;
+  std::size_t size = 0;
+
+  void skip(std::size_t header) {
+    bytes = after(bytes, header);
+    size -= std::min(size, header);
+  }
+};
+
+// Takes packets apart, and puts each flow's bytes in order.
 class Flows {
  public:
   explicit Flows(const std::function<void(const Payload&)>& each) : each_(each) {}
 
+  // A length of zero means that the network card was to cut the packet up.
   void take_ip(ByteSpan packet) {
     if (packet.size() >= 20 && packet[0] >> 4 == 4) {
-      const std::size_t size = load_big_u16(&packet[2]);  // Zero if the card was to cut it up.
-      const ByteSpan body = after(size == 0 ? packet : up_to(packet, size), 4 * (packet[0] & 0x0F));
-      const std::string_view addresses = as_text(packet.subspan(12, 8));
-      const unsigned fragment = load_big_u16(&packet[6]) & 0x3FFF;
-      if (fragment == 0) return take_segment(addresses, packet[9], body);
-      take_fragment(addresses, packet[9], load_big_u16(&packet[4]), fragment, body);
+      const std::size_t length = load_big_u16(&packet[2]);
+      const std::size_t size = length == 0 ? packet.size() : length;
+      Carried carried{as_text(packet.subspan(12, 8)), packet[9], up_to(packet, size), size};
+      carried.skip(std::size_t{4} * (packet[0] & 0x0F));
+      const unsigned fragment = load_big_u16(&packet[6]);
+      take_fragment(carried, load_big_u16(&packet[4]), std::size_t{8} * (fragment & 0x1FFF),
+                    (fragment & 0x2000) == 0);
     } else if (packet.size() >= 40 && packet[0] >> 4 == 6) {
-      take_segment(as_text(packet.subspan(8, 32)), packet[6],
-                   up_to(after(packet, 40), load_big_u16(&packet[4])));
+      const std::size_t length = load_big_u16(&packet[4]);
+      const std::size_t size = length == 0 ? packet.size() - 40 : length;
+      take_carried(
+          {as_text(packet.subspan(8, 32)), packet[6], up_to(after(packet, 40), size), size});
     }
   }
 
   void finish() {
+    while (!datagrams_.empty()) give_up(datagrams_.begin());
     for (auto& [key, flow] : flows_) close(flow);
   }
 
  private:
   struct Flow {
     std::size_t number = 0;
-    std::string_view sender;
+    std::string sender;
     std::optional<std::int64_t> next;  // The sequence number expected, which here never wraps.
     std::multimap<std::int64_t, Bytes> early;
   };
 
   struct Datagram {
-    std::map<std::size_t, ByteSpan> pieces;
+    std::map<std::size_t, Bytes> pieces;  // By offset.
     std::size_t bytes = 0;
     std::optional<std::size_t> size;
   };
 
+  using Datagrams = std::map<std::tuple<std::string, std::uint8_t, std::uint32_t>, Datagram>;
+
+  // Passes IPv6's extension headers.
+  void take_carried(Carried carried) {
+    while (carried.bytes.size() >= 8) {
+      const ByteSpan header = carried.bytes;
+      const std::uint8_t kind = std::exchange(carried.protocol, header[0]);
+      if (kind == IPPROTO_TCP || kind == IPPROTO_UDP) {
+        carried.protocol = kind;
+        return take_segment(carried);
+      }
+      if (kind == IPPROTO_FRAGMENT) {
+        carried.skip(8);
+        const unsigned place = load_big_u16(&header[2]);
+        if (place == 0) continue;
+        if (carried.protocol == IPPROTO_FRAGMENT) return;
+        return take_fragment(carried, load_big_u32(&header[4]), place & 0xFFF8, (place & 1) == 0);
+      }
+      if (kind == IPPROTO_AH) {
+        carried.skip(4 * (std::size_t{header[1]} + 2));
+      } else if (kind == IPPROTO_HOPOPTS || kind == IPPROTO_ROUTING || kind == IPPROTO_DSTOPTS) {
+        carried.skip(8 * (std::size_t{header[1]} + 1));
+      } else {
+        return;
+      }
+    }
+  }
+
   // A configuration frame is often larger than one packet.
-  void take_fragment(std::string_view addresses, std::uint8_t protocol, unsigned id,
-                     unsigned fragment, ByteSpan body) {
-    const auto entry = datagrams_.try_emplace({addresses, id}).first;
+  void take_fragment(Carried carried, std::uint32_t id, std::size_t offset, bool last) {
+    if (offset == 0 && last) return take_carried(carried);
+    const Datagrams::key_type key(carried.addresses, carried.protocol, id);
+    auto entry = datagrams_.try_emplace(key).first;
+    if (const auto known = entry->second.pieces.find(offset); known != entry->second.pieces.end()) {
+      if (std::ranges::equal(known->second, carried.bytes)) return;
+      give_up(entry);  // The id has come round again.
+      entry = datagrams_.try_emplace(key).first;
+    }
     Datagram& datagram = entry->second;
-    const std::size_t offset = 8 * (fragment & 0x1FFF);
-    if (datagram.pieces.contains(offset)) datagram = {};  // The id has come round again.
-    datagram.pieces[offset] = body;
-    datagram.bytes += body.size();
-    if ((fragment & 0x2000) == 0) datagram.size = offset + body.size();
+    datagram.pieces[offset].assign(carried.bytes.begin(), carried.bytes.end());
+    datagram.bytes += carried.bytes.size();
+    if (last) datagram.size = offset + carried.size;
     if (datagram.bytes != datagram.size) return;
     Bytes whole;
     for (const auto& [start, piece] : datagram.pieces)
       whole.insert(whole.end(), piece.begin(), piece.end());
     datagrams_.erase(entry);
-    take_segment(addresses, protocol, whole);
+    take_carried({carried.addresses, carried.protocol, whole, whole.size()});
   }
 
-  void take_segment(std::string_view addresses, std::uint8_t protocol, ByteSpan segment) {
-    if ((protocol != tcp && protocol != udp) || segment.size() < (protocol == tcp ? 20 : 8)) return;
-    const std::tuple key(addresses, protocol, load_big_u32(segment.data()));
-    Flow& flow =
-        flows_.try_emplace(key, Flow{flows_.size(), addresses.substr(0, addresses.size() / 2)})
-            .first->second;
-    if (protocol == udp) return each_({flow.number, flow.sender, after(segment, 8), true});
+  // Its first piece, if that came, shows whose flow has lost it.
+  void give_up(Datagrams::iterator entry) {
+    const auto taken = datagrams_.extract(entry);
+    const auto& [addresses, protocol, id] = taken.key();
+    const auto& [offset, first] = *taken.mapped().pieces.begin();
+    if (offset == 0 && protocol == IPPROTO_UDP && first.size() >= 8)
+      take_segment({addresses, protocol, first, load_big_u16(&first[4])});
+  }
 
+  Flow& flow_of(const Carried& segment) {
+    const auto [found, added] = flows_.try_emplace(
+        {std::string(segment.addresses), segment.protocol, load_big_u32(segment.bytes.data())});
+    if (added) {
+      std::array<char, INET6_ADDRSTRLEN> text{};
+      inet_ntop(segment.addresses.size() == 8 ? AF_INET : AF_INET6, segment.addresses.data(),
+                text.data(), text.size());
+      found->second = {flows_.size() - 1, text.data()};
+    }
+    return found->second;
+  }
+
+  void take_segment(const Carried& carried) {
+    const ByteSpan segment = carried.bytes;
+    if (carried.protocol == IPPROTO_UDP) {
+      const Flow& flow = flow_of(carried);
+      return each_({flow.number, flow.sender, after(segment, 8), true,
+                    carried.size - std::min(carried.size, segment.size())});
+    }
+    if (segment.size() < 20) return;
+    Flow& flow = flow_of(carried);
     const bool syn = (segment[13] & 0x02) != 0;
     const std::uint32_t sequence = load_big_u32(&segment[4]) + (syn ? 1 : 0);
     if (syn) close(flow);
@@ -145,12 +216,12 @@ class Flows {
   void drain(Flow& flow, std::size_t kept_max) {
     for (; !flow.early.empty(); flow.early.erase(flow.early.begin())) {
       const auto& [position, bytes] = *flow.early.begin();
-      if (position > flow.next) {
+      std::int64_t next = flow.next.value_or(position);
+      if (position > next) {
         if (flow.early.size() <= kept_max) return;
-        each_({flow.number, flow.sender, {}, true});
-        flow.next = position;
+        each_({flow.number, flow.sender, {}, true, static_cast<std::uint64_t>(position - next)});
+        next = position;
       }
-      const std::int64_t next = flow.next.value_or(position);
       const ByteSpan fresh = after(bytes, next - position);
       flow.next = next + fresh.size();
       each_({flow.number, flow.sender, fresh});
@@ -164,89 +235,54 @@ class Flows {
   }
 
   const std::function<void(const Payload&)>& each_;
-  std::map<std::tuple<std::string_view, std::uint8_t, std::uint32_t>, Flow> flows_;
-  std::map<std::pair<std::string_view, unsigned>, Datagram> datagrams_;
+  std::map<std::tuple<std::string, std::uint8_t, std::uint32_t>, Flow> flows_;
+  Datagrams datagrams_;
 };
 
-class CaptureFile {
- public:
-  CaptureFile(ByteSpan file, Flows& flows) : rest_(file), flows_(flows) {}
+using Capture = std::unique_ptr<pcap_t, decltype(&pcap_close)>;
 
-  Result<> read_pcap() {
-    big_endian_ = is_pcap_magic(load_big_u32(rest_.data()));
-    const std::uint32_t link_type = word(TRY(take(24)), 20) & 0xFFFF;
-    while (!rest_.empty()) {
-      const std::size_t size = word(TRY(take(16)), 8);
-      TRY(take_frame(link_type, TRY(take(size))));
-    }
-    return {};
-  }
-
-  Result<> read_pcapng() {
-    std::vector<std::uint32_t> link_types;
-    while (!rest_.empty()) {
-      if (rest_.size() < 12) return damaged();
-      const std::uint32_t type = word(rest_, 0);
-      if (type == pcapng_section) {
-        big_endian_ = load_big_u32(&rest_[8]) == pcapng_order;
-        link_types.clear();
-      }
-      const ByteSpan block = TRY(take(word(rest_, 4)));
-      if (block.size() < 12) return damaged();
-      if (type == 1)
-        link_types.push_back(big_endian_ ? word(block, 8) >> 16 : word(block, 8) & 0xFFFF);
-      if (type == 3 && !link_types.empty())
-        TRY(take_frame(link_types[0], up_to(after(block, 12), word(block, 8))));
-      if (type != 6) continue;
-      if (block.size() < 32 || word(block, 8) >= link_types.size()) return damaged();
-      TRY(take_frame(link_types[word(block, 8)], up_to(after(block, 28), word(block, 20))));
-    }
-    return {};
-  }
-
- private:
-  std::uint32_t word(ByteSpan bytes, std::size_t offset) const {
-    return big_endian_ ? load_big_u32(&bytes[offset]) : load<std::uint32_t>(&bytes[offset]);
-  }
-
-  Result<ByteSpan> take(std::size_t size) {
-    if (size > rest_.size()) return damaged();
-    return std::exchange(rest_, rest_.subspan(size)).first(size);
-  }
-
-  Result<> take_frame(std::uint32_t link_type, ByteSpan frame) {
-    flows_.take_ip(TRY(strip_link(link_type, frame)));
-    ++packets_;
-    return {};
-  }
-
-  tl::unexpected<Error> damaged() const {
-    return fail(ErrorCode::invalid,
-                "packet {}: the file is cut short or damaged here; `editcap IN OUT` keeps the "
-                "packets before it",
-                packets_ + 1);
-  }
-
-  ByteSpan rest_;
-  Flows& flows_;
-  bool big_endian_ = false;
-  std::uint64_t packets_ = 0;
-};
+Result<Capture> open_capture(ByteSpan file) {
+  FILE* stream = fmemopen(const_cast<std::uint8_t*>(file.data()), file.size(), "rb");
+  if (stream == nullptr) return fail(ErrorCode::failed, "there is no memory to read it");
+  std::array<char, PCAP_ERRBUF_SIZE> error{};
+  Capture capture(pcap_fopen_offline(stream, error.data()), pcap_close);  // It closes the stream.
+  if (capture) return capture;
+  std::fclose(stream);
+  return fail(ErrorCode::invalid, "it is not a sound pcap or pcapng file: {}", error.data());
+}
 
 }  // namespace
 
+// By its first word alone, so that a damaged capture is refused as one.
 bool is_packet_capture(ByteSpan file) {
   if (file.size() < 4) return false;
   const std::uint32_t magic = load_big_u32(file.data());
-  return magic == pcapng_section || is_pcap_magic(magic) ||
-         is_pcap_magic(boost::endian::endian_reverse(magic));
+  return std::ranges::any_of(
+      std::array{0x0A0D'0D0AU, 0xA1B2'C3D4U, 0xA1B2'3C4DU, 0xA1B2'CD34U}, [&](std::uint32_t known) {
+        return magic == known || magic == boost::endian::endian_reverse(known);
+      });
 }
 
 Result<> read_payloads(ByteSpan file, const std::function<void(const Payload&)>& each) {
-  if (!is_packet_capture(file)) return fail(ErrorCode::invalid, "it is not a pcap or pcapng file");
+  const Capture capture = TRY(open_capture(file));
   Flows flows(each);
-  CaptureFile capture(file, flows);
-  TRY(load_big_u32(file.data()) == pcapng_section ? capture.read_pcapng() : capture.read_pcap());
+  pcap_pkthdr* header = nullptr;
+  const std::uint8_t* frame = nullptr;
+  for (std::uint64_t packet = 1;; ++packet) {
+    const int status = pcap_next_ex(capture.get(), &header, &frame);
+    if (status == PCAP_ERROR_BREAK) break;
+    if (status != 1) {
+      const std::string_view why = pcap_geterr(capture.get());
+      return fail(ErrorCode::invalid, "packet {}: {} ({})", packet,
+                  why.find("first interface") != why.npos
+                      ? "its interfaces are of different kinds; `tshark -r IN -Y "
+                        "frame.interface_id==0 -F pcap -w OUT` takes one of them"
+                      : "the file is cut short or damaged here; `editcap IN OUT` keeps the "
+                        "packets before it",
+                  why);
+    }
+    flows.take_ip(TRY(strip_link(pcap_datalink(capture.get()), {frame, header->caplen})));
+  }
   flows.finish();
   return {};
 }

@@ -14,14 +14,15 @@ bool is_packet_capture(ByteSpan file);
 // Some bytes of one direction of one conversation.
 struct Payload {
   std::size_t flow = 0;     // Counts from zero.
-  std::string_view sender;  // The bytes of its IP address, in the file.
+  std::string_view sender;  // Its IP address, as text.
   ByteSpan bytes;
-  bool ends = false;  // What follows does not continue these bytes.
+  bool ends = false;       // What follows does not continue these bytes.
+  std::uint64_t lost = 0;  // Bytes after these that were sent, but are not in the file.
 };
 
-// Gives each flow's bytes in order: TCP is put back together, less what was sent twice. It knows
-// Ethernet with VLANs, Linux's cooked captures, loopback and bare IP, of versions 4 and 6. Fails,
-// naming the packet, if the file is damaged.
+// Gives each flow's bytes in order: fragments and TCP are put back together, less what was sent
+// twice. It knows Ethernet with VLANs or HSR, Linux's cooked captures, loopback and bare IP, of
+// versions 4 and 6. Fails, naming the packet, if the file is damaged.
 Result<> read_payloads(ByteSpan file, const std::function<void(const Payload&)>& each);
 
 }  // namespace freezeframe::formats

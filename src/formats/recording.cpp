@@ -1,12 +1,14 @@
 #include "formats/recording.h"
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <numeric>
 #include <unordered_set>
 
 #include "base/bytes.h"
 #include "base/fail.h"
+#include "text/cells.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -19,15 +21,13 @@ Positions positions_of(const std::vector<Channel>& channels) {
   return positions;
 }
 
-// `from` has rows of `width` items.
+// `from` has rows of `width` items, or none at all.
 template <class T>
-std::vector<T> reorder(const std::vector<T>& from, const std::vector<std::size_t>& order,
-                       std::size_t width = 1) {
-  std::vector<T> to;
-  to.reserve(from.size());
-  for (const std::size_t row : order) {
-    to.insert(to.end(), from.begin() + row * width, from.begin() + (row + 1) * width);
-  }
+std::vector<T> pick(const std::vector<T>& from, std::span<const std::uint32_t> rows,
+                    std::size_t width = 1) {
+  std::vector<T> to(from.empty() ? 0 : rows.size() * width);
+  for (std::size_t i = 0; i * width < to.size(); ++i)
+    std::copy_n(&from[rows[i] * width], width, &to[i * width]);
   return to;
 }
 
@@ -39,23 +39,135 @@ std::optional<Field> common_field(Field first, Field second) {
   return field_of(ChannelType::float64);
 }
 
+std::string describe(const Channel& channel) {
+  std::string text = fmt::format("in '{}'", channel.unit);
+  if (const auto& ratio = channel.transformer) {
+    text += fmt::format(" on the {} side of {}:{}",
+                        ratio->side == Transformer::Side::primary ? "primary" : "secondary",
+                        ratio->primary, ratio->secondary);
+  }
+  if (!channel.phase.empty()) text += fmt::format(", phase '{}'", channel.phase);
+  if (!channel.circuit.empty()) text += fmt::format(", circuit '{}'", channel.circuit);
+  return text;
+}
+
+// For each of `wanted`, the position in `given` of the channel that means the same.
+Result<std::vector<std::size_t>> match(const std::vector<Channel>& wanted,
+                                       const std::vector<Channel>& given) {
+  if (wanted.size() != given.size()) {
+    return fail(ErrorCode::invalid, "it has {} channels, not {}", given.size(), wanted.size());
+  }
+  const Positions positions = positions_of(given);
+  std::vector<std::size_t> matches;
+  for (const Channel& channel : wanted) {
+    const auto found = positions.find(channel.name);
+    if (found == positions.end()) {
+      return fail(ErrorCode::invalid, "it has no channel '{}'", channel.name);
+    }
+    Channel other = given[found->second];
+    other.field = channel.field;
+    if (!other.agrees_with(channel)) {
+      return fail(ErrorCode::invalid, "its channel '{}' is {}, not {}", channel.name,
+                  describe(other), describe(channel));
+    }
+    matches.push_back(found->second);
+  }
+  return matches;
+}
+
+// A file spells a float32 with as few digits as it can, so 0.1 is one although no float32 is 0.1.
+bool is_float32(double number) {
+  const auto narrow = static_cast<float>(number);
+  if (narrow == number || std::isnan(number)) return true;
+  std::array<char, 32> digits;
+  double spelled = 0;
+  std::from_chars(digits.data(), std::to_chars(digits.begin(), digits.end(), narrow).ptr, spelled);
+  return spelled == number;
+}
+
+// `to` is zeroed. False if it cannot hold the value.
+bool convert(const std::uint8_t* from, Field given, std::uint8_t* to, Field wanted) {
+  if (given.type == wanted.type) {
+    const std::size_t size = std::min(given.size, wanted.size);
+    std::memcpy(to, from, size);
+    return given.size == wanted.size ||
+           (given.type == ChannelType::text && (size == given.size || from[size] == 0));
+  }
+  if (is_bytes(given.type) || is_bytes(wanted.type)) return false;
+  const double number = number_at(from, given.type);
+  if (given.type == ChannelType::int64 && std::abs(number) >= 0x1p53) return false;
+  const auto store_whole = [&]<class Whole>(Whole /*type*/, double least, double greatest) {
+    const bool fits = number >= least && number <= greatest && number == std::trunc(number);
+    if (fits) store(to, static_cast<Whole>(number));
+    return fits;
+  };
+  switch (wanted.type) {
+    case ChannelType::float64:
+      store(to, number);
+      return true;
+    case ChannelType::float32:
+      store(to, static_cast<float>(number));
+      return is_float32(number);
+    case ChannelType::int64:
+      return store_whole(std::int64_t{}, -0x1p53, 0x1p53);
+    case ChannelType::uint16:
+      return store_whole(std::uint16_t{}, 0, UINT16_MAX);
+    default:
+      return store_whole(std::uint8_t{}, 0, 1);
+  }
+}
+
+std::vector<std::size_t> offsets_of(const std::vector<Channel>& channels) {
+  std::vector<std::size_t> offsets{0};
+  for (const Channel& channel : channels) offsets.push_back(offsets.back() + channel.field.size);
+  return offsets;
+}
+
+// A leap second's rows come before a row of the midnight at which they are stamped.
+auto place_of(const Recording& recording, std::size_t row) {
+  const bool leap = (recording.flags_of(row) & flag::leap_second) != 0;
+  return std::pair(recording.stamp_of(row), leap ? recording.times[row] : SensorTime::max());
+}
+
 }  // namespace
 
+Instant Recording::stamp_of(std::size_t row) const {
+  if (!stamps.empty()) return stamps[row];
+  const Instant time(times[row].time_since_epoch());
+  if ((flags_of(row) & flag::leap_second) == 0) return time;
+  return std::chrono::round<std::chrono::minutes>(time);
+}
+
+Recording Recording::select(std::span<const std::uint32_t> rows) const {
+  return {sensor,
+          origin,
+          pick(times, rows),
+          pick(flags, rows),
+          pick(values, rows, row_size()),
+          pick(stamps, rows)};
+}
+
+bool may_follow_leap_second(Duration time) {
+  using namespace std::chrono;
+  return time % days(1) == Duration() &&
+         year_month_day(sys_days(duration_cast<days>(time))).day() == day(1);
+}
+
 void sort_by_time(Recording& recording) {
-  if (std::ranges::is_sorted(recording.times)) return;
-  std::vector<std::size_t> order(recording.size());
+  const auto place = [&](std::uint32_t row) { return place_of(recording, row); };
+  std::size_t row = 1;
+  while (row < recording.size() && place(row - 1) <= place(row)) ++row;
+  if (row >= recording.size()) return;
+  std::vector<std::uint32_t> order(recording.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](std::size_t row) { return recording.times[row]; });
-  recording.times = reorder(recording.times, order);
-  recording.values = reorder(recording.values, order, recording.row_size());
-  if (!recording.flags.empty()) recording.flags = reorder(recording.flags, order);
+  std::ranges::stable_sort(order, {}, place);
+  recording = recording.select(order);
 }
 
 std::size_t count_shared_times(const Recording& recording) {
   std::size_t count = 0;
-  for (std::size_t row = 1; row < recording.size(); ++row) {
-    count += recording.times[row] == recording.times[row - 1] ? 1 : 0;
-  }
+  for (std::size_t row = 1; row < recording.size(); ++row)
+    count += place_of(recording, row) == place_of(recording, row - 1) ? 1 : 0;
   return count;
 }
 
@@ -90,55 +202,51 @@ void make_names_distinct(std::vector<Channel>& channels) {
 
 Result<std::vector<Channel>> common_channels(const std::vector<Channel>& first,
                                              const std::vector<Channel>& second) {
-  if (first.size() != second.size()) {
-    return fail(ErrorCode::invalid, "it has {} channels, not {}", second.size(), first.size());
-  }
-  const Positions positions = positions_of(second);
+  const std::vector<std::size_t> matches = TRY(match(first, second));
   std::vector<Channel> common = first;
-  for (Channel& channel : common) {
-    const auto found = positions.find(channel.name);
-    if (found == positions.end()) {
-      return fail(ErrorCode::invalid, "it has no channel '{}'", channel.name);
-    }
-    const Channel& other = second[found->second];
-    if (other.unit != channel.unit) {
-      return fail(ErrorCode::invalid, "its channel '{}' is in '{}', not '{}'", channel.name,
-                  other.unit, channel.unit);
-    }
+  for (std::size_t i = 0; i < common.size(); ++i) {
+    Channel& channel = common[i];
+    const Channel& other = second[matches[i]];
     const auto field = common_field(channel.field, other.field);
     if (!field) {
       return fail(ErrorCode::invalid, "its channel '{}' is {}, not {}", channel.name,
                   name_of(other.field.type), name_of(channel.field.type));
     }
     channel.field = *field;
+    // Values of no known unit or side would be taken for the other file's.
+    if (other.unit != channel.unit || other.transformer != channel.transformer) {
+      return fail(ErrorCode::invalid, "its channel '{}' is {}, not {}", channel.name,
+                  describe(other), describe(channel));
+    }
+    if (channel.phase.empty()) channel.phase = other.phase;
+    if (channel.circuit.empty()) channel.circuit = other.circuit;
   }
   return common;
 }
 
-void convert(Recording& recording, const std::vector<Channel>& channels) {
-  const std::vector<Channel>& old = recording.sensor.channels;
-  if (old == channels) return;
-  const Positions positions = positions_of(channels);
-  std::vector<std::size_t> offsets{0};
-  for (const Channel& channel : channels) offsets.push_back(offsets.back() + channel.field.size);
-  std::vector<std::size_t> targets;
-  targets.reserve(old.size());
-  for (const Channel& channel : old) targets.push_back(positions.at(channel.name));
-
-  Bytes values(recording.size() * offsets.back());
-  const std::uint8_t* from = recording.values.data();
-  for (std::size_t row = 0; row < recording.size(); ++row) {
-    for (std::size_t i = 0; i < old.size(); from += old[i++].field.size) {
-      std::uint8_t* to = &values[row * offsets.back() + offsets[targets[i]]];
-      if (old[i].field.type == channels[targets[i]].field.type) {
-        std::memcpy(to, from, old[i].field.size);
-      } else {
-        store(to, number_at(from, old[i].field.type));
+Result<> fit(Recording& recording, const std::vector<Channel>& channels) {
+  const std::vector<Channel>& given = recording.sensor.channels;
+  const std::vector<std::size_t> matches = TRY(match(channels, given));
+  if (!std::ranges::is_sorted(matches) || layout_of(given) != layout_of(channels)) {
+    const std::vector<std::size_t> from = offsets_of(given);
+    const std::vector<std::size_t> to = offsets_of(channels);
+    Bytes values(recording.size() * to.back());
+    for (std::size_t row = 0; row < recording.size(); ++row) {
+      for (std::size_t i = 0; i < channels.size(); ++i) {
+        const std::uint8_t* value = recording.values.data() + row * from.back() + from[matches[i]];
+        const Field field = given[matches[i]].field;
+        if (convert(value, field, values.data() + row * to.back() + to[i], channels[i].field))
+          continue;
+        std::string text;
+        append_value(text, field, {value, field.size}, Notation::table);
+        return fail(ErrorCode::invalid, "channel '{}' is {}, which cannot hold the {} of row {}",
+                    channels[i].name, name_of(channels[i].field.type), text, row + 1);
       }
     }
+    recording.values = std::move(values);
   }
-  recording.values = std::move(values);
   recording.sensor.channels = channels;
+  return {};
 }
 
 double number_at(const std::uint8_t* value, ChannelType type) {

@@ -15,33 +15,53 @@ struct Recording {
   std::vector<SensorTime> times;     // One for each row, in any order.
   std::vector<std::uint32_t> flags;  // One for each row, or none at all.
   Bytes values;                      // Row after row, in the layout of the sensor's channels.
+  std::vector<Instant> stamps;       // One for each row if they came from a store, or none at all.
 
   std::size_t size() const { return times.size(); }
   std::size_t row_size() const { return size_of(layout_of(sensor.channels)); }
+  std::uint32_t flags_of(std::size_t row) const { return flags.empty() ? 0 : flags[row]; }
+
+  // A leap second's rows have the times of the second before it. They are stamped at the midnight
+  // that ends it.
+  Instant stamp_of(std::size_t row) const;
+
+  // Those rows alone, in that order.
+  Recording select(std::span<const std::uint32_t> rows) const;
 };
 
 // What a file held, and what its reader had to assume or leave out, a sentence for each.
 struct Contents {
   std::vector<Recording> recordings;
   std::vector<std::string> notes;
+  std::vector<std::string_view> flags_used;  // Those of `FileOptions::flags` that had a say.
 };
 
-// Rows that share a time keep their order.
+// Whether this time since 1970 is a midnight that starts a month in UTC.
+bool may_follow_leap_second(Duration time);
+
+// A record's flags for a clock's quality, in the code of IEEE C37.118 and C37.111.
+constexpr std::uint32_t flags_of_clock(std::uint32_t quality) {
+  return quality == 0 ? 0 : flag::unlocked | quality << flag::clock_quality_shift;
+}
+
+// Into the order in which they were measured. Rows that share a time keep their order.
 void sort_by_time(Recording& recording);
 
-// Of sorted times: how many repeat the one before, and the usual number of rows a second.
+// Of sorted rows: how many have the time of the one before, and the usual number in a second.
 std::size_t count_shared_times(const Recording& recording);
 double usual_rate(const Recording& recording);
 
 // Names blank channels by their position, and numbers repeats: "Off", "Off (2)".
 void make_names_distinct(std::vector<Channel>& channels);
 
-// Channels that can hold the rows of both, in the order of `first`. They must have the same names.
+// Channels that can hold the rows of both, in the order of `first`, with all that either says of
+// them. They must have the same names, and contradict each other in nothing but their types.
 Result<std::vector<Channel>> common_channels(const std::vector<Channel>& first,
                                              const std::vector<Channel>& second);
 
-// Rewrites the rows for `channels`, which came from `common_channels`.
-void convert(Recording& recording, const std::vector<Channel>& channels);
+// Rewrites the rows for a sensor's channels, which must agree with its own in all but order and
+// type. Fails, and changes nothing, if a value would not read the same afterwards.
+Result<> fit(Recording& recording, const std::vector<Channel>& channels);
 
 // A channel's value as a number. Not for a blob or text.
 double number_at(const std::uint8_t* value, ChannelType type);

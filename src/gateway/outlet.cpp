@@ -64,10 +64,11 @@ void Outlet::take_unusual(std::uint32_t index, const Offer& offer) {
   }
   std::uint32_t flags = offer.flags & ~(flag::corrected | flag::lifted);
   Instant base{offer.time.time_since_epoch()};
-  if (is_untimed(flags)) {
+  if (archive_ && (!is_untimed(flags) || offer.time != SensorTime())) {
+    flags = offer.flags;
+    base += offer.stamp_offset;
+  } else if (is_untimed(flags)) {
     base = context_.clock;
-  } else if (archive_) {
-    // It has no clock to correct by.
   } else if ((flags & flag::leap_second) != 0) {
     // No instant names a leap second, so all of it is stamped at the midnight that ends it.
     base = std::chrono::round<std::chrono::minutes>(base);

@@ -123,7 +123,7 @@ class Import {
       for (std::size_t j = 0; j < recordings.size(); ++j) {
         const Part& part = inputs_[i].parts[j];
         if (part.copy) continue;
-        convert(recordings[j], sensors_[part.sensor].channels);
+        TRY(fit(recordings[j], sensors_[part.sensor].channels));
         TRY(offer(*gateway, recordings[j], first_key_of(part.rows)));
       }
     }
@@ -281,10 +281,12 @@ class Import {
     const std::size_t rows_at_once = 1 + offered_bytes_max / (row_size + sizeof(Offer));
     std::vector<Offer> offers;
     for (std::size_t row = 0; row < recording.size(); ++row) {
-      offers.push_back({.key = {first.sensor, first.session, first.seq + row},
-                        .time = recording.times[row],
-                        .flags = recording.flags.empty() ? 0 : recording.flags[row],
-                        .values = ByteSpan(recording.values).subspan(row * row_size, row_size)});
+      offers.push_back(
+          {.key = {first.sensor, first.session, first.seq + row},
+           .time = recording.times[row],
+           .flags = recording.flags_of(row),
+           .values = ByteSpan(recording.values).subspan(row * row_size, row_size),
+           .stamp_offset = recording.stamp_of(row) - as_instant(recording.times[row])});
       if (offers.size() < rows_at_once && row + 1 < recording.size()) continue;
       TRY(gateway.append(offers));
       offers.clear();

@@ -64,7 +64,7 @@ class Cutter {
 
   std::uint64_t hash_of(std::uint32_t row) const {
     const std::array<std::int64_t, 2> head{whole_.times[row].time_since_epoch().count(),
-                                           whole_.flags.empty() ? 0 : whole_.flags[row]};
+                                           whole_.flags_of(row)};
     return checksum(values_of(row),
                     checksum({reinterpret_cast<const std::uint8_t*>(head.data()), sizeof head}));
   }
@@ -76,18 +76,7 @@ class Cutter {
   }
 
   Recording extract(const Rows& rows) {
-    Recording piece;
-    if (rows.size() == whole_.size()) {
-      piece = std::move(whole_);
-    } else {
-      piece = {whole_.sensor, whole_.origin};
-      for (const std::uint32_t row : rows) {
-        piece.times.push_back(whole_.times[row]);
-        if (!whole_.flags.empty()) piece.flags.push_back(whole_.flags[row]);
-        const ByteSpan values = values_of(row);
-        piece.values.insert(piece.values.end(), values.begin(), values.end());
-      }
-    }
+    Recording piece = rows.size() == whole_.size() ? std::move(whole_) : whole_.select(rows);
     sort_by_time(piece);
     return piece;
   }

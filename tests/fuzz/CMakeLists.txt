@@ -9,7 +9,7 @@ add_library(fuzz-support STATIC EXCLUDE_FROM_ALL ${parsers} ${formats} ${world}
 target_compile_options(fuzz-support PRIVATE -ffunction-sections)
 target_link_options(fuzz-support INTERFACE -fsanitize=fuzzer -Wl,--gc-sections)
 target_include_directories(fuzz-support PUBLIC .. ${PROJECT_SOURCE_DIR}/sim)
-target_link_libraries(fuzz-support PUBLIC core)
+target_link_libraries(fuzz-support PUBLIC core pcap)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_custom_target(fuzzers)

@@ -1,10 +1,14 @@
 #include "formats/c37/capture.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/fail.h"
 #include "formats/c37/data.h"
+#include "formats/c37/sources.h"
 #include "formats/c37/stream.h"
 #include "formats/packets.h"
 
@@ -13,40 +17,49 @@ namespace {
 
 constexpr std::size_t bytes_at_once = 64 << 10;
 
-// The recordings so far. A PMU that is heard on several connections has one.
-class Collection {
- public:
-  std::size_t find(const Pmu& pmu, double rate) {
-    SensorSpec sensor = sensor_of(pmu, rate);
-    std::vector<std::size_t>& namesakes = by_station_[sensor.name];
-    for (const std::size_t index : namesakes) {
-      const SensorSpec& known = recordings[index].sensor;
-      if (known.channels == sensor.channels && known.tags == sensor.tags) return index;
-    }
-    namesakes.push_back(recordings.size());
-    sensor.name = numbered_name(sensor.name, namesakes.size());
-    recordings.push_back({std::move(sensor)});
-    return recordings.size() - 1;
-  }
+using HostStream = std::pair<std::string, std::uint16_t>;  // A sender, and an IDCODE.
+using ThirdConfigs = std::multimap<HostStream, ConfigPtr>;
 
-  std::vector<Recording> recordings;
-
- private:
-  std::map<std::string, std::vector<std::size_t>> by_station_;
+// What all the streams of a capture add to.
+struct Findings {
+  std::vector<Heard> heard;
+  std::set<std::string> notes;
+  ThirdConfigs thirds;
+  bool has_second_config = false;
 };
+
+void note_scales(const Pmu& pmu, const std::string& name, std::set<std::string>& notes) {
+  for (const Pmu::Phasor& phasor : pmu.phasors) {
+    if (phasor.scale != 0) continue;
+    notes.insert(fmt::format("'{}' gives its phasor '{}' a scale of 0, so it is always 0", name,
+                             phasor.name));
+  }
+  for (const Pmu::Analog& analog : pmu.analogs) {
+    if (pmu.float_analogs || analog.user_factor == 0 || analog.user_factor == 1) continue;
+    notes.insert(fmt::format(
+        "'{}' gives its analog '{}' the factor {}, which is not applied: only a CFG-3 says how",
+        name, analog.name, analog.user_factor));
+  }
+}
 
 // The frames of one IDCODE in one flow.
 class CapturedStream : public StreamDecoder::Listener {
  public:
-  CapturedStream(Collection& collection, const std::string& encoding)
-      : decoder(*this, SIZE_MAX, encoding), collection_(collection) {}
+  CapturedStream(Findings& findings, HostStream origin, const std::string& encoding)
+      : decoder(*this, SIZE_MAX, encoding), findings_(findings), origin_(std::move(origin)) {}
 
   void on_config(const ConfigPtr& config) override {
     config_ = config;
+    if (config->kind == FrameKind::config3) findings_.thirds.emplace(origin_, config);
+    findings_.has_second_config |= config->kind == FrameKind::config2;
     targets_.clear();
+    std::map<std::string, std::size_t> namesakes;
     for (const Pmu& pmu : config->pmus) {
-      const std::size_t index = collection_.find(pmu, config->rate());
-      targets_.push_back({index, collection_.recordings[index].row_size()});
+      Recording recording{sensor_of(pmu, config->rate())};
+      note_scales(pmu, recording.sensor.name, findings_.notes);
+      targets_.push_back({findings_.heard.size(), recording.row_size()});
+      const std::size_t place = namesakes[recording.sensor.name]++;
+      findings_.heard.push_back({std::move(recording), origin_.first, place});
     }
   }
 
@@ -54,7 +67,7 @@ class CapturedStream : public StreamDecoder::Listener {
     const auto [time, flags] = time_of(frame, config_->time_base);
     const std::uint8_t* from = frame.body.data();
     for (std::size_t i = 0; i < targets_.size(); from += config_->pmus[i++].data_size()) {
-      Recording& recording = collection_.recordings[targets_[i].recording];
+      Recording& recording = findings_.heard[targets_[i].heard].recording;
       const std::size_t offset = recording.values.size();
       recording.values.resize(offset + targets_[i].row_size);
       recording.times.push_back(time);
@@ -67,122 +80,131 @@ class CapturedStream : public StreamDecoder::Listener {
 
  private:
   struct Target {
-    std::size_t recording = 0;
+    std::size_t heard = 0;
     std::size_t row_size = 0;
   };
 
-  Collection& collection_;
+  Findings& findings_;
+  HostStream origin_;
   ConfigPtr config_;
   std::vector<Target> targets_;
 };
 
-// A network may deliver a frame twice. Sorts the rows, drops the copies, and counts them.
-std::size_t drop_copies(Recording& recording) {
-  sort_by_time(recording);
-  const std::size_t size = recording.row_size();
-  const auto values = [&](std::size_t row) {
-    return std::span(recording.values).subspan(row * size, size);
-  };
-  std::size_t kept = 0;
-  for (std::size_t row = 0; row < recording.size(); ++row) {
-    // A leap second's row may lie between a row and its copy, but no more than that is searched.
-    const auto repeats = [&](std::size_t back) {
-      return kept >= back && recording.times[kept - back] == recording.times[row] &&
-             recording.flags[kept - back] == recording.flags[row] &&
-             std::ranges::equal(values(kept - back), values(row));
-    };
-    if (repeats(1) || repeats(2)) continue;
-    recording.times[kept] = recording.times[row];
-    recording.flags[kept] = recording.flags[row];
-    std::memmove(values(kept++).data(), values(row).data(), size);
-  }
-  const std::size_t copies = recording.size() - kept;
-  recording.times.resize(kept);
-  recording.flags.resize(kept);
-  recording.values.resize(kept * size);
-  return copies;
-}
-
 class CaptureReader {
  public:
-  explicit CaptureReader(const FileOptions& options) : options_(options) {}
+  // `thirds` are the CFG-3s that the capture is known to hold.
+  CaptureReader(const FileOptions& options, ThirdConfigs thirds)
+      : options_(options), thirds_(std::move(thirds)) {}
 
-  void take(const Payload& payload) {
-    Flow& flow = flows_[payload.flow];
-    flow.cutter.feed(payload.bytes);
-    if (payload.ends) flow.cutter.end();
-    while (const auto frame = flow.cutter.next()) {
-      ++frames_;
-      if (frame->kind == FrameKind::command) continue;
-      flow.from_device = true;
-      CapturedStream& stream = stream_of(payload, *frame);
-      const Result<> taken = stream.decoder.take(*frame, {});
-      if (!taken && !refusal_)
-        refusal_ = fmt::format("frame {} is left out: {}", frames_, taken.error().message);
-    }
+  Result<> read(ByteSpan file) {
+    if (is_packet_capture(file))
+      return read_payloads(file, [&](const Payload& payload) { take(payload); });
+    for (; file.size() > bytes_at_once; file = file.subspan(bytes_at_once))
+      take({.bytes = file.first(bytes_at_once)});
+    take({.bytes = file, .ends = true});
+    return {};
   }
+
+  const Findings& findings() const { return findings_; }
 
   Result<Contents> finish() {
     std::uint64_t doubted = 0;
     std::uint64_t undescribed = 0;
+    std::uint64_t mistimed = 0;
     for (auto& [key, stream] : streams_) {
       doubted += stream.decoder.release_held();
       undescribed += stream.decoder.dropped();
-    }
-    Contents contents{std::move(collection_.recordings)};
-    std::erase_if(contents.recordings,
-                  [](const Recording& recording) { return recording.size() == 0; });
-    if (contents.recordings.empty()) {
-      return fail(
-          ErrorCode::invalid, "{}",
-          refusal_.value_or(undescribed == 0
-                                ? "it has no C37.118 data frames"
-                                : "it has no CFG-2 or CFG-3 frame, without which its data cannot "
-                                  "be read: start the capture before the connection"));
+      mistimed += stream.decoder.mistimed();
     }
     std::uint64_t damaged = 0;
-    std::uint64_t copies = 0;
-    for (const auto& [number, flow] : flows_)
+    std::uint64_t lost = 0;
+    for (const auto& [number, flow] : flows_) {
       damaged += flow.from_device ? flow.cutter.damaged() : 0;
-    for (Recording& recording : contents.recordings) copies += drop_copies(recording);
+      lost += flow.from_device ? flow.lost : 0;
+    }
+    Contents contents = sort_into_sensors(std::move(findings_.heard));
     const auto note = [&](std::uint64_t count, std::string_view what) {
       if (count > 0) contents.notes.push_back(fmt::format("{}: {}", what, count));
     };
     note(damaged, "damaged or partial frames, left out");
+    note(lost, "bytes that a device sent, but the capture lacks");
+    note(mistimed, "data frames whose fraction is a second or more, left out");
     note(undescribed, "data frames that no configuration describes, left out");
     note(doubted, "data frames read by an earlier configuration, though a change was announced");
-    note(copies, "records that came twice, stored once");
     if (refusal_) contents.notes.push_back(*refusal_);
-    return contents;
+    if (!contents.recordings.empty()) {
+      std::ranges::copy(findings_.notes, std::back_inserter(contents.notes));
+      return contents;
+    }
+    if (!refusal_ && undescribed > 0) {
+      return fail(ErrorCode::invalid,
+                  "it has no CFG-2 or CFG-3 frame, without which its data cannot be read: start "
+                  "the capture before the connection");
+    }
+    return fail(ErrorCode::invalid, "it has no C37.118 data frames that can be used{}{}",
+                contents.notes.empty() ? "" : ": ", fmt::join(contents.notes, "; "));
   }
 
  private:
   struct Flow {
     FrameCutter cutter;
     bool from_device = false;
+    std::uint64_t lost = 0;
   };
+
+  void take(const Payload& payload) {
+    Flow& flow = flows_[payload.flow];
+    flow.lost += payload.lost;
+    flow.cutter.feed(payload.bytes);
+    if (payload.ends) flow.cutter.end();
+    while (const auto frame = flow.cutter.next()) {
+      ++frames_;
+      if (frame->kind == FrameKind::command) continue;
+      flow.from_device = true;
+      const Result<> taken = stream_of(payload, *frame).decoder.take(*frame, {});
+      if (!taken && !refusal_)
+        refusal_ = fmt::format("frame {} is left out: {}", frames_, taken.error().message);
+    }
+  }
 
   // A device may answer commands on TCP and send its data on UDP. So data whose own flow has had no
   // configuration joins the stream of that host and IDCODE that has.
   CapturedStream& stream_of(const Payload& payload, const Frame& frame) {
     std::pair key(payload.flow, frame.stream);
-    if (frame.kind == FrameKind::config2 || frame.kind == FrameKind::config3) {
-      configuring_flows_[{payload.sender, frame.stream}] = payload.flow;
-    } else if (!streams_.contains(key)) {
-      const auto other = configuring_flows_.find({payload.sender, frame.stream});
-      if (other != configuring_flows_.end()) key.first = other->second;
+    const bool configures = frame.kind == FrameKind::config2 || frame.kind == FrameKind::config3;
+    if (const auto own = streams_.find(key); own != streams_.end() && !configures)
+      return own->second;
+    const HostStream origin(payload.sender, frame.stream);
+    if (configures) configuring_flows_[origin] = payload.flow;
+    if (const auto other = configuring_flows_.find(origin); other != configuring_flows_.end())
+      key.first = other->second;
+    const auto [stream, added] = streams_.try_emplace(key, findings_, origin, options_.encoding);
+    if (added) {
+      for (auto [third, end] = thirds_.equal_range(origin); third != end; ++third)
+        stream->second.decoder.expect(third->second);
     }
-    return streams_.try_emplace(key, collection_, options_.encoding).first->second;
+    return stream->second;
   }
 
   const FileOptions& options_;
-  Collection collection_;
+  const ThirdConfigs thirds_;
+  Findings findings_;
   std::map<std::size_t, Flow> flows_;
   std::map<std::pair<std::size_t, std::uint16_t>, CapturedStream> streams_;
-  std::map<std::pair<std::string_view, std::uint16_t>, std::size_t> configuring_flows_;
+  std::map<HostStream, std::size_t> configuring_flows_;
   std::uint64_t frames_ = 0;
   std::optional<std::string> refusal_;
 };
+
+Result<Contents> read_sensors(ByteSpan file, const FileOptions& options) {
+  CaptureReader first(options, {});
+  TRY(first.read(file));
+  if (!first.findings().has_second_config || first.findings().thirds.empty()) return first.finish();
+  // What only a CFG-3 says is also true of the frames before it.
+  CaptureReader second(options, first.findings().thirds);
+  TRY(second.read(file));
+  return second.finish();
+}
 
 }  // namespace
 
@@ -196,15 +218,7 @@ bool is_capture(ByteSpan file) {
 }
 
 Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
-  CaptureReader reader(options);
-  if (is_packet_capture(file)) {
-    TRY(read_payloads(file, [&](const Payload& payload) { reader.take(payload); }));
-  } else {
-    for (; file.size() > bytes_at_once; file = file.subspan(bytes_at_once))
-      reader.take({.bytes = file.first(bytes_at_once)});
-    reader.take({.bytes = file, .ends = true});
-  }
-  Contents contents = TRY(reader.finish());
+  Contents contents = TRY(read_sensors(file, options));
   if (options.sensor.empty()) return contents;
   for (Recording& recording : contents.recordings) {
     recording.sensor.name =

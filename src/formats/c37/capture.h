@@ -10,7 +10,7 @@ namespace freezeframe::formats::c37 {
 bool is_capture(ByteSpan file);
 
 // One recording for each PMU, named by its station, and a further one whenever its channels change.
-// Frames that are damaged or repeated are left out, and counted in the notes.
+// Frames that are damaged, repeated or wildly timed are left out, and counted in the notes.
 Result<Contents> read_capture(ByteSpan file, const FileOptions& options);
 
 // The name of a station's nth sensor: "North", then "North~2". A sensor's channels never change,

@@ -15,6 +15,9 @@ constexpr std::size_t global_id_size = 16;
 constexpr std::size_t site_size = 21;  // Latitude, longitude, height, class, window and delay.
 constexpr std::uint8_t current_bit = 1U << 3;
 
+// By the low three bits of a CFG-3's phasor type.
+constexpr std::array<std::string_view, 8> phases{"0", "+", "-", "", "A", "B", "C", ""};
+
 // Past the end it gives zeros, and remembers.
 class Cursor {
  public:
@@ -54,6 +57,7 @@ void parse_scales(Cursor& in, Pmu& pmu) {
     const auto word = in.number<std::uint32_t>();
     if (in.third) {
       phasor.current = (word >> 8 & current_bit) != 0;
+      phasor.phase = phases[word >> 8 & 7];
       phasor.scale = in.number<float>();
       phasor.angle_offset = in.number<float>();
     } else {
@@ -66,10 +70,11 @@ void parse_scales(Cursor& in, Pmu& pmu) {
       analog.scale = in.number<float>();
       analog.offset = in.number<float>();
     } else {
-      in.take(4);  // The standard leaves the meaning of this factor to the user.
+      analog.user_factor = static_cast<std::int32_t>(in.number<std::uint32_t>() << 8) >> 8;
     }
   }
-  in.take(4 * pmu.words());
+  while (pmu.normal_words.size() < pmu.words())
+    pmu.normal_words.push_back(in.number<std::uint32_t>() >> 16);
 }
 
 Pmu parse_pmu(Cursor& in) {
@@ -102,7 +107,10 @@ void append_name(Bytes& to, std::string name, bool third) {
 void append_scales(Bytes& to, const Pmu& pmu, bool third) {
   for (const Pmu::Phasor& phasor : pmu.phasors) {
     if (third) {
-      append_big<std::uint32_t>(to, phasor.current ? current_bit << 8 : 0);
+      const auto* known = std::ranges::find(phases, phasor.phase);
+      const auto* phase = known != phases.end() ? known : std::ranges::find(phases, "");
+      append_big<std::uint32_t>(to, ((phasor.current ? current_bit : 0) | (phase - phases.begin()))
+                                        << 8);
       append_big<float>(to, phasor.scale);
       append_big<float>(to, phasor.angle_offset);
     } else {
@@ -115,10 +123,13 @@ void append_scales(Bytes& to, const Pmu& pmu, bool third) {
       append_big<float>(to, analog.scale);
       append_big<float>(to, analog.offset);
     } else {
-      append_big<std::uint32_t>(to, 1);
+      append_big<std::uint32_t>(to, analog.user_factor & 0xFF'FFFF);
     }
   }
-  for (std::size_t word = 0; word < pmu.words(); ++word) append_big<std::uint32_t>(to, 0xFFFF);
+  for (std::size_t word = 0; word < pmu.words(); ++word) {
+    append_big<std::uint16_t>(to, word < pmu.normal_words.size() ? pmu.normal_words[word] : 0);
+    append_big<std::uint16_t>(to, 0xFFFF);  // Every bit is in use.
+  }
 }
 
 void append_pmu(Bytes& to, const Pmu& pmu, bool third) {
@@ -149,6 +160,17 @@ std::size_t StreamConfig::data_size() const {
   std::size_t size = 0;
   for (const Pmu& pmu : pmus) size += pmu.data_size();
   return size;
+}
+
+// The names are not compared, since a CFG-2 cuts them short.
+bool retells(const StreamConfig& one, const StreamConfig& other) {
+  const auto shape = [](const Pmu& pmu) {
+    return std::tuple(pmu.id, pmu.change_count, pmu.polar, pmu.float_phasors, pmu.float_analogs,
+                      pmu.float_frequency, pmu.phasors.size(), pmu.analogs.size(), pmu.words());
+  };
+  return one.kind != other.kind && one.data_rate == other.data_rate &&
+         one.time_base == other.time_base &&
+         std::ranges::equal(one.pmus, other.pmus, {}, shape, shape);
 }
 
 Result<StreamConfig> parse_config(FrameKind kind, ByteSpan body, const std::string& encoding) {

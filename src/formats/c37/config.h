@@ -14,6 +14,7 @@ struct Pmu {
     bool current = false;  // Otherwise a voltage.
     double scale = 1;
     double angle_offset = 0;  // Radians, taken off the angle.
+    std::string phase;        // "A", "B", "C", or a sequence: "0", "+" or "-". Only CFG-3 says.
     bool operator==(const Phasor&) const = default;
   };
 
@@ -21,6 +22,7 @@ struct Pmu {
     std::string name;
     double scale = 1;
     double offset = 0;
+    std::int32_t user_factor = 1;  // Of a CFG-2. The standard leaves its meaning to the user.
     bool operator==(const Analog&) const = default;
   };
 
@@ -35,6 +37,7 @@ struct Pmu {
   std::vector<std::string> bits;  // Sixteen names for each digital word, lowest bit first.
   unsigned nominal_hertz = 60;
   std::uint16_t change_count = 0;
+  std::vector<std::uint16_t> normal_words;  // For each digital word, its bits in steady service.
   bool operator==(const Pmu&) const = default;
 
   std::size_t words() const { return bits.size() / 16; }
@@ -56,6 +59,9 @@ struct StreamConfig {
     return data_rate > 0 ? Duration(1'000'000'000 / data_rate) : std::chrono::seconds(-data_rate);
   }
 };
+
+// Whether one is a CFG-2 and the other a CFG-3 of the same configuration.
+bool retells(const StreamConfig& one, const StreamConfig& other);
 
 // `body` is that of a CFG-2; or those of a CFG-3's fragments, joined, less their indexes. Names
 // are decoded from `encoding`, or UTF-8 if that is empty.

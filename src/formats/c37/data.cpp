@@ -11,8 +11,6 @@
 namespace freezeframe::formats::c37 {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr std::int16_t filler = INT16_MIN;  // Stands for a reading that a concentrator lacks.
 
 bool is_verbatim(const Pmu& pmu, const Pmu::Phasor& phasor) {
@@ -69,14 +67,6 @@ class Transfer {
   std::uint8_t* to_;
 };
 
-// Leap seconds come only at the end of a month.
-bool starts_a_month(std::int64_t second) {
-  constexpr std::int64_t day = 86'400;
-  if (second % day != 0) return false;
-  return std::chrono::year_month_day(std::chrono::sys_days(std::chrono::days(second / day)))
-             .day() == 1d;
-}
-
 }  // namespace
 
 SensorSpec sensor_of(const Pmu& pmu, double rate) {
@@ -84,6 +74,8 @@ SensorSpec sensor_of(const Pmu& pmu, double rate) {
   sensor.tags = {{"idcode", std::to_string(pmu.id)},
                  {"nominal_hz", std::to_string(pmu.nominal_hertz)}};
   sensor.timing.rate = rate;
+  sensor.installation = {pmu.station, std::to_string(pmu.id),
+                         static_cast<double>(pmu.nominal_hertz)};
   const auto add = [&](std::string name, bool verbatim, const char* unit) {
     sensor.channels.push_back(
         {std::move(name), field_of(verbatim ? ChannelType::float32 : ChannelType::float64), unit});
@@ -96,6 +88,7 @@ SensorSpec sensor_of(const Pmu& pmu, double rate) {
     const bool verbatim = is_verbatim(pmu, pmu.phasors[i]);
     add(stems[i].name + (pmu.polar ? ".mag" : ".re"), verbatim, unit);
     add(stems[i].name + (pmu.polar ? ".angle" : ".im"), verbatim, pmu.polar ? "rad" : unit);
+    for (Channel& part : std::span(sensor.channels).last(2)) part.phase = pmu.phasors[i].phase;
   }
   add("frequency", pmu.float_frequency, "Hz");
   add("rocof", pmu.float_frequency, "Hz/s");
@@ -104,8 +97,10 @@ SensorSpec sensor_of(const Pmu& pmu, double rate) {
     if (i % 16 == 0)
       sensor.channels.push_back(
           {fmt::format("digital{}", i / 16 + 1), field_of(ChannelType::uint16)});
-    if (!pmu.bits[i].empty())
-      sensor.channels.push_back({pmu.bits[i], field_of(ChannelType::boolean)});
+    if (pmu.bits[i].empty()) continue;
+    sensor.channels.push_back({pmu.bits[i], field_of(ChannelType::boolean)});
+    if (i / 16 < pmu.normal_words.size())
+      sensor.channels.back().normal_state = (pmu.normal_words[i / 16] >> i % 16 & 1) != 0;
   }
   make_names_distinct(sensor.channels);
   return sensor;
@@ -148,16 +143,16 @@ std::uint16_t decode(const Pmu& pmu, const std::uint8_t* from, std::uint8_t* to)
 
 FrameTime time_of(const Frame& frame, std::uint32_t time_base) {
   std::int64_t second = frame.second;
-  std::uint32_t flags = (frame.quality & quality::clock_unlocked) != 0 ? flag::unlocked : 0;
+  std::uint32_t flags = flags_of_clock(frame.quality & quality::clock_unlocked);
   // Some devices give the leap second the next second's number, and say that it is still pending.
   // Others give it the last second's, and say that it has occurred.
   const unsigned leap =
       frame.quality & (quality::leap_deletes | quality::leap_occurred | quality::leap_pending);
-  if (leap == quality::leap_pending && starts_a_month(second)) {
+  if (leap == quality::leap_pending && may_follow_leap_second(std::chrono::seconds(second))) {
     --second;
     flags |= flag::leap_second;
   } else if ((leap & ~quality::leap_pending) == quality::leap_occurred &&
-             starts_a_month(second + 1)) {
+             may_follow_leap_second(std::chrono::seconds(second + 1))) {
     flags |= flag::leap_second;
   }
   const std::int64_t nanos =

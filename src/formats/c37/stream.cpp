@@ -12,15 +12,6 @@ constexpr std::uint16_t last_fragment = 0xFFFF;
 constexpr std::size_t fragments_bytes_max = 4 << 20;
 constexpr std::chrono::seconds reordering_max{2};
 
-// A device may send both kinds of frame for one configuration, with names of different lengths.
-bool retells(const StreamConfig& known, const StreamConfig& other) {
-  return known.kind != other.kind && known.data_rate == other.data_rate &&
-         std::ranges::equal(known.pmus, other.pmus, [](const Pmu& first, const Pmu& second) {
-           return first.id == second.id && first.change_count == second.change_count &&
-                  first.data_size() == second.data_size();
-         });
-}
-
 }  // namespace
 
 std::size_t HeldFrames::add(const Frame& frame, Instant arrival) {
@@ -66,8 +57,15 @@ Result<> StreamDecoder::take_fragment(ByteSpan body) {
 Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body) {
   in_doubt_ = true;
   StreamConfig config = TRY(parse_config(kind, body, encoding_));
-  if (!config_ || (config != *config_ && !retells(*config_, config))) {
-    changed_ = config_ != nullptr;
+  // Only a CFG-3 has every scale and whole names, so it prevails in whichever order they come.
+  if (kind == FrameKind::config2) {
+    if (config_ && retells(*config_, config)) config = *config_;
+    for (const ConfigPtr& fuller : expected_) {
+      if (retells(*fuller, config)) config = *fuller;
+    }
+  }
+  if (!config_ || config != *config_) {
+    changed_ = config_ != nullptr && (changed_ || !retells(*config_, config));
     stat_offsets_ = {0};
     for (const Pmu& pmu : config.pmus)
       stat_offsets_.push_back(stat_offsets_.back() + pmu.data_size());
@@ -103,6 +101,7 @@ void StreamDecoder::take_data(const Frame& frame, Instant arrival) {
 }
 
 void StreamDecoder::give(const Frame& frame, Instant arrival) {
+  if (frame.fraction >= config_->time_base) return void(++mistimed_);
   if (changed_ || changed_at_ != SensorTime::min()) {
     const SensorTime time = time_of(frame, config_->time_base).time;
     if (std::exchange(changed_, false)) changed_at_ = time;

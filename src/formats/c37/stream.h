@@ -63,6 +63,9 @@ class StreamDecoder {
   // Fails for a frame that makes no sense, which is then ignored.
   Result<> take(const Frame& frame, Instant arrival);
 
+  // A CFG-3 that is known to come. It stands in for any CFG-2 that it retells.
+  void expect(ConfigPtr third) { expected_.push_back(std::move(third)); }
+
   // The configuration may have changed, as it may while a device is disconnected.
   void doubt() { in_doubt_ = true; }
   bool wants_config() const { return in_doubt_; }
@@ -76,6 +79,9 @@ class StreamDecoder {
   // Data frames that were never matched with a configuration.
   std::uint64_t dropped() const { return dropped_; }
 
+  // Data frames that were left out because their fraction is a second or more.
+  std::uint64_t mistimed() const { return mistimed_; }
+
  private:
   Result<> take_fragment(ByteSpan body);
   Result<> take_config(FrameKind kind, ByteSpan body);
@@ -87,6 +93,7 @@ class StreamDecoder {
   std::string encoding_;
 
   ConfigPtr config_;
+  std::vector<ConfigPtr> expected_;
   std::vector<std::size_t> stat_offsets_;  // Of each PMU, and then the size of them all.
   bool in_doubt_ = true;
   bool just_configured_ = false;  // No data frame has come since a new configuration did.
@@ -100,6 +107,7 @@ class StreamDecoder {
   std::uint16_t fragment_count_ = 0;
   HeldFrames held_;
   std::uint64_t dropped_ = 0;
+  std::uint64_t mistimed_ = 0;
 };
 
 }  // namespace freezeframe::formats::c37

@@ -114,7 +114,7 @@ TEST(C37, EveryStatWordIsAcceptedAndKept) {
     ASSERT_EQ(flags_of(word) >> flag::device_shift, word);
   EXPECT_EQ(flags_of(0x21F0) & 0xFFFF, flag::unlocked);
   EXPECT_EQ(flags_of(0x4800) & 0xFFFF, flag::bad_data | flag::trigger);
-  EXPECT_EQ(time_of({.quality = 0x0F}, 1).flags, flag::unlocked);
+  EXPECT_EQ(time_of({.quality = 0x0F}, 1).flags, flag::unlocked | flag::clock_quality_mask);
 }
 
 TEST(C37, TimeIsComputedInIntegersFromAnyBase) {
@@ -139,6 +139,7 @@ TEST(C37, ALeapSecondIsKeptButACopyIsNot) {
     const auto contents = capture.read();
     EXPECT_THAT(rows_in(contents),
                 ElementsAre(says("23:59:59"), says("23:59:59"), says("00:00:00")));
+    EXPECT_EQ(contents->recordings[0].stamp_of(1), Instant(std::chrono::seconds(new_year)));
     EXPECT_THAT(contents->recordings[0].flags, ElementsAre(0, flag::leap_second, 0));
   }
   EXPECT_EQ(time_of({.second = new_year + 86'399, .quality = leap_occurred}, 1).flags, 0);
@@ -234,6 +235,96 @@ TEST(C37, RefusesUnknownVersionsAndCutConfigurations) {
   }
 }
 
+TEST(C37, AConfig3PrevailsOverItsConfig2InAnyOrder) {
+  Pmu full = small_pmu(0.25);
+  full.analogs[0].offset = -1;
+  full.station = "North, by the river bank";
+  const StreamConfig third{.kind = FrameKind::config3, .pmus = {full}};
+  const StreamConfig second{.pmus = {full}};
+  for (const std::string_view order : {"23d", "32d", "2d3d", "3d2d", "d23", "2d3d2d"}) {
+    Capture capture;
+    for (const char kind : order)
+      kind == 'd' ? capture.data("0000 0000 0000 0064")
+                  : capture.config(kind == '2' ? second : third);
+    const auto contents = capture.read();
+    EXPECT_THAT(rows_in(contents), testing::Each(testing::EndsWith(" 24"))) << order;
+    ASSERT_EQ(contents->recordings.size(), 1) << order;
+    EXPECT_EQ(contents->recordings[0].size(), std::ranges::count(order, 'd')) << order;
+    EXPECT_EQ(contents->recordings[0].sensor.name, full.station) << order;
+  }
+}
+
+TEST(C37, ASensorKeepsWhatItsConfigurationSays) {
+  Pmu pmu{.station = "North", .id = 7, .phasors = {{.name = "V", .phase = "B"}}, .bits = {"open"}};
+  pmu.bits.resize(16);
+  pmu.normal_words = {1};
+  pmu.nominal_hertz = 50;
+  const auto contents = Capture()
+                            .config({.kind = FrameKind::config3, .pmus = {pmu}})
+                            .data("0000 00000000 00000000 42480000 00000000 0000")
+                            .read();
+  const SensorSpec& sensor = contents.value().recordings[0].sensor;
+  EXPECT_EQ(sensor.installation, (Installation{"North", "7", 50}));
+  EXPECT_EQ(sensor.channels[1].phase, "B");
+  EXPECT_EQ(sensor.channels.back().normal_state, true);
+}
+
+TEST(C37, AFactorThatIsNotAppliedIsNamed) {
+  Pmu pmu = small_pmu();
+  pmu.analogs[0].user_factor = -20;
+  EXPECT_THAT(Capture().config({.pmus = {pmu}}).data("0000 0000 0000 0001").read()->notes,
+              ElementsAre(says("'v'", "-20", "not applied")));
+}
+
+TEST(C37, AFractionOfASecondOrMoreIsLeftOutAndCounted) {
+  Capture capture;
+  capture.config({.pmus = {small_pmu()}});
+  for (const std::uint32_t fraction : {0, 9'200'000, 1'000'000, 999'999})
+    capture.data("0000 0000 0000 0001", {.second = some_second, .fraction = fraction});
+  EXPECT_THAT(rows_in(capture.read()), ElementsAre(says("30.000000"), says("30.999999")));
+  EXPECT_THAT(capture.read()->notes, ElementsAre(says("fraction", "left out: 2")));
+}
+
+// The seconds, from `some_second`, of the frames that are kept.
+std::vector<std::int64_t> kept_of(const std::vector<std::int64_t>& seconds, Lines& notes) {
+  Capture capture;
+  capture.config({.pmus = {small_pmu()}});
+  for (const std::int64_t second : seconds) {
+    capture.data("0000 0000 0000 0001",
+                 {.second = static_cast<std::uint32_t>(some_second + second)});
+  }
+  const Contents contents = capture.read().value();
+  notes = contents.notes;
+  std::vector<std::int64_t> kept;
+  for (const SensorTime time : contents.recordings[0].times)
+    kept.push_back(time.time_since_epoch() / std::chrono::seconds(1) - some_second);
+  return kept;
+}
+
+TEST(C37, WildTimesAreLeftOutButAGapIsNot) {
+  constexpr std::int64_t unset = -std::int64_t{some_second};
+  constexpr std::int64_t rolled_over = 1024 * 7 * 86'400;
+  Lines notes;
+  EXPECT_THAT(kept_of({0, unset, rolled_over, 1}, notes), ElementsAre(0, 1));
+  EXPECT_THAT(notes, ElementsAre(says("'North'", "1970-01-01", "left out: 2")));
+  EXPECT_THAT(kept_of({unset, unset + 1, unset + 2, 0, 1, rolled_over}, notes), ElementsAre(0, 1));
+  EXPECT_THAT(kept_of({0, 1, 3600, 2, -3600, 3}, notes), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(kept_of({0, 1, 90'000, 90'001}, notes), ElementsAre(0, 1, 90'000, 90'001));
+  EXPECT_THAT(notes, testing::IsEmpty());
+  Capture never_set;
+  never_set.config({.pmus = {small_pmu()}}).data("0000 0000 0000 0001", {.second = 5});
+  EXPECT_THAT(error_of(never_set.read()), says("'North'", "1970"));
+}
+
+TEST(C37, TwoPmusOfOneFrameNeverMerge) {
+  const auto contents = Capture()
+                            .config({.pmus = {small_pmu(), small_pmu()}})
+                            .data("0000 0000 0000 0001  0000 0000 0000 0001")
+                            .read();
+  ASSERT_EQ(contents->recordings.size(), 2);
+  EXPECT_EQ(contents->recordings[1].sensor.name, "North~2");
+}
+
 // A big-endian pcap of Ethernet with a VLAN tag.
 struct Pcap {
   void add(std::uint8_t protocol, ByteSpan segment, std::uint16_t fragment = 0) {
@@ -241,8 +332,35 @@ struct Pcap {
     append_big<std::uint16_t>(packet, 20 + segment.size());
     append_big<std::uint32_t>(packet, fragment);
     append_big<std::uint32_t>(packet, protocol << 16);
-    append_big<std::uint64_t>(packet, 0x7F000001'7F000002);
+    append_big<std::uint32_t>(packet, sender);
+    append_big<std::uint32_t>(packet, 0x7F000002);
     packet.insert(packet.end(), segment.begin(), segment.end());
+    add_frame(packet);
+  }
+
+  // With a hop-by-hop header before that of the fragment.
+  void add_ipv6_fragment(ByteSpan datagram, std::size_t first, std::size_t last) {
+    Bytes packet = hex("000000000001 000000000002 86DD 60000000");
+    append_big<std::uint16_t>(packet, 16 + last - first);
+    packet.resize(packet.size() + 34);
+    append_big<std::uint64_t>(packet, 0x2C00'0104'0000'0000);
+    append_big<std::uint32_t>(packet, 17 << 24 | first | (last < datagram.size() ? 1 : 0));
+    append_big<std::uint32_t>(packet, 0x12345678);
+    packet.insert(packet.end(), datagram.begin() + first, datagram.begin() + last);
+    add_frame(packet);
+  }
+
+  void add_udp(ByteSpan payload, std::uint16_t port = 4713) { add(17, datagram_of(payload, port)); }
+
+  static Bytes datagram_of(ByteSpan payload, std::uint16_t port = 4713) {
+    Bytes datagram;
+    for (const std::size_t word : {std::size_t{port}, 0xC000UL, 8 + payload.size(), 0UL})
+      append_big<std::uint16_t>(datagram, word);
+    datagram.insert(datagram.end(), payload.begin(), payload.end());
+    return datagram;
+  }
+
+  void add_frame(Bytes packet) {
     packet.resize(packet.size() + 4);  // Padding, which is no part of the payload.
     for (const std::size_t word : {0UL, 0UL, packet.size(), packet.size()})
       append_big<std::uint32_t>(bytes, word);
@@ -257,6 +375,7 @@ struct Pcap {
     add(6, segment);
   }
 
+  std::uint32_t sender = 0x7F000001;
   const Bytes tcp_rest = hex("00000000 5010 0000 00000000");
   Bytes bytes = hex("A1B2C3D4 0002 0004 00000000 00000000 0000FFFF 00000001");
 };
@@ -278,6 +397,54 @@ TEST(Pcap, PutsTcpBackTogetherAndJoinsItWithUdp) {
   EXPECT_THAT(contents->notes, testing::IsEmpty());
   pcap.bytes.pop_back();
   EXPECT_THAT(error_of(read_capture(pcap.bytes, {})), says("packet 6", "cut short"));
+}
+
+Bytes one_frame_of(const std::string& value, std::uint32_t fraction = 0) {
+  return Capture()
+      .config({.pmus = {small_pmu()}})
+      .data("0000 0000 0000 " + value, {.second = some_second, .fraction = fraction})
+      .bytes;
+}
+
+TEST(Pcap, JoinsIpv6FragmentsInAnyOrderAndCountsThoseThatAreLost) {
+  const Bytes datagram = Pcap::datagram_of(one_frame_of("0007"));
+  Pcap pcap;
+  pcap.add_ipv6_fragment(datagram, 48, datagram.size());
+  pcap.add_ipv6_fragment(datagram, 0, 24);
+  pcap.add_ipv6_fragment(datagram, 0, 24);
+  pcap.add_ipv6_fragment(datagram, 24, 48);
+  EXPECT_THAT(rows_in(read_capture(pcap.bytes, {})), ElementsAre(says(" 0 7")));
+  pcap.add_ipv6_fragment(datagram, 0, 24);
+  EXPECT_THAT(read_capture(pcap.bytes, {})->notes,
+              Contains(says("capture lacks: " + std::to_string(datagram.size() - 24))));
+}
+
+TEST(Pcap, CountsWholeFramesThatTcpSentAndTheCaptureMissed) {
+  Capture capture;
+  const std::size_t first = capture.config({.pmus = {small_pmu()}}).bytes.size();
+  const Bytes stream = capture.data("0000 0000 0000 0001").data("0000 0000 0000 0002").bytes;
+  Pcap pcap;
+  pcap.add_tcp(stream, 0, first);
+  pcap.add_tcp(stream, first + 24, stream.size());
+  EXPECT_THAT(read_capture(pcap.bytes, {})->notes, ElementsAre(says("capture lacks: 24")));
+}
+
+TEST(Pcap, TwoSourcesWithOneStationAndIdAreTwoSensors) {
+  Pcap hosts;
+  hosts.add_udp(one_frame_of("00E6"));
+  hosts.sender = 0x7F000009;
+  hosts.add_udp(one_frame_of("0045", 1));
+  const auto contents = read_capture(hosts.bytes, {});
+  ASSERT_THAT(rows_in(contents), ElementsAre(says(" 230"), says(" 69")));
+  EXPECT_EQ(contents->recordings.at(1).sensor.name, "North~2");
+  EXPECT_THAT(contents->notes, ElementsAre(says("127.0.0.9", "North~2")));
+
+  for (const auto& [value, sensors] : {std::pair("0045", 2), {"00E6", 1}}) {
+    Pcap ports;
+    ports.add_udp(one_frame_of("00E6"));
+    ports.add_udp(one_frame_of(value), 4714);
+    EXPECT_EQ(read_capture(ports.bytes, {})->recordings.size(), sensors);
+  }
 }
 
 }  // namespace

@@ -207,7 +207,7 @@ TEST(Recording, SortingKeepsTheOrderOfRowsThatShareATime) {
 TEST(Recording, FilesOfOneSensorMayDifferInOrderAndType) {
   Recording first = read("t,on,v\n1509950000,true,2\n")->recordings[0];
   const Recording second = read("t,v,on\n1509950001,3,\n")->recordings[0];
-  convert(first, common_channels(second.sensor.channels, first.sensor.channels).value());
+  ASSERT_TRUE(fit(first, common_channels(second.sensor.channels, first.sensor.channels).value()));
   EXPECT_EQ(values_in(first, 0), "2 1");
   EXPECT_FALSE(common_channels(first.sensor.channels,
                                read("t,v,w\n1509950001,3,4\n")->recordings[0].sensor.channels));

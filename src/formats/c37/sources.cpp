@@ -1,0 +1,168 @@
+#include "formats/c37/sources.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "formats/c37/capture.h"
+#include "text/time_text.h"
+
+namespace freezeframe::formats::c37 {
+namespace {
+
+using namespace std::chrono_literals;
+using Rows = std::vector<std::uint32_t>;
+
+// The standard dates from 1995. A clock that was never set counts from 1970 or 1980.
+constexpr SensorTime earliest_plausible{std::chrono::days(9131)};
+constexpr Duration capture_span_max = std::chrono::years(1);
+constexpr Duration jump_min = 10s;  // Far more than a network reorders.
+constexpr std::size_t runs_searched = 64;
+
+// Leaves out each stretch after which the clock comes back to where it would have been.
+Rows without_excursions(const Recording& recording, const Rows& rows) {
+  const double rate = recording.sensor.timing.rate;
+  const auto follows = [&](std::uint32_t row, std::uint32_t earlier) {
+    const std::chrono::duration<double> reports(rate > 0 ? (row - earlier) / rate : 0);
+    return std::chrono::abs(recording.times[row] - recording.times[earlier] - reports) <= jump_min;
+  };
+  std::vector<Rows> runs;
+  for (const std::uint32_t row : rows) {
+    if (runs.empty() || !follows(row, runs.back().back())) runs.emplace_back();
+    runs.back().push_back(row);
+  }
+  Rows kept;
+  std::vector<std::size_t> ends;  // Of the runs in `kept`.
+  for (const Rows& run : runs) {
+    for (std::size_t i = ends.size(); i-- > 0 && ends.size() - i <= runs_searched;) {
+      const std::size_t around = ends[i] - (i == 0 ? 0 : ends[i - 1]) + run.size();
+      if (!follows(run.front(), kept[ends[i] - 1]) || kept.size() - ends[i] > around) continue;
+      kept.resize(ends[i]);
+      ends.resize(i);
+    }
+    kept.insert(kept.end(), run.begin(), run.end());
+    ends.push_back(kept.size());
+  }
+  return kept;
+}
+
+Rows plausible_rows(const Recording& recording) {
+  const auto time_of = [&](std::uint32_t row) { return recording.times[row]; };
+  Rows rows;
+  for (std::uint32_t row = 0; row < recording.size(); ++row) {
+    if (time_of(row) >= earliest_plausible) rows.push_back(row);
+  }
+  if (rows.empty()) return rows;
+  rows = without_excursions(recording, rows);
+  Rows by_time = rows;
+  const auto middle = by_time.begin() + (by_time.size() - 1) / 2;
+  std::ranges::nth_element(by_time, middle, {}, time_of);
+  std::erase_if(rows, [&](std::uint32_t row) {
+    return std::chrono::abs(time_of(row) - time_of(*middle)) > capture_span_max;
+  });
+  return rows;
+}
+
+void drop_wild_times(Recording& recording, std::vector<std::string>& notes) {
+  const Rows rows = plausible_rows(recording);
+  if (rows.size() == recording.size()) return;
+  std::uint32_t first = 0;
+  while (first < rows.size() && rows[first] == first) ++first;
+  notes.push_back(fmt::format(
+      "frames of '{}' whose time cannot be right, such as {}, left out: {}", recording.sensor.name,
+      format_instant(as_instant(recording.times[first])), recording.size() - rows.size()));
+  recording = recording.select(rows);
+}
+
+ByteSpan values_of(const Recording& recording, std::size_t row) {
+  const std::size_t size = recording.values.size() / recording.size();
+  return ByteSpan(recording.values).subspan(row * size, size);
+}
+
+auto moment_of(const Recording& recording, std::size_t row) {
+  return std::pair(recording.stamp_of(row), recording.times[row]);
+}
+
+// Whether two sorted recordings give different values for one time.
+bool contradict(const Recording& one, const Recording& other) {
+  for (std::size_t i = 0, j = 0; i < one.size() && j < other.size();) {
+    const auto order = moment_of(one, i) <=> moment_of(other, j);
+    if (order == 0 && !std::ranges::equal(values_of(one, i), values_of(other, j))) return true;
+    i += order <= 0 ? 1 : 0;
+    j += order >= 0 ? 1 : 0;
+  }
+  return false;
+}
+
+bool is_same_source(const Heard& known, const Heard& other) {
+  const SensorSpec& sensor = known.recording.sensor;
+  return known.sender == other.sender && known.place == other.place &&
+         sensor.channels == other.recording.sensor.channels &&
+         sensor.tags == other.recording.sensor.tags &&
+         !contradict(known.recording, other.recording);
+}
+
+void join(Recording& to, const Recording& more) {
+  to.times.insert(to.times.end(), more.times.begin(), more.times.end());
+  to.flags.insert(to.flags.end(), more.flags.begin(), more.flags.end());
+  to.values.insert(to.values.end(), more.values.begin(), more.values.end());
+  sort_by_time(to);
+}
+
+// A network may deliver a frame twice. Drops the copies from sorted rows, and counts them.
+std::size_t drop_copies(Recording& recording) {
+  Rows kept;
+  for (std::uint32_t row = 0; row < recording.size(); ++row) {
+    const auto repeats = [&](std::size_t back) {
+      if (kept.size() < back) return false;
+      const std::uint32_t earlier = kept[kept.size() - back];
+      return recording.times[earlier] == recording.times[row] &&
+             recording.flags[earlier] == recording.flags[row] &&
+             std::ranges::equal(values_of(recording, earlier), values_of(recording, row));
+    };
+    if (!repeats(1) && !repeats(2)) kept.push_back(row);
+  }
+  const std::size_t copies = recording.size() - kept.size();
+  if (copies > 0) recording = recording.select(kept);
+  return copies;
+}
+
+}  // namespace
+
+Contents sort_into_sensors(std::vector<Heard> heard) {
+  Contents contents;
+  std::vector<Heard> sources;
+  std::map<std::string, std::vector<std::size_t>> by_station;
+  for (Heard& part : heard) {
+    drop_wild_times(part.recording, contents.notes);
+    if (part.recording.size() == 0) continue;
+    sort_by_time(part.recording);
+    std::string& name = part.recording.sensor.name;
+    std::vector<std::size_t>& namesakes = by_station[name];
+    const auto same = std::ranges::find_if(
+        namesakes, [&](std::size_t index) { return is_same_source(sources[index], part); });
+    if (same != namesakes.end()) {
+      join(sources[*same].recording, part.recording);
+      continue;
+    }
+    namesakes.push_back(sources.size());
+    if (namesakes.size() > 1) {
+      const std::string station = std::exchange(name, numbered_name(name, namesakes.size()));
+      contents.notes.push_back(fmt::format(
+          "another PMU or configuration{} is also called '{}', and becomes the sensor '{}'",
+          part.sender.empty() ? "" : ", from " + part.sender + ",", station, name));
+    }
+    sources.push_back(std::move(part));
+  }
+  std::size_t copies = 0;
+  for (Heard& source : sources) {
+    copies += drop_copies(source.recording);
+    contents.recordings.push_back(std::move(source.recording));
+  }
+  if (copies > 0)
+    contents.notes.push_back(fmt::format("records that came twice, stored once: {}", copies));
+  return contents;
+}
+
+}  // namespace freezeframe::formats::c37
