@@ -59,6 +59,7 @@ constexpr std::uint32_t untimed = 1U << 6;      // It came with no time and took
 // 11 within 10^(n-10) s, 15 failed. IEEE C37.118 and C37.111 share that code.
 constexpr unsigned clock_quality_shift = 12;
 constexpr std::uint32_t clock_quality_mask = 0xFU << clock_quality_shift;
+constexpr std::uint32_t late = 1U << 7;  // From the late log, so in no final answer.
 constexpr unsigned device_shift = 16;
 }  // namespace flag
 

@@ -72,9 +72,10 @@ enum class Lane {
   lookup,   // Pictures and digests of the past. Each is short, so none waits behind a long read.
   query,    // Other reads of history, which someone is waiting for.
   upkeep,   // Checkpoints, rewriting, scrubbing and copying.
+  keys,     // Look-ups of keys that nothing live waits for.
 };
-inline constexpr std::array all_lanes{Lane::log, Lane::archive, Lane::lookup, Lane::query,
-                                      Lane::upkeep};
+inline constexpr std::array all_lanes{Lane::log,   Lane::archive, Lane::lookup,
+                                      Lane::query, Lane::upkeep,  Lane::keys};
 
 class Workers {
  public:

@@ -104,7 +104,8 @@ void schedule_as_lane(Lane lane) {
   constexpr std::array names{"log", "archive", "lookup", "query", "upkeep"};
   pthread_setname_np(pthread_self(), names.at(static_cast<std::size_t>(lane)));
   run_on(allowed_cores());
-  if (lane != Lane::log && lane != Lane::lookup) yield_to_live_path(lane == Lane::upkeep ? 10 : 5);
+  if (lane != Lane::log && lane != Lane::lookup)
+    yield_to_live_path(lane == Lane::upkeep || lane == Lane::keys ? 10 : 5);
 }
 
 std::optional<int> core_for(std::size_t index, std::size_t count) {

@@ -34,7 +34,7 @@ std::uint64_t checksum_of(const Batch& batch) {
   store(&head[16], batch.seal);
   store(&head[24], batch.least);
   store(&head[32], batch.greatest);
-  return checksum(head, checksum(batch.body.span()));
+  return checksum(head, checksum(batch.body.span()) + (batch.side ? 1 : 0));
 }
 
 Bytes encode_body(const BatchContent& content) {
@@ -77,9 +77,9 @@ void BatchContent::clear() {
   edits.clear();
 }
 
-Batch encode_batch(StreamId stream, std::uint64_t number, Instant seal,
-                   const BatchContent& content) {
-  Batch batch{stream, number, seal};
+Batch encode_batch(StreamId stream, std::uint64_t number, Instant seal, const BatchContent& content,
+                   bool side) {
+  Batch batch{.stream = stream, .number = number, .seal = seal, .side = side};
   std::tie(batch.least, batch.greatest) = span_of(content.saved.stamp);
   if (!content.empty()) batch.body = SharedBytes(encode_body(content));
   batch.checksum = checksum_of(batch);
@@ -97,6 +97,10 @@ Result<> decode_batch(const Batch& batch, BatchContent& content) {
   }
   if (span_of(content.saved.stamp) != std::pair(batch.least, batch.greatest)) {
     return fail(ErrorCode::invalid, "batch {} of stream {} misstates the span of its stamps",
+                batch.number, raw(batch.stream));
+  }
+  if (batch.side && !content.is_only_rejections()) {
+    return fail(ErrorCode::invalid, "batch {} of side stream {} has more than rejected records",
                 batch.number, raw(batch.stream));
   }
   return {};

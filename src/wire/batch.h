@@ -29,6 +29,7 @@ struct Batch {
   Instant greatest = beginning_of_time;  // past the seal. Upside down if there are none.
   std::uint64_t checksum = 0;            // Of all the other fields.
   SharedBytes body;                      // An encoded BatchContent; empty if that is.
+  bool side = false;                     // Of a side stream, so `seal` is its logging stamp.
 
   Prefix prefix() const { return {number, seal}; }
 };
@@ -54,12 +55,13 @@ struct BatchContent {
   std::vector<SensorNote> notes;
   Bytes edits;  // Only in the directory's group.
 
-  bool empty() const { return saved.empty() && rejected.empty() && notes.empty() && edits.empty(); }
+  bool is_only_rejections() const { return saved.empty() && notes.empty() && edits.empty(); }
+  bool empty() const { return rejected.empty() && is_only_rejections(); }
   void clear();
 };
 
-Batch encode_batch(StreamId stream, std::uint64_t number, Instant seal,
-                   const BatchContent& content);
+Batch encode_batch(StreamId stream, std::uint64_t number, Instant seal, const BatchContent& content,
+                   bool side = false);
 
 bool checksum_matches(const Batch& batch);
 

@@ -20,6 +20,9 @@ enum class Nonce : std::uint64_t {};
 enum class Slot : std::uint64_t {};
 constexpr Slot clock_slot{0};
 
+// Nobody takes over a side stream, so each has a slot of its own.
+constexpr Slot side_slot(Nonce nonce) { return Slot{raw(nonce)}; }
+
 // A roster, or the members of an epoch. A roster is in position order.
 using Nodes = boost::container::small_vector<NodeId, 4>;
 
@@ -84,6 +87,10 @@ struct Stream {
   std::string owner;                       // The writer's name, for messages.
   std::vector<SensorId> claims;            // Sorted. No other open stream has any of these.
   Instant hears_from = beginning_of_time;  // As in its Open.
+  // It claims no sensor and carries only the late log. Its floor and seals are of logging time.
+  bool side = false;
+
+  bool holds_frontier() const { return !closed && !side; }
 };
 
 struct Name {
@@ -108,7 +115,11 @@ struct Config {
   Settings settings;
   bool joint = false;  // `next_roster` has caught up, and a majority of it is needed too.
   std::uint64_t replacements = 0;  // How many have been begun.
+  // L1. Set for good once the whole roster of a live group knows of side streams: the first
+  // revision of its late log.
+  std::optional<Instant> revisions_from;
 
+  bool has_side_streams() const { return revisions_from.has_value(); }
   Nodes replicas() const;  // Of both rosters.
   bool is_majority(const Nodes& nodes) const;
   bool finished() const { return bound == end_of_time; }

@@ -5,6 +5,7 @@
 
 #include "base/host.h"
 #include "wire/epoch.h"
+#include "wire/key_runs.h"
 #include "wire/query.h"
 
 namespace freezeframe {
@@ -37,6 +38,11 @@ struct AskVerdicts {
   std::vector<Key> keys;
   Instant since = beginning_of_time;  // None was stamped, or rejected, before this.
   Instant until = end_of_time;        // Or after this.
+  // Nothing live waits for it. It takes its turn with others such, in a bounded share of a core.
+  bool paced = false;
+  // It also waits until this revision is final. Then an entry that was logged by that instant is
+  // known to be its key's first, or not to be.
+  Instant revision = beginning_of_time;
 };
 
 struct FoundVerdicts {
@@ -45,6 +51,27 @@ struct FoundVerdicts {
   SharedBytes rejected;
   std::vector<Verdict> reasons;
   std::vector<Key> expired;  // They may have had a verdict that is now past retention.
+};
+
+// Which of many keys have a verdict, saved or rejected: for a backlog, and as a standby's evidence.
+// It waits as an AskVerdicts does, and is paced. Only for a config that `has_side_streams`.
+struct AskKeys {
+  std::uint64_t request = 0;
+  Term term;
+  StreamId stream{};
+  std::uint64_t count = 0;
+  Instant frontier = beginning_of_time;
+  KeyRuns keys;  // At most `keys_asked_max` keys in all.
+  Instant since = beginning_of_time;
+  Instant until = end_of_time;
+};
+
+struct KnownKeys {
+  std::uint64_t request = 0;
+  KeyRuns known;
+  KeyRuns expired;
+  Instant frontier;  // The search covered every batch up to a seal at this instant.
+  Term term;         // No stream opened after this has raised that frontier.
 };
 
 // Asks to be told when these records are delivered.
@@ -101,6 +128,6 @@ struct Frontier {
 };
 
 using KeyMessage = std::variant<AskTails, Tails, AskVerdicts, FoundVerdicts, AwaitCauses, CauseNews,
-                                AskFrontier, Frontier, AskWriter, WriterNews>;
+                                AskFrontier, Frontier, AskWriter, WriterNews, AskKeys, KnownKeys>;
 
 }  // namespace freezeframe

@@ -32,12 +32,16 @@ constexpr std::size_t page_values_max = 4 << 20;
 
 // ---- Queries ----
 
+// With one, a query is of the view with late records, as they had been logged by that instant.
+using Revision = std::optional<Instant>;
+
 struct PictureQuery {
   Instant at;
   Selection sensors;
   // Gives only the row of the greatest id, perhaps as of a later instant. Ids have no gaps, so a
   // catalogue that has that sensor has every one that the picture would show.
   bool last_only = false;
+  Revision revision;
 };
 
 // One page of the saved records stamped in (from, to].
@@ -47,6 +51,7 @@ struct RangeQuery {
   Selection sensors;
   std::optional<RangePosition> after;  // The previous page's `next`, from any replica.
   std::uint32_t records_max = 1 << 14;
+  Revision revision;
 };
 
 struct DigestQuery {
@@ -66,6 +71,7 @@ struct SummaryQuery {
   std::uint32_t points = 1;
   Selection sensors;
   std::optional<SensorId> after;  // The previous page's `next`.
+  Revision revision;
 
   // Window i is (edge(i), edge(i + 1)]. Lengths differ by a nanosecond at most.
   Instant edge(std::uint32_t window) const;
@@ -138,6 +144,7 @@ struct QueryAnswer {
   std::vector<MovedSensor> moves;
 
   std::uint64_t labels_version = 0;  // From the group's settings.
+  Revision revision;                 // As asked. A replica that knows of none leaves it out.
 };
 
 // ---- For a sensor's next writer. These cover every delivered batch, stable or not ----

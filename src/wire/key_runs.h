@@ -1,0 +1,37 @@
+// Sets of keys, as runs of consecutive numbers. A sensor counts up by one, so a minute of its
+// records is usually one run.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "freezeframe/ids.h"
+
+namespace freezeframe {
+
+// `count` keys of one session, from `first` on.
+struct KeyRun {
+  Key first;
+  std::uint64_t count = 1;
+
+  Key last() const { return {first.sensor, first.session, first.seq + (count - 1)}; }
+  bool operator==(const KeyRun&) const = default;
+};
+
+// In order of key, with no overlap.
+using KeyRuns = std::vector<KeyRun>;
+
+// In one request: ten seconds of a group at full load.
+constexpr std::uint64_t keys_asked_max = 1 << 22;
+
+// `key` must not be below any that `runs` has.
+void append_key(KeyRuns& runs, const Key& key);
+
+KeyRuns runs_of(std::span<const Key> sorted);
+
+bool contains(const KeyRuns& runs, const Key& key);
+
+// Whether they are in order, with no overlap, and have at most `keys_asked_max` keys.
+bool is_well_formed(const KeyRuns& runs);
+
+}  // namespace freezeframe
