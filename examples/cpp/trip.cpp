@@ -20,7 +20,9 @@ ff::Instant save_trip(const std::string& cluster_file, double amperes) {
     if (answer.verdicts[0] == ff::Verdict::saved) saved_at = answer.records.stamp[0];
   };
   const auto gateway = *checked(ff::Gateway::open(cluster_file, {.on_verdicts = on_verdicts}));
-  const ff::SensorId relay = checked(gateway->declare({{"relay-7", {{"amperes"}}}}))->front();
+  const ff::SensorSpec spec{.name = "feeder-3/relay",
+                            .channels = {{.name = "current", .unit = "A"}}};
+  const ff::SensorId relay = checked(gateway->declare({spec}))->front();
   const auto values = std::bit_cast<std::array<std::uint8_t, sizeof amperes>>(amperes);
   *checked(gateway->append(
       {.key = gateway->next_key(relay), .flags = ff::flag::untimed, .values = values}));
@@ -30,7 +32,7 @@ ff::Instant save_trip(const std::string& cluster_file, double amperes) {
 
 void print_picture(const std::string& cluster_file, ff::Instant at) {
   const auto reader = *checked(ff::Reader::connect(cluster_file));
-  const ff::Picture picture = *checked(reader->at(at, {.filter = {.globs = {"relay-*"}}}));
+  const ff::Picture picture = *checked(reader->at(at, {.filter = {.globs = {"feeder-3/relay"}}}));
   const auto dataset = reader->dataset();
   for (std::size_t row = 0; row < picture.records->size(); ++row) {
     const ff::Record record = (*picture.records)[row];

@@ -39,4 +39,14 @@ struct [[nodiscard]] Result : tl::expected<T, Error> {
   using tl::expected<T, Error>::expected;
 };
 
+template <>
+struct [[nodiscard]] Result<void> : tl::expected<void, Error> {
+  using tl::expected<void, Error>::expected;
+
+  // Throws if this is an error, as the `value` of any other Result does.
+  void value() const {
+    if (!has_value()) throw tl::bad_expected_access<Error>(error());
+  }
+};
+
 }  // namespace freezeframe

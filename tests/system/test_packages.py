@@ -42,10 +42,12 @@ def test_the_program_and_the_cmake_package_run_the_main_job(
     output_of("cmake", "-G", "Ninja", "-S", project, "-B", project / "build",
               f"-DCMAKE_PREFIX_PATH={root}/usr")
     output_of("cmake", "--build", project / "build")
-    assert output_of(project / "build" / "trip", cluster_file) == "relay-7 812.5\n"
+    output_of(root / "usr/bin/freezeframe", "write", "--cluster", cluster_file,
+              input='{"sensor": "relay-7", "values": {"tripped": 1}}')  # As in the README.
+    assert output_of(project / "build" / "trip", cluster_file) == "feeder-3/relay 812.5\n"
     picture = output_of(root / "usr/bin/freezeframe", "at", "now", "--format", "json", "--wait",
                         "60s", "--cluster", cluster_file)
-    assert json.loads(picture)["records"][0]["values"] == {"amperes": 812.5}
+    assert json.loads(picture)["records"][1]["values"] == {"current": 812.5}
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
