@@ -26,13 +26,15 @@ Result<Identity> identity_for(const ClusterFile& cluster, CertOptions& options) 
                 "a name has up to 64 letters, digits and ._@-, and is not \"ca\"");
   }
   std::optional<Role> implied = parse_role(options.name);
-  if (options.name.starts_with("node-") || implied == Role::node) {
+  if (options.name.starts_with("node-") || options.name.starts_with("collector-") ||
+      implied == Role::node) {
+    const std::vector<NodeEntry> servers = cluster.servers();
     const auto node = std::ranges::find(
-        cluster.nodes, options.name, [](const auto& each) { return Identity::of(each.id).name; });
-    if (node == cluster.nodes.end()) {
+        servers, options.name, [](const auto& each) { return Identity::of(each.id).name; });
+    if (node == servers.end()) {
       return fail(ErrorCode::usage, "{} has no {}", cluster.path.native(), options.name);
     }
-    implied = Role::node;
+    implied = Identity::of(node->id).role;
     options.hosts.push_back(node->address.host);
   }
   const std::optional<Role> given = parse_role(options.role);

@@ -25,12 +25,16 @@ struct InitOptions {
 
 void report(const ClusterFile& cluster, bool json) {
   Table table({"node", "address", "rack"});
-  nlohmann::ordered_json nodes = nlohmann::json::array();
-  for (const NodeEntry& node : cluster.nodes) {
-    table.add({std::to_string(raw(node.id)), node.address.text(), node.rack});
-    nodes.push_back({{"id", node.id}, {"address", node.address.text()}, {"rack", node.rack}});
+  nlohmann::ordered_json whole{{"cluster", cluster.path},
+                               {"nodes", nlohmann::json::array()},
+                               {"collectors", nlohmann::json::array()}};
+  for (const NodeEntry& node : cluster.servers()) {
+    const bool collector = is_collector(node.id);
+    table.add({collector ? name_of(node.id) : std::to_string(raw(node.id)), node.address.text(),
+               node.rack});
+    whole[collector ? "collectors" : "nodes"].push_back(
+        {{"id", number_of(node.id)}, {"address", node.address.text()}, {"rack", node.rack}});
   }
-  const nlohmann::ordered_json whole{{"cluster", cluster.path}, {"nodes", nodes}};
   fmt::print("{}", json ? json_line(whole) : table.take());
 }
 
@@ -44,6 +48,16 @@ void say_what_comes_next(const ClusterFile& cluster, const InitOptions& options)
              ".\n  2. Start each node: freezeframe node --cluster FILE --id N --dir DIR\n"
              "  3. Here, run: freezeframe init {} --cluster {} --create\n",
              options.hosts, options.cluster);
+  if (!cluster.collectors.empty()) {
+    fmt::print(stderr, "  4. Start each collector: freezeframe collector --cluster FILE --id N\n");
+  }
+  if (const std::size_t advised = collectors_advised(cluster.nodes);
+      cluster.collectors.size() < advised) {
+    fmt::print(stderr,
+               "Live pictures would come sooner with {} collectors. List their machines in {}, "
+               "after a line \"[collectors]\".\n",
+               advised, options.hosts);
+  }
 }
 
 bool is_elsewhere(const NodeEntry& node) {
@@ -77,9 +91,18 @@ Result<ClusterFile> write_files(const InitOptions& options) {
     return fail(ErrorCode::invalid, "a cluster needs at least {} nodes, and {} lists {}",
                 replicas_per_group + options.spares, options.hosts, cluster.nodes.size());
   }
+  if (cluster.collectors.size() > collectors_max) {
+    return fail(ErrorCode::invalid, "a cluster has at most {} collectors", collectors_max);
+  }
+  for (const NodeEntry& collector : cluster.collectors) {
+    if (std::ranges::count(cluster.nodes, collector.address, &NodeEntry::address) > 0) {
+      return fail(ErrorCode::invalid, "{} is both a node and a collector",
+                  collector.address.text());
+    }
+  }
   TRY(make_folders(cluster.folder()));
   if (cluster.uses_tls()) TRY(issue_missing_credentials(cluster));
-  if (!existing || existing->nodes != cluster.nodes) TRY(write_cluster_file(cluster));
+  if (!existing || existing->servers() != cluster.servers()) TRY(write_cluster_file(cluster));
   return cluster;
 }
 

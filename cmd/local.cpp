@@ -22,6 +22,7 @@ struct LocalOptions {
   std::string folder;
   std::optional<std::uint32_t> groups;
   std::optional<std::uint32_t> spares;
+  std::uint32_t collectors = 0;
   std::optional<std::string> host;
   std::optional<std::uint16_t> port;
   bool tls = false;
@@ -56,7 +57,8 @@ Result<> up(const LocalOptions& options) {
   const std::uint32_t groups = options.groups.value_or(
       existing ? std::min(had / replicas_per_group, default_groups) : default_groups);
   LocalPlan plan{.nodes = groups * replicas_per_group + options.spares.value_or(0),
-                 .tls = options.tls};
+                 .tls = options.tls,
+                 .collectors = options.collectors};
   const Address first = existing ? existing->nodes.front().address : Address{plan.host, plan.port};
   plan.host = options.host.value_or(first.host);
   plan.port = options.port.value_or(first.port);
@@ -65,7 +67,8 @@ Result<> up(const LocalOptions& options) {
   }
 
   const ClusterFile cluster = TRY(plan_local_cluster(options.folder, plan));
-  const std::vector<NodeId> started = TRY(start_local_nodes(cluster, Lifetime::detached));
+  std::vector<NodeId> started = TRY(start_local_nodes(cluster, Lifetime::detached));
+  std::erase_if(started, is_collector);
   const std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster, {.role = Role::admin}));
   admin->set_patience(bootstrap_patience);
   TRY(admin->bootstrap(groups));
@@ -77,8 +80,10 @@ Result<> up(const LocalOptions& options) {
   }
 
   if (options.json) {
-    const nlohmann::ordered_json report{
-        {"cluster", cluster.path}, {"nodes", cluster.nodes.size()}, {"started", started}};
+    const nlohmann::ordered_json report{{"cluster", cluster.path},
+                                        {"nodes", cluster.nodes.size()},
+                                        {"started", started},
+                                        {"collectors", cluster.collectors.size()}};
     fmt::print("{}", json_line(report));
     return {};
   }
@@ -105,6 +110,10 @@ void define_up(CLI::App& app, LocalOptions& options) {
   app.add_option("--spares", options.spares, "Further nodes; raise it later to add some [0]")
       ->type_name("N")
       ->check(CLI::Range(0, 1000).description(""));
+  app.add_option("--collectors", options.collectors,
+                 "Processes that gather pictures for readers [0]")
+      ->type_name("N")
+      ->check(CLI::Range(0U, collectors_max).description(""));
   app.add_option("--port", options.port, "Node N listens at this port plus N [7400]")
       ->type_name("PORT")
       ->check(CLI::Range(1, 65535).description(""));

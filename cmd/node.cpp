@@ -1,5 +1,5 @@
 #include "command.h"
-#include "runtime/run_node.h"
+#include "runtime/run_server.h"
 
 namespace freezeframe {
 namespace {

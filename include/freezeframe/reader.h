@@ -76,6 +76,33 @@ struct Summary {
   std::vector<Cell> cells;  // For each window, one for each channel.
 };
 
+// One picture of a subscription.
+struct TimedPicture {
+  Instant time;  // When the devices nominally reported. The picture is up to a millisecond later.
+  Picture picture;
+};
+
+// One picture for each report of devices that report on the second, in order, with no gap and no
+// repeat. One thread at a time may use it, and it must not outlive its reader.
+class Subscription {
+ public:
+  ~Subscription();
+
+  // Blocks for up to `wait`, and is then refused as `unstable`. It also fails as a read does. After
+  // any failure the next call gives the same report, so nothing is skipped.
+  Result<TimedPicture> next(Duration wait = std::chrono::seconds(1));
+
+  // The `time` of the report that `next` will give.
+  Instant next_time() const;
+
+ private:
+  friend class Reader;
+  class Impl;
+  explicit Subscription(std::unique_ptr<Impl> impl);
+
+  std::unique_ptr<Impl> impl_;
+};
+
 // Thread-safe, and any number of reads may be in flight. A read fails with:
 //
 //   unstable      the instant was not stable within `wait`
@@ -122,6 +149,11 @@ class Reader {
 
   // An instant that is stable now: the least frontier of the groups concerned.
   Result<Instant> stable(const ReadOptions& options = {});
+
+  // For devices that report `rate` times a second, up to 1,000. It starts with the first report
+  // after `from`, or after now. To resume, give the last one's `time`, or its picture's `at`.
+  Result<std::unique_ptr<Subscription>> subscribe(double rate, std::optional<Instant> from = {},
+                                                  const ReadOptions& options = {});
 
   // ---- Asynchronous ----
   //

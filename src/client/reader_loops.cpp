@@ -1,16 +1,17 @@
 #include "client/reader_loops.h"
 
 #include "base/fail.h"
+#include "reader/router.h"
 #include "runtime/clock.h"
 #include "wire/message.h"
 
 namespace freezeframe::reads {
 
-// One loop and its Asker, with an inbox that other threads fill.
+// One loop and its Router, with an inbox that other threads fill.
 class ReaderLoops::Shard final : public Machine {
  public:
-  explicit Shard(std::unique_ptr<EventLoop> loop)
-      : loop_(std::move(loop)), asker_(loop_->network(), random_seed()) {
+  explicit Shard(std::unique_ptr<EventLoop> loop, Nodes collectors = {})
+      : loop_(std::move(loop)), router_(loop_->network(), std::move(collectors), random_seed()) {
     loop_->start(*this);
   }
 
@@ -28,18 +29,18 @@ class ReaderLoops::Shard final : public Machine {
   // Once the loop has stopped. Returns whether the inbox held anything.
   bool abandon() {
     const bool any = empty_inbox();
-    asker_.abandon({ErrorCode::unavailable, "the reader was closed"});
+    router_.abandon({ErrorCode::unavailable, "the reader was closed"});
     return any;
   }
 
   void on_message(Peer from, Message&& message, Now now) override {
-    asker_.on_message(from, std::move(message), now);
+    router_.on_message(from, std::move(message), now);
   }
-  void on_disconnect(Peer peer, Now now) override { asker_.on_disconnect(peer, now); }
+  void on_disconnect(Peer peer, Now now) override { router_.on_disconnect(peer, now); }
   Uptime on_turn(Now now) override {
     empty_inbox();
-    const Uptime due = asker_.on_turn(now);
-    is_urgent_ = asker_.is_urgent(now);
+    const Uptime due = router_.on_turn(now);
+    is_urgent_ = router_.is_urgent(now);
     return due;
   }
 
@@ -56,13 +57,13 @@ class ReaderLoops::Shard final : public Machine {
   bool empty_inbox() {
     const std::lock_guard lock(mutex_);
     const bool any = !inbox_.empty();
-    for (Asker::Task& task : inbox_) asker_.ask(std::move(task));
+    for (Asker::Task& task : inbox_) router_.ask(std::move(task));
     inbox_.clear();
     return any;
   }
 
   std::unique_ptr<EventLoop> loop_;
-  Asker asker_;
+  Router router_;
   std::atomic<bool> is_urgent_ = false;
   std::atomic<bool> lent_urgency_ = false;
   std::mutex mutex_;
@@ -74,10 +75,13 @@ ReaderLoops::ReaderLoops(std::function<void()> fetch) : fetch_(std::move(fetch))
 ReaderLoops::~ReaderLoops() { close(); }
 
 Result<> ReaderLoops::start(const ClusterFile& cluster, std::size_t count) {
+  Nodes collectors;
+  for (const NodeEntry& collector : cluster.collectors) collectors.push_back(collector.id);
+  share_count_ = collectors.empty() ? count : collectors.size();
   helper_ = std::make_unique<Shard>(TRY(EventLoop::create(cluster, {.role = Role::reader})));
   while (shards_.size() < count) {
     auto loop = TRY(EventLoop::create(cluster, {.role = Role::reader}));
-    shards_.push_back(std::make_unique<Shard>(std::move(loop)));
+    shards_.push_back(std::make_unique<Shard>(std::move(loop), collectors));
   }
   refresher_ = std::thread([this] { serve_refreshes(); });
   return {};
@@ -103,7 +107,7 @@ void ReaderLoops::close() {
 void ReaderLoops::dispatch(std::vector<Asker::Task> tasks) {
   std::vector<std::vector<Asker::Task>> shares(shards_.size());
   for (Asker::Task& task : tasks) {
-    auto& share = shares[raw(task.question.group) % shares.size()];
+    auto& share = shares[share_of(task.question.group, share_count_) % shares.size()];
     share.reserve(tasks.size() / shares.size() + 1);
     share.push_back(std::move(task));
   }

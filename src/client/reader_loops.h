@@ -35,6 +35,7 @@ class ReaderLoops final : public Courier {
 
   std::function<void()> fetch_;
   std::vector<std::unique_ptr<Shard>> shards_;
+  std::size_t share_count_ = 1;    // All of one share is on one shard.
   std::unique_ptr<Shard> helper_;  // It has no groups, and runs the long jobs.
 
   std::mutex mutex_;

@@ -5,6 +5,11 @@
 #include "base/check.h"
 
 namespace freezeframe::protocol {
+namespace {
+
+constexpr std::uint64_t views_in_flight_max = 4;
+
+}  // namespace
 
 void Delivery::on_row(const Row& row) {
   if (row.from != state_.self) state_.rows.add(row);
@@ -56,6 +61,23 @@ void Delivery::adopt(const View& view) {
   state_.rows.add(row_);
   ++row_changes_;
   ++epoch_changes_;
+}
+
+// It is V1, at another's prompting: any majority would be safe.
+void Delivery::move_to(const Epoch& wanted) {
+  if (row() == nullptr || !state_.working() || wanted.term != row_.epoch.term) return;
+  const Nodes& members = wanted.view.members;
+  const Nodes replicas = state_.current->replicas();
+  const bool well_formed =
+      std::ranges::adjacent_find(members, std::greater_equal()) == members.end() &&
+      std::ranges::all_of(members, [&](NodeId node) { return contains(replicas, node); });
+  // A view or two may be on their way here. A far higher number could use the numbers up.
+  const bool is_next = wanted.view.number - row_.epoch.view.number - 1 < views_in_flight_max;
+  if (well_formed && is_next && contains(members, state_.self) &&
+      state_.current->is_majority(members)) {
+    RARE_PATH("view: named by a reader");
+    adopt(wanted.view);
+  }
 }
 
 Pace::Advice Delivery::advance() {

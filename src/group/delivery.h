@@ -1,4 +1,4 @@
-// D3 to D6 and V1 to V3: this replica's row and view, and what the rows show to be delivered.
+// D3 to D6 and V1 to V5: this replica's row and view, and what the rows show to be delivered.
 #pragma once
 
 #include <map>
@@ -17,6 +17,9 @@ class Delivery {
 
   // Brings this replica's row up to date with the store, and its epoch with the vote.
   void update_row(Now now);
+
+  // V5, as in Standing.
+  void move_to(const Epoch& wanted);
 
   // Follows or makes a change of view, and raises `delivered` and the frontier.
   Pace::Advice advance();

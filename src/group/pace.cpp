@@ -129,12 +129,13 @@ void Pace::penalise(Runner& runner, Duration penalty) {
   runner.barred = runner.penalty_ends > now + timing::penalty_to_evict;
 }
 
-// A row of this very view shows that the learner hears its peers too.
+// A row of this very view shows that the learner hears its peers too. It is for the members to say:
+// a learner that is working through a backlog has only old rows of theirs to compare itself with.
 bool Pace::has_proved_itself(NodeId node, const Row& mine) const {
   const Runner& runner = runners_.at(node);
   const Row* row = row_of(node);
-  return row != nullptr && row->epoch == mine.epoch && !runner.asked &&
-         state_.running >= runner.steady_since + 3 * patience() &&
+  return row != nullptr && row->epoch == mine.epoch && !runner.behind_since &&
+         contains(mine.epoch.view.members, state_.self) &&
          state_.running >= runner.penalty_ends - timing::penalty_to_readmit;
 }
 

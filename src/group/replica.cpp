@@ -144,6 +144,10 @@ std::optional<Row> Replica::provisional_row(Instant at) const {
   return *row;
 }
 
+void Replica::move_to(const Epoch& wanted) {
+  if (!stopped_) delivery_.move_to(wanted);
+}
+
 void Replica::hurry(Instant at) {
   if (at > frontier()) awaited_.delivered = std::min(awaited_.delivered, at);
   expect(at);

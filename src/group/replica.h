@@ -50,6 +50,11 @@ class Replica final : public Standing {
     return publisher_.writer_of(stream);
   }
   std::optional<Row> provisional_row(Instant at) const override;
+  const Row* row() const override { return stopped_ ? nullptr : delivery_.row(); }
+  bool epoch_in_force() const override {
+    return row() != nullptr && state_.rows.in_force(row()->epoch);
+  }
+  void move_to(const Epoch& wanted) override;
   void hurry(Instant at) override;
   void expect(Instant at) override;
 

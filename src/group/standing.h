@@ -29,6 +29,14 @@ class Standing {
   // answer built now is final as soon as that term is stable at `at` (RowTable::stable).
   virtual std::optional<Row> provisional_row(Instant at) const = 0;
 
+  // Its row, or null unless it is active (D3); and whether it knows that epoch to be in force (D4).
+  virtual const Row* row() const = 0;
+  virtual bool epoch_in_force() const = 0;
+
+  // V5: someone is waiting for a member that this epoch leaves out. Ignored unless it is of this
+  // term, ahead of this view, and has this replica in a majority.
+  virtual void move_to(const Epoch& wanted) = 0;
+
   // Someone waits here for the frontier to reach `at`, so trade rows with the peers as soon as
   // that helps, and keep an idle group's clock stream moving. Call it again on each turn.
   virtual void hurry(Instant at) = 0;

@@ -28,13 +28,14 @@ constexpr Duration evict_from_archive_after = 250ms;  // Nobody waits for an arc
 // does, and by at least this.
 constexpr Duration tolerance_min = 1ms;
 
-// A penalty wears off as time passes. So a replica is kept out if it is late ten times a second, or
-// stalls three times a second, since a stall makes it late too.
-constexpr Duration penalty_for_lateness = 100ms;
-constexpr Duration penalty_for_a_stall = 200ms;
-constexpr Duration penalty_to_readmit = 400ms;
-constexpr Duration penalty_to_evict = 550ms;
-constexpr Duration penalty_max = 800ms;
+// A penalty wears off as time passes. So a replica is kept out if it is late thirty times a second,
+// or is evicted fifteen times, since that makes it late too. Less often, an eviction costs too
+// little.
+constexpr Duration penalty_for_lateness = 33ms;
+constexpr Duration penalty_for_a_stall = 33ms;
+constexpr Duration penalty_to_readmit = 100ms;
+constexpr Duration penalty_to_evict = 200ms;
+constexpr Duration penalty_max = 400ms;
 
 // A learner catches up this many times faster than the stream was written, resting at most this
 // long between fetches. Flat out, a rack that comes back would take every core from the live path.

@@ -16,6 +16,9 @@ constexpr Duration wait_max = 10s;
 
 constexpr Duration subscription_max = 1s;
 
+// A reader that has waited this long for the other rows has taken the plain path.
+constexpr Duration combining_lasts = 10ms;
+
 Duration slack_of(const Read& read) { return std::clamp<Duration>(read.slack, 0ms, 10ms); }
 
 }  // namespace
@@ -23,10 +26,12 @@ Duration slack_of(const Read& read) { return std::clamp<Duration>(read.slack, 0m
 void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
   Read* read = std::get_if<Read>(&message);
   if (read == nullptr) return;
+  now_ = now.steady;
   const Ticket ticket{instant_needed(read->query), from, read->id};
   if (!context_.replica.verified()) {
     return refuse(ticket, ErrorCode::unavailable, "it is catching up after a restart");
   }
+  if (read->wanted_epoch) context_.replica.move_to(*read->wanted_epoch);
   if (read->subscription > 0ns) subscribe(from, *read, now);
   for (Queue* queue : {&plain_, &provisional_}) {
     const auto earlier = queue->find(ticket);
@@ -44,6 +49,7 @@ void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
 
 void ReadService::on_disconnect(Peer peer, Now /*now*/) {
   std::erase_if(subscribers_, [&](const Subscriber& each) { return each.peer == peer; });
+  std::erase_if(combiners_, [&](const Combiner& each) { return each.peer == peer; });
   if (!parked_bytes_of_.contains(peer)) return;
   for (Queue* queue : {&plain_, &provisional_}) {
     for (auto parked = queue->begin(); parked != queue->end();) {
@@ -53,6 +59,7 @@ void ReadService::on_disconnect(Peer peer, Now /*now*/) {
 }
 
 Uptime ReadService::on_turn(Now now) {
+  now_ = now.steady;
   const bool more_provisional = release(provisional_);
   if (release(plain_) || more_provisional) return now.steady;
   if (now.steady >= next_expiry_) {
@@ -62,6 +69,7 @@ Uptime ReadService::on_turn(Now now) {
   }
   if (!plain_.empty()) context_.replica.hurry(plain_.begin()->first.at);
   send_news(now);
+  send_new_epoch();
   if (const Instant next = next_expected(); next != end_of_time) context_.replica.expect(next);
   return parked_bytes_ == 0 ? never : next_expiry_;
 }
@@ -82,10 +90,41 @@ void ReadService::send_news(Now now) {
     std::optional<Row> row = context_.replica.provisional_row(subscriber.told + 1ns);
     if (!row) continue;
     subscriber.told = row->sealed;
-    ReadReply news = reply_to({}, Outcome::news);
-    news.row = std::move(row);
-    send(subscriber.peer, std::move(news));
+    send_row(subscriber.peer, std::move(*row));
   }
+}
+
+void ReadService::note_combiner(Peer peer, const Row& told) {
+  auto known = std::ranges::find(combiners_, peer, &Combiner::peer);
+  if (known == combiners_.end()) {
+    if (combiners_.size() >= subscribers_max) return;
+    known = combiners_.insert(known, {peer});
+  }
+  *known = {peer, now_ + combining_lasts, told};
+}
+
+// Rows of different epochs are never combined, and a new one is in force only once its members have
+// each other's marks. So a reader who may still be waiting gets the rows that show that.
+void ReadService::send_new_epoch() {
+  std::erase_if(combiners_, [&](const Combiner& each) { return now_ >= each.until; });
+  if (combiners_.empty()) return;
+  const Row* row = context_.replica.row();
+  if (row == nullptr) return;
+  const bool settling = !context_.replica.epoch_in_force();
+  for (Combiner& combiner : combiners_) {
+    const bool holds_more = !std::ranges::equal(row->entries, combiner.told.entries, {},
+                                                &Row::Entry::held, &Row::Entry::held);
+    if (row->epoch == combiner.told.epoch && !(holds_more && (settling || was_settling_))) continue;
+    combiner.told = *row;
+    send_row(combiner.peer, *row);
+  }
+  was_settling_ = settling;
+}
+
+void ReadService::send_row(Peer to, Row row) {
+  ReadReply news = reply_to({}, Outcome::news);
+  news.row = std::move(row);
+  send(to, std::move(news));
 }
 
 // The seal that the next batch should have reached, for the sake of provisional reads.
@@ -111,6 +150,7 @@ bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
   if (!final && !row) return false;
 
   ReadReply reply = reply_to(ticket, final ? Outcome::final : Outcome::provisional);
+  if (row && read.provisional) note_combiner(ticket.peer, *row);
   reply.row = std::move(row);
   const std::vector<GroupId>& groups = replica.current()->settings.groups;
   if (groups.size() > read.groups_known && groups.front() == context_.group) reply.groups = groups;

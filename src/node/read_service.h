@@ -47,6 +47,12 @@ class ReadService {
     Duration slack{};
     Instant told = beginning_of_time;  // The seal of the last row that it was sent.
   };
+  // A reader that has had this replica's row, and may be waiting for the others'.
+  struct Combiner {
+    Peer peer{};
+    Uptime until;
+    Row told;
+  };
 
   bool answer_if_ready(const Ticket& ticket, Read& read);
   void run_query(const Ticket& ticket, Read& read, ReadReply reply);
@@ -56,6 +62,9 @@ class ReadService {
   void expire(Queue& queue, Now now);
   void subscribe(Peer peer, const Read& read, Now now);
   void send_news(Now now);
+  void note_combiner(Peer peer, const Row& told);
+  void send_new_epoch();
+  void send_row(Peer to, Row row);
   Instant next_expected() const;
 
   ReadReply reply_to(const Ticket& ticket, ReadReply::Outcome outcome) const;
@@ -66,6 +75,9 @@ class ReadService {
   Queue plain_;
   Queue provisional_;
   std::vector<Subscriber> subscribers_;
+  std::vector<Combiner> combiners_;
+  bool was_settling_ = false;
+  Uptime now_;
   Uptime next_expiry_ = never;
   std::size_t parked_bytes_ = 0;
   std::map<Peer, std::size_t> parked_bytes_of_;

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "reader/timing.h"
 #include "wire/message.h"
 
 namespace freezeframe::reads {
@@ -21,8 +22,6 @@ constexpr Duration busy_slack = 4ms;
 
 // However short its wait, a held read of a stable instant gets this long for its turn to come.
 constexpr Duration shed_after = 250ms;
-
-constexpr Duration live_lasts = 10s;
 
 // While older reads are parked, a frontier that was heard this recently still stands.
 constexpr Duration frontier_lasts = 100ms;
@@ -124,9 +123,9 @@ Uptime Asker::start_waiting(Now now) {
 void Asker::start(Task task, Now now) {
   const ReadId id{next_id_++};
   if (const Query& query = task.question.query; std::holds_alternative<PictureQuery>(query)) {
-    pictures_until_ = now.steady + live_lasts;
+    pictures_until_ = now.steady + timing::live_lasts;
   } else if (!std::holds_alternative<DigestQuery>(query)) {
-    bulk_until_ = now.steady + live_lasts;
+    bulk_until_ = now.steady + timing::live_lasts;
   }
   auto known = groups_.find(task.question.group);
   if (known == groups_.end())
@@ -135,11 +134,11 @@ void Asker::start(Task task, Now now) {
   group.link.hint(task.question.roster);
   const Thrift thrift{busy(now) ? busy_slack : least_thrift_.slack,
                       least_thrift_.subscribes || now.steady < subscribing_until_};
-  const auto running = group.reads.emplace_hint(
-      group.reads.end(), id,
-      Running{
-          GroupRead(id, std::move(task.question), task.terms, group.link, network_, thrift, now),
-          std::move(task.done), group});
+  const auto running =
+      group.reads.emplace_hint(group.reads.end(), id,
+                               Running{GroupRead(id, std::move(task.question), task.terms,
+                                                 group.link, network_, thrift, straggle_, now),
+                                       std::move(task.done), group});
   const GroupRead& read = running->second.read;
   if (read.is_fast()) count_live_read(now);
   const ReadWindow::Entry entry{read.at(), id};
@@ -154,7 +153,7 @@ void Asker::start(Task task, Now now) {
 }
 
 void Asker::count_live_read(Now now) {
-  live_until_ = now.steady + live_lasts;
+  live_until_ = now.steady + timing::live_lasts;
   if (++started_in_window_ <= busy_starts_in_window) return;
   busy_until_ = window_start_ + 3 * window;
   // News comes with every batch, so it saves messages only if reads come more often than batches.
@@ -178,11 +177,21 @@ Asker::Reads::iterator Asker::finish(Reads::iterator running, Result<Answer> out
   Group& group = running->second.group;
   const ReadWindow::Entry entry{running->second.read.at(), running->first};
   if (outcome) group.window.move_past(entry.at, now);
+  if (outcome && running->second.sent_fast) note_straggle(group, running->second.read.eviction());
   group.window.remove(entry);
   std::erase(group.sent_fast, entry.id);
   if (group.window.holds_any()) stirred_.push_back(&group);
   running->second.done(std::move(outcome));
   return group.reads.erase(running);
+}
+
+// Reads that wait together ask for the same eviction, which counts once.
+void Asker::note_straggle(Group& group, const std::optional<Epoch>& eviction) {
+  const bool evicted = eviction && std::exchange(group.last_eviction, *eviction) != *eviction;
+  constexpr int steps = 8;
+  evictions_ += evicted ? 1 : 0;
+  straggle_ += evicted ? straggle_ / steps : -straggle_ / (steps * timing::eviction_rarity);
+  straggle_ = std::clamp(straggle_, timing::straggle_min, timing::straggle_max);
 }
 
 void Asker::set_alarm(Reads::iterator running, Uptime when) {

@@ -7,6 +7,7 @@
 
 #include "reader/group_read.h"
 #include "reader/read_window.h"
+#include "reader/timing.h"
 
 namespace freezeframe::reads {
 
@@ -32,6 +33,9 @@ class Asker final : public Machine {
     return now.steady < live_until_ || (now.steady < pictures_until_ && now.steady >= bulk_until_);
   }
 
+  // How many reads have had to ask for one.
+  std::uint64_t evictions() const { return evictions_; }
+
   // Fails every task.
   void abandon(const Error& error);
 
@@ -56,6 +60,7 @@ class Asker final : public Machine {
     Reads reads;
     std::vector<ReadId> sent_fast;  // News concerns only these, however many others are held.
     Uptime heard_at = long_ago;     // When a replica last gave its frontier.
+    Epoch last_eviction;
   };
   struct Alarm {
     Uptime when;
@@ -73,6 +78,7 @@ class Asker final : public Machine {
   void on_news(Group& group, NodeId from, Instant sealed, Now now);
   Reads::iterator advance(Reads::iterator running, Now now);
   Reads::iterator finish(Reads::iterator running, Result<Answer> outcome, Now now);
+  void note_straggle(Group& group, const std::optional<Epoch>& eviction);
   void set_alarm(Reads::iterator running, Uptime when);
   void review_held(Reads::iterator running, Now now);
   void release_held(Now now);
@@ -83,6 +89,8 @@ class Asker final : public Machine {
   std::map<GroupId, Group> groups_;
   std::vector<Group*> stirred_;  // Their windows may have reads to release.
   std::vector<Task> waiting_;
+  Duration straggle_ = timing::straggle_min;
+  std::uint64_t evictions_ = 0;
   Uptime last_start_ = long_ago;
   Uptime window_start_ = long_ago;
   std::size_t started_in_window_ = 0;

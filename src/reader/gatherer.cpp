@@ -11,9 +11,12 @@ namespace {
 // Each attempt learns of at least one more group, or one more move of a sensor.
 constexpr unsigned attempts_max = 64;
 
-class PlainCollector final : public Collector {
+// So few groups are quicker to ask than their collectors.
+constexpr std::size_t direct_groups_max = 2;
+
+class PlainReceiver final : public Receiver {
  public:
-  explicit PlainCollector(std::function<void(Result<Parts>)> done) : done_(std::move(done)) {}
+  explicit PlainReceiver(std::function<void(Result<Parts>)> done) : done_(std::move(done)) {}
   void finish(Result<Parts> parts) override { done_(std::move(parts)); }
 
  private:
@@ -32,18 +35,18 @@ struct Gatherer::Attempt {
   Error why_unanswered;
 };
 
-void Gatherer::gather(Query query, const ReadTerms& terms, std::shared_ptr<Collector> collector) {
-  attempt({std::move(query), terms, std::move(collector)});
+void Gatherer::gather(Query query, const ReadTerms& terms, std::shared_ptr<Receiver> receiver) {
+  attempt({std::move(query), terms, std::move(receiver)});
 }
 
 void Gatherer::gather(Query query, const ReadTerms& terms,
                       std::function<void(Result<Parts>)> done) {
-  gather(std::move(query), terms, std::make_shared<PlainCollector>(std::move(done)));
+  gather(std::move(query), terms, std::make_shared<PlainReceiver>(std::move(done)));
 }
 
 void Gatherer::attempt(Request request) {
   if (++request.attempts > attempts_max) {
-    return request.collector->finish(fail(ErrorCode::unavailable, "the groups keep changing"));
+    return request.receiver->finish(fail(ErrorCode::unavailable, "the groups keep changing"));
   }
   Result<Parts> parts = update([&](Placement& known) {
     request.version = known.version();
@@ -54,8 +57,9 @@ void Gatherer::attempt(Request request) {
     const std::string why = parts.error().message + ", and the directory has not said where it is";
     return refresh_and_retry(std::move(request), {ErrorCode::unavailable, why});
   }
-  request.collector->begin(*parts);
-  if (parts->empty()) return request.collector->finish(std::move(parts));
+  request.terms.wide = parts->size() > direct_groups_max;
+  request.receiver->begin(*parts);
+  if (parts->empty()) return request.receiver->finish(std::move(parts));
 
   const std::shared_ptr<Attempt> shared(new Attempt{std::move(request), std::move(*parts)});
   std::vector<Asker::Task> tasks;
@@ -71,13 +75,13 @@ void Gatherer::attempt(Request request) {
 
 void Gatherer::on_answer(Attempt& attempt, std::size_t part, Result<Answer> answer) {
   if (attempt.failed) return;
-  Collector& collector = *attempt.request.collector;
-  Result<> taken = answer ? collector.take(part, *answer) : fail(answer.error());
+  Receiver& receiver = *attempt.request.receiver;
+  Result<> taken = answer ? receiver.take(part, *answer) : fail(answer.error());
   if (taken) {
     attempt.parts[part].answer = std::move(*answer);
   } else if (taken.error().code != ErrorCode::unavailable &&
              taken.error().code != ErrorCode::lost) {
-    if (!attempt.failed.exchange(true)) collector.finish(fail(std::move(taken.error())));
+    if (!attempt.failed.exchange(true)) receiver.finish(fail(std::move(taken.error())));
     return;
   } else if (!attempt.unanswered.exchange(true)) {
     attempt.why_unanswered = std::move(taken.error());
@@ -90,7 +94,7 @@ void Gatherer::conclude(Attempt& last) {
     // Perhaps the whole roster has been replaced since the reader last heard from it.
     refresh_and_retry(std::move(last.request), std::move(last.why_unanswered));
   } else if (update([&](Placement& known) { return known.confirm(last.parts); })) {
-    last.request.collector->finish(std::move(last.parts));
+    last.request.receiver->finish(std::move(last.parts));
   } else {
     RARE_PATH("read: repeated with a newer placement");
     attempt(std::move(last.request));
@@ -102,7 +106,7 @@ void Gatherer::refresh_and_retry(Request request, Error error) {
     if (update([](Placement& known) { return known.version(); }) != request.version) {
       return attempt(request);
     }
-    request.collector->finish(fail(error));
+    request.receiver->finish(fail(error));
   });
 }
 

@@ -25,9 +25,9 @@ class Courier {
 };
 
 // Receives one read's answers.
-class Collector {
+class Receiver {
  public:
-  virtual ~Collector() = default;
+  virtual ~Receiver() = default;
 
   // Starts an attempt. There is another if the answers show that the placement was out of date.
   virtual void begin(const Parts& /*parts*/) {}
@@ -52,7 +52,7 @@ class Gatherer {
     return change(placement_);
   }
 
-  void gather(Query query, const ReadTerms& terms, std::shared_ptr<Collector> collector);
+  void gather(Query query, const ReadTerms& terms, std::shared_ptr<Receiver> receiver);
   void gather(Query query, const ReadTerms& terms, std::function<void(Result<Parts>)> done);
 
   Courier& courier() { return courier_; }
@@ -61,7 +61,7 @@ class Gatherer {
   struct Request {
     Query query;
     ReadTerms terms;
-    std::shared_ptr<Collector> collector;
+    std::shared_ptr<Receiver> receiver;
     unsigned attempts = 0;
     std::uint64_t version = 0;  // Of the placement, at the latest attempt.
   };

@@ -61,6 +61,8 @@ bool GroupLink::is_member(NodeId node) const {
 
 bool GroupLink::row_counts(NodeId node) const {
   if (is_member(node)) return true;
+  const Row* own = rows_.latest_row(node);
+  if (own != nullptr && own->epoch == *rows_.latest_epoch()) return true;
   const Row* row = rows_.latest_row(favourite());
   return row != nullptr && row->any_two;
 }

@@ -25,7 +25,8 @@ class GroupLink {
   // Whether the latest epoch that was heard of waits for this replica's row.
   bool is_member(NodeId node) const;
 
-  // Whether its row can help to make an instant stable, as a learner's can by D8.
+  // Whether its row can help to make an instant stable, as a learner's can by D8, or by V5 if it is
+  // known to be running.
   bool row_counts(NodeId node) const;
 
   // The replica to ask first: the last that gave an answer, as long as it is a member.

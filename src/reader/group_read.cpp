@@ -4,18 +4,13 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "reader/timing.h"
 #include "wire/message.h"
 
 namespace freezeframe::reads {
 namespace {
 
 using Outcome = ReadReply::Outcome;
-
-// An instant older than this is almost surely stable, so one replica is enough to ask.
-constexpr Duration live_age_max = 50ms;
-
-// Members hold an instant at about the same time, so one that trails by this much may be paused.
-constexpr Duration straggle_max = 1ms;
 
 // Any message may be lost, so a request is repeated, at intervals that double.
 constexpr Duration backoff_min = 20ms;
@@ -40,7 +35,7 @@ bool is_permanent(ErrorCode code) { return code == ErrorCode::expired || code ==
 }  // namespace
 
 GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link,
-                     Network& network, Thrift thrift, Now now)
+                     Network& network, Thrift thrift, Duration straggle, Now now)
     : id_(id),
       question_(std::move(question)),
       terms_(terms),
@@ -48,8 +43,9 @@ GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, Group
       link_(link),
       network_(network),
       fast_(!terms.replica && terms.deadline > now.steady && at_ > link.frontier() &&
-            at_ > now.wall - live_age_max),
+            at_ > now.wall - timing::live_age_max),
       thrift_(thrift),
+      straggle_(straggle),
       last_progress_(now.steady) {}
 
 void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
@@ -92,8 +88,8 @@ bool GroupRead::on_news(NodeId from, Instant sealed, Now now) {
   if (sealed < at_) return false;
   const auto leg = std::ranges::find(legs_, from, &Leg::node);
   if (leg == legs_.end() || leg->request != Request::notice_when_held ||
-      leg->state != Leg::State::asked) {
-    return unconfirmed_.has_value();
+      leg->state != Leg::State::asked || pressed_at_ != never) {
+    return true;
   }
   // News takes no round trip, so it may come before the request for the data has even arrived.
   const Uptime answerable = std::min(leg->silent_since, now.steady) + link_.hedge_delay();
@@ -127,7 +123,7 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
 
   if (legs_.empty()) {  // Much may have happened while it was held.
     fast_ = fast_ && terms_.deadline > now.steady && at_ > link_.frontier();
-    data_source_ = link_.favourite();
+    data_source_ = first_source_ = link_.favourite();
     leeway_ = link_.leeway();
   }
 
@@ -157,7 +153,7 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
 void GroupRead::note_winner(NodeId node) {
   link_.favour(node);
   // If data is left unconfirmed, the answer took a second request, even of the same replica.
-  if (hedged_ && node == data_source_ && !unconfirmed_) {
+  if (hedged_ && node == first_source_ && !unconfirmed_) {
     link_.note_wasted_hedge(leeway_);
   } else {
     link_.note_thrifty_answer();
@@ -206,7 +202,7 @@ void GroupRead::ask(Leg& leg, Request request, Now now) {
 
 // A read that is asked far ahead might outlast the subscription.
 bool GroupRead::awaits_news(NodeId node, Now now) const {
-  return thrift_.subscribes && at_ < now.wall + live_age_max && link_.sends_news(node, now);
+  return thrift_.subscribes && at_ < now.wall + timing::live_age_max && link_.sends_news(node, now);
 }
 
 void GroupRead::send(const Leg& leg, Now now) {
@@ -217,40 +213,102 @@ void GroupRead::send(const Leg& leg, Now now) {
             .notice_only = leg.notice_only(),
             .repeated = leg.repeated,
             .groups_known = leg.notice_only() ? UINT32_MAX : question_.groups_known,
-            .slack = thrift_.slack};
+            .slack = thrift_.slack,
+            .wanted_epoch = fast_ ? wanted_ : std::nullopt};
   if (thrift_.subscribes && leg.provisional()) read.subscription = link_.subscribe(leg.node, now);
   network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read))});
 }
 
 bool GroupRead::fast_path_failed(Now now) {
   if (legs_.empty()) return false;
-  if (!unconfirmed_ && !link_.is_member(data_source_)) return true;
-  const bool blocked = std::ranges::any_of(
-      legs_, [this](const Leg& leg) { return leg.refusal && link_.is_member(leg.node); });
-  if (blocked || reached(terms_.deadline, now)) return true;
+  const auto willing = std::ranges::count_if(legs_, [](const Leg& leg) { return !leg.refusal; });
+  if (willing < 2 || reached(terms_.deadline, now)) return true;
 
   // If all that is missing is the disk's work, a second replica would only double it.
-  const Epoch* epoch = link_.rows().latest_epoch();
-  const bool stable = epoch != nullptr && link_.rows().stable(epoch->term) >= at_;
-  if (stable && leg_of(data_source_).state == Leg::State::working) return false;
-  hedged_ = straggles(now);
-  return hedged_;
+  if (leg_of(data_source_).state == Leg::State::working && is_stable()) return false;
+  if (pressed_at_ != never) {
+    return eviction_declined() ||
+           reached(pressed_at_ + link_.hedge_delay() + straggle_ + leeway_, now);
+  }
+  return first_reply_ != never &&
+         reached(first_reply_ + timing::majority_overdue + straggle_ + leeway_ + thrift_.slack,
+                 now);
 }
 
-bool GroupRead::straggles(Now now) {
-  return first_reply_ != never &&
-         reached(first_reply_ + straggle_max + leeway_ + thrift_.slack / 2, now);
+// By a replica that is between terms, or too old to know of V5.
+bool GroupRead::eviction_declined() const {
+  return wanted_ && std::ranges::any_of(legs_, [this](const Leg& leg) {
+           const Row* row = link_.rows().latest_row(leg.node);
+           return leg.state == Leg::State::replied && contains(wanted_->view.members, leg.node) &&
+                  row != nullptr && row->epoch < *wanted_;
+         });
+}
+
+bool GroupRead::is_stable() const {
+  const Epoch* epoch = link_.rows().latest_epoch();
+  return epoch != nullptr && link_.rows().stable(epoch->term) >= at_;
 }
 
 void GroupRead::advance_fast(Now now) {
+  if (!unconfirmed_ && (!link_.is_member(data_source_) || leg_of(data_source_).refusal)) {
+    for (const NodeId node : link_.replicas()) {
+      if (link_.is_member(node) && !leg_of(node).refusal) data_source_ = node;
+    }
+  }
   ask(leg_of(data_source_), Request::data_when_held, now);
   for (const NodeId node : link_.replicas()) {
     if (node != data_source_ && link_.row_counts(node)) {
       ask(leg_of(node), Request::notice_when_held, now);
     }
   }
+  if (pressed_at_ == never) pass_straggler(now);
   due_ = std::min(due_, terms_.deadline);
-  straggles(now);  // The news may have come already.
+  if (fast_path_failed(now)) due_ = now.steady;
+}
+
+// The replicas whose rows, in the latest term, reach the instant.
+Nodes GroupRead::holders() const {
+  Nodes holding;
+  for (const NodeId node : link_.replicas()) {
+    const Row* row = link_.rows().latest_row(node);
+    if (row != nullptr && row->sealed >= at_ &&
+        row->epoch.term == link_.rows().latest_epoch()->term) {
+      holding.push_back(node);
+    }
+  }
+  std::ranges::sort(holding);
+  return holding;
+}
+
+void GroupRead::pass_straggler(Now now) {
+  const Nodes holding = holders();
+  if (holding.size() < 2 || first_reply_ == never) return;
+  held_by_two_ = std::min(held_by_two_, std::max(now.steady, first_reply_));
+  const Epoch& latest = *link_.rows().latest_epoch();
+  const auto holds = [&](NodeId node) { return contains(holding, node); };
+  const auto may_come = [&](NodeId node) { return holds(node) || !leg_of(node).refusal; };
+  if (std::ranges::all_of(latest.view.members, may_come) &&
+      !reached(held_by_two_ + straggle_ + leeway_ + thrift_.slack / 2, now)) {
+    return;
+  }
+  pressed_at_ = now.steady;
+  if (!std::ranges::all_of(latest.view.members, holds)) {
+    RARE_PATH("read: asked for an eviction");
+    wanted_ = Epoch{latest.term, {latest.view.number + 1, holding}};
+  }
+  if (!unconfirmed_ && !holds(data_source_)) {
+    hedged_ = true;
+    data_source_ = holding.front();
+  }
+  for (const NodeId node : holding) {
+    Leg& leg = leg_of(node);
+    const bool for_data = node == data_source_ && !unconfirmed_;
+    leg.request = for_data ? Request::data_when_held : Request::notice_when_held;
+    leg.state = Leg::State::asked;
+    leg.silent_since = now.steady;
+    leg.repeat_at = now.steady + backoff_max;
+    send(leg, now);
+  }
 }
 
 void GroupRead::advance_plain(Now now) {

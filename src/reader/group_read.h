@@ -5,6 +5,10 @@
 // rows show that the term it was built in is stable at the instant (D4, D5). A reader with
 // several reads for each batch subscribes to the rows, and then asks only for the data.
 //
+// If two replicas hold the instant and a member trails, those two are asked to adopt the view
+// without it (V5). Their next rows end the wait, and one of them brings the data if that is
+// missing.
+//
 // Every other read, and a fast one that is held up, takes the plain path. One replica is asked for
 // a final answer. If it has to wait, so does a second; and if it is silent, another is asked.
 #pragma once
@@ -22,7 +26,7 @@ struct Thrift {
 class GroupRead {
  public:
   GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link, Network& network,
-            Thrift thrift, Now now);
+            Thrift thrift, Duration straggle, Now now);
 
   // The link has already learned from the reply.
   void on_reply(NodeId from, ReadReply&& reply, Now now);
@@ -45,6 +49,9 @@ class GroupRead {
   Instant at() const { return at_; }
   const ReadTerms& terms() const { return terms_; }
   bool is_fast() const { return fast_; }
+
+  // The epoch that it asked for, unless it then gave up on the fast path.
+  std::optional<Epoch> eviction() const { return fast_ ? wanted_ : std::nullopt; }
 
  private:
   // What a replica is asked to send, and when: as soon as it holds the instant, or once it is
@@ -86,8 +93,11 @@ class GroupRead {
   bool reached(Uptime when, Now now);
 
   bool fast_path_failed(Now now);
-  bool straggles(Now now);
   void advance_fast(Now now);
+  bool eviction_declined() const;
+  bool is_stable() const;
+  Nodes holders() const;
+  void pass_straggler(Now now);
   void advance_plain(Now now);
   void advance_each(const Nodes& nodes, Now now);
   int promise_of(const Leg& leg, Now now);
@@ -106,6 +116,11 @@ class GroupRead {
 
   bool fast_;
   Thrift thrift_;
+  Duration straggle_;  // How long a member may trail.
+  Uptime held_by_two_ = never;
+  Uptime pressed_at_ = never;  // When those two were told to go on without the third.
+  std::optional<Epoch> wanted_;
+  NodeId first_source_{};
   NodeId data_source_{};  // On the fast path.
   Duration leeway_{};
   bool hedged_ = false;

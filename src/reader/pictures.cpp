@@ -36,7 +36,7 @@ Result<> decode_part(const Answer& answer, Records& records) {
 
 }  // namespace
 
-class Pictures::Assembly final : public Collector, public std::enable_shared_from_this<Assembly> {
+class Pictures::Assembly final : public Receiver, public std::enable_shared_from_this<Assembly> {
  public:
   Assembly(Courier& courier, std::shared_ptr<Frames> frames, bool full, Done done,
            std::function<void()> gathered)

@@ -11,6 +11,7 @@
 #pragma once
 
 #include "reader/pictures.h"
+#include "reader/router.h"
 #include "reader/scan.h"
 #include "reader/totals.h"
 
@@ -21,13 +22,14 @@ class ReaderCore final : public Machine, private Courier {
   // Brings a placement up to date, in place of the directory.
   using Lookup = std::function<void(Placement&)>;
 
-  ReaderCore(Network& network, std::uint64_t seed, Lookup lookup = {}, Thrift least = {})
-      : asker_(network, seed, least), lookup_(std::move(lookup)) {}
+  ReaderCore(Network& network, std::uint64_t seed, Lookup lookup = {}, Thrift least = {},
+             Nodes collectors = {})
+      : router_(network, std::move(collectors), seed, least), lookup_(std::move(lookup)) {}
 
   // A scan that is being collected keeps itself alive until it ends.
   ~ReaderCore() override {
     lookup_ = {};
-    asker_.abandon({ErrorCode::unavailable, "the reader was closed"});
+    router_.abandon({ErrorCode::unavailable, "the reader was closed"});
   }
 
   void add_group(GroupId group, const Nodes& roster) {
@@ -38,14 +40,14 @@ class ReaderCore final : public Machine, private Courier {
   Pictures& pictures() { return pictures_; }
 
   void on_message(Peer from, Message&& message, Now now) override {
-    asker_.on_message(from, std::move(message), now);
+    router_.on_message(from, std::move(message), now);
   }
-  void on_disconnect(Peer peer, Now now) override { asker_.on_disconnect(peer, now); }
-  Uptime on_turn(Now now) override { return asker_.on_turn(now); }
+  void on_disconnect(Peer peer, Now now) override { router_.on_disconnect(peer, now); }
+  Uptime on_turn(Now now) override { return router_.on_turn(now); }
 
  private:
   void dispatch(std::vector<Asker::Task> tasks) override {
-    for (Asker::Task& task : tasks) asker_.ask(std::move(task));
+    for (Asker::Task& task : tasks) router_.ask(std::move(task));
   }
 
   void refresh(std::function<void()> done) override {
@@ -55,7 +57,7 @@ class ReaderCore final : public Machine, private Courier {
 
   void offload(std::function<void()> job) override { job(); }
 
-  Asker asker_;
+  Router router_;
   Lookup lookup_;
   Gatherer gatherer_{*this};
   Pictures pictures_{gatherer_};

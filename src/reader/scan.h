@@ -7,7 +7,7 @@
 
 namespace freezeframe::reads {
 
-class Scan final : public Collector, public std::enable_shared_from_this<Scan> {
+class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
  public:
   struct Page {
     Records records;

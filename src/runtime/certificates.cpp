@@ -111,7 +111,7 @@ fs::path choose_credential_file(const ClusterFile& cluster, const Identity& need
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing here changes the environment.
   const char* chosen = std::getenv("FREEZEFRAME_CERT");
   if (chosen != nullptr && *chosen != '\0') return chosen;
-  if (needed.role == Role::node) return credential_file_of(cluster, needed.name);
+  if (!needed.name.empty()) return credential_file_of(cluster, needed.name);
   for (const Role role : client_roles) {
     fs::path file = credential_file_of(cluster, name_of(role));
     if (role >= needed.role && ::access(file.c_str(), R_OK) == 0) return file;
@@ -167,10 +167,10 @@ Result<Credential> find_credential(const ClusterFile& cluster, const Identity& n
   }
   Credential credential = TRY(load_credential(file));
   const Identity held = TRY(identity_in(*credential.certificate));
-  if (needed.role == Role::node ? held != needed : held.role < needed.role) {
+  if (needed.name.empty() ? held.role < needed.role : held != needed) {
     return fail(ErrorCode::denied, "{} is for \"{}\" in the role {}, and this needs {}",
                 file.native(), held.name, name_of(held.role),
-                needed.role == Role::node ? needed.name : name_of(needed.role));
+                needed.name.empty() ? name_of(needed.role) : needed.name);
   }
   if (expiry_of(*credential.certificate) < wall_now()) {
     return fail(ErrorCode::denied, "{} has expired; `freezeframe cert` renews it", file.native());
@@ -207,7 +207,7 @@ Result<std::vector<fs::path>> issue_missing_credentials(const ClusterFile& clust
     }
   }
   std::vector<std::pair<Identity, std::string>> wanted;
-  for (const NodeEntry& node : cluster.nodes) {
+  for (const NodeEntry& node : cluster.servers()) {
     wanted.emplace_back(Identity::of(node.id), node.address.host);
   }
   for (const Role role : client_roles) {

@@ -13,7 +13,10 @@ struct Identity {
   Role role = Role::reader;
   std::string name;
 
-  static Identity of(NodeId node) { return {Role::node, fmt::format("node-{}", raw(node))}; }
+  // A collector needs no more of the nodes than a reader does.
+  static Identity of(NodeId node) {
+    return {is_collector(node) ? Role::reader : Role::node, name_of(node, '-')};
+  }
   bool operator==(const Identity&) const = default;
 };
 

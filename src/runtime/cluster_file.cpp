@@ -17,27 +17,33 @@ using namespace toml_fields;
 constexpr std::int64_t format_version = 1;
 constexpr std::size_t id_size_max = 100;  // It must fit in a greeting.
 
-Result<NodeEntry> parse_node(const toml::table& table) {
+Result<NodeEntry> parse_server(const toml::table& table, bool collector) {
   TRY(check_keys(table, {"id", "address", "rack"}));
-  const auto id = TRY(field<std::int64_t>(table, "id"));
-  if (!std::in_range<std::uint32_t>(id)) {
-    return fail_at(table.get("id")->source(), "a node's id must be from 0 to 4294967295");
+  const auto number = TRY(field<std::int64_t>(table, "id"));
+  const std::int64_t end = collector ? collectors_max : first_collector;
+  if (number < 0 || number >= end) {
+    return fail_at(
+        table.get("id")->source(),
+        fmt::format("a {}'s id must be from 0 to {}", collector ? "collector" : "node", end - 1));
   }
+  const NodeId id = collector ? collector_id(number) : static_cast<NodeId>(number);
   const Result<Address> address = parse_address(TRY(field<std::string>(table, "address")));
   if (!address) return fail_at(table.get("address")->source(), address.error().message);
-  return NodeEntry{static_cast<NodeId>(id), *address, TRY(field<std::string>(table, "rack", ""))};
+  return NodeEntry{id, *address, TRY(field<std::string>(table, "rack", ""))};
 }
 
-Result<std::vector<NodeEntry>> parse_nodes(const toml::table& top) {
-  const toml::array* list = top["nodes"].as_array();
-  if (list == nullptr || !list->is_array_of_tables()) {
-    return fail_at(top.source(), "there must be a [[nodes]] table for each node");
-  }
+Result<std::vector<NodeEntry>> parse_servers(const toml::table& top, bool collectors,
+                                             std::set<std::string>& seen) {
+  const std::string_view kind = collectors ? "collector" : "node";
+  const toml::node* found = top.get(fmt::format("{}s", kind));
   std::vector<NodeEntry> nodes;
-  std::set<std::string> seen;
-  for (const toml::node& item : *list) {
-    const NodeEntry& node = nodes.emplace_back(TRY(parse_node(*item.as_table())));
-    for (const std::string& name : {fmt::format("node {}", raw(node.id)), node.address.text()}) {
+  if (found == nullptr && collectors) return nodes;
+  if (found == nullptr || !found->is_array_of_tables()) {
+    return fail_at(top.source(), fmt::format("there must be a [[{0}s]] table for each {0}", kind));
+  }
+  for (const toml::node& item : *found->as_array()) {
+    const NodeEntry& node = nodes.emplace_back(TRY(parse_server(*item.as_table(), collectors)));
+    for (const std::string& name : {name_of(node.id), node.address.text()}) {
       if (!seen.insert(name).second) return fail_at(item.source(), name + " is listed twice");
     }
   }
@@ -62,7 +68,8 @@ Result<ClusterFile> parse_top(const toml::table& top) {
     return fail_at(top.get("version")->source(),
                    fmt::format("this program reads only version {}", format_version));
   }
-  TRY(check_keys(top, {"version", "id", "certificates", "revoked", "insecure", "nodes"}));
+  TRY(check_keys(top,
+                 {"version", "id", "certificates", "revoked", "insecure", "nodes", "collectors"}));
   ClusterFile cluster;
   cluster.id = TRY(field<std::string>(top, "id"));
   if (cluster.id.empty() || cluster.id.size() > id_size_max) {
@@ -72,7 +79,9 @@ Result<ClusterFile> parse_top(const toml::table& top) {
   cluster.certificates = TRY(field<std::string>(top, "certificates", ""));
   cluster.revoked = TRY(parse_revoked(top));
   cluster.insecure = TRY(field<bool>(top, "insecure", false));
-  cluster.nodes = TRY(parse_nodes(top));
+  std::set<std::string> seen;
+  cluster.nodes = TRY(parse_servers(top, false, seen));
+  cluster.collectors = TRY(parse_servers(top, true, seen));
   return cluster;
 }
 
@@ -85,8 +94,20 @@ std::string in_quotes(const std::string& text) {
 }  // namespace
 
 const NodeEntry* ClusterFile::find(NodeId node) const {
-  const auto found = std::ranges::lower_bound(nodes, node, {}, &NodeEntry::id);
-  return found != nodes.end() && found->id == node ? &*found : nullptr;
+  const std::vector<NodeEntry>& list = is_collector(node) ? collectors : nodes;
+  const auto found = std::ranges::lower_bound(list, node, {}, &NodeEntry::id);
+  return found != list.end() && found->id == node ? &*found : nullptr;
+}
+
+std::vector<NodeEntry> ClusterFile::servers() const {
+  std::vector<NodeEntry> all = nodes;
+  all.insert(all.end(), collectors.begin(), collectors.end());
+  return all;
+}
+
+std::string name_of(NodeId server, char separator) {
+  return fmt::format("{}{}{}", is_collector(server) ? "collector" : "node", separator,
+                     number_of(server));
 }
 
 Result<ClusterFile> parse_cluster_file(std::string_view text, const std::filesystem::path& path) {
@@ -109,8 +130,9 @@ Result<> write_cluster_file(const ClusterFile& cluster) {
     text += "]\n";
   }
   if (cluster.insecure) text += "insecure = true\n";
-  for (const NodeEntry& node : cluster.nodes) {
-    text += fmt::format("\n[[nodes]]\nid = {}\naddress = {}\nrack = {}\n", raw(node.id),
+  for (const NodeEntry& node : cluster.servers()) {
+    text += fmt::format("\n[[{}]]\nid = {}\naddress = {}\nrack = {}\n",
+                        is_collector(node.id) ? "collectors" : "nodes", number_of(node.id),
                         in_quotes(node.address.text()), in_quotes(node.rack));
   }
   return replace_whole_file(cluster.path, text);

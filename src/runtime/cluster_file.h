@@ -6,6 +6,7 @@
 
 #include "freezeframe/ids.h"
 #include "runtime/address.h"
+#include "wire/collector_id.h"
 
 namespace freezeframe {
 
@@ -24,10 +25,21 @@ struct ClusterFile {
   std::vector<std::string> revoked;  // Names of credentials that are no longer accepted.
   bool insecure = false;             // Allows listening beyond loopback without TLS.
 
+  std::vector<NodeEntry> collectors;  // By id. Each has its `collector_id`.
+
+  // A node or a collector.
   const NodeEntry* find(NodeId node) const;
+  std::vector<NodeEntry> servers() const;  // The nodes, and then the collectors.
   bool uses_tls() const { return !certificates.empty(); }
   std::filesystem::path folder() const { return path.parent_path(); }
 };
+
+// "node 7" or "collector 2"; with a dash, it names a certificate or a folder.
+std::string name_of(NodeId server, char separator = ' ');
+
+inline NodeId next_id_in(const std::vector<NodeEntry>& servers, NodeId first) {
+  return servers.empty() ? first : NodeId{raw(servers.back().id) + 1};
+}
 
 // An error names the file, the line and the cause.
 Result<ClusterFile> read_cluster_file(const std::filesystem::path& path);

@@ -12,13 +12,12 @@ constexpr std::size_t read_size = 256 << 10;
 constexpr std::size_t tls_record_size = 16 << 10;
 constexpr Duration refresh_pause = 100ms;
 
-std::string describe(std::optional<NodeId> node) {
-  return node ? fmt::format("node {}", raw(*node)) : "a client";
-}
+std::string describe(std::optional<NodeId> node) { return node ? name_of(*node) : "a client"; }
 
 }  // namespace
 
 void Refusals::note(NodeId node, const Error& refusal) {
+  if (is_collector(node)) return;  // No read fails for want of one.
   const std::lock_guard lock(mutex_);
   by_node_[node] = refusal;
 }
@@ -69,6 +68,7 @@ void Endpoint::refresh_cluster() {
 void Endpoint::adopt(Result<ClusterFile> fresh) {
   if (fresh && fresh->id == cluster_.id) {
     cluster_.nodes = std::move(fresh->nodes);
+    cluster_.collectors = std::move(fresh->collectors);
     cluster_.revoked = std::move(fresh->revoked);
     return;
   }
@@ -81,10 +81,12 @@ Result<> Endpoint::check_not_revoked(const Identity& identity) const {
 }
 
 Greeting Endpoint::greeting_to(std::optional<NodeId> peer) const {
-  return {wire_version, cluster_.id, self, peer, ::getpid()};
+  // To the nodes, a collector is a client like any other.
+  const bool as_client = peer && self && is_collector(*self);
+  return {wire_version, cluster_.id, as_client ? std::nullopt : self, peer, ::getpid()};
 }
 
-Result<Greeting> Endpoint::read_greeting(ByteSpan payload) const {
+Result<Greeting> Endpoint::read_greeting(ByteSpan payload, bool dialled) const {
   Greeting greeting = TRY(deserialize<Greeting>(payload));
   if (greeting.version != wire_version) {
     return fail(ErrorCode::invalid, "wire version {} cannot talk to version {}", greeting.version,
@@ -94,7 +96,7 @@ Result<Greeting> Endpoint::read_greeting(ByteSpan payload) const {
     return fail(ErrorCode::unavailable, "this is cluster {}, not {}; check the cluster file",
                 cluster_.id, greeting.cluster);
   }
-  if (greeting.to != self) {
+  if (greeting.to != (dialled && self && is_collector(*self) ? std::nullopt : self)) {
     return fail(ErrorCode::unavailable, "this is {}, not {}; check the cluster file",
                 describe(self), describe(greeting.to));
   }

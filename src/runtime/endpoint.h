@@ -49,7 +49,7 @@ class Endpoint {
   Greeting greeting_to(std::optional<NodeId> peer) const;
 
   // Accepts only a greeting in our version, from our cluster and meant for us.
-  Result<Greeting> read_greeting(ByteSpan payload) const;
+  Result<Greeting> read_greeting(ByteSpan payload, bool dialled) const;
 
   // Empty if it is malformed, or of a kind that only a later release knows.
   std::optional<Message> read_message(ByteSpan payload);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <span>
 
 #include "base/fail.h"
 
@@ -48,6 +49,18 @@ Result<NodeEntry> parse_line(std::string_view line, std::uint16_t default_port,
   return NodeEntry{.address = address, .rack = rack.empty() ? address.host : std::string(rack)};
 }
 
+void add_to(std::vector<NodeEntry>& servers, std::span<NodeEntry> listed, NodeId first) {
+  for (NodeEntry& server : listed) {
+    const auto known = std::ranges::find(servers, server.address, &NodeEntry::address);
+    if (known != servers.end()) {
+      known->rack = server.rack;
+      continue;
+    }
+    server.id = next_id_in(servers, first);
+    servers.push_back(server);
+  }
+}
+
 }  // namespace
 
 Result<std::vector<NodeEntry>> parse_host_list(std::string_view text, std::string_view name,
@@ -59,12 +72,17 @@ Result<std::vector<NodeEntry>> parse_host_list(std::string_view text, std::strin
   std::vector<NodeEntry> nodes;
   std::map<std::string, std::uint16_t> times_listed;
   std::set<std::string> addresses;
+  NodeId kind{};
   int number = 0;
   for (const std::string& whole : lines_of(text)) {
     ++number;
     const std::string_view line =
         trimmed(std::string_view(whole).substr(0, whole.find('#')), " \t,;");
     if (line.empty()) continue;
+    if (absl::AsciiStrToLower(std::string(trimmed(line))) == "[collectors]") {
+      kind = collector_id(0);
+      continue;
+    }
     Result<NodeEntry> node = parse_line(line, default_port, times_listed);
     if (node && is_heading(*node)) {
       if (nodes.empty()) continue;
@@ -74,27 +92,31 @@ Result<std::vector<NodeEntry>> parse_host_list(std::string_view text, std::strin
       node = fail(ErrorCode::invalid, "{} is listed twice", node->address.text());
     }
     if (!node) return fail(ErrorCode::invalid, "{}:{}: {}", name, number, node.error().message);
+    node->id = kind;
     nodes.push_back(std::move(*node));
   }
   return nodes;
 }
 
 void add_listed_nodes(ClusterFile& cluster, std::vector<NodeEntry> listed) {
+  const auto nodes_end = std::ranges::find_if(listed, is_collector, &NodeEntry::id);
+  const std::span nodes(listed.begin(), nodes_end);
   if (cluster.nodes.empty()) {
     // For the sort, the id holds a node's place in its rack.
     std::map<std::string, std::uint32_t> in_rack;
-    for (NodeEntry& node : listed) node.id = NodeId{in_rack[node.rack]++};
-    std::ranges::stable_sort(listed, {}, &NodeEntry::id);
+    for (NodeEntry& node : nodes) node.id = NodeId{in_rack[node.rack]++};
+    std::ranges::stable_sort(nodes, {}, &NodeEntry::id);
   }
-  for (NodeEntry& node : listed) {
-    const auto known = std::ranges::find(cluster.nodes, node.address, &NodeEntry::address);
-    if (known != cluster.nodes.end()) {
-      known->rack = node.rack;
-      continue;
-    }
-    node.id = NodeId{cluster.nodes.empty() ? 0 : raw(cluster.nodes.back().id) + 1};
-    cluster.nodes.push_back(node);
-  }
+  add_to(cluster.nodes, nodes, NodeId{});
+  add_to(cluster.collectors, {nodes_end, listed.end()}, collector_id(0));
+}
+
+std::size_t collectors_advised(const std::vector<NodeEntry>& nodes) {
+  constexpr std::size_t nodes_per_collector = 30;
+  std::set<std::string> machines;
+  for (const NodeEntry& node : nodes) machines.insert(node.address.host);
+  if (machines.size() <= nodes_per_collector) return 0;
+  return std::min<std::size_t>((nodes.size() - 1) / nodes_per_collector + 1, collectors_max);
 }
 
 }  // namespace freezeframe

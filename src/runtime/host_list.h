@@ -7,7 +7,8 @@ namespace freezeframe {
 
 // Each line is "HOST[:PORT] [RACK]" and stands for one node; commas or semicolons may separate the
 // two, and '#' begins a comment. A host that is listed again without a port takes the next port. A
-// node with no rack has its host for one. Ids are left at zero. `name` is for errors.
+// node with no rack has its host for one. The lines after "[collectors]" stand for collectors. Each
+// id is the first of its kind. `name` is for errors.
 Result<std::vector<NodeEntry>> parse_host_list(std::string_view text, std::string_view name,
                                                std::uint16_t default_port);
 
@@ -15,5 +16,9 @@ Result<std::vector<NodeEntry>> parse_host_list(std::string_view text, std::strin
 // rest. A new cluster takes its nodes from each rack in turn, so that its first three, which hold
 // the directory, share none if that can be helped.
 void add_listed_nodes(ClusterFile& cluster, std::vector<NodeEntry> listed);
+
+// One for every ten groups, once a reader would have to hear from over thirty machines. On fewer,
+// the extra hop costs more than it saves.
+std::size_t collectors_advised(const std::vector<NodeEntry>& nodes);
 
 }  // namespace freezeframe

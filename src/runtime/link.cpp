@@ -107,7 +107,7 @@ Result<> Link::on_frame(FrameKind kind, ByteSpan payload) {
 }
 
 Result<> Link::on_greeting(ByteSpan payload) {
-  const Greeting greeting = TRY(endpoint_.read_greeting(payload));
+  const Greeting greeting = TRY(endpoint_.read_greeting(payload, true));
   if (const TlsSession* tls = connection_->tls()) {
     const Identity shown = TRY(tls->peer());
     TRY(endpoint_.check_not_revoked(shown));

@@ -21,7 +21,7 @@ constexpr Duration stop_patience = 5s;
 constexpr Duration poll_every = 2ms;
 
 struct Child {
-  const NodeEntry* node;
+  NodeEntry node;
   int process;
 };
 
@@ -41,11 +41,11 @@ Result<> wait_for(const ClusterFile& cluster, const NodeEntry& node, std::option
   while (!is_listening(node.address)) {
     // A `local up` that runs beside this one may have been first to start it.
     if (process && child_has_ended(*process) && !local_process_of(cluster, node.id)) {
-      return fail(ErrorCode::failed, "node {} could not start; {} ends with: {}", raw(node.id),
+      return fail(ErrorCode::failed, "{} could not start; {} ends with: {}", name_of(node.id),
                   log.native(), last_line_of(log));
     }
     if (steady_now() > deadline) {
-      return fail(ErrorCode::unavailable, "node {} does not listen at {}; see {}", raw(node.id),
+      return fail(ErrorCode::unavailable, "{} does not listen at {}; see {}", name_of(node.id),
                   node.address.text(), log.native());
     }
     std::this_thread::sleep_for(poll_every);
@@ -55,13 +55,14 @@ Result<> wait_for(const ClusterFile& cluster, const NodeEntry& node, std::option
 
 Result<> place(const ClusterFile& cluster, NodeEntry& node, const Address& first) {
   if (local_process_of(cluster, node.id)) {
-    return fail(ErrorCode::usage, "node {} is running at {}; run `local down` before moving it",
-                raw(node.id), node.address.text());
+    return fail(ErrorCode::usage, "{} is running at {}; run `local down` before moving it",
+                name_of(node.id), node.address.text());
   }
-  const std::uint64_t port = std::uint64_t{first.port} + raw(node.id);
-  if (!std::in_range<std::uint16_t>(port)) {
-    return fail(ErrorCode::usage, "node {} would need port {}, and the last is 65535", raw(node.id),
-                port);
+  const std::int64_t number = number_of(node.id);
+  const std::int64_t port = first.port + (is_collector(node.id) ? -1 - number : number);
+  if (port < 1 || port > UINT16_MAX) {
+    return fail(ErrorCode::usage, "{} would need port {}, and ports are from 1 to 65535",
+                name_of(node.id), port);
   }
   node.address = {first.host, static_cast<std::uint16_t>(port)};
   return {};
@@ -76,7 +77,7 @@ bool needs_starting(const ClusterFile& cluster, NodeId node) {
 
 Result<> start_and_wait(const ClusterFile& cluster, Lifetime lifetime,
                         std::vector<Child>& children) {
-  for (const NodeEntry& node : cluster.nodes) {
+  for (const NodeEntry& node : cluster.servers()) {
     if (!needs_starting(cluster, node.id)) continue;
     if (is_listening(node.address)) {
       if (local_process_of(cluster, node.id)) continue;
@@ -85,18 +86,17 @@ Result<> start_and_wait(const ClusterFile& cluster, Lifetime lifetime,
           "{} is taken, perhaps by another local cluster; stop that, or give another --port",
           node.address.text());
     }
-    const std::vector<std::string> arguments{"node",
+    const std::vector<std::string> arguments{is_collector(node.id) ? "collector" : "node",
                                              "--cluster",
                                              cluster.path,
                                              "--id",
-                                             std::to_string(raw(node.id)),
+                                             std::to_string(number_of(node.id)),
                                              "--dir",
                                              data_folder_of(cluster, node.id)};
-    children.push_back(
-        {&node, TRY(spawn_self(arguments, log_file_of(cluster, node.id), lifetime))});
+    children.push_back({node, TRY(spawn_self(arguments, log_file_of(cluster, node.id), lifetime))});
   }
   const Uptime deadline = steady_now() + start_patience;
-  for (const Child& child : children) TRY(wait_for(cluster, *child.node, child.process, deadline));
+  for (const Child& child : children) TRY(wait_for(cluster, child.node, child.process, deadline));
   return {};
 }
 
@@ -115,13 +115,22 @@ Result<ClusterFile> plan_local_cluster(const fs::path& folder, const LocalPlan& 
       ClusterFile{.path = path, .id = new_cluster_id(), .certificates = plan.tls ? "certs" : ""});
   const Address first = TRY(parse_address(Address{plan.host, plan.port}.text()));
   const bool moves = found && cluster.nodes.front().address != first;
-  if (found && !moves && cluster.nodes.size() >= plan.nodes) return cluster;
+  if (found && !moves && cluster.nodes.size() >= plan.nodes &&
+      cluster.collectors.size() >= plan.collectors)
+    return cluster;
   const std::size_t placed = moves ? 0 : cluster.nodes.size();
   while (cluster.nodes.size() < plan.nodes) {
-    const std::uint32_t id = cluster.nodes.empty() ? 0 : raw(cluster.nodes.back().id) + 1;
+    const std::uint32_t id = raw(next_id_in(cluster.nodes, NodeId{}));
     cluster.nodes.push_back({.id = NodeId{id}, .rack = fmt::format("rack-{}", id % racks)});
   }
   for (NodeEntry& node : std::span(cluster.nodes).subspan(placed)) TRY(place(cluster, node, first));
+  const std::size_t collectors_placed = moves ? 0 : cluster.collectors.size();
+  while (cluster.collectors.size() < plan.collectors) {
+    cluster.collectors.push_back({.id = next_id_in(cluster.collectors, collector_id(0))});
+  }
+  for (NodeEntry& collector : std::span(cluster.collectors).subspan(collectors_placed)) {
+    TRY(place(cluster, collector, first));
+  }
   TRY(make_folders(cluster.folder()));
   if (cluster.uses_tls()) TRY(issue_missing_credentials(cluster));
   TRY(write_cluster_file(cluster));
@@ -129,7 +138,7 @@ Result<ClusterFile> plan_local_cluster(const fs::path& folder, const LocalPlan& 
 }
 
 fs::path data_folder_of(const ClusterFile& cluster, NodeId node) {
-  return cluster.folder() / fmt::format("node-{}", raw(node));
+  return cluster.folder() / name_of(node, '-');
 }
 
 fs::path log_file_of(const ClusterFile& cluster, NodeId node) {
@@ -146,7 +155,7 @@ Result<std::vector<NodeId>> start_local_nodes(const ClusterFile& cluster, Lifeti
   std::vector<NodeId> started;
   std::vector<int> running;
   for (const Child& child : children) {
-    started.push_back(child.node->id);
+    started.push_back(child.node.id);
     if (!result && !child_has_ended(child.process)) running.push_back(child.process);
   }
   if (result) return started;
@@ -156,13 +165,14 @@ Result<std::vector<NodeId>> start_local_nodes(const ClusterFile& cluster, Lifeti
 
 Result<> wait_until_listening(const ClusterFile& cluster, Duration patience) {
   const Uptime deadline = steady_now() + patience;
-  for (const NodeEntry& node : cluster.nodes) TRY(wait_for(cluster, node, std::nullopt, deadline));
+  for (const NodeEntry& node : cluster.servers())
+    TRY(wait_for(cluster, node, std::nullopt, deadline));
   return {};
 }
 
 std::size_t stop_local_nodes(const ClusterFile& cluster) {
   std::vector<int> processes;
-  for (const NodeEntry& node : cluster.nodes) {
+  for (const NodeEntry& node : cluster.servers()) {
     if (const auto process = local_process_of(cluster, node.id)) processes.push_back(*process);
   }
   allow_many_descriptors();

@@ -11,6 +11,7 @@ struct LocalPlan {
   std::uint16_t port = 7400;  // Node N listens at port + N, and is in rack N % 3.
   std::string host = "127.0.0.1";
   bool tls = false;
+  std::uint32_t collectors = 0;  // Collector N listens at port - 1 - N.
 };
 
 // A random address in 127.0.0.0/8. All of its ports are free, and stay so while a node is down,
@@ -27,8 +28,8 @@ std::filesystem::path log_file_of(const ClusterFile& cluster, NodeId node);
 // The id of the node's process, be it running or paused.
 std::optional<int> local_process_of(const ClusterFile& cluster, NodeId node);
 
-// Runs `freezeframe node` for each node that has no process, and waits until those listen. If one
-// cannot start, ends the others that it started and returns that node's last words.
+// Runs `freezeframe node` or `collector` for each that has no process, and waits until those
+// listen. If one cannot start, ends the others that it started and returns that node's last words.
 Result<std::vector<NodeId>> start_local_nodes(const ClusterFile& cluster, Lifetime lifetime);
 
 // For callers that start the processes themselves.

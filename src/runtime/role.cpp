@@ -42,7 +42,7 @@ Role role_for(GroupId /*group*/, const KeyMessage& message) {
              : Role::node;
 }
 Role role_for(GroupId /*group*/, const ReadMessage& message) {
-  return is_one_of<Read>(message) ? Role::reader : Role::node;
+  return is_one_of<Read, AskShare>(message) ? Role::reader : Role::node;
 }
 
 }  // namespace

@@ -18,7 +18,9 @@ void Transport::send(Peer to, const Message& message) {
   if (node_of(to) == endpoint_.self) return to_self_.push_back(message);
   Links* links = links_to(node_of(to));
   if (links == nullptr) return;
-  std::unique_ptr<Link>& link = endpoint_.self && is_bulk(message) ? links->bulk : links->prompt;
+  std::unique_ptr<Link>& link = endpoint_.self && !is_collector(*endpoint_.self) && is_bulk(message)
+                                    ? links->bulk
+                                    : links->prompt;
   if (!link) link = std::make_unique<Link>(endpoint_, node_of(to));
   if (link->queue(message)) to_flush_.push_back(link.get());
 }

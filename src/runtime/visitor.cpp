@@ -105,7 +105,7 @@ Result<> Visitor::on_frame(FrameKind kind, ByteSpan payload) {
 
 Result<> Visitor::on_greeting(ByteSpan payload) {
   if (!endpoint_.self) return fail(ErrorCode::unavailable, "this process is not a node");
-  const Greeting greeting = TRY(endpoint_.read_greeting(payload));
+  const Greeting greeting = TRY(endpoint_.read_greeting(payload, false));
   if (greeting.from) {
     if (endpoint_.tls && identity_ != Identity::of(*greeting.from)) {
       return fail(ErrorCode::denied, "the certificate of \"{}\" is not that of node {}",

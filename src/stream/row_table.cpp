@@ -123,6 +123,11 @@ bool RowTable::in_force(const Term& term) const {
       pages_, [&](const Page& page) { return page.in_force && page.epoch.term == term; });
 }
 
+bool RowTable::in_force(const Epoch& epoch) const {
+  return std::ranges::any_of(
+      pages_, [&](const Page& page) { return page.in_force && page.epoch == epoch; });
+}
+
 const Epoch* RowTable::latest_epoch() const {
   return pages_.empty() ? nullptr : &pages_.back().epoch;
 }

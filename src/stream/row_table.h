@@ -25,6 +25,7 @@ class RowTable {
 
   // Whether an epoch of `term` is in force (D4), which means that the term is committed.
   bool in_force(const Term& term) const;
+  bool in_force(const Epoch& epoch) const;
 
   // The highest epoch heard of, and a replica's row in its highest. Null if there is none.
   const Epoch* latest_epoch() const;

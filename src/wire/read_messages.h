@@ -1,8 +1,9 @@
-// Between a reader and a replica. docs/reading.md tells how they are used.
+// Between a reader, a collector and a replica. docs/reading.md tells how they are used.
 #pragma once
 
 #include <variant>
 
+#include "wire/collector_id.h"
 #include "wire/epoch.h"
 #include "wire/query.h"
 
@@ -23,6 +24,9 @@ struct Read {
   Duration slack{};  // A provisional read can do with being held this much later than it could be.
   // For this long, also send `news` whenever your row seals more, and want that every `slack`.
   Duration subscription{};
+  // V5: the asker is waiting for a member that this view leaves out. Adopt it, if it is of your
+  // term and ahead of your own.
+  std::optional<Epoch> wanted_epoch;
 };
 
 struct ReadReply {
@@ -58,6 +62,38 @@ auto selection_of(MaybeConstQuery& query) -> decltype(&std::get<PictureQuery>(qu
   return nullptr;
 }
 
-using ReadMessage = std::variant<Read, ReadReply>;
+// ---- Between a reader and a collector ----
+
+// One group's part in a read.
+struct Question {
+  GroupId group{};
+  Nodes roster;  // From the catalogue. The replicas themselves may know better.
+  Query query;
+  std::uint32_t groups_known = 0;  // As in a Read.
+};
+
+// Always final.
+struct Answer {
+  NodeId from{};
+  QueryAnswer content;
+  Instant frontier = beginning_of_time;
+  std::vector<GroupId> groups;  // As in a ReadReply.
+};
+
+constexpr Duration share_wait_max = std::chrono::seconds(10);
+
+// A collector replies only if it gets every answer within `wait`.
+struct AskShare {
+  ReadId id{};
+  std::vector<Question> questions;  // For a picture.
+  Duration wait{};
+};
+
+struct ShareReply {
+  ReadId id{};
+  std::vector<Answer> answers;
+};
+
+using ReadMessage = std::variant<Read, ReadReply, AskShare, ShareReply>;
 
 }  // namespace freezeframe

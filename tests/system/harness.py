@@ -124,10 +124,14 @@ class Cluster(Program):
 
     def pid(self, node: int) -> int:
         """The node's process, running or paused: the one that holds its folder's lock."""
-        with open(self.data_dir(node) / ".lock") as lock:
+        return self.pid_in(self.data_dir(node))
+
+    @staticmethod
+    def pid_in(folder: Path) -> int:
+        with open(folder / ".lock") as lock:
             answer = fcntl.fcntl(lock, fcntl.F_GETLK, FLOCK.pack(fcntl.F_WRLCK, 0, 0, 0, 0))
         kind, _, _, _, pid = FLOCK.unpack(answer)
-        assert kind != fcntl.F_UNLCK, f"node {node} is not running"
+        assert kind != fcntl.F_UNLCK, f"{folder.name} is not running"
         return int(pid)
 
     def pause(self, node: int) -> None:

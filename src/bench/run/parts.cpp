@@ -8,7 +8,7 @@
 #include "bench/report/cpu_time.h"
 #include "bench/run/coordinator_link.h"
 #include "runtime/local_cluster.h"
-#include "runtime/run_node.h"
+#include "runtime/run_server.h"
 
 namespace freezeframe::bench {
 namespace {

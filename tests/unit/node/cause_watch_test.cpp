@@ -58,6 +58,9 @@ class CauseWatchTest : public testing::Test, Standing, Network, Workers, Store::
   std::uint64_t delivered(StreamId /*stream*/) const override { return batches; }
   std::optional<Peer> writer_of(StreamId /*stream*/) const override { return {}; }
   std::optional<Row> provisional_row(Instant /*at*/) const override { return {}; }
+  const Row* row() const override { return nullptr; }
+  bool epoch_in_force() const override { return true; }
+  void move_to(const Epoch& /*wanted*/) override {}
   void hurry(Instant /*at*/) override {}
   void expect(Instant /*at*/) override {}
   void send(Peer /*to*/, const Message& message) override {

@@ -39,6 +39,9 @@ class ReadServiceTest : public testing::Test, Standing, Network, Store::Listener
   std::optional<Row> provisional_row(Instant at) const override {
     return at <= held ? std::optional(Row{.sealed = held}) : std::nullopt;
   }
+  const Row* row() const override { return nullptr; }
+  bool epoch_in_force() const override { return true; }
+  void move_to(const Epoch& /*wanted*/) override {}
   void hurry(Instant at) override { hurried = at; }
   void expect(Instant at) override { expected = at; }
   void send(Peer /*to*/, const Message& message) override {

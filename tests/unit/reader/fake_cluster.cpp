@@ -38,14 +38,24 @@ Records range_of(const Records& all, const RangeQuery& query) {
   return range;
 }
 
+Nodes collector_ids(std::uint32_t count) {
+  Nodes ids;
+  while (ids.size() < count) ids.push_back(collector_id(ids.size()));
+  return ids;
+}
+
 }  // namespace
 
-FakeCluster::FakeCluster(std::uint32_t groups)
-    : reader_(*this, 0, [this](Placement& placement) {
-        for (std::uint32_t id = 0; id < groups_.size(); ++id) {
-          placement.add_group(GroupId{id}, groups_[id].roster);
-        }
-      }) {
+FakeCluster::FakeCluster(std::uint32_t groups, std::uint32_t collectors)
+    : reader_(
+          *this, 0,
+          [this](Placement& placement) {
+            for (std::uint32_t id = 0; id < groups_.size(); ++id) {
+              placement.add_group(GroupId{id}, groups_[id].roster);
+            }
+          },
+          {}, collector_ids(collectors)) {
+  for (const NodeId id : collector_ids(collectors)) collectors_.emplace_back(*this, id);
   for (std::uint32_t id = 0; id < groups; ++id) {
     add_group();
     reader_.add_group(GroupId{id}, groups_[id].roster);
@@ -70,7 +80,27 @@ void FakeCluster::add(std::uint32_t group, std::uint32_t sensor, std::uint64_t s
       {{SensorId{sensor}, 1, seq}, {stamp}, {}, 0, &layout, values});
 }
 
+void FakeCluster::CollectorHost::send(Peer to, const Message& message) {
+  if (!is_node(to)) return cluster.letters_.push_back({peer_of(id), &cluster.reader_, message});
+  if (!cut_off_from_nodes) cluster.take_request(&collector, to, message);
+}
+
 void FakeCluster::send(Peer to, const Message& message) {
+  if (is_collector(node_of(to))) {
+    return letters_.push_back(
+        {client_peer(0), &collector(number_of(node_of(to))).collector, message});
+  }
+  ++requests_by_reader;
+  take_request(&reader_, to, message);
+}
+
+bool FakeCluster::is_paused(const Machine* machine) const {
+  return std::ranges::any_of(collectors_, [machine](const CollectorHost& host) {
+    return &host.collector == machine && host.paused;
+  });
+}
+
+void FakeCluster::take_request(Machine* from, Peer to, const Message& message) {
   Replica& replica = node(raw(node_of(to)));
   ++replica.requests;
   replica.bursts += std::exchange(replica.last_request, now_.steady) != now_.steady ? 1 : 0;
@@ -82,36 +112,48 @@ void FakeCluster::send(Peer to, const Message& message) {
   if (replica.takes_subscriptions && read.subscription > 0ns) {
     replica.subscribed_until = now_.steady + read.subscription;
   }
-  std::erase_if(replica.parked, [&](const auto& parked) { return parked.first.id == read.id; });
-  replica.parked.emplace_back(read, now_.steady + read.wait);
+  if (replica.takes_views && read.wanted_epoch && replica.epoch < *read.wanted_epoch) {
+    replica.epoch = *read.wanted_epoch;
+  }
+  std::erase_if(replica.parked, [&](const auto& parked) {
+    return std::get<Read>(parked).id == read.id && std::get<Machine*>(parked) == from;
+  });
+  replica.parked.emplace_back(read, now_.steady + read.wait, from);
   if (!replica.paused && !replica.refusal && instant_needed(read.query) > replica.frontier &&
       read.wait > 0s && !read.provisional) {
     const ReadReply parked{read.id, ReadReply::Outcome::parked};
-    replies_.emplace_back(node_of(to), Message{message.group, ReadMessage(parked)});
+    letters_.push_back({to, from, {message.group, ReadMessage(parked)}});
   }
 }
 
 void FakeCluster::run(Duration duration) {
   for (const Instant end = now_.wall + duration; now_.wall < end;) {
     now_ = {now_.wall + 50us, now_.steady + 50us};
-    for (auto& [from, reply] : std::exchange(replies_, {})) {
-      if (data_takes == 0ns || !std::get<ReadReply>(std::get<ReadMessage>(reply.body)).answer) {
-        reader_.on_message(peer_of(from), std::move(reply), now_);
-        continue;
+    for (Letter& letter : std::exchange(letters_, {})) {
+      const auto* reply = std::get_if<ReadReply>(&std::get<ReadMessage>(letter.message.body));
+      if (is_paused(letter.to)) {
+        letters_.push_back(std::move(letter));
+      } else if (data_takes == 0ns || reply == nullptr || !reply->answer) {
+        letter.to->on_message(letter.from, std::move(letter.message), now_);
+      } else {
+        const Uptime free = crossing_.empty() ? now_.steady : crossing_.rbegin()->first;
+        crossing_.emplace(free + data_takes, std::move(letter));
       }
-      const Uptime free = crossing_.empty() ? now_.steady : crossing_.rbegin()->first;
-      crossing_.emplace(free + data_takes, std::pair(from, std::move(reply)));
     }
     while (!crossing_.empty() && crossing_.begin()->first <= now_.steady) {
-      auto [from, reply] = std::move(crossing_.extract(crossing_.begin()).mapped());
-      reader_.on_message(peer_of(from), std::move(reply), now_);
+      Letter letter = std::move(crossing_.extract(crossing_.begin()).mapped());
+      letter.to->on_message(letter.from, std::move(letter.message), now_);
     }
     for (std::uint32_t id = 0; id < nodes_.size(); ++id) {
       if (nodes_[id].paused) continue;
       std::erase_if(nodes_[id].parked, [&](const auto& parked) {
-        return serve(NodeId{id}, parked.first, parked.second);
+        const auto& [read, until, asker] = parked;
+        return serve(NodeId{id}, read, until, asker);
       });
       send_news(NodeId{id});
+    }
+    for (CollectorHost& host : collectors_) {
+      if (!host.paused) host.collector.on_turn(now_);
     }
     reader_.on_turn(now_);
   }
@@ -123,7 +165,7 @@ GroupId FakeCluster::group_of(NodeId id) const {
   return GroupId(found == groups_.end() ? raw(id) / 3 : found - groups_.begin());
 }
 
-bool FakeCluster::serve(NodeId id, const Read& read, Uptime until) {
+bool FakeCluster::serve(NodeId id, const Read& read, Uptime until, Machine* asker) {
   Replica& replica = node(raw(id));
   const Shard& shard = group(raw(group_of(id)));
   const Instant at = instant_needed(read.query);
@@ -143,7 +185,7 @@ bool FakeCluster::serve(NodeId id, const Read& read, Uptime until) {
   } else {
     return false;
   }
-  replies_.emplace_back(id, Message{group_of(id), ReadMessage(std::move(reply))});
+  letters_.push_back({peer_of(id), asker, {group_of(id), ReadMessage(std::move(reply))}});
   return true;
 }
 
@@ -154,7 +196,7 @@ void FakeCluster::send_news(NodeId id) {
   const ReadReply news{.outcome = ReadReply::Outcome::news,
                        .frontier = replica.frontier,
                        .row = Row{id, replica.epoch, {}, replica.held}};
-  replies_.emplace_back(id, Message{group_of(id), ReadMessage(news)});
+  letters_.push_back({peer_of(id), &reader_, {group_of(id), ReadMessage(news)}});
 }
 
 QueryAnswer FakeCluster::answer(const Shard& shard, const Query& query) {

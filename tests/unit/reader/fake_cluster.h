@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "collector/collector.h"
 #include "reader/reader_core.h"
 #include "wire/message.h"
 #include "wire/records_encoding.h"
@@ -19,13 +20,14 @@ class FakeCluster final : public Network {
     Epoch epoch;
     bool any_two = false;
     bool paused = false;
+    bool takes_views = false;  // V5
     std::optional<ErrorCode> refusal;
     std::size_t drop_next = 0;  // Requests that are lost on the way.
     std::size_t requests = 0;
     std::size_t bursts = 0;  // Of requests sent in one turn.
     Uptime last_request;
     std::size_t answers = 0;
-    std::vector<std::pair<Read, Uptime>> parked;
+    std::vector<std::tuple<Read, Uptime, Machine*>> parked;
     bool takes_subscriptions = true;
     Uptime subscribed_until = long_ago;
     Instant told = beginning_of_time;
@@ -39,7 +41,23 @@ class FakeCluster final : public Network {
   };
 
   // The reader starts out knowing of these groups, and can look up any that are added later.
-  explicit FakeCluster(std::uint32_t groups);
+  explicit FakeCluster(std::uint32_t groups, std::uint32_t collectors = 0);
+
+  // A real collector, on a network of its own.
+  struct CollectorHost final : Network {
+    CollectorHost(FakeCluster& cluster, NodeId id)
+        : cluster(cluster), id(id), collector(*this, raw(id)) {}
+    void send(Peer to, const Message& message) override;
+
+    FakeCluster& cluster;
+    NodeId id;
+    Collector collector;
+    bool paused = false;
+    bool cut_off_from_nodes = false;
+  };
+  CollectorHost& collector(std::uint32_t number) { return collectors_.at(number); }
+  Now now() const { return now_; }
+  std::size_t requests_by_reader = 0;  // Straight to the replicas.
 
   GroupId add_group();
   Replica& node(std::uint32_t id) { return nodes_.at(id); }
@@ -77,7 +95,15 @@ class FakeCluster final : public Network {
   Duration data_takes{};
 
  private:
-  bool serve(NodeId id, const Read& read, Uptime until);
+  struct Letter {
+    Peer from;
+    Machine* to;
+    Message message;
+  };
+
+  void take_request(Machine* from, Peer to, const Message& message);
+  bool is_paused(const Machine* machine) const;
+  bool serve(NodeId id, const Read& read, Uptime until, Machine* asker);
   void send_news(NodeId id);
   static QueryAnswer answer(const Shard& shard, const Query& query);
   GroupId group_of(NodeId id) const;
@@ -85,8 +111,9 @@ class FakeCluster final : public Network {
   Now now_{start, Uptime(1h)};
   std::deque<Replica> nodes_;
   std::deque<Shard> groups_;
-  std::vector<std::pair<NodeId, Message>> replies_;
-  std::multimap<Uptime, std::pair<NodeId, Message>> crossing_;
+  std::deque<CollectorHost> collectors_;
+  std::vector<Letter> letters_;
+  std::multimap<Uptime, Letter> crossing_;
   ReaderCore reader_;
 };
 

@@ -134,6 +134,47 @@ TEST_F(OneGroup, APausedReplicaCostsNothingBeyondItsEviction) {
   }
 }
 
+// Whether or not it is the one that was asked for the data.
+TEST_F(OneGroup, AStragglerIsEvictedInOneRoundTrip) {
+  for (std::uint32_t paused = 0; paused < 3; ++paused) {
+    FakeCluster fresh(1);
+    fresh.add(0, 0, 1, live);
+    for (std::uint32_t id = 0; id < 3; ++id) {
+      fresh.node(id).held = live;
+      fresh.node(id).takes_views = true;
+      fresh.node(id).paused = id == paused;
+    }
+    EXPECT_EQ(encoded(*fresh.picture({live}, fresh.within(1s)).value()),
+              fresh.expected_picture({live}));
+    EXPECT_LE(fresh.elapsed(), timing::straggle_min + 300us);
+    const View& view = fresh.node((paused + 1) % 3).epoch.view;
+    EXPECT_EQ(view, fresh.node((paused + 2) % 3).epoch.view);
+    EXPECT_EQ(view.members.size(), 2);
+    EXPECT_FALSE(contains(view.members, NodeId{paused}));
+  }
+}
+
+TEST_F(OneGroup, ALearnerIsSwappedForAMemberOfTwoThatStalls) {
+  for_nodes({0, 1, 2}, [](auto& replica) {
+    replica.epoch.view = {1, {NodeId{0}, NodeId{1}}};
+    replica.held = live;
+    replica.takes_views = true;
+  });
+  ASSERT_TRUE(cluster.picture({live}, cluster.within(1s)));
+  cluster.run(1ms);
+  cluster.node(1).paused = true;
+  for_nodes({0, 2}, [](auto& replica) { replica.held = live + 10ms; });
+  EXPECT_TRUE(cluster.picture({live + 10ms}, cluster.within(2ms)));
+  EXPECT_EQ(cluster.node(0).epoch.view, (View{2, {NodeId{0}, NodeId{2}}}));
+}
+
+TEST_F(OneGroup, OneReplicaAloneEvictsNobody) {
+  for_nodes({0, 1, 2}, [](auto& replica) { replica.takes_views = true; });
+  cluster.node(1).held = live;
+  EXPECT_EQ(failure(live, cluster.within(50ms)), ErrorCode::unstable);
+  for_nodes({0, 1, 2}, [](auto& replica) { EXPECT_EQ(replica.epoch.view.number, 0); });
+}
+
 // The data crosses a narrow link, so it comes 4 ms after the others' notices, whoever sends it.
 TEST_F(OneGroup, HedgesThatGainNothingBecomeRare) {
   constexpr std::size_t reads = 200;

@@ -1,4 +1,4 @@
-#include "runtime/run_node.h"
+#include "runtime/run_server.h"
 
 #include <sys/signalfd.h>
 
@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/version.h"
+#include "collector/collector.h"
 #include "node/node.h"
 #include "runtime/clock.h"
 #include "runtime/data_folder.h"
@@ -63,11 +64,46 @@ void monitor(EventLoop& loop, const Node& node) {
   keep_logging_changes(loop, node, {});
 }
 
+void add_collector_metrics(Metrics& metrics, const Collector::Counts& counts) {
+  metrics.counter("collector_requests_total", "Shares that readers asked for", counts.requests);
+  metrics.counter("collector_refused_total", "Requests dropped for want of room", counts.refused);
+  metrics.counter("collector_gathered_total", "Shares gathered whole", counts.gathered);
+  metrics.counter("collector_failed_total", "Shares not gathered in time", counts.failed);
+  metrics.counter("collector_evictions_total", "Evictions asked for", counts.evictions);
+  metrics.gauge("collector_waiting", "Requests not yet answered", counts.waiting);
+}
+
 }  // namespace
+
+Result<> run_collector(const ClusterFile& cluster, std::uint32_t number,
+                       const std::filesystem::path& folder, const Hooks& hooks) {
+  const NodeEntry* self = number < collectors_max ? cluster.find(collector_id(number)) : nullptr;
+  if (self == nullptr) {
+    return fail(ErrorCode::usage, "{} lists no collector {}", cluster.path.native(), number);
+  }
+  const Descriptor stop_signals = TRY(catch_stop_signals());
+  start_logging();
+  Descriptor lock;
+  if (!folder.empty()) lock = TRY(lock_data_folder(folder, cluster.id, self->id));
+  const std::unique_ptr<EventLoop> loop =
+      TRY(EventLoop::create(cluster, {.node = self->id, .hooks = hooks}));
+  TRY(loop->watch(stop_signals.get(), EventLoop::Interest::readable, [&] { loop->stop(); }));
+  Collector collector(loop->network(), random_seed());
+  TRY(loop->listen(self->address));
+  loop->monitor(
+      {.metrics = [&](Metrics& metrics) { add_collector_metrics(metrics, collector.counts()); }});
+  log_event(Level::info, "collector_started",
+            {{"collector", std::to_string(number)},
+             {"address", self->address.text()},
+             {"version", std::string(release_version())}});
+  loop->run(collector);
+  log_event(Level::info, "collector_stopped");
+  return {};
+}
 
 Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::path& folder,
                   const Hooks& hooks) {
-  const NodeEntry* self = cluster.find(id);
+  const NodeEntry* self = is_collector(id) ? nullptr : cluster.find(id);
   if (self == nullptr) {
     return fail(ErrorCode::usage, "{} lists no node {}", cluster.path.native(), raw(id));
   }

@@ -1,4 +1,4 @@
-// A storage node as a process.
+// A storage node or a collector as a process.
 #pragma once
 
 #include "runtime/cluster_file.h"
@@ -10,5 +10,9 @@ namespace freezeframe {
 // starting any thread, so that every thread leaves those signals to it.
 Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::path& folder,
                   const Hooks& hooks = {});
+
+// The same for a collector. It locks `folder` if that is not empty, and stores nothing.
+Result<> run_collector(const ClusterFile& cluster, std::uint32_t number,
+                       const std::filesystem::path& folder, const Hooks& hooks = {});
 
 }  // namespace freezeframe

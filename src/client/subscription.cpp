@@ -1,0 +1,94 @@
+#include <deque>
+#include <future>
+
+#include "base/fail.h"
+#include "freezeframe/reader.h"
+#include "reader/schedule.h"
+#include "runtime/clock.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+// Instants are asked for in runs, well ahead, so that no request is on a picture's path and one
+// packet carries many.
+constexpr Duration ahead_max = 100ms;
+constexpr Duration ahead_min = ahead_max / 2;
+
+// Pictures that may be ready and not yet taken. At 40,000 sensors each takes 3 MB.
+constexpr std::size_t ready_max = 8;
+
+}  // namespace
+
+class Subscription::Impl {
+ public:
+  Impl(Reader& reader, reads::ReportSchedule schedule, Instant after, ReadOptions options)
+      : reader_(reader),
+        schedule_(schedule),
+        options_(std::move(options)),
+        next_(schedule.first_after(after)) {}
+
+  Instant next_time() const { return schedule_.time_of(next_); }
+
+  Result<TimedPicture> next(Duration wait) {
+    ask_ahead();
+    if (asked_.front().wait_for(std::min<Duration>(wait, 24h)) != std::future_status::ready) {
+      return fail(ErrorCode::unstable, "{} is not stable yet",
+                  format_instant(schedule_.instant_of(next_)));
+    }
+    Result<Picture> picture = asked_.front().get();
+    if (!picture) {
+      asked_.clear();  // The later ones have waited as long, and would fail one by one.
+      return fail(std::move(picture.error()));
+    }
+    asked_.pop_front();
+    return TimedPicture{schedule_.time_of(next_++), std::move(*picture)};
+  }
+
+ private:
+  Instant first_unasked() const { return schedule_.instant_of(next_ + std::ssize(asked_)); }
+
+  void ask_ahead() {
+    const Instant now = wall_now();
+    if (!asked_.empty() && first_unasked() > now + ahead_min) return;
+    const bool behind = schedule_.instant_of(next_ + ready_max) < now;
+    do {
+      if (behind && asked_.size() >= ready_max) return;
+      ask(first_unasked(), now);
+    } while (first_unasked() <= now + ahead_max);
+  }
+
+  void ask(Instant at, Instant now) {
+    const auto promise = std::make_shared<std::promise<Result<Picture>>>();
+    asked_.push_back(promise->get_future());
+    ReadOptions options = options_;
+    options.wait = std::min<Duration>(options.wait, 24h) + std::max(at - now, Duration{});
+    reader_.async_at(at, options,
+                     [promise](Result<Picture> done) { promise->set_value(std::move(done)); });
+  }
+
+  Reader& reader_;
+  reads::ReportSchedule schedule_;
+  ReadOptions options_;
+  std::int64_t next_;
+  std::deque<std::future<Result<Picture>>> asked_;  // From `next_` on.
+};
+
+Subscription::Subscription(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+Subscription::~Subscription() = default;
+
+Instant Subscription::next_time() const { return impl_->next_time(); }
+
+Result<TimedPicture> Subscription::next(Duration wait) { return impl_->next(wait); }
+
+Result<std::unique_ptr<Subscription>> Reader::subscribe(double rate, std::optional<Instant> from,
+                                                        const ReadOptions& options) {
+  const reads::ReportSchedule schedule = TRY(reads::ReportSchedule::of(rate));
+  if (from && (*from <= beginning_of_time || *from >= end_of_time)) {
+    return fail(ErrorCode::usage, "a subscription must start between the years 1823 and 2116");
+  }
+  return std::unique_ptr<Subscription>(new Subscription(
+      std::make_unique<Subscription::Impl>(*this, schedule, from.value_or(wall_now()), options)));
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,135 @@
+#include "collector/collector.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "reader/timing.h"
+#include "wire/message.h"
+
+namespace freezeframe {
+namespace {
+
+constexpr std::size_t groups_max = 4096;
+
+// Readers whose catalogues differ only in rosters still get one answer.
+Bytes identity_of(const std::vector<Question>& questions) {
+  Bytes bytes;
+  codec::Writer writer(bytes);
+  for (const Question& question : questions) {
+    writer.put(question.group);
+    writer.put(question.query);
+    writer.put(question.groups_known);
+  }
+  return bytes;
+}
+
+bool is_sound(const Question& question) {
+  return raw(question.group) < groups_max && !question.roster.empty() &&
+         std::ranges::none_of(question.roster, is_collector) &&
+         std::holds_alternative<PictureQuery>(question.query);
+}
+
+}  // namespace
+
+Collector::Counts Collector::counts() const {
+  Counts counts = counts_;
+  counts.evictions = asker_.evictions();
+  return counts;
+}
+
+void Collector::on_message(Peer from, Message&& message, Now now) {
+  now_ = now.steady;
+  auto* ask = std::get_if<AskShare>(std::get_if<ReadMessage>(&message.body));
+  if (ask == nullptr) return asker_.on_message(from, std::move(message), now);
+  on_request(from, std::move(*ask), now);
+}
+
+Uptime Collector::on_turn(Now now) {
+  now_ = now.steady;
+  const Uptime due = asker_.on_turn(now);
+  while (!kept_.empty() && (kept_.front().until <= now.steady || kept_bytes_ > kept_bytes_max)) {
+    kept_bytes_ -= kept_.front().bytes;
+    forget(kept_.front().share);
+    kept_.pop_front();
+  }
+  return std::min(due, kept_.empty() ? never : kept_.back().until);
+}
+
+void Collector::on_request(Peer from, AskShare&& ask, Now now) {
+  ++counts_.requests;
+  if (ask.questions.empty() || !std::ranges::all_of(ask.questions, is_sound) ||
+      counts_.waiting >= requests_max || request_bytes_ >= request_bytes_max) {
+    ++counts_.refused;
+    return;
+  }
+  const Request request{from, ask.id};
+  const auto [share, is_new] = shares_.try_emplace(identity_of(ask.questions));
+  if (is_new) gather(share, std::move(ask), now);
+  if (share->second.missing == 0) return reply(share->second, {&request, 1});
+  share->second.requests.push_back(request);
+  ++counts_.waiting;
+}
+
+void Collector::gather(Shares::iterator share, AskShare&& ask, Now now) {
+  request_bytes_ += share->first.size();
+  share->second.missing = ask.questions.size();
+  share->second.answers.resize(ask.questions.size());
+  const reads::ReadTerms terms{now.steady + std::clamp(ask.wait, Duration{}, share_wait_max)};
+  for (std::size_t part = 0; part < ask.questions.size(); ++part) {
+    Question& question = ask.questions[part];
+    const GroupId group = question.group;
+    // The replicas tell of replacements themselves. An old reader's roster must not undo that.
+    question.roster = rosters_.try_emplace(group, question.roster).first->second;
+    asker_.ask({std::move(question), terms, [this, share, part, group](Result<Answer> answer) {
+                  on_answer(share, part, group, std::move(answer));
+                }});
+  }
+}
+
+void Collector::on_answer(Shares::iterator share, std::size_t part, GroupId group,
+                          Result<Answer> answer) {
+  CHECK(share->second.missing > 0, "a question was answered twice");
+  if (answer) {
+    share->second.answers[part] = std::move(*answer);
+  } else {
+    share->second.failed = true;
+    if (answer.error().code != ErrorCode::unstable) rosters_.erase(group);
+  }
+  if (--share->second.missing == 0) conclude(share);
+}
+
+// P6: a share leaves whole or not at all.
+void Collector::conclude(Shares::iterator share) {
+  std::vector<Request> requests = std::exchange(share->second.requests, {});
+  counts_.waiting -= requests.size();
+  if (share->second.failed) {
+    ++counts_.failed;
+    return forget(share);
+  }
+  // So that no reader is always served last.
+  const auto first = static_cast<std::ptrdiff_t>(++counts_.gathered % requests.size());
+  std::ranges::rotate(requests, requests.begin() + first);
+  reply(share->second, requests);
+
+  std::size_t bytes = 0;
+  for (const Answer& answer : share->second.answers) {
+    const auto* picture = std::get_if<PictureAnswer>(&answer.content.body);
+    bytes += sizeof answer + (picture != nullptr ? picture->records.size() : 0);
+  }
+  kept_.push_back({share, now_ + 2 * reads::timing::live_age_max, bytes});
+  kept_bytes_ += bytes;
+}
+
+void Collector::reply(const Share& share, std::span<const Request> requests) {
+  Message message{GroupId{}, ReadMessage(ShareReply{.answers = share.answers})};
+  for (const Request& request : requests) {
+    std::get<ShareReply>(std::get<ReadMessage>(message.body)).id = request.id;
+    network_.send(request.reader, message);
+  }
+}
+
+void Collector::forget(Shares::iterator share) {
+  request_bytes_ -= share->first.size();
+  shares_.erase(share);
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,71 @@
+// Sends a live picture's questions to the collectors, a share at a time, and all other questions
+// to the replicas.
+//
+// Both of a share's collectors are asked, and the first whole answer wins. If none comes in good
+// time the replicas are asked too. So a collector is never needed for an answer, and every refusal
+// comes from the replicas.
+#pragma once
+
+#include <set>
+
+#include "reader/asker.h"
+
+namespace freezeframe::reads {
+
+// With `count` collectors there are as many shares. Share s has collector s and the next.
+constexpr std::size_t share_of(GroupId group, std::size_t count) { return raw(group) % count; }
+
+class Router final : public Machine {
+ public:
+  // `seed` and `least` are as for an Asker.
+  Router(Network& network, Nodes collectors, std::uint64_t seed, Thrift least = {});
+
+  // As in an Asker.
+  void ask(Asker::Task task) { waiting_.push_back(std::move(task)); }
+  bool is_urgent(Now now) const { return now.steady < live_until_ || asker_.is_urgent(now); }
+  void abandon(const Error& error);
+
+  void on_message(Peer from, Message&& message, Now now) override;
+  void on_disconnect(Peer peer, Now now) override;
+  Uptime on_turn(Now now) override;
+
+ private:
+  struct Share {
+    Nodes collectors;
+    Duration usual_lag{};  // From when an answer could first have come.
+    bool failing = false;  // Neither collector has answered since a read last gave up on them.
+  };
+
+  // One picture's questions to one share. A task's `done` is null once it has run.
+  struct ShareRead {
+    Share* share = nullptr;
+    Instant at;
+    std::vector<Asker::Task> tasks;
+    Nodes awaited;
+    Uptime answerable_at;
+    Uptime give_up_at;
+    bool replicas_asked = false;
+  };
+  using ShareReadPtr = std::shared_ptr<ShareRead>;
+
+  bool suits_collectors(const Asker::Task& task, Now now) const;
+  void route_waiting(Now now);
+  void send(const ShareReadPtr& read, Now now);
+  void on_share(NodeId from, ShareReply&& reply);
+  ShareReadPtr take(ReadId id);
+  void give_up(ReadId id);
+  void ask_replicas(const ShareReadPtr& read);
+  void note_lag(const ShareRead& read) const;
+
+  Network& network_;
+  Asker asker_;
+  std::vector<Share> shares_;
+  std::uint64_t next_id_;
+  std::vector<Asker::Task> waiting_;
+  std::map<ReadId, ShareReadPtr> sent_;
+  std::set<std::pair<Uptime, ReadId>> alarms_;  // One for each in `sent_`.
+  Uptime now_;
+  Uptime live_until_ = long_ago;
+};
+
+}  // namespace freezeframe::reads

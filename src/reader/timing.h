@@ -1,0 +1,27 @@
+// The delays that a reader's parts share. None affects what an answer holds (P9).
+#pragma once
+
+#include "base/host.h"
+
+namespace freezeframe::reads::timing {
+
+// An instant older than this is almost surely stable, so one replica is enough to ask.
+constexpr Duration live_age_max = 50ms;
+
+// A reader counts as live for this long after it last asked about the present.
+constexpr Duration live_lasts = 10s;
+
+// How long a member may trail the other two before it is evicted. It rises from the least while
+// more than one read in `eviction_rarity` evicts, since the delay is then the reader's own.
+constexpr Duration straggle_min = 600us;
+constexpr Duration straggle_max = 25ms;
+constexpr int eviction_rarity = 50;
+
+// A live read that one replica has answered gives the others this long, and then takes the plain
+// path. It is more than an eviction takes, since that path is slower.
+constexpr Duration majority_overdue = 8ms;
+
+// Beyond twice a share's usual lag, its collectors get this long before the replicas are asked.
+constexpr Duration collectors_overdue = 25ms;
+
+}  // namespace freezeframe::reads::timing

@@ -1,0 +1,114 @@
+// Pictures by way of real collectors, and without them when they fail.
+#include <gtest/gtest.h>
+
+#include "fake_cluster.h"
+
+namespace freezeframe::reads {
+namespace {
+
+// Six groups in three shares.
+class Collectors : public testing::Test {
+ protected:
+  static constexpr std::uint32_t groups = 6;
+
+  // Every sensor reports now, and every replica holds that.
+  Instant report() {
+    cluster.run(1ms);
+    const Instant at = cluster.now().wall;
+    ++reports;
+    for (std::uint32_t group = 0; group < groups; ++group) cluster.add(group, group, reports, at);
+    for (std::uint32_t id = 0; id < 3 * groups; ++id) cluster.node(id).held = at;
+    return at;
+  }
+
+  // Gives how long it took.
+  Duration expect_right_picture(Instant at) {
+    const Duration began = cluster.elapsed();
+    const auto picture = cluster.picture({at}, cluster.within(1s));
+    EXPECT_EQ(picture ? encoded(**picture) : Bytes(), cluster.expected_picture({at}));
+    return cluster.elapsed() - began;
+  }
+
+  FakeCluster cluster{groups, 3};
+  std::uint64_t reports = 0;
+};
+
+TEST_F(Collectors, SpareTheReaderEveryMessageToAReplica) {
+  EXPECT_LE(expect_right_picture(report()), 250us);
+  EXPECT_EQ(cluster.requests_by_reader, 0);
+}
+
+TEST_F(Collectors, ServeAllWhoWantOneInstantFromOneCopy) {
+  expect_right_picture(report());
+  const Instant at = report();
+  std::size_t answered = 0;
+  for (int reader = 0; reader < 10; ++reader) {
+    cluster.reader().pictures().read({at}, cluster.within(1s),
+                                     [&](auto picture) { answered += picture ? 1 : 0; });
+  }
+  cluster.run(5ms);
+  expect_right_picture(at);
+  EXPECT_EQ(answered, 10);
+  EXPECT_EQ(cluster.node(0).answers + cluster.node(1).answers + cluster.node(2).answers, 2 + 2);
+  EXPECT_EQ(cluster.collector(0).collector.counts().requests, 2 + 22);
+}
+
+TEST_F(Collectors, OneThatFailsCostsNoTime) {
+  cluster.collector(1).paused = true;
+  EXPECT_LE(expect_right_picture(report()), 250us);
+  cluster.collector(1).paused = false;
+  cluster.collector(2).cut_off_from_nodes = true;
+  EXPECT_LE(expect_right_picture(report()), 250us);
+  EXPECT_EQ(cluster.requests_by_reader, 0);
+}
+
+TEST_F(Collectors, AreWaitedForOnceAndUsedAgainWhenTheyReturn) {
+  for (std::uint32_t number = 0; number < 3; ++number) cluster.collector(number).paused = true;
+  EXPECT_LE(expect_right_picture(report()), timing::collectors_overdue + 1ms);
+  EXPECT_LE(expect_right_picture(report()), 250us);
+
+  for (std::uint32_t number = 0; number < 3; ++number) cluster.collector(number).paused = false;
+  expect_right_picture(report());
+  const Instant at = report();
+  const std::size_t direct = cluster.requests_by_reader;
+  expect_right_picture(at);
+  EXPECT_EQ(cluster.requests_by_reader, direct);
+}
+
+TEST_F(Collectors, AreNotWaitedForOnceTheirConnectionsHaveDropped) {
+  for (std::uint32_t number = 0; number < 3; ++number) cluster.collector(number).paused = true;
+  std::optional<Result<std::shared_ptr<const Records>>> result;
+  cluster.reader().pictures().read({report()}, cluster.within(1s),
+                                   [&](auto picture) { result = picture; });
+  cluster.run(100us);
+  for (std::uint32_t number = 0; number < 3; ++number) {
+    cluster.reader().on_disconnect(peer_of(collector_id(number)), cluster.now());
+  }
+  cluster.run(200us);
+  EXPECT_TRUE(result && *result);
+}
+
+TEST_F(Collectors, GiveNothingWhileAMembersRowIsMissing) {
+  const Instant at = report();
+  cluster.node(4).held = at - 1ms;
+  EXPECT_EQ(cluster.picture({at}, cluster.within(10ms)).error().code, ErrorCode::unstable);
+  EXPECT_LE(cluster.elapsed(), 12ms);
+}
+
+TEST_F(Collectors, PassOnThatAGroupWasAdded) {
+  expect_right_picture(report());
+  cluster.add_group();
+  const Instant at = report();
+  cluster.add(groups, 99, 1, at);
+  for (std::uint32_t id = 3 * groups; id < 3 * groups + 3; ++id) cluster.node(id).held = at;
+  expect_right_picture(at);
+  EXPECT_EQ(cluster.requests_by_reader, 0);
+}
+
+TEST_F(Collectors, AreNotAskedAboutThePast) {
+  expect_right_picture(FakeCluster::start - 1s);
+  EXPECT_EQ(cluster.collector(0).collector.counts().requests, 0);
+}
+
+}  // namespace
+}  // namespace freezeframe::reads
