@@ -1,4 +1,7 @@
+#include "directory/decide.h"
+#include "freezeframe/reader.h"
 #include "operator.h"
+#include "runtime/clock.h"
 #include "text/table.h"
 #include "text/time_text.h"
 
@@ -15,6 +18,7 @@ struct Options {
   std::optional<std::string> retention;
   std::optional<std::string> frontier;
   bool archive = false;
+  bool yes = false;
   std::size_t groups = 1;
 };
 
@@ -80,12 +84,45 @@ Result<> create(const Options& options) {
   return show(options, *admin);
 }
 
+// How many records a shorter retention would delete at once. Some may be kept by a hold.
+Result<std::uint64_t> records_past(const Options& options, const Dataset& dataset,
+                                   Duration retention) {
+  const std::unique_ptr<Reader> reader = TRY(Reader::connect(options.common.cluster, dataset.name));
+  const Instant frontier = TRY(reader->stable());
+  const auto count_older_than = [&](Duration age) -> Result<std::uint64_t> {
+    const Instant at = std::clamp(wall_now() - age, beginning_of_time, frontier);
+    return TRY(reader->digest(at)).records;
+  };
+  Result<std::uint64_t> past = count_older_than(retention);
+  if (!past && past.error().code == ErrorCode::expired) return 0;
+  if (!past || !dataset.retention) return past;
+  return *past - std::min(*past, count_older_than(*dataset.retention).value_or(0));
+}
+
+Result<> confirm_retention(const Options& options, Admin& admin, Duration retention) {
+  const CatalogPtr catalog = TRY(admin.catalog());
+  const Dataset& dataset = *TRY(catalog->dataset(options.name));
+  if (dataset.archive || retention <= 0ns || retention > end_of_time.time_since_epoch() ||
+      retention >= dataset.retention.value_or(Duration::max())) {
+    return {};
+  }
+  const Result<std::uint64_t> count = records_past(options, dataset, retention);
+  if (count == 0) return {};
+  return confirm_deletion(fmt::format("{} records of '{}' that are older than {}{}",
+                                      count ? fmt::format("the {}", *count) : "any", dataset.name,
+                                      format_duration(retention),
+                                      dataset.holds.empty() ? "" : ", but for those in a hold,"));
+}
+
 Result<> set(const Options& options) {
   if (!options.lateness && !options.max_skew && !options.retention && !options.frontier) {
     return fail(ErrorCode::usage, "give --lateness, --max-skew, --retention or --frontier");
   }
   const DatasetOptions settings = TRY(settings_in(options));
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  if (!options.yes && settings.retention && *settings.retention) {
+    TRY(confirm_retention(options, *admin, **settings.retention));
+  }
   TRY(admin->set_dataset(options.name, settings));
   return show(options, *admin);
 }
@@ -94,6 +131,21 @@ Result<> finish(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::writer));
   TRY(admin->finish_dataset(options.name));
   return show(options, *admin);
+}
+
+Result<> drop(const Options& options) {
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  const CatalogPtr catalog = TRY(admin->catalog());
+  const Dataset& dataset = *TRY(catalog->dataset(options.name));
+  TRY(directory::check_has_no_hold(dataset));
+  if (!options.yes) {
+    TRY(confirm_deletion(fmt::format("'{}', with all the history of its {} sensors,", dataset.name,
+                                     dataset.sensors.size())));
+  }
+  TRY(admin->drop_dataset(dataset));
+  options.common.print({{"dropped", dataset.name}},
+                       fmt::format("Dropped '{}'.\n", printable(dataset.name)));
+  return {};
 }
 
 Result<> list(const Options& options) {
@@ -140,10 +192,17 @@ Action define(CLI::App& app) {
   creating.add_flag("--archive", options->archive, "For files: it can be read once it is finished");
   creating.add_option("--groups", options->groups, "How many groups store it")
       ->capture_default_str();
-  add_settings(verbs.add("set", "Change a live dataset's settings",
-                         "freezeframe dataset set live --lateness 30ms",
-                         [options] { return set(*options); }),
-               *options);
+  CLI::App& setting = verbs.add("set", "Change a live dataset's settings",
+                                "freezeframe dataset set live --lateness 30ms",
+                                [options] { return set(*options); });
+  add_settings(setting, *options);
+  setting.add_flag("--yes", options->yes,
+                   "Do not ask, even if --retention deletes history at once");
+  CLI::App& dropping =
+      verbs.add("drop", "Delete a dataset and all its history",
+                "freezeframe dataset drop event --yes", [options] { return drop(*options); });
+  add_name(dropping, *options);
+  dropping.add_flag("--yes", options->yes, "Do not ask first");
   add_name(verbs.add("finish", "Make an archive final and readable",
                      "freezeframe dataset finish event", [options] { return finish(*options); }),
            *options);
@@ -152,7 +211,7 @@ Action define(CLI::App& app) {
   return verbs;
 }
 
-const Command command(Section::operate, "dataset", "Create, change, finish and list datasets",
+const Command command(Section::operate, "dataset", "Create, change, finish, drop and list datasets",
                       "freezeframe dataset set live --retention 30d", define);
 
 }  // namespace

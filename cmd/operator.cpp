@@ -1,5 +1,9 @@
 #include "operator.h"
 
+#include <unistd.h>
+
+#include <iostream>
+
 #include "text/cells.h"
 #include "text/json_line.h"
 #include "text/time_text.h"
@@ -9,6 +13,12 @@ namespace freezeframe {
 void OperatorOptions::add_to(CLI::App& app) {
   add_cluster_option(app, cluster);
   app.add_flag("--json", json, "Print one JSON object");
+}
+
+Result<std::unique_ptr<Admin>> OperatorOptions::connect(Role role) const {
+  std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster, role));
+  admin->set_notices([](const std::string& text) { fmt::print(stderr, "{}\n", printable(text)); });
+  return admin;
 }
 
 void OperatorOptions::print(const nlohmann::ordered_json& as_json, std::string_view as_text) const {
@@ -31,6 +41,21 @@ Result<> Verbs::operator()() const {
   const Verb& verb = verbs_.at(app_->get_subcommands().front()->get_name());
   *options_ = *verb.options;
   return verb.action();
+}
+
+bool answers_yes(std::string_view question) {
+  fmt::print(stderr, "{} [y/N] ", question);
+  std::string answer;
+  std::getline(std::cin, answer);
+  return answer == "y" || answer == "yes";
+}
+
+Result<> confirm_deletion(const std::string& loss) {
+  if (isatty(STDIN_FILENO) == 0) {
+    return fail(ErrorCode::unsafe, "this would delete {} for good; give --yes to do so", loss);
+  }
+  if (answers_yes(fmt::format("Delete {} for good?", printable(loss)))) return {};
+  return fail(ErrorCode::unsafe, "nothing was changed");
 }
 
 Result<CatalogPtr> fetch_catalog(Admin& admin) {

@@ -15,7 +15,7 @@ struct OperatorOptions {
   // --cluster and --json.
   void add_to(CLI::App& app);
 
-  Result<std::unique_ptr<Admin>> connect(Role role) const { return Admin::connect(cluster, role); }
+  Result<std::unique_ptr<Admin>> connect(Role role) const;
 
   // Prints whichever form was asked for.
   void print(const nlohmann::ordered_json& as_json, std::string_view as_text) const;
@@ -42,6 +42,12 @@ class Verbs {
   OperatorOptions* options_;
   std::map<std::string, Verb> verbs_;
 };
+
+// Puts the question on the terminal.
+bool answers_yes(std::string_view question);
+
+// Asks on a terminal, and otherwise fails with `unsafe`. `loss` says what would be deleted.
+Result<> confirm_deletion(const std::string& loss);
 
 // The catalogue, with a warning on standard error if it may be out of date.
 Result<CatalogPtr> fetch_catalog(Admin& admin);

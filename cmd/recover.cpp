@@ -1,6 +1,5 @@
 #include <unistd.h>
 
-#include <iostream>
 #include <thread>
 
 #include "admin/holdup.h"
@@ -52,10 +51,7 @@ Result<> get_consent(const Options& options, const Waits& waits) {
   fmt::print(stderr, "\n{}\n", risk);
   if (!options.trust_disks) return fail(ErrorCode::unsafe, "give --trust-disks to take that risk");
   if (options.yes || isatty(STDIN_FILENO) == 0) return {};
-  fmt::print(stderr, "Take that risk? [y/N] ");
-  std::string answer;
-  std::getline(std::cin, answer);
-  if (answer == "y" || answer == "yes") return {};
+  if (answers_yes("Take that risk?")) return {};
   return fail(ErrorCode::unsafe, "nothing was done");
 }
 
@@ -69,8 +65,10 @@ Result<> trust(Admin& admin, std::map<GroupId, Nodes> waiting) {
     if (waiting.empty()) return {};
     std::this_thread::sleep_for(ask_every);
   }
-  return fail(ErrorCode::unavailable, "{} has not recovered yet; see `freezeframe status`",
-              describe_group(waiting.begin()->first));
+  return fail(
+      ErrorCode::unavailable,
+      "{} has been told to trust its disks, and may still recover; see `freezeframe status`",
+      describe_group(waiting.begin()->first));
 }
 
 Result<> run(const Options& options) {

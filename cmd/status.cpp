@@ -62,7 +62,8 @@ std::vector<std::string> row_of(const NodeDiagnosis& node) {
           std::string(node.state),
           node.free_bytes ? describe_bytes(node.stored_bytes) : "-",
           node.free_bytes ? describe_bytes(*node.free_bytes) : "-",
-          node.full_in ? describe_duration(*node.full_in) : "-"};
+          node.full_in ? describe_duration(*node.full_in) : "-",
+          node.machine.version.empty() ? "-" : printable(node.machine.version)};
 }
 
 bool is_ordinary(const GroupDiagnosis& group) { return group.learners.empty() && !group.holdup; }
@@ -106,8 +107,9 @@ std::string describe(const Diagnosis& diagnosis, bool all) {
   groups.push_back(diagnosis.directory);
   text += tabulate(Table({"GROUP", "EPOCH", "MEMBERS", "LEARNERS", "SENSORS", "LAG"}), groups,
                    "groups", all);
-  text += tabulate(Table({"NODE", "ADDRESS", "RACK", "PID", "STATE", "STORED", "FREE", "FULL IN"}),
-                   diagnosis.nodes, "nodes", all);
+  text += tabulate(
+      Table({"NODE", "ADDRESS", "RACK", "PID", "STATE", "STORED", "FREE", "FULL IN", "VERSION"}),
+      diagnosis.nodes, "nodes", all);
   return text;
 }
 

@@ -158,6 +158,7 @@ struct DatasetHead {
     open,
     finishing,  // An archive whose finish has begun, and can only be completed.
     finished,
+    dropped,  // Only in the directory's log. It then leaves the catalogue, and so do its groups.
   };
 
   std::string name;
@@ -242,6 +243,7 @@ struct Catalog {
       successors;                   // Who takes the replicas of each node that is being replaced.
   std::map<GroupId, Group> groups;  // The directory's own is among them.
   std::map<std::string, Dataset> datasets;
+  std::map<GroupId, std::vector<NodeId>> dropped_groups;  // With the nodes that had their files.
 
   // Null if there is none.
   const Group* find(GroupId id) const;

@@ -189,10 +189,21 @@ void GroupChecker::on_restart_of(NodeId node, const Store& store) const {
   }
 }
 
+void GroupChecker::on_clock_of(NodeId node, Instant clock) {
+  Instant& latest = latest_clocks_.try_emplace(node, clock).first->second;
+  latest = std::max(latest, clock);
+}
+
+// Retention follows the frontier, or a time that two replicas' clocks have reached, but it never
+// passes the frontier.
 bool GroupChecker::may_have_expired(Instant from, Instant to) const {
+  std::vector<Instant> clocks{beginning_of_time, beginning_of_time};
+  for (const auto& [node, clock] : latest_clocks_) clocks.push_back(clock);
+  std::ranges::sort(clocks, std::greater());
   return std::ranges::any_of(settings_, [&](const Settings& settings) {
     const auto keeps = [&](const Hold& hold) { return hold.from <= from && to <= hold.to; };
-    return settings.retention && from < stable_ - *settings.retention &&
+    const Instant present = std::max(stable_, clocks[1] - settings.lateness);
+    return settings.retention && from < std::min(stable_, present - *settings.retention) &&
            std::ranges::none_of(settings.holds, keeps);
   });
 }

@@ -21,6 +21,7 @@ class GroupChecker {
   void on_sent(std::optional<NodeId> sender, const Message& message);
   void on_answered(Instant at) { stable_ = std::max(stable_, at); }
   void on_acked(StreamId stream, std::uint64_t number);
+  void on_clock_of(NodeId node, Instant clock);
   void on_turn_of(NodeId node, const Standing& replica);
 
   // A replica whose disk was left alone must come back with all that it ever said it held.
@@ -74,6 +75,7 @@ class GroupChecker {
   Epoch epoch_;
   Instant stable_ = beginning_of_time;
   std::vector<Settings> settings_;
+  std::map<NodeId, Instant> latest_clocks_;
   std::uint64_t acks_ = 0;
 };
 

@@ -4,7 +4,9 @@
 #include <thread>
 
 #include "admin/directory_link.h"
+#include "admin/holdup.h"
 #include "base/codec.h"
+#include "base/overloaded.h"
 #include "directory/decide.h"
 #include "directory/registration.h"
 #include "text/time_text.h"
@@ -51,10 +53,19 @@ Result<> outcome_of(const DirectoryMessage::Body& answer) {
   return {};
 }
 
+bool may_delete_history(const Change& change) {
+  const auto* set = std::get_if<SetDataset>(&change);
+  return is_one_of<DropHold, DropDataset>(change) ||
+         (set != nullptr && set->options.retention && *set->options.retention);
+}
+
 }  // namespace
 
-Result<std::unique_ptr<Admin>> Admin::connect(const std::string& cluster_file, Role role) {
-  return connect(TRY(read_cluster_file(cluster_file)), {.role = role});
+Result<std::unique_ptr<Admin>> Admin::connect(const std::string& cluster_file, Role role,
+                                              std::string dataset) {
+  std::unique_ptr<Admin> admin = TRY(connect(TRY(read_cluster_file(cluster_file)), {.role = role}));
+  admin->link_->follow(std::move(dataset));
+  return admin;
 }
 
 Result<std::unique_ptr<Admin>> Admin::connect(const ClusterFile& cluster, LoopOptions options) {
@@ -67,6 +78,9 @@ Admin::Admin(std::unique_ptr<DirectoryLink> link) : link_(std::move(link)) {}
 Admin::~Admin() = default;
 
 void Admin::set_patience(Duration patience) { patience_ = patience; }
+void Admin::set_notices(std::function<void(const std::string&)> notice) {
+  notice_ = std::move(notice);
+}
 const ClusterFile& Admin::cluster() const { return link_->cluster(); }
 CatalogPtr Admin::cached() const { return link_->cached(); }
 Error Admin::explain(Error error) const { return link_->explain(std::move(error)); }
@@ -75,6 +89,7 @@ bool Admin::stale() const { return link_->stale(); }
 Result<CatalogPtr> Admin::catalog(Duration wait) {
   const Result<> refreshed = link_->refresh(wait);
   CatalogPtr catalog = link_->publish();
+  TRY(link_->check_not_dropped());
   if (refreshed) return catalog;
   if (refreshed.error().code != ErrorCode::unavailable) return fail(refreshed.error());
   if (catalog->version == 0) return fail(explain_no_catalog(refreshed.error()));
@@ -82,10 +97,48 @@ Result<CatalogPtr> Admin::catalog(Duration wait) {
 }
 
 Result<> Admin::change(Change change) {
-  const Result<DirectoryMessage::Body> answer = link_->ask(AskChange{std::move(change)}, patience_);
+  if (may_delete_history(change)) return change_for_certain(std::move(change));
+  return ask_change(std::move(change), patience_);
+}
+
+Result<> Admin::ask_change(Change change, Duration wait) {
+  TRY(link_->check_not_dropped());
+  const Result<DirectoryMessage::Body> answer = link_->ask(AskChange{std::move(change)}, wait);
   link_->publish();
-  if (!answer) return fail(answer.error());
-  return outcome_of(*answer);
+  if (answer) return outcome_of(*answer);
+  if (answer.error().code != ErrorCode::unavailable) return fail(answer.error());
+  const Error why = explain_silence(answer.error());
+  if (!link_->request_was_sent()) return fail(why.code, "nothing was changed: {}", why.message);
+  return fail(why.code, "the change may still take effect: {}", why.message);
+}
+
+// Once a request is sent, only its answer can tell its fate. So it is sent only after the directory
+// has saved one that changes nothing, and then it is never given up.
+Result<> Admin::change_for_certain(Change change) {
+  const Result<DirectoryMessage::Body> probed = link_->ask(AskChange{PutNodes{}}, patience_);
+  if (!probed) {
+    const Error why = explain_silence(probed.error());
+    return fail(why.code, "nothing was changed: {}", why.message);
+  }
+  TRY(outcome_of(*probed));
+  const DirectoryMessage::Body answer = link_->insist(AskChange{std::move(change)}, patience_, [&] {
+    notice_(
+        "The directory has stopped answering since this change was sent. Waiting to learn the "
+        "outcome; if you interrupt this, the change may still take effect.");
+  });
+  link_->publish();
+  return outcome_of(answer);
+}
+
+Error Admin::explain_silence(Error error) {
+  const CatalogPtr catalog = cached();
+  const Group* group = catalog->find(directory_group);
+  if (group == nullptr || error.code != ErrorCode::unavailable) return error;
+  Survey survey{.catalog = catalog};
+  survey.status = link_->poll({{directory_group, replicas_of(*group)}}, AskStatus{}, 500ms);
+  if (survey.status[directory_group].empty()) return error;
+  if (const std::optional<Holdup> holdup = holdup_of(survey, *group)) error.message = holdup->why;
+  return error;
 }
 
 Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset,
@@ -94,6 +147,7 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
   const std::scoped_lock lock(registering_);
   if (cached()->find(dataset) == nullptr) TRY(catalog());
   if (cached()->find(dataset) == nullptr && stale()) TRY(catalog(patience_));
+  TRY(link_->check_not_dropped());
   const CatalogPtr before = cached();
   std::vector<GroupId>& used = groups_used_[dataset];
   for (auto& specs : requests_for(*TRY(before->dataset(dataset)), sensors)) {
@@ -104,6 +158,7 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
     if (const std::optional<GroupId> group = link_->group_of(dataset, last)) used = {*group};
   }
   const CatalogPtr after = link_->publish();
+  TRY(link_->check_not_dropped());
   const Dataset& registered = *TRY(after->dataset(dataset));
   std::vector<SensorId> ids;
   ids.reserve(sensors.size());
@@ -119,8 +174,43 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
 }
 
 Result<> Admin::set_dataset(const std::string& name, const DatasetOptions& options) {
-  TRY(change(SetDataset{name, options}));
-  return await_settings(name);
+  const SetDataset set{name, options};
+  TRY(change(set));
+  Result<> told = await_settings(name);
+  if (told || !may_delete_history(set)) return told;
+  notice_(fmt::format("The change is saved, but {}.", told.error().message));
+  return {};
+}
+
+Result<> Admin::drop_dataset(const DatasetHead& dataset) {
+  const CatalogPtr before = cached();
+  const Nodes directory = replicas_of(before->groups.at(directory_group));
+  ClusterStatus versions = link_->poll({{directory_group, directory}}, AskStatus{}, 500ms);
+  for (const auto& [node, status] : versions[directory_group]) {
+    if (!status.version.empty()) continue;
+    return fail(ErrorCode::unsafe, "node {} runs {}; upgrade the nodes first", raw(node),
+                version_of(status));
+  }
+  TRY(change(DropDataset{dataset.name, dataset.groups.front()}));
+  std::map<GroupId, Nodes> replicas;
+  for (const GroupId id : dataset.groups) replicas[id] = replicas_of(before->groups.at(id));
+  const Uptime deadline = link_->now().steady + patience_.load();
+  for (;; std::this_thread::sleep_for(poll_pause)) {
+    std::set<NodeId> left;
+    bool deleting = false;
+    for (const auto& [id, status] : link_->poll(replicas, AskStatus{}, 500ms)) {
+      for (const NodeId node : replicas[id]) {
+        if (status.contains(node) && status.at(node).dropped) continue;
+        left.insert(node);
+        deleting = deleting || status.contains(node);
+      }
+    }
+    if (left.empty()) return {};
+    if (deleting && link_->now().steady < deadline) continue;
+    notice_(fmt::format("Its files will be deleted later on {}.",
+                        describe_nodes({left.begin(), left.end()})));
+    return {};
+  }
 }
 
 Result<> Admin::raise_lateness(const std::string& dataset, Duration lateness) {
@@ -155,7 +245,9 @@ Result<> Admin::await_catalog(const std::string& what,
                   what, describe_duration(patience_));
     }
     std::this_thread::sleep_for(poll_pause);
-    TRY(catalog(patience_));
+    if (const Result<CatalogPtr> fetched = catalog(patience_); !fetched) {
+      return fail(fetched.error().code, "{} goes on, but {}", what, fetched.error().message);
+    }
   }
   return {};
 }

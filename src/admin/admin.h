@@ -1,6 +1,7 @@
 // A blocking client of the directory, and of the replicas' status.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -14,18 +15,24 @@ namespace freezeframe {
 class DirectoryLink;
 
 // Thread-safe. Round trips take turns, but `cached` never waits. A call that cannot reach the
-// directory within `patience` fails with `unavailable`; its change may still take effect.
+// directory within `patience` fails with `unavailable`, and says if its change may still take
+// effect. One that deletes history never does that: once it is sent, it waits for the outcome.
 class Admin {
  public:
   static constexpr Duration default_patience = 10s;
 
-  // Reaches nobody yet. `role` is the least that the calls to come will need.
+  // Reaches nobody yet. `role` is the least that the calls to come will need. A client of one
+  // `dataset` names it: if that is dropped, `cached` stays as it was and other calls fail with
+  // `not_found`, so that the client never takes a later dataset of that name for its own.
   static Result<std::unique_ptr<Admin>> connect(const std::string& cluster_file,
-                                                Role role = Role::admin);
+                                                Role role = Role::admin, std::string dataset = {});
   static Result<std::unique_ptr<Admin>> connect(const ClusterFile& cluster, LoopOptions options);
   ~Admin();
 
   void set_patience(Duration patience);
+
+  // Hears what a call that deletes history is waiting for, or has left for the cluster to finish.
+  void set_notices(std::function<void(const std::string&)> notice);
 
   // Makes the directory on the first three nodes, and `live` with `groups` groups on the first
   // 3 x `groups` nodes: group g has nodes 3g, 3g+1 and 3g+2 if racks allow. The rest are spares.
@@ -56,6 +63,9 @@ class Admin {
   Result<> create_dataset(const std::string& name, bool archive, const DatasetOptions& options = {},
                           std::size_t groups = 1);
   Result<> set_dataset(const std::string& name, const DatasetOptions& options);
+
+  // Returns once it is out of the catalogue, and the replicas that answer have deleted its files.
+  Result<> drop_dataset(const DatasetHead& dataset);
 
   // For gateways. Fails with `unsafe`, and says why, if an operator chose less.
   Result<> raise_lateness(const std::string& dataset, Duration lateness);
@@ -116,6 +126,9 @@ class Admin {
  private:
   explicit Admin(std::unique_ptr<DirectoryLink> link);
 
+  Result<> change_for_certain(Change change);
+  Result<> ask_change(Change change, Duration wait);
+  Error explain_silence(Error error);
   Result<> make_directory();
   Error explain_no_catalog(Error error);
   Result<std::vector<Nodes>> pick_rosters(std::set<NodeId> candidates, std::size_t count);
@@ -127,6 +140,7 @@ class Admin {
 
   std::unique_ptr<DirectoryLink> link_;
   std::atomic<Duration> patience_ = default_patience;
+  std::function<void(const std::string&)> notice_ = [](const std::string&) {};
   std::mutex registering_;
   std::map<std::string, std::vector<GroupId>> groups_used_;  // By this writer, in each dataset.
 };

@@ -11,8 +11,6 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// What a replica writes as it starts is no rate.
-constexpr Duration shortest_sample = 10s;
 constexpr Duration forecast_max = 24h * 365 * 10;
 constexpr Duration warn_of_full_disk = 24h * 7;
 constexpr Duration rejections_shown_for = 60s;
@@ -49,7 +47,7 @@ std::string_view state_in(const Group& group, const GroupStatus& status, NodeId 
   return contains(best_informed(status)->view.members, node) ? "member" : "learner";
 }
 
-// How a node's replicas will grow, at the mean rate of each since it started.
+// How a node's replicas will grow. The log is bounded, so only blocks count.
 struct Growth {
   double bytes_per_second = 0;
   double bytes_to_come = 0;  // Infinite without a retention limit.
@@ -57,9 +55,8 @@ struct Growth {
 
 void add_growth(Growth& growth, const ReplicaStatus& replica) {
   if (!replica.config || replica.config->settings.kind != DatasetKind::live) return;
-  if (replica.written_bytes == 0) return;
-  const double rate = static_cast<double>(replica.written_bytes) /
-                      Seconds(std::max(replica.uptime, shortest_sample)).count();
+  const double rate = replica.growth;
+  if (rate <= 0) return;
   const std::optional<Duration>& retention = replica.config->settings.retention;
   growth.bytes_per_second += rate;
   growth.bytes_to_come +=
@@ -70,7 +67,7 @@ void add_growth(Growth& growth, const ReplicaStatus& replica) {
 // Nodes on one host with about as much free space are taken to share a disk.
 void forecast_disks(std::vector<NodeDiagnosis>& nodes, std::map<NodeId, Growth>& growth) {
   for (NodeDiagnosis& node : nodes) {
-    if (!node.free_bytes) continue;
+    if (!node.free_bytes || node.state == "full") continue;
     const auto free = static_cast<double>(*node.free_bytes);
     Growth total;
     for (const NodeDiagnosis& other : nodes) {
@@ -104,13 +101,18 @@ std::vector<NodeDiagnosis> diagnose_nodes(const Survey& survey, const std::strin
       if (known == by_id.end()) continue;
       NodeDiagnosis& diagnosis = known->second;
       // Its part in this dataset says most, and then its part in any other.
-      if (group.dataset == dataset || diagnosis.state == unplaced) {
+      if ((group.dataset == dataset && diagnosis.state != "full") || diagnosis.state == unplaced) {
         diagnosis.state = state_in(group, status, node);
       }
       const auto replica = status.find(node);
       if (replica == status.end() || !replica->second.config) continue;
       diagnosis.stored_bytes += replica->second.stored_bytes;
-      if (replica->second.free_bytes > 0) diagnosis.free_bytes = replica->second.free_bytes;
+      // A finished archive measures it seldom.
+      if (replica->second.free_bytes > 0 &&
+          (!diagnosis.free_bytes || !replica->second.config->finished())) {
+        diagnosis.free_bytes = replica->second.free_bytes;
+      }
+      if (replica->second.full) diagnosis.state = "full";
       add_growth(growth[node], replica->second);
     }
   }
@@ -129,7 +131,7 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
       diagnosis.warnings.push_back(holdup->why);
     }
     for (const auto& [node, replica] : survey.status.at(id)) {
-      if (replica.trouble.empty()) continue;
+      if (replica.trouble.empty() || (holdup && holdup->kind == Holdup::Kind::disk)) continue;
       diagnosis.warnings.push_back(
           fmt::format("node {}, in {}: {}", raw(node), describe_group(id), replica.trouble));
     }
@@ -164,6 +166,19 @@ void warn_of_nodes(const Survey& survey, Diagnosis& diagnosis) {
         fmt::format("the disk of node {} fills in {}; set a retention, or add groups",
                     raw(first_full->id), describe_duration(*first_full->full_in)));
   }
+}
+
+void warn_of_versions(Diagnosis& diagnosis) {
+  std::map<std::string, std::size_t> counts;
+  for (const NodeDiagnosis& node : diagnosis.nodes) {
+    if (!node.machine.version.empty()) ++counts[node.machine.version];
+  }
+  if (counts.size() < 2) return;
+  std::string text;
+  for (const auto& [version, count] : counts) {
+    text += fmt::format("{}{} on {}", text.empty() ? "" : ", ", version, count);
+  }
+  diagnosis.warnings.push_back("the nodes run different versions: " + text);
 }
 
 void take_reports(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
@@ -257,6 +272,7 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
   }
   warn_of_groups(survey, diagnosis);
   warn_of_nodes(survey, diagnosis);
+  warn_of_versions(diagnosis);
   return diagnosis;
 }
 

@@ -22,7 +22,7 @@ struct GroupDiagnosis {
 struct NodeDiagnosis {
   NodeId id{};
   Survey::Machine machine;
-  // "member", "learner", "joining", "recovering", "failed", "spare", "unknown" or "down".
+  // "member", "learner", "joining", "recovering", "failed", "full", "spare", "unknown" or "down".
   std::string_view state;
   std::uint64_t stored_bytes = 0;
   std::optional<std::uint64_t> free_bytes;

@@ -67,7 +67,8 @@ Json node_json(const NodeDiagnosis& node) {
           {"rack", node.machine.rack},
           {"stored_bytes", node.stored_bytes},
           {"free_bytes", or_null(node.free_bytes)},
-          {"full_in_s", count_json<std::ratio<1>>(node.full_in)}};
+          {"full_in_s", count_json<std::ratio<1>>(node.full_in)},
+          {"version", node.machine.version.empty() ? Json() : Json(node.machine.version)}};
 }
 
 Json rejections_json(const Rejections& rejections) {

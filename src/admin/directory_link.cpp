@@ -34,8 +34,28 @@ Result<> DirectoryLink::refresh(Duration wait) {
 
 Result<DirectoryMessage::Body> DirectoryLink::ask(DirectoryMessage::Body request, Duration wait) {
   const std::scoped_lock lock(turn_);
-  TRY(run_client([&](Now now) { client_.ask(std::move(request), now); }, wait));
+  const Result<> ran = run_client([&](Now now) { client_.ask(std::move(request), now); }, wait);
+  request_was_sent_ = client_.request_was_sent();
+  TRY(ran);
   return *client_.answer();
+}
+
+DirectoryMessage::Body DirectoryLink::insist(DirectoryMessage::Body request, Duration wait,
+                                             const std::function<void()>& on_slow) {
+  const std::scoped_lock lock(turn_);
+  const auto answered = [this] { return client_.answer().has_value(); };
+  const auto start = [&](Now now) { client_.ask(std::move(request), now); };
+  if (!run(client_, start, answered, wait)) {
+    on_slow();
+    run(client_, {}, answered, Duration::max());
+  }
+  std::ignore = run_client({}, wait);  // The entries that follow the answer.
+  return *client_.answer();
+}
+
+Result<> DirectoryLink::check_not_dropped() const {
+  if (!dropped_) return {};
+  return fail(ErrorCode::not_found, "dataset '{}' was dropped", followed_);
 }
 
 ClusterStatus DirectoryLink::poll(const std::map<GroupId, Nodes>& replicas,
@@ -64,6 +84,10 @@ CatalogPtr DirectoryLink::publish() {
   CatalogPtr latest = client_.snapshot();
   CatalogPtr replaced;  // Freed once `cached` is open to others again.
   const std::scoped_lock cached_lock(cached_mutex_);
+  if (const Dataset* own = cached_->find(followed_)) {
+    dropped_ = latest->dropped_groups.contains(own->groups.front());
+    if (dropped_) return cached_;
+  }
   replaced = std::exchange(cached_, latest);
   return latest;
 }

@@ -21,12 +21,21 @@ class DirectoryLink final : private Machine {
   // `unavailable` unless the writer was reached. The catalogue may have grown all the same.
   Result<> refresh(Duration wait);
   Result<DirectoryMessage::Body> ask(DirectoryMessage::Body request, Duration wait);
+  bool request_was_sent() const { return request_was_sent_; }  // That of the last `ask`.
+
+  // As `ask`, but it never gives up. It calls `on_slow` once it has waited for `wait`.
+  DirectoryMessage::Body insist(DirectoryMessage::Body request, Duration wait,
+                                const std::function<void()>& on_slow);
   ClusterStatus poll(const std::map<GroupId, Nodes>& replicas, const GroupMessage& request,
                      Duration wait);
   std::optional<int> process_of(NodeId node);
 
   // By what has been fetched, published or not.
   std::optional<GroupId> group_of(const std::string& dataset, const std::string& sensor);
+
+  // From when it has been seen, no catalogue that lacks this very dataset is published.
+  void follow(std::string dataset) { followed_ = std::move(dataset); }
+  Result<> check_not_dropped() const;
 
   // Lets `cached` see what has been fetched.
   CatalogPtr publish();
@@ -63,6 +72,9 @@ class DirectoryLink final : private Machine {
       client_;  // The loop's during an errand, and otherwise the holder's of `turn_`.
   std::optional<Errand> errand_;
   std::atomic<bool> stale_ = false;
+  std::atomic<bool> request_was_sent_ = false;
+  std::string followed_;
+  std::atomic<bool> dropped_ = false;
   mutable std::mutex cached_mutex_;
   CatalogPtr cached_ = std::make_shared<Catalog>();
 };

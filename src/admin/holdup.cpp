@@ -76,6 +76,21 @@ Holdup without_majority(const Group& group, const GroupStatus& status) {
                                        : ", or see 'A lost group' in docs/operations.md")};
 }
 
+// The others can go on without one full disk, unless they are too few.
+std::optional<Holdup> held_by_disks(const Group& group, const GroupStatus& status) {
+  const auto is_full = [](const ReplicaStatus* replica) { return replica && replica->full; };
+  const auto can_store = [](const ReplicaStatus* replica) { return replica && !replica->full; };
+  const Nodes full = replicas_where(group, status, is_full);
+  if (full.empty() || replicas_where(group, status, can_store).size() >= majority) return {};
+  return Holdup{
+      .group = group.id,
+      .kind = Kind::disk,
+      .nodes = full,
+      .why = fmt::format("{} takes no records, because the disk of {} is full. Make room, or run "
+                         "`freezeframe dataset set NAME --retention D` or `dataset drop NAME`",
+                         describe_group(group.id), describe_nodes(full))};
+}
+
 // The most that any replica holds of a stream, and for how long all have heard nothing more.
 ReplicaStatus::Progress furthest(const GroupStatus& status, ReplicaStatus::Progress progress) {
   for (const auto& [node, replica] : status) {
@@ -173,7 +188,7 @@ std::optional<Holdup> holdup_of_live(const Survey& survey, const Group& group,
 }  // namespace
 
 std::string_view name_of(Holdup::Kind kind) {
-  constexpr std::array names{"replica", "gateway", "sensor", "archive", "lost", "empty"};
+  constexpr std::array names{"replica", "gateway", "sensor", "archive", "lost", "empty", "disk"};
   return names.at(static_cast<std::size_t>(kind));
 }
 
@@ -181,6 +196,7 @@ std::optional<Holdup> holdup_of(const Survey& survey, const Group& group) {
   const GroupStatus& status = survey.status.at(group.id);
   const ReplicaStatus* best = best_informed(status);
   if (best != nullptr && best->config->finished()) return std::nullopt;
+  if (std::optional<Holdup> holdup = held_by_disks(group, status)) return holdup;
   if (best == nullptr || lacks_majority(group, status)) return without_majority(group, status);
   if (group.id == directory_group) return std::nullopt;
   if (best->config->settings.kind == DatasetKind::live) {

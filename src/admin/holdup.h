@@ -16,6 +16,7 @@ struct Holdup {
     archive,  // It is not finished.
     lost,     // Too few of the group's disks have its data.
     empty,    // It has no sensors, so it waits out the lateness.
+    disk,     // The disks of `nodes` are full.
   };
 
   GroupId group{};

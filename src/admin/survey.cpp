@@ -39,6 +39,10 @@ void ask_again_where_one_was_silent(Admin& admin, Survey& survey) {
 
 }  // namespace
 
+std::string version_of(const ReplicaStatus& status) {
+  return status.version.empty() ? "0.1.0" : status.version;
+}
+
 Result<Survey> take_survey(Admin& admin) {
   const ClusterFile cluster = TRY(read_cluster_file(admin.cluster().path));
   const Result<CatalogPtr> catalog = admin.catalog();
@@ -65,6 +69,7 @@ Result<Survey> take_survey(Admin& admin) {
     survey.nodes[node.id] = {
         node.address.host, node.address.text(), node.rack, running,
         running ? admin.process_of(node.id) : local_process_of(cluster, node.id)};
+    if (running) survey.nodes[node.id].version = version_of(answers.at(node.id));
   }
   if (survey.catalog->find(directory_group) == nullptr) {
     survey.catalog = directory_alone(answers, everyone);

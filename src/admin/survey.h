@@ -12,6 +12,7 @@ struct Survey {
     std::string rack;
     bool running = false;
     std::optional<int> pid;
+    std::string version;  // Empty if it does not answer.
   };
 
   CatalogPtr catalog;
@@ -21,6 +22,9 @@ struct Survey {
   std::vector<GatewayReport> reports;
   Instant taken_at;
 };
+
+// Of the program that answered.
+std::string version_of(const ReplicaStatus& status);
 
 // Works while the directory is down. Fails only if no node at all answers.
 Result<Survey> take_survey(Admin& admin);

@@ -236,7 +236,7 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
   TRY(check(options));
   ClusterFile cluster = TRY(read_cluster_file(cluster_file));
   auto loop = TRY(EventLoop::create(cluster, {.role = Role::writer, .hooks = hooks_of(options)}));
-  std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::writer));
+  std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::writer, options.dataset));
   admin->set_patience(options.patience);
   const CatalogPtr catalog = TRY(fetch_catalog_with(
       *admin, [&](const CatalogPtr& held) { return held->find(options.dataset) != nullptr; }));

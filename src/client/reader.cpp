@@ -213,7 +213,8 @@ Reader::~Reader() = default;
 
 Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
                                                 const std::string& dataset, unsigned threads) {
-  auto impl = std::make_unique<Impl>(TRY(Admin::connect(cluster_file, Role::reader)), dataset);
+  auto impl =
+      std::make_unique<Impl>(TRY(Admin::connect(cluster_file, Role::reader, dataset)), dataset);
   TRY(impl->fetch(1s));
   const std::size_t cores = std::max(1U, std::thread::hardware_concurrency());
   const std::size_t wanted = impl->dataset()->groups.size() / groups_per_thread + 1;

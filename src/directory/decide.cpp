@@ -87,8 +87,9 @@ Result<Group> new_group(const Catalog& catalog, const std::string& dataset, cons
     return fail(ErrorCode::invalid, "a group needs three different nodes");
   }
   for (const NodeId node : roster) TRY(check_node(catalog, node));
-  const std::size_t id = catalog.groups.size() - catalog.groups.count(directory_group) + index;
-  if (id >= groups_max) {
+  const std::size_t count = catalog.groups.size() - catalog.groups.count(directory_group) + index;
+  const std::size_t id = count + catalog.dropped_groups.size();
+  if (count >= groups_max) {
     return fail(ErrorCode::invalid, "a cluster has at most {} groups", groups_max);
   }
   return Group{
@@ -186,6 +187,16 @@ Result<Edits> edits_for(const Catalog& catalog, const FinishDataset& change) {
   if (head.state > Dataset::State::open) return Edits();
   TRY(check_imports_ended(*TRY(open_dataset(catalog, change.name))));
   head.state = Dataset::State::finishing;
+  return Edits{PutDataset{std::move(head)}};
+}
+
+Result<Edits> edits_for(const Catalog& catalog, const DropDataset& change) {
+  DatasetHead head = *TRY(catalog.dataset(change.name));
+  if (head.groups.front() != change.anchor) {
+    return fail(ErrorCode::unsafe, "'{}' has meanwhile been dropped and made again", head.name);
+  }
+  TRY(check_has_no_hold(head));
+  head.state = Dataset::State::dropped;
   return Edits{PutDataset{std::move(head)}};
 }
 
@@ -295,6 +306,12 @@ Result<Edits> decide(const Catalog& catalog, const Change& change) {
   Edits edits = TRY(std::visit([&](const auto& each) { return edits_for(catalog, each); }, change));
   announce_labels(catalog, edits);
   return edits;
+}
+
+Result<> check_has_no_hold(const DatasetHead& dataset) {
+  if (dataset.holds.empty()) return {};
+  return fail(ErrorCode::unsafe, "hold {} keeps a part of '{}' ({}); see `freezeframe hold list`",
+              dataset.holds.front().id, dataset.name, dataset.holds.front().why);
 }
 
 Settings settings_for(const DatasetHead& dataset, GroupId group) {

@@ -15,4 +15,7 @@ Settings settings_for(const DatasetHead& dataset, GroupId group);
 // adding a group, which concerns the anchor alone, makes no work for the others.
 bool settings_agree(const Settings& held, const Settings& wanted);
 
+// A hold forbids dropping a dataset.
+Result<> check_has_no_hold(const DatasetHead& dataset);
+
 }  // namespace freezeframe::directory

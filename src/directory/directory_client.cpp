@@ -46,6 +46,7 @@ void DirectoryClient::ask(DirectoryMessage::Body request, Now now) {
   begin(now);
   request_ = std::move(request);
   answer_.reset();
+  request_was_sent_ = false;
   send_at_ = now.steady;
 }
 
@@ -135,6 +136,7 @@ Uptime DirectoryClient::on_turn(Now now) {
   if (!request_ || !writer_) return survey_at_;
   if (now.steady >= send_at_) {
     send(*writer_, *request_);
+    request_was_sent_ = true;
     send_at_ = now.steady + resend_after;
   }
   return std::min(survey_at_, send_at_);

@@ -27,6 +27,9 @@ class DirectoryClient final : public Machine {
   // Of the last request, if it came.
   const std::optional<DirectoryMessage::Body>& answer() const { return answer_; }
 
+  // Otherwise the last request can have no effect.
+  bool request_was_sent() const { return request_was_sent_; }
+
   // Set once an entry could not be read, as when a newer version wrote it.
   const std::optional<Error>& trouble() const { return trouble_; }
 
@@ -61,6 +64,7 @@ class DirectoryClient final : public Machine {
   bool refreshing_ = false;
   std::optional<DirectoryMessage::Body> request_;
   std::optional<DirectoryMessage::Body> answer_;
+  bool request_was_sent_ = false;
   Uptime send_at_ = never;     // The request, to the writer.
   Uptime pull_at_ = long_ago;  // Until then, a page is on its way.
   Uptime survey_at_ = never;   // Asks the known replicas who writes, and how much each has.

@@ -37,7 +37,21 @@ Result<> apply_edit(const SetReplaceAfter& edit, Catalog& catalog) {
   return {};
 }
 
+void drop_dataset(const std::string& name, Catalog& catalog) {
+  catalog.datasets.erase(name);
+  for (const auto& [id, group] : catalog.groups) {
+    if (group.dataset != name) continue;
+    std::vector<NodeId>& nodes = catalog.dropped_groups[id] = group.roster;
+    if (group.replacement) nodes.push_back(group.replacement->joining);
+  }
+  std::erase_if(catalog.groups, [&](const auto& each) { return each.second.dataset == name; });
+}
+
 Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
+  if (edit.head.state == Dataset::State::dropped) {
+    drop_dataset(edit.head.name, catalog);
+    return {};
+  }
   Dataset& dataset = catalog.datasets[edit.head.name];
   static_cast<DatasetHead&>(dataset) = edit.head;
   if (dataset.state == Dataset::State::finished) dataset.imports.clear();
@@ -45,6 +59,7 @@ Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
 }
 
 Result<> apply_edit(const PutGroup& edit, Catalog& catalog) {
+  if (catalog.dropped_groups.contains(edit.group.id)) return {};  // From a writer of 0.1.
   const Group& group = catalog.groups[edit.group.id] = edit.group;
   // A node that is put to use again starts afresh.
   if (group.state == Group::State::forming) {

@@ -20,6 +20,13 @@ constexpr Duration quiet_interval_max = 2s;
 // A status older than this says nothing of the present.
 constexpr Duration status_life = 500ms;
 
+// Finished archives that are well are asked in turn, so that their number does not matter.
+constexpr Duration between_archives = 100ms;
+
+// So that the death of a node with a thousand archives does not crowd out the live groups.
+constexpr std::size_t archives_replaced_at_once = 8;
+constexpr std::size_t drops_per_round = 64;
+
 Duration quiet_interval(const Catalog& catalog) {
   return std::min(quiet_interval_max, catalog.replace_after.value_or(1h) / 4);
 }
@@ -82,6 +89,11 @@ std::optional<Group> with_roster_of(const Config& config, Group group) {
   return group;
 }
 
+bool is_finished(const Catalog& catalog, const Group& group) {
+  const Dataset* dataset = catalog.find(group.dataset);
+  return dataset != nullptr && dataset->state == Dataset::State::finished;
+}
+
 Edit in_state(Group group, Group::State state) {
   group.state = state;
   return PutGroup{std::move(group)};
@@ -91,6 +103,7 @@ Edit in_state(Group group, Group::State state) {
 
 void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& status, Now now) {
   if (status.role != ReplicaStatus::Role::failed) heard_at_[from] = now.steady;
+  if (status.dropped) deleted_.emplace(group, from);
   const auto found = watches_.find(group);
   if (found == watches_.end() || !found->second.silent_for.contains(from)) return;
   Watch& watch = found->second;
@@ -106,6 +119,11 @@ void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
   for (const Edit& edit : entry.edits) {
     if (const auto* put = std::get_if<PutGroup>(&edit)) hasten(put->group.id);
     if (const auto* put = std::get_if<PutDataset>(&edit)) {
+      if (put->head.state == Dataset::State::dropped) {
+        std::erase_if(watches_, [&](const auto& each) { return !catalog.find(each.first); });
+        due_ = drop_at_ = long_ago;
+        continue;
+      }
       for (const GroupId id : put->head.groups) {
         const Config* config = config_of(watches_[id].status);
         if (!std::holds_alternative<AskStatus>(request_for(catalog, *catalog.find(id), config))) {
@@ -130,8 +148,14 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
                       .roster{own.roster.begin(), own.roster.end()}}}};
   }
   Edits edits;
-  due_ = never;
+  if (now.steady >= drop_at_) send_drops(catalog, now);
+  due_ = drop_at_;
+  std::size_t archives_replaced = 0;
   for (const auto& [id, group] : catalog.groups) {
+    if (group.replacement && is_finished(catalog, group) &&
+        ++archives_replaced > archives_replaced_at_once) {
+      continue;
+    }
     Watch& watch = watches_[id];
     const bool ask_now = now.steady >= watch.ask_at;
     // A review may assume that no other has made edits which `catalog` lacks.
@@ -245,8 +269,37 @@ std::set<NodeId> Reconciler::running_spares(const Catalog& catalog, Now now) {
   return running;
 }
 
+// A node that is down hears of it when it is back, from here or from a peer.
+void Reconciler::send_drops(const Catalog& catalog, Now now) {
+  std::map<NodeId, std::size_t> sent;
+  for (const auto& [group, nodes] : catalog.dropped_groups) {
+    for (const NodeId node : nodes) {
+      if (deleted_.contains({group, node}) || ++sent[node] > drops_per_round) continue;
+      network_.send(peer_of(node), {group, Drop{}});
+    }
+  }
+  drop_at_ = sent.empty() ? never : now.steady + quiet_interval(catalog);
+}
+
+// Until when a group need not be asked again, after what it answered the last time.
+Uptime Reconciler::rests_until(const Catalog& catalog, const Group& group, const Watch& watch) {
+  const auto is_well = [&](NodeId node) {
+    const auto found = watch.status.find(node);
+    return found != watch.status.end() && is_verified(found->second) &&
+           watch.silent_for.at(node) == 0ns;
+  };
+  if (watch.hastened || group.replacement || !is_finished(catalog, group) ||
+      !std::ranges::all_of(group.roster, is_well)) {
+    return long_ago;
+  }
+  const std::size_t turns = catalog.groups.size() + raw(group.id) % catalog.groups.size();
+  return watch.asked_at + between_archives * static_cast<std::int64_t>(turns);
+}
+
 // Silence is counted in rounds of asking, so that a pause of this process condemns nobody.
 void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, Now now) {
+  watch.ask_at = rests_until(catalog, group, watch);
+  if (now.steady < watch.ask_at) return;
   const Nodes replicas = replicas_of(group);
   const auto gone = [&](const auto& each) { return !contains(replicas, each.first); };
   std::erase_if(watch.status, gone);

@@ -1,5 +1,6 @@
 // Keeps the groups as the catalogue says, and the catalogue as the groups are. It makes new groups,
-// hands out settings, finishes archives, and replaces replicas that stay dead.
+// hands out settings, finishes archives, deletes dropped groups, and replaces replicas that stay
+// dead.
 #pragma once
 
 #include "base/host.h"
@@ -42,8 +43,10 @@ class Reconciler {
   Edits review_dataset(const Catalog& catalog, const Dataset& dataset);
   Edits replace_the_dead(const Catalog& catalog, const Group& group, const Watch& watch, Now now);
   std::set<NodeId> running_spares(const Catalog& catalog, Now now);
+  static Uptime rests_until(const Catalog& catalog, const Group& group, const Watch& watch);
   void ask(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   void hasten(GroupId group);
+  void send_drops(const Catalog& catalog, Now now);
 
   Network& network_;
   std::map<GroupId, Watch> watches_;
@@ -51,6 +54,8 @@ class Reconciler {
   std::map<NodeId, Uptime> heard_at_;
   Uptime ask_spares_at_ = long_ago;
   Uptime spares_known_at_ = never;
+  std::set<std::pair<GroupId, NodeId>> deleted_;  // Replicas of dropped groups that have said so.
+  Uptime drop_at_ = long_ago;
 };
 
 }  // namespace freezeframe::directory

@@ -100,7 +100,7 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
 
   // The longer a wait has lasted, the less another question is likely to end it.
   const auto ask_at = [&] {
-    if (row.sealed >= wanted) return asked_at_ + delivery_.patience() / 3;
+    if (wanted != end_of_time && row.sealed >= wanted) return asked_at_ + delivery_.patience() / 3;
     if (!waiting) return never;
     const Duration pause =
         std::max(timing::relay_overdue + delivery_.patience(),

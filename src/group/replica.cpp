@@ -115,6 +115,7 @@ void Replica::advance(Now now) {
   delivery_.update_row(now);
   terms_.advance(now);
   advice_ = delivery_.advance();
+  state_.store.set_clock(roll_.middle_clock(now));
   silence_.count(state_.verified && roll_.hears_majority(now), roll_.in_touch(now));
   state_.heard_in_vain = silence_.heard_in_vain();
 }

@@ -33,6 +33,9 @@ class Replica final : public Standing {
   // The link from this writer is overloaded, so it is not to blame if nothing comes.
   void on_congestion(Peer writer, Now now);
 
+  // For a replica that gets no turns while it rests. The answer, if wanted, wakes the peer too.
+  void greet_peers(bool answer_wanted) const { roll_.greet_all(answer_wanted); }
+
   // As if a peer had sent a Committed.
   void learn(const Config& committed, Now now) { terms_.on_committed(committed, now); }
 

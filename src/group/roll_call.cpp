@@ -17,7 +17,9 @@ void RollCall::on_hello(NodeId from, const Hello& hello, Now now) {
 
 void RollCall::on_clock(NodeId from, Instant clock, Now now) {
   if (clock <= beginning_of_time || clock >= end_of_time) return;
-  peers_[from].clock_ahead_of_uptime = clock.time_since_epoch() - now.steady.time_since_epoch();
+  Entry& peer = peers_[from];
+  peer.clock = clock;
+  peer.clock_ahead_of_uptime = clock.time_since_epoch() - now.steady.time_since_epoch();
 }
 
 void RollCall::on_any_message(NodeId from, Now now) { peers_[from].heard_at = now.steady; }
@@ -28,9 +30,7 @@ Uptime RollCall::on_turn(Now now) {
   const Duration period = urgent ? timing::urgent_heartbeat : timing::heartbeat;
   if (now.steady >= greeted_at_ + period) {
     greeted_at_ = now.steady;
-    for (const NodeId node : replicas()) {
-      if (node != state_.self) greet(node, urgent);
-    }
+    greet_all(urgent);
   }
   return greeted_at_ + period;
 }
@@ -42,9 +42,9 @@ void RollCall::greet(NodeId node, bool answer_wanted) const {
                     answer_wanted, proposes ? Term{} : state_.vote.promised, state_.heard_in_vain});
 }
 
-void RollCall::ask_all() const {
+void RollCall::greet_all(bool answer_wanted) const {
   for (const NodeId node : replicas()) {
-    if (node != state_.self) greet(node, true);
+    if (node != state_.self) greet(node, answer_wanted);
   }
 }
 
@@ -125,6 +125,17 @@ Instant RollCall::latest_clock(Now now) const {
     }
   }
   return latest;
+}
+
+Instant RollCall::middle_clock(Now now) const {
+  Instant latest = now.wall;
+  Instant second = beginning_of_time;
+  for (const auto& [node, peer] : peers_) {
+    if (!state_.current || !contains(state_.current->roster, node)) continue;
+    second = std::max(second, std::min(latest, peer.clock));
+    latest = std::max(latest, peer.clock);
+  }
+  return second;
 }
 
 }  // namespace freezeframe::protocol

@@ -19,7 +19,8 @@ class RollCall {
   Uptime on_turn(Now now);
 
   void greet(NodeId node, bool answer_wanted = false) const;
-  void ask_all() const;  // For a Hello.
+  void greet_all(bool answer_wanted) const;
+  void ask_all() const { greet_all(true); }  // For a Hello.
   void greet_all_now() { greeted_at_ = long_ago; }
 
   // The replicas of the latest config, and any that a report has brought up.
@@ -46,12 +47,17 @@ class RollCall {
   // What the furthest ahead of the peers' clocks says now.
   Instant latest_clock(Now now) const;
 
+  // The middle one of this clock and the peers' as last heard, or the earlier of two. So one clock
+  // alone cannot bring it forward.
+  Instant middle_clock(Now now) const;
+
  private:
   struct Entry {
     Hello hello;
     Uptime hello_at = long_ago;
     Uptime heard_at = long_ago;
     std::optional<Duration> clock_ahead_of_uptime;
+    Instant clock = beginning_of_time;
   };
 
   const ReplicaState& state_;

@@ -145,6 +145,7 @@ void Compactor::configure(const Settings& settings) {
   configured_ = true;
   // A finished archive's frontier is plus infinity, so any retention would expire all of it.
   retention_ = settings.kind == DatasetKind::live ? settings.retention : std::nullopt;
+  lateness_ = settings.lateness;
   holds_ = merged(settings.holds);
   stamps_ahead_max_ = settings.lateness + settings.max_skew + leap_second;
 }
@@ -152,8 +153,11 @@ void Compactor::configure(const Settings& settings) {
 std::optional<Compactor::Step> Compactor::plan_expiry() const {
   const Instant limit = holdings_.below_frontier();
   const Base& base = *holdings_.base;
-  if (!retention_ || limit == end_of_time || limit - base.horizon <= *retention_) return {};
-  const Instant expiry = limit - *retention_;
+  if (!retention_ || limit == end_of_time) return {};
+  // A full disk stalls the frontier, and would never be freed if retention followed that alone.
+  const Instant present = std::max(limit, std::min(clock_, end_of_time) - lateness_);
+  if (present - base.horizon <= *retention_) return {};
+  const Instant expiry = std::min(limit, present - *retention_);
   if (expiry - base.horizon < stride_of(*retention_)) return {};
   if (expiry <= base.at()) return Step{base.at(), false, expiry};
 
@@ -221,19 +225,46 @@ void Compactor::build(const Step& step) {
   work.sources.after.reset();
   if (step.to > base.at())
     work.rejections = holdings_.index.with_rejections(Instant::min(), Instant::max());
+  Instant first_stamp = step.to;
+  for (const BatchRef& batch : work.sources.batches)
+    first_stamp = std::min(first_stamp, batch.stamps.least);
   busy_ = true;
   holdings_.jobs.run(
       Lane::upkeep, [work = std::move(work)]() mutable { return make_change(work); },
-      [this](Result<Change> change) {
+      [this, first_stamp](Result<Change> change) {
         if (!change) return stop(change.error());
         if (change->damaged) on_damaged_(*change->damaged);
         Base& next = change->base;
         if (next.at() > holdings_.base->at()) {
           next.streams = holdings_.index.prefixes_through(next.at());
         }
+        note_rewrite(next, first_stamp);
         next.ledger = *holdings_.ledger;
         commit(std::move(*change), false);
       });
+}
+
+void Compactor::note_rewrite(const Base& next, Instant first_stamp) {
+  const Base& base = *holdings_.base;
+  if (next.tree_bytes <= base.tree_bytes || holdings_.frontier == end_of_time) return;
+  const Instant from = rewrites_.empty() ? std::max(base.at(), first_stamp) : base.at();
+  if (next.at() <= from) return;
+  if (rewrites_.size() == holdings_.shape.fanout) rewrites_.pop_front();
+  rewrites_.push_back({next.at() - from, next.tree_bytes - base.tree_bytes, holdings_.frontier});
+}
+
+double Compactor::growth() const {
+  if (rewrites_.empty()) return 0;
+  // Once the next block is overdue, the writers have slowed down or stopped.
+  const Rewrite& last = rewrites_.back();
+  std::chrono::duration<double> span =
+      std::max(holdings_.frontier - last.frontier - last.span, 0ns);
+  double bytes = 0;
+  for (const Rewrite& rewrite : rewrites_) {
+    span += rewrite.span;
+    bytes += static_cast<double>(rewrite.bytes);
+  }
+  return bytes / span.count();
 }
 
 void Compactor::adopt(Base offered) {

@@ -13,6 +13,7 @@ class Compactor {
             std::function<void(const FileRef&)> on_damaged);
 
   void configure(const Settings& settings);
+  void set_clock(Instant clock) { clock_ = clock; }
 
   // Starts the change that is due, if any. With `thorough` it also looks for segments to free.
   // Returns whether there is nothing to do for now.
@@ -23,6 +24,9 @@ class Compactor {
 
   bool busy() const { return busy_; }
   const std::string& trouble() const { return trouble_; }
+
+  // How many bytes a second the latest blocks have added. Zero until there is one.
+  double growth() const;
 
   struct Step {
     Instant to;            // The new base; but a block may end sooner.
@@ -38,6 +42,13 @@ class Compactor {
   };
 
  private:
+  struct Rewrite {
+    Duration span{};
+    std::uint64_t bytes = 0;
+    Instant frontier;  // When it was made.
+  };
+
+  void note_rewrite(const Base& next, Instant first_stamp);
   std::optional<Step> plan_expiry() const;
   std::optional<Step> plan_rewrite() const;
   void build(const Step& step);
@@ -50,8 +61,11 @@ class Compactor {
   const std::function<void(const FileRef&)> on_damaged_;
   bool configured_ = false;
   std::optional<Duration> retention_;
+  Duration lateness_{};
+  Instant clock_ = beginning_of_time;
   Spans holds_;
-  Duration stamps_ahead_max_{};  // Of the seal of their batch.
+  std::deque<Rewrite> rewrites_;  // As many as make an index.
+  Duration stamps_ahead_max_{};   // Of the seal of their batch.
   bool busy_ = false;
   bool swept_ = false;  // Whether files that a crash or a copy left behind have been removed.
   std::string trouble_;

@@ -38,7 +38,7 @@ struct HistoryShape {
   std::size_t fanout = 16;
   // One message of a copy, sent every 4 ms at first: 130 MB/s, which leaves room for live traffic.
   std::size_t chunk_bytes = 512 << 10;
-  // Batches are refused when less than this is free, so that votes, and so reads, still work.
+  // Batches are refused when less than this is free, so that votes and the directory still work.
   std::uint64_t reserve_bytes = 64 << 20;
   // Between two passes of the scrubber.
   Duration scrub_rest = 10min;

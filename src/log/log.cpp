@@ -149,7 +149,7 @@ void Log::start_segment() {
 // If this fails or comes too late, the next segment merely grows as it is written.
 void Log::prepare_spare() {
   spare_requested_ = true;
-  if (std::exchange(preparing_spare_, true)) return;
+  if (!keeps_spares_ || std::exchange(preparing_spare_, true)) return;
   jobs_.run(
       spare_lane_,
       [folder = folder_, spare = SegmentUse{name_segment(), 0, segment_size()}]() {
@@ -183,6 +183,11 @@ bool Log::could_release(std::uint64_t first_needed) const {
          segments_.front().segment.use_count() == 1;
 }
 
+void Log::keep_spares(bool keep) {
+  keeps_spares_ = keep;
+  if (!keep && !spares_.empty()) release(released_);
+}
+
 void Log::release(std::uint64_t first_needed) {
   CHECK(first_needed <= synced_ordinal_, "a base covers entries that are not synced");
   released_ = first_needed;
@@ -190,7 +195,7 @@ void Log::release(std::uint64_t first_needed) {
   for (; could_release(first_needed); segments_.pop_front()) {
     spares_.push_back(std::move(segments_.front()));
   }
-  for (; spares_.size() > spares_max; spares_.pop_back()) {
+  for (; spares_.size() > (keeps_spares_ ? spares_max : 0); spares_.pop_back()) {
     // A file that outlives this is harmless: the next start finds it to be a spare.
     jobs_.run(
         Lane::upkeep,

@@ -41,6 +41,9 @@ class Log {
   // spares the kernel from allocating pages and the disk from syncing a file's size.
   void release(std::uint64_t first_needed);
 
+  // Spare segments are worth their room only while the log grows and the disk has plenty.
+  void keep_spares(bool keep);
+
  private:
   // Bytes for one segment, or else a vote.
   struct Write {
@@ -76,6 +79,7 @@ class Log {
   std::uint64_t capacity_ = 0;    // Of the last segment. Zero, at first, starts a new one.
   bool spare_requested_ = false;  // For the last segment.
   bool preparing_spare_ = false;
+  bool keeps_spares_ = true;
   Lane spare_lane_ = Lane::upkeep;
 
   std::vector<Write> waiting_;

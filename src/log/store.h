@@ -82,6 +82,9 @@ class Store {
   // The highest such instant. After a restart or a copy it is at least `base`.
   virtual Instant settled() const = 0;
 
+  // The time by which retention goes on while the frontier is stalled.
+  virtual void set_clock(Instant clock) = 0;
+
   // ---- The base: beneath it, batches are no longer kept one by one ----
 
   // Every batch beneath the base has its seal and all its stamps at or before this instant.

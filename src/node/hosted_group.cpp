@@ -6,6 +6,7 @@
 #include "base/fail.h"
 #include "base/overloaded.h"
 #include "directory/directory_service.h"
+#include "history/base.h"
 #include "log/recovery.h"
 #include "node/key_service.h"
 #include "node/read_service.h"
@@ -31,6 +32,26 @@ void erase_but_for_retirement(const storage::Folder& folder, Term term) {
   std::ignore = History::erase(*folder.disk, folder.path);
   if (!noted) std::ignore = folder.save(storage::retired_name, term);
 }
+
+// The mark comes first, so that a crash part-way leaves nothing that looks like a replica. If the
+// disk is too full even for that, it comes last.
+Result<> erase_for_good(Disk& disk, const std::string& folder) {
+  const auto mark = [&]() -> Result<> {
+    const std::string path = folder + std::string(dropped_suffix);
+    if (!disk.open(path)) TRY(disk.create(path));
+    return disk.sync_folder("");
+  };
+  const Result<> marked = mark();
+  if (!TRY(disk.list(folder)).empty()) TRY(History::erase(disk, folder));
+  const storage::Folder place{&disk, folder};
+  for (const std::string& path :
+       {place.path_of(storage::retired_name), place.path_of(storage::tree_name), folder}) {
+    std::ignore = disk.remove(path);
+  }
+  return marked ? marked : mark();
+}
+
+Error dropped_error() { return {ErrorCode::not_found, "its dataset was dropped"}; }
 
 Result<Term> read_retirement(const storage::Folder& folder) {
   Result<Term> term = folder.load<Term>(storage::retired_name);
@@ -81,8 +102,30 @@ struct HostedGroup::Parts {
   std::optional<DirectoryService> directory;
 };
 
-HostedGroup::HostedGroup(Node::Host& host, GroupId group, Now now) : host_(host), group_(group) {
-  open(now);
+HostedGroup::NotifyingWorkers::NotifyingWorkers(Workers& workers, std::function<void()> on_job_done)
+    : workers_(workers),
+      on_job_done_(std::make_shared<std::function<void()>>(std::move(on_job_done))) {}
+
+void HostedGroup::NotifyingWorkers::run(Lane lane, std::function<void()> job,
+                                        std::function<void()> done) {
+  workers_.run(lane, std::move(job), [done = std::move(done), tell = std::weak_ptr(on_job_done_)] {
+    if (done) done();
+    if (const auto on_job_done = tell.lock()) (*on_job_done)();
+  });
+}
+
+void HostedGroup::NotifyingWorkers::share(std::size_t count,
+                                          const std::function<void(std::size_t)>& work) {
+  workers_.share(count, work);
+}
+
+HostedGroup::HostedGroup(Node::Host& host, GroupId group, bool dropped,
+                         std::function<void()> on_job_done, Now now)
+    : host_(host),
+      group_(group),
+      dropped_(dropped),
+      workers_(host.workers, std::move(on_job_done)) {
+  if (!dropped) open(now);
 }
 
 HostedGroup::~HostedGroup() = default;
@@ -91,7 +134,41 @@ protocol::Replica* HostedGroup::replica() { return parts_ ? &parts_->replica : n
 History* HostedGroup::history() { return parts_ ? parts_->history.get() : nullptr; }
 
 void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
-  if (parts_) parts_->replica.on_message(from, std::move(message), now);
+  dropped_ = dropped_ || is_one_of<Drop>(message);
+  if (dropped_) return answer_as_dropped(from, message);
+  if (!parts_) return;
+  if (may_rest() && rest_.is_news(from, message, now)) wake(now);
+  parts_->replica.on_message(from, std::move(message), now);
+}
+
+void HostedGroup::answer_as_dropped(Peer from, const GroupMessage& message) const {
+  const auto send = [&](GroupMessage answer) {
+    host_.network.send(from, {group_, std::move(answer)});
+  };
+  if (is_one_of<Hello>(message)) send(Drop{});
+  if (is_one_of<Open>(message)) send(Refused{StreamId{}, dropped_error()});
+  if (const auto* poll = std::get_if<Poll>(&message)) send(Refused{poll->stream, dropped_error()});
+}
+
+bool HostedGroup::may_rest() const {
+  if (phase_ != Phase::running) return phase_ == Phase::deleted;
+  const Config* config = parts_->replica.state().latest();
+  return config == nullptr || (config->finished() && config->next_roster.empty());
+}
+
+bool HostedGroup::is_well() const {
+  if (!parts_ || !parts_->replica.state().in_roster()) return true;
+  return parts_->replica.verified() && parts_->replica.state().working() &&
+         parts_->history->usage().trouble.empty();
+}
+
+void HostedGroup::wake(Now now) {
+  if (parts_ && resting(now)) parts_->replica.greet_peers(true);
+  rest_.wake(now);
+}
+
+void HostedGroup::greet_peers() const {
+  if (parts_ && parts_->replica.state().in_roster()) parts_->replica.greet_peers(false);
 }
 
 void HostedGroup::overhear(NodeId from, GroupId group, const GroupMessage& message, Now now) {
@@ -104,6 +181,7 @@ void HostedGroup::on_message(Peer from, Message&& message, Now now) {
     if (!parts_ || std::holds_alternative<ReadMessage>(message.body)) return;
   }
   if (!is_node(from)) parts_->replica.on_client_heard(now);
+  if (!is_node(from) && may_rest() && !is_well()) wake(now);
   std::visit(
       Overloaded{
           [&](ReadMessage& body) { parts_->reads.on_message(from, std::move(body), now); },
@@ -126,6 +204,12 @@ void HostedGroup::on_disconnect(Peer peer, Now now) {
 }
 
 Uptime HostedGroup::on_turn(Now now) {
+  if (dropped_) {
+    if (phase_ == Phase::closed && now.steady < probe_at_) return probe_at_;
+    if (phase_ == Phase::closed) delete_files(now);
+    if (phase_ == Phase::running || phase_ == Phase::failed || phase_ == Phase::writable) close();
+    return never;
+  }
   if (phase_ == Phase::running && parts_->replica.retired()) {
     retired_by_ = parts_->replica.state().committed;
     close();
@@ -138,12 +222,17 @@ Uptime HostedGroup::on_turn(Now now) {
 }
 
 Uptime HostedGroup::run_parts(Now now) {
-  parts_->replica.advance(now);
+  if (std::exchange(synced_, false)) wake(now);
+  const bool rests = resting(now);
+  if (!rests) parts_->replica.advance(now);
+  // One that has just been finished stays awake a while, to tell the others.
+  if (!may_rest()) rest_.wake(now);
   return std::min({
+      rests || !may_rest() ? never : rest_.awake_until(),
       parts_->reads.on_turn(now),
       parts_->keys.on_turn(now),
       parts_->directory ? parts_->directory->on_turn(now) : never,
-      parts_->replica.on_turn(now),
+      rests ? never : parts_->replica.on_turn(now),
       parts_->history->on_turn(now),
   });
 }
@@ -165,6 +254,18 @@ void HostedGroup::probe(Now now) {
         *result = try_writing(disk, path);
       },
       [this, result] { phase_ = *result ? Phase::writable : Phase::failed; });
+}
+
+void HostedGroup::delete_files(Now now) {
+  phase_ = Phase::closing;
+  probe_at_ = now.steady + probe_every;
+  const auto result = std::make_shared<Result<>>();
+  after(
+      Lane::upkeep,
+      [&disk = host_.disk, folder = folder_of(group_), result] {
+        *result = erase_for_good(disk, folder);
+      },
+      [this, result] { phase_ = *result ? Phase::deleted : Phase::closed; });
 }
 
 // Lanes run their jobs in order, so an empty job behind each shows when the store's are over.
@@ -197,8 +298,8 @@ void HostedGroup::close() {
 void HostedGroup::open(Now now) {
   const Result<Term> retired_in = read_retirement({&host_.disk, folder_of(group_)});
   Result<std::unique_ptr<History>> history =
-      retired_in ? History::open(host_.disk, host_.workers, host_.network, group_,
-                                 folder_of(group_), *this, host_.shape)
+      retired_in ? History::open(host_.disk, workers_, host_.network, group_, folder_of(group_),
+                                 *this, host_.shape)
                  : fail(retired_in.error());
   if (!history) {
     on_failed(history.error());
@@ -213,21 +314,31 @@ void HostedGroup::open(Now now) {
 }
 
 void HostedGroup::after(Lane lane, std::function<void()> job, std::function<void()> done) {
-  host_.workers.run(lane, std::move(job), [alive = std::weak_ptr(alive_), done = std::move(done)] {
+  workers_.run(lane, std::move(job), [alive = std::weak_ptr(alive_), done = std::move(done)] {
     if (!alive.expired()) done();
   });
 }
 
 ReplicaStatus HostedGroup::status(Now now) const {
+  if (dropped_) return {.trouble = dropped_error().message, .dropped = phase_ == Phase::deleted};
+  const bool no_space = phase_ != Phase::running && failure_.code == ErrorCode::no_space;
   if (!parts_) {
     if (retired_by_) return {.role = ReplicaStatus::Role::retired, .config = retired_by_};
-    return {.role = ReplicaStatus::Role::failed, .clock = now.wall, .trouble = failure_.message};
+    return {.role = ReplicaStatus::Role::failed,
+            .clock = now.wall,
+            .trouble = failure_.message,
+            .full = no_space};
   }
   ReplicaStatus status = parts_->replica.status(now);
   History::Usage usage = parts_->history->usage();
   status.stored_bytes = usage.stored_bytes;
   status.free_bytes = usage.free_bytes;
   status.written_bytes = usage.written_bytes;
+  status.full = usage.full || no_space;
+  status.growth = usage.growth;
+  if (may_rest() && (status.role != ReplicaStatus::Role::recovering || resting(now))) {
+    status.waiting_for.clear();  // It has not been listening for its peers.
+  }
   if (status.trouble.empty()) status.trouble = std::move(usage.trouble);
   return status;
 }

@@ -4,11 +4,15 @@
 
 #include "group/replica.h"
 #include "node/node.h"
+#include "node/rest.h"
 
 namespace freezeframe {
 
 // The group's folder in the node's data directory.
 std::string folder_of(GroupId group);
+
+// With the folder's name, an empty file which says that the group was dropped.
+constexpr std::string_view dropped_suffix = ".dropped";
 
 // Tells a reader to ask another replica, so that it need not wait to find out.
 void refuse_if_read(const Node::Host& host, Peer from, const Message& message,
@@ -17,7 +21,8 @@ void refuse_if_read(const Node::Host& host, Peer from, const Message& message,
 class HostedGroup final : private Store::Listener {
  public:
   // Opens the store, which blocks. If that fails, it is tried again later.
-  HostedGroup(Node::Host& host, GroupId group, Now now);
+  HostedGroup(Node::Host& host, GroupId group, bool dropped, std::function<void()> on_job_done,
+              Now now);
   ~HostedGroup() override;
 
   void on_group_message(Peer from, GroupMessage&& message, Now now);
@@ -30,12 +35,32 @@ class HostedGroup final : private Store::Listener {
 
   ReplicaStatus status(Now now) const;
 
+  // It is a finished archive, or has nothing here. Then it needs a turn only when one is due, and
+  // after a message or a job.
+  bool may_rest() const;
+  bool resting(Now now) const { return may_rest() && rest_.resting(now); }
+  bool is_well() const;  // Of one that may rest: it has caught up, and has no damage.
+  void wake(Now now);
+  void greet_peers() const;
+
   // Null while the store is closed.
   protocol::Replica* replica();
   History* history();
 
  private:
   struct Parts;
+
+  // The node's workers, which also tell it that this group needs a turn.
+  class NotifyingWorkers final : public Workers {
+   public:
+    NotifyingWorkers(Workers& workers, std::function<void()> on_job_done);
+    void run(Lane lane, std::function<void()> job, std::function<void()> done) override;
+    void share(std::size_t count, const std::function<void(std::size_t)>& work) override;
+
+   private:
+    Workers& workers_;
+    std::shared_ptr<std::function<void()>> on_job_done_;
+  };
 
   enum class Phase {
     running,
@@ -44,11 +69,14 @@ class HostedGroup final : private Store::Listener {
     writable,  // The probe succeeded.
     closing,   // The store is gone, but its jobs may still be touching its files.
     closed,
+    deleted,  // It was dropped, and its files are gone.
   };
 
-  void on_synced() override {}  // Each job is followed by a turn, which looks at the store.
+  void on_synced() override { synced_ = true; }  // The turn that follows looks at the store.
   void on_failed(const Error& error) override;
 
+  void answer_as_dropped(Peer from, const GroupMessage& message) const;
+  void delete_files(Now now);
   void open(Now now);
   void close();
   void probe(Now now);
@@ -57,6 +85,10 @@ class HostedGroup final : private Store::Listener {
 
   Node::Host& host_;
   GroupId group_;
+  bool dropped_;
+  NotifyingWorkers workers_;
+  Rest rest_;
+  bool synced_ = false;  // Since the last turn.
   std::unique_ptr<Parts> parts_;
   Phase phase_ = Phase::closed;
   Error failure_;

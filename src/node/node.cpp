@@ -5,13 +5,14 @@
 
 #include "base/fail.h"
 #include "base/overloaded.h"
+#include "base/version.h"
 #include "node/hosted_group.h"
 
 namespace freezeframe {
 namespace {
 
 // Each costs some memory and a few files even when idle. Past this, a Create goes unanswered.
-constexpr std::size_t groups_max = 1024;
+constexpr std::size_t groups_max = 16384;
 
 std::optional<GroupId> group_in(const std::string& folder) {
   if (folder == folder_of(directory_group)) return directory_group;
@@ -27,8 +28,10 @@ Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk
   auto node =
       std::make_unique<Node>(Host{id, network, disk, workers, shape, std::mt19937_64(seed)});
   const std::vector<std::string> folders = TRY(disk.list(""));
-  for (const std::string& folder : folders) {
-    if (const std::optional<GroupId> group = group_in(folder)) node->host(*group, now);
+  for (std::string name : folders) {
+    if (name.ends_with(dropped_suffix)) name.resize(name.size() - dropped_suffix.size());
+    const bool dropped = std::ranges::binary_search(folders, name + std::string(dropped_suffix));
+    if (const std::optional<GroupId> group = group_in(name)) node->host(*group, dropped, now);
   }
   return node;
 }
@@ -36,9 +39,11 @@ Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk
 Node::Node(Host host) : host_(host) {}
 Node::~Node() = default;
 
-void Node::host(GroupId group, Now now) {
+void Node::host(GroupId group, bool dropped, Now now) {
   if (groups_.contains(group) || groups_.size() >= groups_max) return;
-  groups_.emplace(group, std::make_unique<HostedGroup>(host_, group, now));
+  const auto on_job_done = [this, group] { schedule_.notify(group); };
+  groups_.emplace(group, std::make_unique<HostedGroup>(host_, group, dropped, on_job_done, now));
+  schedule_.notify(group);
 }
 
 HostedGroup* Node::find(GroupId group) {
@@ -50,6 +55,7 @@ void Node::on_message(Peer from, Message&& message, Now now) {
   if (auto* body = std::get_if<GroupMessage>(&message.body)) {
     on_group_message(from, message.group, std::move(*body), now);
   } else if (HostedGroup* group = find(message.group)) {
+    schedule_.notify(message.group);
     group->on_message(from, std::move(message), now);
   } else {
     refuse_if_read(host_, from, message, ReplicaStatus{});
@@ -58,23 +64,32 @@ void Node::on_message(Peer from, Message&& message, Now now) {
 
 void Node::on_group_message(Peer from, GroupId group, GroupMessage&& message, Now now) {
   // A node that has lost its disk, or is a newcomer, learns of its groups from their Hellos.
-  if (is_one_of<Create>(message) || (is_node(from) && is_one_of<Hello>(message))) host(group, now);
+  if (is_one_of<Create>(message) || (is_node(from) && is_one_of<Hello>(message))) {
+    host(group, false, now);
+  } else if (is_one_of<Drop>(message)) {
+    if (!is_node(from) || group == directory_group) return;
+    host(group, true, now);
+  }
 
   if (is_node(from) && (group == directory_group || is_one_of<ReplicaStatus>(message))) {
     if (HostedGroup* directory = find(directory_group)) {
       directory->overhear(node_of(from), group, message, now);
     }
   }
-  const bool wants_status = is_one_of<Create, Amend, AskStatus>(message);
+  const bool wants_status = is_one_of<Create, Amend, AskStatus, Drop>(message);
   HostedGroup* hosted = find(group);
   const auto* append = std::get_if<Append>(&message);
   if (append != nullptr && hosted != nullptr && groups_.size() > 1) {
     look_for_congestion(from, *hosted, append->batch, now);
   }
-  if (hosted != nullptr) hosted->on_group_message(from, std::move(message), now);
-  if (wants_status) {
-    host_.network.send(from, {group, hosted != nullptr ? hosted->status(now) : ReplicaStatus{}});
+  if (hosted != nullptr) {
+    schedule_.notify(group);
+    hosted->on_group_message(from, std::move(message), now);
   }
+  if (!wants_status) return;
+  ReplicaStatus status = hosted != nullptr ? hosted->status(now) : ReplicaStatus{};
+  status.version = release_version();
+  host_.network.send(from, {group, std::move(status)});
 }
 
 // P10. A writer's groups share its link to this node. A batch out of turn shows that the link has
@@ -82,26 +97,22 @@ void Node::on_group_message(Peer from, GroupId group, GroupMessage&& message, No
 void Node::look_for_congestion(Peer from, HostedGroup& hosted, const Batch& batch, Now now) {
   const History* history = hosted.history();
   if (history == nullptr || batch.number == history->appended(batch.stream).count + 1) return;
-  for (const auto& [id, other] : groups_) {
+  for (const auto& [id, other] : schedule_.active()) {
     protocol::Replica* replica = other->replica();
-    if (replica != nullptr && other.get() != &hosted) replica->on_congestion(from, now);
+    if (replica != nullptr && other != &hosted) replica->on_congestion(from, now);
   }
 }
 
 void Node::on_disconnect(Peer peer, Now now) {
-  for (const auto& [id, group] : groups_) group->on_disconnect(peer, now);
+  for (const auto& [id, group] : schedule_.active()) group->on_disconnect(peer, now);
 }
 
-Uptime Node::on_turn(Now now) {
-  Uptime next = never;
-  for (const auto& [id, group] : groups_) next = std::min(next, group->on_turn(now));
-  return next;
-}
+Uptime Node::on_turn(Now now) { return schedule_.on_turn(now); }
 
 // A replica that catches up takes several times its share of a core.
 bool Node::on_live_path() const {
   bool catching_up = false;
-  for (const auto& [id, group] : groups_) {
+  for (const auto& [id, group] : schedule_.active()) {
     const protocol::Replica* replica = group->replica();
     if (id == directory_group || replica == nullptr) continue;
     if (!replica->state().far_behind()) return true;
@@ -113,6 +124,19 @@ bool Node::on_live_path() const {
 std::map<GroupId, ReplicaStatus> Node::status(Now now) const {
   std::map<GroupId, ReplicaStatus> statuses;
   for (const auto& [id, group] : groups_) statuses[id] = group->status(now);
+  return statuses;
+}
+
+std::map<GroupId, ReplicaStatus> Node::notable_status(Now now) const {
+  constexpr std::size_t unwell_max = 16;
+  std::map<GroupId, ReplicaStatus> statuses;
+  for (const GroupId id : schedule_.unwell()) {
+    if (statuses.size() == unwell_max) break;
+    statuses[id] = groups_.at(id)->status(now);
+  }
+  for (const auto& [id, group] : schedule_.active()) {
+    if (!group->may_rest()) statuses[id] = group->status(now);
+  }
   return statuses;
 }
 

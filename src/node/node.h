@@ -5,12 +5,11 @@
 #include <random>
 
 #include "base/host.h"
+#include "node/schedule.h"
 #include "query/history.h"
 #include "wire/message.h"
 
 namespace freezeframe {
-
-class HostedGroup;
 
 class Node final : public Machine {
  public:
@@ -39,16 +38,20 @@ class Node final : public Machine {
   // For metrics and logs.
   std::map<GroupId, ReplicaStatus> status(Now now) const;
 
+  // The same but for finished archives that are well, which may be thousands.
+  std::map<GroupId, ReplicaStatus> notable_status(Now now) const;
+
   // Null if the group is not hosted here.
   HostedGroup* find(GroupId group);
 
  private:
   void on_group_message(Peer from, GroupId group, GroupMessage&& message, Now now);
-  void host(GroupId group, Now now);
+  void host(GroupId group, bool dropped, Now now);
   void look_for_congestion(Peer from, HostedGroup& hosted, const Batch& batch, Now now);
 
   Host host_;
-  std::map<GroupId, std::unique_ptr<HostedGroup>> groups_;
+  Schedule::Groups groups_;
+  Schedule schedule_{groups_};
 };
 
 }  // namespace freezeframe

@@ -68,6 +68,7 @@ class StoredHistory final : public History {
         scrubber_(holdings_, repair_),
         queries_(holdings_, workers, repair_),
         lane_(group == directory_group ? Lane::archive : Lane::log),
+        reserve_bytes_(group == directory_group ? 0 : shape.reserve_bytes),
         free_bytes_(recovered.free_bytes) {}
 
   const Bytes& vote() const override { return holdings_.log.vote(); }
@@ -120,6 +121,7 @@ class StoredHistory final : public History {
     upkeep_is_due_ = true;
   }
   Instant settled() const override { return holdings_.settled; }
+  void set_clock(Instant clock) override { compactor_.set_clock(clock); }
 
   Instant base() const override { return holdings_.base->at(); }
   std::uint64_t beneath_base(StreamId stream) const override {
@@ -148,8 +150,12 @@ class StoredHistory final : public History {
   Instant horizon() const override { return holdings_.base->horizon; }
 
   Usage usage() const override {
-    Usage usage{holdings_.log.stored_bytes() + holdings_.base->tree_bytes, free_bytes_,
-                holdings_.log.written_bytes(), copier_.trouble()};
+    Usage usage{holdings_.log.stored_bytes() + holdings_.base->tree_bytes,
+                free_bytes_,
+                holdings_.log.written_bytes(),
+                copier_.trouble(),
+                is_full(),
+                compactor_.growth()};
     if (usage.trouble.empty()) usage.trouble = is_full() ? full_message() : compactor_.trouble();
     return usage;
   }
@@ -179,10 +185,12 @@ class StoredHistory final : public History {
     std::set<StreamId> streams;
   };
 
-  bool is_full() const { return free_bytes_ < holdings_.shape.reserve_bytes; }
+  bool is_finished() const { return holdings_.settled == end_of_time; }
+  bool is_full() const { return free_bytes_ < reserve_bytes_ && !is_finished(); }
   std::string full_message() const {
-    return fmt::format("the disk of {} is full, with {} MB left: make room, or set a retention",
-                       holdings_.folder.path, free_bytes_ >> 20);
+    return fmt::format(
+        "the disk is full, with under {} MB free. Make room, set a retention, or drop a dataset",
+        reserve_bytes_ >> 20);
   }
 
   Uptime keep_up(Now now) {
@@ -190,6 +198,7 @@ class StoredHistory final : public History {
     if (thorough) {
       next_slow_tick_ = now.steady + slow_tick;
       holdings_.reader.shrink();
+      holdings_.log.keep_spares(free_bytes_ >= 2 * reserve_bytes_ && !is_finished());
     }
     if (thorough ||
         holdings_.log.written_bytes() > measured_at_ + holdings_.shape.reserve_bytes / 8) {
@@ -200,7 +209,8 @@ class StoredHistory final : public History {
       upkeep_is_due_ =
           copier_.copying() || source_.pins_base(now) || !compactor_.start_next(thorough);
     }
-    return upkeep_is_due_ ? std::min(next_tick_, next_slow_tick_) : next_slow_tick_;
+    if (upkeep_is_due_) return std::min(next_tick_, next_slow_tick_);
+    return is_finished() ? never : next_slow_tick_;  // Its chores can wait for a turn to come.
   }
 
   void measure_free_bytes() {
@@ -265,6 +275,8 @@ class StoredHistory final : public History {
   bool upkeep_is_due_ = false;
   Uptime next_tick_ = long_ago;
   Uptime next_slow_tick_ = long_ago;
+  // The directory has none: the room that the others leave is for it, and for votes.
+  const std::uint64_t reserve_bytes_;
   std::uint64_t free_bytes_;
   std::uint64_t measured_at_ = 0;  // The bytes written by then.
   bool measuring_ = false;

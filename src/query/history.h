@@ -52,6 +52,8 @@ class History : public Store {
     std::uint64_t free_bytes = 0;     // As of a second ago.
     std::uint64_t written_bytes = 0;  // To the log, since `open`.
     std::string trouble;              // Damage not yet repaired, or a full disk; else empty.
+    bool full = false;                // Batches with records are refused.
+    double growth = 0;                // Of the blocks, in bytes a second. Zero if it is unknown.
   };
   virtual Usage usage() const = 0;
 

@@ -30,6 +30,12 @@ bool follows_the_clock(const ReplicaStatus& replica) {
          replica.frontier != beginning_of_time && replica.role != Standing::retired;
 }
 
+// These may be thousands, so they have no series of their own.
+bool is_sound_archive(const ReplicaStatus& replica) {
+  return replica.frontier == end_of_time && replica.role != Standing::recovering &&
+         replica.role != Standing::failed && replica.trouble.empty();
+}
+
 void add_replica_metrics(Metrics& metrics, GroupId group, const ReplicaStatus& replica) {
   const Metrics::Labels labels{{"group", group_label(group)}};
   const auto gauge = [&](std::string_view name, std::string_view help, auto value) {
@@ -51,6 +57,9 @@ void add_replica_metrics(Metrics& metrics, GroupId group, const ReplicaStatus& r
   gauge("open_streams", "Open streams, the clock stream included.", replica.streams.size());
   gauge("stored_bytes", "Size of the replica's files.", replica.stored_bytes);
   gauge("disk_free_bytes", "Free space where the replica's files are.", replica.free_bytes);
+  gauge("disk_full", "1 while the replica has no room for more records.", replica.full);
+  gauge("history_growth_bytes_per_second", "Growth of the blocks, before retention.",
+        replica.growth);
   counter("written_bytes_total", "Bytes written to the log.", replica.written_bytes);
   counter("epoch_changes_total", "Views and terms entered.", replica.epoch_changes);
   counter("evictions_total", "Times that this replica was evicted.", replica.evictions);
@@ -60,7 +69,18 @@ void add_replica_metrics(Metrics& metrics, GroupId group, const ReplicaStatus& r
 }  // namespace
 
 void add_node_metrics(Metrics& metrics, const NodeStatus& status) {
-  for (const auto& [group, replica] : status) add_replica_metrics(metrics, group, replica);
+  double archives = 0;
+  double archive_bytes = 0;
+  for (const auto& [group, replica] : status) {
+    if (is_sound_archive(replica)) {
+      ++archives;
+      archive_bytes += static_cast<double>(replica.stored_bytes);
+    } else if (replica.role != Standing::absent) {
+      add_replica_metrics(metrics, group, replica);
+    }
+  }
+  metrics.gauge("finished_archives", "Sound replicas of finished archives.", archives);
+  metrics.gauge("finished_archives_bytes", "Size of their files.", archive_bytes);
 }
 
 Result<> node_health(const NodeStatus& status) {
@@ -68,6 +88,15 @@ Result<> node_health(const NodeStatus& status) {
     if (replica.role == Standing::failed) {
       return fail(ErrorCode::failed, "group {} has failed: {}", group_label(group),
                   replica.trouble);
+    }
+    if (replica.full) {
+      return fail(ErrorCode::no_space, "group {} takes no records: {}", group_label(group),
+                  replica.trouble);
+    }
+    if (follows_the_clock(replica) && replica.role != Standing::recovering &&
+        !replica.waiting_for.empty()) {
+      return fail(ErrorCode::unavailable, "group {} has no majority, and waits for nodes {}",
+                  group_label(group), list_of(replica.waiting_for));
     }
     // With no config it has only made a promise, perhaps to an old disk whose roster it has since
     // left. Then no peer will ever speak to it again, and it has nothing to recover.

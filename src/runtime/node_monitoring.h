@@ -10,8 +10,8 @@ using NodeStatus = std::map<GroupId, ReplicaStatus>;
 
 void add_node_metrics(Metrics& metrics, const NodeStatus& status);
 
-// Well unless a replica has failed or is still recovering. A learner keeps every batch and can be
-// swapped in at once, so it counts as well.
+// Well unless a replica has failed, is full, lacks a majority or is still recovering. A learner
+// keeps every batch and can be swapped in at once, so it counts as well.
 Result<> node_health(const NodeStatus& status);
 
 // Logs each replica whose role, trouble or members differ.

@@ -8,6 +8,7 @@
 #include "base/version.h"
 #include "collector/collector.h"
 #include "node/node.h"
+#include "runtime/ballast.h"
 #include "runtime/clock.h"
 #include "runtime/data_folder.h"
 #include "runtime/event_loop.h"
@@ -51,16 +52,24 @@ Hooks with_core(Hooks hooks, const ClusterFile& cluster, const NodeEntry& self) 
 
 void keep_logging_changes(EventLoop& loop, const Node& node, const NodeStatus& before) {
   loop.at(steady_now() + log_changes_every, [&loop, &node, before] {
-    const NodeStatus after = node.status(loop.now());
+    const NodeStatus after = node.notable_status(loop.now());
     log_changes(before, after);
     keep_logging_changes(loop, node, after);
   });
 }
 
+void keep_tending_ballast(EventLoop& loop, const std::filesystem::path& folder) {
+  loop.workers().run(
+      Lane::upkeep, [folder] { tend_ballast(folder, HistoryShape().reserve_bytes); },
+      [&loop, folder] {
+        loop.at(steady_now() + 1s, [&loop, folder] { keep_tending_ballast(loop, folder); });
+      });
+}
+
 void monitor(EventLoop& loop, const Node& node) {
   loop.monitor(
       {.metrics = [&](Metrics& metrics) { add_node_metrics(metrics, node.status(loop.now())); },
-       .health = [&] { return node_health(node.status(loop.now())); }});
+       .health = [&] { return node_health(node.notable_status(loop.now())); }});
   keep_logging_changes(loop, node, {});
 }
 
@@ -126,6 +135,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   Result<> listening = loop->listen(self->address);
   if (listening) {
     monitor(*loop, *node);
+    keep_tending_ballast(*loop, folder);
     log_event(Level::info, "node_started",
               {{"node", std::to_string(raw(id))},
                {"address", self->address.text()},

@@ -117,9 +117,16 @@ struct NoteImports {
   std::vector<ImportedRows> imports;
 };
 
-using Change = std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset,
-                            RegisterSensors, RenameSensor, RetireSensors, MoveSensors, AddGroup,
-                            ReplaceReplica, AddHold, DropHold, SetReplaceAfter, NoteImports>;
+// Deletes its history, and frees its name. Refused while it has a hold.
+struct DropDataset {
+  std::string name;
+  GroupId anchor{};  // So that it cannot strike a later dataset of that name.
+};
+
+using Change =
+    std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset, RegisterSensors,
+                 RenameSensor, RetireSensors, MoveSensors, AddGroup, ReplaceReplica, AddHold,
+                 DropHold, SetReplaceAfter, NoteImports, DropDataset>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 

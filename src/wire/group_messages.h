@@ -152,6 +152,9 @@ struct Amend {
 
 struct AskStatus {};
 
+// From a node: the group's dataset was dropped, so delete its files. The answer is a ReplicaStatus.
+struct Drop {};
+
 struct ReplicaStatus {
   enum class Role : std::uint8_t {
     absent,      // The node has no replica of this group.
@@ -186,10 +189,15 @@ struct ReplicaStatus {
   std::uint64_t epoch_changes = 0;
   std::uint64_t evictions = 0;  // Of this replica.
   Duration time_as_learner{};
+
+  std::string version;   // Of the program. 0.1 gives none.
+  bool full = false;     // Its disk has no room for more records.
+  double growth = 0;     // Bytes a second that are added to its blocks; zero if that is unknown.
+  bool dropped = false;  // It has had a Drop, and its files are gone.
 };
 
 using GroupMessage =
     std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch, Fetched, Wedge, Nack,
-                 Report, Install, Committed, Create, Amend, AskStatus, ReplicaStatus>;
+                 Report, Install, Committed, Create, Amend, AskStatus, ReplicaStatus, Drop>;
 
 }  // namespace freezeframe

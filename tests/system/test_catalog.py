@@ -176,7 +176,7 @@ def test_a_hold_keeps_an_event_past_retention(cluster: Cluster) -> None:
     load = cluster.spawn("simulate", "--seconds", 600)
     eventually(lambda: len(cluster.json("at", "now", "--json", *LONG)["records"]) > 1)
     later = save(cluster, "relay", amps=3)
-    cluster.run("dataset", "set", "live", "--retention", "100ms")
+    cluster.run("dataset", "set", "live", "--retention", "100ms", "--yes")
     eventually(lambda: save(cluster, "relay", amps=4) and is_expired(later) and is_expired(unheld))
     assert raw_picture(cluster, event) == before
     assert load.poll() is None

@@ -113,7 +113,8 @@ TEST_F(Diagnose, NamesTheMemberThatLacksWhatAnotherHolds) {
 
 TEST_F(Diagnose, ForecastsAFullDiskUnlessRetentionLevelsOffFirst) {
   replica(1).written_bytes = replica(1).stored_bytes = 100'000'000;
-  replica(1).uptime = 100s;
+  replica(1).uptime = 10s;  // The log is written ten times faster than the blocks grow.
+  replica(1).growth = 1'000'000;
   replica(1).free_bytes = 3'600'000'000;
   EXPECT_EQ(diagnosis().nodes[1].full_in, 1h);
   EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("the disk of node 1 fills")));
@@ -121,6 +122,21 @@ TEST_F(Diagnose, ForecastsAFullDiskUnlessRetentionLevelsOffFirst) {
   EXPECT_EQ(diagnosis().nodes[1].full_in, 1h);
   replica(1).config->settings.retention = 30min;
   EXPECT_FALSE(diagnosis().nodes[1].full_in);
+}
+
+TEST_F(Diagnose, BlamesFullDisksAndNotTheGateway) {
+  set_lag(5s, 5s);
+  replica(0).full = true;
+  EXPECT_EQ(diagnosis().held_by.value().kind, Holdup::Kind::gateway);
+  replica(2).full = true;
+  EXPECT_EQ(diagnosis().held_by.value().kind, Holdup::Kind::disk);
+  EXPECT_THAT(diagnosis().held_by.value().nodes, ElementsAre(NodeId{0}, NodeId{2}));
+  EXPECT_EQ(diagnosis().nodes[2].state, "full");
+}
+
+TEST_F(Diagnose, WarnsOfMixedVersions) {
+  for (auto& [node, machine] : survey.nodes) machine.version = raw(node) == 0 ? "0.1.0" : "0.2.0";
+  EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("0.1.0 on 1, 0.2.0 on 2")));
 }
 
 }  // namespace

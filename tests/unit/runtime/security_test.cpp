@@ -81,10 +81,10 @@ TEST_F(SecurityTest, EachRoleMaySendExactlyItsOwnKindsOfMessage) {
             "AskWriter",     "WriterNews",    "PutReport",   "RegisterSensors",
             "RaiseLateness", "FinishDataset", "NoteImports", "CreateDataset of an archive"};
   const Kinds admin =
-      writer + Kinds{"Create",         "Amend",          "PutNodes",      "CreateDataset",
-                     "SetDataset",     "RenameSensor",   "RetireSensors", "MoveSensors",
-                     "AddGroup",       "ReplaceReplica", "AddHold",       "DropHold",
-                     "SetReplaceAfter"};
+      writer + Kinds{"Create",     "Amend",          "PutNodes",      "CreateDataset",
+                     "SetDataset", "RenameSensor",   "RetireSensors", "MoveSensors",
+                     "AddGroup",   "ReplaceReplica", "AddHold",       "DropDataset",
+                     "DropHold",   "SetReplaceAfter"};
   EXPECT_EQ(accepted_from(Role::reader), reader);
   EXPECT_EQ(accepted_from(Role::writer), writer);
   EXPECT_EQ(accepted_from(Role::admin), admin);

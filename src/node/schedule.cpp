@@ -1,0 +1,88 @@
+#include "node/schedule.h"
+
+#include "node/hosted_group.h"
+
+namespace freezeframe {
+namespace {
+
+// Resting replicas greet their peers in turn, from which a peer with a new disk learns of them.
+constexpr Duration between_visits_min = 100ms;
+constexpr Duration round_min = 1s;
+
+// After a restart each archive takes a term, with its syncs.
+constexpr std::size_t recovering_max = 4;
+
+// Of a sorted container that is not empty, going round.
+template <class Sorted>
+auto next_after(const Sorted& sorted, GroupId id) {
+  const auto next = sorted.upper_bound(id);
+  return next != sorted.end() ? next : sorted.begin();
+}
+
+}  // namespace
+
+void Schedule::notify(GroupId group) {
+  if (!active_.contains(group)) active_.emplace(group, groups_.at(group).get());
+}
+
+Uptime Schedule::on_turn(Now now) {
+  for (; !alarms_.empty() && alarms_.begin()->first <= now.steady; alarms_.erase(alarms_.begin())) {
+    notify(alarms_.begin()->second);
+  }
+  if (!alarm_of_.empty() && now.steady >= visit_at_) visit_next(now);
+  wake_unwell(now);
+
+  Uptime next = never;
+  for (auto each = active_.begin(); each != active_.end();) {
+    const auto [id, group] = *each;
+    const Uptime due = group->on_turn(now);
+    if (group->may_rest()) {
+      set_aside(id, *group, due, now);
+      each = active_.erase(each);
+      continue;
+    }
+    if (alarm_of_.erase(id) != 0) {
+      unwell_.erase(id);
+      recovering_.erase(id);
+    }
+    next = std::min(next, due);
+    ++each;
+  }
+  if (!alarms_.empty()) next = std::min(next, alarms_.begin()->first);
+  return alarm_of_.empty() ? next : std::min(next, visit_at_);
+}
+
+void Schedule::set_aside(GroupId id, const HostedGroup& group, Uptime due, Now now) {
+  alarms_.erase({std::exchange(alarm_of_[id], due), id});
+  if (due != never) alarms_.emplace(due, id);
+  unwell_.erase(id);
+  recovering_.erase(id);
+  if (group.is_well()) {
+    tried_at_.erase(id);
+    return;
+  }
+  unwell_.insert(id);
+  if (!group.resting(now)) recovering_.insert(id);
+}
+
+void Schedule::visit_next(Now now) {
+  visited_ = next_after(alarm_of_, visited_)->first;
+  groups_.at(visited_)->greet_peers();
+  notify(visited_);
+  visit_at_ = now.steady + std::max(between_visits_min, round_min / std::ssize(alarm_of_));
+}
+
+void Schedule::wake_unwell(Now now) {
+  for (std::size_t left = unwell_.size(); left > 0 && recovering_.size() < recovering_max; --left) {
+    const GroupId id = *next_after(unwell_, tried_last_);
+    const auto [tried, first] = tried_at_.try_emplace(id, now.steady);
+    if (!first && now.steady < tried->second + round_min) return;
+    tried->second = now.steady;
+    tried_last_ = id;
+    groups_.at(id)->wake(now);
+    recovering_.insert(id);
+    notify(id);
+  }
+}
+
+}  // namespace freezeframe
