@@ -101,7 +101,8 @@ void LivePriority::pin(std::optional<int> cpu) {
 }
 
 void schedule_as_lane(Lane lane) {
-  constexpr std::array names{"log", "archive", "lookup", "query", "upkeep"};
+  constexpr std::array names{"log", "archive", "lookup", "query", "upkeep", "keys"};
+  static_assert(names.size() == all_lanes.size());
   pthread_setname_np(pthread_self(), names.at(static_cast<std::size_t>(lane)));
   run_on(allowed_cores());
   if (lane != Lane::log && lane != Lane::lookup)
