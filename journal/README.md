@@ -70,7 +70,8 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | Entry | Question | Answer |
 |---|---|---|
 | [Model checking](model-checking.md) | Are the protocol's rules safe? | They had two holes, each needing three terms. Both are closed. |
-| [The simulation](simulation.md) | Does the code survive faults that overlap? | A ledger on the wire judges each seed. The entry lists what it found and what still fails. |
+| [The simulation](simulation.md) | Does the code survive faults that overlap? | A checker on the wire judges each seed. The entry lists what it found. |
+| [Strict checks](strict-checks.md) | Why did the tests pass while ordinary traffic failed? | They excused it. With only the promises' own excuses, one seed in ten failed. |
 | [Checking every answer](checking-every-answer.md) | How does a benchmark check 40 million records a second? | Records follow from the seed, so only runs of verdicts are kept. |
 | [Auditing from outside](independent-audit.md) | Do the real commands keep the documented promises? | One history is built from all that clients saw, and every answer is held to it. |
 | [The baseline](baseline.md) | How much faster is this than the first working version? | About 19 cores in place of 26, and that slack takes the p99 from tens of milliseconds to 4. |

@@ -36,12 +36,13 @@ Faults::Faults(Cluster& cluster, Reach reach)
     std::erase(strikes_, &Faults::replace_replica);
     std::erase(strikes_, &Faults::change_settings);
   }
-  if (reach == Reach::storage_only) {
-    for (const Strike strike : {&Faults::jump_clock, &Faults::cut_one_way, &Faults::isolate,
-                                &Faults::maroon_two, &Faults::block_one_kind}) {
-      std::erase(strikes_, strike);
+  if (reach == Reach::gateways_only) {
+    strikes_ = {&Faults::reset_connections};
+    for (const Strike strike :
+         {&Faults::pause, &Faults::kill, &Faults::lose_power, &Faults::isolate}) {
+      strikes_.insert(strikes_.end(), random_.pick({0, 0, 3}), strike);
     }
-    strikes_.push_back(&Faults::pause);
+    mean_gap_ = random_.any_scale(30ms, 500ms);
   } else if (reach == Reach::beyond_model) {
     // No replica can know that its disk is an old copy, so nobody could refuse.
     std::erase(strikes_, &Faults::restore_old_disk);
@@ -52,7 +53,8 @@ Faults::Faults(Cluster& cluster, Reach reach)
 
 void Faults::begin() {
   active_ = true;
-  if (reach_ != Reach::storage_only) spoil_weather_and_clocks();
+  if (!is_calm()) spoil_weather_and_clocks();
+  wild_clock_ = &draw_victim();
   for (Process* process : cluster_.processes()) {
     process->on_halt = [this, process] {
       if (random_.one_in(2)) process->drive().lose_power();
@@ -72,7 +74,6 @@ void Faults::spoil_weather_and_clocks() {
                                .stray_odds = random_.pick<std::uint64_t>({0, 0, 200, 20})};
   const Duration skew = random_.pick<Duration>({0ms, 1ms, skew_max});
   for (Process* process : cluster_.processes()) process->clock_error = random_.between(-skew, skew);
-  wild_clock_ = &draw_victim();
 }
 
 void Faults::heal() {
@@ -111,11 +112,13 @@ void Faults::watch_for_moment(Process& sender, const Message& message) {
 }
 
 void Faults::strike(Process& victim) {
-  if (victim.node() || reach_ != Reach::storage_only) (this->*random_.pick(strikes_))(victim);
+  if (is_calm() && victim.node().has_value() != (reach_ == Reach::storage_only)) return;
+  (this->*random_.pick(strikes_))(victim);
 }
 
 Process& Faults::draw_victim() {
-  const bool client = !cluster_.clients().empty() && random_.one_in(4);
+  const bool client = !cluster_.clients().empty() &&
+                      (is_calm() ? reach_ == Reach::gateways_only : random_.one_in(4));
   return *random_.pick(client ? cluster_.clients() : cluster_.nodes());
 }
 
@@ -175,6 +178,7 @@ void Faults::crash_while_writing(Process& victim) {
 }
 
 void Faults::jump_clock(Process& victim) {
+  if (is_calm() && &victim != wild_clock_) return;  // Two nodes could outvote a gateway.
   const Duration error = &victim == wild_clock_ ? random_.any_scale(50ms, 100h) : skew_max;
   victim.clock_error = random_.between(-error, error);
   world_.note("{}'s clock jumps to {}", victim.name(), show(victim.now().wall));
@@ -215,8 +219,8 @@ void Faults::block_one_kind(Process& victim) {
   Fabric::Block block{
       .kind = random_.one_in(2) ? random_.pick(delicate_kinds) : random_.pick(busy_kinds),
       .holds = random_.one_in(2)};
-  if (random_.one_in(3)) block.from = &draw_victim();
-  if (!random_.one_in(4)) block.to = &victim;
+  if (is_calm() || random_.one_in(3)) block.from = &draw_victim();
+  if (is_calm() || !random_.one_in(4)) block.to = &victim;
   block_a_while(block);
 }
 

@@ -10,8 +10,9 @@ class Faults {
  public:
   // Within the promises' model, one node at a time has a bad disk until it has caught up. Beyond
   // it, any number of disks are wiped or damaged.
-  // With faults of storage only, clients, clocks and the network are left alone.
-  enum class Reach { storage_only, within_model, beyond_model };
+  // The first two keep the network calm and the gateways' clocks right, so that it is known which
+  // records are on time. One strikes only nodes and their links, and the other only clients.
+  enum class Reach { storage_only, gateways_only, within_model, beyond_model };
 
   Faults(Cluster& cluster, Reach reach);
 
@@ -37,6 +38,7 @@ class Faults {
   void strike(Process& victim);
   void watch_for_moment(Process& sender, const Message& message);
   Process& draw_victim();
+  bool is_calm() const { return reach_ < Reach::within_model; }
   Duration draw_duration();
   void undo_later(Action undo);
   void restart_later(Process& process);

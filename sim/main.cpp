@@ -17,6 +17,7 @@ int run_command_line(int argc, char** argv) {
   std::optional<std::uint64_t> seed;
   std::string story;
   bool beyond = false;
+  std::string only;
   int verbosity = 0;
   app.add_option("--seed", seed, "Replay one seed");
   app.add_flag("-v", verbosity, "Print the faults; twice, every message too");
@@ -26,13 +27,18 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--failures", campaign.failures_max, "Stop after this many failures");
   app.add_flag("--paths", campaign.lists_rare_paths, "List how often each rare path was reached");
   app.add_flag("--beyond", beyond, "Harm more disks than the promises allow, and demand refusals");
+  app.add_option("--only", only, "Strike only these, and demand that on-time records are saved")
+      ->check(CLI::IsMember({"storage", "gateways"}))
+      ->excludes("--beyond");
   app.add_option("--story", story, "Play this story, with only its timing drawn from the seed")
       ->check(CLI::ExistingFile);
   CLI11_PARSE(app, argc, argv);
 
   const auto play = [&](World& world) {
     if (!story.empty()) return play_story(world, story);
-    run(world, beyond ? Faults::Reach::beyond_model : Faults::Reach::within_model);
+    using enum Faults::Reach;
+    if (!only.empty()) return run(world, only == "storage" ? storage_only : gateways_only);
+    run(world, beyond ? beyond_model : within_model);
   };
   if (seed) {
     World world(*seed, static_cast<World::Verbosity>(std::min(verbosity, 2)));
@@ -41,8 +47,9 @@ int run_command_line(int argc, char** argv) {
                show(world.now()), world.fingerprint());
     return 0;
   }
-  campaign.replay = fmt::format("sim{}{} --seed", beyond ? " --beyond" : "",
-                                story.empty() ? "" : " --story " + story);
+  campaign.replay =
+      fmt::format("sim{}{}{} --seed", beyond ? " --beyond" : "",
+                  only.empty() ? "" : " --only " + only, story.empty() ? "" : " --story " + story);
   campaign.run = [&](std::uint64_t each) {
     World world(each, World::Verbosity::quiet);
     play(world);

@@ -14,12 +14,13 @@ namespace {
 // Far more than any timeout or backoff in the protocol. Reaching it means being stuck.
 constexpr Duration patience = 10s;
 
-Cluster::Plan draw_plan(Random& random) {
+Cluster::Plan draw_plan(Random& random, Faults::Reach reach) {
   Cluster::Plan plan;
   plan.nodes = random.pick({3, 4, 4, 5});
   plan.groups = random.one_in(5) ? 2 : 1;
   if (!random.one_in(3)) plan.shape = HistoryShape::tiny();
-  if (random.one_in(12)) {
+  plan.settings.lateness = random.pick<Duration>({2ms, 2ms, 8ms, 30ms});
+  if (reach >= Faults::Reach::within_model && random.one_in(8)) {
     plan.directory = true;
     plan.groups = 1;
     plan.settings.kind = DatasetKind::archive;
@@ -36,11 +37,11 @@ Cluster::Plan draw_plan(Random& random) {
 class Run {
  public:
   Run(World& world, Faults::Reach reach)
-      : world_(world), cluster_(world, draw_plan(world.random())), faults_(cluster_, reach) {
+      : world_(world), cluster_(world, draw_plan(world.random(), reach)), faults_(cluster_, reach) {
     if (cluster_.has_directory()) {
       workload_ = std::make_unique<CatalogChanges>(cluster_);
-    } else if (reach == Faults::Reach::storage_only || world.random().one_in(3)) {
-      workload_ = std::make_unique<Grid>(cluster_, reach == Faults::Reach::storage_only);
+    } else if (reach < Faults::Reach::within_model || world.random().one_in(3)) {
+      workload_ = std::make_unique<Grid>(cluster_, reach);
     } else {
       workload_ = std::make_unique<BatchWriters>(cluster_);
     }
@@ -62,6 +63,7 @@ class Run {
   void recover() {
     demand("the operator's changes", [this] { return !cluster_.amending(); });
     demand_progress("after the faults");
+    workload_->review();
     demand_whole_replicas();
   }
 
@@ -140,11 +142,13 @@ class Run {
 }  // namespace
 
 void run(World& world, Faults::Reach reach) {
-  if (reach == Faults::Reach::within_model && world.random().one_in(6))
-    reach = Faults::Reach::storage_only;
+  using enum Faults::Reach;
+  if (reach == within_model) {
+    reach = world.random().pick({storage_only, gateways_only, reach, reach, reach, reach});
+  }
   Run run(world, reach);
   run.suffer();
-  if (reach == Faults::Reach::beyond_model) {
+  if (reach == beyond_model) {
     world.run_for(600ms);  // It may well stay stuck. It must not answer wrongly.
     return;
   }

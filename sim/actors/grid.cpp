@@ -11,14 +11,29 @@ constexpr Duration jitter_max = 300us;
 // A tracked clock is given this many records to be measured before they must all be on time.
 constexpr std::uint64_t first_spell = 40;
 
+// What a tracked clock's correction may be off by.
+constexpr Duration tracking_error = 1ms;
+
+bool may_have_expired(Cluster& cluster, Instant taken) {
+  constexpr Duration clock_offset_max = 10ms;
+  const Instant from = std::max(taken, start_of_run - 1000h) - clock_offset_max;
+  return std::ranges::any_of(cluster.checkers(), [&](const auto& entry) {
+    return entry.second.may_have_expired(from, taken + clock_offset_max);
+  });
+}
+
 }  // namespace
 
-Grid::Grid(Cluster& cluster, bool only_storage_fails)
+Grid::Grid(Cluster& cluster, Faults::Reach reach)
     : cluster_(cluster),
       world_(cluster.world()),
       random_(world_.random()),
-      only_storage_fails_(only_storage_fails),
-      samples_(cluster.truth()),
+      reach_(reach),
+      lateness_(cluster.checker(GroupId{0}).latest().settings.lateness),
+      batch_period_max_(random_.any_scale(2ms, 32ms)),
+      stall_max_(2 * lateness_ + 30ms + batch_period_max_),
+      samples_(cluster.truth(),
+               {lateness_, stall_max_, std::bind_front(may_have_expired, std::ref(cluster))}),
       cause_odds_(random_.pick<std::uint64_t>({0, 3, 20})),
       mishap_odds_(random_.pick<std::uint64_t>({0, 10, 100})) {
   cluster.truth().on_added = [this](const BatchContent& content) {
@@ -32,12 +47,15 @@ Grid::Grid(Cluster& cluster, bool only_storage_fails)
     dataset().groups.push_back(group);
     catalog_.groups[group] = {group, "live", Group::State::ready};
   }
+  world_.note("lateness {}, and no stall past {}", show(start_of_run + lateness_),
+              show(start_of_run + stall_max_));
   const std::size_t sites = random_.pick({1, 1, 2});
   for (std::size_t site = 0; site < sites; ++site) add_site(site);
   for (Device& device : devices_) {
     world_.after(device.in_step ? 5ms : random_.between(0ms, 10ms), [&] { report(device); });
   }
   if (dataset().groups.size() > 1 && !dataset().archive && random_.one_in(2)) move_a_sensor();
+  if (reach == Faults::Reach::gateways_only) watch_gateways();
 }
 
 Grid::Device Grid::draw_device(std::size_t site) {
@@ -76,16 +94,17 @@ void Grid::add_site(std::size_t site) {
     sensors.push_back(id);
   }
 
-  GatewayOptions options{.batch_period = random_.any_scale(1ms, 8ms)};
-  options.unawaited_period = options.batch_period * (random_.one_in(2) ? 4 : 1);
+  GatewayOptions options{.grace = random_.any_scale(30ms, 500ms)};
+  options.unawaited_period = random_.between(batch_period_max_ / 2, batch_period_max_);
+  options.batch_period =
+      std::clamp<Duration>(options.unawaited_period / random_.pick({1, 4}), 1ms, 8ms);
   // A script's stream is never taken over, and in an archive nothing else would close it.
   if (dataset().archive || !random_.one_in(6)) {
     options.slot = fmt::format("site-{}", site);
     options.standby = !dataset().archive && random_.one_in(3);
     options.takeover_after = 10 * options.batch_period;
   }
-  if (!only_storage_fails_) options.grace = random_.any_scale(30ms, 500ms);
-  if (random_.one_in(8) && cause_odds_ == 0) options.buffer_bytes = 64 << 10;
+  if (random_.one_in(8)) options.buffer_bytes = 64 << 10;
   published_.reset();
   sites_.emplace_back(cluster_, samples_, sensors, options, [this] { return catalog(); });
 }
@@ -115,29 +134,78 @@ void Grid::report(Device& device) {
   const Instant now = world_.now();
   const auto drift =
       std::chrono::duration_cast<Duration>((now - start_of_run) * device.clock_drift);
-  const bool corrected =
-      device.timing.clock == ClockKind::tracked || device.flags == flag::unlocked;
   Sample& sample = samples_.add(
       {device.last, SensorTime(now.time_since_epoch() + device.clock_offset + drift), device.flags,
        Bytes(size_of(dataset().find(device.last.sensor)->schema->layout))});
   for (std::uint8_t& byte : sample.values) byte = static_cast<std::uint8_t>(random_.next());
   sample.stamped_by_own_time = device.flags != flag::untimed;
+  sample.may_be_late = device.flags != flag::untimed || sites_[device.site].is_pair();
   sample.causes = std::move(causes);
-
-  Substation& site = sites_[device.site];
-  const bool delayed = random_.one_in(mishap_odds_);
-  sample.on_time = only_storage_fails_ && site.ready() && !delayed &&
-                   (!corrected || device.last.seq > first_spell);
-  const auto send = [&](Duration delay) {
-    world_.after(path_delay + delay, [&site, key = sample.key] { site.arrive(key); });
-  };
-  const Duration jitter = device.in_step ? 0ns : random_.between(0ms, jitter_max);
-  const Duration delay = delayed ? random_.any_scale(1ms, 40ms) : jitter;
-  send(delay);
-  if (random_.one_in(mishap_odds_)) send(delay + random_.any_scale(10us, 300ms));
+  sample.taken = now;
+  send(device, sample);
 }
 
-// Only records that exist already, so that there is no cycle; or, seldom, one that never will.
+void Grid::send(Device& device, Sample& sample) {
+  Substation& site = sites_[device.site];
+  const Instant now = world_.now();
+  if (random_.one_in(30 * mishap_odds_)) device.held_until = now + random_.any_scale(5ms, 300ms);
+  const Duration jitter = device.in_step ? 0ns : random_.between(0ms, jitter_max);
+  const Duration delay =
+      std::max(path_delay + (random_.one_in(mishap_odds_) ? random_.any_scale(1ms, 40ms) : jitter),
+               std::max(device.held_until, now) - now);
+  // Nothing shows that a record is missing before a sensor's first, or how long one with no time
+  // of its own has been on its way.
+  const bool may_be_overtaken =
+      delay > path_delay + jitter && (device.first_arrival > now || device.flags == flag::untimed);
+  device.first_arrival = std::min(device.first_arrival, now + delay);
+  const auto deliver = [&](Duration after, Substation::Hearers hearers) {
+    world_.after(after, [&site, hearers, key = sample.key] { site.arrive(key, hearers); });
+  };
+  if (random_.one_in(mishap_odds_)) {
+    deliver(delay + random_.any_scale(10us, 300ms), Substation::everyone);
+  }
+  // The paths to the two of a pair may differ.
+  if (site.is_pair() && random_.one_in(mishap_odds_)) {
+    const Substation::Hearers first = random_.pick({1, 2});
+    deliver(delay, first);
+    if (random_.one_in(2)) deliver(delay + random_.any_scale(100us, 100ms), ~first);
+    return;
+  }
+  deliver(delay, Substation::everyone);
+
+  if (reach_ >= Faults::Reach::within_model || !site.ready()) return;
+  const bool corrected =
+      device.timing.clock == ClockKind::tracked || device.flags == flag::unlocked;
+  sample.outages = &site.outages();
+  sample.arrival = now + delay;
+  sample.on_time = !may_be_overtaken && delay < lateness_ - (corrected ? tracking_error : 0ns) &&
+                   (!corrected || sample.key.seq > first_spell);
+}
+
+// P12, and the bound on stalls: no traffic and no gateway that comes back holds the frontier.
+void Grid::watch_gateways() {
+  if (!checks_stalls_) return;
+  world_.after(250us, [this] { watch_gateways(); });
+  Instant held_until = start_of_run;
+  for (Substation& site : sites_) held_until = std::max(held_until, site.watch());
+  if (dataset().archive) return;
+  for (const auto& [group, checker] : cluster_.checkers()) {
+    // The clock stream steps seldom while nobody reads, so a first writer's floor may be old.
+    if (checker.sealed() == end_of_time) no_writer_at_[group] = world_.now();
+    const Instant since = std::max({checker.sealed(), held_until, no_writer_at_[group]});
+    REQUIRE(since >= world_.now() - stall_max_,
+            "P12: at {}, group {} is sealed only to {}, and outages account for it up to {}\n{}",
+            show(world_.now()), raw(group), show(checker.sealed()), show(held_until),
+            cluster_.survey());
+  }
+}
+
+void Grid::review() {
+  checks_stalls_ = false;
+  samples_.check_rejected_effects();
+}
+
+// Mostly records that exist already; seldom one that never will, or that is yet to be taken.
 std::vector<Token> Grid::draw_causes() {
   std::vector<Token> causes;
   for (int count = random_.pick({1, 1, 2}); count > 0; --count) {
@@ -146,7 +214,11 @@ std::vector<Token> Grid::draw_causes() {
       causes.push_back(Token::of_read(world_.now() - random_.between(0ms, 2ms)));
       continue;
     }
-    if (random_.one_in(300)) key.session = 0;
+    if (random_.one_in(100)) key.session = 0;
+    if (names_later_records_ && random_.one_in(4)) {
+      key.seq += 1 + random_.below(2);
+      samples_.allow_cycles();
+    }
     causes.push_back(Token::of_record(key, dataset().find(key.sensor)->group));
   }
   return causes;

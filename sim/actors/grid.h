@@ -4,15 +4,16 @@
 
 #include "actors/substation.h"
 #include "actors/workload.h"
+#include "faults.h"
 
 namespace freezeframe::sim {
 
 class Grid final : public Workload {
  public:
-  // If `only_storage_fails`, no record that is on time may be late, or go without a verdict (P10).
-  Grid(Cluster& cluster, bool only_storage_fails);
+  Grid(Cluster& cluster, Faults::Reach reach);
 
   std::function<std::string()> expect_progress() override;
+  void review() override;
   void place_sensors(reads::Placement& placement) const override;
 
  private:
@@ -26,12 +27,16 @@ class Grid final : public Workload {
     double clock_drift = 0;
     std::uint64_t count = 0;  // Of its records, lost ones included.
     bool in_step = false;     // With the rest of its site, so that their records make frames.
+    Instant held_until = beginning_of_time;  // Its link holds its records until then.
+    Instant first_arrival = end_of_time;
   };
 
   void add_site(std::size_t site);
   Device draw_device(std::size_t site);
   void report(Device& device);
+  void send(Device& device, Sample& sample);
   std::vector<Token> draw_causes();
+  void watch_gateways();
   void move_a_sensor();
   CatalogPtr catalog();
   Dataset& dataset() { return catalog_.datasets["live"]; }
@@ -39,14 +44,20 @@ class Grid final : public Workload {
   Cluster& cluster_;
   World& world_;
   Random& random_;
-  bool only_storage_fails_;
+  Faults::Reach reach_;
+  Duration lateness_;
+  Duration batch_period_max_;
+  Duration stall_max_;
   Samples samples_;
   Catalog catalog_;
   CatalogPtr published_;
   std::deque<Device> devices_;  // By sensor id.
   std::deque<Substation> sites_;
   std::uint64_t cause_odds_;
-  std::uint64_t mishap_odds_;  // Of each thing that can go wrong with a record.
+  std::uint64_t mishap_odds_;                     // Of each thing that can go wrong with a record.
+  bool names_later_records_ = random_.one_in(8);  // As causes, which may then form cycles.
+  bool checks_stalls_ = reach_ == Faults::Reach::gateways_only;
+  std::map<GroupId, Instant> no_writer_at_;  // The last time.
 };
 
 }  // namespace freezeframe::sim

@@ -15,22 +15,21 @@ constexpr std::size_t offers_at_once = 8;
 // One run of a gateway's process.
 class Substation::Station final : public Machine, private Source {
  public:
-  Station(Substation& site, Process& process, const CatalogPtr& catalog)
+  Station(Substation& site, Process& process, Hearers self, const CatalogPtr& catalog)
       : site_(site),
         world_(site.cluster_.world()),
         core_(process, {site.options_, process.name(), world_.random().next()}, catalog,
               process.now()) {
     if (catalog != site.catalog_()) {
-      refresh_at_ = process.now().steady + world_.random().any_scale(10ms, 500ms);
+      const Duration away = world_.random().any_scale(10ms, 500ms);
+      refresh_at_ = process.now().steady + away;
+      site.old_catalog_until_ = std::max(site.old_catalog_until_, world_.now() + away);
     }
     REQUIRE(core_.adopt(site.sensors_, process.now()), "a gateway refuses its sensors");
     core_.add_source(*this);
-    // A standby drops what is beneath the frontier, so a pair's old records would get no verdict.
-    if (site.options_.standby) {
-      std::erase_if(site.unanswered_,
-                    [&](const auto& each) { return each.second < world_.now() - 100ms; });
+    for (const auto& [key, heard] : site.unanswered_) {
+      if ((heard.by & self) != 0) arrive(key, heard.at);
     }
-    arrived_.assign(site.unanswered_.begin(), site.unanswered_.end());
   }
 
   void arrive(const Key& key, Instant at) { arrived_.emplace_back(key, at); }
@@ -48,7 +47,7 @@ class Substation::Station final : public Machine, private Source {
     const Uptime due = core_.on_turn(now);
     if (!site_.ready_) {
       const GatewayStatus status = core_.status();
-      site_.ready_ = !site_.options_.slot.empty() && status.groups_writing == status.groups;
+      site_.ready_ = status.groups > 0 && status.groups_writing == status.groups;
     }
     return std::min(due, refresh_at_);
   }
@@ -81,12 +80,19 @@ Substation::Substation(Cluster& cluster, const Samples& samples, std::vector<Sen
       samples_(samples),
       sensors_(std::move(sensors)),
       options_(std::move(options)),
-      catalog_(std::move(catalog)) {
+      catalog_(std::move(catalog)),
+      outages_({options_.standby ? 2U : 1U, options_.slot.empty(), *options_.grace,
+                options_.unawaited_period}) {
+  cluster.world().note(
+      "a site: slot '{}'{}, grace {}, periods {} and {}, buffer {}, sensors from {}", options_.slot,
+      is_pair() ? ", a pair" : "", show(start_of_run + *options_.grace),
+      show(start_of_run + options_.batch_period), show(start_of_run + options_.unawaited_period),
+      options_.buffer_bytes, raw(sensors_.front()));
   options_.on_verdicts = [this](const Verdicts& verdicts) { on_verdicts(verdicts); };
-  for (int copies = options_.standby ? 2 : 1; copies > 0; --copies) {
-    Process& process =
-        cluster.add_client(fmt::format("g{}", cluster.clients().size()), [this](Process& self) {
-          return std::make_unique<Station>(*this, self, catalog_to_start_with());
+  for (Hearers bit = 1; bit <= (is_pair() ? 2 : 1); bit *= 2) {
+    Process& process = cluster.add_client(
+        fmt::format("g{}", cluster.clients().size()), [this, bit](Process& self) {
+          return std::make_unique<Station>(*this, self, bit, catalog_to_start_with());
         });
     gateways_.push_back(&process);
     process.start();
@@ -110,12 +116,31 @@ CatalogPtr Substation::catalog_to_start_with() {
   return old;
 }
 
-void Substation::arrive(const Key& key) {
+void Substation::arrive(const Key& key, Hearers hearers) {
   const Instant now = cluster_.world().now();
-  unanswered_.emplace(key, now);
-  for (Process* gateway : gateways_) {
+  if (cluster_.world().traces_messages()) {
+    cluster_.world().note("  {} arrives{}", describe(samples_.at(key)),
+                          hearers == everyone  ? ""
+                          : (hearers & 1) != 0 ? " at the first"
+                                               : " at the second");
+  }
+  unanswered_.try_emplace(key, Heard{now}).first->second.by |= hearers;
+  for (std::size_t index = 0; index < gateways_.size(); ++index) {
+    if ((hearers >> index & 1) == 0) continue;
+    Process* gateway = gateways_[index];
     gateway->post([=] { static_cast<Station*>(gateway->machine())->arrive(key, now); });
   }
+}
+
+Instant Substation::watch() {
+  const Instant now = cluster_.world().now();
+  for (std::size_t index = 0; index < gateways_.size(); ++index) {
+    const Process& gateway = *gateways_[index];
+    if (!gateway.up() || gateway.paused() || cluster_.fabric().blocks(gateway)) {
+      outages_.on_out(index, now, !gateway.up());
+    }
+  }
+  return std::max(outages_.held_until(), old_catalog_until_);
 }
 
 void Substation::on_verdicts(const Verdicts& verdicts) {
@@ -126,18 +151,20 @@ void Substation::on_verdicts(const Verdicts& verdicts) {
       cluster_.world().note("  {} is {} at {} {}", show(record.key), name_of(verdict),
                             show(record.stamp.instant), verdicts.why);
     }
-    samples_.on_verdict(record, verdict);
+    const auto finished = [](const auto& entry) { return entry.second.latest().finished(); };
+    const bool refused = verdict == Verdict::invalid || verdict == Verdict::unknown;
+    if (!refused || std::ranges::none_of(cluster_.checkers(), finished)) {
+      samples_.on_verdict(record, verdict);
+    }
     unanswered_.erase(record.key);
     saved_ += verdict == Verdict::saved ? 1 : 0;
   }
 }
 
-// One of a pair leaves a record to the other, which may have died with it.
+// A standby gives no verdict for what the group has.
 std::optional<Key> Substation::unanswered_before(Instant instant) const {
-  for (const auto& [key, at] : unanswered_) {
-    const bool owed =
-        !options_.standby || (samples_.at(key).on_time && !cluster_.truth().find(key));
-    if (at < instant && owed) return key;
+  for (const auto& [key, heard] : unanswered_) {
+    if (heard.at < instant && (!is_pair() || cluster_.truth().find(key) == nullptr)) return key;
   }
   return std::nullopt;
 }

@@ -15,6 +15,10 @@ class Workload {
   // Gives a function that names what has yet to happen, counting from now; empty once all has.
   virtual std::function<std::string()> expect_progress() = 0;
 
+  // Once the faults are over and progress is made: the checks that need hindsight, and the end of
+  // those that the rest of the run would upset.
+  virtual void review() {}
+
   // Tells a reader where sensors were at first. It must find out for itself if they have moved.
   virtual void place_sensors(reads::Placement& /*placement*/) const {}
 };

@@ -194,6 +194,17 @@ void GroupChecker::on_clock_of(NodeId node, Instant clock) {
   latest = std::max(latest, clock);
 }
 
+Instant GroupChecker::sealed() const {
+  Instant least = end_of_time;
+  for (const Stream& stream : latest_.streams) {
+    if (stream.closed || stream.slot == clock_slot) continue;
+    const Account& account = accounts_.at(stream.id);
+    least = std::min(
+        least, account.delivered > 0 ? account.sent[account.delivered - 1].seal : stream.floor);
+  }
+  return least;
+}
+
 // Retention follows the frontier, or a time that two replicas' clocks have reached, but it never
 // passes the frontier.
 bool GroupChecker::may_have_expired(Instant from, Instant to) const {

@@ -31,6 +31,8 @@ class GroupChecker {
   // The highest frontier that any replica has had, and the highest committed config.
   Instant stable() const { return stable_; }
   const Config& latest() const { return latest_; }
+  // The least delivered seal of the writers' open streams, or the end of time if there is none.
+  Instant sealed() const;
   std::uint64_t acks() const { return acks_; }
   const Epoch& epoch() const { return epoch_; }  // The highest that has been in force.
 

@@ -7,22 +7,67 @@
 
 namespace freezeframe::sim {
 
+std::string describe(const Sample& sample) {
+  std::string text = fmt::format("{} (time {}, flags {})", show(sample.key),
+                                 show(Instant(sample.time.time_since_epoch())), sample.flags);
+  for (const Token& cause : sample.causes) {
+    text += " after " + (cause.key ? show(*cause.key) : "a read at " + show(cause.instant));
+  }
+  return text;
+}
+
 Sample& Samples::add(Sample sample) {
   const Key key = sample.key;
   return samples_[key] = std::move(sample);
 }
 
-void Samples::on_delivered(const BatchContent& content) const {
+void Samples::on_delivered(const BatchContent& content) {
   for (std::size_t row = 0; row < content.saved.size(); ++row) check_saved(content.saved[row]);
   for (std::size_t row = 0; row < content.rejected.size(); ++row) {
-    const Key key = content.rejected[row].key;
-    const Verdict reason = content.reasons[row];
-    REQUIRE(truth_.find(key)->verdict == reason, "{} has two verdicts: {}, then {}", show(key),
-            name_of(truth_.find(key)->verdict), name_of(reason));
-    REQUIRE(reason != Verdict::late || !at(key).on_time, "P10: {} was on time at {}, and is late",
-            show(key), show(content.rejected.stamp[row]));
-    REQUIRE(reason != Verdict::cause_rejected || !at(key).causes.empty(), "{} has no cause to fail",
-            show(key));
+    check_rejected(content.rejected[row], content.reasons[row]);
+  }
+}
+
+bool Samples::is_excused(const Sample& sample) const {
+  return sample.outages == nullptr || sample.outages->excuse(sample.arrival, rules_.stall_max);
+}
+
+void Samples::check_rejected(const Record& record, Verdict reason) {
+  const Key key = record.key;
+  const Sample& sample = at(key);
+  REQUIRE(truth_.find(key)->verdict == reason, "{} has two verdicts: {}, then {}", show(key),
+          name_of(truth_.find(key)->verdict), name_of(reason));
+  REQUIRE(reason != Verdict::late || sample.may_be_late, "P10: {} has no time, and is late",
+          show(key));
+  if (reason != Verdict::cause_rejected) {
+    REQUIRE(!must_be_saved(sample), "P10: {} was on time at {}, and is {}", show(key),
+            show(sample.arrival), name_of(reason));
+    return;
+  }
+  REQUIRE(std::ranges::any_of(sample.causes, [](const Token& cause) { return !!cause.key; }),
+          "{} is cause_rejected, but names no record", show(key));
+  const auto has_expired = [this](const Token& cause) {
+    return cause.key && samples_.contains(*cause.key) &&
+           rules_.may_have_expired(at(*cause.key).taken);
+  };
+  if (std::ranges::none_of(sample.causes, has_expired)) rejected_effects_.push_back(key);
+}
+
+bool Samples::came_in_time(const Token& cause, const Sample& effect) const {
+  if (!cause.key) return true;
+  const Truth::Entry* entry = truth_.find(*cause.key);
+  if (entry == nullptr || entry->verdict != Verdict::saved) return false;
+  const Sample& sample = at(*cause.key);
+  return sample.arrival < effect.arrival + rules_.lateness && !is_excused(sample);
+}
+
+void Samples::check_rejected_effects() const {
+  if (cycles_) return;
+  for (const Key& key : rejected_effects_) {
+    const Sample& effect = at(key);
+    const auto in_time = [&](const Token& cause) { return came_in_time(cause, effect); };
+    REQUIRE(effect.outages == nullptr || !std::ranges::all_of(effect.causes, in_time),
+            "{} is cause_rejected, though its causes are saved and came in time", show(key));
   }
 }
 
@@ -59,11 +104,16 @@ void Samples::check_causes(const Record& record, const Sample& sample) const {
 }
 
 void Samples::on_verdict(const Record& record, Verdict verdict) const {
-  // These say nothing of the key, and are in no log.
-  if (verdict == Verdict::overloaded || verdict == Verdict::unknown) return;
   const Truth::Entry* entry = truth_.find(record.key);
-  if (verdict == Verdict::invalid && entry == nullptr) return;
-  REQUIRE(entry != nullptr, "P1: {} is called {} before it is delivered", show(record.key),
+  if (verdict == Verdict::unknown) {  // It says nothing of the key, and is in no log.
+    const Sample& sample = at(record.key);
+    REQUIRE(rules_.may_have_expired(beginning_of_time), "P11: {} is unknown, but nothing expired",
+            show(record.key));
+    REQUIRE(entry != nullptr || !must_be_saved(sample), "P10: {} was on time at {}, and is unknown",
+            show(record.key), show(sample.arrival));
+    return;
+  }
+  REQUIRE(entry != nullptr, "P1: {} is called {}, and is in no log", show(record.key),
           name_of(verdict));
   REQUIRE(entry->verdict == verdict, "{} is called {}, but is {}", show(record.key),
           name_of(verdict), name_of(entry->verdict));

@@ -1,6 +1,7 @@
 // Every record that a sensor has sent, and the rules on what may become of it.
 #pragma once
 
+#include "check/outages.h"
 #include "check/truth.h"
 #include "freezeframe/offer.h"
 
@@ -13,28 +14,55 @@ struct Sample {
   Bytes values;
   std::vector<Token> causes;
   bool stamped_by_own_time = true;  // Neither corrected nor untimed.
-  bool on_time = false;             // P10 applies: it may not be late.
+  bool may_be_late = true;          // An untimed one may not, unless a standby logs it.
+  Instant taken;
+
+  // Set if clocks are right, its site's outages are known, and it reached all the site's gateways.
+  const Outages* outages = nullptr;
+  Instant arrival;
+  bool on_time = false;  // It arrived within `lateness`.
 };
+
+std::string describe(const Sample& sample);
 
 class Samples {
  public:
-  explicit Samples(const Truth& truth) : truth_(truth) {}
+  struct Rules {
+    Duration lateness{};
+    Duration stall_max{};  // How long an instant may take to be sealed, outages apart.
+    std::function<bool(Instant)> may_have_expired;
+  };
+
+  Samples(const Truth& truth, Rules rules) : truth_(truth), rules_(std::move(rules)) {}
 
   Sample& add(Sample sample);
   const Sample& at(const Key& key) const { return samples_.at(key); }
 
   // The truth already has this batch.
-  void on_delivered(const BatchContent& content) const;
+  void on_delivered(const BatchContent& content);
 
   // What a gateway tells its caller.
   void on_verdict(const Record& record, Verdict verdict) const;
 
+  // Some effect names a record that has yet to be taken, so effects may wait for each other.
+  void allow_cycles() { cycles_ = true; }
+
+  // Fails if an effect was rejected for causes that were all saved, by now, and had come in time.
+  void check_rejected_effects() const;
+
  private:
+  bool is_excused(const Sample& sample) const;
+  bool must_be_saved(const Sample& sample) const { return sample.on_time && !is_excused(sample); }
+  bool came_in_time(const Token& cause, const Sample& effect) const;
   void check_saved(const Record& record) const;
+  void check_rejected(const Record& record, Verdict reason);
   void check_causes(const Record& record, const Sample& sample) const;
 
   const Truth& truth_;
+  Rules rules_;
   std::map<Key, Sample> samples_;
+  std::vector<Key> rejected_effects_;  // Those whose causes were all within retention.
+  bool cycles_ = false;
 };
 
 }  // namespace freezeframe::sim

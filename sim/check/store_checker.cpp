@@ -71,7 +71,9 @@ void StoreChecker::ask(const Subject& subject, const Query& query, Instant earli
       check(*answer);
       return;
     }
-    world_.note("{}: {}", name(subject, "refusal", earliest), answer.error().message);
+    if (world_.traces_messages()) {
+      world_.note("{}: {}", name(subject, "refusal", earliest), answer.error().message);
+    }
     if (answer.error().code != ErrorCode::expired) return;
     RARE_PATH("sim: an instant has expired");
     REQUIRE(subject.checker->may_have_expired(earliest, instant_needed(query)),

@@ -130,6 +130,12 @@ void Fabric::lift(BlockId id) {
   for (const Packet& packet : lifted.mapped().held) launch(packet);
 }
 
+bool Fabric::blocks(const Process& process) const {
+  return std::ranges::any_of(blocks_, [&](const auto& entry) {
+    return entry.second.block.from == &process || entry.second.block.to == &process;
+  });
+}
+
 void Fabric::lift_all() {
   while (!blocks_.empty()) lift(blocks_.begin()->first);
 }

@@ -41,6 +41,7 @@ class Fabric {
   BlockId block(Block block);
   void lift(BlockId id);
   void lift_all();
+  bool blocks(const Process& process) const;  // By name, either way.
 
   Weather weather;
 

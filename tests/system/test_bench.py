@@ -213,7 +213,7 @@ def test_a_run_fails_if_a_host_leaves(freezeframe: Program, tmp_path: Path) -> N
     assert run.wait(3 * PATIENCE_S) != 0
 
 
-@pytest.mark.parametrize("path", sorted((ROOT / "scenarios").glob("*.toml")),
+@pytest.mark.parametrize("path", sorted((ROOT / "scenarios").rglob("*.toml")),
                          ids=attrgetter("stem"))
 def test_each_scenario_in_the_repository_is_valid(freezeframe: Program, path: Path) -> None:
     assert "sensors" in freezeframe.run("bench", path, "--groups", 1, "--dry-run").stdout

@@ -15,6 +15,13 @@ constexpr Number stamp_error_sampling = 16;
 // Clocks of different machines are matched only so well.
 constexpr Duration clock_tolerance = 5ms;
 
+// The default `max_skew`, which also bounds the correction of a tracked clock.
+constexpr Duration correction_max = 100ms;
+
+// A tracked clock is given so many records to be measured, and may then be off by so much.
+constexpr Number tracked_after = 64;
+constexpr Duration tracking_error = 1ms;
+
 // By words, as the expected ones were just written. A wider load would wait for those stores.
 bool same_values(ByteSpan shown, ByteSpan expected) {
   using Word = std::uint32_t;
@@ -60,8 +67,8 @@ AnswerChecker::AnswerChecker(const Fleet& fleet, const FleetIds& ids, Links& lin
       links_(links),
       checks_strangers_(share == 0),
       entry_index_(fleet.size(), not_mine),
-      outages_(fleet.gateways(), Outages(fleet.scenario().cluster.standby)),
-      wrong_clock_(fleet.gateways()) {
+      outages_(fleet.gateways(), Outages(fleet.scenario().cluster)),
+      clock_errors_(fleet.gateways()) {
   if (std::ranges::count(fleet.scenario().readers, ReadKind::digest, &ReaderClass::kind) > 0) {
     digests_.emplace(fleet, ids);
   }
@@ -132,8 +139,12 @@ HashSum AnswerChecker::hash_up_to(Elapsed time) {
 }
 
 void AnswerChecker::on_not_stored(Entry& entry, Number number, Outcome outcome) {
-  // It denies nothing. If the record gets no other verdict, the report misses it.
-  if (outcome == outcome_of(Verdict::unknown)) return;
+  if (outcome == outcome_of(Verdict::cause_rejected)) entry.cause_rejected.add(number);
+  if (outcome == outcome_of(Verdict::overloaded)) entry.declined.add(number);
+  if (outcome == outcome_of(Verdict::unknown)) {  // It denies nothing, and may be a retry's.
+    if (!is_on_time(entry, number) || in_outage(entry, number)) entry.declined.add(number);
+    return;
+  }
   // Being overloaded is not final: a second copy of the record may yet be saved.
   bool is_news = true;
   if (outcome != outcome_of(Verdict::overloaded)) {
@@ -150,26 +161,53 @@ void AnswerChecker::on_not_stored(Entry& entry, Number number, Outcome outcome) 
   }
 }
 
-void AnswerChecker::check_timeliness(const Entry& entry, Number number, Verdict verdict) {
-  if (verdict == Verdict::cause_rejected || verdict == Verdict::overloaded) return;
+Elapsed AnswerChecker::arrival_of(const Entry& entry, Number number) const {
+  return fleet_[entry.sensor].arrival(number, entry.facts.taken(number));
+}
+
+// By the sensor's own clock if that is trusted, and otherwise in true time.
+Duration AnswerChecker::delay_of(const Entry& entry, Number number) const {
   const SimulatedSensor& sensor = fleet_[entry.sensor];
   const Elapsed taken = entry.facts.taken(number);
-  const Elapsed arrival = sensor.arrival(number, taken);
-  const bool locked = sensor.locked_at(taken);
-  const Duration delay = arrival - (locked ? sensor.clock_at(taken) : taken);
-  const Duration lateness = fleet_.scenario().cluster.lateness;
-  if (delay > lateness || (verdict == Verdict::future && delay < -lateness)) return;
+  return arrival_of(entry, number) - (sensor.locked_at(taken) ? sensor.clock_at(taken) : taken);
+}
 
-  if (verdict == Verdict::late && outages_[sensor.gateway()].excuse(arrival)) {
+bool AnswerChecker::is_on_time(const Entry& entry, Number number) const {
+  return delay_of(entry, number) <= fleet_.scenario().cluster.lateness;
+}
+
+bool AnswerChecker::in_outage(const Entry& entry, Number number) const {
+  return outages_[fleet_[entry.sensor].gateway()].excuse_late(arrival_of(entry, number));
+}
+
+// A gateway cannot know true time better than the clocks do.
+bool AnswerChecker::clocks_excuse(const Entry& entry, Number number, Verdict verdict) const {
+  const SimulatedSensor& sensor = fleet_[entry.sensor];
+  const Elapsed taken = entry.facts.taken(number);
+  Duration error = clock_errors_[sensor.gateway()];
+  if (!sensor.locked_at(taken)) {
+    const bool trackable = std::chrono::abs(sensor.clock_at(taken) - taken) < correction_max;
+    if (number < tracked_after || !trackable || sensor.is_scripted()) return true;
+    error += tracking_error;
+  }
+  // A later record that overtook it has an earlier time, and so a gap that is already old.
+  const Duration step = sensor.clock_error(arrival_of(entry, number)) - sensor.clock_error(taken);
+  if (verdict == Verdict::out_of_order) error += std::max(-step, 0ns);
+  if (verdict == Verdict::future) return delay_of(entry, number) - error < -correction_max;
+  return delay_of(entry, number) + error > fleet_.scenario().cluster.lateness;
+}
+
+void AnswerChecker::check_timeliness(const Entry& entry, Number number, Verdict verdict) {
+  if (verdict == Verdict::cause_rejected || verdict == Verdict::overloaded) return;
+  const bool early = verdict == Verdict::future && delay_of(entry, number) < -correction_max;
+  if (early || !is_on_time(entry, number)) return;
+  if (verdict == Verdict::late && in_outage(entry, number)) {
     ++findings_.rejected_in_outage;
     return;
   }
   ++findings_.on_time_rejected;
-  // A gateway cannot know true time better than the clocks do. And a record that must be lifted
-  // may find that a later one of its sensor, which overtook it, is already stamped lower.
-  const bool overtaken = verdict == Verdict::out_of_order && sensor.kind().jitter.most > 0ns &&
-                         (!sensor.hops().empty() || !sensor.times_rise());
-  const bool with_reason = wrong_clock_[sensor.gateway()] || !locked || overtaken;
+  const Elapsed taken = entry.facts.taken(number);
+  const bool with_reason = clocks_excuse(entry, number, verdict);
   const std::uint64_t of_its_kind =
       with_reason ? ++findings_.on_time_rejected_with_reason
                   : findings_.on_time_rejected - findings_.on_time_rejected_with_reason;
@@ -313,8 +351,8 @@ void AnswerChecker::retire_hops(Entry& entry, Elapsed time) {
   const std::span<const Hop> hops = fleet_[entry.sensor].hops();
   for (; entry.hops_retired < hops.size(); ++entry.hops_retired) {
     const Hop& hop = hops[entry.hops_retired];
-    const Links::End end{entry.facts.stamp_of(hop.number),
-                         entry.facts.known_not_stored(hop.number)};
+    const Links::End end{entry.facts.stamp_of(hop.number), entry.facts.known_not_stored(hop.number),
+                         entry.cause_rejected.contains(hop.number), arrival_of(entry, hop.number)};
     if ((end.stamp ? std::min(end.stamp->time, hop.taken) : hop.taken) >= time) return;
     if (hop.has_effect) links_.post(fleet_, entry.sensor, hop.number, true, end, findings_);
     if (hop.has_cause) {
@@ -329,13 +367,27 @@ void AnswerChecker::retire_before(Elapsed time) {
     entry.facts.forget_before(time - ExpectedDigests::Slot{1});  // A digest looks back so far.
   }
   if (digests_) digests_->merge_before(time);
-  // A frozen process tells of its outage only afterwards.
-  for (Outages& outages : outages_) outages.forget_before(time - 1min);
+}
+
+void AnswerChecker::count_missing_verdicts(const Entry& entry) {
+  const Outages& outages = outages_[fleet_[entry.sensor].gateway()];
+  entry.facts.unsettled_before(entry.measured_end).for_each_run([&](Number first, Number end) {
+    end = std::min(end, entry.measured_end);
+    for (Number number = std::max(first, entry.measured_first); number < end; ++number) {
+      const Elapsed arrival = arrival_of(entry, number);
+      if (entry.declined.contains(number) || outages.excuse_no_verdict(arrival)) continue;
+      if (++findings_.without_verdict > 1) continue;
+      findings_.note(fmt::format("record {} of {}, which arrived at {}, has no verdict", number,
+                                 fleet_.name(entry.sensor),
+                                 format_instant(ids_.origin() + arrival)));
+    }
+  });
 }
 
 Findings AnswerChecker::finish() {
   for (Entry& entry : entries_) {
     retire_hops(entry, forever);
+    count_missing_verdicts(entry);
     findings_.stored_unacked +=
         entry.facts.unacked().count_in(entry.measured_first, entry.measured_end);
   }

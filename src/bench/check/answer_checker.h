@@ -46,6 +46,7 @@ struct Findings {
   std::uint64_t on_time_rejected = 0;
   std::uint64_t on_time_rejected_with_reason = 0;  // Among those: no promise was broken.
   std::uint64_t rejected_in_outage = 0;
+  std::uint64_t without_verdict = 0;  // Nor shown by an answer, and no death accounts for it.
 
   std::uint64_t records_checked = 0;
   std::uint64_t records_read_back = 0;
@@ -53,6 +54,7 @@ struct Findings {
   std::uint64_t wrong_verdicts = 0;  // Those that contradict an answer or each other.
   std::uint64_t links_checked = 0;
   std::uint64_t effects_without_cause = 0;
+  std::uint64_t effects_wrongly_rejected = 0;  // Their causes came in time, and are saved.
   Histogram stamp_error;  // Against true time, for one saved record in sixteen.
   std::vector<std::string> examples;
 
@@ -69,6 +71,8 @@ class Links {
   struct End {
     std::optional<Moment> stamp;
     bool not_stored = false;  // If it has neither, its outcome is unknown.
+    bool cause_rejected = false;
+    Elapsed arrival{};
   };
 
   // Each link is posted twice, by its cause and by its effect, and checked the second time.
@@ -89,8 +93,10 @@ class AnswerChecker {
 
   void on_outage(const Outage& outage);
 
-  // The gateway's own clock is wrong, so it cannot tell which records are on time.
-  void on_wrong_clock(std::uint32_t gateway) { wrong_clock_[gateway] = true; }
+  void on_death(const Death& death) { outages_[death.gateway].add(death); }
+
+  // The gateway's own clock may be off by so much more, and so may its idea of what is on time.
+  void on_wrong_clock(std::uint32_t gateway, Duration by) { clock_errors_[gateway] += by; }
 
   void on_verdicts(const VerdictRuns& runs);
 
@@ -114,6 +120,8 @@ class AnswerChecker {
     Number measured_first;
     Number measured_end;
     std::uint32_t hops_retired = 0;
+    NumberSet cause_rejected;
+    NumberSet declined;  // As `overloaded` or `unknown`, which are verdicts but settle nothing.
     // Valid while `asked_in` is the serial number of the answer being checked.
     std::uint64_t asked_in = 0;
     Number shown_end = 0;
@@ -136,12 +144,19 @@ class AnswerChecker {
   void on_saved(Entry& entry, Number number, Lift lift);
   void add_to_digests(const Entry& entry, Number number, Lift lift);
   void on_not_stored(Entry& entry, Number number, Outcome outcome);
+  Elapsed arrival_of(const Entry& entry, Number number) const;
+  Duration delay_of(const Entry& entry, Number number) const;
+  bool is_on_time(const Entry& entry, Number number) const;
+  bool in_outage(const Entry& entry, Number number) const;
+  bool clocks_excuse(const Entry& entry, Number number, Verdict verdict) const;
   void check_timeliness(const Entry& entry, Number number, Verdict verdict);
   void blame_verdict(const Entry& entry, Number number, std::string_view why);
   bool check_row(const Answer& answer, std::size_t row, Entry& entry);
   const char* flaw_in(const Records& records, std::size_t row, const Entry& entry);
   bool check_gap(const Answer& answer, Entry& entry, Number end);
   bool blame(const Answer& answer, SensorIndex sensor, std::uint64_t number, std::string_view why);
+
+  void count_missing_verdicts(const Entry& entry);
   void retire_hops(Entry& entry, Elapsed time);
 
   const Fleet& fleet_;
@@ -151,7 +166,7 @@ class AnswerChecker {
   std::vector<Entry> entries_;
   std::vector<std::uint32_t> entry_index_;  // By sensor.
   std::vector<Outages> outages_;            // By gateway.
-  std::vector<bool> wrong_clock_;
+  std::vector<Duration> clock_errors_;
   std::optional<ExpectedDigests> digests_;  // Only if some reader asks for them.
   std::uint64_t answers_ = 0;
   Share picture_share_;

@@ -118,8 +118,12 @@ void Checker::on_outage(const Outage& outage) {
   post(outage.gateway, [outage](AnswerChecker& checker) { checker.on_outage(outage); });
 }
 
-void Checker::on_wrong_clock(std::uint32_t gateway) {
-  post(gateway, [gateway](AnswerChecker& checker) { checker.on_wrong_clock(gateway); });
+void Checker::on_death(const Death& death) {
+  post(death.gateway, [death](AnswerChecker& checker) { checker.on_death(death); });
+}
+
+void Checker::on_wrong_clock(std::uint32_t gateway, Duration by) {
+  post(gateway, [gateway, by](AnswerChecker& checker) { checker.on_wrong_clock(gateway, by); });
 }
 
 void Checker::retire_before(Elapsed time) {

@@ -24,7 +24,8 @@ class Checker {
 
   void on_verdicts(std::uint32_t gateway, VerdictRuns runs);
   void on_outage(const Outage& outage);
-  void on_wrong_clock(std::uint32_t gateway);
+  void on_death(const Death& death);
+  void on_wrong_clock(std::uint32_t gateway, Duration by);
 
   // If there is an `earlier` answer to the same read, they must be the same in every byte.
   void submit(std::shared_ptr<const Answer> answer, std::shared_ptr<const Answer> earlier = {});

@@ -15,7 +15,8 @@ void Findings::merge(const Findings& other) {
         &Findings::saved_bytes, &Findings::on_time_rejected,
         &Findings::on_time_rejected_with_reason, &Findings::rejected_in_outage,
         &Findings::records_checked, &Findings::records_read_back, &Findings::lost_saved,
-        &Findings::wrong_verdicts, &Findings::links_checked, &Findings::effects_without_cause}) {
+        &Findings::wrong_verdicts, &Findings::links_checked, &Findings::effects_without_cause,
+        &Findings::effects_wrongly_rejected, &Findings::without_verdict}) {
     this->*count += other.*count;
   }
   for (std::size_t verdict = 0; verdict < verdict_count; ++verdict) {
@@ -40,6 +41,13 @@ void Links::post(const Fleet& fleet, SensorIndex cause_sensor, Number cause_numb
 
   if (effect.stamp && !cause.stamp && !cause.not_stored) return;
   ++findings.links_checked;
+  if (effect.cause_rejected && cause.stamp &&
+      cause.arrival <= effect.arrival + fleet.scenario().cluster.lateness &&
+      ++findings.effects_wrongly_rejected == 1) {
+    findings.note(
+        fmt::format("record {} of {} came in time and is saved, but its effect is cause_rejected",
+                    cause_number, fleet.name(cause_sensor)));
+  }
   if (!effect.stamp || (cause.stamp && *cause.stamp < *effect.stamp)) return;
   ++findings.effects_without_cause;
   findings.note(fmt::format(

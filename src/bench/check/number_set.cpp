@@ -18,6 +18,15 @@ std::uint64_t NumberSet::count_in(Number first, Number end) const {
   return count;
 }
 
+void NumberSet::append_those_not_in(const NumberSet& other, Number first, Number end) {
+  for (auto run = std::ranges::upper_bound(other.runs_, first, {}, &Run::end); first < end; ++run) {
+    const bool more = run != other.runs_.end() && run->first < end;
+    if (!more || first < run->first) runs_.push_back({first, more ? run->first : end});
+    if (!more) return;
+    first = run->end;
+  }
+}
+
 bool NumberSet::add(Number number) {
   if (contains(number)) return false;
   auto run = std::ranges::lower_bound(runs_, number, {}, &Run::end);

@@ -13,6 +13,15 @@ class NumberSet {
   bool covers(Number first, Number end) const;
   std::uint64_t count_in(Number first, Number end) const;
 
+  // Calls `visit(first, end)` for each run.
+  template <class Visit>
+  void for_each_run(const Visit& visit) const {
+    for (const Run& run : runs_) visit(run.first, run.end);
+  }
+
+  // Of the numbers in [first, end), which must be above all that this set has.
+  void append_those_not_in(const NumberSet& other, Number first, Number end);
+
   // Each returns whether it changed the set.
   bool add(Number number);
   bool remove(Number number);

@@ -45,12 +45,12 @@ Fit SensorFacts::on_saved(Number number, Lift lift, bool& is_news) {
   }
   is_news = true;
   if (number >= forgotten_end_) return store(number, lift);
-  unacked_.remove(number);
+  is_news = unacked_.remove(number) || unsettled_.remove(number);
   return {};
 }
 
 Fit SensorFacts::on_not_stored(Number number, bool& is_news) {
-  is_news = refused_.add(number);
+  is_news = refused_.add(number) && (number >= forgotten_end_ || unsettled_.remove(number));
   return stamp_of(number) ? Conflict{Conflict::two_outcomes, number} : Fit{};
 }
 
@@ -182,6 +182,21 @@ void SensorFacts::doubt(const Gap& gap) {
   doubts_.push_back(gap);
 }
 
+void SensorFacts::add_unsettled(Number end, NumberSet& unsettled) const {
+  Number next = forgotten_end_;
+  for (auto run = stored_.begin(); run != stored_.end() && run->first < end; ++run) {
+    unsettled.append_those_not_in(refused_, next, run->first);
+    next = run->end;
+  }
+  unsettled.append_those_not_in(refused_, next, end);
+}
+
+NumberSet SensorFacts::unsettled_before(Number end) const {
+  NumberSet unsettled = unsettled_;
+  add_unsettled(end, unsettled);
+  return unsettled;
+}
+
 void SensorFacts::forget_before(Elapsed time) {
   std::erase_if(doubts_, [time](const Gap& gap) { return gap.through < time; });
 
@@ -189,6 +204,7 @@ void SensorFacts::forget_before(Elapsed time) {
   const auto later = std::ranges::partition_point(
       stored_, [&](const Run& run) { return stamp(run.first, run).time < time; });
   if (later - stored_.begin() < 2) return;
+  add_unsettled((later - 1)->first, unsettled_);
   stored_.erase(stored_.begin(), later - 1);
   forgotten_end_ = stored_.front().first;
   refused_.forget_before(forgotten_end_);

@@ -72,6 +72,9 @@ class SensorFacts {
   // Records that answers showed, and of which no gateway has reported an ack.
   const NumberSet& unacked() const { return unacked_; }
 
+  // Those before `end` that are known neither to be stored nor not to be.
+  NumberSet unsettled_before(Number end) const;
+
   // Keeps memory level. Facts about earlier stamps can no longer be checked.
   void forget_before(Elapsed time);
 
@@ -111,6 +114,7 @@ class SensorFacts {
   Fit store_among_others(Number number, Lift lift, Moment moment);
   Fit test_doubts(Number number, Elapsed time);
   void doubt(const Gap& gap);
+  void add_unsettled(Number end, NumberSet& unsettled) const;
 
   const SimulatedSensor* sensor_;
   mutable SimulatedSensor::Interval interval_;
@@ -121,6 +125,7 @@ class SensorFacts {
   std::vector<Gap> doubts_;  // Gaps over records whose outcome was unknown at the time.
   NumberSet refused_;
   NumberSet unacked_;
+  NumberSet unsettled_;  // Among those that are forgotten.
 };
 
 }  // namespace freezeframe::bench

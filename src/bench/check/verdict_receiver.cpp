@@ -86,6 +86,9 @@ Result<> VerdictReceiver::on_report(Caller& caller, VerdictReport report) {
   if (checker_ == nullptr || !report.news.runs.well_formed()) {
     return fail(ErrorCode::invalid, "malformed report of verdicts");
   }
+  if (!caller.reported_at) on_successor(*caller.who, report.now);
+  caller.reported_at = report.now;
+  caller.unreported = report.unreported;
   // A machine may freeze a process without any event asking for it.
   if (report.frozen_for > stream_may_close_after) {
     if (scenario.cluster.standby) ++figures_.interruptions;
@@ -106,9 +109,23 @@ Result<> VerdictReceiver::on_report(Caller& caller, VerdictReport report) {
   return {};
 }
 
+void VerdictReceiver::on_successor(const Join& who, Elapsed now) {
+  std::erase_if(deaths_, [&](Death death) {
+    if (death.gateway != who.gateway || death.standby != who.standby) return false;
+    death.until = now;
+    checker_->on_death(death);
+    return true;
+  });
+}
+
 void VerdictReceiver::on_gone(Caller& caller) {
   const std::lock_guard lock(mutex_);
   if (caller.ready && !caller.done) ++figures_.interruptions;
+  // One that the run hangs up on has lived, and owes its verdicts.
+  if (caller.reported_at && !caller.done && !hanging_up_) {
+    deaths_.push_back({caller.who->gateway, caller.who->standby, *caller.reported_at});
+    figures_.unreported += caller.unreported;
+  }
   if (!fleet_.scenario().cluster.standby) figures_.unanswered += caller.pending;
   caller.line.reset();
 }
@@ -155,6 +172,7 @@ GatewayFigures VerdictReceiver::finish() {
   if (acceptor_.joinable()) acceptor_.join();
   {
     const std::lock_guard lock(mutex_);
+    hanging_up_ = true;
     for (const Caller& caller : callers_) {
       if (caller.line) caller.line->hang_up();
     }
@@ -162,6 +180,7 @@ GatewayFigures VerdictReceiver::finish() {
   for (Caller& caller : callers_) {
     if (caller.thread.joinable()) caller.thread.join();
   }
+  for (const Death& death : std::exchange(deaths_, {})) checker_->on_death(death);
   return figures_;
 }
 

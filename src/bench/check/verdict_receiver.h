@@ -13,6 +13,8 @@ struct GatewayFigures {
   Histogram behind;  // How far the simulator trailed its sensors, sampled after the warm-up.
   std::uint64_t unanswered = 0;  // Offered to a process that ended before the verdict came.
   std::uint64_t interruptions = 0;
+  // Verdicts on a backlog that a process may have given between its last report and its death.
+  std::uint64_t unreported = 0;
   bool pushed_back = false;  // A gateway was full.
   Duration clock_error_bound{};
   std::string rejection;
@@ -53,6 +55,8 @@ class VerdictReceiver {
     bool writing = false;
     bool done = false;
     std::uint64_t pending = 0;
+    std::uint64_t unreported = 0;
+    std::optional<Elapsed> reported_at;
     std::jthread thread;
   };
 
@@ -64,6 +68,7 @@ class VerdictReceiver {
   Result<> on_ready(Caller& caller);
   Result<> on_report(Caller& caller, VerdictReport report);
   void on_gone(Caller& caller);
+  void on_successor(const Join& who, Elapsed now);
 
   const Fleet& fleet_;
   const Welcome welcome_;
@@ -74,8 +79,10 @@ class VerdictReceiver {
   mutable std::mutex mutex_;
   std::optional<Instant> origin_;
   Checker* checker_ = nullptr;
+  bool hanging_up_ = false;
   GatewayFigures figures_;
   std::list<Caller> callers_;
+  std::vector<Death> deaths_;  // Of processes that have no successor yet.
   std::jthread acceptor_;
 };
 

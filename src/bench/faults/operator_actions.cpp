@@ -1,5 +1,7 @@
 #include "bench/faults/operator_actions.h"
 
+#include <ranges>
+
 namespace freezeframe::bench {
 
 OperatorActions::OperatorActions(Stage stage)
@@ -15,7 +17,7 @@ OperatorActions::OperatorActions(Stage stage)
   const Between<Duration> offset = stage_.fleet.scenario().cluster.clock_offset;
   if (offset.least == 0ns && offset.most == 0ns) return;
   for (std::uint32_t gateway = 0; gateway < stage_.fleet.gateways(); ++gateway) {
-    stage_.checker.on_wrong_clock(gateway);
+    stage_.checker.on_wrong_clock(gateway, std::max(-offset.least, offset.most));
   }
 }
 
@@ -48,9 +50,59 @@ void OperatorActions::begin(const Strike& strike) {
 
 void OperatorActions::tell_the_checker(const Strike& strike) {
   const Event& event = event_of(strike);
-  for (const std::uint32_t gateway : strike.gateways) {
-    if (event.fault == Fault::clock_step) stage_.checker.on_wrong_clock(gateway);
+  // The clocks of two nodes can outvote a gateway's.
+  for (std::uint32_t gateway = 0;
+       event.fault == Fault::clock_step && gateway < stage_.fleet.gateways(); ++gateway) {
+    if (strike.seats.size() < 2 && std::ranges::count(strike.gateways, gateway) == 0) continue;
+    stage_.checker.on_wrong_clock(gateway, std::chrono::abs(event.by));
   }
+  const std::vector<Outage> outages = outages_of(strike);
+  for (const Outage& outage : outages) stage_.checker.on_outage(outage);
+  // On a busy machine it may end later than planned.
+  stage_.schedule.at(strike.when.until, [this, outages] {
+    for (Outage outage : outages) {
+      outage.until = stage_.schedule.now();
+      stage_.checker.on_outage(outage);
+    }
+    return Result<>{};
+  });
+}
+
+// With the faults that run into it, of those that can stop a group or slow a gateway's acks.
+Outage OperatorActions::span_of(const Strike& strike) const {
+  const auto stalls = [this](const Strike& other) {
+    const Event& event = event_of(other);
+    const auto shares_a_group = [&](const Strike& third) {
+      return &third != &other && third.when.from <= other.when.until &&
+             other.when.from <= third.when.until &&
+             std::ranges::find_first_of(third.seats, other.seats, {}, &Seat::group, &Seat::group) !=
+                 third.seats.end();
+    };
+    return event.target == Target::group || event.target == Target::all ||
+           event.target == Target::gateway || std::ranges::any_of(strikes_, shares_a_group);
+  };
+  Elapsed first = strike.when.from;
+  for (const Strike& other : std::views::reverse(strikes_)) {
+    if (other.when.from < first && first <= other.when.until + reopening && stalls(other))
+      first = other.when.from;
+  }
+  Elapsed last = strike.when.until;
+  for (const Strike& other : strikes_) {
+    const bool holds_this_one = !other.seats.empty() || other.gateways == strike.gateways;
+    if (other.when.from <= last + reopening && last < other.when.until && holds_this_one &&
+        stalls(other))
+      last = other.when.until;
+  }
+  return {.from = strike.when.from,
+          .until = strike.when.until,
+          .dead = kills(event_of(strike).fault),
+          .stalled_before = strike.when.from - first,
+          .stalled_after = last - strike.when.until};
+}
+
+std::vector<Outage> OperatorActions::outages_of(const Strike& strike) const {
+  const Event& event = event_of(strike);
+  std::vector<Outage> outages;
   const bool cut = event.fault == Fault::cut;
   const bool mutes = cut && event.direction != Direction::in && event.from != Counterpart::gateways;
   const bool silences = event.fault == Fault::pause || kills(event.fault) || mutes;
@@ -64,10 +116,12 @@ void OperatorActions::tell_the_checker(const Strike& strike) {
       const bool struck = std::ranges::count(strike.gateways, gateway) > 0 &&
                           (both || standby == stage_.receiver.standby_writes(gateway));
       if (!deafens && !(struck && silences)) continue;
-      stage_.checker.on_outage(
-          {gateway, standby, strike.when.from, strike.when.until, kills(event.fault)});
+      Outage& outage = outages.emplace_back(span_of(strike));
+      outage.gateway = gateway;
+      outage.standby = standby;
     }
   }
+  return outages;
 }
 
 void OperatorActions::tell_the_read_back(const Strike& strike) {

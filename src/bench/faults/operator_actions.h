@@ -38,6 +38,8 @@ class OperatorActions {
   const Event& event_of(const Strike& strike) const;
   void begin(const Strike& strike);
   void tell_the_checker(const Strike& strike);
+  std::vector<Outage> outages_of(const Strike& strike) const;
+  Outage span_of(const Strike& strike) const;
   void tell_the_read_back(const Strike& strike);
   void operate(std::function<Result<>()> operation);
 

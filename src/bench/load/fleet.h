@@ -56,6 +56,7 @@ class alignas(64) SimulatedSensor {
   std::uint32_t gateway() const { return gateway_; }
   Duration delay() const { return delay_; }
   bool always_locked() const { return kind().locked && script() == nullptr; }
+  bool is_scripted() const { return script() != nullptr; }
   bool times_rise() const { return script() == nullptr || !script()->clock_steps_back(); }
 
   // Whether each regular record of the two is taken, and arrives, at the same time and just once.

@@ -155,6 +155,7 @@ struct Scenario {
   Duration warmup = 3s;
   Duration duration = 30s;
   std::optional<double> read_back_rate;  // Records a second from each position, away from faults.
+  std::optional<Duration> stall_max;     // A longer stall fails the run.
   ClusterShape cluster;
   std::vector<SensorClass> sensors{1};
   std::vector<ChainClass> chains;

@@ -66,22 +66,25 @@ Duration longest_stall(const Report& report) {
   return report.reads.stable.count > 0 ? report.reads.longest_stall : report.writes.ack.max;
 }
 
-// Whether its events may leave a record with no verdict: by killing a gateway, by making one of a
-// pair take over, or by taking a gateway or a majority of a group for good.
+// Whether its events leave records with no verdict, by taking a gateway or a majority of a group
+// for good.
 bool may_strand_records(const Scenario& scenario) {
   std::size_t lasting = 0;
   for (const Occurrence& occurrence : scenario.occurrences()) {
     const Event& event = scenario.events[occurrence.event];
     const bool ends = occurrence.until < scenario.end();
-    const bool kills = event.fault == Fault::kill || event.fault == Fault::power_loss;
-    if (event.target == Target::gateway || event.target == Target::all) {
-      if (kills || scenario.cluster.standby || !ends) return true;
-    }
+    if ((event.target == Target::gateway || event.target == Target::all) && !ends) return true;
     if (event.target == Target::sensors || event.target == Target::none) continue;
     if (event.fault == Fault::replace || ends) continue;
     lasting += event.target == Target::group ? event.count : 1;
   }
   return lasting > 1;
+}
+
+bool strikes_gateways(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.events, [](const Event& event) {
+    return event.target == Target::gateway || event.target == Target::all;
+  });
 }
 
 Json quantiles(const Histogram& histogram) {
@@ -266,8 +269,18 @@ std::vector<std::string> Report::failures() const {
   fail_on(checks.too_old_to_check,
           "answers came too late to be checked, so the check is incomplete");
   fail_on(read_backs_owed(), "read-backs were missed, so the check is incomplete");
-  if (writes.interruptions == 0 && !may_strand_records(scenario)) {
-    fail_on(unaccounted(), "records got no verdict");
+  fail_on(findings.effects_wrongly_rejected,
+          "effects were rejected though their causes were saved");
+  if (!may_strand_records(scenario) && findings.without_verdict > writes.unreported) {
+    fail_on(findings.without_verdict, "records got no verdict");
+  }
+  if (scenario.stall_max && longest_stall(*this) > *scenario.stall_max) {
+    reasons.push_back(fmt::format("reads stalled for {}, and `stall_max` is {}",
+                                  describe_duration(longest_stall(*this)),
+                                  format_duration(*scenario.stall_max)));
+  }
+  if (writes.interruptions == 0 && !may_strand_records(scenario) &&
+      !(scenario.cluster.standby && strikes_gateways(scenario))) {
     fail_on(checks.digests_with_unacked_records, "digests count records that were never acked");
   }
   if (!kept_its_rate()) {
@@ -315,6 +328,7 @@ std::string as_json(const Report& report) {
                   {"rejected_in_outage", findings.rejected_in_outage},
                   {"stored_unacked", findings.stored_unacked},
                   {"missed", report.unaccounted()},
+                  {"without_verdict", findings.without_verdict},
                   {"lost_on_the_way", findings.lost_on_the_way},
                   {"pictures", report.reads.answered},
                   {"refused", refused(report)},
@@ -324,6 +338,7 @@ std::string as_json(const Report& report) {
                   {"records_checked", findings.records_checked},
                   {"causal_links_checked", findings.links_checked},
                   {"effects_without_cause", findings.effects_without_cause},
+                  {"effects_wrongly_rejected", findings.effects_wrongly_rejected},
                   {"wrong_answers", wrong_answers(report)},
                   {"lost_saved", findings.lost_saved},
                   {"answer_lag_ms", quantiles(report.reads.answer)},

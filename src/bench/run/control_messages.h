@@ -41,8 +41,9 @@ struct Start {
 
 struct VerdictReport {
   SimulatedGateway::News news;
-  std::uint64_t pending = 0;  // Records offered that have no verdict yet.
-  bool writing = false;       // Rather than standing by.
+  std::uint64_t pending = 0;     // Records offered that have no verdict yet.
+  std::uint64_t unreported = 0;  // See `GatewayFigures`.
+  bool writing = false;          // Rather than standing by.
   bool full = false;
   Duration behind{};
   Duration frozen_for{};  // For so long before `now`, no thread of the process ran.

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <thread>
 
+#include "bench/check/outages.h"
 #include "bench/faults/faulty_disk.h"
 #include "bench/faults/faulty_link.h"
 #include "bench/report/cpu_time.h"
@@ -66,10 +67,13 @@ class Reporter {
     const Elapsed now = clock_.now() - origin_;
     if (switches_ != nullptr) switches_->writing = status.groups_writing > 0;
     SimulatedGateway::News news = gateway.take_news();
+    // Records that had waited this long are beyond what a death excuses by their time of arrival.
+    const std::uint64_t unreported = news.ack.max > unspooled ? 4 * news.ack.count : 0;
     acks_.merge(std::exchange(news.ack, {}));
     if (last || ++reports_ % reports_per_histogram == 0) std::swap(news.ack, acks_);
     return link_.tell(VerdictReport{.news = std::move(news),
                                     .pending = status.pending,
+                                    .unreported = unreported,
                                     .writing = status.groups_writing > 0,
                                     .full = status.buffered_bytes >= GatewayOptions{}.buffer_bytes,
                                     .behind = gateway.behind(),

@@ -103,14 +103,14 @@ class AnswerCheckerTest : public testing::Test {
 };
 
 TEST_F(AnswerCheckerTest, PassesAnHonestStore) {
-  ack_all(0, 20);
+  ack_all(0, 1000);
   EXPECT_TRUE(accepts_picture(-1ns, {}));
   EXPECT_TRUE(accepts_picture(10ms, ticks(10, 11)));
   EXPECT_TRUE(accepts_picture(11ms - 1ns, ticks(10, 11)));
   EXPECT_TRUE(accepts(3ms, 7ms, records_of(ticks(4, 8))));
   EXPECT_TRUE(accepts(3100us, 3900us, {}));
   const Findings findings = checker_.finish();
-  EXPECT_EQ(findings.saved(), 80);
+  EXPECT_EQ(findings.saved(), 4000);
   EXPECT_EQ(findings.records_read_back, 16);
   EXPECT_THAT(findings.examples, testing::IsEmpty());
 }
@@ -220,17 +220,37 @@ TEST_F(AnswerCheckerTest, ARetryMayBeUnknownButNotInvalid) {
 }
 
 TEST_F(AnswerCheckerTest, ExcusesOnlyTheLateRecordsOfAGatewayThatWasSilentForItsGrace) {
-  tell(0, 3, Verdict::late);  // Before the outage began.
-  checker_.on_outage({.from = 5ms, .until = 405ms});
-  for (const Number number : {4, 5, 904}) tell(0, number, Verdict::late);
+  checker_.on_outage({.from = 100ms, .until = 600ms});
+  for (const Number number : {96, 100, 700}) tell(0, number, Verdict::late);
   EXPECT_EQ(checker_.finish().rejected_in_outage, 3);
-  tell(0, 905, Verdict::late);
-  tell(0, 6, Verdict::invalid);
-  tell(3, 6, Verdict::late);  // Of another gateway.
+  tell(0, 50, Verdict::late);  // It was due its ack before the outage began.
+  tell(0, 701, Verdict::late);
+  tell(0, 106, Verdict::invalid);
+  tell(3, 106, Verdict::late);  // Of another gateway.
   const Findings findings = checker_.finish();
   EXPECT_EQ(findings.on_time_rejected, 4);
   EXPECT_EQ(findings.on_time_rejected_with_reason, 0);
   EXPECT_EQ(findings.rejected_in_outage, 3);
+}
+
+TEST_F(AnswerCheckerTest, AWrongGatewayClockExcusesNoMoreThanItsError) {
+  checker_.on_wrong_clock(0, 1ms);
+  tell(0, 1, Verdict::late);
+  EXPECT_EQ(checker_.finish().on_time_rejected_with_reason, 0);
+  checker_.on_wrong_clock(0, 2ms);
+  tell(0, 2, Verdict::late);
+  EXPECT_EQ(checker_.finish().on_time_rejected_with_reason, 1);
+}
+
+TEST_F(AnswerCheckerTest, MissesEachRecordWithNoVerdictUnlessItsGatewayDied) {
+  for (const Shown& row : ticks(0, 1000)) {
+    const bool unheard = row.sensor == 0 && row.number >= 450 && row.number < 700;
+    if (!unheard && row.number != 10 && row.number != 20) ack(row.sensor, row.number);
+  }
+  checker_.retire_before(900ms);
+  for (SensorIndex sensor = 0; sensor < sensor_count; ++sensor) tell(sensor, 20, Verdict::late);
+  checker_.on_death({.from = 500ms, .until = 700ms});
+  EXPECT_EQ(checker_.finish().without_verdict, sensor_count);  // Record 10 of each.
 }
 
 TEST_F(AnswerCheckerTest, StillKnowsAQuietSensorsLastRecordAfterForgetting) {
@@ -282,6 +302,18 @@ TEST_F(ChainTest, CatchesAnEffectThatWasNotLifted) {
   ack(cause_.sensor, cause_.number);
   ack_effect(-1ns, 0);
   EXPECT_EQ(checker_.finish().effects_without_cause, 1);
+}
+
+TEST_F(ChainTest, CatchesAnEffectThatIsRejectedThoughItsCauseIsSaved) {
+  ack(cause_.sensor, cause_.number);
+  tell(effect_.sensor, effect_.number, Verdict::cause_rejected);
+  EXPECT_EQ(checker_.finish().effects_wrongly_rejected, 1);
+}
+
+TEST_F(ChainTest, PassesAnEffectThatIsRejectedWithItsCause) {
+  tell(cause_.sensor, cause_.number, Verdict::late);
+  tell(effect_.sensor, effect_.number, Verdict::cause_rejected);
+  EXPECT_EQ(checker_.finish().effects_wrongly_rejected, 0);
 }
 
 TEST_F(ChainTest, CatchesAnEffectWhoseCauseWasRejected) {

@@ -11,10 +11,10 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using enum Coverage::Outcome;
 
-bool excuses(bool paired, const std::vector<Outage>& all) {
-  Outages outages(paired);
+bool excuses(bool paired, const std::vector<Outage>& all, Elapsed arrival = 1550ms) {
+  Outages outages({.standby = paired});
   for (const Outage& outage : all) outages.add(outage);
-  return outages.excuse(1050ms);
+  return outages.excuse_late(arrival);
 }
 
 constexpr Outage long_pause{.from = 1s, .until = 2s};
@@ -27,7 +27,30 @@ TEST(Outages, APauseWithinTheGraceExcusesNothing) {
   EXPECT_TRUE(excuses(false, {{.from = 1s, .until = 1300ms}, {.from = 1290ms, .until = 1600ms}}));
 }
 
-TEST(Outages, ARestartExcusesNothing) {
+TEST(Outages, ASilenceExcusesOnlyWhatArrivedInItOrJustAfter) {
+  EXPECT_FALSE(excuses(false, {long_pause}, 900ms));
+  EXPECT_TRUE(excuses(false, {long_pause}, 2100ms));
+  EXPECT_FALSE(excuses(false, {long_pause}, 2101ms));
+  EXPECT_TRUE(excuses(false, {{.from = 1s, .until = 2s, .stalled_before = 100ms}}, 900ms));
+}
+
+TEST(Outages, OnlyADeathExcusesAMissingVerdict) {
+  Outages alone({});
+  alone.add(long_pause);
+  EXPECT_FALSE(alone.excuse_no_verdict(1500ms));
+  Outages pair({.standby = true});
+  for (Outages* outages : {&alone, &pair}) {
+    outages->add(Death{.from = 1s, .until = 2s});
+    EXPECT_FALSE(outages->excuse_no_verdict(700ms));
+    EXPECT_TRUE(outages->excuse_no_verdict(900ms));
+    EXPECT_EQ(outages->excuse_no_verdict(1500ms), outages == &alone);
+    EXPECT_FALSE(outages->excuse_no_verdict(2001ms));
+  }
+  pair.add(Death{.standby = true, .from = 1200ms});
+  EXPECT_TRUE(pair.excuse_no_verdict(1500ms));
+}
+
+TEST(Outages, ARestartExcusesNothingThatArrivesAfterTheDeath) {
   EXPECT_FALSE(excuses(false, {death}));
   EXPECT_FALSE(excuses(true, {death, {.standby = true, .from = 1s, .until = 2s, .dead = true}}));
 }
@@ -63,15 +86,24 @@ TEST(Coverage, NoFaultExcusesAMajorityOrAReadThatWasPutOff) {
   EXPECT_THAT(as_text(report_after({}, true)), HasSubstr("INCOMPLETE: 3 read-backs"));
 }
 
-TEST(Report, APausedGatewayStillOwesEveryVerdict) {
-  const auto failures_after = [](Fault fault) {
+TEST(Report, OnlyAGatewayThatIsOutForGoodOwesNoVerdicts) {
+  const auto failures_after = [](Fault fault, std::optional<Duration> lasts) {
     Report report;
-    report.scenario.events = {{.lasts = 1s, .fault = fault, .target = Target::gateway}};
-    report.checks.findings.taken = 1;
+    report.scenario.events = {{.lasts = lasts, .fault = fault, .target = Target::gateway}};
+    report.checks.findings.without_verdict = 1;
     return report.failures();
   };
-  EXPECT_THAT(failures_after(Fault::pause), ElementsAre("1 records got no verdict"));
-  EXPECT_THAT(failures_after(Fault::kill), IsEmpty());
+  EXPECT_THAT(failures_after(Fault::pause, 1s), ElementsAre("1 records got no verdict"));
+  EXPECT_THAT(failures_after(Fault::kill, 1s), ElementsAre("1 records got no verdict"));
+  EXPECT_THAT(failures_after(Fault::pause, std::nullopt), IsEmpty());
+}
+
+TEST(Report, FailsOnAStallPastTheScenariosBound) {
+  Report report{.scenario = {.stall_max = 20ms}};
+  report.writes.ack.add(20ms);
+  EXPECT_THAT(report.failures(), IsEmpty());
+  report.writes.ack.add(21ms);
+  EXPECT_THAT(report.failures(), ElementsAre(HasSubstr("reads stalled for 21")));
 }
 
 }  // namespace

@@ -1,0 +1,60 @@
+#include "check/outages.h"
+
+#include <algorithm>
+
+#include "base/host.h"
+
+namespace freezeframe::sim {
+namespace {
+
+// From the end of an outage until the gateway has new streams.
+constexpr Duration reopening = 100ms;
+
+// Some round trips and syncs.
+constexpr Duration margin = 5ms;
+
+}  // namespace
+
+// A gateway that is back for less than a period may have sent nothing, so the silence goes on.
+void Outages::on_out(std::size_t gateway, Instant now, bool dead) {
+  std::vector<Span>& spans = spans_.at(gateway);
+  if (spans.empty() || now > spans.back().until + site_.batch_period + margin) {
+    spans.push_back({now, now});
+  }
+  spans.back().until = now;
+  spans.back().dead |= dead;
+}
+
+bool Outages::may_close_streams(const Span& span) const {
+  return (span.dead && site_.script) ||
+         span.until - span.from + site_.batch_period + margin >= site_.grace;
+}
+
+bool Outages::excuse(Instant arrival, Duration unacked) const {
+  const auto excuses = [&](const std::vector<Span>& spans) {
+    Instant closed_until = beginning_of_time;
+    for (const Span& span : spans) {
+      // While one of a pair is out, the other's shortest outage may be the last of a long silence.
+      if (site_.gateways == 1 && !may_close_streams(span) && span.from > closed_until) continue;
+      const Duration awaited = span.dead && site_.script ? site_.grace : 0ns;
+      closed_until = std::max(closed_until, span.until + awaited + reopening);
+      if (span.from - unacked <= arrival && arrival <= closed_until) return true;
+    }
+    return false;
+  };
+  return std::ranges::all_of(spans_, excuses);
+}
+
+Instant Outages::held_until() const {
+  Instant latest = beginning_of_time;
+  for (const std::vector<Span>& spans : spans_) {
+    if (spans.empty()) continue;
+    const Span& last = spans.back();
+    const bool awaits_grace = last.dead && (site_.script || site_.gateways > 1);
+    latest = std::max(latest, awaits_grace ? last.until + site_.grace
+                                           : std::min(last.until, last.from + site_.grace));
+  }
+  return latest;
+}
+
+}  // namespace freezeframe::sim

@@ -1,0 +1,45 @@
+// When one site's gateways were stopped or cut off, and what that excuses. Nothing else excuses the
+// rejection of an on-time record (P10), or a frontier that stands still (P12).
+#pragma once
+
+#include <vector>
+
+#include "freezeframe/time.h"
+
+namespace freezeframe::sim {
+
+class Outages {
+ public:
+  struct Site {
+    std::size_t gateways = 1;
+    bool script = false;  // Its successor cannot take its streams over.
+    Duration grace{};
+    Duration batch_period{};  // The longest.
+  };
+
+  explicit Outages(const Site& site) : site_(site), spans_(site.gateways) {}
+
+  // Told often, for as long as it lasts.
+  void on_out(std::size_t gateway, Instant now, bool dead);
+
+  // Whether the site's streams may have been closed with this record still to be saved. A record
+  // waits up to `unacked` for its ack.
+  bool excuse(Instant arrival, Duration unacked) const;
+
+  // Up to when the frontier has had a reason to wait for this site.
+  Instant held_until() const;
+
+ private:
+  struct Span {
+    Instant from;
+    Instant until;
+    bool dead = false;
+  };
+
+  bool may_close_streams(const Span& span) const;
+
+  Site site_;
+  std::vector<std::vector<Span>> spans_;  // For each gateway.
+};
+
+}  // namespace freezeframe::sim
