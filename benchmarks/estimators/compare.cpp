@@ -55,7 +55,8 @@ Estimator least_of_a_second(double /*rate*/) {
 Estimator tracker(double rate, double declared_rate) {
   const auto state = std::make_shared<gateway::ClockTracker>(Timing{declared_rate * rate}, 0);
   return [state](const Arrival& arrival) {
-    return state->observe(arrival.time, arrival.seq, true, arrival.at, {lateness, 100ms});
+    return state->observe(arrival.time, arrival.seq, gateway::ClockClaim(flag::unlocked),
+                          arrival.at, {lateness, 100ms});
   };
 }
 

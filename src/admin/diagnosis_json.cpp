@@ -84,7 +84,8 @@ Json clock_json(const TrackedClock& clock) {
   return {{"sensor", clock.sensor},
           {"offset_ns", clock.report.offset.count()},
           {"drift_ppm", clock.report.drift_ppm},
-          {"uncertainty_ns", clock.report.uncertainty.count()}};
+          {"uncertainty_ns",
+           clock.report.uncertainty ? Json(clock.report.uncertainty->count()) : Json()}};
 }
 
 template <class T>

@@ -55,15 +55,24 @@ void append_channels(std::string& out, const std::vector<Channel>& channels) {
   }
 }
 
+std::string nanos_json(std::optional<Duration> span) {
+  return span ? std::to_string(span->count()) : "null";
+}
+
+std::string span_cell(std::optional<Duration> span) {
+  return span ? describe_duration(*span) : "-";
+}
+
 void append_clock(std::string& out, const Sensor& sensor, const ClockReport* clock) {
   fmt::format_to(std::back_inserter(out), R"({{"state":"{}",)", clock_state(sensor, clock));
   if (clock == nullptr) {
-    out += R"("offset_ns":null,"drift_ppm":null,"uncertainty_ns":null})";
+    out += R"("offset_ns":null,"drift_ppm":null,"uncertainty_ns":null,"delay_ns":null})";
     return;
   }
   fmt::format_to(std::back_inserter(out), R"("offset_ns":{},"drift_ppm":)", clock->offset.count());
   append_number(out, clock->drift_ppm, Notation::json);
-  fmt::format_to(std::back_inserter(out), R"(,"uncertainty_ns":{}}})", clock->uncertainty.count());
+  fmt::format_to(std::back_inserter(out), R"(,"uncertainty_ns":{},"delay_ns":{}}})",
+                 nanos_json(clock->uncertainty), nanos_json(clock->delay));
 }
 
 }  // namespace
@@ -91,17 +100,17 @@ const RejectionReport* SensorListing::rejections_of(SensorId id) const {
 }
 
 std::string SensorListing::table(std::span<const SensorId> ids) const {
-  Table table(
-      {"SENSOR", "GROUP", "RATE", "CLOCK", "OFFSET", "DRIFT", "UNCERTAINTY", "CHANNELS", "TAGS"});
+  Table table({"SENSOR", "GROUP", "RATE", "DELAY", "CLOCK", "OFFSET", "DRIFT", "UNCERTAINTY",
+               "CHANNELS", "TAGS"});
   for (const SensorId id : ids) {
     const Sensor& sensor = *dataset_.find(id);
     const ClockReport* clock = clock_of(id);
     table.add({written(sensor.name, Notation::table), std::to_string(raw(sensor.group)),
                sensor.timing.rate > 0 ? fmt::format("{:g}/s", sensor.timing.rate) : "-",
-               clock_state(sensor, clock),
+               clock != nullptr ? span_cell(clock->delay) : "-", clock_state(sensor, clock),
                clock != nullptr ? describe_duration(clock->offset) : "-",
                clock != nullptr ? fmt::format("{:.1f} ppm", clock->drift_ppm) : "-",
-               clock != nullptr ? describe_duration(clock->uncertainty) : "-",
+               clock != nullptr ? span_cell(clock->uncertainty) : "-",
                channel_names(sensor.schema->channels), notes_on(sensor, rejections_of(id))});
   }
   return table.take();

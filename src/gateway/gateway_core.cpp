@@ -376,10 +376,7 @@ std::optional<SensorId> Core::report_clocks(SensorId next, std::vector<ClockRepo
     if (place.outlet == nullptr || place.outlet->standing_by()) continue;
     --left;
     const ClockTracker& clock = place.outlet->sensors().clock(place.index);
-    if (const auto estimate = clock.estimate()) {
-      clocks.push_back({SensorId{id}, clock.corrects(), estimate->offset, estimate->drift * 1e6,
-                        estimate->uncertainty});
-    }
+    if (const auto report = clock.report(SensorId{id})) clocks.push_back(*report);
   }
   return id < places_.size() ? std::optional(SensorId{id}) : std::nullopt;
 }

@@ -114,7 +114,7 @@ void Sensors::open_window(std::uint32_t index, Instant seal) {
 Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags) {
   ClockTracker& clock = clocks_[index];
   const bool unlocked = (flags & flag::unlocked) != 0;
-  const Instant base = clock.observe(offer.time, offer.key.seq, unlocked,
+  const Instant base = clock.observe(offer.time, offer.key.seq, ClockClaim(flags),
                                      context_.clock - offer.waited, context_.limits);
   Lane& lane = lanes_[index];
   const bool trusted = !unlocked && !clock.corrects() && clock.steady();

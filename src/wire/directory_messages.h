@@ -135,7 +135,9 @@ struct ClockReport {
   bool tracked = false;  // Its records are being corrected.
   Duration offset{};     // The sensor's clock minus true time.
   double drift_ppm = 0;
-  Duration uncertainty{};
+  Duration scatter{};                   // Of the least delays.
+  std::optional<Duration> delay;        // Of the path, if it can be told from the offset.
+  std::optional<Duration> uncertainty;  // The most that `offset` may be off, if that is known.
 };
 
 struct RejectionReport {

@@ -29,6 +29,11 @@ constexpr Duration fall_max = 50us;
 
 constexpr std::uint8_t beats_for_a_step = 8;
 
+// A real device's delay varies by this much, so arrivals cannot improve on a clock that is as good.
+constexpr Duration measurable_min = 1ms;
+
+constexpr std::size_t windows_for_scatter = 8;
+
 }  // namespace
 
 ClockTracker::ClockTracker(const Timing& timing, std::uint32_t stagger)
@@ -41,9 +46,13 @@ Duration ClockTracker::excess_at(SensorTime time) const {
                     excess_);
 }
 
+// As arrivals would have it, whatever bound the clock states.
+Duration ClockTracker::correction_at(SensorTime time) const {
+  return corrects_ ? line_.at(time) + excess_at(time) : 0ns;
+}
+
 Instant ClockTracker::base_of(SensorTime time) const {
-  const Instant as_given{time.time_since_epoch()};
-  return corrects_ ? as_given + line_.at(time) + excess_at(time) : as_given;
+  return Instant{time.time_since_epoch() + within_bound(correction_at(time))};
 }
 
 Duration ClockTracker::path_delay() const {
@@ -56,7 +65,8 @@ void ClockTracker::consider_step(SensorTime time, std::uint64_t seq, Instant arr
                                  const ClockLimits& limits) {
   const bool had_rhythm = std::exchange(beats_, 0) >= beats_for_a_step;
   const Duration step = off_rhythm(time, seq);
-  const Duration delay = arrival - base_of(time) - path_delay();
+  const Duration delay =
+      arrival - Instant{time.time_since_epoch() + correction_at(time)} - path_delay();
   const Duration usual = std::min(past_->spread, limits.lateness) + rhythm_slack;
   const Duration likely_max = std::max(usual, limits.lateness);
   const bool fits_as_it_is = delay >= -rhythm_slack && delay <= usual;
@@ -73,10 +83,10 @@ void ClockTracker::consider_step(SensorTime time, std::uint64_t seq, Instant arr
   past_->jump = -step;
 }
 
-void ClockTracker::turn_window(SensorTime time, bool unlocked, Instant arrival,
+void ClockTracker::turn_window(SensorTime time, ClockClaim claim, Instant arrival,
                                const ClockLimits& limits) {
   if (count_ > 0 && end_window(limits)) count_ = 0;
-  if (unlocked != unlocked_) change_lock(time, unlocked);
+  if (claim != claim_ || past_->inherited) take_claim(time, claim, limits);
   if (corrects_ && !acquiring_ && arrival - last_arrival_ > silence_max) {
     acquiring_ = true;
     count_ = 0;
@@ -90,21 +100,43 @@ void ClockTracker::turn_window(SensorTime time, bool unlocked, Instant arrival,
   window_end_ = acquiring_ ? beginning_of_time : past_->first_arrival + past_->window_length;
 }
 
-// While a clock is locked, its envelope is the path's delay.
+// While a clock is taken at its word, its envelope is the path's delay.
 void ClockTracker::learn_path_delay() {
   if (corrects_ || acquiring_ || past_->envelope.empty()) return;
-  past_->locked_delay = past_->envelope.fit(last_time_, 0).offset;
+  const ClockLine envelope = past_->envelope.fit(last_time_, 0);
+  past_->locked_delay = envelope.offset;
+  past_->path_error = noise(envelope) + claim_.bound().value_or(0ns);
 }
 
-void ClockTracker::change_lock(SensorTime time, bool unlocked) {
-  unlocked_ = unlocked;
+bool ClockTracker::knows_path() const {
+  const bool can_learn = !corrects_ && !acquiring_ && (count_ > 0 || !past_->envelope.empty());
+  return past_->timing.path_delay || past_->locked_delay || can_learn;
+}
+
+// With the path unknown, a correction would be the path's delay as likely as the clock's error. So
+// a clock that cannot be off by more than the lateness is then better left alone.
+void ClockTracker::take_claim(SensorTime time, ClockClaim claim, const ClockLimits& limits) {
+  const Duration stated = claim.bound().value_or(Duration::max());
+  const bool believed = stated <= measurable_min || (stated <= limits.lateness && !knows_path());
+  const bool doubted = claim.unlocked() && !believed;
+  if (doubted != doubted_) change_trust(time, doubted);
+  claim_ = claim;
+  bound_ = believed ? 0ns : stated;
+}
+
+void ClockTracker::change_trust(SensorTime time, bool doubted) {
+  doubted_ = doubted;
   learn_path_delay();
   if (past_->timing.clock == ClockKind::tracked) return;
-  if (unlocked && past_->inherited) return;
-  if (unlocked && count_ > 0 && !past_->locked_delay) past_->locked_delay = lowest_;
+  if (doubted && past_->inherited) return;
+  if (doubted && count_ > 0 && !past_->locked_delay) {
+    past_->locked_delay = lowest_;
+    // So few samples may all have been delayed.
+    past_->path_error = std::chrono::abs(lowest_) + claim_.bound().value_or(0ns);
+  }
   // A clock that has just lost its lock is still right, so it needs no fresh estimate.
-  corrects_ = unlocked && past_->locked_delay.has_value();
-  acquiring_ = unlocked && !corrects_;
+  corrects_ = doubted && past_->locked_delay.has_value();
+  acquiring_ = doubted && !corrects_;
   line_ = {time};
   excess_ = past_->granted = Duration::zero();
   past_->inherited = false;
@@ -122,8 +154,8 @@ bool ClockTracker::end_window(const ClockLimits& limits) {
     return (spell && arrivals_are_steady() && estimate_afresh(limits)) || whole;
   }
   if (count_ < window_records_min) return false;
-  discount_outlier();
   past_->spread = highest_ - lowest_;
+  discount_outlier();
   if (corrects_) {
     follow(limits);
   } else {
@@ -169,7 +201,7 @@ void ClockTracker::follow(const ClockLimits& limits) {
     past_->in_doubt = true;
   }
   past_->envelope.add(least_sample());
-  const Duration current = line_.at(last_time_) + excess_at(last_time_);
+  const Duration current = correction_at(last_time_);
   const Duration highest =
       ClockLine{line_.anchor, line_.offset + excess_, drift_max}.at(last_time_);
   line_ = past_->envelope.fit(last_time_, line_.slope);
@@ -207,7 +239,8 @@ void ClockTracker::shift(Duration by) {
   std::optional<Duration>& locked_delay = past_->locked_delay;
   if (locked_delay && !fitted(*locked_delay)) *locked_delay += by;
   if (corrects_ && last_arrival_ != Instant{} &&
-      fitted(last_arrival_ - base_of(last_time_) - path_delay())) {
+      fitted(last_arrival_ - Instant{last_time_.time_since_epoch() + correction_at(last_time_)} -
+             path_delay())) {
     line_.offset += by;
   }
   past_->envelope.clear();
@@ -221,27 +254,60 @@ void ClockTracker::inherit(const Memory& memory) {
   if (corrects_ || (count_ > 0 && !acquiring_)) return;
   line_ = memory.line;
   past_->locked_delay = memory.path_delay;
+  past_->path_error = memory.path_error;
   past_->granted = memory.granted;
   past_->inherited = true;
   // It serves until this gateway has seen a spell of its own.
   corrects_ = acquiring_ = true;
-  if (past_->timing.clock != ClockKind::tracked) unlocked_ = true;
+  if (past_->timing.clock != ClockKind::tracked) doubted_ = true;
   window_end_ = beginning_of_time;
   count_ = 0;
 }
 
 ClockTracker::Memory ClockTracker::memory() const {
-  return {line_, past_->locked_delay, past_->granted};
+  return {line_, past_->locked_delay, past_->granted, past_->path_error};
 }
 
 std::optional<Duration> ClockTracker::take_jump() { return std::exchange(past_->jump, {}); }
 
-std::optional<ClockTracker::Estimate> ClockTracker::estimate() const {
+// Until there are windows enough to show how their least samples scatter, only the spread of all
+// samples bounds that.
+Duration ClockTracker::noise(const ClockLine& envelope) const {
+  const Duration scatter = 2 * past_->envelope.scatter(envelope);
+  return past_->envelope.size() < windows_for_scatter ? std::max(scatter, past_->spread) : scatter;
+}
+
+// Arrivals show only the path's delay minus the clock's offset. One has to be known, or taken on
+// the clock's word, to give the other.
+std::optional<ClockReport> ClockTracker::report(SensorId sensor) const {
   if (past_->envelope.empty()) return std::nullopt;
   const ClockLine envelope = past_->envelope.fit(last_time_, line_.slope);
-  const Duration known_delay = past_->timing.path_delay.value_or(Duration::zero());
-  const Duration offset = corrects_ ? -line_.at(last_time_) : known_delay - envelope.offset;
-  return Estimate{offset, -envelope.slope, past_->envelope.scatter(envelope)};
+  ClockReport report{.sensor = sensor,
+                     .tracked = corrects_,
+                     .drift_ppm = -envelope.slope * 1e6,
+                     .scatter = past_->envelope.scatter(envelope)};
+  const Duration measured = path_delay() - envelope.offset;
+  const bool configured = past_->timing.path_delay.has_value();
+  const bool believed = !corrects_ || bound_ == 0ns;
+  if (configured || (!believed && past_->locked_delay)) {
+    report.offset = believed ? measured : -within_bound(correction_at(last_time_));
+    report.delay = path_delay();
+    report.uncertainty = std::chrono::abs(report.offset - measured) + noise(envelope) +
+                         (configured ? 0ns : past_->path_error);
+  } else if (!believed) {
+    report.offset = -within_bound(correction_at(last_time_));
+  } else if (envelope.offset >= -rhythm_slack && envelope.offset <= path_delay_max) {
+    report.delay = std::max(envelope.offset, 0ns);
+  } else {
+    report.offset = -envelope.offset;  // No path explains it, so its word is false.
+    return report;
+  }
+  const std::optional<Duration> stated = claim_.bound();
+  if (stated && !(report.uncertainty && std::chrono::abs(measured) > *stated)) {
+    report.uncertainty = std::min(report.uncertainty.value_or(Duration::max()),
+                                  *stated + std::chrono::abs(report.offset));
+  }
+  return report;
 }
 
 }  // namespace freezeframe::gateway

@@ -5,9 +5,14 @@
 #include <memory>
 
 #include "freezeframe/catalog.h"
+#include "gateway/clock/clock_claim.h"
 #include "gateway/clock/envelope.h"
+#include "wire/directory_messages.h"
 
 namespace freezeframe::gateway {
+
+// No path is this slow, so a larger delay is an error of the clock.
+constexpr Duration path_delay_max = std::chrono::seconds(2);
 
 struct ClockLimits {
   Duration lateness{};
@@ -23,22 +28,17 @@ class ClockTracker {
     ClockLine line;
     std::optional<Duration> path_delay;
     Duration granted{};
-  };
-
-  struct Estimate {
-    Duration offset{};  // The sensor's clock minus the gateway's.
-    double drift = 0;
-    Duration uncertainty{};
+    Duration path_error{};
   };
 
   // `stagger` is any number that differs between sensors, so that their windows end apart.
   ClockTracker(const Timing& timing, std::uint32_t stagger);
 
   // Notes an arrival, and gives the record's base time.
-  Instant observe(SensorTime time, std::uint64_t seq, bool unlocked, Instant arrival,
+  Instant observe(SensorTime time, std::uint64_t seq, ClockClaim claim, Instant arrival,
                   const ClockLimits& limits) {
-    if (unlocked != unlocked_ || arrival >= window_end_) [[unlikely]] {
-      turn_window(time, unlocked, arrival, limits);
+    if (claim != claim_ || arrival >= window_end_) [[unlikely]] {
+      turn_window(time, claim, arrival, limits);
     }
     Duration line{};
     Duration rest{};
@@ -54,7 +54,7 @@ class ClockTracker {
     ++count_;
     last_time_ = time;
     last_arrival_ = arrival;
-    return base + rest;
+    return Instant{time.time_since_epoch() + within_bound(line + rest)};
   }
 
   // The base time that `time` would get now.
@@ -75,7 +75,9 @@ class ClockTracker {
 
   // The size of the latest fresh estimate or step, once.
   std::optional<Duration> take_jump();
-  std::optional<Estimate> estimate() const;
+
+  // Empty until a window has ended.
+  std::optional<ClockReport> report(SensorId sensor) const;
 
  private:
   // What only the end of a window needs.
@@ -86,8 +88,9 @@ class ClockTracker {
     Instant first_arrival;
     Envelope envelope;  // Of arrival minus sensor time.
     std::optional<Duration> locked_delay;
-    Duration spread{};   // Of the arrivals in the last window.
-    Duration granted{};  // The sum of fresh estimates.
+    Duration path_error{};  // The most that `locked_delay` may be off.
+    Duration spread{};      // Of the arrivals in the last window.
+    Duration granted{};     // The sum of fresh estimates.
     std::optional<Duration> jump;
     int late_windows = 0;
     bool in_doubt = false;  // The rhythm broke, or the line jumped, since a window was on time.
@@ -108,15 +111,23 @@ class ClockTracker {
     return true;
   }
 
+  Duration within_bound(Duration correction) const {
+    return std::clamp(correction, -bound_, bound_);
+  }
+
   Duration excess_at(SensorTime time) const;
+  Duration correction_at(SensorTime time) const;
+  Duration noise(const ClockLine& envelope) const;
+  bool knows_path() const;
   Duration path_delay() const;
   bool arrivals_are_steady() const;
   void consider_step(SensorTime time, std::uint64_t seq, Instant arrival,
                      const ClockLimits& limits);
-  void turn_window(SensorTime time, bool unlocked, Instant arrival, const ClockLimits& limits);
+  void turn_window(SensorTime time, ClockClaim claim, Instant arrival, const ClockLimits& limits);
   void learn_path_delay();
   void discount_outlier();
-  void change_lock(SensorTime time, bool unlocked);
+  void take_claim(SensorTime time, ClockClaim claim, const ClockLimits& limits);
+  void change_trust(SensorTime time, bool doubted);
   bool end_window(const ClockLimits& limits);
   void follow(const ClockLimits& limits);
   bool estimate_afresh(const ClockLimits& limits);
@@ -129,9 +140,11 @@ class ClockTracker {
   Instant last_arrival_;
   std::uint32_t count_ = 0;
   std::uint8_t beats_ = 0;  // Records in a row that kept the rhythm.
-  bool unlocked_ = false;
+  bool doubted_ = false;    // It is unlocked, and arrivals say more than its stated bound does.
   bool corrects_ = false;
   bool acquiring_ = false;
+  ClockClaim claim_;
+  Duration bound_ = Duration::max();  // Of the correction that is applied.
   std::uint64_t last_seq_ = 0;
   double period_ns_ = 0;
   ClockLine line_;

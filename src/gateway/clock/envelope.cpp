@@ -51,12 +51,9 @@ ClockLine Envelope::fit(SensorTime at, double former_slope) const {
 }
 
 Duration Envelope::scatter(const ClockLine& line) const {
-  boost::container::static_vector<Duration, points_max> heights;
-  for (const Point& point : points_) {
-    heights.push_back(std::chrono::abs(point.value - line.at(point.time)));
-  }
-  std::ranges::sort(heights);
-  return heights.empty() ? Duration::zero() : heights[heights.size() / 2];
+  Duration highest{};
+  for (const Point& point : points_) highest = std::max(highest, point.value - line.at(point.time));
+  return highest;
 }
 
 }  // namespace freezeframe::gateway

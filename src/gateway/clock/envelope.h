@@ -33,6 +33,7 @@ class Envelope {
   void add(Point point);
   void clear() { points_.clear(); }
   bool empty() const { return points_.empty(); }
+  std::size_t size() const { return points_.size(); }
   void shift(Duration times, Duration values);
 
   // The line that touches the points from below and is closest to them on average, anchored at
@@ -40,7 +41,7 @@ class Envelope {
   // points to show a slope, it has `former_slope`. There must be a point.
   ClockLine fit(SensorTime at, double former_slope) const;
 
-  // How far the points lie above `line`, at the median.
+  // How far the points lie above `line`, at most.
   Duration scatter(const ClockLine& line) const;
 
  private:

@@ -134,7 +134,8 @@ function showClocks({ clocks, rejections }) {
     rejections.slice(0, PICTURE_ROWS_MAX).map(({ sensor, count, error }) => [sensor, count, error]));
   fillTable("clocks", ["Furthest off", "Offset", "Drift", "Uncertainty"],
     clocks.worst.map((clock) => [clock.sensor, describe(clock.offset_ns / 1e6),
-      `${clock.drift_ppm.toFixed(1)} ppm`, describe(clock.uncertainty_ns / 1e6)]));
+      `${clock.drift_ppm.toFixed(1)} ppm`,
+      clock.uncertainty_ns === null ? "unknown" : describe(clock.uncertainty_ns / 1e6)]));
 }
 
 function showStatus(status) {

@@ -1,0 +1,233 @@
+// One sensor's clock, by itself.
+#include "gateway/clock/clock_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/host.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using std::chrono::abs;
+
+// The flags of a clock that says it is within 10^(code - 10) s.
+constexpr std::uint32_t unlocked_with(std::uint32_t code) {
+  return flag::unlocked | code << flag::clock_quality_shift;
+}
+
+// One sensor at 1,000 records a second, straight into a tracker.
+class Tracked : public testing::Test {
+ protected:
+  // Gives the worst error of a base time against true time.
+  Duration run(Duration span) {
+    Duration worst{};
+    for (const Instant end = now + span; now < end; now += 1ms) {
+      offset += Duration{static_cast<std::int64_t>(drift * 1e6)};
+      const Instant arrival =
+          std::max<Instant>(now + delay + 1us * (random() % jitter_us), held_until);
+      const Instant base = tracker.observe(SensorTime{now.time_since_epoch() + offset}, ++seq,
+                                           ClockClaim(flags), arrival, {lateness, 100ms});
+      worst = std::max(worst, abs(base - now));
+      moved = std::max(moved, abs(base - now - offset));
+    }
+    return worst;
+  }
+
+  ClockReport report() const { return tracker.report({}).value(); }
+
+  ClockTracker tracker{{.rate = 1000}, 0};
+  std::mt19937_64 random{1};
+  Instant now{1'900'000'000s};
+  Instant held_until;
+  std::uint64_t seq = 0;
+  Duration offset{};
+  Duration delay{};
+  std::uint64_t jitter_us = 300;
+  double drift = 0;
+  Duration lateness = 2ms;
+  Duration moved{};  // The greatest correction so far.
+  std::uint32_t flags = flag::unlocked;
+};
+
+TEST_F(Tracked, ALockedClockIsTakenAtItsWord) {
+  flags = 0;
+  offset = -10ms;
+  EXPECT_EQ(run(2s), 10ms);
+}
+
+TEST_F(Tracked, OffsetAndDriftAreFoundAndFollowedPastTheLimit) {
+  offset = -90ms;
+  drift = -200e-6;
+  run(10ms);
+  EXPECT_LT(run(3s), 250us);
+  EXPECT_LT(run(120s), 20us);
+  EXPECT_NEAR(report().drift_ppm, drift * 1e6, 5);
+}
+
+TEST_F(Tracked, ThePathDelayIsLearnedWhileLocked) {
+  flags = 0;
+  delay = 1500us;
+  run(1s);
+  flags = flag::unlocked;
+  drift = 100e-6;
+  EXPECT_LT(run(10s), 100us);
+}
+
+TEST_F(Tracked, AnUnknownPathDelayIsTheError) {
+  delay = 1500us;
+  run(1s);
+  EXPECT_LT(abs(run(1s) - delay), 20us);
+  EXPECT_FALSE(report().delay || report().uncertainty);
+}
+
+TEST_F(Tracked, AStepEitherWayIsTakenOutAtOnce) {
+  run(1s);
+  for (const Duration step : {-10ms, 25ms, -1ms, -3'600'000ms}) {
+    offset += step;
+    EXPECT_LT(run(1s), 20us) << step.count();
+  }
+}
+
+TEST_F(Tracked, APauseBetweenTheClockAndThePollMovesNothing) {
+  run(2s);
+  delay = -7ms;
+  run(7ms);
+  delay = 0ms;
+  EXPECT_LT(run(3s), 20us);
+}
+
+TEST_F(Tracked, ABacklogIsNotStampedNow) {
+  held_until = now + 5s;
+  offset = 1ms;
+  EXPECT_EQ(run(4s), offset);
+  run(2s);
+  held_until = now + 5s;
+  EXPECT_LT(run(10s), 50us);
+}
+
+TEST_F(Tracked, ASlowerPathMovesItNoFasterThanAClockDrifts) {
+  run(5s);
+  delay = 20ms;
+  EXPECT_LT(run(1500ms), 20us);
+  EXPECT_LT(run(4s), 2500us);
+}
+
+TEST_F(Tracked, AClockDaysOffIsNotCorrected) {
+  offset = -72h;
+  run(3s);
+  EXPECT_FALSE(tracker.corrects());
+}
+
+TEST_F(Tracked, AfterAQuietHourItIsMeasuredAgain) {
+  drift = 20e-6;
+  run(10s);
+  now += 1h;
+  offset += 90ms;  // The drift rose to 25 ppm meanwhile.
+  run(10ms);
+  EXPECT_LT(run(1s), 100us);
+}
+
+TEST_F(Tracked, WithNoRhythmAStepTakesAFreshEstimate) {
+  tracker = ClockTracker({}, 0);
+  run(1s);
+  offset -= 10ms;
+  run(1500ms);
+  EXPECT_LT(run(1s), 20us);
+  offset += 10ms;
+  run(500ms);
+  EXPECT_LT(run(1s), 20us);
+}
+
+TEST_F(Tracked, ALockedClocksDelayIsNotItsOffset) {
+  flags = 0;
+  delay = 30ms;
+  run(2s);
+  EXPECT_EQ(report().offset, 0ns);
+  EXPECT_LT(abs(report().delay.value() - 30ms), 50us);
+  EXPECT_FALSE(report().uncertainty);
+}
+
+TEST_F(Tracked, AConfiguredPathShowsALockedClocksError) {
+  tracker = ClockTracker({.rate = 1000, .path_delay = 30ms}, 0);
+  flags = 0;
+  delay = 30ms;
+  offset = -10ms;
+  run(6s);
+  EXPECT_LE(abs(report().offset - offset), report().uncertainty.value());
+  EXPECT_LT(report().uncertainty.value(), 100us);
+}
+
+TEST_F(Tracked, ArrivalsThatNoPathExplainsAreAnOffset) {
+  for (const Duration error : {50ms, -18'000ms}) {
+    tracker = ClockTracker({.rate = 1000}, 0);
+    flags = unlocked_with(4);
+    offset = error;
+    run(2s);
+    EXPECT_LT(abs(report().offset - error), 1ms);
+    EXPECT_FALSE(report().delay || report().uncertainty);
+  }
+}
+
+TEST_F(Tracked, AnExactClockOnASlowPathIsNotMoved) {
+  delay = 40ms;
+  lateness = 140ms;
+  for (const ClockKind kind : {ClockKind::trusted, ClockKind::tracked}) {
+    for (std::uint32_t code = 1; code <= 9; ++code) {
+      tracker = ClockTracker({.rate = 1000, .clock = kind}, 0);
+      flags = unlocked_with(code);
+      EXPECT_EQ(run(2s), 0ns) << code;
+      EXPECT_EQ(report().uncertainty, ClockClaim(flags).bound());
+      EXPECT_LT(abs(report().delay.value() - delay), 50us);
+    }
+  }
+  EXPECT_EQ(ClockClaim(unlocked_with(4)).bound(), 1us);
+}
+
+TEST_F(Tracked, ItIsCorrectedUpToItsBoundAndNoFurther) {
+  flags = 0;
+  delay = 40ms;
+  run(2s);
+  flags = unlocked_with(8);
+  drift = -400e-6;
+  EXPECT_LT(run(20s), 400us);
+  run(20s);
+  EXPECT_EQ(moved, 10ms);
+  EXPECT_LE(abs(report().offset - offset), report().uncertainty.value());
+}
+
+TEST_F(Tracked, AnInheritedCorrectionKeepsToTheBound) {
+  for (const std::uint32_t code : {4, 8}) {
+    tracker = ClockTracker({.rate = 1000}, 0);
+    tracker.inherit({.line = {SensorTime{now.time_since_epoch()}, 40ms}});
+    flags = unlocked_with(code);
+    delay = 40ms;
+    run(1s);
+    EXPECT_LE(moved, ClockClaim(flags).bound());
+  }
+}
+
+TEST_F(Tracked, TheUncertaintyCoversTheError) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    random.seed(seed);
+    delay = 1ms * (random() % 60);
+    jitter_us = 20 + random() % 5000;
+    lateness = delay + 100ms;
+    tracker = ClockTracker(
+        {.rate = 1000, .path_delay = seed % 3 == 0 ? std::optional(delay) : std::nullopt}, seed);
+    offset = 0ns;
+    drift = 0;
+    flags = 0;
+    run(1ms * (1 + random() % 3000));
+    flags = unlocked_with(seed % 2 == 0 ? 0 : 8);
+    drift = (static_cast<double>(random() % 200) - 100) * 1e-6;
+    for (int step = 0; step < 30; ++step) {
+      run(310ms);
+      ASSERT_LE(abs(report().offset - offset), report().uncertainty.value()) << seed << " " << step;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
