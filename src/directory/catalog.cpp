@@ -1,13 +1,13 @@
 #include "freezeframe/catalog.h"
 
 #include <fmt/format.h>
-#include <fnmatch.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 
 #include "base/fail.h"
+#include "base/glob.h"
 
 namespace freezeframe {
 namespace {
@@ -100,20 +100,18 @@ bool Dataset::has_names(const SensorFilter& filter) const {
 
 std::vector<SensorId> Dataset::select(const SensorFilter& filter) const {
   std::vector<SensorId> selected;
-  std::vector<const char*> patterns;
+  std::vector<std::string_view> patterns;
   for (const std::string& glob : filter.globs) {
     if (const Sensor* sensor = find(glob)) {
       selected.push_back(sensor->id);
     } else {
-      patterns.push_back(glob.c_str());
+      patterns.emplace_back(glob);
     }
   }
   const bool in_order = selected.empty();
   if (!has_names(filter)) {
     for (const Sensor& sensor : sensors) {
-      const auto fits = [&](const char* glob) {
-        return fnmatch(glob, sensor.name.c_str(), 0) == 0;
-      };
+      const auto fits = [&](std::string_view glob) { return glob_matches(glob, sensor.name); };
       if (filter.globs.empty() || std::ranges::any_of(patterns, fits))
         selected.push_back(sensor.id);
     }

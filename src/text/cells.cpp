@@ -115,6 +115,9 @@ std::vector<std::string> flag_names(std::uint32_t flags) {
   for (const auto& [bit, name] : known) {
     if ((flags & bit) != 0) names.emplace_back(name);
   }
+  if (const std::uint32_t quality = flags & flag::clock_quality_mask; quality != 0) {
+    names.push_back(fmt::format("clock={}", quality >> flag::clock_quality_shift));
+  }
   if (const std::uint32_t word = flags >> flag::device_shift; word != 0) {
     names.push_back(fmt::format("device=0x{:04x}", word));
   }

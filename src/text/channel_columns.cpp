@@ -4,6 +4,14 @@
 
 namespace freezeframe {
 
+std::string unit_label(const Channel& channel) {
+  const std::optional<Transformer>& ratio = channel.transformer;
+  if (!ratio || ratio->side == Transformer::Side::primary || ratio->primary == ratio->secondary) {
+    return channel.unit;
+  }
+  return channel.unit.empty() ? "secondary" : channel.unit + " secondary";
+}
+
 ChannelColumns::ChannelColumns(std::vector<std::string> reserved)
     : reserved_(std::move(reserved)) {}
 
@@ -12,17 +20,23 @@ void ChannelColumns::add(const std::shared_ptr<const Schema>& schema) {
   if (!fresh) return;
   std::size_t offset = 0;
   for (const Channel& channel : schema->channels) {
-    const auto [named, added] = columns_by_name_.try_emplace(channel.name, headings_.size());
-    if (added) {
-      // Names with the prefix get it twice, so that no two headings are the same.
-      const bool clash =
-          std::ranges::count(reserved_, channel.name) > 0 || channel.name.starts_with("values.");
-      headings_.push_back(clash ? "values." + channel.name : channel.name);
-    }
-    entry->second.resize(std::max(entry->second.size(), named->second + 1));
-    entry->second[named->second] = Source{channel.field, offset};
+    const std::size_t column = column_for(channel);
+    entry->second.resize(std::max(entry->second.size(), column + 1));
+    entry->second[column] = Source{channel.field, offset};
     offset += channel.field.size;
   }
+}
+
+std::size_t ChannelColumns::column_for(const Channel& channel) {
+  std::map<std::string, std::size_t>& by_unit = places_[channel.name];
+  const auto [place, added] = by_unit.try_emplace(unit_label(channel), columns_.size());
+  if (!added) return place->second;
+  // Names with the prefix get it twice, so that no two headings are the same.
+  const bool clash = std::ranges::count(reserved_, channel.name) > 0 ||
+                     channel.name.starts_with("values.") || channel.name.starts_with("units.");
+  columns_.push_back({clash ? "values." + channel.name : channel.name, place->first});
+  for (const auto& [unit, column] : by_unit) columns_[column].shares_name = by_unit.size() > 1;
+  return place->second;
 }
 
 const std::vector<std::optional<ChannelColumns::Source>>* ChannelColumns::sources(

@@ -1,4 +1,5 @@
-// One column for each channel name, when sensors with different channels share a table.
+// The columns for sensors with different channels that share a table: one for each channel name
+// and unit.
 #pragma once
 
 #include <map>
@@ -6,6 +7,9 @@
 #include "freezeframe/catalog.h"
 
 namespace freezeframe {
+
+// The unit, and then "secondary" if the values are on that side of a transformer that scales them.
+std::string unit_label(const Channel& channel);
 
 class ChannelColumns {
  public:
@@ -15,22 +19,32 @@ class ChannelColumns {
     std::size_t offset = 0;
   };
 
-  // A channel named as one of `reserved` gets the heading "values.NAME".
+  struct Column {
+    std::string name;
+    std::string unit;          // As `unit_label` gives it.
+    bool shares_name = false;  // With a column of another unit.
+
+    std::string name_and_unit() const { return unit.empty() ? name : name + " [" + unit + "]"; }
+  };
+
+  // A channel named as one of `reserved`, or like a column of units, becomes "values.NAME".
   explicit ChannelColumns(std::vector<std::string> reserved = {});
 
   // Adds any columns that the schema needs, after those that there are.
   void add(const std::shared_ptr<const Schema>& schema);
 
-  const std::vector<std::string>& headings() const { return headings_; }
+  const std::vector<Column>& columns() const { return columns_; }
 
   // By column, as far as the last that the schema uses. Null if it was never added.
   const std::vector<std::optional<Source>>* sources(
       const std::shared_ptr<const Schema>& schema) const;
 
  private:
+  std::size_t column_for(const Channel& channel);
+
   std::vector<std::string> reserved_;
-  std::vector<std::string> headings_;
-  std::map<std::string, std::size_t> columns_by_name_;
+  std::vector<Column> columns_;
+  std::map<std::string, std::map<std::string, std::size_t>> places_;  // By name, and then by unit.
   std::map<std::shared_ptr<const Schema>, std::vector<std::optional<Source>>> sources_;
 };
 

@@ -12,6 +12,24 @@ namespace {
 // Past this many channels in all, a table lists each record's own in one cell.
 constexpr std::size_t table_channels_max = 32;
 
+// In CSV a heading stays the channel's plain name, unless that has several units. So the unit
+// follows in a column of its own.
+bool has_unit_column(const ChannelColumns::Column& column) {
+  return !column.unit.empty() && !column.shares_name;
+}
+
+std::string json_units(const Schema& schema) {
+  std::string units;
+  for (const Channel& channel : schema.channels) {
+    const std::string unit = unit_label(channel);
+    if (unit.empty()) continue;
+    units += units.empty() ? R"(,"units":{)" : ",";
+    append_text(units, channel.name, Notation::json);
+    append_text(units += ':', unit, Notation::json);
+  }
+  return units.empty() ? units : units + '}';
+}
+
 }  // namespace
 
 bool is_stale(const Sensor& sensor, Instant stamp, Instant at) {
@@ -35,6 +53,10 @@ bool RecordPrinter::covers(const Records& records) const {
   });
 }
 
+bool RecordPrinter::lists_values() const {
+  return notation_ == Notation::table && columns_.columns().size() > table_channels_max;
+}
+
 std::vector<std::string> RecordPrinter::headings() const {
   const bool table = notation_ == Notation::table;
   std::vector<std::string> names;
@@ -44,10 +66,15 @@ std::vector<std::string> RecordPrinter::headings() const {
   if (!table) names.emplace_back("time");
   if (kind_ != Kind::range) names.emplace_back(kind_ == Kind::picture ? "state" : "reason");
   if (!table) names.emplace_back("flags");
-  if (table && columns_.headings().size() > table_channels_max) {
-    names.emplace_back("values");
-  } else {
-    names.insert(names.end(), columns_.headings().begin(), columns_.headings().end());
+  if (lists_values()) {
+    names.insert(names.end(), {"values", "flags"});
+    return names;
+  }
+  for (const ChannelColumns::Column& column : columns_.columns()) {
+    names.push_back(table || column.shares_name ? column.name_and_unit() : column.name);
+  }
+  for (const ChannelColumns::Column& column : columns_.columns()) {
+    if (!table && has_unit_column(column)) names.push_back("units." + column.name);
   }
   if (table) names.emplace_back("flags");
   return names;
@@ -121,14 +148,32 @@ const std::string& RecordPrinter::quoted(const Sensor& sensor) {
   return name;
 }
 
-const std::vector<std::string>& RecordPrinter::json_keys(const Schema& schema) {
-  std::vector<std::string>& keys = json_keys_[&schema];
-  while (keys.size() < schema.channels.size()) {
-    std::string key = keys.empty() ? "" : ",";
-    append_text(key, schema.channels[keys.size()].name, Notation::json);
-    keys.push_back(key + ':');
+const RecordPrinter::SchemaText& RecordPrinter::text_of(
+    const std::shared_ptr<const Schema>& schema) {
+  const auto [entry, fresh] = schema_texts_.try_emplace(schema.get());
+  SchemaText& text = entry->second;
+  if (!fresh) return text;
+  if (notation_ == Notation::json) {
+    for (const Channel& channel : schema->channels) {
+      std::string key = text.json_keys.empty() ? "" : ",";
+      append_text(key, channel.name, notation_);
+      text.json_keys.push_back(key + ':');
+    }
+    text.ending = '}' + json_units(*schema) + '}';
+    return text;
   }
-  return keys;
+  const auto& columns = columns_.columns();
+  const auto& sources = *columns_.sources(schema);
+  text.ending.assign(columns.size() - sources.size(), ',');
+  for (std::size_t column = 0; column < columns.size(); ++column) {
+    if (!has_unit_column(columns[column])) continue;
+    text.ending += ',';
+    if (column < sources.size() && sources[column]) {
+      append_text(text.ending, columns[column].unit, notation_);
+    }
+  }
+  text.ending += '\n';
+  return text;
 }
 
 void RecordPrinter::print_json(std::string& out, const Row& row) {
@@ -145,12 +190,13 @@ void RecordPrinter::print_json(std::string& out, const Row& row) {
   out += R"(],"values":{)";
   ByteSpan values = row.record.values;
   const Field* field = row.record.layout->data();
-  for (const std::string& key : json_keys(*row.sensor.schema)) {
+  const SchemaText& text = text_of(row.sensor.schema);
+  for (const std::string& key : text.json_keys) {
     out += key;
     append_value(out, *field, values, notation_);
     values = values.subspan(field++->size);
   }
-  out += "}}";
+  out += text.ending;
 }
 
 void RecordPrinter::print_csv(std::string& out, const Row& row) {
@@ -171,7 +217,7 @@ void RecordPrinter::print_csv(std::string& out, const Row& row) {
     if (source)
       append_value(out, source->field, row.record.values.subspan(source->offset), notation_);
   }
-  out.append(columns_.headings().size() - sources.size(), ',') += '\n';
+  out += text_of(row.sensor.schema).ending;
 }
 
 void RecordPrinter::add_to_table(const Row& row) {
@@ -180,16 +226,18 @@ void RecordPrinter::add_to_table(const Row& row) {
   if (kind_ == Kind::picture) cells.push_back(describe_duration(at_ - stamp));
   if (kind_ != Kind::range) cells.emplace_back(row.state);
 
-  const bool listed = columns_.headings().size() > table_channels_max;
+  const bool listed = lists_values();
   const std::size_t first = cells.size();
-  cells.resize(first + (listed ? 1 : columns_.headings().size()));
+  cells.resize(first + (listed ? 1 : columns_.columns().size()));
   const auto& sources = *columns_.sources(row.sensor.schema);
   for (std::size_t column = 0; column < sources.size(); ++column) {
     if (!sources[column]) continue;
     std::string& cell = cells[first + (listed ? 0 : column)];
-    if (listed) cell.append(cell.empty() ? "" : " ").append(columns_.headings()[column]) += '=';
+    const ChannelColumns::Column& heading = columns_.columns()[column];
+    if (listed) cell.append(cell.empty() ? "" : " ").append(heading.name) += '=';
     append_value(cell, sources[column]->field, row.record.values.subspan(sources[column]->offset),
                  notation_);
+    if (listed && !heading.unit.empty()) cell += '[' + heading.unit + ']';
   }
 
   std::vector<std::string> notes = flag_names(row.record.flags);

@@ -35,13 +35,20 @@ class RecordPrinter {
     std::string_view state;  // Or the reason, for a rejected record.
   };
 
+  // What all the records of one schema have in their text.
+  struct SchemaText {
+    std::vector<std::string> json_keys;
+    std::string ending;  // All that follows the values, which is the units.
+  };
+
+  bool lists_values() const;
   std::vector<std::string> headings() const;
   void print_json(std::string& out, const Row& row);
   void print_csv(std::string& out, const Row& row);
   void add_to_table(const Row& row);
   const std::string& text_of(Instant instant);
   const std::string& quoted(const Sensor& sensor);
-  const std::vector<std::string>& json_keys(const Schema& schema);
+  const SchemaText& text_of(const std::shared_ptr<const Schema>& schema);
 
   Kind kind_;
   Notation notation_;
@@ -53,7 +60,7 @@ class RecordPrinter {
   std::string at_text_;
   std::pair<Instant, std::string> last_instant_;
   std::vector<std::string> quoted_names_;
-  std::map<const Schema*, std::vector<std::string>> json_keys_;
+  std::map<const Schema*, SchemaText> schema_texts_;
 };
 
 }  // namespace freezeframe

@@ -31,8 +31,8 @@ TEST_F(Decide, RegisteringAgainChangesNothing) {
 TEST_F(Decide, ChannelsAndUnitsNeverChange) {
   ASSERT_TRUE(change(RegisterSensors{"live", {{"bus", {{"v", volts, "kV"}}}}}));
   EXPECT_THAT(refusal_to_register({"bus", {{"v", field_of(ChannelType::int64)}}}),
-              HasSubstr("has the channels (v:float32), not (v:int64)"));
-  EXPECT_THAT(refusal_to_register({"bus", {{"v", volts, "V"}}}), HasSubstr("units never change"));
+              HasSubstr("has the channels (v:float32 kV), not (v:int64)"));
+  EXPECT_THAT(refusal_to_register({"bus", {{"v", volts, "V"}}}), HasSubstr("ratios never change"));
 }
 
 TEST_F(Decide, ABadSensorRefusesTheWholeRequestAndIsNamed) {

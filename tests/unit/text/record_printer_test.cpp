@@ -91,6 +91,22 @@ TEST_F(Printer, CsvHasAColumnForEachChannel) {
                                              "\"relay\n7\"" + times + "ok,,,9223372036854775807\n");
 }
 
+TEST_F(Printer, EveryFormatHasTheUnitsAndNoColumnMixesThem) {
+  const Field number = field_of(ChannelType::float32);
+  add("high", {{"v", number, "kV"}}, 230.0F, 0);
+  add("low", {{"v", number, "V"}}, 230.0F, 0);
+  add("line", {{"i", number, "A", Transformer{125, 5, Transformer::Side::secondary}}}, 4.0F, 0);
+  const std::string text = picture(Notation::csv, 0ms);
+  EXPECT_THAT(text, HasSubstr(",values.time,v [kV],v [V],i,units.i\n"));
+  EXPECT_THAT(text, HasSubstr("ok,,,,230,,,\n"));
+  EXPECT_THAT(text, HasSubstr("ok,,,,,230,,\n"));
+  EXPECT_THAT(text, HasSubstr("ok,,,,,,4,A secondary\n"));
+  EXPECT_THAT(picture(Notation::table, 0ms), HasSubstr("v [kV]  v [V]  i [A secondary]"));
+  const auto parsed = nlohmann::json::parse(picture(Notation::json, 0ms))["records"];
+  EXPECT_EQ(parsed[2]["units"], R"({"v": "kV"})"_json);
+  EXPECT_EQ(parsed[3]["units"], R"({"v": "V"})"_json);
+}
+
 TEST_F(Printer, ATableHasOneLineForEachRecord) {
   const std::string text = picture(Notation::table, 350us);
   EXPECT_EQ(std::ranges::count(text, '\n'), 4);
