@@ -249,19 +249,4 @@ Result<> fit(Recording& recording, const std::vector<Channel>& channels) {
   return {};
 }
 
-double number_at(const std::uint8_t* value, ChannelType type) {
-  switch (type) {
-    case ChannelType::float32:
-      return load<float>(value);
-    case ChannelType::float64:
-      return load<double>(value);
-    case ChannelType::int64:
-      return static_cast<double>(load<std::int64_t>(value));
-    case ChannelType::uint16:
-      return load<std::uint16_t>(value);
-    default:
-      return *value;
-  }
-}
-
 }  // namespace freezeframe::formats

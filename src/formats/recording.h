@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/numbers.h"
 #include "freezeframe/catalog.h"
 
 namespace freezeframe::formats {
@@ -62,8 +63,5 @@ Result<std::vector<Channel>> common_channels(const std::vector<Channel>& first,
 // Rewrites the rows for a sensor's channels, which must agree with its own in all but order and
 // type. Fails, and changes nothing, if a value would not read the same afterwards.
 Result<> fit(Recording& recording, const std::vector<Channel>& channels);
-
-// A channel's value as a number. Not for a blob or text.
-double number_at(const std::uint8_t* value, ChannelType type);
 
 }  // namespace freezeframe::formats

@@ -8,10 +8,31 @@ namespace {
 // A read of a moment costs a whole strip, so one of large records ends at this size.
 constexpr std::size_t strip_bytes_max = 64 << 10;
 
+// A little over a full turn. A summary of angles beyond this reads their records.
+constexpr double radians_max = 6.3;
+
 using TotalsBySensor = std::map<SensorId, std::vector<SensorTotals>>;
 
 SensorTotals no_totals(std::uint32_t child, const Layout& layout, Key key) {
-  return {child, key.sensor, layout, key, key, std::vector<Aggregate>(layout.size())};
+  return {child, key.sensor, layout, key, key, std::vector<Aggregate>(layout.size()), {}, 0};
+}
+
+// Rows [first, last) have the layout of the totals, and no bad data.
+void add_rows(SensorTotals& totals, const Records& rows, std::size_t first, std::size_t last) {
+  const std::size_t stride = rows.values_of(first).size();
+  const std::uint8_t* values = rows.values_of(first).data();
+  for (std::size_t i = 0; i < totals.layout.size(); values += totals.layout[i++].size) {
+    const ChannelType type = totals.layout[i].type;
+    Aggregate& channel = totals.channels[i];
+    if (channel.count == 0 && (type == ChannelType::float32 || type == ChannelType::float64)) {
+      channel.direction.emplace();
+    }
+    channel.add(type, values, stride, last - first);
+    if (channel.min < -radians_max || channel.max > radians_max) channel.direction.reset();
+    if (channel.direction) {
+      channel.direction->add(AngleUnit::radians, type, values, stride, last - first);
+    }
+  }
 }
 
 // Adds up one band of a block.
@@ -42,7 +63,8 @@ class BandTotals {
         totals.least_key = std::min(totals.least_key, key);
       }
     }
-    aggregate(rows, 0, rows.size(), totals.channels.data());
+    *totals.bad += for_each_good_stretch(
+        rows, 0, rows.size(), [&](auto first, auto last) { add_rows(totals, rows, first, last); });
   }
 
   // The band's bytes lie at `offset` in the block.
@@ -107,6 +129,7 @@ Result<> total_index(TreeFile& file, std::uint32_t child, TotalsBySensor& all) {
     SensorTotals& totals = list.back();
     totals.least_key = std::min(totals.least_key, part.least_key);
     totals.greatest_key = std::max(totals.greatest_key, part.greatest_key);
+    totals.bad = totals.bad && part.bad ? std::optional(*totals.bad + *part.bad) : std::nullopt;
     for (std::size_t i = 0; i < part.channels.size(); ++i) {
       totals.channels[i].merge(part.channels[i]);
     }
@@ -125,15 +148,6 @@ bool fits(const SensorTotals& totals, const std::vector<FileRef>& children) {
 
 bool have_strips(const std::vector<SensorTotals>& all) {
   return std::ranges::all_of(all, [](const auto& totals) { return totals.strip.has_value(); });
-}
-
-void aggregate(const Records& records, std::size_t first, std::size_t last, Aggregate* channels) {
-  const ByteSpan values = records.values_of(first);
-  const std::uint8_t* channel = values.data();
-  for (const Field& field : records.layouts[records.layout[first]]) {
-    (channels++)->add(field.type, channel, values.size(), last - first);
-    channel += field.size;
-  }
 }
 
 Result<std::vector<SensorTotals>> read_totals(TreeFile& index, const Selection& selection) {

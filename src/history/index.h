@@ -21,9 +21,13 @@ struct SensorTotals {
   Layout layout;
   Key least_key;
   Key greatest_key;
+  // An index knows no units, so each channel that could be in radians has a `direction`.
   std::vector<Aggregate> channels;
   // Absent if the child is an index, or has the sensor in two layouts; and in early indexes.
   std::optional<Strip> strip;
+  // The records with bad data, which `channels` leave out. Absent in early indexes, and in those
+  // built on them: there `channels` may include such records.
+  std::optional<std::uint64_t> bad;
 };
 
 // Whether so few sensors are selected that looking each up in an index saves time.
@@ -31,8 +35,20 @@ inline bool is_narrow(const Selection& selection) { return selection && selectio
 
 bool have_strips(const std::vector<SensorTotals>& all);
 
-// Adds rows [first, last), which have one layout, to one aggregate for each channel.
-void aggregate(const Records& records, std::size_t first, std::size_t last, Aggregate* channels);
+// Calls `visit(first, last)` for each stretch of rows within [first, last) that have no bad data.
+// Returns how many rows have.
+template <class Visit>
+std::size_t for_each_good_stretch(const Records& records, std::size_t first, std::size_t last,
+                                  Visit visit) {
+  const auto is_bad = [&](std::size_t row) { return (records.flags[row] & flag::bad_data) != 0; };
+  std::size_t bad = 0;
+  for (std::size_t end = first; first < last; first = end) {
+    while (end < last && !is_bad(end)) ++end;
+    if (end > first) visit(first, end);
+    for (; end < last && is_bad(end); ++end) ++bad;
+  }
+  return bad;
+}
 
 // All that follows blocks.
 

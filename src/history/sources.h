@@ -11,9 +11,10 @@ struct Sources {
   CheckpointRef before;                // For an instant above the base: the last at or before it,
   std::optional<CheckpointRef> after;  // and the first after it.
   std::vector<BatchRef> batches;       // Those that matter.
-  Ring::Tables tables;            // For an instant above the edge: in place of the wide batches.
-  Instant through = end_of_time;  // `batches` may lack records stamped after this.
-  Workers* workers = nullptr;     // For a query that is worth several threads.
+  Ring::Tables tables;             // For an instant above the edge: in place of the wide batches.
+  Instant through = end_of_time;   // `batches` may lack records stamped after this.
+  Workers* workers = nullptr;      // For a query that is worth several threads.
+  std::vector<MovedSensor> moves;  // For a range: those of its sensors.
 };
 
 // If the reader must stay in memory and cannot, this fails as `overloaded`.

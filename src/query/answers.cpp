@@ -75,4 +75,16 @@ Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const DigestQue
   return digest;
 }
 
+Result<> keep_picked_channels(AnswerBody& body, const ChannelPlan& plan) {
+  SharedBytes* table = nullptr;
+  if (auto* picture = std::get_if<PictureAnswer>(&body)) table = &picture->records;
+  if (auto* page = std::get_if<RangeAnswer>(&body)) table = &page->records;
+  const auto keeps_all = [](const ChannelRun& run) { return run.picks.empty(); };
+  if (table == nullptr || std::ranges::all_of(plan, keeps_all)) return {};
+  Records records;
+  TRY(decode_records(table->span(), records));
+  *table = SharedBytes(encoded(with_picked_channels(records, plan)));
+  return {};
+}
+
 }  // namespace freezeframe::storage

@@ -29,6 +29,9 @@ Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const RangeQuer
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const LateQuery& query);
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const SummaryQuery& query);
 
+// Cuts down the records of a picture or a page. A summary has left the others out already.
+Result<> keep_picked_channels(AnswerBody& body, const ChannelPlan& plan);
+
 // `keys` are sorted and distinct.
 Result<FoundKeys> search_keys(Sources& sources, BatchReader& reader, const std::vector<Key>& keys,
                               TimeSpan span);

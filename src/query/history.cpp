@@ -167,7 +167,10 @@ class StoredHistory final : public History {
   }
 
   Uptime on_turn(Now now) override {
-    if (failed_) return never;
+    if (failed_) {
+      queries_.do_without_edge();
+      return never;
+    }
     // A live checkpoint rides along with a batch, so that it never costs a sync of its own.
     if (holdings_.log.waiting() || lane_ == Lane::archive) holdings_.save_checkpoint();
     holdings_.log.flush(lane_);

@@ -53,6 +53,9 @@ Result<> make_safe(Query& query) {
       sensors && std::ranges::adjacent_find(*sensors, std::greater_equal()) != sensors->end()) {
     return fail(ErrorCode::usage, "the sensors of a query must be sorted and distinct");
   }
+  if (!std::ranges::is_sorted(channels_of(query), {}, &ChannelRun::first)) {
+    return fail(ErrorCode::usage, "the channels of a query must be sorted by sensor");
+  }
   return std::visit(Overloaded{[&](RangeQuery& range) { return clamp_range(range); },
                                [&](LateQuery& late) { return clamp_range(late.range); },
                                [&](SummaryQuery& summary) -> Result<> {
@@ -140,7 +143,7 @@ void Queries::Line::start_jobs() {
 // After a stall, each of a hundred live reads a second would scan the same backlog, more slowly
 // than it grows. The edge scans it once. Until the frontier gets near, no answer can be final.
 bool Queries::is_far_ahead(const Query& query) const {
-  if (!is_of_an_instant(query)) return false;
+  if (!edge_moves_ || !is_of_an_instant(query)) return false;
   return holdings_.index.weight_between(holdings_.edge->at, instant_needed(query)) >
          holdings_.shape.backlog_bytes;
 }
@@ -153,6 +156,12 @@ bool Queries::resume() {
     query(std::move(parked.query), std::move(parked.done));
   }
   return true;
+}
+
+void Queries::do_without_edge() {
+  edge_moves_ = false;
+  parked_at_ = Instant::min();
+  resume();
 }
 
 Result<> Queries::check_kept(Instant from, Instant to) const {
@@ -174,6 +183,7 @@ Result<Sources> Queries::gather(const RangeQuery& query) const {
   const Instant start = std::min(start_of(query), query.to);
   TRY(check_kept(start, query.to));
   Sources sources = holdings_.sources_of({});
+  sources.moves = moves_for(query);
   if (start < holdings_.base->at()) return sources;
   // Past the instant of the cursor, so that each page gets somewhere.
   const Instant reached = start + 1ns;
@@ -226,7 +236,10 @@ void Queries::query(Query query, Done<QueryAnswer> done) {
       [shared, moves = moves_for(*shared)](Sources& sources,
                                            BatchReader& reader) -> Result<QueryAnswer> {
         const auto answer_it = [&](const auto& kind) { return answer(sources, reader, kind); };
-        return QueryAnswer{TRY(std::visit(answer_it, *shared)), moves};
+        QueryAnswer whole{
+            .body = TRY(std::visit(answer_it, *shared)), .moves = moves, .follows_plan = true};
+        TRY(keep_picked_channels(whole.body, channels_of(*shared)));
+        return whole;
       },
       [this, shared](Done<QueryAnswer> done) { this->query(*shared, std::move(done)); },
       std::move(done));

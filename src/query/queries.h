@@ -27,6 +27,9 @@ class Queries {
   // Takes up the queries that were waiting for the edge. Returns whether there were any.
   bool resume();
 
+  // The edge will move no more, so no query may wait for it.
+  void do_without_edge();
+
  private:
   // Writers and lagging peers wait for `urgent` work, so it goes ahead of reads of history.
   // A `lookup` is short, and has a lane of its own.
@@ -73,6 +76,7 @@ class Queries {
   Line others_{Lane::query};
   std::deque<Parked> parked_;
   Instant parked_at_;  // The edge, when they were last looked at.
+  bool edge_moves_ = true;
 };
 
 }  // namespace freezeframe::storage

@@ -3,6 +3,7 @@
 #include "history/index.h"
 #include "history/page.h"
 #include "query/answers.h"
+#include "query/changes.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
@@ -178,6 +179,7 @@ class SharePlan {
     for (const SensorTotals& totals : all) {
       std::uint64_t count = 0;
       for (const Aggregate& channel : totals.channels) count = std::max(count, channel.count);
+      count += totals.bad.value_or(0);
       records += count;
       values += count * size_of(totals.layout);
     }
@@ -253,6 +255,12 @@ Result<AnswerBody> range_from_tree(Sources& sources, const RangeQuery& whole) {
 }  // namespace
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const RangeQuery& query) {
+  if (asks_for_changes(query) && !query.revision) {
+    Interruptions moves;
+    for (const MovedSensor& move : sources.moves) moves[move.sensor].push_back(move.after);
+    for (auto& [sensor, instants] : moves) std::ranges::sort(instants);
+    return TRY(changes_in(sources, reader, query, moves));
+  }
   if (start_of(query) < sources.tree.base().at()) {
     if (!reader.may_block()) return would_block();
     return range_from_tree(sources, query);

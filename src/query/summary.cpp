@@ -1,4 +1,5 @@
-// Summaries: totals from the indexes where a whole file lies in one window, and records elsewhere.
+// Summaries: totals from the indexes where a whole file lies in one window and they tell enough,
+// and records elsewhere.
 #include <map>
 
 #include "history/index.h"
@@ -29,6 +30,62 @@ tl::unexpected<Error> changes_channels(SensorId sensor) {
   return fail(ErrorCode::usage, "sensor {} changes its channels in this span", raw(sensor));
 }
 
+// One sensor's windows.
+struct Grid {
+  Grid(const Layout& stored, std::vector<PickedChannel> picked, std::uint32_t windows)
+      : layout(stored),
+        picks(std::move(picked)),
+        used(windows),
+        bad(windows),
+        cells(windows * picks.size()) {
+    for (const Field& field : layout) offsets.push_back(offsets.back() + field.size);
+  }
+
+  Aggregate* row(std::uint32_t window) { return cells.data() + window * picks.size(); }
+
+  void add(std::uint32_t window, const Records& records, std::size_t from, std::size_t to) {
+    used[window] = true;
+    bad[window] += for_each_good_stretch(records, from, to, [&](auto first, auto last) {
+      Aggregate* cell = row(window);
+      for (const auto& [channel, angle] : picks) {
+        const std::uint8_t* values = records.values_of(first).data() + offsets[channel];
+        if (angle != AngleUnit::none) {
+          if (!cell->direction) cell->direction.emplace();
+          cell->direction->add(angle, layout[channel].type, values, offsets.back(), last - first);
+        }
+        (cell++)->add(layout[channel].type, values, offsets.back(), last - first);
+      }
+    });
+  }
+
+  void add(std::uint32_t window, const SensorTotals& totals) {
+    used[window] = true;
+    bad[window] += *totals.bad;
+    Aggregate* cell = row(window);
+    for (const auto& [channel, angle] : picks) {
+      cell->merge(totals.channels[channel]);
+      if (angle == AngleUnit::none) cell->direction.reset();
+      ++cell;
+    }
+  }
+
+  Layout layout;  // As stored.
+  std::vector<PickedChannel> picks;
+  std::vector<std::size_t> offsets{0};  // Of each channel of the layout, and of its end.
+  std::vector<bool> used;
+  std::vector<std::uint64_t> bad;
+  std::vector<Aggregate> cells;
+};
+
+// Whether the totals can stand for their records.
+bool tells_enough(const SensorTotals& totals, const ChannelRun& run) {
+  return totals.bad && std::ranges::all_of(run.picks, [&](const PickedChannel& pick) {
+           if (pick.angle == AngleUnit::none || pick.channel >= totals.channels.size()) return true;
+           const Aggregate& channel = totals.channels[pick.channel];
+           return channel.count == 0 || (pick.angle == AngleUnit::radians && channel.direction);
+         });
+}
+
 // For windows [first, last) of a query.
 class Summarizer {
  public:
@@ -45,7 +102,7 @@ class Summarizer {
 
   Result<SummaryAnswer> run(const std::vector<BatchRef>& batches) {
     if (from_ == to_) return finish();
-    for (const FileRef& root : tree_.base().roots) TRY(add_file(root));
+    for (const FileRef& root : tree_.base().roots) TRY(add_file(root, candidates_));
     const Instant after = std::max(from_, tree_.base().at());
     BatchReader reader;
     for (const BatchRef& batch : batches) {
@@ -56,18 +113,16 @@ class Summarizer {
   }
 
  private:
-  struct Grid {
-    Layout layout;
-    std::vector<bool> used;
-    std::vector<Aggregate> cells;
-
-    Aggregate* row(std::uint32_t window) { return cells.data() + window * layout.size(); }
-  };
-
-  Result<> add_file(const FileRef& ref) {
+  Result<> add_file(const FileRef& ref, const std::vector<SensorId>& candidates) {
     if (ref.to <= from_ || ref.from >= to_) return {};
-    return tree_.open(
-        ref, [&](TreeFile& file) { return ref.level == 0 ? add_block(file) : add_index(file); });
+    // Only this page's, so that a page need not read the bands of all the others.
+    Selection sensors(std::in_place);
+    std::ranges::copy_if(candidates, std::back_inserter(*sensors),
+                         [this](SensorId sensor) { return wants(sensor); });
+    if (sensors->empty()) return {};
+    return tree_.open(ref, [&](TreeFile& file) {
+      return ref.level == 0 ? add_block(file, sensors) : add_index(file, sensors);
+    });
   }
 
   Result<> add_records(const Records& records, Instant after) {
@@ -81,10 +136,13 @@ class Summarizer {
   SummaryAnswer finish() {
     SummaryAnswer answer;
     for (auto& [sensor, grid] : grids_) {
-      SensorSummary& summary = answer.sensors.emplace_back(SensorSummary{sensor, grid.layout});
+      SensorSummary& summary = answer.sensors.emplace_back(SensorSummary{sensor});
+      for (const PickedChannel& pick : grid.picks)
+        summary.layout.push_back(grid.layout[pick.channel]);
       for (std::uint32_t window = 0; window < windows_; ++window) {
         if (!grid.used[window]) continue;
         summary.windows.push_back(first_window_ + window);
+        summary.bad.push_back(grid.bad[window]);
         std::move(grid.row(window), grid.row(window + 1), std::back_inserter(summary.cells));
       }
     }
@@ -97,38 +155,29 @@ class Summarizer {
            selects(query_.sensors, sensor);
   }
 
-  // Only this page's, so that a page need not read the bands of all the others.
-  Selection selection() const {
-    std::vector<SensorId> sensors;
-    std::ranges::copy_if(candidates_, std::back_inserter(sensors),
-                         [this](SensorId sensor) { return wants(sensor); });
-    return sensors;
-  }
-
   // Of the whole page, in which the other shares have theirs.
-  std::size_t cells_for(const Layout& layout) const {
-    return query_.points * std::max<std::size_t>(layout.size(), 1);
+  std::size_t cells_for(const std::vector<PickedChannel>& picks) const {
+    return query_.points * std::max<std::size_t>(picks.size(), 1);
   }
 
   // Null if the sensor has no place in this page.
-  Result<Aggregate*> cells_of(SensorId sensor, const Layout& layout, std::uint32_t window) {
-    if (!grids_.contains(sensor)) {
-      if (cells_for(layout) > summary_cells_max) {
+  Result<Grid*> grid_of(SensorId sensor, const Layout& layout) {
+    if (wants(sensor) && !grids_.contains(sensor)) {
+      const std::vector<PickedChannel> picks = picks_in(run_for(query_.channels, sensor), layout);
+      if (cells_for(picks) > summary_cells_max) {
         return fail(ErrorCode::usage, "a sensor of {} channels can have at most {} points",
-                    layout.size(), summary_cells_max / std::max<std::size_t>(layout.size(), 1));
+                    picks.size(), summary_cells_max / std::max<std::size_t>(picks.size(), 1));
       }
-      grids_[sensor] = {layout, std::vector<bool>(windows_),
-                        std::vector<Aggregate>(windows_ * layout.size())};
-      for (cells_ += cells_for(layout); cells_ > page_cells_max && grids_.size() > 1;) {
+      grids_.try_emplace(sensor, layout, picks, windows_);
+      for (cells_ += cells_for(picks); cells_ > page_cells_max && grids_.size() > 1;) {
         ceiling_ = grids_.rbegin()->first;
-        cells_ -= cells_for(grids_.extract(*ceiling_).mapped().layout);
+        cells_ -= cells_for(grids_.extract(*ceiling_).mapped().picks);
       }
     }
     if (!wants(sensor)) return nullptr;
-    Grid& grid = grids_[sensor];
+    Grid& grid = grids_.at(sensor);
     if (grid.layout != layout) return changes_channels(sensor);
-    grid.used[window - first_window_] = true;
-    return grid.row(window - first_window_);
+    return &grid;
   }
 
   Result<> add_stretch(const Records& records, std::size_t first, std::size_t last, Instant after) {
@@ -139,16 +188,16 @@ class Summarizer {
         const Instant start = std::max(after, query_.edge(window));
         const Instant stop = query_.edge(window + 1);
         while (end < last && records.stamp[end] > start && records.stamp[end] <= stop) ++end;
-        Aggregate* cells = TRY(cells_of(records.sensor[first], *records[first].layout, window));
-        if (cells != nullptr) aggregate(records, first, end, cells);
+        Grid* grid = TRY(grid_of(records.sensor[first], *records[first].layout));
+        if (grid != nullptr) grid->add(window - first_window_, records, first, end);
       }
       first = end;
     }
     return {};
   }
 
-  Result<> add_block(TreeFile& file) {
-    TRY(Block(file).scan(from_, to_, selection(), [this](const Records& records) -> Result<bool> {
+  Result<> add_block(TreeFile& file, const Selection& sensors) {
+    TRY(Block(file).scan(from_, to_, sensors, [this](const Records& records) -> Result<bool> {
       TRY(add_records(records, from_));
       return true;
     }));
@@ -160,28 +209,37 @@ class Summarizer {
            query_.window_of(span.least) == query_.window_of(span.greatest);
   }
 
+  bool can_use(const SensorTotals& totals, TimeSpan stamps) const {
+    return is_in_one_window(stamps) &&
+           tells_enough(totals, run_for(query_.channels, totals.sensor));
+  }
+
   Result<> add_totals(const SensorTotals& totals, Instant at) {
-    if (!wants(totals.sensor)) return {};
-    if (Aggregate* cells = TRY(cells_of(totals.sensor, totals.layout, query_.window_of(at)))) {
-      for (const Aggregate& channel : totals.channels) (cells++)->merge(channel);
-    }
+    Grid* grid = TRY(grid_of(totals.sensor, totals.layout));
+    if (grid != nullptr) grid->add(query_.window_of(at) - first_window_, totals);
     return {};
   }
 
-  Result<> add_index(TreeFile& index) {
+  // `all` are its totals, by sensor. A sensor is taken from those, or else wholly from the child.
+  Result<> add_child(const FileRef& child, const std::vector<SensorTotals>& all) {
+    std::vector<SensorId> deeper;
+    for (const SensorTotals& totals : all) {
+      if (!can_use(totals, {child.from + 1ns, child.to})) deeper.push_back(totals.sensor);
+    }
+    deeper.erase(std::unique(deeper.begin(), deeper.end()), deeper.end());
+    for (const SensorTotals& totals : all) {
+      if (!std::ranges::binary_search(deeper, totals.sensor)) TRY(add_totals(totals, child.to));
+    }
+    return add_file(child, deeper);
+  }
+
+  Result<> add_index(TreeFile& index, const Selection& sensors) {
     const std::vector<FileRef>& children = index.contents().children;
-    const Selection sensors = selection();
     const auto by_child = TRY(read_totals_by_child(index, sensors));
-    std::vector<const SensorTotals*> cut;  // Strips that the edge of a window goes through.
+    std::vector<const SensorTotals*> cut;  // Strips whose records must be read.
     for (std::size_t i = 0; i < children.size(); ++i) {
-      const FileRef& child = children[i];
-      if (is_in_one_window({child.from + 1ns, child.to})) {
-        for (const SensorTotals& totals : by_child[i]) TRY(add_totals(totals, child.to));
-      } else if (is_narrow(sensors) && have_strips(by_child[i])) {
-        TRY(add_whole_strips(by_child[i], cut));
-      } else if (!by_child[i].empty()) {
-        TRY(add_file(child));
-      }
+      const bool by_strips = is_narrow(sensors) && have_strips(by_child[i]);
+      TRY(by_strips ? add_whole_strips(by_child[i], cut) : add_child(children[i], by_child[i]));
     }
     StripReader strips(tree_, children);
     for (const SensorTotals* totals : cut) strips.expect(*totals);
@@ -197,7 +255,7 @@ class Summarizer {
                             std::vector<const SensorTotals*>& cut) {
     for (const SensorTotals& totals : all) {
       const TimeSpan stamps = totals.strip->stamps;
-      if (is_in_one_window(stamps)) {
+      if (can_use(totals, stamps)) {
         TRY(add_totals(totals, stamps.least));
       } else if (stamps.meets(from_, to_)) {
         cut.push_back(&totals);
@@ -233,6 +291,7 @@ Result<SummaryAnswer> joined(std::vector<SummaryAnswer> shares) {
           sensors.try_emplace(part.sensor, SensorSummary{part.sensor, part.layout}).first->second;
       if (summary.layout != part.layout) return changes_channels(part.sensor);
       summary.windows.insert(summary.windows.end(), part.windows.begin(), part.windows.end());
+      summary.bad.insert(summary.bad.end(), part.bad.begin(), part.bad.end());
       std::ranges::move(part.cells, std::back_inserter(summary.cells));
     }
   }

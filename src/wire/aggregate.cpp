@@ -164,6 +164,12 @@ void Aggregate::add(ChannelType type, const std::uint8_t* first, std::size_t str
 }
 
 void Aggregate::merge(const Aggregate& other) {
+  if (other.count == 0) return;
+  if (count == 0 || !other.direction) {
+    direction = other.direction;
+  } else if (direction) {
+    direction->merge(*other.direction);
+  }
   count += other.count;
   min = std::min(min, other.min);
   max = std::max(max, other.max);
@@ -175,6 +181,16 @@ double Aggregate::mean() const {
   if (std::isinf(min) || std::isinf(max)) return min + max;
   const auto divisor = static_cast<double>(count);
   return rounded(sum) / divisor + rounded(huge_sum) / divisor / huge_scale;
+}
+
+double Aggregate::mean_angle(AngleUnit unit) const {
+  if (min == max) return min;
+  if (!direction || !std::isfinite(min) || !std::isfinite(max)) return NAN;
+  const double half_turn = full_turn(unit) / 2;
+  const double centre = std::nearbyint(std::midpoint(min, max) / half_turn) * half_turn;
+  const double angle = direction->angle(unit, count, centre);
+  // The mean of less than half a turn lies within it, but for rounding.
+  return max - min < half_turn ? std::clamp(angle, min, max) : angle;
 }
 
 }  // namespace freezeframe

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <limits>
 
-#include "freezeframe/records.h"
+#include "wire/direction.h"
 
 namespace freezeframe {
 
@@ -19,7 +19,8 @@ struct Aggregate {
   double min = std::numeric_limits<double>::infinity();
   double max = -std::numeric_limits<double>::infinity();
   Partials sum;
-  std::vector<double> huge_sum;  // Of values that could overflow `sum`, scaled down.
+  std::vector<double> huge_sum;        // Of values that could overflow `sum`, scaled down.
+  std::optional<Direction> direction;  // Of all the values as angles, or of none.
 
   // Adds `values` of one channel, which lie `stride` bytes apart.
   void add(ChannelType type, const std::uint8_t* first, std::size_t stride, std::size_t values);
@@ -27,6 +28,10 @@ struct Aggregate {
 
   // The exact sum, rounded once, over the count. NaN if there is no number.
   double mean() const;
+
+  // Of values that are angles, and so have a `direction`. It is given in the values' own range,
+  // whether that is around zero, from zero to a full turn, or unwrapped.
+  double mean_angle(AngleUnit unit) const;
 };
 
 }  // namespace freezeframe

@@ -27,4 +27,15 @@ Instant instant_needed(const Query& query) {
                     query);
 }
 
+const ChannelPlan& channels_of(const Query& query) {
+  static const ChannelPlan none;
+  return *std::visit(
+      boost::hof::match([](const DigestQuery&) { return &none; },
+                        [](const LateQuery& late) { return &late.range.channels; },
+                        [](const PictureQuery& picture) { return &picture.channels; },
+                        [](const RangeQuery& range) { return &range.channels; },
+                        [](const SummaryQuery& summary) { return &summary.channels; }),
+      query);
+}
+
 }  // namespace freezeframe

@@ -7,6 +7,7 @@
 
 #include "wire/aggregate.h"
 #include "wire/batch.h"
+#include "wire/channel_plan.h"
 
 namespace freezeframe {
 
@@ -42,6 +43,7 @@ struct PictureQuery {
   // catalogue that has that sensor has every one that the picture would show.
   bool last_only = false;
   Revision revision;
+  ChannelPlan channels;
 };
 
 // One page of the saved records stamped in (from, to].
@@ -52,6 +54,7 @@ struct RangeQuery {
   std::optional<RangePosition> after;  // The previous page's `next`, from any replica.
   std::uint32_t records_max = 1 << 14;
   Revision revision;
+  ChannelPlan channels;
 };
 
 struct DigestQuery {
@@ -72,6 +75,7 @@ struct SummaryQuery {
   Selection sensors;
   std::optional<SensorId> after;  // The previous page's `next`.
   Revision revision;
+  ChannelPlan channels;
 
   // Window i is (edge(i), edge(i + 1)]. Lengths differ by a nanosecond at most.
   Instant edge(std::uint32_t window) const;
@@ -85,6 +89,9 @@ using Query = std::variant<PictureQuery, RangeQuery, DigestQuery, LateQuery, Sum
 
 // The instant that must be stable for the answer to be final. For the late log, minus infinity.
 Instant instant_needed(const Query& query);
+
+// Empty for a digest.
+const ChannelPlan& channels_of(const Query& query);
 
 // ---- Answers ----
 
@@ -120,6 +127,7 @@ struct SensorSummary {
   Layout layout;
   std::vector<std::uint32_t> windows;  // Those that hold a record, rising.
   std::vector<Aggregate> cells;        // For each of those windows, one for each channel.
+  std::vector<std::uint64_t> bad;      // For each of those windows, the records left out as bad.
 };
 
 struct SummaryAnswer {
@@ -145,6 +153,7 @@ struct QueryAnswer {
 
   std::uint64_t labels_version = 0;  // From the group's settings.
   Revision revision;                 // As asked. A replica that knows of none leaves it out.
+  bool follows_plan = false;         // A replica that knows of no ChannelPlan leaves it out.
 };
 
 // ---- For a sensor's next writer. These cover every delivered batch, stable or not ----

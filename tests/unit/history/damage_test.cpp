@@ -209,7 +209,7 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   fill(100);
   std::uint64_t sum = checksum(wrap(serialize(Base())));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
-  EXPECT_EQ(sum, 14127724546186811446U);
+  EXPECT_EQ(sum, 7060304107499931663U);
   const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
   EXPECT_EQ(digest.low, 7957433480148055075U);
 }

@@ -34,13 +34,13 @@ inline Batch batch(std::int64_t number) {
 }
 
 // Adds what the rig lacks, up to this batch.
-inline void feed(Rig& rig, std::int64_t last) {
+inline void feed(Rig& rig, std::int64_t last, Batch (*batch_of)(std::int64_t) = batch) {
   Config config;
   config.streams_opened = 1;
   config.streams.push_back({stream});
   rig.configure(config);
   for (auto number = static_cast<std::int64_t>(rig->held(stream).count); number++ < last;) {
-    ASSERT_TRUE(rig->append(batch(number)));
+    ASSERT_TRUE(rig->append(batch_of(number)));
     rig.run();
     rig->deliver(stream, number);
     rig->settle(rig->held(stream).seal);

@@ -63,6 +63,15 @@ TEST_P(RandomHistory, KeptForEver) {
   EXPECT_EQ(traffic.expired, 0);
 }
 
+TEST_P(RandomHistory, WithBadDataAnglesAndThresholds) {
+  Traffic traffic(GetParam(), DatasetKind::live);
+  traffic.with_channel_plans = true;
+  Rig rig;
+  rig.configure(traffic.config);
+  live(traffic, rig, 30);
+  traffic.check_all(rig, 20);
+}
+
 TEST_P(RandomHistory, WithRetentionAndHolds) {
   Traffic traffic(GetParam(), DatasetKind::live);
   Settings& settings = traffic.config.settings;

@@ -37,12 +37,34 @@ std::vector<std::uint32_t> rows_in(const Records& records, const RangeQuery& que
   return rows;
 }
 
+std::uint32_t offset_of(const Layout& layout, std::uint32_t channel) {
+  return size_of({layout.begin(), layout.begin() + channel});
+}
+
+// Each change of a threshold's state, and each first state.
+std::vector<std::tuple<RangePosition, std::size_t>> crossings_in(const Records& records,
+                                                                 const ChannelPlan& plan) {
+  std::vector<std::tuple<RangePosition, std::size_t>> crossings;
+  std::map<SensorId, ThresholdStates> states;
+  for (std::size_t row = 0; row < records.size(); ++row) {
+    const SensorId sensor = records.sensor[row];
+    states.try_emplace(sensor, run_for(plan, sensor).thresholds)
+        .first->second.take(records, row, [&](std::size_t index, auto...) {
+          crossings.emplace_back(position_of(records, row), index);
+        });
+  }
+  return crossings;
+}
+
 // One line for each window of each sensor, with every bit of each number.
-void describe(SensorId sensor, std::uint32_t window, std::span<const Aggregate> cells,
-              std::vector<std::string>& lines) {
-  std::string line = fmt::format("{} {}:", raw(sensor), window);
+void describe(SensorId sensor, std::uint32_t window, std::uint64_t bad,
+              std::span<const Aggregate> cells, std::vector<std::string>& lines) {
+  std::string line = fmt::format("{} {}, {} bad:", raw(sensor), window, bad);
   for (const Aggregate& cell : cells) {
     line += fmt::format(" {} {} {} {}", cell.count, cell.min, cell.max, cell.mean());
+    if (cell.count > 0 && cell.direction) {
+      line += fmt::format(" at {}", cell.direction->angle(AngleUnit::radians, cell.count, 0));
+    }
   }
   lines.push_back(line);
 }
@@ -116,6 +138,8 @@ void Traffic::add_record(std::uint32_t index, Instant seal, BatchContent& conten
   const SensorTime time{stamp.instant.time_since_epoch() - 1ns * below(3)};
   Record record{key,   stamp, time, static_cast<std::uint32_t>(below(30) / 29), &layout_of(index),
                 values};
+  if (with_channel_plans && (key.seq % 7 == 0 || key.seq % 100 > 90))
+    record.flags |= flag::bad_data;
   if (below(steady_ ? 200 : 25) == 0) {
     record.stamp.instant += 1ms * below(40) - 20ms;
     for (Records* table : {&content.rejected, &rejected_}) table->push_back(record);
@@ -149,6 +173,17 @@ Selection Traffic::any_selection() {
     if (below(4) == 0) chosen.push_back(id_of(index));
   }
   return chosen;
+}
+
+ChannelPlan Traffic::any_picks() {
+  ChannelPlan plan;
+  for (std::uint32_t index = below(2 * sensors); index < sensors; ++index) {
+    ChannelRun& run = plan.emplace_back(ChannelRun{id_of(index)});
+    for (std::uint32_t channel = 0; channel < layout_of(index).size(); ++channel) {
+      if (below(2) == 0) run.picks.push_back({channel, static_cast<AngleUnit>(below(3))});
+    }
+  }
+  return plan;
 }
 
 void Traffic::append_to(Rig& rig) const {
@@ -222,6 +257,29 @@ void Traffic::check_range(Rig& rig) {
   check_pages(rig, {from, to, any_selection()}, false);
 }
 
+void Traffic::check_changes(Rig& rig) {
+  const auto [from, to] = std::minmax({settled_instant(rig), settled_instant(rig)});
+  RangeQuery query{from, to, std::vector<SensorId>()};
+  for (std::uint32_t index = 0; index < sensors; ++index) {
+    if (below(4) != 0) query.sensors->push_back(id_of(index));
+    ChannelRun& run = query.channels.emplace_back(ChannelRun{id_of(index)});
+    for (std::uint32_t channel = 0; channel < layout_of(index).size(); ++channel) {
+      const Layout& layout = layout_of(index);
+      constexpr std::array limits{0.0, 1.0, -1e36, 1e36, 1e300};
+      if (below(3) == 0) continue;
+      run.thresholds.push_back({channel, offset_of(layout, channel), layout[channel].type,
+                                static_cast<Threshold::Comparison>(below(4)),
+                                limits.at(below(limits.size()))});
+    }
+  }
+  Records all;
+  std::vector<Verdict> reasons;
+  if (!read_pages(rig, query, false, all, reasons)) return;
+  Records expected;
+  expected.append(saved_, rows_in(saved_, query));
+  EXPECT_EQ(crossings_in(all, query.channels), crossings_in(expected, query.channels));
+}
+
 void Traffic::check_late_log(Rig& rig) {
   // A rejected record is kept for as long as its batch, whose seal is within 50 ms of it.
   const Instant kept = rig->horizon() + 50ms;
@@ -230,22 +288,29 @@ void Traffic::check_late_log(Rig& rig) {
   check_pages(rig, {from, to, any_selection()}, true);
 }
 
-void Traffic::check_pages(Rig& rig, RangeQuery query, bool late) {
+bool Traffic::read_pages(Rig& rig, RangeQuery query, bool late, Records& all,
+                         std::vector<Verdict>& reasons) {
   query.records_max = 1 + below(below(2) == 0 ? 10 : 1000);
-  Records all;
   Records page;
-  std::vector<Verdict> reasons;
   for (bool more = true; more; more = query.after.has_value()) {
     const Result<QueryAnswer> answer = late ? rig.ask(LateQuery{query}) : rig.ask(query);
-    if (!is_answer(rig, answer, query.from, query.to)) return;
+    if (!is_answer(rig, answer, query.from, query.to)) return false;
     const auto& given = std::get<RangeAnswer>(answer->body);
-    ASSERT_TRUE(decode_records(given.records.span(), page));
-    ASSERT_LE(page.size(), query.records_max);
-    ASSERT_TRUE(!given.next || given.next > query.after);
+    EXPECT_TRUE(decode_records(given.records.span(), page));
+    EXPECT_LE(page.size(), query.records_max);
+    EXPECT_TRUE(!given.next || given.next > query.after);
+    if (testing::Test::HasFailure()) return false;
     all.append(page, 0, page.size());
     reasons.insert(reasons.end(), given.reasons.begin(), given.reasons.end());
     query.after = given.next;
   }
+  return true;
+}
+
+void Traffic::check_pages(Rig& rig, const RangeQuery& query, bool late) {
+  Records all;
+  std::vector<Verdict> reasons;
+  if (!read_pages(rig, query, late, all, reasons)) return;
   Records expected;
   std::vector<Verdict> expected_reasons;
   for (const std::uint32_t row : rows_in(late ? rejected_ : saved_, query)) {
@@ -261,6 +326,7 @@ void Traffic::check_summary(Rig& rig) {
   const auto [from, to] = std::minmax({settled_instant(rig), settled_instant(rig)});
   const auto points = static_cast<std::uint32_t>(below(20) == 0 ? 9000 : 1 + below(7));
   SummaryQuery query{from, to, points, any_selection()};
+  if (with_channel_plans) query.channels = any_picks();
   std::vector<std::string> lines;
   for (bool more = true; more; more = query.after.has_value()) {
     const Result<QueryAnswer> answer = rig.ask(query);
@@ -268,26 +334,37 @@ void Traffic::check_summary(Rig& rig) {
     for (const SensorSummary& summary : std::get<SummaryAnswer>(answer->body).sensors) {
       const std::size_t width = summary.layout.size();
       for (std::size_t i = 0; i < summary.windows.size(); ++i) {
-        describe(summary.sensor, summary.windows[i],
+        describe(summary.sensor, summary.windows[i], summary.bad.at(i),
                  std::span(summary.cells).subspan(i * width, width), lines);
       }
     }
     query.after = std::get<SummaryAnswer>(answer->body).next;
   }
   std::map<std::pair<SensorId, std::uint32_t>, std::vector<Aggregate>> cells;
+  std::map<std::pair<SensorId, std::uint32_t>, std::uint64_t> bad;
   std::uint32_t window = 0;
   for (const std::uint32_t row : rows_in(saved_, {from, to, query.sensors})) {
     while (saved_.stamp[row] > query.edge(window + 1)) ++window;
     const Record record = saved_[row];
     std::vector<Aggregate>& channels = cells[{record.key.sensor, window}];
-    channels.resize(record.layout->size());
-    for (std::size_t i = 0, at = 0; i < channels.size(); at += (*record.layout)[i++].size) {
-      channels[i].add((*record.layout)[i].type, &record.values[at], 0, 1);
+    const auto kept = picks_in(run_for(query.channels, record.key.sensor), *record.layout);
+    channels.resize(kept.size());
+    if ((record.flags & flag::bad_data) != 0) {
+      ++bad[{record.key.sensor, window}];
+      continue;
+    }
+    for (std::size_t i = 0; i < kept.size(); ++i) {
+      const ChannelType type = (*record.layout)[kept[i].channel].type;
+      const std::uint8_t* value = &record.values[offset_of(*record.layout, kept[i].channel)];
+      channels[i].add(type, value, 0, 1);
+      if (kept[i].angle == AngleUnit::none) continue;
+      if (!channels[i].direction) channels[i].direction.emplace();
+      channels[i].direction->add(kept[i].angle, type, value, 0, 1);
     }
   }
   std::vector<std::string> expected;
   for (const auto& [place, channels] : cells)
-    describe(place.first, place.second, channels, expected);
+    describe(place.first, place.second, bad[place], channels, expected);
   EXPECT_EQ(lines, expected);
 }
 
@@ -342,6 +419,7 @@ void Traffic::check_all(Rig& rig, int rounds) {
     check_digest(rig);
     check_range(rig);
     check_summary(rig);
+    if (with_channel_plans) check_changes(rig);
     check_late_log(rig);
     check_keys(rig);
   }

@@ -25,6 +25,7 @@ class Traffic {
   Instant frontier() const;
   Instant any_instant();
   Selection any_selection();
+  ChannelPlan any_picks();
 
   // Appends what the rig lacks.
   void append_to(Rig& rig) const;
@@ -39,6 +40,7 @@ class Traffic {
   void check_digest(Rig& rig);
   void check_range(Rig& rig);
   void check_summary(Rig& rig);
+  void check_changes(Rig& rig);
   // These need the rig to hold everything.
   void check_late_log(Rig& rig);
   void check_tails(Rig& rig);
@@ -47,6 +49,7 @@ class Traffic {
 
   Records picture(Instant at, const Selection& selection) const;
 
+  bool with_channel_plans = false;  // And with bad data, which they must leave out.
   Config config;
   std::vector<std::vector<Batch>> streams;  // Stream i + 1.
   int answered = 0;
@@ -57,7 +60,9 @@ class Traffic {
   void add_record(std::uint32_t index, Instant seal, BatchContent& content);
   Instant settled_instant(Rig& rig);
   bool is_answer(Rig& rig, const Result<QueryAnswer>& answer, Instant from, Instant to);
-  void check_pages(Rig& rig, RangeQuery query, bool late);
+  bool read_pages(Rig& rig, RangeQuery query, bool late, Records& all,
+                  std::vector<Verdict>& reasons);
+  void check_pages(Rig& rig, const RangeQuery& query, bool late);
 
   std::mt19937_64 random_;
   bool finished_ = false;

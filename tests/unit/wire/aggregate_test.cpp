@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <complex>
 #include <random>
 
 namespace freezeframe {
@@ -85,6 +86,38 @@ TEST(Aggregate, IsTheSameInAnyOrderAndGrouping) {
     Aggregate merged = of_doubles({middle, values.end()});
     merged.merge(of_doubles({values.begin(), middle}));
     ASSERT_EQ(merged.mean(), mean);
+  }
+}
+
+double mean_angle(AngleUnit unit, const std::vector<double>& values) {
+  Aggregate all = of_doubles(values);
+  all.direction.emplace().add(unit, ChannelType::float64,
+                              reinterpret_cast<const std::uint8_t*>(values.data()), sizeof(double),
+                              values.size());
+  return all.mean_angle(unit);
+}
+
+TEST(Aggregate, AnglesAreAveragedAsAnglesInTheirOwnRange) {
+  EXPECT_EQ(mean_angle(AngleUnit::degrees, {179, -177, NAN}), -179);
+  EXPECT_EQ(mean_angle(AngleUnit::degrees, {350, 4}), 357);
+  EXPECT_EQ(mean_angle(AngleUnit::degrees, {7210, 7230}), 7220);
+  EXPECT_EQ(mean_angle(AngleUnit::radians, {0.1234567890123}), 0.1234567890123);
+  EXPECT_TRUE(std::isnan(mean_angle(AngleUnit::degrees, {0, 120, -120})));
+  EXPECT_TRUE(std::isnan(mean_angle(AngleUnit::degrees, {})));
+}
+
+TEST(Aggregate, TheMeanAngleIsThatOfTheLibrarysSines) {
+  std::mt19937_64 random(2);
+  for (int round = 0; round < 500; ++round) {
+    std::normal_distribution<double> around(static_cast<double>(round), 0.7);
+    std::vector<double> values(2 + random() % 200);
+    std::complex<double> sum;
+    for (double& value : values) {
+      value = std::remainder(around(random), full_turn(AngleUnit::radians));
+      sum += std::polar(1.0, value);
+    }
+    const double error = mean_angle(AngleUnit::radians, values) - std::arg(sum);
+    ASSERT_NEAR(std::remainder(error, full_turn(AngleUnit::radians)), 0, 1e-9);
   }
 }
 
