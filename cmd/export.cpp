@@ -17,7 +17,7 @@ constexpr std::size_t gathered_bytes_max = std::size_t{1} << 30;
 
 struct Arguments {
   std::string folder;
-  unsigned line_frequency = 60;
+  double line_frequency = 0;
   bool json = false;
 };
 
@@ -34,7 +34,9 @@ Result<std::map<SensorId, formats::Recording>> gather(Reading& reading) {
         }
         for (std::size_t row = 0; row < records.size(); ++row) {
           formats::Recording& recording = recordings[records.sensor[row]];
-          recording.times.emplace_back(records.stamp[row].time_since_epoch());
+          recording.times.push_back(records.time[row]);
+          recording.stamps.push_back(records.stamp[row]);
+          recording.flags.push_back(records.flags[row]);
           std::ranges::copy(records.values_of(row), std::back_inserter(recording.values));
         }
         return {};
@@ -43,7 +45,8 @@ Result<std::map<SensorId, formats::Recording>> gather(Reading& reading) {
   const auto dataset = TRY(reading.reader().dataset_with(recordings.rbegin()->first));
   for (auto& [id, recording] : recordings) {
     const Sensor& sensor = *dataset->find(id);
-    recording.sensor = {sensor.name, sensor.schema->channels, sensor.tags};
+    recording.sensor = {sensor.name,   sensor.schema->channels, sensor.tags,
+                        sensor.timing, sensor.installation,     sensor.recordings};
   }
   return recordings;
 }
@@ -74,9 +77,7 @@ Result<> run(Reading& reading, const Arguments& arguments) {
   TRY(make_folders(arguments.folder));
   nlohmann::ordered_json report = nlohmann::ordered_json::array();
   for (const auto& [id, recording] : recordings) {
-    const bool at_50 = std::ranges::count(recording.sensor.tags, Tag{"nominal_hz", "50"}) > 0;
-    const auto record =
-        formats::comtrade::write_record(recording, at_50 ? 50 : arguments.line_frequency);
+    const auto record = formats::comtrade::write_record(recording, arguments.line_frequency);
     if (!record) {
       fmt::print(stderr, "{} is left out: {}\n", printable(recording.sensor.name),
                  record.error().message);
@@ -108,7 +109,8 @@ Action define(CLI::App& app) {
       ->required();
   app.add_option("--line-frequency", arguments->line_frequency,
                  "In Hz, for sensors that do not give theirs")
-      ->capture_default_str();
+      ->type_name("HZ")
+      ->check(CLI::NonNegativeNumber);
   app.add_flag("--json", arguments->json, "Print the report as JSON");
   return [reading, arguments] { return run(*reading, *arguments); };
 }

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/admin.h"
 #include "command.h"
 #include "formats/files.h"
 #include "operator.h"
@@ -120,9 +121,31 @@ void print_text(const ImportReport& report, const ImportOptions& options) {
                                : "finished");
 }
 
+// The catalogue is fetched only if a file asks. The dataset that the rows are bound for comes
+// first, and then the live ones.
+auto namesakes_in(const std::string& cluster, const std::string& target) {
+  return [cluster, target, catalog = std::make_shared<CatalogPtr>()](const std::string& name) {
+    std::vector<Sensor> sensors;
+    if (!*catalog) {
+      // If the directory cannot be reached, the import itself will say so.
+      const auto admin = Admin::connect(cluster, Role::writer);
+      if (admin) *catalog = (*admin)->catalog(Admin::default_patience).value_or(nullptr);
+      if (!*catalog) return sensors;
+    }
+    for (const int rank : {0, 1, 2}) {
+      for (const auto& [dataset_name, dataset] : (*catalog)->datasets) {
+        if (rank != (dataset_name == target ? 0 : dataset.archive ? 2 : 1)) continue;
+        if (const Sensor* sensor = dataset.find(name)) sensors.push_back(*sensor);
+      }
+    }
+    return sensors;
+  };
+}
+
 Result<ImportReport> import_files(const Arguments& arguments) {
-  const auto options = file_options(arguments);
+  auto options = file_options(arguments);
   if (!options) return fail(ErrorCode::usage, "{}", options.error().message);
+  options->namesakes = namesakes_in(arguments.cluster, arguments.import.dataset);
   const auto paths = formats::distinct_inputs(arguments.files);
   Progress progress;
   std::vector<ImportSource> sources;
@@ -134,6 +157,7 @@ Result<ImportReport> import_files(const Arguments& arguments) {
     });
   }
   ImportOptions with_progress = arguments.import;
+  with_progress.one_source = !arguments.file.sensor.empty();
   with_progress.on_progress = [&](std::uint64_t saved, std::uint64_t total) {
     progress.show("saving row", saved, total);
   };
@@ -155,8 +179,6 @@ void add_csv_options(CLI::App& app, Arguments& arguments) {
   add("--start", arguments.start, "T", "What the times count from, if not 1970");
   add("--time-base", file.time_base, "N", "Counts in a second, of a column of fractions")
       ->check(CLI::Range(1U, UINT32_MAX).description(""));
-  add("--date-order", arguments.date_order, "ORDER", "Of dates such as 05/11/2017")
-      ->check(CLI::IsMember(date_orders));
   add("--separator", arguments.separator, "CHAR", "Between cells");
   add("--decimal", file.decimal_mark, "MARK", "The decimal mark")->check(CLI::IsMember({".", ","}));
   add("--sensor-column", file.sensor_columns, "COLUMN", "Names each row's sensor");
@@ -177,6 +199,9 @@ Action define(CLI::App& app) {
       ->type_name("NAME");
   app.add_option("--tz", arguments->zone, "The zone of times that name none (default: UTC)")
       ->type_name("ZONE");
+  app.add_option("--date-order", arguments->date_order, "Of dates such as 05/11/2017")
+      ->type_name("ORDER")
+      ->check(CLI::IsMember(date_orders));
   app.add_flag("--keep-open", arguments->import.keep_open, "Leave the archive open for more files");
   app.add_option("--encoding", arguments->file.encoding, "Of the files' text (default: UTF-8)")
       ->type_name("NAME");

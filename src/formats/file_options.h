@@ -1,10 +1,12 @@
 // What a user can say about files that do not say it themselves. Each is a flag of `import`.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "freezeframe/catalog.h"
 #include "text/time_text.h"
 
 namespace freezeframe::formats {
@@ -19,7 +21,8 @@ struct FileOptions {
   std::optional<Zone> zone;  // Of times that name none. UTC if empty.
   std::string encoding;      // UTF-8 if empty, unless a byte-order mark says otherwise.
 
-  // ---- CSV only. A column is given by its heading, or by its number from 1 ----
+  // ---- CSV only, but for the order of dates. A column is given by its heading, or by its number
+  // from 1 ----
 
   std::optional<char> separator;
   std::optional<char> decimal_mark;
@@ -31,6 +34,13 @@ struct FileOptions {
   std::vector<std::string> sensor_columns;
   std::vector<std::string> text_columns;
   std::vector<std::string> skipped_columns;
+
+  // The sensors of this name that the cluster has, the likeliest first. CSV that a read printed
+  // takes its types from one of them.
+  std::function<std::vector<Sensor>(const std::string& name)> namesakes;
+
+  // Those that are given, of the flags that not every file has a use for.
+  std::vector<std::string_view> flags() const;
 
   // For the report, once a time with no zone has been met.
   std::string zone_note() const {

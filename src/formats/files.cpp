@@ -117,6 +117,24 @@ bool has_garbled_name(const Recording& recording) {
 
 }  // namespace
 
+std::vector<std::string_view> FileOptions::flags() const {
+  std::vector<std::string_view> given;
+  for (const auto& [flag, is_given] : {std::pair("--tz", zone.has_value()),
+                                       {"--separator", separator.has_value()},
+                                       {"--decimal", decimal_mark.has_value()},
+                                       {"--time", !time_columns.empty()},
+                                       {"--time-unit", time_unit.has_value()},
+                                       {"--start", start.has_value()},
+                                       {"--time-base", time_base.has_value()},
+                                       {"--date-order", date_order.has_value()},
+                                       {"--sensor-column", !sensor_columns.empty()},
+                                       {"--text", !text_columns.empty()},
+                                       {"--skip", !skipped_columns.empty()}}) {
+    if (is_given) given.emplace_back(flag);
+  }
+  return given;
+}
+
 std::vector<fs::path> distinct_inputs(const std::vector<std::string>& paths) {
   std::vector<fs::path> inputs;
   std::set<fs::path> seen;
@@ -139,6 +157,11 @@ Result<Contents> read_file(const fs::path& path, const FileOptions& options) {
   if (std::ranges::any_of(contents->recordings, has_garbled_name) &&
       std::ranges::count(contents->notes, garbled_note) == 0)
     contents->notes.emplace_back(garbled_note);
+  for (const std::string_view flag : options.flags()) {
+    if (std::ranges::count(contents->flags_used, flag) > 0) continue;
+    contents->notes.push_back(fmt::format(
+        "{} is not applied, since the file says that itself or has no use for it", flag));
+  }
   for (Recording& recording : contents->recordings) recording.origin = origin;
   for (std::string& note : contents->notes) note.insert(0, origin + ": ");
   return contents;

@@ -75,16 +75,6 @@ Result<std::vector<std::size_t>> match(const std::vector<Channel>& wanted,
   return matches;
 }
 
-// A file spells a float32 with as few digits as it can, so 0.1 is one although no float32 is 0.1.
-bool is_float32(double number) {
-  const auto narrow = static_cast<float>(number);
-  if (narrow == number || std::isnan(number)) return true;
-  std::array<char, 32> digits;
-  double spelled = 0;
-  std::from_chars(digits.data(), std::to_chars(digits.begin(), digits.end(), narrow).ptr, spelled);
-  return spelled == number;
-}
-
 // `to` is zeroed. False if it cannot hold the value.
 bool convert(const std::uint8_t* from, Field given, std::uint8_t* to, Field wanted) {
   if (given.type == wanted.type) {
@@ -151,6 +141,15 @@ bool may_follow_leap_second(Duration time) {
   using namespace std::chrono;
   return time % days(1) == Duration() &&
          year_month_day(sys_days(duration_cast<days>(time))).day() == day(1);
+}
+
+bool is_float32(double number) {
+  const auto narrow = static_cast<float>(number);
+  if (narrow == number || std::isnan(number)) return true;
+  std::array<char, 32> digits;
+  double spelled = 0;
+  std::from_chars(digits.data(), std::to_chars(digits.begin(), digits.end(), narrow).ptr, spelled);
+  return spelled == number;
 }
 
 void sort_by_time(Recording& recording) {

@@ -45,6 +45,9 @@ constexpr std::uint32_t flags_of_clock(std::uint32_t quality) {
   return quality == 0 ? 0 : flag::unlocked | quality << flag::clock_quality_shift;
 }
 
+// A file spells a float32 with as few digits as it can, so 0.1 is one although no float32 is 0.1.
+bool is_float32(double number);
+
 // Into the order in which they were measured. Rows that share a time keep their order.
 void sort_by_time(Recording& recording);
 

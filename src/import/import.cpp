@@ -46,11 +46,16 @@ Result<> check(const Recording& recording) {
   if (recording.size() == 0) return refuse("has no rows");
   if (recording.size() > UINT32_MAX) return refuse("has more than 4 billion rows: split it");
   if (recording.values.size() != recording.size() * recording.row_size() ||
-      (!recording.flags.empty() && recording.flags.size() != recording.size())) {
+      (!recording.flags.empty() && recording.flags.size() != recording.size()) ||
+      (!recording.stamps.empty() && recording.stamps.size() != recording.size())) {
     return refuse("has columns of different lengths");
   }
-  const auto [first, last] = std::ranges::minmax(recording.times);
-  if (as_instant(first) <= beginning_of_time || as_instant(last) >= end_of_time) {
+  const auto is_outside = [](auto time) {
+    const Instant instant(time.time_since_epoch());
+    return instant <= beginning_of_time || instant >= end_of_time;
+  };
+  if (std::ranges::any_of(recording.times, is_outside) ||
+      std::ranges::any_of(recording.stamps, is_outside)) {
     return refuse("has a time outside the years 1823 to 2116");
   }
   return {};
@@ -79,6 +84,18 @@ Result<> check_open(Admin& admin, const Dataset& dataset) {
                 dataset.name);
   }
   return {};
+}
+
+// Fills in what `known` lacks. Fails if they are two sources.
+Result<> merge_installation(Installation& known, const Installation& given) {
+  const auto merge = []<class Fact>(const char* what, Fact& fact, const Fact& other) -> Result<> {
+    if (fact == Fact()) fact = other;
+    if (other == Fact() || other == fact) return {};
+    return fail(ErrorCode::invalid, "its {} is '{}', not '{}'", what, other, fact);
+  };
+  TRY(merge("station", known.station, given.station));
+  TRY(merge("device", known.device, given.device));
+  return merge("line frequency", known.nominal_hertz, given.nominal_hertz);
 }
 
 class Import {
@@ -157,8 +174,10 @@ class Import {
     ImportReport::Part shown{
         recording.sensor.name, recording.origin, recording.sensor.channels.size(), 0, 0,
         end_of_time,           beginning_of_time};
+    bool grown = false;  // It holds all of an earlier file.
     for (ImportPiece& piece : TRY(cut_into_pieces(std::move(recording), imports_[sensor]))) {
-      if (!piece.known) add_import(sensor, piece.rows);
+      grown |= piece.known;
+      if (!piece.known) TRY(add_import(sensor, piece.rows, grown));
       const bool copy = !seen_.emplace(sensor, piece.rows.session, piece.rows.hash).second;
       if (copy) {
         report_.notes.push_back(
@@ -180,17 +199,31 @@ class Import {
     return {};
   }
 
-  void add_import(std::size_t sensor, const ImportedRows& rows) {
+  // A file may start at the time at which the last one ended. More than that suggests two sources.
+  Result<> add_import(std::size_t sensor, const ImportedRows& rows, bool grown) {
     std::vector<ImportedRows>& earlier = imports_[sensor];
-    const auto other = std::ranges::find_if(earlier, [&](const ImportedRows& each) {
-      return each.first <= rows.last && rows.first <= each.last;
-    });
-    if (other != earlier.end()) {
+    const ImportedRows* overlapped = nullptr;
+    for (const ImportedRows& other : earlier) {
+      if (other.first > rows.last || rows.first > other.last) continue;
+      overlapped = &other;
+      const bool touches = rows.first == other.last || rows.last == other.first;
+      const bool same_span = rows.first == other.first && rows.last == other.last;
+      if (options_.one_source || grown || other.origin == rows.origin || (touches && !same_span))
+        continue;
+      return fail(
+          ErrorCode::invalid,
+          "{} and {} have different rows for the same span of sensor '{}'. If they have two "
+          "sources, import one with --keep-open, and the other with --sensor NAME. If they "
+          "have one, say so with --sensor",
+          other.origin, rows.origin, sensors_[sensor].name);
+    }
+    if (overlapped != nullptr) {
       report_.notes.push_back(
           fmt::format("{}: its new rows of '{}' overlap in time those from {}; all are kept",
-                      rows.origin, sensors_[sensor].name, other->origin));
+                      rows.origin, sensors_[sensor].name, overlapped->origin));
     }
     earlier.push_back(rows);
+    return {};
   }
 
   // The directory will not finish an archive between the two notes.
@@ -217,18 +250,23 @@ class Import {
     const auto [found, added] = sensor_by_name_.try_emplace(given.name, sensors_.size());
     if (added) {
       sensors_.push_back(given);
+      sensors_.back().recordings.clear();
       imports_.emplace_back();
       if (registered != nullptr) {
         sensors_.back().channels = registered->schema->channels;
+        sensors_.back().installation = registered->installation;
         const auto noted = existing->imports.find(registered->id);
         if (noted != existing->imports.end()) imports_.back() = noted->second;
       }
     }
     SensorSpec& sensor = sensors_[found->second];
     auto common = formats::common_channels(sensor.channels, given.channels);
-    if (common && registered != nullptr && *common != sensor.channels) {
+    if (common && registered != nullptr && layout_of(*common) != layout_of(sensor.channels)) {
       common = fail(ErrorCode::invalid, "some of its values need a wider type");
     }
+    if (const Result<> merged = merge_installation(sensor.installation, given.installation);
+        !merged)
+      common = fail(merged.error());
     if (!common) {
       return fail(
           ErrorCode::invalid,
@@ -236,6 +274,9 @@ class Import {
           recording.origin, given.name, common.error().message);
     }
     sensor.channels = std::move(*common);
+    for (const RecordingFacts& facts : given.recordings) {
+      if (std::ranges::count(sensor.recordings, facts) == 0) sensor.recordings.push_back(facts);
+    }
     return found->second;
   }
 

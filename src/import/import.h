@@ -10,6 +10,8 @@ namespace freezeframe {
 struct ImportOptions {
   std::string dataset;     // Created as an archive if need be.
   bool keep_open = false;  // Otherwise the archive is finished, and so readable and final.
+  // The user has said that the files are of one sensor, so they may overlap in time.
+  bool one_source = false;
 
   // Called on the importing thread, with the rows that are saved so far and their total.
   std::function<void(std::uint64_t saved, std::uint64_t total)> on_progress;

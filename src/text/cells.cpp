@@ -6,6 +6,7 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <charconv>
 #include <cmath>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
@@ -122,6 +123,25 @@ std::vector<std::string> flag_names(std::uint32_t flags) {
     names.push_back(fmt::format("device=0x{:04x}", word));
   }
   return names;
+}
+
+std::optional<std::uint32_t> flag_named(std::string_view name) {
+  static const auto known = [] {
+    std::map<std::string, std::uint32_t, std::less<>> bits;
+    const auto add = [&](std::uint32_t flags) {
+      for (const std::string& each : flag_names(flags)) bits[each] = flags;
+    };
+    for (unsigned bit = 0; bit < flag::clock_quality_shift; ++bit) add(1U << bit);
+    for (unsigned quality = 1; quality < 16; ++quality) add(quality << flag::clock_quality_shift);
+    return bits;
+  }();
+  if (const auto found = known.find(name); found != known.end()) return found->second;
+  constexpr std::string_view device = "device=0x";
+  if (!name.starts_with(device)) return std::nullopt;
+  std::uint16_t word = 0;
+  const auto [end, error] = std::from_chars(name.begin() + device.size(), name.end(), word, 16);
+  if (error != std::errc() || end != name.end()) return std::nullopt;
+  return std::uint32_t{word} << flag::device_shift;
 }
 
 std::optional<ChannelType> channel_type_named(std::string_view name, ChannelType last) {

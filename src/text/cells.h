@@ -27,6 +27,9 @@ void append_text(std::string& out, std::string_view text, Notation notation);
 // The names of the store's flags that are set, then the device's own word, as "device=0x2000".
 std::vector<std::string> flag_names(std::uint32_t flags);
 
+// The bits that one of those names stands for.
+std::optional<std::uint32_t> flag_named(std::string_view name);
+
 // The reverse of `name_of`, among the types up to `last`.
 std::optional<ChannelType> channel_type_named(std::string_view name, ChannelType last);
 

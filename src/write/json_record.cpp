@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/fail.h"
+#include "text/cells.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -40,22 +41,36 @@ constexpr std::array<FieldRule, 12> rules{{
 }};
 
 template <class Number>
-std::optional<Number> whole_number(std::string_view text, int base = 10) {
+std::optional<Number> whole_number(std::string_view text) {
   Number number{};
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number, base);
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   return error == std::errc{} && end == text.end() ? std::optional(number) : std::nullopt;
 }
 
-std::optional<std::uint32_t> flag_named(std::string_view name) {
-  if (name == "unlocked") return flag::unlocked;
-  if (name == "leap_second") return flag::leap_second;
-  if (name == "bad_data") return flag::bad_data;
-  if (name == "trigger") return flag::trigger;
-  if (name == "corrected" || name == "lifted" || name == "untimed") return 0;  // Not a writer's.
-  constexpr std::string_view device = "device=0x";
-  if (!name.starts_with(device)) return std::nullopt;
-  const auto word = whole_number<std::uint16_t>(name.substr(device.size()), 16);
-  return word ? std::optional(std::uint32_t{*word} << flag::device_shift) : std::nullopt;
+// The store sets these itself, so they are let through and dropped.
+constexpr std::uint32_t stores_flags = flag::corrected | flag::lifted | flag::untimed | flag::late;
+
+// Python writes NaN and the infinities with no quotes, which is not JSON. This adds them, to values
+// in an inner object.
+std::string with_specials_quoted(std::string_view line) {
+  std::string text;
+  int depth = 0;
+  bool in_string = false;
+  while (!line.empty()) {
+    std::size_t size = in_string && line[0] == '\\' ? 2 : 1;
+    bool special = false;
+    for (const std::string_view word : {"NaN", "Infinity", "-Infinity"}) {
+      if (in_string || depth != 2 || !line.starts_with(word)) continue;
+      size = word.size();
+      special = true;
+    }
+    in_string ^= line[0] == '"';
+    if (!in_string) depth += line[0] == '{' ? 1 : line[0] == '}' ? -1 : 0;
+    const std::string_view taken = line.substr(0, size);
+    text += special ? fmt::format("\"{}\"", taken) : std::string(taken);
+    line.remove_prefix(taken.size());
+  }
+  return text;
 }
 
 // Takes the parser's events, because a document would keep numbers only as doubles.
@@ -165,7 +180,7 @@ class Builder final : public nlohmann::json_sax<nlohmann::json> {
       case Name::causes:
         return take(parse_token(text), [&](Token token) { record.causes.push_back(token); });
       case Name::flags:
-        record.flags |= flag_named(text).value_or(0);
+        record.flags |= flag_named(text).value_or(0) & ~stores_flags;
         return flag_named(text) || mistake();
       case Name::types:
         record.types.push_back({inner_key_, text});
@@ -192,6 +207,8 @@ class Builder final : public nlohmann::json_sax<nlohmann::json> {
 Result<JsonRecord> parse_json_record(std::string_view line) {
   Builder builder;
   if (!nlohmann::json::sax_parse(line, &builder)) {
+    if (const std::string quoted = with_specials_quoted(line); quoted != line)
+      return parse_json_record(quoted);
     return fail(Error{ErrorCode::invalid, std::move(builder.error)});
   }
   const JsonRecord& record = builder.record;

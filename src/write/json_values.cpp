@@ -188,6 +188,11 @@ Result<> pack_values(const JsonRecord& record, const std::vector<Channel>& chann
       return fail(
           mismatch(record, channels, fmt::format("has no {} \"{}\"", *declared, channel.name)));
     }
+    if (const std::string* unit = entry_for(record.units, channel.name);
+        unit != nullptr && !channel.agrees_with({channel.name, channel.field, *unit})) {
+      return fail(
+          mismatch(record, channels, fmt::format("has no \"{}\" in {}", channel.name, *unit)));
+    }
     if (const Result<> packed = append_value(*value, channel.field, out); !packed) {
       return fail(ErrorCode::invalid, "\"{}\" of {} {}", channel.name, record.sensor,
                   packed.error().message);

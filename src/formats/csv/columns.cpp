@@ -1,11 +1,12 @@
 #include "formats/csv/columns.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
+#include <set>
 
 #include "base/fail.h"
 #include "formats/characters.h"
 #include "formats/csv/date.h"
+#include "formats/csv/time_columns.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -16,112 +17,11 @@ bool has(const Indexes& columns, std::size_t column) {
   return std::ranges::count(columns, column) > 0;
 }
 
-// A column's cells in the sample, less the empty ones.
-Cells sample_of(const CsvHeader& header, std::size_t column) {
-  Cells cells;
-  for (const Cells& row : header.sample) {
-    if (column < row.size() && !row[column].empty()) cells.push_back(row[column]);
-  }
-  return cells;
-}
-
-bool mostly(const CsvHeader& header, std::size_t column, auto test) {
-  const Cells cells = sample_of(header, column);
-  return !cells.empty() &&
-         2 * static_cast<std::size_t>(std::ranges::count_if(cells, test)) >= cells.size();
-}
-
-Result<Indexes> find_given(const CsvHeader& header, const std::vector<std::string>& wanted) {
-  Indexes found;
-  for (const std::string& name : wanted) {
-    const auto& headings = header.headings;
-    auto match = std::ranges::find(headings, name, &Heading::name);
-    if (match == headings.end()) {
-      match = std::ranges::find_if(headings, [&](const Heading& heading) {
-        return boost::iequals(heading.name, name) ||
-               std::to_string(&heading - headings.data() + 1) == name;
-      });
-    }
-    if (match == headings.end())
-      return fail(ErrorCode::invalid, "it has no column {}", quote(name));
-    found.push_back(match - headings.begin());
-  }
-  return found;
-}
-
-std::optional<std::size_t> find_named(const CsvHeader& header,
-                                      std::initializer_list<std::string_view> plain_names) {
-  for (const std::string_view name : plain_names) {
-    for (std::size_t column = 0; column < header.headings.size(); ++column) {
-      if (plain_name(header.headings[column].name) == name) return column;
-    }
-  }
-  return std::nullopt;
-}
-
-// The columns most likely to be the time. Holding times counts for more than a name does, but a
-// large number may be any reading: it counts under a fitting name or none, and a little if first.
-Indexes time_candidates(const CsvHeader& header) {
-  Indexes best;
-  int best_rank = 0;
-  for (std::size_t column = 0; column < header.headings.size(); ++column) {
-    int rank = time_name_rank(header.headings[column].name);
-    const bool written =
-        mostly(header, column, [](auto cell) { return scan_time(cell).has_value(); });
-    const bool unnamed = header.headings[column].name.empty();
-    if (written || mostly(header, column, looks_like_time)) {
-      rank += written || unnamed || rank > 0 ? 3 : column == 0 ? 1 : 0;
-    }
-    if (rank > best_rank) best.clear();
-    best_rank = std::max(best_rank, rank);
-    if (rank == best_rank && rank > 0) best.push_back(column);
-  }
-  return best;
-}
-
-std::optional<Indexes> find_date_and_clock(const CsvHeader& header) {
-  Indexes dates;
-  Indexes clocks;
-  for (std::size_t column = 0; column < header.headings.size(); ++column) {
-    const auto only = [&](bool clock) {
-      return mostly(header, column, [&](std::string_view cell) {
-        const auto time = scan_time(cell);
-        return time && time->has_clock == clock && time->date.has_value() != clock;
-      });
-    };
-    if (only(false)) dates.push_back(column);
-    if (only(true)) clocks.push_back(column);
-  }
-  if (dates.size() != 1 || clocks.size() != 1) return std::nullopt;
-  return Indexes{dates[0], clocks[0]};
-}
-
-Result<Indexes> find_time(const CsvHeader& header, const FileOptions& options) {
-  if (!options.time_columns.empty()) return find_given(header, options.time_columns);
-  if (auto pair = find_date_and_clock(header)) return *pair;
-  Indexes found = time_candidates(header);
-  if (found.empty() && options.time_unit) return Indexes{0};
-  if (found.empty()) {
-    return fail(ErrorCode::invalid,
-                "no column is named as a time or holds times: give --time COLUMN");
-  }
-  if (found.size() > 1) {
-    return fail(ErrorCode::invalid, "{} and {} could each be the time: give --time COLUMN",
-                describe_column(header, found[0]), describe_column(header, found[1]));
-  }
-  const auto fraction = find_named(header, {"fracsec", "fraction", "fractionofsecond", "fos"});
-  const bool whole_seconds = std::ranges::none_of(sample_of(header, found[0]), [](auto cell) {
-    return cell.find_first_of(".,", cell.find(':') == cell.npos ? 0 : cell.find(':')) != cell.npos;
-  });
-  if (fraction && whole_seconds) found.push_back(*fraction);
-  return found;
-}
-
 // One number makes a column numeric, so that a word in it is a bad row and not a change of type.
 // "5 V" and "$5" count as numbers too, and are then refused.
 bool holds_words(const CsvHeader& header, std::size_t column) {
   bool any = false;
-  for (const std::string_view cell : sample_of(header, column)) {
+  for (const std::string_view cell : header.sample_of(column)) {
     const CellValue::Kind kind = parse_value(cell, {}).kind;
     if (kind == CellValue::missing) continue;
     const auto* first = std::ranges::find_if(cell, [](unsigned char c) { return std::isalnum(c); });
@@ -132,45 +32,123 @@ bool holds_words(const CsvHeader& header, std::size_t column) {
   return any;
 }
 
-Result<Indexes> find_sensor(const CsvHeader& header, const FileOptions& options) {
-  if (!options.sensor_columns.empty() || !options.sensor.empty()) {
-    return find_given(header, options.sensor_columns);
+// How many of the sample's rows differ in these columns.
+std::size_t count_distinct(const CsvHeader& header, const Indexes& columns) {
+  std::set<Cells> seen;
+  for (const Cells& row : header.sample) {
+    Cells key;
+    for (const std::size_t column : columns) key.push_back(column < row.size() ? row[column] : "");
+    seen.insert(std::move(key));
   }
-  Indexes found;
-  const auto sensor =
-      find_named(header, {"sensor", "sensorname", "sensorid", "station", "stationname", "pmu",
-                          "pmuname", "pmuid", "device", "deviceid"});
-  // "Sensor" may also head a column of readings.
-  const auto fractional = [](auto cell) {
-    return parse_value(cell, {}).kind == CellValue::number && cell.find('.') != cell.npos;
-  };
-  if (sensor && !mostly(header, *sensor, fractional)) found.push_back(*sensor);
-  const auto signal = find_named(header, {"signal", "signalname", "point", "tag", "channel"});
-  if (signal && holds_words(header, *signal)) found.push_back(*signal);
-  return found;
+  return seen.size();
 }
 
-// "1,5" can only have a decimal comma and "1,234.5" a point, but "1,234" proves nothing.
-Result<NumberStyle> find_style(const CsvHeader& header, const CsvColumns& columns) {
+// Whether it tells apart rows that share a time and a sensor, as a few names that keep recurring
+// do.
+bool separates_rows(const CsvHeader& header, const CsvColumns& columns, std::size_t column) {
+  Indexes key = columns.time;
+  key.insert(key.end(), columns.sensor.begin(), columns.sensor.end());
+  const std::size_t without = count_distinct(header, key);
+  key.push_back(column);
+  return 2 * count_distinct(header, key) >= 3 * without;
+}
+
+// Two sources must never merge into one sensor.
+Result<> find_sensor(const CsvHeader& header, const FileOptions& options, const Indexes& settled,
+                     CsvColumns& columns) {
+  if (!options.sensor_columns.empty() || !options.sensor.empty()) {
+    columns.sensor = TRY(header.find_given(options.sensor_columns));
+    return {};
+  }
+  // "Sensor" may also head a column of readings.
+  const auto may_name = [&](std::size_t column) {
+    return !has(settled, column) && !has(columns.time, column) &&
+           !header.mostly(column, [](std::string_view cell) {
+             return parse_value(cell, {}).kind == CellValue::number && cell.find('.') != cell.npos;
+           });
+  };
+  for (const std::size_t column :
+       header.find_named({"sensor", "sensorname", "sensorid", "station", "stationname", "pmu",
+                          "pmuname", "pmuid", "device", "deviceid"})) {
+    if (!may_name(column)) continue;
+    Indexes more = columns.sensor;
+    more.push_back(column);
+    if (columns.sensor.empty() ||
+        count_distinct(header, more) > count_distinct(header, columns.sensor))
+      columns.sensor = more;
+  }
+  bool has_signal = false;
+  for (const std::size_t column :
+       header.find_named({"signal", "signalname", "point", "tag", "channel", "signalid", "pointid",
+                          "tagname", "idcode"})) {
+    const bool first_words = !has_signal && holds_words(header, column);
+    if (!may_name(column) || (!first_words && !separates_rows(header, columns, column))) continue;
+    columns.sensor.push_back(column);
+    has_signal = true;
+  }
+  for (std::size_t column = 0; column < header.headings.size(); ++column) {
+    const bool names =
+        plain_name(header.headings[column].name) == "id" || holds_words(header, column);
+    if (!names || !may_name(column) || has(columns.sensor, column) ||
+        2 * count_distinct(header, {column}) > header.sample.size() ||
+        !separates_rows(header, columns, column))
+      continue;
+    return fail(ErrorCode::invalid,
+                "rows that share a time differ in {0}: give --sensor-column {1} if it names their "
+                "source, or --sensor NAME if they have only one",
+                describe_column(header, column), column + 1);
+  }
+  return {};
+}
+
+// What a table's numbers show of their decimal mark. "1,5" can only have a decimal comma and
+// "1,234.5" a point, but "1,234" and "1.234" prove nothing.
+struct Marks {
   std::size_t points = 0;
   std::size_t commas = 0;
   std::string_view doubtful;
-  for (const CsvColumns::Value& value : columns.values) {
-    if (value.text) continue;
-    for (const std::string_view cell : sample_of(header, value.column)) {
+  bool has_small_whole = false;  // As "987" is, which beside "12.500" suggests thousands.
+
+  void add(const Cells& row, const CsvColumns& columns) {
+    for (const auto [column, text] : columns.values) {
+      if (text || column >= row.size()) continue;
+      const std::string_view cell = row[column];
+      if (cell.find_first_of(".,") == cell.npos) {
+        has_small_whole |= cell.size() == 3 && std::ranges::all_of(cell, is_digit);
+        continue;
+      }
       const bool as_point = parse_value(cell, {'.', true}).kind != CellValue::other;
       const bool as_comma = parse_value(cell, {',', true}).kind != CellValue::other;
       points += as_point && !as_comma ? 1 : 0;
       commas += as_comma && !as_point ? 1 : 0;
-      if (as_point && as_comma && cell.find(',') != std::string_view::npos) doubtful = cell;
+      if (as_point && as_comma && doubtful.find(',') == cell.npos) doubtful = cell;
     }
   }
-  if (points + commas > 0)
-    return NumberStyle{points >= commas ? '.' : ',', points == 0 || commas == 0};
-  if (doubtful.empty()) return NumberStyle{};
+};
+
+// Where commas part the cells, a lone point is a decimal point. Semicolons come from the lands of
+// the decimal comma, so there it may not be, and the whole file is searched for a number that
+// tells.
+Result<NumberStyle> find_style(const CsvHeader& header, const CsvColumns& columns) {
+  Marks marks;
+  for (const Cells& row : header.sample) marks.add(row, columns);
+  const auto has_comma = [&] { return marks.doubtful.find(',') != std::string_view::npos; };
+  if (header.separator != ',' || has_comma()) {
+    RowReader body(header.body, header.separator);
+    for (Cells row; marks.points + marks.commas == 0 && !body.done();) {
+      if (body.next(row)) marks.add(row, columns);
+    }
+  }
+  if (marks.points + marks.commas > 0)
+    return NumberStyle{marks.points >= marks.commas ? '.' : ',',
+                       marks.points == 0 || marks.commas == 0};
+  const bool point_in_doubt =
+      header.separator == ';' || (header.separator != ',' && marks.has_small_whole);
+  if (marks.doubtful.empty() || (!has_comma() && !point_in_doubt)) return NumberStyle{};
   return fail(ErrorCode::invalid,
-              "the comma in {} could mark decimals or thousands: give --decimal , or --decimal .",
-              quote(doubtful));
+              "the {} in {} could mark decimals or thousands: give --decimal , or --decimal . for "
+              "the file's decimal mark",
+              has_comma() ? "comma" : "point", quote(marks.doubtful));
 }
 
 }  // namespace
@@ -181,14 +159,18 @@ Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& opti
                 header.headings.size(), fields_max);
   }
   CsvColumns columns;
-  columns.time = TRY(find_time(header, options));
-  columns.sensor = TRY(find_sensor(header, options));
-  const Indexes skipped = TRY(find_given(header, options.skipped_columns));
-  const Indexes text = TRY(find_given(header, options.text_columns));
+  TRY(find_time(header, options, columns));
+  const Indexes skipped = TRY(header.find_given(options.skipped_columns));
+  const Indexes text = TRY(header.find_given(options.text_columns));
+  TRY(find_sensor(header, options, skipped, columns));
   std::erase_if(columns.sensor, [&](std::size_t column) { return has(skipped, column); });
+  // A value past the last heading is more likely the end of a number that a comma has cut in two.
+  std::size_t headed = header.headings.size();
+  while (!header.cells.empty() && headed > 0 && header.headings[headed - 1].name.empty()) --headed;
   for (std::size_t column = 0; column < header.headings.size(); ++column) {
     if (!has(columns.time, column) && !has(columns.sensor, column) && !has(skipped, column)) {
-      if (header.headings[column].name.empty() && sample_of(header, column).empty()) {
+      if (header.headings[column].name.empty() && !has(text, column) &&
+          (column >= headed || header.sample_of(column).empty())) {
         columns.unused.push_back(column);
         continue;
       }
@@ -196,6 +178,11 @@ Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& opti
     }
     columns.width = column + 1;
   }
+  columns.may_end_empty =
+      header.separator == ',' && std::ranges::any_of(header.sample, [&](const Cells& row) {
+        return row.size() == header.headings.size() && row.size() == columns.width &&
+               row.back().empty();
+      });
   if (columns.values.empty()) return fail(ErrorCode::invalid, "it has no column of values");
   columns.style = options.decimal_mark ? NumberStyle{*options.decimal_mark, true}
                                        : TRY(find_style(header, columns));

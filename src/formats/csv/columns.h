@@ -13,10 +13,14 @@ struct CsvColumns {
   };
 
   std::vector<std::size_t> time;
+  std::optional<Zone> zone;         // If the time's heading names one.
+  std::uint32_t time_base = 1;      // If the heading of a fraction shows it.
   std::vector<std::size_t> sensor;  // Their cells, joined by '/', name each row's sensor.
   std::vector<Value> values;
   std::vector<std::size_t> unused;  // With no heading, and so far no value: they must stay empty.
   std::size_t width = 0;            // The cells that a row needs.
+  // Rows may leave their last cell empty, so one with a cell too many has had its values shifted.
+  bool may_end_empty = false;
   NumberStyle style;
 };
 

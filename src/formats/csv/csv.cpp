@@ -6,11 +6,13 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <numeric>
 
 #include "base/bytes.h"
 #include "base/fail.h"
 #include "formats/characters.h"
 #include "formats/csv/piece.h"
+#include "formats/csv/printed.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -143,12 +145,16 @@ Recording join(std::vector<CsvPiece>& pieces, SensorSpec sensor) {
   return all;
 }
 
-std::vector<Recording> split_by_sensor(const Recording& all, const std::vector<CsvPiece>& pieces,
+struct SensorRows {
+  std::string name;
+  std::vector<std::uint32_t> rows;
+};
+
+std::vector<SensorRows> rows_by_sensor(const std::vector<CsvPiece>& pieces,
                                        std::size_t names_per_row, const std::string& prefix) {
-  std::vector<Recording> recordings;
+  std::vector<SensorRows> sensors;
   std::unordered_map<std::string, std::size_t> by_name;
-  const std::size_t row_size = all.row_size();
-  std::size_t row = 0;
+  std::uint32_t row = 0;
   std::string name;
   for (const CsvPiece& piece : pieces) {
     for (auto word = piece.names.begin(); word != piece.names.end(); ++row) {
@@ -156,16 +162,65 @@ std::vector<Recording> split_by_sensor(const Recording& all, const std::vector<C
       for (std::size_t i = 0; i < names_per_row; ++i) {
         name.append(name.empty() ? "" : "/").append(piece.words.all()[*word++]);
       }
-      const auto [found, added] = by_name.try_emplace(name, recordings.size());
-      if (added) recordings.push_back({.sensor = {name, all.sensor.channels}});
-      Recording& recording = recordings[found->second];
-      recording.times.push_back(all.times[row]);
-      if (!all.flags.empty()) recording.flags.push_back(all.flags[row]);
-      const auto values = all.values.begin() + row * row_size;
-      recording.values.insert(recording.values.end(), values, values + row_size);
+      const auto [found, added] = by_name.try_emplace(name, sensors.size());
+      if (added) sensors.push_back({name});
+      sensors[found->second].rows.push_back(row);
     }
   }
-  return recordings;
+  return sensors;
+}
+
+// With no `sensors`, all rows are of one.
+Result<> settle_times(std::string_view text, const std::vector<CsvPiece>& pieces,
+                      std::span<const SensorRows> sensors, Recording& all,
+                      std::vector<std::string>& notes) {
+  std::vector<RepeatedTime> repeated;
+  bool dateless = false;
+  std::size_t first = 0;
+  for (const CsvPiece& piece : pieces) {
+    for (const RepeatedTime& time : piece.repeated_times) repeated.emplace_back(time).row += first;
+    first += piece.times.size();
+    dateless |= piece.needs.start;
+  }
+  if (repeated.empty() && !dateless) return {};
+  SensorRows only{.rows = std::vector<std::uint32_t>(sensors.empty() ? all.size() : 0)};
+  std::iota(only.rows.begin(), only.rows.end(), 0);
+  bool passed_midnight = false;
+  for (const SensorRows& sensor :
+       sensors.empty() ? std::span<const SensorRows>(&only, 1) : sensors) {
+    if (const RepeatedTime* doubt = settle_repeated_times(all.times, sensor.rows, repeated)) {
+      return fail(ErrorCode::invalid,
+                  "line {}: this local time occurs twice, as the clocks go back, and the order of "
+                  "the rows does not show which is meant: add the offset to that hour's times, or "
+                  "give it with --tz if it holds for the whole file",
+                  line_at(text, doubt->place));
+    }
+    if (dateless) passed_midnight |= settle_midnights(all.times, sensor.rows);
+  }
+  if (!repeated.empty())
+    notes.push_back(
+        fmt::format("rows in the hour that repeats, placed by their order: {}", repeated.size()));
+  if (passed_midnight)
+    notes.emplace_back("its times of day pass midnight, and go on into the next day");
+  return {};
+}
+
+std::vector<std::string_view> flags_used(const CsvHeader& header, const CsvColumns& columns,
+                                         const TimeReader& times, TimeReader::Needs needs,
+                                         const FileOptions& options) {
+  std::vector<std::string_view> flags{"--separator",     "--decimal", "--time",
+                                      "--sensor-column", "--text",    "--skip"};
+  const bool has_clock = columns.time.size() > 1 && header.mostly(columns.time[1], [](auto cell) {
+    return cell.find(':') != cell.npos;
+  });
+  const bool from_start = options.start && (times.reads_numbers() || needs.start);
+  if (needs.zone || from_start) flags.emplace_back("--tz");
+  if (from_start) flags.emplace_back("--start");
+  if (needs.date_order) flags.emplace_back("--date-order");
+  if (times.reads_numbers() || (has_clock && options.time_unit == TimeUnit::serial))
+    flags.emplace_back("--time-unit");
+  if (columns.time.size() > 1 && !has_clock) flags.emplace_back("--time-base");
+  return flags;
 }
 
 std::vector<std::string> notes_on(const CsvHeader& header, const CsvColumns& columns) {
@@ -189,8 +244,9 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   std::string decoded;
   const std::string_view text = TRY(text_of_file(bytes, options.encoding, decoded));
   const CsvHeader header = TRY(find_header(text, options));
+  if (is_printed(header)) return read_printed(text, header, options);
   const CsvColumns columns = TRY(plan_columns(header, options));
-  const auto times = TimeReader::plan(columns.time, {header.body, header.separator}, options);
+  const auto times = TimeReader::plan(header, columns, options);
   if (!times) {
     return fail(times.error().code, "line {}: {}", line_at(text, header.body.data()),
                 times.error().message);
@@ -203,19 +259,25 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   }
 
   Contents contents{.notes = notes_on(header, columns)};
-  if (std::ranges::any_of(pieces, &CsvPiece::assumed_zone))
-    contents.notes.push_back(options.zone_note());
+  TimeReader::Needs needs;
+  for (const CsvPiece& piece : pieces) {
+    needs = {needs.zone || piece.needs.zone, needs.date_order || piece.needs.date_order,
+             needs.start || piece.needs.start};
+  }
+  if (needs.zone) contents.notes.push_back(options.zone_note());
+  contents.flags_used = flags_used(header, columns, *times, needs, options);
   const auto has_garbled_word = [](const CsvPiece& piece) {
     return std::ranges::any_of(piece.words.all(), is_garbled);
   };
   if (std::ranges::any_of(pieces, has_garbled_word)) contents.notes.emplace_back(garbled_note);
   Recording all = join(pieces, {name, std::move(channels)});
   if (all.size() == 0) return fail(ErrorCode::invalid, "the file has a header but no rows");
-  if (columns.sensor.empty()) {
-    contents.recordings.push_back(std::move(all));
-  } else {
-    contents.recordings = split_by_sensor(all, pieces, columns.sensor.size(), options.sensor);
-  }
+  if (all.size() > UINT32_MAX) return fail(ErrorCode::invalid, "it has more than 4 billion rows");
+  const auto sensors = rows_by_sensor(pieces, columns.sensor.size(), options.sensor);
+  TRY(settle_times(text, pieces, sensors, all, contents.notes));
+  for (const auto& [sensor, rows] : sensors)
+    contents.recordings.emplace_back(all.select(rows)).sensor.name = sensor;
+  if (sensors.empty()) contents.recordings.push_back(std::move(all));
   return contents;
 }
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/fail.h"
 #include "formats/characters.h"
+#include "formats/recording.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -88,12 +90,17 @@ Duration fraction_of(std::string_view decimals) {
 }
 
 bool take_clock(std::string_view& text, WrittenTime& time) {
-  auto hour = take_field(text, 23);
+  auto hour = take_field(text, 59);
   const auto minute = skip(text, ":") ? take_field(text, 59) : std::nullopt;
-  const auto second = skip(text, ":") ? take_field(text, 60) : 0;
+  const bool has_second = skip(text, ":");
+  const auto second = has_second ? take_field(text, 60) : 0;
   if (!hour || !minute || !second) return false;
   time.within_minute = std::chrono::seconds(*second);
-  if (skip(text, ".,")) time.within_minute += fraction_of(take_while(text, is_digit));
+  if (skip(text, ".,")) {
+    time.within_minute += fraction_of(take_while(text, is_digit));
+    time.lacks_hour = !has_second;
+  }
+  if (*hour > 23 && !time.lacks_hour) return false;
   skip(text, " ");
   if (text.starts_with("\u202F")) text.remove_prefix(3);
   const bool afternoon = skip_word(text, "pm");
@@ -148,6 +155,21 @@ std::optional<WrittenTime> scan_time(std::string_view text) {
   }
   if (!take_clock(text, time) || !take_offset(text, time) || !text.empty()) return std::nullopt;
   return time;
+}
+
+Result<bool> is_in_leap_second(Instant minute, Duration within_minute) {
+  if (within_minute < 60s) return false;
+  const Instant next = minute + 60s;
+  const auto month =
+      std::chrono::year_month_day(std::chrono::floor<std::chrono::days>(next)).month();
+  // There has never been one at the end of another month than June or December.
+  const bool likely =
+      within_minute > 60s || month == std::chrono::January || month == std::chrono::July;
+  if (likely && may_follow_leap_second(next.time_since_epoch())) return true;
+  if (within_minute == 60s) return false;
+  return fail(ErrorCode::invalid,
+              "the minute of {} has no second 60, since a leap second ends a month in UTC",
+              format_instant(minute).substr(0, 16) + "Z");
 }
 
 }  // namespace freezeframe::formats

@@ -196,6 +196,50 @@ Result<CsvHeader> find_header(std::string_view text, const FileOptions& options)
   return header;
 }
 
+Cells CsvHeader::sample_of(std::size_t column) const {
+  Cells found;
+  for (const Cells& row : sample) {
+    if (column < row.size() && !row[column].empty()) found.push_back(row[column]);
+  }
+  return found;
+}
+
+bool CsvHeader::mostly(std::size_t column,
+                       const std::function<bool(std::string_view)>& test) const {
+  const Cells found = sample_of(column);
+  return !found.empty() &&
+         2 * static_cast<std::size_t>(std::ranges::count_if(found, test)) >= found.size();
+}
+
+Result<std::vector<std::size_t>> CsvHeader::find_given(
+    const std::vector<std::string>& wanted) const {
+  std::vector<std::size_t> found;
+  for (const std::string& name : wanted) {
+    auto match = std::ranges::find(headings, name, &Heading::name);
+    if (match == headings.end()) {
+      match = std::ranges::find_if(headings, [&](const Heading& heading) {
+        return boost::iequals(heading.name, name) ||
+               std::to_string(&heading - headings.data() + 1) == name;
+      });
+    }
+    if (match == headings.end())
+      return fail(ErrorCode::invalid, "it has no column {}", quote(name));
+    found.push_back(match - headings.begin());
+  }
+  return found;
+}
+
+std::vector<std::size_t> CsvHeader::find_named(
+    std::initializer_list<std::string_view> plain_names) const {
+  std::vector<std::size_t> found;
+  for (const std::string_view name : plain_names) {
+    for (std::size_t column = 0; column < headings.size(); ++column) {
+      if (plain_name(headings[column].name) == name) found.push_back(column);
+    }
+  }
+  return found;
+}
+
 std::string plain_name(std::string_view heading) {
   std::string name;
   for (const char c : heading.substr(0, heading.find_first_of("[("))) {

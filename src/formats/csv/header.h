@@ -18,6 +18,18 @@ struct CsvHeader {
   std::size_t title_rows = 0;     // Above that row, and not blank.
   std::string_view body;
   std::vector<Cells> sample;  // The body's first rows that are not blank.
+
+  // A column's cells in the sample, less the empty ones.
+  Cells sample_of(std::size_t column) const;
+
+  // Whether half of those pass the test, and there are any.
+  bool mostly(std::size_t column, const std::function<bool(std::string_view)>& test) const;
+
+  // By heading or number, as a flag gives them.
+  Result<std::vector<std::size_t>> find_given(const std::vector<std::string>& wanted) const;
+
+  // Those with these plain names, in the order of the names.
+  std::vector<std::size_t> find_named(std::initializer_list<std::string_view> plain_names) const;
 };
 
 Result<CsvHeader> find_header(std::string_view text, const FileOptions& options);

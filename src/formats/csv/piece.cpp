@@ -25,6 +25,8 @@ class PieceParser {
     const Result<TimeReader::Reading> reading = fits ? times_.read(row) : fail(fits.error());
     if (!reading) return carries_no_data(row) ? Result<>() : fail(reading.error());
     if (reading->leap_second) piece_.leap_rows.push_back(piece_.times.size());
+    if (reading->repeat != Duration())
+      piece_.repeated_times.push_back({piece_.times.size(), reading->repeat, piece_.end});
     piece_.times.push_back(reading->time);
     for (const std::size_t column : columns_.sensor) {
       if (row[column].empty()) {
@@ -46,7 +48,7 @@ class PieceParser {
   Result<> check_width(const Cells& row) const {
     const std::size_t headed = header_.headings.size();
     const auto extra = row.begin() + std::min(row.size(), headed);
-    if (row.size() < columns_.width ||
+    if (row.size() < columns_.width || (row.size() > headed && columns_.may_end_empty) ||
         !std::all_of(extra, row.end(), std::mem_fn(&std::string_view::empty))) {
       return fail(ErrorCode::invalid, "the row has {} cells, but the header has {}", row.size(),
                   headed);
@@ -54,8 +56,9 @@ class PieceParser {
     for (const std::size_t column : columns_.unused) {
       if (column >= row.size() || row[column].empty()) continue;
       return fail(ErrorCode::invalid,
-                  "column {0} has the value {1} but no heading: give it one, or --skip {0}",
-                  column + 1, quote(row[column]));
+                  "column {0} has the value {1} but no heading: give it one, or --skip {0}{2}",
+                  column + 1, quote(row[column]),
+                  header_.separator == ',' ? "; a number with a decimal comma needs quotes" : "");
     }
     return {};
   }
@@ -129,7 +132,7 @@ CsvPiece parse_piece(const CsvHeader& header, const CsvColumns& columns, TimeRea
       break;
     }
   }
-  piece.assumed_zone = times.assumed_zone();
+  piece.needs = times.needs();
   return piece;
 }
 

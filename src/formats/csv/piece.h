@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "formats/csv/columns.h"
+#include "formats/csv/row_order.h"
 #include "formats/csv/time_reader.h"
 
 namespace freezeframe::formats {
@@ -34,12 +35,13 @@ struct CsvPiece {
 
   std::vector<SensorTime> times;
   std::vector<std::size_t> leap_rows;
+  std::vector<RepeatedTime> repeated_times;
   std::vector<std::uint32_t> names;  // For each row, the words of the sensor's columns.
   std::vector<double> values;        // For each row, one for each column of values.
   std::vector<std::pair<std::size_t, std::int64_t>> wide_integers;  // By index in `values`.
   std::vector<Column> columns;
   Words words;
-  bool assumed_zone = false;
+  TimeReader::Needs needs;
 };
 
 // Parses the rows that start in [start, stop), up to the first bad one.

@@ -1,6 +1,7 @@
 #include "formats/csv/time_reader.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/fail.h"
 #include "formats/characters.h"
@@ -26,6 +27,20 @@ const Scale& scale_of(TimeUnit unit) { return scales.at(static_cast<std::size_t>
 
 bool is_recent(Int128 nanos) { return nanos >= 9'131 * day && nanos < 47'482 * day; }
 
+// The date beside a time of day may be a whole number: 20210403, or a spreadsheet's count of days.
+std::optional<WrittenTime> scan_numbered_date(std::string_view cell, bool serial) {
+  int number = 0;
+  const auto [end, error] = std::from_chars(cell.begin(), cell.end(), number);
+  if (error != std::errc() || end != cell.end() || (!serial && cell.size() != 8))
+    return std::nullopt;
+  std::array parts{number / 10'000, number / 100 % 100, number % 100};
+  if (serial) {
+    const absl::CivilDay date = absl::CivilDay(1899, 12, 30) + number;
+    parts = {static_cast<int>(date.year()), date.month(), date.day()};
+  }
+  return WrittenTime{WrittenDate{parts, DateOrder::ymd}};
+}
+
 }  // namespace
 
 std::optional<TimeUnit> unit_by_size(const Decimal& number) {
@@ -36,20 +51,23 @@ std::optional<TimeUnit> unit_by_size(const Decimal& number) {
   return std::nullopt;
 }
 
-Result<TimeReader> TimeReader::plan(std::vector<std::size_t> columns, RowReader body,
+Result<TimeReader> TimeReader::plan(const CsvHeader& header, const CsvColumns& columns,
                                     const FileOptions& options) {
   TimeReader reader;
   reader.options_ = &options;
-  reader.columns_ = std::move(columns);
+  reader.columns_ = columns.time;
+  reader.headed_zone_ = columns.zone;
+  reader.time_base_ = options.time_base.value_or(columns.time_base);
+  const RowReader body(header.body, header.separator);
   Cells row;
   for (RowReader rows = body; !rows.done();) {
     if (!rows.next(row) || row.size() <= std::ranges::max(reader.columns_)) continue;
-    if (const auto number = parse_decimal(row[reader.columns_[0]])) {
-      TRY(reader.plan_numbers(row, *number));
-      break;
-    }
     if (reader.scan(row)) {
       TRY(reader.plan_dates(body));
+      break;
+    }
+    if (const auto number = parse_decimal(row[reader.columns_[0]])) {
+      TRY(reader.plan_numbers(row, *number));
       break;
     }
   }
@@ -100,9 +118,14 @@ Result<> TimeReader::plan_dates(RowReader body) {
 
 std::optional<WrittenTime> TimeReader::scan(const Cells& row) const {
   auto written = scan_time(row[columns_[0]]);
-  if (!written || columns_.size() == 1 || written->has_clock) return written;
+  if (columns_.size() == 1) return written;
   auto clock = scan_time(row[columns_[1]]);
-  if (!clock || clock->date) return std::nullopt;
+  if (!clock)
+    return written && written->has_clock && parse_decimal(row[columns_[1]]) ? written
+                                                                            : std::nullopt;
+  if (!written)
+    written = scan_numbered_date(row[columns_[0]], options_->time_unit == TimeUnit::serial);
+  if (!written || !written->is_date() || clock->date) return std::nullopt;
   clock->date = written->date;
   return clock;
 }
@@ -145,26 +168,33 @@ std::optional<SensorTime> TimeReader::read_in_known_minute(const Cells& row) con
   return nanos < 60 * second && time ? std::optional(*time) : std::nullopt;
 }
 
-Result<Int128> TimeReader::read_fraction(std::string_view cell) const {
+Result<Int128> TimeReader::read_fraction(std::string_view cell, Int128 whole) const {
   const auto number = parse_decimal(cell);
-  const auto scaled = number ? number->times(second) : std::nullopt;
-  const Int128 nanos = scaled ? divide_rounding(*scaled, options_->time_base.value_or(1)) : -1;
-  if (nanos >= 0 && nanos < second) return nanos;
+  const auto scaled = number ? number->times(whole) : std::nullopt;
+  const Int128 nanos = scaled ? divide_rounding(*scaled, time_base_) : -1;
+  if (nanos >= 0 && nanos < whole) return nanos;
+  if (whole == day) return fail(ErrorCode::invalid, "{} is not a fraction of a day", quote(cell));
   return fail(ErrorCode::invalid,
               "{} is not a fraction of a second: --time-base gives the counts in a second, such as "
               "1000000",
               quote(cell));
 }
 
+// Of a minute that occurs twice, the first.
 Result<Int128> TimeReader::nanos_of_local(absl::CivilMinute minute) {
-  if (minute != last_minute_) {
-    const Zone zone = options_->zone.value_or(absl::UTCTimeZone());
-    const Result<Instant> instant = instant_of(minute, 0s, zone);
-    if (!instant) return fail(ErrorCode::invalid, "{}, with --tz", instant.error().message);
-    last_minute_ = minute;
-    last_minute_nanos_ = instant->time_since_epoch().count();
-    assumed_zone_ = true;
+  if (minute == last_minute_) return last_minute_nanos_;
+  const Zone zone = headed_zone_.value_or(options_->zone.value_or(absl::UTCTimeZone()));
+  const Zone::TimeInfo found = zone.At(minute);
+  if (found.kind == Zone::TimeInfo::SKIPPED) {
+    return fail(ErrorCode::invalid,
+                "{} never occurs in zone {}: if the file's clock has no summer time, give --tz={}",
+                absl::FormatCivilTime(minute), zone.name(),
+                absl::FormatTime("%Ez", found.trans - absl::Seconds(1), zone));
   }
+  last_minute_ = minute;
+  last_minute_nanos_ = absl::ToUnixSeconds(found.pre) * second;
+  last_minute_repeat_ = absl::ToChronoNanoseconds(found.post - found.pre);
+  needs_.zone = !headed_zone_;
   return last_minute_nanos_;
 }
 
@@ -182,7 +212,11 @@ Result<TimeReader::Reading> TimeReader::read_number(const Cells& row) {
   }
   auto nanos = number->times(scale.nanos);
   if (nanos) *nanos += options_->start ? options_->start->time_since_epoch().count() : scale.origin;
-  if (nanos && columns_.size() > 1) *nanos += TRY(read_fraction(row[columns_[1]]));
+  if (nanos && columns_.size() > 1) {
+    const Int128 fraction =
+        TRY(read_fraction(row[columns_[1]], unit_ == TimeUnit::serial ? day : second));
+    *nanos += fraction;
+  }
   if (!options_->time_unit && !(nanos && is_recent(*nanos))) {
     return fail(ErrorCode::invalid,
                 "the time {} is not between 1995 and 2100, as the first row's is: if it is right, "
@@ -195,7 +229,8 @@ Result<TimeReader::Reading> TimeReader::read_number(const Cells& row) {
   const auto wall = std::chrono::round<std::chrono::microseconds>(time.time_since_epoch());
   const auto minutes = std::chrono::floor<std::chrono::minutes>(wall);
   const Int128 minute = TRY(nanos_of_local(absl::CivilMinute(1970) + minutes.count()));
-  return Reading{TRY(time_of_nanos(minute + Duration(wall - minutes).count()))};
+  return Reading{TRY(time_of_nanos(minute + Duration(wall - minutes).count())), false,
+                 last_minute_repeat_};
 }
 
 Result<TimeReader::Reading> TimeReader::read_written(const Cells& row) {
@@ -205,30 +240,48 @@ Result<TimeReader::Reading> TimeReader::read_written(const Cells& row) {
     return fail(ErrorCode::invalid, "{}{} is not a time, such as 2027-01-04T14:02:07.000350Z",
                 quote(cell), columns_.size() > 1 ? " with " + quote(row[columns_[1]]) : "");
   }
-  const bool leap_second = written->within_minute >= 60s;
-  Int128 nanos = (written->within_minute - (leap_second ? 1s : 0s)).count();
+  if (written->lacks_hour) {
+    return fail(
+        ErrorCode::invalid,
+        "the time {} has lost its hour, as happens in a spreadsheet: import the original "
+        "file, or save it with the format hh:mm:ss.000",
+        quote(row[row[columns_[0]].find(':') == cell.npos ? columns_.back() : columns_[0]]));
+  }
+  const SensorTime minute = TRY(time_of_nanos(TRY(start_of_minute(row, *written))));
+  const Duration repeat = written->offset ? 0s : last_minute_repeat_;
+  const bool leap_second = TRY(is_in_leap_second(as_instant(minute), written->within_minute));
+  Int128 nanos =
+      (minute + written->within_minute - (leap_second ? 1s : 0s)).time_since_epoch().count();
   if (columns_.size() > 1 && row[columns_[1]].find(':') == std::string_view::npos) {
-    nanos += TRY(read_fraction(row[columns_[1]]));
+    nanos += TRY(read_fraction(row[columns_[1]], second));
+  } else if (repeat == 0s) {
+    remember_minute(row, minute);
   }
-  if (!written->date) {
-    if (!options_->start || written->offset) {
-      return fail(ErrorCode::invalid, "the time {} has no date: give its midnight with --start",
-                  quote(cell));
-    }
-    nanos += options_->start->time_since_epoch().count() + written->minute_of_day * 60 * second;
-    return Reading{TRY(time_of_nanos(nanos)), leap_second};
-  }
-  const auto date = written->date->read_as(order_);
-  if (!date) return fail(ErrorCode::invalid, "there is no such date as {}", quote(cell));
-  if (written->offset) {
-    nanos += (*date - absl::CivilDay(1970)) * day + written->minute_of_day * 60 * second -
-             written->offset->count();
+  return Reading{TRY(time_of_nanos(nanos)), leap_second, repeat};
+}
+
+Result<Int128> TimeReader::start_of_minute(const Cells& row, const WrittenTime& written) {
+  const std::string_view cell = row[columns_[0]];
+  std::optional<absl::CivilDay> date;
+  if (written.date) {
+    date = written.date->read_as(order_);
+    needs_.date_order |= !written.date->order;
+    if (!date) return fail(ErrorCode::invalid, "there is no such date as {}", quote(cell));
+  } else if (options_->start && !written.offset) {
+    needs_.start = true;
+    // From a midnight, they are times on the wall, and so follow any change of the clocks.
+    const Zone zone = options_->zone.value_or(absl::UTCTimeZone());
+    const absl::Time start = absl::FromUnixNanos(options_->start->time_since_epoch().count());
+    date = absl::ToCivilDay(start, zone);
+    if (absl::FromCivil(*date, zone) != start)
+      return options_->start->time_since_epoch().count() + written.minute_of_day * 60 * second;
   } else {
-    nanos += TRY(nanos_of_local(absl::CivilMinute(*date) + written->minute_of_day));
+    return fail(ErrorCode::invalid, "the time {} has no date: give its midnight with --start",
+                quote(cell));
   }
-  const SensorTime time = TRY(time_of_nanos(nanos));
-  if (!leap_second) remember_minute(row, time - written->within_minute);
-  return Reading{time, leap_second};
+  if (!written.offset) return nanos_of_local(absl::CivilMinute(*date) + written.minute_of_day);
+  return (*date - absl::CivilDay(1970)) * day + written.minute_of_day * 60 * second -
+         written.offset->count();
 }
 
 }  // namespace freezeframe::formats

@@ -1,8 +1,8 @@
 // Turns the time cells of a row into a time.
 #pragma once
 
+#include "formats/csv/columns.h"
 #include "formats/csv/date.h"
-#include "formats/csv/rows.h"
 #include "formats/decimal.h"
 
 namespace freezeframe::formats {
@@ -16,39 +16,51 @@ class TimeReader {
   struct Reading {
     SensorTime time;
     bool leap_second = false;
+    Duration repeat{};  // If clocks went back, it may equally be this much later.
   };
 
-  // `columns` are one or two. `body` is all the rows, of which it reads as many as it takes to be
-  // sure of the unit, or of the order of day and month. A bad row is left for `read` to name.
-  static Result<TimeReader> plan(std::vector<std::size_t> columns, RowReader body,
+  // Reads as many of the rows as it takes to be sure of the unit, or of the order of day and month.
+  // A bad row is left for `read` to name.
+  static Result<TimeReader> plan(const CsvHeader& header, const CsvColumns& columns,
                                  const FileOptions& options);
 
   // The row must have the columns.
   Result<Reading> read(const Cells& row);
 
-  // Whether some row so far has needed the options' zone.
-  bool assumed_zone() const { return assumed_zone_; }
+  // What the rows so far have needed.
+  struct Needs {
+    bool zone = false;
+    bool date_order = false;
+    bool start = false;  // They are times of day.
+  };
+  const Needs& needs() const { return needs_; }
+
+  bool reads_numbers() const { return unit_.has_value(); }
 
  private:
   Result<> plan_numbers(const Cells& row, const Decimal& number);
   Result<> plan_dates(RowReader body);
   std::optional<WrittenTime> scan(const Cells& row) const;
-  Result<Int128> read_fraction(std::string_view cell) const;
+  Result<Int128> read_fraction(std::string_view cell, Int128 whole) const;
   Result<Reading> read_number(const Cells& row);
   Result<Reading> read_written(const Cells& row);
+  Result<Int128> start_of_minute(const Cells& row, const WrittenTime& written);
   Result<Int128> nanos_of_local(absl::CivilMinute minute);
   void remember_minute(const Cells& row, SensorTime start);
   std::optional<SensorTime> read_in_known_minute(const Cells& row) const;
 
   const FileOptions* options_ = nullptr;
   std::vector<std::size_t> columns_;
+  std::optional<Zone> headed_zone_;
+  std::uint32_t time_base_ = 1;
   std::optional<TimeUnit> unit_;  // Empty if the times are written out.
   DateOrder order_ = DateOrder::ymd;
-  bool assumed_zone_ = false;
+  Needs needs_;
 
   // A look-up in a zone is slow, and most rows share their minute with the last.
   std::optional<absl::CivilMinute> last_minute_;
   Int128 last_minute_nanos_ = 0;
+  Duration last_minute_repeat_{};
 
   // So is reading a date. This is all of the last written time but its seconds.
   struct KnownMinute {

@@ -1,6 +1,6 @@
 #include "formats/csv/csv.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "expectations.h"
 
@@ -122,8 +122,161 @@ TEST(Csv, SaysWhichZoneItAssumedAndRefusesARepeatedHour) {
   const FileOptions pacific{.zone = parse_zone("America/Los_Angeles").value()};
   EXPECT_EQ(time_of("2017-11-05 22:33:20", pacific), "2017-11-06T06:33:20.000000000Z");
   EXPECT_THAT(time_of("2017-11-05 01:30:00", pacific), says("line 2", "occurs twice", "--tz"));
+  EXPECT_THAT(time_of("2017-03-12 02:30:00", pacific), says("never occurs", "--tz=-08:00"));
   EXPECT_THAT(read("t,v\n2017-11-05 22:33:20,1\n")->notes, Contains(says("UTC")));
   EXPECT_THAT(read("t,v\n2017-11-05 22:33:20Z,1\n")->notes, testing::IsEmpty());
+}
+
+// The times of day in UTC, of rows that are given by their cells of time.
+Lines times_of(const Lines& cells, const FileOptions& options, const std::string& heading = "t") {
+  const auto contents =
+      read(fmt::format("{},v\n{},1\n", heading, fmt::join(cells, ",1\n")), options);
+  Lines times = rows_in(contents);
+  for (std::string& time : times) time = contents ? time.substr(8, 8) : time;
+  return times;
+}
+
+TEST(Csv, TheOrderOfRowsSettlesTheHourThatRepeats) {
+  const auto berlin = [](Lines clocks) {
+    for (std::string& clock : clocks) clock.insert(0, "2021-10-31 ");
+    return times_of(clocks, {.zone = parse_zone("Europe/Berlin").value()});
+  };
+  EXPECT_THAT(berlin({"01:30", "02:00", "02:30", "02:00", "02:30", "03:00"}),
+              ElementsAre("30T23:30", "31T00:00", "31T00:30", "31T01:00", "31T01:30", "31T02:00"));
+  EXPECT_THAT(berlin({"03:00", "02:30", "02:00", "02:30", "02:00", "01:30"}),
+              ElementsAre("31T02:00", "31T01:30", "31T01:00", "31T00:30", "31T00:00", "30T23:30"));
+  EXPECT_THAT(berlin({"01:00", "02:00", "02:00", "03:00"}),
+              ElementsAre("30T23:00", "31T00:00", "31T01:00", "31T02:00"));
+  EXPECT_THAT(berlin({"01:59", "02:00"}), ElementsAre("30T23:59", "31T00:00"));
+  EXPECT_THAT(berlin({"02:59", "03:00"}), ElementsAre("31T01:59", "31T02:00"));
+  for (const Lines& unsettled : {Lines{"01:30", "02:00", "02:30", "03:00"},
+                                 {"01:59", "02:01", "02:00", "02:02"},
+                                 {"01:00", "01:30", "02:30", "02:00", "02:30", "02:00", "03:00"}})
+    EXPECT_THAT(berlin(unsettled), ElementsAre(says("occurs twice"))) << unsettled.size();
+}
+
+TEST(Csv, EachSensorHasItsOwnOrderThroughThatHour) {
+  std::string text = "t,station,v\n";
+  for (const char* station : {"a", "b"}) {
+    for (const char* clock : {"01:30", "02:30", "02:00", "03:00"})
+      text += fmt::format("2021-10-31 {},{},1\n", clock, station);
+  }
+  const Lines rows = rows_in(read(text, {.zone = parse_zone("Europe/Berlin").value()}));
+  ASSERT_EQ(rows.size(), 8);
+  EXPECT_THAT(rows[5], says("T00:30"));
+  EXPECT_THAT(rows[6], says("T01:00"));
+}
+
+TEST(Csv, TimesOfDayPassMidnightAndFollowTheClocks) {
+  const Zone berlin = parse_zone("Europe/Berlin").value();
+  const auto from = [&](const char* midnight) {
+    return FileOptions{.zone = berlin, .start = parse_instant(midnight, berlin, {}).value()};
+  };
+  EXPECT_THAT(times_of({"23:58", "23:59", "00:00"}, from("2021-01-01 00:00")),
+              ElementsAre("01T22:58", "01T22:59", "01T23:00"));
+  EXPECT_THAT(times_of({"12:00"}, from("2021-03-28 00:00")), ElementsAre("28T10:00"));
+}
+
+TEST(Csv, AHeadingMayGiveTheZone) {
+  const FileOptions east{.zone = parse_zone("+01:00").value()};
+  EXPECT_THAT(times_of({"2021-04-03 08:30"}, east, "Time (UTC)"), ElementsAre("03T08:30"));
+  EXPECT_THAT(times_of({"2021-04-03 08:30"}, {}, "Time GMT-07:00"), ElementsAre("03T15:30"));
+  EXPECT_THAT(times_of({"2021-04-03 08:30"}, {}, "Time [Europe/Oslo]"), ElementsAre("03T06:30"));
+  EXPECT_THAT(times_of({"2021-04-03 08:30"}, {}, "Time (EST)"), ElementsAre(says("EST", "--tz")));
+}
+
+TEST(Csv, NoPartOfATimeIsPassedOver) {
+  const Lines expected{"2021-04-03T08:30:15.000000000Z 1"};
+  const FileOptions serial{.time_unit = TimeUnit::serial};
+  EXPECT_THAT(error_of(read("Date,Time,n\n44289,08:30:15,1\n")), says("'Date'", "serial"));
+  EXPECT_EQ(rows_in(read("Date,Time,n\n44289,08:30:15,1\n", serial)), expected);
+  EXPECT_EQ(rows_in(read("Date,Time,n\n20210403,08:30:15,1\n")), expected);
+  EXPECT_EQ(rows_in(read("Date,Time,n\n2021-04-03 00:00:00,08:30:15,1\n")), expected);
+  EXPECT_EQ(rows_in(read("Date,Time,n\n44289,0.354340277777778,1\n",
+                         {.time_columns = {"1", "2"}, .time_unit = TimeUnit::serial})),
+            expected);
+  EXPECT_THAT(error_of(read("Date,Time,n\n2021-04-03,83015,1\n")), says("'Time'", "'83015'"));
+  for (const char* cut : {"12:07.8", "45:07.8"}) {
+    EXPECT_THAT(error_of(read(fmt::format("Date,Time,n\n2021-04-03,{},1\n", cut))),
+                says("line 2", cut, "lost its hour"));
+  }
+  EXPECT_THAT(rows_in(read("t,ms,n\n2021-04-03 08:30:15,0,1\n2021-04-03 08:30:15,20,2\n"))[1],
+              "2021-04-03T08:30:15.020000000Z 2");
+}
+
+TEST(Csv, SecondSixtyIsALeapSecondOnlyWhereOneCanBe) {
+  EXPECT_EQ(time_of("2021-04-03T08:30:60.000Z"), "2021-04-03T08:31:00.000000000Z");
+  EXPECT_EQ(time_of("2021-04-30T23:59:60.000Z"), "2021-05-01T00:00:00.000000000Z");
+  EXPECT_THAT(time_of("2021-04-03T08:30:60.500Z"), says("line 2", "no second 60"));
+  EXPECT_EQ(time_of("2017-01-01T00:59:60.5+01:00"), "2016-12-31T23:59:59.500000000Z");
+}
+
+TEST(Csv, ANumberThatACommaHasCutIsRefused) {
+  for (const char* text : {"t,f,\n1509950000,49,995,\n", "t,f,\n1509950000,49,995\n",
+                           "t,f,remark\n1509950000,49,995,\n1509950001,50,\n"})
+    EXPECT_THAT(error_of(read(text)), says("line 2")) << text;
+}
+
+TEST(Csv, APointThatMayGroupThousandsIsNotGuessedAt) {
+  const auto table = [](char separator, const char* last) {
+    std::string text = "t;v\n1509950000;987\n";
+    for (int row = 0; row < 600; ++row) text += "1509950001;1\n";
+    text += fmt::format("1509950002;1.234\n1509950003;{}\n", last);
+    std::ranges::replace(text, ';', separator);
+    return text;
+  };
+  for (const char separator : {';', '\t'})
+    EXPECT_THAT(error_of(read(table(separator, "12.500"))),
+                says("point", "thousands", "--decimal"));
+  const auto ends = [](const char* value) { return Contains(testing::EndsWith(value)); };
+  EXPECT_THAT(rows_in(read(table(';', "12.500"), {.decimal_mark = ','})), ends(" 12500"));
+  EXPECT_THAT(rows_in(read(table(';', "12,5"))), ends(" 1234"));
+  EXPECT_THAT(rows_in(read(table(';', "12.5"))), ends(" 1.234"));
+  EXPECT_THAT(rows_in(read(table(',', "12.500"))), ends(" 1.234"));
+}
+
+TEST(Csv, TwoSourcesNeverMerge) {
+  const auto names = [](const char* columns, const char* one, const char* other) {
+    std::string text = fmt::format("t,{},v\n", columns);
+    for (int row = 0; row < 4; ++row)
+      text += fmt::format("{},{},1\n", 1'509'950'000 + row / 2, row % 2 == 0 ? one : other);
+    const auto contents = read(text);
+    if (!contents) return Lines{contents.error().message};
+    Lines found;
+    for (const Recording& recording : contents->recordings) found.push_back(recording.sensor.name);
+    return found;
+  };
+  EXPECT_THAT(names("station,pmu", "north,1", "north,2"), ElementsAre("north/1", "north/2"));
+  EXPECT_THAT(names("station,pmu", "north,1", "south,1"), ElementsAre("north", "south"));
+  EXPECT_THAT(names("point", "101", "102"), ElementsAre("101", "102"));
+  EXPECT_THAT(names("feeder", "east", "west"), ElementsAre(says("'feeder'", "--sensor-column 2")));
+}
+
+TEST(Csv, WhatAReadPrintedKeepsItsStampsFlagsAndTypes) {
+  const std::string text =
+      "sensor,stamp,time,reason,flags,f,values.time,raw,on,units.f\n"
+      "'=a,2021-04-03T08:30:15.5Z,2021-04-03T08:30:15Z,late,corrected bad_data device=0xc000,"
+      "0.1,7,0x00ff,,Hz\n"
+      "b,2021-04-03T08:30:16Z,2021-04-03T08:30:16Z,late,,,,,true,\n";
+  const Contents inferred = read(text).value();
+  ASSERT_THAT(rows_in(inferred), ElementsAre("2021-04-03T08:30:15.000000000Z 0.1 7 0x00ff",
+                                             "2021-04-03T08:30:16.000000000Z true"));
+  const Recording& first = inferred.recordings[0];
+  EXPECT_EQ(first.sensor.name, "=a");
+  EXPECT_EQ(format_instant(first.stamp_of(0)), "2021-04-03T08:30:15.500000000Z");
+  EXPECT_THAT(first.flags, ElementsAre(flag::corrected | flag::bad_data | 0xC000'0000));
+  EXPECT_THAT(inferred.notes, ElementsAre(says("float64")));
+
+  const std::vector<Channel> channels{{"time", field_of(ChannelType::uint16)},
+                                      {"f", field_of(ChannelType::float32), "Hz"},
+                                      {"raw", field_of(ChannelType::blob, 2)}};
+  const auto namesakes = [&](const std::string& /*name*/) {
+    return std::vector{Sensor{.schema = std::make_shared<Schema>(Schema{{channels[0]}})},
+                       Sensor{.schema = std::make_shared<Schema>(Schema{channels})}};
+  };
+  const Recording known = read(text, {.namesakes = namesakes}).value().recordings[0];
+  EXPECT_EQ(known.sensor.channels, channels);
+  EXPECT_EQ(values_in(known, 0), "7 0.1 0x00ff");
 }
 
 TEST(Csv, FlagsALeapSecond) {
@@ -202,6 +355,31 @@ TEST(Recording, SortingKeepsTheOrderOfRowsThatShareATime) {
                 values_in(recording, 3),
             "2413");
   EXPECT_EQ(count_shared_times(recording), 2);
+}
+
+TEST(Recording, ALeapSecondComesAfterItsTwinAndBeforeMidnight) {
+  Recording recording = read(
+                            "t,n\n2017-01-01T00:00:00Z,5\n2016-12-31T23:59:60.5Z,4\n"
+                            "2016-12-31T23:59:60Z,3\n2016-12-31T23:59:59.5Z,2\n")
+                            ->recordings[0];
+  sort_by_time(recording);
+  for (std::size_t row = 0; row < 4; ++row) {
+    EXPECT_EQ(values_in(recording, row), std::to_string(row + 2));
+    EXPECT_EQ(format_instant(recording.stamp_of(row)).starts_with("2017"), row > 0);
+  }
+  EXPECT_EQ(count_shared_times(recording), 0);
+}
+
+TEST(Recording, FitsASensorsTypesOnlyIfNoValueChanges) {
+  const auto fits = [](const char* value, ChannelType type) {
+    Recording recording = read(fmt::format("t,v\n1509950000,{}\n", value))->recordings[0];
+    return fit(recording, {{"v", field_of(type)}}) && values_in(recording, 0) == value;
+  };
+  EXPECT_TRUE(fits("59.98", ChannelType::float32));
+  EXPECT_FALSE(fits("59.98000001", ChannelType::float32));
+  EXPECT_TRUE(fits("65535", ChannelType::uint16));
+  EXPECT_FALSE(fits("65536", ChannelType::uint16));
+  EXPECT_FALSE(fits("1.5", ChannelType::int64));
 }
 
 TEST(Recording, FilesOfOneSensorMayDifferInOrderAndType) {

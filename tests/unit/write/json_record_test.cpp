@@ -41,6 +41,21 @@ TEST(JsonRecord, ReadsEveryField) {
             (std::vector<Channel>{{"on", field_of(ChannelType::boolean)}, {"v", {}, "V"}}));
 }
 
+TEST(JsonRecord, TakesNanAndInfinityAsPythonWritesThem) {
+  for (const std::string word : {"NaN", "Infinity", "-Infinity"})
+    EXPECT_EQ(packed_as("float64", word).value(), packed_as("float64", '"' + word + '"').value());
+  const auto record = parse_json_record(R"({"sensor": "a", "values": {"\"NaN{": NaN}})");
+  EXPECT_EQ(record.value().values[0].channel, "\"NaN{");
+  EXPECT_FALSE(parse_json_record(R"({"sensor": NaN, "values": {"v": 1}})"));
+}
+
+TEST(JsonRecord, RefusesAValueInAnotherUnitThanItsChannels) {
+  const auto record = parse_json_record(R"({"sensor":"a","units":{"v":"kV"},"values":{"v":1}})");
+  Bytes bytes;
+  EXPECT_TRUE(pack_values(record.value(), {{"v", {}, "kV"}}, bytes));
+  EXPECT_THAT(pack_values(*record, {{"v", {}, "V"}}, bytes).error().message, HasSubstr("in kV"));
+}
+
 TEST(JsonRecord, TakesANumberOnlyIfItKeepsItsDigits) {
   for (const char* kept : {"0.1", "0.10000000000000001", "9007199254740992", "1e308", "5e-324",
                            "-0.0", "1.500000000000000000000", "18446744073709551616", "\"NaN\""}) {

@@ -1,0 +1,338 @@
+#include "formats/csv/printed.h"
+
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+#include <charconv>
+#include <cmath>
+#include <map>
+
+#include "base/bytes.h"
+#include "base/fail.h"
+#include "formats/characters.h"
+#include "formats/csv/number.h"
+#include "text/cells.h"
+#include "text/channel_columns.h"
+
+namespace freezeframe::formats {
+namespace {
+
+// Less the apostrophe that keeps a spreadsheet from running it.
+std::string unguarded(std::string text) {
+  const std::size_t first = text.find_first_not_of(' ', 1);
+  if (text.starts_with('\'') && first != text.npos && first == text.find_first_of("=+-@\t\r\n"))
+    text.erase(0, 1);
+  return text;
+}
+
+template <class Number>
+bool store_number(std::string_view cell, std::uint8_t* to) {
+  Number number{};
+  const auto [end, error] = std::from_chars(cell.begin(), cell.end(), number);
+  store(to, number);
+  return error == std::errc() && end == cell.end();
+}
+
+// `to` is zeroed. False if the cell is no value of that field.
+bool store_cell(std::string_view cell, Field field, NumberStyle style, std::uint8_t* to) {
+  if (field.type == ChannelType::int64) return store_number<std::int64_t>(cell, to);
+  if (field.type == ChannelType::uint16) return store_number<std::uint16_t>(cell, to);
+  if (field.type == ChannelType::text) {
+    const std::string text = unguarded(text_of_cell(cell));
+    std::copy_n(text.begin(), std::min<std::size_t>(text.size(), field.size), to);
+    return text.size() <= field.size;
+  }
+  if (field.type == ChannelType::blob) {
+    const bool fits =
+        cell.starts_with("0x") && cell.size() == 2 + 2 * std::size_t{field.size} &&
+        std::ranges::all_of(cell.substr(2), [](unsigned char c) { return std::isxdigit(c); });
+    if (fits) boost::algorithm::unhex(cell.substr(2), to);
+    return fits;
+  }
+  const CellValue value = parse_value(cell, style);
+  if (field.type == ChannelType::boolean) {
+    *to = value.value != 0 ? 1 : 0;
+    return value.kind == CellValue::boolean;
+  }
+  if (value.kind == CellValue::boolean || cell.starts_with("0x")) return false;
+  if (value.kind == CellValue::other) {  // A large float may be printed as a whole number.
+    return field.type == ChannelType::float64 ? store_number<double>(cell, to)
+                                              : store_number<float>(cell, to);
+  }
+  if (field.type == ChannelType::float64) {
+    store(to, value.value);
+    return true;
+  }
+  store(to, static_cast<float>(value.value));
+  return is_float32(value.value);
+}
+
+class PrintedTable {
+ public:
+  PrintedTable(std::string_view text, const CsvHeader& header, const FileOptions& options)
+      : text_(text), header_(header), options_(options) {}
+
+  Result<Contents> read() {
+    TRY(plan());
+    TRY(read_heads());
+    Contents contents{.flags_used = {"--separator", "--decimal", "--time", "--skip"}};
+    std::size_t inferred = 0;
+    for (Rows& sensor : sensors_) {
+      Recording& recording = sensor.recording;
+      if (!read_as_namesake(sensor)) {
+        TRY(read_values(sensor, infer(sensor)));
+        ++inferred;
+      }
+      if (!options_.sensor.empty()) {
+        recording.sensor.name =
+            options_.sensor + (sensors_.size() == 1 ? "" : "/" + recording.sensor.name);
+      }
+      contents.recordings.push_back(std::move(recording));
+    }
+    if (inferred > 0) {
+      contents.notes.push_back(fmt::format(
+          "sensors that this cluster does not know, whose numbers become float64: {}", inferred));
+    }
+    return contents;
+  }
+
+ private:
+  struct Column {
+    std::size_t index = 0;
+    std::string name;
+    std::string unit;  // If the heading gives it.
+    std::optional<std::size_t> units;
+  };
+
+  struct Rows {
+    Recording recording;
+    std::vector<const char*> places;
+    std::vector<bool> filled;  // By column of values.
+  };
+
+  using Sources = std::vector<std::pair<Channel, std::size_t>>;  // With the index of each.
+
+  std::size_t index_of(const std::string& heading) const {
+    return std::ranges::find(header_.headings, heading, &Heading::name) - header_.headings.begin();
+  }
+
+  Result<> plan() {
+    const std::vector<Heading>& headings = header_.headings;
+    const auto skipped = TRY(header_.find_given(options_.skipped_columns));
+    const auto times = TRY(header_.find_given(options_.time_columns));
+    sensor_ = index_of("sensor");
+    stamp_ = times.empty() ? index_of("stamp") : times[0];
+    flags_ = index_of("flags");
+    style_.decimal_mark = options_.decimal_mark.value_or('.');
+    std::map<std::string, std::size_t> units;
+    for (std::size_t index = flags_ + 1; index < headings.size(); ++index) {
+      const std::string name = unguarded(headings[index].name);
+      if (name.starts_with("units.")) {
+        units[name.substr(6)] = index;
+      } else if (std::ranges::count(skipped, index) == 0) {
+        columns_.push_back({index, name});
+      }
+    }
+    // A name that has several units is printed with each, as "V [kV]" and "V [V]".
+    std::map<std::string, std::size_t> stems;
+    const auto stem_of = [](const std::string& name) {
+      return name.ends_with(']') ? name.substr(0, name.rfind(" [")) : name;
+    };
+    for (const Column& column : columns_)
+      stems[stem_of(column.name)] += units.contains(column.name) ? 0 : 1;
+    for (Column& column : columns_) {
+      const std::string stem = stem_of(column.name);
+      if (const auto found = units.find(column.name); found != units.end()) {
+        column.units = found->second;
+      } else if (stem != column.name && stems[stem] > 1) {
+        column.unit = column.name.substr(stem.size() + 2, column.name.size() - stem.size() - 3);
+        column.name = stem;
+      }
+      if (column.name.starts_with("values.")) column.name.erase(0, 7);
+    }
+    return {};
+  }
+
+  tl::unexpected<Error> refuse(const char* place, std::string_view why) const {
+    return fail(ErrorCode::invalid, "line {}: {}", line_at(text_, place), why);
+  }
+
+  const Cells& row_at(const char* place) {
+    RowReader({place, text_.end()}, header_.separator).next(row_);
+    return row_;
+  }
+
+  // All of each row but its values.
+  Result<> read_heads() {
+    std::unordered_map<std::string_view, std::size_t> by_name;
+    for (RowReader rows(header_.body, header_.separator); !rows.done();) {
+      const char* place = rows.position();
+      if (!rows.next(row_)) return refuse(place, "a quote is not closed at the end of its cell");
+      if (is_blank(row_) || row_ == header_.cells) continue;
+      if (row_.size() != header_.headings.size()) {
+        return refuse(place, fmt::format("the row has {} cells, but the header has {}", row_.size(),
+                                         header_.headings.size()));
+      }
+      const auto [found, added] = by_name.try_emplace(row_[sensor_], sensors_.size());
+      if (added) {
+        sensors_.push_back({.recording = {{unguarded(text_of_cell(row_[sensor_]))}},
+                            .filled = std::vector<bool>(columns_.size())});
+      }
+      Rows& sensor = sensors_[found->second];
+      if (const Result<> head = add_head(sensor.recording); !head)
+        return refuse(place, head.error().message);
+      sensor.places.push_back(place);
+      for (std::size_t i = 0; i < columns_.size(); ++i)
+        sensor.filled[i] = sensor.filled[i] || !row_[columns_[i].index].empty();
+    }
+    return {};
+  }
+
+  Result<> add_head(Recording& recording) const {
+    const Instant stamp = TRY(parse_instant(row_[stamp_]));
+    const std::string_view time = row_[sensor_ + 2];
+    recording.stamps.push_back(stamp);
+    recording.times.emplace_back(
+        (time == row_[stamp_] ? stamp : TRY(parse_instant(time))).time_since_epoch());
+    std::uint32_t& flags = recording.flags.emplace_back();
+    for (std::string_view rest = row_[flags_]; !rest.empty();) {
+      const std::string_view name = rest.substr(0, rest.find(' '));
+      const std::optional<std::uint32_t> bits = flag_named(name);
+      if (!bits) return fail(ErrorCode::invalid, "there is no flag {}", quote(name));
+      flags |= *bits;
+      rest = trim(rest.substr(name.size()));
+    }
+    return {};
+  }
+
+  std::string unit_of(const Column& column, const Rows& sensor) {
+    if (!column.units) return column.unit;
+    return unguarded(text_of_cell(row_at(sensor.places[0])[*column.units]));
+  }
+
+  // Its channels that the table has, if those are all that the sensor's rows fill.
+  std::optional<Sources> sources_in(const Rows& sensor, const Schema& schema) {
+    Sources sources;
+    std::size_t filled = 0;
+    std::multimap<std::string_view, const Channel*> by_name;
+    for (const Channel& channel : schema.channels) by_name.emplace(channel.name, &channel);
+    std::vector<std::pair<const Channel*, std::size_t>> found;
+    for (std::size_t i = 0; i < columns_.size(); ++i) {
+      const auto match = by_name.find(columns_[i].name);
+      if (match == by_name.end()) continue;
+      const std::string unit = unit_of(columns_[i], sensor);
+      if (!unit.empty() && unit != unit_label(*match->second)) continue;
+      if (!sensor.filled[i] && match->second->field.type != ChannelType::text) continue;
+      found.emplace_back(match->second, columns_[i].index);
+      filled += sensor.filled[i] ? 1 : 0;
+    }
+    if (std::cmp_not_equal(filled, std::ranges::count(sensor.filled, true))) return std::nullopt;
+    std::ranges::sort(found);
+    for (const auto& [channel, index] : found) sources.emplace_back(*channel, index);
+    return sources;
+  }
+
+  bool read_as_namesake(Rows& sensor) {
+    SensorSpec& spec = sensor.recording.sensor;
+    for (const Sensor& known :
+         options_.namesakes ? options_.namesakes(spec.name) : std::vector<Sensor>()) {
+      const std::optional<Sources> sources = sources_in(sensor, *known.schema);
+      if (!sources || !read_values(sensor, *sources)) continue;
+      spec = {spec.name,           spec.channels,      known.tags,
+              {known.timing.rate}, known.installation, known.recordings};
+      return true;
+    }
+    return false;
+  }
+
+  Sources infer(const Rows& sensor) {
+    std::vector<std::uint8_t> kinds(columns_.size());
+    std::vector<std::size_t> sizes(columns_.size());
+    std::vector<bool> blobs(columns_.size(), true);
+    std::vector<bool> whole(columns_.size(), true);
+    for (const char* place : sensor.places) {
+      const Cells& row = row_at(place);
+      for (std::size_t i = 0; i < columns_.size(); ++i) {
+        const std::string_view cell = row[columns_[i].index];
+        std::array<std::uint8_t, 8> ignored;
+        CellValue::Kind kind = parse_value(cell, style_).kind;
+        if (kind == CellValue::other && store_number<double>(cell, ignored.data()))
+          kind = CellValue::number;
+        kinds[i] |= kind;
+        sizes[i] = std::max(sizes[i], cell.size());
+        blobs[i] = blobs[i] && cell.starts_with("0x");
+        whole[i] = whole[i] && store_number<std::int64_t>(cell, ignored.data());
+      }
+    }
+    Sources sources;
+    for (std::size_t i = 0; i < columns_.size(); ++i) {
+      if (!sensor.filled[i]) continue;
+      Field field = field_of(ChannelType::float64);
+      if (blobs[i]) {
+        field = field_of(ChannelType::blob, sizes[i] / 2 - 1);
+      } else if (kinds[i] == CellValue::boolean) {
+        field = field_of(ChannelType::boolean);
+      } else if ((kinds[i] & (CellValue::other | CellValue::boolean)) != 0 &&
+                 (kinds[i] & CellValue::number) == 0) {
+        field = field_of(ChannelType::text, std::bit_ceil(std::max<std::size_t>(sizes[i], 16)));
+      } else if (whole[i] && (kinds[i] & CellValue::wide_integer) != 0) {
+        field = field_of(ChannelType::int64);
+      }
+      sources.emplace_back(Channel{columns_[i].name, field, unit_of(columns_[i], sensor)},
+                           columns_[i].index);
+    }
+    return sources;
+  }
+
+  Result<> read_values(Rows& sensor, const Sources& sources) {
+    Recording& recording = sensor.recording;
+    recording.sensor.channels.clear();
+    for (const auto& [channel, index] : sources) recording.sensor.channels.push_back(channel);
+    if (recording.row_size() > values_size_max)
+      return refuse(sensor.places[0], "the row is too long");
+    recording.values.assign(recording.size() * recording.row_size(), 0);
+    std::uint8_t* to = recording.values.data();
+    for (const char* place : sensor.places) {
+      const Cells& row = row_at(place);
+      for (const auto& [channel, index] : sources) {
+        if (!store_cell(row[index], channel.field, style_,
+                        std::exchange(to, to + channel.field.size))) {
+          return refuse(place, fmt::format("channel {} has {}, which is not a {}: correct it, or "
+                                           "give --decimal or --skip {}",
+                                           quote(channel.name), quote(row[index]),
+                                           name_of(channel.field.type), index + 1));
+        }
+      }
+    }
+    return {};
+  }
+
+  std::string_view text_;
+  const CsvHeader& header_;
+  const FileOptions& options_;
+  std::size_t sensor_ = 0;
+  std::size_t stamp_ = 0;
+  std::size_t flags_ = 0;
+  NumberStyle style_;
+  std::vector<Column> columns_;
+  std::vector<Rows> sensors_;
+  Cells row_;
+};
+
+}  // namespace
+
+bool is_printed(const CsvHeader& header) {
+  Cells names = header.cells;
+  names.resize(std::min<std::size_t>(names.size(), 6));
+  std::erase_if(names,
+                [](auto name) { return name == "at" || name == "state" || name == "reason"; });
+  names.resize(4);
+  const auto sensor = std::ranges::find(header.cells, "sensor");
+  return names == Cells{"sensor", "stamp", "time", "flags"} && sensor[2] == "time";
+}
+
+Result<Contents> read_printed(std::string_view text, const CsvHeader& header,
+                              const FileOptions& options) {
+  return PrintedTable(text, header, options).read();
+}
+
+}  // namespace freezeframe::formats

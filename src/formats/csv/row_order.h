@@ -1,0 +1,29 @@
+// Settles, by the order of a sensor's rows, the times that their own cells leave in doubt.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "freezeframe/time.h"
+
+namespace freezeframe::formats {
+
+// A local time in the hour that repeats when clocks go back. So far it is read as the first.
+struct RepeatedTime {
+  std::size_t row = 0;
+  Duration repeat{};  // How much later the second is.
+  const char* place = nullptr;
+};
+
+// `rows` are one sensor's indexes into `times`, in file order, which may be oldest or newest first.
+
+// `repeated` is by row. Gives the first that the order does not settle, or null.
+const RepeatedTime* settle_repeated_times(std::span<SensorTime> times,
+                                          std::span<const std::uint32_t> rows,
+                                          std::span<const RepeatedTime> repeated);
+
+// For times of day that have all been given one date: if they are in order but for passing
+// midnight, moves those that did to their day. Gives whether it did.
+bool settle_midnights(std::span<SensorTime> times, std::span<const std::uint32_t> rows);
+
+}  // namespace freezeframe::formats

@@ -1,0 +1,171 @@
+#include "formats/csv/time_columns.h"
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+
+#include "base/fail.h"
+#include "formats/characters.h"
+#include "formats/csv/date.h"
+
+namespace freezeframe::formats {
+namespace {
+
+using Indexes = std::vector<std::size_t>;
+
+bool is_clock(std::string_view cell) {
+  const auto time = scan_time(cell);
+  return time && !time->date;
+}
+
+bool holds_only_dates(const CsvHeader& header, std::size_t column) {
+  const auto has_clock = [](std::string_view cell) {
+    const auto time = scan_time(cell);
+    return time && !time->is_date();
+  };
+  return header.mostly(column, [](auto cell) { return scan_time(cell).has_value(); }) &&
+         std::ranges::none_of(header.sample_of(column), has_clock);
+}
+
+// The columns most likely to be the time. Holding times counts for more than a name does, but a
+// large number may be any reading: it counts under a fitting name or none, and a little if first.
+Indexes time_candidates(const CsvHeader& header) {
+  Indexes best;
+  int best_rank = 0;
+  for (std::size_t column = 0; column < header.headings.size(); ++column) {
+    int rank = time_name_rank(header.headings[column].name);
+    const bool written =
+        header.mostly(column, [](auto cell) { return scan_time(cell).has_value(); });
+    const bool unnamed = header.headings[column].name.empty();
+    if (written || header.mostly(column, looks_like_time)) {
+      rank += written || unnamed || rank > 0 ? 3 : column == 0 ? 1 : 0;
+    }
+    if (rank > best_rank) best.clear();
+    best_rank = std::max(best_rank, rank);
+    if (rank == best_rank && rank > 0) best.push_back(column);
+  }
+  return best;
+}
+
+// Empty if there is no such pair.
+Result<Indexes> find_date_and_clock(const CsvHeader& header, const FileOptions& options) {
+  Indexes dates;
+  Indexes clocks;
+  for (std::size_t column = 0; column < header.headings.size(); ++column) {
+    if (holds_only_dates(header, column)) dates.push_back(column);
+    if (header.mostly(column, is_clock)) clocks.push_back(column);
+  }
+  if (clocks.size() != 1 || dates.size() > 1) return Indexes();
+  if (dates.size() == 1) return Indexes{dates[0], clocks[0]};
+  // Read without it, every day's rows would land on one day.
+  const Indexes named = header.find_named({"date", "day", "datum", "fecha"});
+  if (named.empty() || named[0] == clocks[0]) return Indexes();
+  const Cells cells = header.sample_of(named[0]);
+  if (cells.empty()) return Indexes();
+  if (const auto whole = scan_time(cells[0]); whole && whole->date) return Indexes();
+  if (options.time_unit == TimeUnit::serial ||
+      (cells[0].size() == 8 && std::ranges::all_of(cells[0], is_digit)))
+    return Indexes{named[0], clocks[0]};
+  return fail(ErrorCode::invalid,
+              "{} has {}, which is not a date: if it counts a spreadsheet's days, give --time-unit "
+              "serial",
+              describe_column(header, named[0]), quote(cells[0]));
+}
+
+// A date alone would put a whole day's rows at its midnight.
+Result<> check_no_clock_is_missed(const CsvHeader& header, std::size_t time) {
+  if (!holds_only_dates(header, time)) return {};
+  for (const std::size_t other : header.find_named({"time", "timeofday", "hour", "hours", "hr"})) {
+    if (other == time || header.sample_of(other).empty()) continue;
+    return fail(ErrorCode::invalid,
+                "{} has {}, which is not a time of day such as 14:02:07.35: correct it, or give "
+                "--time {} for the date alone",
+                describe_column(header, other), quote(header.sample_of(other)[0]), time + 1);
+  }
+  return {};
+}
+
+// Adds the column that holds the fraction of a time in whole seconds, if there is one.
+void find_fraction(const CsvHeader& header, CsvColumns& columns) {
+  const Cells times = header.sample_of(columns.time[0]);
+  const bool whole_seconds = std::ranges::none_of(times, [](auto cell) {
+    return cell.find_first_of(".,", cell.find(':') == cell.npos ? 0 : cell.find(':')) != cell.npos;
+  });
+  if (!whole_seconds) return;
+  const Indexes fractions = header.find_named({"fracsec", "fraction", "fractionofsecond", "fos"});
+  if (!fractions.empty()) return columns.time.push_back(fractions[0]);
+  // These may also head readings, so they count only next to a time that needs them.
+  const std::size_t next = columns.time[0] + 1;
+  if (next >= header.headings.size() || std::ranges::adjacent_find(times) == times.end()) return;
+  const std::string name = plain_name(header.headings[next].name);
+  for (const auto& [letter, prefix, base] : {std::tuple("m", "milli", 1'000U),
+                                             {"u", "micro", 1'000'000U},
+                                             {"n", "nano", 1'000'000'000U}}) {
+    const std::string symbol = letter + std::string("s");
+    if (name != symbol && !name.starts_with(symbol + "ec") &&
+        !name.starts_with(prefix + std::string("s")))
+      continue;
+    columns.time.push_back(next);
+    columns.time_base = base;
+  }
+}
+
+// "Time (UTC)", "timestamp_utc", "Date Time, GMT-07:00" or "Time [Europe/Oslo]".
+Result<std::optional<Zone>> zone_in(const Heading& heading, const FileOptions& options) {
+  const std::string text = boost::to_lower_copy(heading.name + " " + heading.unit);
+  const std::size_t at = std::min(text.find("utc"), text.find("gmt"));
+  if (at != std::string::npos) {
+    std::string offset =
+        text.substr(at + 3, text.find_first_not_of("+-0123456789: ", at + 3) - at - 3);
+    std::erase(offset, ' ');
+    if (const auto time = scan_time("00:00Z" + offset); time && time->offset)
+      return absl::FixedTimeZone(static_cast<int>(*time->offset / std::chrono::seconds(1)));
+  }
+  if (heading.unit.find('/') != std::string::npos) {
+    if (const Result<Zone> zone = parse_zone(heading.unit)) return *zone;
+  }
+  const bool abbreviation = heading.unit.size() >= 3 && heading.unit.size() <= 4 &&
+                            heading.unit.ends_with('T') &&
+                            boost::all(heading.unit, boost::is_upper());
+  if (!abbreviation || options.zone) return std::nullopt;
+  return fail(ErrorCode::invalid,
+              "its times are in {}, which more than one zone may be called: give --tz, with a name "
+              "such as America/New_York or an offset",
+              heading.unit);
+}
+
+Result<> choose_columns(const CsvHeader& header, const FileOptions& options, CsvColumns& columns) {
+  columns.time = TRY(header.find_given(options.time_columns));
+  if (columns.time.empty()) columns.time = TRY(find_date_and_clock(header, options));
+  if (!columns.time.empty()) return {};
+  columns.time = time_candidates(header);
+  if (columns.time.empty() && options.time_unit) columns.time = {0};
+  if (columns.time.empty()) {
+    return fail(ErrorCode::invalid,
+                "no column is named as a time or holds times: give --time COLUMN");
+  }
+  if (columns.time.size() > 1) {
+    return fail(ErrorCode::invalid, "{} and {} could each be the time: give --time COLUMN",
+                describe_column(header, columns.time[0]), describe_column(header, columns.time[1]));
+  }
+  TRY(check_no_clock_is_missed(header, columns.time[0]));
+  find_fraction(header, columns);
+  return {};
+}
+
+}  // namespace
+
+Result<> find_time(const CsvHeader& header, const FileOptions& options, CsvColumns& columns) {
+  TRY(choose_columns(header, options, columns));
+  for (const std::size_t column : columns.time) {
+    const auto needs_zone = [](std::string_view cell) {
+      const auto time = scan_time(cell);
+      return time && !time->offset;
+    };
+    if (!columns.zone &&
+        (options.time_unit == TimeUnit::serial || header.mostly(column, needs_zone)))
+      columns.zone = TRY(zone_in(header.headings[column], options));
+  }
+  return {};
+}
+
+}  // namespace freezeframe::formats
