@@ -1,27 +1,19 @@
 #include "reading.h"
-#include "text/time_text.h"
+#include "text/digest_printer.h"
 
 namespace freezeframe {
 namespace {
 
-Result<> print_digest(Reading& reading) {
+Result<> show_digest(Reading& reading) {
   const Instant instant = TRY(reading.open()).front();
-  const auto [records, hash] = TRY(reading.reader().digest(instant, reading.options()));
-  const std::string at = format_instant(instant);
-  if (reading.notation() == Notation::json) {
-    return emit(fmt::format(R"({{"at":"{}","digest":"{}","records":{}}})", at, hash, records) +
-                '\n');
-  }
-  if (reading.notation() == Notation::csv) {
-    return emit(fmt::format("at,digest,records\n{},{},{}\n", at, hash, records));
-  }
-  return emit(fmt::format("{}  {}\n", hash, at));
+  const Digest digest = TRY(reading.reader().digest(instant, reading.options()));
+  return emit(print_digest(instant, digest, reading.notation()));
 }
 
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app, Reading::Scope::snapshot);
   reading->add_instant(app, "T", "The instant, written as for `at`")->required();
-  return [reading] { return print_digest(*reading); };
+  return [reading] { return show_digest(*reading); };
 }
 
 const Command command(Section::read, "digest", "Hash the whole snapshot at an instant",

@@ -7,17 +7,11 @@ Result<> print_rejected(Reading& reading, bool every_reason) {
   std::vector<Instant> span = TRY(reading.open());
   if (span.empty()) span = {beginning_of_time, end_of_time - Duration(1)};
   StreamOutput output(reading, RecordPrinter::Kind::rejected);
-  const auto print = [&](const Records& records, std::span<const Verdict> reasons) {
-    if (every_reason) return output.add(records, reasons);
-    std::vector<std::uint32_t> rows;
-    for (std::uint32_t row = 0; row < records.size(); ++row) {
-      if (reasons[row] == Verdict::late) rows.push_back(row);
-    }
-    Records late;
-    late.append(records, rows);
-    return output.add(late, std::vector(rows.size(), Verdict::late));
+  const EachRejected print = [&](const Records& records, std::span<const Verdict> reasons) {
+    return output.add(records, reasons);
   };
-  TRY(reading.reader().rejected(span[0], span[1], reading.options(), print));
+  TRY(reading.reader().rejected(span[0], span[1], reading.options(),
+                                every_reason ? print : only_late(print)));
   return output.finish();
 }
 

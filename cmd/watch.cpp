@@ -1,5 +1,7 @@
+#include "client/report_stream.h"
 #include "reading.h"
 #include "runtime/clock.h"
+#include "text/picture_series.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -8,10 +10,9 @@ namespace {
 struct Watch {
   std::shared_ptr<Reading> reading;
   std::string every = "10ms";
+  std::optional<double> rate;
   std::uint64_t count = UINT64_MAX;
   const CLI::Option* wait = nullptr;
-  std::optional<RecordPrinter> printer;
-  std::vector<std::uint64_t> labels_versions;  // Of the names that `printer` has.
 
   // Each read is sent ahead of its instant. Unless --wait was given, a stall is only reported.
   Result<Picture> await(Instant at) const {
@@ -26,41 +27,60 @@ struct Watch {
     }
   }
 
-  Result<> print(const Picture& picture) {
-    const Records& records = *picture.records;
-    if (reading->raw()) return emit_raw(records, true);
-    if (!records.empty()) {
-      const auto dataset = TRY(reading->reader().dataset_with(records.sensor.back()));
-      if (labels_versions != dataset->labels_versions) printer.reset();
-      labels_versions = dataset->labels_versions;
-    }
-    // A sensor that is new may bring new columns, and CSV then gets a new line of headings.
-    if (!printer || !printer->covers(records)) printer.emplace(TRY(reading->printer_for(records)));
-    std::string text;
-    TRY(printer->print_picture(text, picture.at, records));
-    return emit(text);
-  }
-
-  Result<> run() {
+  Result<> show_periods(PictureSeries& series) const {
     const Result<Duration> period = parse_duration(every);
     if (!period) return fail(ErrorCode::usage, "--every: {}", period.error().message);
     if (*period <= Duration{}) return fail(ErrorCode::usage, "--every must be more than zero");
-    TRY(reading->open());
     if (const auto dataset = reading->reader().dataset(); dataset->archive) {
-      return fail(ErrorCode::usage, "{} is an archive, so nothing in it changes", dataset->name);
+      return fail(ErrorCode::usage, "{} is an archive, so nothing in it changes; --rate replays it",
+                  dataset->name);
     }
     const Instant start = wall_now();
     Instant at = start - start.time_since_epoch() % *period;
-    for (std::uint64_t shown = 0; shown < count; ++shown, at += *period) TRY(print(TRY(await(at))));
+    for (std::uint64_t shown = 0; shown < count; ++shown, at += *period) {
+      TRY(emit(TRY(series.print(TRY(await(at))))));
+    }
     return {};
+  }
+
+  Result<> show_reports(PictureSeries& series, std::optional<Instant> from) const {
+    const ReportStream::Options options{*rate, from, reading->options(), !wait->empty()};
+    ReportStream stream = TRY(ReportStream::open(reading->reader(), options));
+    for (std::uint64_t shown = 0; shown < count; ++shown) {
+      bool reported = false;
+      const auto report = TRY(stream.next([&](const std::optional<Error>& stall) -> Result<> {
+        if (stall && !std::exchange(reported, true)) {
+          fmt::print(stderr, "waiting: {}\n", stall->message);
+        }
+        return {};
+      }));
+      if (!report) break;
+      TRY(emit(TRY(series.print(report->picture))));
+    }
+    return {};
+  }
+
+  Result<> run() const {
+    const std::vector<Instant> from = TRY(reading->open());
+    PictureSeries series(reading->reader(),
+                         reading->raw() ? std::nullopt : std::optional(reading->notation()));
+    if (!rate) return show_periods(series);
+    return show_reports(series, from.empty() ? std::nullopt : std::optional(from.front()));
   }
 };
 
 Action define(CLI::App& app) {
   const auto watch = std::make_shared<Watch>(Watch{Reading::define(app)});
-  app.add_option("--every", watch->every, "The time between pictures. None is skipped")
+  CLI::Option* rate =
+      app.add_option("--rate", watch->rate,
+                     "One picture for each report of devices that report this often a second")
+          ->type_name("R");
+  watch->reading->add_instant(app, "--from", "Resume after this instant, such as the last `at`")
+      ->needs(rate);
+  app.add_option("--every", watch->every, "Or else the time between pictures. None is skipped")
       ->type_name("DURATION")
-      ->capture_default_str();
+      ->capture_default_str()
+      ->excludes(rate);
   app.add_option("--count", watch->count, "Stop after this many pictures")->type_name("N");
   watch->wait = app.get_option("--wait")
                     ->description("Give up if a picture is not stable this long after its instant")
@@ -69,7 +89,9 @@ Action define(CLI::App& app) {
 }
 
 const Command command(Section::read, "watch", "Show pictures as they become stable",
-                      "freezeframe watch --every 1s --sensors 'pmu-0000*'", define);
+                      "freezeframe watch --rate 60 --sensors 'pmu-0000*' --json\n"
+                      "  freezeframe watch --every 1s",
+                      define);
 
 }  // namespace
 }  // namespace freezeframe

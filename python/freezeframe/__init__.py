@@ -19,13 +19,15 @@ from .errors import (
     Unsafe,
     Unstable,
 )
-from .reads import Picture, Range
+from .reads import Picture, Range, Report, Subscription
+from .sensors import Channel, Extent, Sensor, SensorList
 from .store import Store, connect
 from .table import Table
 from .writer import Receipt, Writer
 
 __all__ = [
-    "Denied", "Error", "Expired", "Invalid", "Lost", "Mismatch", "NotFound", "Overloaded",
-    "Picture", "Range", "Receipt", "Rejected", "Store", "Table", "Unavailable", "Unsafe",
-    "Unstable", "Writer", "__version__", "connect",
+    "Channel", "Denied", "Error", "Expired", "Extent", "Invalid", "Lost", "Mismatch", "NotFound",
+    "Overloaded", "Picture", "Range", "Receipt", "Rejected", "Report", "Sensor", "SensorList",
+    "Store", "Subscription", "Table", "Unavailable", "Unsafe", "Unstable", "Writer", "__version__",
+    "connect",
 ]

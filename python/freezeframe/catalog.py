@@ -37,7 +37,8 @@ class Catalog:
         self.names.flags.writeable = False
         self.rates = as_array(rates, np.float64)
         self.schema_of = as_array(schema_indexes, np.uint32)
-        self.schemas = [dtype_of(channels) for channels in schemas]
+        self.schemas = [dtype_of(channels) for channels, _ in schemas]
+        self.units = [{channel[0]: unit for channel, unit in zip(*schema)} for schema in schemas]
 
     def select(self, globs: list[str], tags: dict[str, str]) -> Array:
         return as_array(self.dataset.select(globs, tags), np.uint32)
@@ -56,8 +57,8 @@ class Catalog:
 
     def columns(
         self, records: Mapping[str, _native.Buffer], schemas: Sequence[int] | None = None
-    ) -> dict[str, Column]:
-        """With the channels of `schemas`, or else of the sensors that are there."""
+    ) -> tuple[dict[str, Column], dict[str, str]]:
+        """With the channels of `schemas`, or else of the sensors there; and their units."""
         sensors = as_array(records["sensor"], np.uint32)
         if len(sensors) > 0 and sensors.max() >= len(self.names):
             raise Unavailable(f"the directory could not give the name of sensor {sensors.max()}")
@@ -72,19 +73,22 @@ class Catalog:
         if len(schemas) == 1:
             dtype = self.schemas[schemas[0]]
             rows: Array = np.ndarray(len(sensors), dtype, values)
-            return columns | {_heading(name): rows[name] for name in dtype.names or ()}
+            units = {_heading(name): unit for name, unit in self.units[schemas[0]].items()}
+            return columns | {_heading(name): rows[name] for name in dtype.names or ()}, units
         offsets = as_array(records["offset"], np.int64)
-        return columns | self._mixed_channels(schemas, self.schema_of[sensors], offsets, values)
+        channels, units = self._mixed_channels(schemas, self.schema_of[sensors], offsets, values)
+        return columns | channels, units
 
     def _mixed_channels(
         self, schemas: Sequence[int], schema_of_row: Array, offsets: Array, values: Array
-    ) -> dict[str, Column]:
-        types: dict[str, set[np.dtype[Any]]] = {}
-        for dtype in (self.schemas[index] for index in schemas):
-            for name in dtype.names or ():
-                types.setdefault(name, set()).add(dtype[name])
+    ) -> tuple[dict[str, Column], dict[str, str]]:
+        types: dict[str, dict[str, set[np.dtype[Any]]]] = {}  # By name, and then by unit.
+        for index in schemas:
+            for name, unit in self.units[index].items():
+                types.setdefault(name, {}).setdefault(unit, set()).add(self.schemas[index][name])
 
         columns: dict[str, Sparse] = {}
+        units: dict[str, str] = {}
         for index in schemas:
             dtype = self.schemas[index]
             rows = np.flatnonzero(schema_of_row == index)
@@ -92,9 +96,11 @@ class Catalog:
             starts = max(len(values) - dtype.itemsize + 1, 0)
             anywhere: Array = np.ndarray(starts, f"V{dtype.itemsize}", values, strides=(1,))
             picked: Array = np.ndarray(len(rows), dtype, anywhere[offsets[rows]])
-            for name in dtype.names or ():
-                common = _common_type(types[name])
-                heading = _heading(name) + (f":{dtype[name].name}" if common is None else "")
+            for name, unit in self.units[index].items():
+                common = _common_type(types[name][unit])
+                heading = _heading(name) + (f" [{unit}]" if unit and len(types[name]) > 1 else "")
+                heading += f":{dtype[name].name}" if common is None else ""
+                units[heading] = unit
                 if heading not in columns:
                     blank = np.zeros(len(offsets), dtype[name] if common is None else common)
                     columns[heading] = Sparse(blank, np.ones(len(offsets), bool))
@@ -103,7 +109,7 @@ class Catalog:
         return {
             heading: column if column.missing.any() else column.values
             for heading, column in columns.items()
-        }
+        }, units
 
 
 def _heading(channel: str) -> str:

@@ -20,6 +20,8 @@ ALL_TIME = (-_TIME_LIMIT, _TIME_LIMIT - 1)
 
 def to_nanos(instant: Instant, zone: str) -> int:
     """Text or a datetime that names no zone is in `zone`. A datetime64 is in UTC."""
+    if type(instant) is int and -_TIME_LIMIT < instant < _TIME_LIMIT:
+        return instant
     if isinstance(instant, str):
         text = instant
     elif isinstance(instant, datetime.datetime):  # Also a pandas.Timestamp, to the nanosecond.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import sys
+import threading
 from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
 
@@ -59,15 +60,15 @@ class Picture(Table):
     Its columns are sensor, stamp, time, state and flags, and then the channels.
     """
 
-    def __init__(self, source: Source, at: int, options: _native.ReadOptions) -> None:
-        records = source.reader.at(at, options)
+    def __init__(self, source: Source, at: int, records: Mapping[str, _native.Buffer]) -> None:
         sensors = as_array(records["sensor"], np.uint32)
         catalog = source.catalog_with(sensors[-1:])
         states = catalog.states(sensors, as_array(records["stamp"], np.int64), at)
-        columns = _with_column(catalog.columns(records), "state", states)
+        columns, units = catalog.columns(records)
+        columns = _with_column(columns, "state", states)
         if 0 < len(sensors) == len(catalog.names):  # All of them, in order: no need to pick.
             columns["sensor"] = catalog.names
-        super().__init__(columns)
+        super().__init__(columns, units)
         self._at = at
 
     @property
@@ -78,6 +79,38 @@ class Picture(Table):
     def token(self) -> str:
         """Names this read as the cause of a record."""
         return _native.read_token(self._at)
+
+
+class Report(Picture):
+    """One picture of a subscription."""
+
+    def __init__(
+        self, source: Source, time: int, at: int, records: Mapping[str, _native.Buffer]
+    ) -> None:
+        super().__init__(source, at, records)
+        self.time = np.datetime64(time, "ns")  # When the devices nominally reported.
+
+
+class Subscription:
+    """Gives each report in turn. After an exception it goes on with the same one."""
+
+    def __init__(self, source: Source, stream: _native.ReportStream) -> None:
+        self._source = source
+        self._stream = stream
+        self._taken: tuple[int, int, Mapping[str, _native.Buffer]] | None = None
+        self._lock = threading.Lock()
+
+    def __iter__(self) -> Subscription:
+        return self
+
+    def __next__(self) -> Report:
+        with self._lock:
+            self._taken = self._taken or self._stream.next()
+            if self._taken is None:
+                raise StopIteration
+            report = Report(self._source, *self._taken)  # It may have to fetch a name, and fail.
+            self._taken = None
+            return report
 
 
 class Range:
@@ -104,7 +137,7 @@ class Range:
         """Streams it in bounded memory, about `rows` at a time. The last chunk may be empty."""
 
         def convert(records: Mapping[str, _native.Buffer]) -> None:
-            each(Table(self._catalog.columns(records, self._schemas)))
+            each(Table(*self._catalog.columns(records, self._schemas)))
 
         self._reader.range(*self._span, self._options, rows, convert)
 
@@ -126,6 +159,9 @@ class Range:
         chunks: list[pyarrow.Table] = []
         self.for_each_chunk(lambda chunk: chunks.append(chunk.to_arrow()))
         return pyarrow.concat_tables(chunks)
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self.to_arrow().__arrow_c_stream__(requested_schema)
 
     def to_parquet(self, path: Path, **options: Any) -> None:
         """Streams it to a file. `options` are those of pyarrow.parquet.ParquetWriter."""
@@ -151,15 +187,15 @@ def read_summary(
     catalog = source.catalog_with(rows["sensor"][-1:])
     names = [dtype.names or () for dtype in catalog.schemas]
     first_of_schema = np.cumsum([0] + [len(channels) for channels in names])
-    channels = Labels(
-        first_of_schema[catalog.schema_of[rows["sensor"]]] + rows["channel"],
-        np.array([name for channels in names for name in channels], object),
-    )
+    codes = first_of_schema[catalog.schema_of[rows["sensor"]]] + rows["channel"]
+    channels = Labels(codes, np.array([name for channels in names for name in channels], object))
+    units = np.array([unit for each in catalog.units for unit in each.values()], object)
     return Table({
         "sensor": Labels(rows["sensor"], catalog.names),
         **{name: rows[name] for name in ("from", "to")},
         "channel": channels,
         **{name: rows[name] for name in ("count", "min", "mean", "max")},
+        "unit": Labels(codes, units),
     })
 
 
@@ -167,4 +203,5 @@ def read_rejected(source: Source, span: tuple[int, int], options: _native.ReadOp
     records, reasons = source.reader.rejected(*span, options)
     catalog = source.catalog_with(as_array(records["sensor"], np.uint32))
     column = Labels(np.arange(len(reasons)), np.array(reasons, object))
-    return Table(_with_column(catalog.columns(records), "reason", column))
+    columns, units = catalog.columns(records)
+    return Table(_with_column(columns, "reason", column), units)

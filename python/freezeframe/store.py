@@ -8,10 +8,11 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Optional, Union
 
 from . import _native
-from .errors import Invalid, Mismatch
+from .errors import Invalid
 from .importing import split_by_sensor
 from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
-from .reads import Picture, Range, Source, read_rejected, read_summary
+from .reads import Picture, Range, Source, Subscription, read_rejected, read_summary
+from .sensors import Extent, SensorList
 from .table import Path, Table
 from .writer import Writer
 
@@ -63,7 +64,23 @@ class Store:
     ) -> Picture:
         """What each sensor showed at an instant."""
         source, options = self._source(dataset), _options(wait, replica, sensors, tags)
-        return Picture(source, self._nanos(instant, source, options), options)
+        at = self._nanos(instant, source, options)
+        return Picture(source, at, source.reader.at(at, options))
+
+    def subscribe(
+        self, rate: float, *, after: Instant | None = None, dataset: str = "live",
+        sensors: Sensors = None, tags: Tags = None, wait: Duration | None = None,
+        replica: int | None = None
+    ) -> Subscription:
+        """One picture for each report of devices that report `rate` times a second, on the second.
+
+        It starts with the first report after `after`, or after now; to resume, give the last one's
+        `time`. It waits out any stall, unless `wait` says how overdue a picture may be.
+        """
+        source = self._source(dataset)
+        options = _options("1s" if wait is None else wait, replica, sensors, tags)
+        start = None if after is None else self._nanos(after, source, options)
+        return Subscription(source, source.reader.subscribe(rate, start, options, wait is not None))
 
     def range(
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
@@ -110,17 +127,18 @@ class Store:
         """The digest, from every replica. Raises Mismatch unless all agree, and with `digest`."""
         source = self._source(dataset)
         at = self._nanos(instant, source, _options(wait, None))
-        found = source.reader.verify(at, duration_to_nanos(wait))
-        if set(found) != {digest or found[0]}:
-            raise Mismatch(f"at {_native.format_instant(at)} the replicas have {', '.join(found)}")
-        return found[0]
+        return source.reader.verify(at, duration_to_nanos(wait), digest or None)
 
     def sensors(
         self, sensors: Sensors = None, *, dataset: str = "live", tags: Tags = None
-    ) -> list[str]:
-        """The names of the sensors that match."""
+    ) -> SensorList:
+        """The names of the sensors that match. Each also has its channels, units and tags."""
         catalog = self._source(dataset).fresh_catalog()
-        return list(catalog.names[catalog.select(_globs(sensors), dict(tags or {}))])
+        return SensorList(catalog, catalog.select(_globs(sensors), dict(tags or {})))
+
+    def extent(self, *, dataset: str = "live", wait: Duration = "1s") -> Extent:
+        """The instants of a dataset's first and last records."""
+        return Extent.of(*self._source(dataset).reader.extent(duration_to_nanos(wait)))
 
     def writer(self, *, dataset: str = "live") -> Writer:
         return Writer(self._cluster, dataset, self._zone)

@@ -110,8 +110,11 @@ def replacing(path: Path) -> Iterator[str]:
 class Table:
     """Named columns of equal length. Times are in UTC, to the nanosecond."""
 
-    def __init__(self, columns: Mapping[str, Column]) -> None:
+    def __init__(
+        self, columns: Mapping[str, Column], units: Mapping[str, str] | None = None
+    ) -> None:
         self._columns = columns
+        self.units = {name: unit for name, unit in (units or {}).items() if unit}
 
     @property
     def columns(self) -> list[str]:
@@ -134,17 +137,27 @@ class Table:
         return {name: _for_numpy(column) for name, column in self._columns.items()}
 
     def to_pandas(self) -> pandas.DataFrame:
-        """A channel that a row's sensor does not have is NaN or NA."""
+        """A channel that a row's sensor does not have is NaN or NA. `attrs` has the units."""
         import pandas
 
         columns = {name: _for_pandas(column) for name, column in self._columns.items()}
-        return pandas.DataFrame(columns, copy=False)
+        frame = pandas.DataFrame(columns, copy=False)
+        frame.attrs["units"] = dict(self.units)
+        return frame
 
     def to_arrow(self) -> pyarrow.Table:
-        """A channel that a row's sensor does not have is null."""
+        """A channel that a row's sensor does not have is null. A field's metadata has its unit."""
         import pyarrow
 
-        return pyarrow.table({name: _for_arrow(column) for name, column in self._columns.items()})
+        arrays = [_for_arrow(column) for column in self._columns.values()]
+        notes = {name: {"unit": unit} for name, unit in self.units.items()}
+        fields = [pyarrow.field(name, array.type, metadata=notes.get(name))
+                  for name, array in zip(self._columns, arrays)]
+        return pyarrow.table(arrays, schema=pyarrow.schema(fields))
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        """Lets Polars, DuckDB and others take it as it is."""
+        return self.to_arrow().__arrow_c_stream__(requested_schema)
 
     def to_parquet(self, path: Path, **options: Any) -> None:
         """`options` are those of pyarrow.parquet.ParquetWriter."""

@@ -21,6 +21,8 @@ from .table import Array
 class Receipt:
     """Stands for an appended record. It may be given as a cause at once."""
 
+    __slots__ = ("_writer", "_receipt")
+
     def __init__(self, writer: _native.Writer, receipt: _native.Receipt) -> None:
         self._writer = writer
         self._receipt = receipt
@@ -48,6 +50,7 @@ class Receipt:
 
 
 Cause = Union[Receipt, Picture, str]
+_NO_CAUSES: tuple[Cause, ...] = ()
 
 
 def _implied_channel(name: str, value: Any) -> Channel:
@@ -73,15 +76,19 @@ class Writer:
 
     def declare(
         self, sensors: str | Sequence[str], channels: Mapping[str, npt.DTypeLike], *,
-        rate: float = 0, tags: Mapping[str, str] | None = None
+        rate: float = 0, tags: Mapping[str, str] | None = None,
+        units: Mapping[str, str] | None = None
     ) -> None:
         """Registers sensors with typed channels, such as {"hz": "float32", "open": bool}."""
         typed = [channel_of(name, dtype) for name, dtype in channels.items()]
-        self._declare([sensors] if isinstance(sensors, str) else list(sensors), typed, rate, tags)
+        if strays := set(units or ()) - set(channels):
+            raise Invalid(f"there is a unit for {sorted(strays)}, but no such channel")
+        names = [sensors] if isinstance(sensors, str) else list(sensors)
+        self._declare(names, typed, rate, tags, units)
 
     def append(
         self, sensor: str, values: Mapping[str, Any], *, time: Instant | None = None,
-        causes: Iterable[Cause] = ()
+        causes: Iterable[Cause] = _NO_CAUSES
     ) -> Receipt:
         """A new sensor is registered from its first record. With no `time`, it is never late."""
         if sensor not in self._sensors:
@@ -89,10 +96,14 @@ class Writer:
         sensor_id, dtype = self._sensors[sensor]
         if isinstance(causes, str):
             raise TypeError("causes is a list of receipts, pictures or tokens")
-        tokens = [cause if isinstance(cause, str) else cause.token for cause in causes]
-        packed = pack(values, dtype, 1).tobytes()
+        tokens = None if causes is _NO_CAUSES else [
+            cause if isinstance(cause, str) else cause.token for cause in causes]
         nanos = None if time is None else to_nanos(time, self._zone)
-        return Receipt(self._native, self._native.append(sensor_id, nanos, packed, tokens))
+        receipt = self._native.append_plain(sensor_id, nanos, values, tokens)
+        if receipt is None:  # Some value needs converting, or refusing.
+            packed = pack(values, dtype, 1).tobytes()
+            receipt = self._native.append(sensor_id, nanos, packed, tokens or [])
+        return Receipt(self._native, receipt)
 
     def append_many(
         self, sensors: str | Sequence[str], values: Mapping[str, npt.ArrayLike], *,
@@ -149,9 +160,10 @@ class Writer:
 
     def _declare(
         self, names: list[str], channels: list[Channel], rate: float = 0,
-        tags: Mapping[str, str] | None = None
+        tags: Mapping[str, str] | None = None, units: Mapping[str, str] | None = None
     ) -> None:
-        ids = as_array(self._native.declare(names, channels, dict(tags or {}), rate), np.uint32)
+        declared = self._native.declare(names, channels, dict(tags or {}), rate, dict(units or {}))
+        ids = as_array(declared, np.uint32)
         dtype = dtype_of(channels)
         self._sensors.update((name, (int(id_), dtype)) for name, id_ in zip(names, ids))
 

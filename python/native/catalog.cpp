@@ -1,5 +1,7 @@
+#include "admin/sensor_listing.h"
 #include "binding.h"
 #include "text/cells.h"
+#include "text/channel_columns.h"
 
 namespace freezeframe::python {
 namespace {
@@ -17,18 +19,22 @@ ChannelType type_named(const std::string& name) {
   throw py::value_error("there is no channel type " + name);
 }
 
-// The sensors' names and rates, the index of each one's channels, and the distinct channel lists.
+// The sensors' names and rates, the index of each one's channels, and the distinct lists of
+// channels, each with its units.
 auto describe(const Dataset& dataset) {
   std::vector<std::string_view> names;
   std::vector<double> rates;
   std::vector<std::uint32_t> indexes;
-  std::vector<std::vector<ChannelTuple>> schemas;
-  std::map<std::vector<ChannelTuple>, std::uint32_t> seen;
+  using Channels = std::pair<std::vector<ChannelTuple>, std::vector<std::string>>;
+  std::vector<Channels> schemas;
+  std::map<Channels, std::uint32_t> seen;
   const Schema* last = nullptr;
   std::uint32_t index = 0;
   for (const Sensor& sensor : dataset.sensors) {
     if (std::exchange(last, sensor.schema.get()) != sensor.schema.get()) {
-      const auto [schema, fresh] = seen.try_emplace(channels_of(*last), schemas.size());
+      Channels channels{channels_of(*last), {}};
+      std::ranges::transform(last->channels, std::back_inserter(channels.second), unit_label);
+      const auto [schema, fresh] = seen.try_emplace(std::move(channels), schemas.size());
       if (fresh) schemas.push_back(schema->first);
       index = schema->second;
     }
@@ -62,6 +68,10 @@ std::vector<SensorSpec> specs_of(const std::vector<std::string>& names,
 void bind_catalog(py::module_& module) {
   py::class_<Dataset, std::shared_ptr<Dataset>>(module, "Dataset")
       .def("describe", describe)
+      .def("entry",
+           [](const Dataset& dataset, std::uint32_t sensor) {
+             return py::bytes(SensorListing(dataset, {}).json(std::array{SensorId{sensor}}));
+           })
       .def("select",
            [](const Dataset& dataset, std::vector<std::string> globs, const Tags& tags) {
              return Buffer::of(dataset.select({std::move(globs), tags_of(tags)}));

@@ -2,6 +2,9 @@
 
 #include "binding.h"
 #include "chunk.h"
+#include "client/report_stream.h"
+#include "freezeframe/extent.h"
+#include "text/digest_printer.h"
 
 namespace freezeframe::python {
 namespace {
@@ -81,14 +84,41 @@ Buffer read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uin
   return Buffer::of(std::move(rows));
 }
 
-std::vector<std::string> verify(Reader& reader, std::int64_t at, std::int64_t wait) {
-  return without_gil([&]() -> Result<std::vector<std::string>> {
-    std::vector<std::string> hashes;
-    for (auto& digest : reader.verify(instant(at), Duration(wait))) {
-      hashes.push_back(TRY(std::move(digest)).digest.hash);
-    }
-    return hashes;
+std::string verify(Reader& reader, std::int64_t at, std::int64_t wait,
+                   const std::optional<std::string>& expected) {
+  return without_gil([&]() -> Result<std::string> {
+    const Digests digests = reader.verify(instant(at), Duration(wait));
+    TRY(compare_digests(digests, expected.value_or("")));
+    return digests.front()->digest.hash;
   });
+}
+
+auto read_extent(Reader& reader, std::int64_t wait) {
+  const Extent extent = without_gil([&] { return find_extent(reader, {}, Duration(wait)); });
+  const auto maybe = [](std::optional<Instant> at) {
+    return at ? std::optional(nanos(*at)) : std::nullopt;
+  };
+  return std::tuple(maybe(extent.first), maybe(extent.last), nanos(extent.stable));
+}
+
+// The report's nominal time, its picture's instant and its records.
+auto next_report(ReportStream& stream) {
+  const auto report = without_gil([&] {
+    return stream.next([](const std::optional<Error>&) -> Result<> {
+      check_signals();
+      return {};
+    });
+  });
+  return report ? std::optional(std::tuple(nanos(report->time), nanos(report->picture.at),
+                                           columns_of(report->picture.records)))
+                : std::nullopt;
+}
+
+ReportStream subscribe(Reader& reader, double rate, std::optional<std::int64_t> from,
+                       const ReadOptions& read, bool gives_up) {
+  ReportStream::Options options{.rate = rate, .read = read, .gives_up = gives_up};
+  if (from) options.from = instant(*from);
+  return without_gil([&] { return ReportStream::open(reader, options); });
 }
 
 }  // namespace
@@ -104,6 +134,8 @@ void bind_reader(py::module_& module) {
         options.sensors.emplace(ids.span().begin(), ids.span().end());
         return options;
       });
+
+  py::class_<ReportStream>(module, "ReportStream").def("next", next_report);
 
   py::class_<Reader>(module, "Reader")
       .def(py::init([](const std::string& cluster, const std::string& dataset) {
@@ -122,6 +154,8 @@ void bind_reader(py::module_& module) {
              return without_gil([&] { return reader.digest(instant(at), options); }).hash;
            })
       .def("verify", verify)
+      .def("subscribe", subscribe, py::keep_alive<0, 1>())
+      .def("extent", read_extent)
       .def("stable",
            [](Reader& reader, const ReadOptions& options) {
              return nanos(without_gil([&] { return reader.stable(options); }));

@@ -1,21 +1,23 @@
-#include <future>
+#include <deque>
 #include <mutex>
 
 #include "binding.h"
 #include "freezeframe/gateway.h"
+#include "plain_values.h"
 
 namespace freezeframe::python {
 namespace {
 
+// The writer's mutex guards it.
 struct Outcome {
-  std::string_view status;
+  std::string_view status;  // Empty until there is a verdict.
   std::int64_t stamp = 0;
   std::string why;
 };
 
 struct Receipt {
-  std::string token;
-  std::shared_future<Outcome> outcome;
+  Token token;
+  std::shared_ptr<Outcome> outcome;
 };
 
 // A Gateway, and its verdicts as Python wants them. The gateway's thread never takes the GIL, so
@@ -34,8 +36,13 @@ class Writer {
   }
 
   Buffer declare(const std::vector<std::string>& names, const std::vector<ChannelTuple>& channels,
-                 const Tags& tags, double rate) {
-    const std::vector<SensorSpec> specs = specs_of(names, channels, tags, rate);
+                 const Tags& tags, double rate, const Tags& units) {
+    std::vector<SensorSpec> specs = specs_of(names, channels, tags, rate);
+    for (SensorSpec& spec : specs) {
+      for (Channel& channel : spec.channels) {
+        if (units.contains(channel.name)) channel.unit = units.at(channel.name);
+      }
+    }
     return Buffer::of(without_gil([&]() -> Result<std::vector<SensorId>> {
       auto ids = TRY(gateway_->declare(specs));
       TRY(gateway_->wait_until_ready());
@@ -59,14 +66,32 @@ class Writer {
     Offer offer = offer_of(SensorId{sensor}, time,
                            {reinterpret_cast<const std::uint8_t*>(values.data()), values.size()});
     offer.causes = tokens;
-    Receipt receipt;
+    Receipt receipt{.outcome = std::make_shared<Outcome>()};
     {
       const std::lock_guard lock(mutex_);
-      offer.ticket = ++tickets_;
-      receipt.outcome = awaited_[offer.ticket].get_future();
+      offer.ticket = first_awaited_ + awaited_.size();
+      awaited_.push_back(receipt.outcome);
     }
-    receipt.token = format_token(without_gil([&] { return gateway_->append(offer); }));
+    receipt.token = without_gil([&] {
+      Result<Token> token = gateway_->append(offer);
+      if (!token) {
+        const std::lock_guard lock(mutex_);
+        take_awaited(offer.ticket);
+      }
+      return token;
+    });
     return receipt;
+  }
+
+  // Empty, with nothing appended, unless `PlainValues` can pack them.
+  std::optional<Receipt> append_plain(std::uint32_t sensor, std::optional<std::int64_t> time,
+                                      py::handle values,
+                                      const std::optional<std::vector<std::string>>& causes) {
+    const auto [packer, fresh] = packers_.try_emplace(sensor);
+    if (fresh) packer->second = PlainValues(dataset()->find(SensorId{sensor})->schema->channels);
+    std::string packed;
+    if (!packer->second.pack(values, packed)) return std::nullopt;
+    return append(sensor, time, packed, causes.value_or(std::vector<std::string>()));
   }
 
   // With no times, the records take the gateway's clock.
@@ -84,12 +109,13 @@ class Writer {
 
   // The status, the stamp and the reason for a rejection, once there is a verdict.
   auto await(const Receipt& receipt) {
-    const auto ready = [&] {
-      return receipt.outcome.wait_for(Duration()) == std::future_status::ready;
+    const auto so_far = [&] {
+      const std::lock_guard lock(mutex_);
+      return *receipt.outcome;
     };
-    if (!ready()) without_gil([&] { return gateway_->flush(); });
-    if (!ready()) raise({ErrorCode::unavailable, "the record has no verdict"});
-    const Outcome& outcome = receipt.outcome.get();
+    if (so_far().status.empty()) without_gil([&] { return gateway_->flush(); });
+    const Outcome outcome = so_far();
+    if (outcome.status.empty()) raise({ErrorCode::unavailable, "the record has no verdict"});
     return std::tuple(outcome.status, outcome.stamp, outcome.why);
   }
 
@@ -133,19 +159,26 @@ class Writer {
       if (!saved && reasons_.size() < reasons_max) {
         reasons_.push_back(gateway_->explain(verdicts, row));
       }
-      if (verdicts.tickets[row] == 0) continue;
-      if (auto awaited = awaited_.extract(verdicts.tickets[row])) {
-        awaited.mapped().set_value({name_of(verdicts.verdicts[row]),
-                                    nanos(verdicts.records.stamp[row]),
-                                    saved ? "" : gateway_->explain(verdicts, row)});
+      // Most receipts are dropped unread.
+      if (const auto outcome = take_awaited(verdicts.tickets[row]); outcome.use_count() > 1) {
+        *outcome = {name_of(verdicts.verdicts[row]), nanos(verdicts.records.stamp[row]),
+                    saved ? "" : gateway_->explain(verdicts, row)};
       }
     }
   }
 
+  std::shared_ptr<Outcome> take_awaited(std::uint64_t ticket) {
+    if (ticket < first_awaited_) return nullptr;
+    std::shared_ptr<Outcome> outcome = std::move(awaited_.at(ticket - first_awaited_));
+    for (; !awaited_.empty() && !awaited_.front(); ++first_awaited_) awaited_.pop_front();
+    return outcome;
+  }
+
   std::string dataset_;
+  std::unordered_map<std::uint32_t, PlainValues> packers_;  // The GIL guards it.
   std::mutex mutex_;
-  std::uint64_t tickets_ = 0;
-  std::map<std::uint64_t, std::promise<Outcome>> awaited_;
+  std::deque<std::shared_ptr<Outcome>> awaited_;  // By ticket. Null once it has its verdict.
+  std::uint64_t first_awaited_ = 1;
   std::uint64_t rejected_ = 0;
   std::vector<std::string> reasons_;
   std::unique_ptr<Gateway> gateway_;  // Last, so that its threads stop first.
@@ -154,13 +187,16 @@ class Writer {
 }  // namespace
 
 void bind_writer(py::module_& module) {
-  py::class_<Receipt>(module, "Receipt").def_readonly("token", &Receipt::token);
+  py::class_<Receipt>(module, "Receipt").def_property_readonly("token", [](const Receipt& receipt) {
+    return format_token(receipt.token);
+  });
   py::class_<Writer>(module, "Writer")
       .def(py::init<const std::string&, const std::string&>())
       .def("dataset", &Writer::dataset)
       .def("declare", &Writer::declare)
       .def("adopt", &Writer::adopt)
       .def("append", &Writer::append)
+      .def("append_plain", &Writer::append_plain)
       .def("append_many", &Writer::append_many)
       .def("wait", &Writer::await)
       .def("flush", &Writer::flush);

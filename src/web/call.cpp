@@ -9,11 +9,12 @@ namespace {
 constexpr Duration wait_max = 60s;
 
 Result<std::string_view> type_of(const std::string& format, Shape shape) {
-  if (format == "json") return shape == Shape::rows ? "application/x-ndjson" : json_type;
-  if (format == "csv" && shape != Shape::object) return "text/csv; charset=utf-8";
-  if (format == "raw" && shape == Shape::picture) return "application/octet-stream";
-  constexpr std::array choices{"json, csv or raw", "json or csv", "json"};
-  return fail(ErrorCode::usage, "the format here must be {}", choices.at(raw(shape)));
+  const bool lines = shape == Shape::rows || shape == Shape::pictures;
+  const bool has_raw = shape == Shape::picture || shape == Shape::pictures;
+  if (format == "json") return lines ? "application/x-ndjson" : json_type;
+  if (format == "csv") return "text/csv; charset=utf-8";
+  if (format == "raw" && has_raw) return "application/octet-stream";
+  return fail(ErrorCode::usage, "the format must be json or csv, or for a picture raw");
 }
 
 }  // namespace

@@ -17,9 +17,10 @@ struct Read {
 
 // What a read gives, which decides its formats.
 enum class Shape {
-  picture,  // json, csv or raw.
-  rows,     // Lines of json, or csv.
-  object,   // json.
+  picture,   // json, csv or raw.
+  pictures,  // Lines of json, csv or raw.
+  rows,      // Lines of json, or csv.
+  object,    // json or csv.
 };
 
 struct Call {

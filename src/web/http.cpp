@@ -17,6 +17,7 @@ unsigned status_of(ErrorCode code) {
     case ErrorCode::not_found:
       return 404;
     case ErrorCode::unstable:
+    case ErrorCode::mismatch:
       return 409;
     case ErrorCode::expired:
     case ErrorCode::lost:

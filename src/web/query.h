@@ -11,6 +11,8 @@ class Query {
  public:
   explicit Query(const Request& request) : left_(request.query) {}
 
+  bool has(const std::string& name) const { return left_.contains(name); }
+
   std::vector<std::string> take_all(const std::string& name);
   std::optional<std::string> take(const std::string& name);
   Result<std::optional<unsigned>> take_number(const std::string& name);

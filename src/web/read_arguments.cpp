@@ -57,4 +57,16 @@ Result<std::vector<Instant>> Moments::resolve(Reader& reader, const ReadOptions&
   return instants;
 }
 
+EachRejected only_late(EachRejected each) {
+  return [each = std::move(each)](const Records& records, std::span<const Verdict> reasons) {
+    std::vector<std::uint32_t> rows;
+    for (std::uint32_t row = 0; row < records.size(); ++row) {
+      if (reasons[row] == Verdict::late) rows.push_back(row);
+    }
+    Records late;
+    late.append(records, rows);
+    return each(late, std::vector(rows.size(), Verdict::late));
+  };
+}
+
 }  // namespace freezeframe

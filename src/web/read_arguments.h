@@ -31,4 +31,9 @@ class Moments {
   std::vector<std::optional<Instant>> instants_;  // Empty for "stable".
 };
 
+using EachRejected = std::function<Result<>(const Records&, std::span<const Verdict>)>;
+
+// Passes on only the records that were rejected as `late`.
+EachRejected only_late(EachRejected each);
+
 }  // namespace freezeframe

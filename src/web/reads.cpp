@@ -1,10 +1,43 @@
 // The pages that give the same bytes as the commands of their names.
+#include "text/digest_printer.h"
 #include "text/record_printer.h"
 #include "text/summary_printer.h"
+#include "web/read_arguments.h"
 #include "web/routes.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::web {
+namespace {
+
+class RowWriter {
+ public:
+  RowWriter(const Read& read, RecordPrinter::Kind kind, Response& response)
+      : read_(read), kind_(kind), response_(response) {}
+
+  Result<> add(const Records& records, std::span<const Verdict> reasons = {}) {
+    // Made at the first page, when the span is stable, and so all its sensors are registered.
+    if (!printer_) {
+      if (!records.empty()) TRY(read_.reader->dataset_with(records.sensor.front()));
+      const std::shared_ptr<const Dataset> dataset = read_.reader->fetch_dataset();
+      printer_.emplace(kind_, read_.notation, dataset, dataset->select(read_.options.filter));
+    }
+    text_.clear();
+    TRY(printer_->print_rows(text_, records, reasons));
+    return response_.write(text_);
+  }
+
+  // An empty answer still has its headings.
+  Result<> finish() { return printer_ ? Result<>() : add({}); }
+
+ private:
+  const Read& read_;
+  RecordPrinter::Kind kind_;
+  Response& response_;
+  std::optional<RecordPrinter> printer_;
+  std::string text_;
+};
+
+}  // namespace
 
 Result<> serve_at(Call& call) {
   const Read read = TRY(call.take_read(Shape::picture, {"t"}));
@@ -26,21 +59,20 @@ Result<> serve_at(Call& call) {
 
 Result<> serve_range(Call& call) {
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
-  std::optional<RecordPrinter> printer;
-  const auto send = [&](const Records& records) -> Result<> {
-    // Made at the first page, when the span is stable, and so all its sensors are registered.
-    if (!printer) {
-      if (!records.empty()) TRY(read.reader->dataset_with(records.sensor.front()));
-      const std::shared_ptr<const Dataset> dataset = read.reader->fetch_dataset();
-      printer.emplace(RecordPrinter::Kind::range, read.notation, dataset,
-                      dataset->select(read.options.filter));
-    }
-    std::string text;
-    TRY(printer->print_rows(text, records));
-    return call.response.write(text);
-  };
-  TRY(read.reader->range(read.instants[0], read.instants[1], read.options, send));
-  return printer ? Result<>() : send({});
+  RowWriter rows(read, RecordPrinter::Kind::range, call.response);
+  TRY(read.reader->range(read.instants[0], read.instants[1], read.options,
+                         [&](const Records& records) { return rows.add(records); }));
+  return rows.finish();
+}
+
+Result<> serve_late(Call& call) {
+  const bool every_reason = TRY(call.query.take_flag("all"));
+  const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
+  RowWriter rows(read, RecordPrinter::Kind::rejected, call.response);
+  const EachRejected add = std::bind_front(&RowWriter::add, &rows);
+  TRY(read.reader->rejected(read.instants[0], read.instants[1], read.options,
+                            every_reason ? add : only_late(add)));
+  return rows.finish();
 }
 
 Result<> serve_summary(Call& call) {
@@ -54,6 +86,24 @@ Result<> serve_summary(Call& call) {
   };
   TRY(read.reader->summary(read.instants[0], read.instants[1], points, read.options, send));
   return call.response.write(printer.take());
+}
+
+Result<> serve_digest(Call& call) {
+  const Read read = TRY(call.take_read(Shape::object, {"t"}));
+  const Digest digest = TRY(read.reader->digest(read.instants[0], read.options));
+  return call.response.write(print_digest(read.instants[0], digest, read.notation));
+}
+
+Result<> serve_verify(Call& call) {
+  const std::optional<std::string> given = call.query.take("digest");
+  const std::string expected = given ? TRY(parse_hash(*given)) : "";
+  const Read read = TRY(call.take_read(Shape::object, {"t"}));
+  if (!read.options.filter.takes_all() || read.options.replica) {
+    return fail(ErrorCode::usage, "this compares every sensor on every replica");
+  }
+  const Digests digests = read.reader->verify(read.instants[0], read.options.wait);
+  TRY(compare_digests(digests, expected));
+  return call.response.write(print_comparison(read.instants[0], digests, true, read.notation));
 }
 
 }  // namespace freezeframe::web

@@ -15,11 +15,19 @@ struct Route {
   Result<> (*serve)(Call&);
 };
 
+// clang-format off
 constexpr std::array read_routes{
     Route{"/v1/at", serve_at},
     Route{"/v1/range", serve_range},
     Route{"/v1/summary", serve_summary},
+    Route{"/v1/watch", serve_watch},
+    Route{"/v1/late", serve_late},
+    Route{"/v1/digest", serve_digest},
+    Route{"/v1/verify", serve_verify},
+    Route{"/v1/sensors", serve_sensors},
+    Route{"/v1/extent", serve_extent},
 };
+// clang-format on
 
 // These are answered however many reads are in progress.
 constexpr std::array health_routes{

@@ -11,7 +11,17 @@ Result<> route(Site& site, const Request& request, Response& response);
 // reads.cpp
 Result<> serve_at(Call& call);
 Result<> serve_range(Call& call);
+Result<> serve_late(Call& call);
 Result<> serve_summary(Call& call);
+Result<> serve_digest(Call& call);
+Result<> serve_verify(Call& call);
+
+// watch.cpp
+Result<> serve_watch(Call& call);
+
+// catalogue.cpp
+Result<> serve_sensors(Call& call);
+Result<> serve_extent(Call& call);
 
 // health.cpp
 Result<> serve_status(Call& call);

@@ -38,6 +38,18 @@ Result<std::shared_ptr<Reader>> Site::reader_of(const std::string& dataset) {
   return reader;
 }
 
+Result<Extent> Site::extent_of(const std::string& dataset) {
+  const std::shared_ptr<Reader> reader = TRY(reader_of(dataset));
+  const auto remember = [&](const std::optional<Extent>& extent) {
+    const std::scoped_lock lock(readers_mutex_);
+    const auto open = std::ranges::find(readers_, reader, &OpenReader::reader);
+    return open == readers_.end() ? Extent{} : open->extent = extent.value_or(open->extent);
+  };
+  const Extent extent = TRY(find_extent(*reader, remember(std::nullopt)));
+  remember(extent);
+  return extent;
+}
+
 Result<std::shared_ptr<const Survey>> Site::recent_survey() {
   const std::scoped_lock lock(survey_mutex_);
   if (steady_now() >= survey_due_) {

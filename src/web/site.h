@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "admin/survey.h"
-#include "freezeframe/reader.h"
+#include "freezeframe/extent.h"
 
 namespace freezeframe::web {
 
@@ -18,6 +18,7 @@ class Site {
   const std::string& default_dataset() const { return dataset_; }
 
   Result<std::shared_ptr<Reader>> reader_of(const std::string& dataset);
+  Result<Extent> extent_of(const std::string& dataset);
   Result<std::shared_ptr<const Survey>> recent_survey();
 
   struct Counts {
@@ -34,6 +35,7 @@ class Site {
     std::string dataset;
     std::shared_ptr<Reader> reader;
     Uptime names_due;
+    Extent extent;  // As last found.
   };
 
   std::mutex readers_mutex_;

@@ -132,7 +132,7 @@ def run_page(page: Path) -> None:
     shell = Shell()
     variables: dict[str, object] = {}
     examples = list(examples_in(page))
-    if any(each.language in ("sh", "console", "python") and not each.elsewhere for each in examples):
+    if any(each.language in ("sh", "console", "python") for each in examples if not each.elsewhere):
         # Its address leaves the usual ports to the page.
         shell.run("ip link set lo up && freezeframe local up --dir .ready --host 127.0.0.2 && "
                   "export FREEZEFRAME_CLUSTER=$PWD/.ready/cluster.toml && "

@@ -1,4 +1,4 @@
-"""Every example in the documentation and in `--help` compiles, runs, or at least names real things."""
+"""Every example in the documentation and in `--help` compiles, runs, or names real things."""
 
 import functools
 import os
@@ -55,7 +55,7 @@ def unknown_names(text: str) -> Iterator[str]:
                 yield f"{name} {option}"
 
 
-@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+@pytest.mark.parametrize("page", PAGES, ids=[page.name for page in PAGES])
 def test_a_pages_examples_work(page: Path, tmp_path: Path) -> None:
     for example in doc_examples.examples_in(page):
         if example.language in ("sh", "console"):

@@ -81,6 +81,63 @@ def test_arrays_go_in_and_come_back_as_views(store: ff.Store) -> None:
     assert not arrays["hz"].flags.owndata and not arrays["hz"].flags.writeable
 
 
+def test_append_stores_and_refuses_just_what_append_many_does(store: ff.Store) -> None:
+    values: list[Any] = [
+        0, 1, True, -1, 2, 65_535, 65_536, 2**24 + 1, 2**53, 2**53 + 1, 2**63 - 1, 2**63, 0.1, 1.0,
+        1e39, float("inf"), -0.0, np.float32(0.1), np.float64(2), "", "Süd", "Süden", b"ab", b"a\0",
+        b"a", None]
+    kinds = ["float32", "float64", "int64", "uint16", "bool", "U4", "V2"]
+    with store.writer() as writer:
+        ways: list[Any] = [writer.append, writer.append_many]
+        for kind in kinds:
+            writer.declare([f"one-{kind}", f"many-{kind}"], {"x": kind})
+            for value in values:
+                refusals = 0
+                for append, name in zip(ways, ("one", "many")):
+                    try:
+                        append(f"{name}-{kind}", {"x": value})
+                    except ff.Invalid:
+                        refusals += 1
+                assert refusals != 1, (kind, value)
+        for wrong in ("", "y", "xy"):
+            with pytest.raises(ff.Invalid, match="channels"):
+                writer.append("one-bool", dict.fromkeys(wrong, 1))
+    for kind in kinds:
+        one, many = (store.range(0, "now", sensors=f"{name}-{kind}", wait=LONG).load()["x"]
+                     for name in ("one", "many"))
+        assert len(one) > 1 and repr(one.tolist()) == repr(many.tolist()), kind
+
+
+def write_in_two_units(store: ff.Store) -> ff.Picture:
+    with store.writer() as writer:
+        for name, unit in (("bus", "kV"), ("meter", "V")):
+            writer.declare(name, {"v": "float32", "f": "float32"}, units={"v": unit, "f": "Hz"},
+                           tags={"kind": name})
+            writer.append(name, {"v": 230, "f": 50})
+    return store.at("now", wait=LONG)
+
+
+def test_values_in_different_units_never_share_a_column(store: ff.Store) -> None:
+    frame = write_in_two_units(store).to_pandas()
+    assert frame.attrs["units"] == {"v [kV]": "kV", "f": "Hz", "v [V]": "V"}
+    assert frame["v [kV]"].count() == frame["v [V]"].count() == 1 and frame["f"].count() == 2
+    assert store.at("now", sensors="bus", wait=LONG).units == {"v": "kV", "f": "Hz"}
+    assert list(store.summary(0, "now", wait=LONG)["unit"]) == ["kV", "Hz", "V", "Hz"]
+    catalogue = store.sensors().table().to_pandas()
+    assert list(catalogue.loc[2]) == ["meter", "v", "float32", "V", 0, "meter"]
+    assert len(store.sensors("none*").table()) == 0
+
+
+def test_polars_duckdb_and_parquet_take_tables_with_units(store: ff.Store, tmp_path: Path) -> None:
+    parquet, polars, duckdb = map(pytest.importorskip, ("pyarrow.parquet", "polars", "duckdb"))
+    picture = write_in_two_units(store)
+    records = store.range(0, picture.at)
+    records.to_parquet(tmp_path / "a.parquet")
+    assert parquet.read_schema(tmp_path / "a.parquet").field("f").metadata == {b"unit": b"Hz"}
+    assert polars.DataFrame(picture)["v [kV]"].to_list() == [230, None]
+    assert duckdb.sql("select sum(f) from records").fetchall() == [(100,)]
+
+
 def test_every_kind_of_instant_is_exact(cluster: Cluster) -> None:
     store = ff.connect(cluster.file, tz="America/New_York")
     store.import_table(pd.DataFrame({"time": [FAULT, FAULT + 1], "n": [1, 2]}), dataset="event")

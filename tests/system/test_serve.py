@@ -13,6 +13,7 @@ from typing import Any
 
 import pytest
 from harness import PATIENCE_S, Cluster, eventually, private_host
+from python_package import freezeframe as ff
 from served import PORT, Site, write_some
 
 
@@ -26,6 +27,8 @@ def test_pages_give_the_bytes_that_the_commands_give(site: Site) -> None:
         return bytes(site.cluster.run(*args, "--wait", "60s", text=False).stdout)
 
     end = write_some(site.cluster)
+    site.cluster.run("write", expect=9, input=json.dumps(
+        {"sensor": "south/meter", "time": "2020-01-01T00:00:00Z", "values": {"amps": 1}}))
     for form in ("json", "csv", "raw"):
         assert command("at", end, "--format", form) == site.get("at", t=end, format=form)
     for form in ("json", "csv"):
@@ -33,6 +36,12 @@ def test_pages_give_the_bytes_that_the_commands_give(site: Site) -> None:
             "range", "@0", end, "--format", form)
         assert site.get("summary", t0="@0", t1=end, points=3, format=form) == command(
             "summary", "@0", end, "--points", 3, "--format", form)
+        assert site.get("digest", t=end, format=form) == command("digest", end, "--format", form)
+        assert site.get("verify", t=end, format=form, wait="60s") == command(
+            "verify", end, "--format", form)
+        late = site.get("late", t0="@0", t1=end, format=form)
+        assert b"2020-01-01" in late and late == command("late", "@0", end, "--format", form)
+    assert json.loads(site.get("verify", 409, t=end, digest="0" * 32))["error"] == "mismatch"
     chosen = json.loads(site.get("at", t=end, sensors=["north/relay 7", "s*"], replica=2))
     assert sorted(each["sensor"] for each in chosen["records"]) == ["north/relay 7", "south/meter"]
     assert json.loads(site.get("status")).keys() == site.cluster.json("status", "--json").keys()
@@ -40,6 +49,43 @@ def test_pages_give_the_bytes_that_the_commands_give(site: Site) -> None:
     eventually(lambda: b'"renamed"' in site.get("at", t=end))
     assert site.request("/healthz") == (200, b"ok\n")
     assert b"freezeframe_http_requests_total" in site.request("/metrics")[1]
+
+
+def test_the_catalogue_has_channels_units_tags_and_the_span(site: Site) -> None:
+    assert json.loads(site.get("sensors"))["first"] is None
+    store = ff.connect(site.cluster.file)
+    with store.writer() as writer:
+        writer.declare([f"bus-{n}" for n in range(5)], {"v": "float32"}, rate=50, units={"v": "kV"},
+                       tags={"site": "north"})
+        first = writer.append("bus-3", {"v": 230}).stamp
+        last = writer.append("bus-1", {"v": 231}).stamp
+    store.at(last, wait="60s")
+    page = json.loads(site.get("sensors", tag="site=north", offset=1, limit=2))
+    assert (page["first"], page["last"], page["matching"]) == (f"{first}Z", f"{last}Z", 5)
+    assert [each["name"] for each in page["sensors"]] == ["bus-1", "bus-2"]
+    listed = site.cluster.json("sensors", "bus-1", "--json")["sensors"][0]
+    in_python = store.sensors("bus-1")[0]
+    for key in ("name", "rate", "tags", "channels"):
+        assert page["sensors"][0][key] == listed[key] == in_python.entry[key]
+    assert in_python.channels == [("v", "float32", "kV")] and in_python.tags == {"site": "north"}
+    assert store.extent()[:2] == (first, last)
+    assert site.cluster.json("extent", "--json")["first"] == f"{first}Z"
+
+
+def test_the_first_instant_follows_retention_and_holds(site: Site) -> None:
+    def first() -> Any:
+        return json.loads(site.get("extent"))["first"]
+
+    store = ff.connect(site.cluster.file)
+    with store.writer() as writer:
+        old, held, _ = (writer.append("relay", {"n": n}).stamp for n in range(3))
+        assert eventually(first) == f"{old}Z"
+        site.cluster.run("hold", "add", f"@{held.astype(int) - 1}", f"{held}Z", "--why", "a fault")
+        site.cluster.run("dataset", "set", "live", "--retention", "2s", "--yes")
+        eventually(lambda: first() == f"{held}Z")
+        site.cluster.run("hold", "drop", "1")
+        eventually(lambda: first() is None)
+        assert eventually(lambda: writer.append("relay", {"n": 4}) and first()) > f"{held}Z"
 
 
 def test_refusals_have_a_status_a_name_and_no_data(site: Site) -> None:

@@ -1,0 +1,19 @@
+// The span of time for which a dataset has records.
+#pragma once
+
+#include "freezeframe/reader.h"
+
+namespace freezeframe {
+
+struct Extent {
+  std::optional<Instant> first;  // The stamp of the earliest record that has not expired.
+  std::optional<Instant> last;   // And of the latest that is stable.
+  Instant stable;                // The frontier when they were found.
+};
+
+// Fails as a read does. A caller that asks again and again saves a search by giving the last
+// answer.
+Result<Extent> find_extent(Reader& reader, const Extent& earlier = {},
+                           Duration wait = std::chrono::seconds(1));
+
+}  // namespace freezeframe

@@ -1,0 +1,38 @@
+// The pages that say what a dataset holds.
+#include "admin/sensor_listing.h"
+#include "text/extent_printer.h"
+#include "web/read_arguments.h"
+#include "web/routes.h"
+
+namespace freezeframe::web {
+
+Result<> serve_sensors(Call& call) {
+  SensorFilter filter{.globs = call.query.take_all("sensors")};
+  filter.tags = TRY(parse_tags(call.query.take_all("tag")));
+  const std::size_t offset = TRY(call.query.take_number("offset")).value_or(0);
+  const std::size_t limit = TRY(call.query.take_number("limit")).value_or(UINT_MAX);
+  const std::string name = call.take_dataset();
+  TRY(call.query.finish());
+
+  const std::shared_ptr<const Dataset> dataset = TRY(call.site.reader_of(name))->fetch_dataset();
+  const std::vector<SensorId> all = dataset->select(filter);
+  const auto rest = std::span(all).subspan(std::min(offset, all.size()));
+  const SensorListing listing(*dataset, TRY(call.site.recent_survey())->reports);
+  std::string json = listing.json(rest.first(std::min(limit, rest.size())));
+
+  // The catalogue is still worth having when the records cannot be read.
+  const Result<Extent> extent = call.site.extent_of(name);
+  const std::string span = extent ? print_extent(*extent, Notation::json) : "";
+  const std::string_view members = extent ? std::string_view(span).substr(1, span.size() - 3)
+                                          : R"("first":null,"last":null,"stable":null)";
+  json.insert(1, fmt::format(R"({},"matching":{},)", members, all.size()));
+  return call.response.write(json);
+}
+
+Result<> serve_extent(Call& call) {
+  const std::string name = call.take_dataset();
+  TRY(call.query.finish());
+  return call.response.write(print_extent(TRY(call.site.extent_of(name)), Notation::json));
+}
+
+}  // namespace freezeframe::web
