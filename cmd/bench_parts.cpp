@@ -7,19 +7,34 @@
 namespace freezeframe {
 namespace {
 
-Action define_node(CLI::App& app) {
-  struct Options {
-    std::string cluster_file;
-    std::uint32_t id = 0;
-    std::string switches_file;
-  };
-  const auto options = std::make_shared<Options>();
+struct ServerOptions {
+  std::string cluster_file;
+  std::uint32_t id = 0;
+  std::string switches_file;
+  bench::ProcessIndex process = 0;
+};
+
+std::shared_ptr<ServerOptions> add_server_options(CLI::App& app) {
+  const auto options = std::make_shared<ServerOptions>();
   add_cluster_option(app, options->cluster_file);
   app.add_option("--id", options->id)->required();
   app.add_option("--switches", options->switches_file)->required();
-  return [options] {
+  return options;
+}
+
+Action define_node(CLI::App& app) {
+  return [options = add_server_options(app)] {
     return bench::run_bench_node(options->cluster_file, NodeId{options->id},
                                  options->switches_file);
+  };
+}
+
+Action define_collector(CLI::App& app) {
+  const auto options = add_server_options(app);
+  app.add_option("--process", options->process)->required();
+  return [options] {
+    return bench::run_bench_collector(options->cluster_file, options->id, options->switches_file,
+                                      options->process);
   };
 }
 
@@ -58,6 +73,10 @@ const Command host(Section::test, "bench-host",
 
 const Command node(Section::hidden, "bench-node", "A node of a `bench` run, with its fault hooks",
                    "freezeframe bench", define_node);
+
+const Command collector(Section::hidden, "bench-collector",
+                        "A collector of a `bench` run, with its fault hooks", "freezeframe bench",
+                        define_collector);
 
 const Command gateway(Section::test, "bench-gateway",
                       "Be one gateway of a `bench` that runs on several machines",

@@ -1,17 +1,28 @@
 #!/usr/bin/python3
-"""Prints a small scenario with keys and events combined at random.
+"""Draws small scenarios at random, and prints one or runs many.
 
     scenarios/draw.py 7 > 7.toml && build/freezeframe bench 7.toml
+    scenarios/draw.py 1 --run 200 --jobs 4
 
-Every fault is undone well before the end, so the run must pass and its last reads be answered.
+A scenario has untidy traffic and faults of gateways, and a bound on stalls. With --all-faults it
+has any key and any event, and no such bound. Every fault is undone well before the end.
 """
 
+import argparse
 import json
 import random
+import subprocess
 import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 Table = dict[str, Any]
+Scenario = list[tuple[str, Table]]  # Each table under its heading.
+
+GRACE_MS = 500
+SLACK_MS = 30
 
 PROCESSES = ["replica", "replica", "group", "rack", "gateway", "all"]
 REPLICAS = ["replica", "rack"]
@@ -85,12 +96,12 @@ def draw_event(dice: random.Random) -> Table:
     return event
 
 
-def draw(seed: int) -> list[tuple[str, Table]]:
+def draw_all_faults(seed: int) -> Scenario:
     dice = random.Random(seed)
     size = {"groups": dice.randint(1, 2), "gateways": dice.randint(1, 3)}
     events = [draw_event(dice) for _ in range(dice.randint(1, 4))]
     size["spares"] = sum({"replace": 1, "add_group": 3}.get(event["do"], 0) for event in events)
-    tables: list[tuple[str, Table]] = [
+    tables: Scenario = [
         ("", {"seed": seed, "warmup": "1s", "duration": "6s"}),
         ("[cluster]", size | some_of(dice, CLUSTER)),
         ("[[sensors]]", {"count": 30, "rate": dice.choice([50.0, 500.0])} | some_of(dice, SENSOR)),
@@ -102,8 +113,123 @@ def draw(seed: int) -> list[tuple[str, Table]]:
     return tables + [("[[events]]", event) for event in events]
 
 
+def draw_sensors(dice: random.Random, lateness: int) -> list[Table]:
+    def up_to(share: float) -> list[str]:
+        return ["0ms", f"{round(1000 * lateness * share)}us"]
+
+    rough: Table = {"loss": [0.001, 0.05], "duplicates": [0.01, 0.1],
+                    "timing": ["offset", "poisson"]}
+    kinds: list[Table] = [
+        {"name": "reordered", "count": 60, "rate": 1000.0, "jitter": up_to(0.9)},
+        {"name": "cellular", "count": 100, "rate": 25.0, "delay": up_to(1.5), "jitter": up_to(3)},
+        {"name": "hot", "count": 2, "rate": 20_000.0, "jitter": up_to(dice.choice([0, 0.5]))},
+        {"name": "tracked", "count": 60, "rate": 200.0, "clock": "unlocked", "delay": up_to(0.4),
+         "clock_offset": ["-10ms", "10ms"], "clock_drift_ppm": [-100.0, 100.0],
+         "delay_known": dice.random() < 0.5},
+        {"name": "lying", "count": 40, "rate": 200.0, "clock_offset": ["-20ms", "20ms"]},
+    ]
+    pmus = {"count": dice.choice([40, 400]), "rate": dice.choice([50.0, 500.0]),
+            "delay": up_to(dice.choice([0, 0.8]))}
+    return [kind | some_of(dice, rough) for kind in [pmus, *dice.sample(kinds, dice.randint(1, 4))]]
+
+
+def draw_traffic_event(dice: random.Random, names: list[str]) -> Table:
+    of_gateways = ["pause", "kill", "cut"]
+    do = dice.choice(["hold", "hold", "burst", "clock_step", "clock_unlock", *of_gateways])
+    target = dice.choice(names) + dice.choice(["-*", "-*1"])
+    event = {"do": do, "target": "gateway" if do in of_gateways else target,
+             "at": dice.randrange(2500), "for": dice.choice([5, 100, 300, 700, 2000])}
+    keys: dict[str, Table] = {
+        "burst": {"factor": dice.choice([0.1, 5.0])},
+        "clock_step": {"by": dice.choice(["-30ms", "-1ms", "1ms", "2s"])},
+        "cut": {"direction": dice.choice(["both", "both", "in", "out"])},
+    }
+    return event | keys.get(do, {})
+
+
+def stall_max_ms(events: list[Table], lateness: int) -> int:
+    """The longest span of overlapping outages, twice the lateness, and some slack.
+
+    A gateway's outage counts up to its grace. A killed one is out until its successor is ready,
+    which may be as long. Reads that have yet to catch up with one outage also wait for the next.
+    """
+    settling = 2 * lateness + SLACK_MS
+    longest, start, end = 0, 0, -settling
+    for event in sorted(events, key=lambda each: int(each["at"])):
+        if event["target"] != "gateway":
+            continue
+        if event["at"] >= end + settling:
+            start = event["at"]
+        lasts = GRACE_MS if event["do"] == "kill" else min(event["for"], GRACE_MS)
+        end = max(end, event["at"] + lasts)
+        longest = max(longest, end - start)
+    return longest + settling
+
+
+def draw_traffic(seed: int) -> Scenario:
+    dice = random.Random(seed)
+    lateness = dice.choice([2, 2, 10, 25])
+    sensors = draw_sensors(dice, lateness)
+    names = [kind.get("name", "pmu") for kind in sensors]
+    events = [draw_traffic_event(dice, names) for _ in range(dice.randint(0, 4))]
+    cluster = {"groups": dice.randint(1, 3), "gateways": dice.randint(1, 4),
+               "lateness": f"{lateness}ms", "retention": "10s"}
+    return [
+        ("", {"seed": seed, "warmup": "2s", "duration": "6s",
+              "stall_max": f"{stall_max_ms(events, lateness)}ms"}),
+        ("[cluster]", cluster | some_of(dice, {"standby": [True], "gateway_skew": [1.0]})),
+        *(("[[sensors]]", kind) for kind in sensors),
+        ("[[chains]]", {"rate": dice.choice([0.0, 20.0, 200.0]), "hops": dice.randint(2, 4),
+                        "gap": dice.choice(["200us", "2ms"])}),
+        *(("[[events]]", event | {key: f"{event[key]}ms" for key in ("at", "for")})
+          for event in events),
+    ]
+
+
+def as_toml(scenario: Scenario) -> str:
+    return "".join(
+        heading + "\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
+        for heading, table in scenario)
+
+
+def failures_of(scenario: Scenario, program: Path) -> list[str]:
+    with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
+        file.write(as_toml(scenario))
+        file.flush()
+        command = [str(program), "bench", file.name, "--json"]
+        run = subprocess.run(command, capture_output=True, text=True)
+    if not run.stdout:
+        return [run.stderr.strip()]
+    failures: list[str] = json.loads(run.stdout)["failures"]
+    return failures
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("seed", type=int)
+    parser.add_argument("--all-faults", action="store_true")
+    parser.add_argument("--run", type=int, metavar="N", help="run N, from that seed on")
+    parser.add_argument("--jobs", type=int, default=1, help="so many at once; each wants 4 cores")
+    parser.add_argument("--program", type=Path,
+                        default=Path(__file__).resolve().parent.parent / "build" / "freezeframe")
+    options = parser.parse_args()
+    draw = draw_all_faults if options.all_faults else draw_traffic
+    if options.run is None:
+        print(as_toml(draw(options.seed)), end="")
+        return 0
+
+    seeds = range(options.seed, options.seed + options.run)
+    failed = 0
+    with ThreadPoolExecutor(options.jobs) as pool:
+        results = pool.map(lambda seed: failures_of(draw(seed), options.program), seeds)
+        for seed, failures in zip(seeds, results):
+            if failures:
+                failed += 1
+                print(f"seed {seed}: {'; '.join(failures)}", flush=True)
+    print(f"{len(seeds)} scenarios from {options.seed}: {failed} failed")
+    return 1 if failed else 0
+
+
 if __name__ == "__main__":
-    if len(sys.argv) != 2 or not sys.argv[1].isdigit():
-        sys.exit("usage: draw.py SEED")
-    for heading, table in draw(int(sys.argv[1])):
-        print(heading, *(f"{key} = {json.dumps(value)}" for key, value in table.items()), sep="\n")
+    sys.exit(main())

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "collector/collector.h"
 #include "node/hosted_group.h"
 #include "node/node.h"
+#include "wire/collector_id.h"
 #include "world/describe.h"
 
 namespace freezeframe::sim {
@@ -29,6 +31,13 @@ Cluster::Cluster(World& world, const Plan& plan)
       &processes_.emplace_back(world_, fabric_, "operator", std::nullopt,
                                [](Process& self) { return std::make_unique<Administrator>(self); });
   operator_->start();
+  for (std::uint32_t index = 0; index < plan.collectors; ++index) {
+    Process& process = add_client(fmt::format("collector{}", index), [this](Process& self) {
+      return std::make_unique<Collector>(self, world_.random().next());
+    });
+    fabric_.listen(process, collectors_.emplace_back(collector_id(index)));
+    process.start();
+  }
 
   for (std::uint32_t group = 0; group < plan.groups; ++group) {
     Nodes roster;

@@ -12,7 +12,8 @@ class Cluster {
   struct Plan {
     std::uint32_t nodes = 3;
     std::uint32_t groups = 1;  // Group g starts on nodes g to g + 2.
-    bool directory = false;    // Start only the directory's group, which then makes the others.
+    std::uint32_t collectors = 0;
+    bool directory = false;  // Start only the directory's group, which then makes the others.
     Settings settings;
     HistoryShape shape;
     std::uint64_t spot_check_odds = 16;  // For each turn of a replica.
@@ -29,7 +30,8 @@ class Cluster {
   GroupChecker& checker(GroupId group) { return checkers_.at(group); }
 
   std::vector<Process*>& nodes() { return nodes_; }
-  std::vector<Process*>& clients() { return clients_; }
+  std::vector<Process*>& clients() { return clients_; }  // With the collectors.
+  const Nodes& collectors() const { return collectors_; }
   std::vector<Process*> processes() const;  // Nodes and clients.
   Process& node(NodeId id) { return *nodes_.at(raw(id)); }
   Process& add_client(const std::string& name, Process::Program program);
@@ -79,6 +81,7 @@ class Cluster {
   std::deque<Process> processes_;
   std::vector<Process*> nodes_;
   std::vector<Process*> clients_;
+  Nodes collectors_;
   Process* operator_ = nullptr;
 };
 

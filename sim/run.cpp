@@ -17,12 +17,15 @@ constexpr Duration patience = 10s;
 Cluster::Plan draw_plan(Random& random, Faults::Reach reach) {
   Cluster::Plan plan;
   plan.nodes = random.pick({3, 4, 4, 5});
-  plan.groups = random.one_in(5) ? 2 : 1;
+  plan.groups = random.one_in(4) ? random.pick({2, 2, 3}) : 1;
+  // A reader asks two groups directly.
+  if (plan.groups > 2) plan.collectors = random.pick({1, 2, 3});
   if (!random.one_in(3)) plan.shape = HistoryShape::tiny();
   plan.settings.lateness = random.pick<Duration>({2ms, 2ms, 8ms, 30ms});
   if (reach >= Faults::Reach::within_model && random.one_in(8)) {
     plan.directory = true;
     plan.groups = 1;
+    plan.collectors = 0;
     plan.settings.kind = DatasetKind::archive;
   } else if (random.one_in(8)) {
     plan.settings.kind = DatasetKind::archive;
@@ -45,11 +48,12 @@ class Run {
     } else {
       workload_ = std::make_unique<BatchWriters>(cluster_);
     }
-    if (has_reader_) {
+    for (int readers = has_reader_ ? 1 + (cluster_.collectors().empty() ? 0 : 1) : 0; readers > 0;
+         --readers) {
       const auto program = [this, period = world.random().any_scale(2ms, 30ms)](Process& self) {
         return std::make_unique<Analyst>(cluster_, self, *workload_, period, answers_);
       };
-      cluster_.add_client("reader", program).start();
+      cluster_.add_client(fmt::format("reader{}", readers), program).start();
     }
   }
 
@@ -69,8 +73,12 @@ class Run {
 
   // P8 and the request's first failure: one replica that stops holds nothing up for long.
   void outlive_one_node() {
-    // Damage that has yet to be found would be a second fault.
+    // Damage that has yet to be found, or was found just now, would be a second fault.
     std::vector<Process*>& nodes = cluster_.nodes();
+    demand("every replica", [&] {
+      return std::ranges::all_of(nodes,
+                                 [&](Process* node) { return cluster_.caught_up(*node->node()); });
+    });
     const auto damaged =
         std::ranges::find_if(nodes, [](Process* node) { return node->drive().damaged(); });
     Process& victim = damaged != nodes.end() ? **damaged : *world_.random().pick(nodes);

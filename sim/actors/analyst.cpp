@@ -25,7 +25,7 @@ Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, D
       seed_(cluster.world().random().next()),
       reader_(
           process, seed_, [this](reads::Placement& placement) { learn_rosters(placement); },
-          thrift_of(seed_)) {
+          thrift_of(seed_), cluster.collectors()) {
   reader_.gatherer().update([&](reads::Placement& placement) {
     learn_rosters(placement);
     workload.place_sensors(placement);
@@ -53,7 +53,9 @@ Uptime Analyst::on_turn(Now now) {
 void Analyst::read(Now now) {
   Random& random = cluster_.world().random();
   StoreChecker& store_checker = cluster_.store_checker();
-  const Instant live = cluster_.world().now() + random.between(-3ms, 3ms);
+  Instant live = cluster_.world().now() + random.between(-3ms, 3ms);
+  // So that a collector serves several reads from one copy.
+  if (!cluster_.collectors().empty()) live = std::chrono::floor<std::chrono::milliseconds>(live);
   const Instant at = random.one_in(4) ? store_checker.draw_instant(live) : live;
   reads::ReadTerms terms{now.steady + random.pick<Duration>({0ms, 10ms, 10ms, 200ms})};
   if (random.one_in(8)) terms.replica = random.below(3);

@@ -13,16 +13,12 @@ constexpr int queued_batches_max = 100;
 
 }  // namespace
 
-void Fabric::attach(Process& process) {
-  if (process.node()) nodes_[*process.node()] = &process;
-}
-
-Peer Fabric::dial(Process& client, Process& node) {
+Peer Fabric::dial(Process& client, Peer server) {
   for (const auto& [peer, connection] : connections_) {
-    if (connection.client == &client && connection.node == &node) return peer;
+    if (connection.client == &client && connection.server_as == server) return peer;
   }
   const Peer peer = client_peer(++dials_);
-  connections_[peer] = {&client, &node};
+  connections_[peer] = {&client, servers_.at(node_of(server)), server};
   return peer;
 }
 
@@ -35,10 +31,15 @@ void Fabric::send(Process& from, Peer to, const Message& message) {
   for (const Tap& tap : taps_) tap(from, message);
 
   Packet packet{.from = &from, .bytes = SharedBytes(std::move(bytes))};
-  if (is_node(to) && nodes_.contains(node_of(to))) packet.to = nodes_.at(node_of(to));
-  if (connections_.contains(to)) packet.to = connections_.at(to).client;
-  if (packet.to == nullptr) return;
-  packet.sender = from.node() ? peer_of(*from.node()) : dial(from, *packet.to);
+  if (const auto connection = connections_.find(to); connection != connections_.end()) {
+    packet.to = connection->second.client;
+    packet.sender = connection->second.server_as;
+  } else if (is_node(to) && servers_.contains(node_of(to))) {
+    packet.to = servers_.at(node_of(to));
+    packet.sender = from.node() ? peer_of(*from.node()) : dial(from, to);
+  } else {
+    return;
+  }
   packet.receiver_start = packet.to->starts();
   packet.is_batch = std::get_if<Append>(std::get_if<GroupMessage>(&message.body)) != nullptr;
 
@@ -97,14 +98,14 @@ void Fabric::deliver(const Packet& packet) {
 void Fabric::disconnect(Process& process) {
   std::erase_if(connections_, [&](const auto& entry) {
     const auto& [peer, connection] = entry;
-    if (connection.client != &process && connection.node != &process) return false;
-    tell_of_disconnect(*connection.node, peer);
-    tell_of_disconnect(*connection.client, peer_of(*connection.node->node()));
+    if (connection.client != &process && connection.server != &process) return false;
+    tell_of_disconnect(*connection.server, peer);
+    tell_of_disconnect(*connection.client, connection.server_as);
     return true;
   });
   if (!process.node()) return;
-  for (const auto& [id, node] : nodes_) {
-    if (node != &process) tell_of_disconnect(*node, peer_of(*process.node()));
+  for (const auto& [id, node] : servers_) {
+    if (node != &process && node->node()) tell_of_disconnect(*node, peer_of(*process.node()));
   }
 }
 

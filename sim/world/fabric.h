@@ -31,7 +31,7 @@ class Fabric {
 
   explicit Fabric(World& world) : world_(world) {}
 
-  void attach(Process& process);
+  void listen(Process& server, NodeId id) { servers_[id] = &server; }  // A node or a collector.
   void send(Process& from, Peer to, const Message& message);
   void add_tap(Tap tap) { taps_.push_back(std::move(tap)); }
 
@@ -48,7 +48,8 @@ class Fabric {
  private:
   struct Connection {
     Process* client = nullptr;
-    Process* node = nullptr;
+    Process* server = nullptr;
+    Peer server_as{};
   };
 
   struct Packet {
@@ -65,14 +66,14 @@ class Fabric {
     std::vector<Packet> held;
   };
 
-  Peer dial(Process& client, Process& node);
+  Peer dial(Process& client, Peer server);
   ActiveBlock* block_on(const Packet& packet, const Message& message);
   void launch(const Packet& packet);
   void deliver(const Packet& packet);
   void tell_of_disconnect(Process& process, Peer peer);
 
   World& world_;
-  std::map<NodeId, Process*> nodes_;
+  std::map<NodeId, Process*> servers_;
   std::map<Peer, Connection> connections_;
   std::uint64_t dials_ = 0;
   std::map<BlockId, ActiveBlock> blocks_;

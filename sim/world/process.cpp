@@ -21,7 +21,7 @@ Process::Process(World& world, Fabric& fabric, std::string name, std::optional<N
       node_(node),
       program_(std::move(program)),
       drive_(world) {
-  fabric_.attach(*this);
+  if (node) fabric_.listen(*this, *node);
 }
 
 Process::~Process() = default;

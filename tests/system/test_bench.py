@@ -107,6 +107,16 @@ def test_a_fault_of_gateways_changes_no_answer(freezeframe: Program, tmp_path: P
     assert bench(freezeframe, tmp_path, rest=event(do, keys))["saved"] > 0
 
 
+@pytest.mark.parametrize("do, count", [("pause", 1), ("kill", 2), ("cut", 1)])
+def test_a_fault_of_collectors_changes_no_picture(freezeframe: Program, tmp_path: Path, do: str,
+                                                  count: int) -> None:
+    readers = '[[readers]]\n[[readers]]\nsubscribe = true\nrate = 50.0\nwait = "30s"\n'
+    report = bench(freezeframe, tmp_path, "--groups", 3, cluster="collectors = 2",
+                   rest=readers + event(do, f'target = "collector"\ncount = {count}'))
+    assert report["pictures"] + report["refused"] == 300
+    assert report["collectors"] == 2
+
+
 def test_a_standby_misses_nothing(freezeframe: Program, tmp_path: Path) -> None:
     report = bench(freezeframe, tmp_path, cluster="standby = true",
                    rest=event("kill", 'target = "gateway"'))
@@ -119,6 +129,41 @@ def test_held_records_are_rejected_as_late_and_no_others(freezeframe: Program,
     assert 0 < report["rejected"]["late"] <= 10 * 120
     assert report["on_time_rejected"] == 0
     assert report["offered"] == RECORDS
+
+
+CHAINS = '[[chains]]\nrate = 100.0\ngap = "2ms"\n'
+
+
+@pytest.mark.parametrize("chains", ["", CHAINS], ids=["alone", "causes"])
+@pytest.mark.parametrize("duplicates", [0.0, 0.1])
+def test_late_records_cost_no_others(freezeframe: Program, tmp_path: Path, duplicates: float,
+                                     chains: str) -> None:
+    cellular = f"""
+        [[sensors]]
+        name = "cellular"
+        count = 40
+        rate = 25.0
+        timing = "poisson"
+        jitter = ["0ms", "100ms"]
+        duplicates = {duplicates}
+    """
+    report = bench(freezeframe, tmp_path, cluster='lateness = "25ms"', rest=cellular + chains)
+    assert report["rejected"]["late"] > 0
+    assert report["saved"] >= RECORDS
+    assert report["missed"] == report["on_time_rejected"] == 0
+
+
+@pytest.mark.parametrize("do, target, chains", [
+    ("hold", "pmu-0000*", CHAINS),
+    ("kill", "gateway", CHAINS),
+    ("cut", "gateway", ""),
+    ("cut", "gateway", CHAINS),
+], ids=["held-causes", "dead-gateway", "returning-gateway", "returning-gateway-with-chains"])
+def test_an_outage_past_the_grace_costs_only_its_own_records(
+        freezeframe: Program, tmp_path: Path, do: str, target: str, chains: str) -> None:
+    report = bench(freezeframe, tmp_path, rest=chains + event(do, f'target = "{target}"', "1s"))
+    assert report["on_time_rejected"] == report["without_verdict"] == 0
+    assert RECORDS / 2 < report["saved"] < RECORDS
 
 
 def test_rough_paths_and_every_kind_of_reader(freezeframe: Program, tmp_path: Path) -> None:

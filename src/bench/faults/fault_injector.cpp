@@ -84,6 +84,7 @@ FaultInjector::Victims FaultInjector::victims_of(const Strike& strike) const {
     victims.push_back(local.gateway(gateway, standby));
     if (both) victims.push_back(local.gateway(gateway, !standby));
   }
+  for (const std::uint32_t index : strike.collectors) victims.push_back(local.collector(index));
   std::erase_if(victims, [&](ProcessIndex process) { return !local.has(process); });
   return victims;
 }

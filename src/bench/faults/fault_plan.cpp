@@ -32,6 +32,9 @@ class Planner {
     if (event.target == Target::all && !harms_disk(event.fault)) {
       strike.gateways = some_of(gateways_, gateways_);
     }
+    if (event.target == Target::collector) {
+      strike.collectors = some_of(scenario_.cluster.collectors.value_or(0), event.count);
+    }
     strike.seats = draw_seats(event, when.from);
     for (const Seat& seat : strike.seats) note(seat, event, when);
     return strike;

@@ -16,6 +16,7 @@ struct Strike {
   Occurrence when;
   std::vector<Seat> seats;
   std::vector<std::uint32_t> gateways;
+  std::vector<std::uint32_t> collectors;
 };
 
 // In order of their starts. A draw prefers groups that have no fault, and never leaves a majority

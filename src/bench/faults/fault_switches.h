@@ -12,7 +12,7 @@
 
 namespace freezeframe::bench {
 
-// Nodes first, by id; then gateways; then their standbys.
+// Nodes first, by id; then gateways; then their standbys; then collectors.
 using ProcessIndex = std::uint32_t;
 
 enum class Party : std::uint8_t { replica, gateway, other };

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "runtime/clock.h"
+#include "wire/collector_id.h"
 #include "wire/message.h"
 
 namespace freezeframe::bench {
@@ -74,7 +75,7 @@ class FaultyLink : public Interposer {
   Duration delay() const { return Duration{switches_.link_delay_ns}; }
 
   Party party_of(Peer peer) const {
-    if (is_node(peer)) return Party::replica;
+    if (is_node(peer) && !is_collector(node_of(peer))) return Party::replica;
     return gateways_.contains(peer) ? Party::gateway : Party::other;
   }
 

@@ -30,6 +30,7 @@ struct ClusterShape {
   std::uint32_t groups = 100;
   std::uint32_t spares = 0;
   std::uint32_t gateways = 20;
+  std::optional<std::uint32_t> collectors;  // None: as `init` advises.
   bool standby = false;  // Each gateway has a second process that hears the same sensors.
   bool tls = false;
   bool majority_frontier = false;
@@ -86,6 +87,8 @@ struct ReaderClass {
   double recheck = 0.05;
   Duration ahead = 3ms;  // How long before T a live read is sent.
 
+  bool subscribe = false;  // At its rate, in place of asking for instants of its own.
+
   bool live() const { return age.most == 0ns; }
   bool watches_all() const { return kind == ReadKind::picture && subset == 0 && sensors == "*"; }
 };
@@ -114,7 +117,7 @@ std::string_view name_of(Fault fault);
 
 constexpr bool kills(Fault fault) { return fault >= Fault::kill && fault <= Fault::corrupt; }
 
-enum class Target : std::uint8_t { replica, group, rack, gateway, all, sensors, none };
+enum class Target : std::uint8_t { replica, group, rack, gateway, all, collector, sensors, none };
 enum class Direction : std::uint8_t { both, in, out };
 enum class Counterpart : std::uint8_t { all, replicas, gateways };
 

@@ -12,6 +12,8 @@
 #include "runtime/toml_fields.h"
 #include "text/time_text.h"
 
+#include "wire/collector_id.h"
+
 namespace freezeframe::bench {
 namespace {
 
@@ -21,7 +23,7 @@ constexpr auto fault_names = std::to_array<std::string_view>(
      "disk_full", "slow_link", "cut", "replace", "add_group", "clock_step", "clock_unlock", "burst",
      "hold"});
 constexpr auto target_names =
-    std::to_array<std::string_view>({"replica", "group", "rack", "gateway", "all"});
+    std::to_array<std::string_view>({"replica", "group", "rack", "gateway", "all", "collector"});
 
 constexpr Duration duration_max = std::chrono::days{30};
 constexpr Between<Duration> any_duration{-duration_max, duration_max};
@@ -161,6 +163,7 @@ void read_cluster(Keys& keys, ClusterShape& cluster) {
   keys.get("groups", cluster.groups, {1, 2000});
   keys.get("spares", cluster.spares, {0, 2000});
   keys.get("gateways", cluster.gateways, {1, 2000});
+  keys.get("collectors", cluster.collectors, Between<std::uint32_t>{0, collectors_max});
   keys.get("standby", cluster.standby);
   keys.get("tls", cluster.tls);
   keys.choose("frontier", cluster.majority_frontier, {"members", "majority"});
@@ -215,6 +218,11 @@ void read_readers(Keys& keys, ReaderClass& kind) {
   keys.get("wait", kind.wait, not_negative);
   keys.get("recheck", kind.recheck, share);
   keys.get("ahead", kind.ahead, {0ns, 1s});
+  keys.get("subscribe", kind.subscribe);
+  if (kind.subscribe && (kind.kind != ReadKind::picture || !kind.live() || kind.subset > 0)) {
+    keys.refuse("subscribe", "it is for live pictures, with no `age` or `subset`");
+  }
+  if (kind.subscribe && kind.rate > 1000) keys.refuse("rate", "a subscription's is at most 1000");
 }
 
 void read_target(Keys& keys, Event& event) {
@@ -236,8 +244,8 @@ void read_target(Keys& keys, Event& event) {
   } else {
     event.target = static_cast<Target>(process - target_names.begin());
   }
-  if (needs_replicas && event.target == Target::gateway) {
-    keys.refuse("target", fmt::format("{} is for replicas, not gateways", name_of(fault)));
+  if (needs_replicas && (event.target == Target::gateway || event.target == Target::collector)) {
+    keys.refuse("target", fmt::format("{} is for replicas, not {}s", name_of(fault), target));
   }
   keys.get("count", event.count, {1, event.target == Target::group ? 3U : 1'000'000U});
 }
@@ -288,6 +296,10 @@ void read_scenario(Keys& keys, Scenario& scenario) {
   keys.tables("events", scenario.events, read_event);
   keys.refuse_unknown_keys();
 
+  if (scenario.cluster.collectors.value_or(0) == 0 &&
+      std::ranges::count(scenario.events, Target::collector, &Event::target) > 0) {
+    keys.refuse("events", "one aims at a collector, so set `collectors` in [cluster]");
+  }
   std::set<std::string> names;
   for (const SensorClass& kind : scenario.sensors) {
     if (names.insert(kind.name).second) continue;

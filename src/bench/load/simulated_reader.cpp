@@ -81,6 +81,36 @@ void SimulatedReader::close(const Read& read) {
 void SimulatedReader::run(const std::stop_token& stop) {
   // A read that is sent late would be charged to the store.
   ::prctl(PR_SET_TIMERSLACK, 1);
+  kind_.subscribe ? subscribe(stop) : ask(stop);
+  for (next_due_ = forever; !stop.stop_requested() && !done();) {
+    if (!send_next_recheck(forever)) std::this_thread::sleep_for(longest_sleep);
+  }
+}
+
+// A subscription skips no report, so one that is refused is counted and then waited for again.
+void SimulatedReader::subscribe(const std::stop_token& stop) {
+  runtime::LivePriority priority;
+  const Scenario& scenario = context_.fleet.scenario();
+  const Instant origin = context_.ids.origin();
+  ReadOptions options = context_.options_for(matching_);
+  options.wait = kind_.wait;
+  const auto subscription = reader_->subscribe(kind_.rate, origin + scenario.first_read(), options);
+  if (!subscription) return lags_.on_refusal(true, 0s, 0s, subscription.error());
+  while (!stop.stop_requested() && (*subscription)->next_time() < origin + scenario.end()) {
+    priority.review(steady_now());
+    const Elapsed due = (*subscription)->next_time() - origin;
+    next_due_ = due;
+    while (send_next_recheck(context_.now())) continue;
+    Result<TimedPicture> next =
+        (*subscription)
+            ->next(std::max(due - context_.now(), 0ns) + std::max(kind_.wait, longest_sleep));
+    const Read read = draw(next ? next->picture.at - origin : due);
+    open(read);
+    on_picture(read, next ? Result<Picture>(std::move(next->picture)) : fail(next.error()));
+  }
+}
+
+void SimulatedReader::ask(const std::stop_token& stop) {
   runtime::LivePriority priority;
   const Duration lead = kind_.live() ? kind_.ahead : 0ns;
   const std::chrono::duration<double> period(1 / kind_.rate);
@@ -98,9 +128,6 @@ void SimulatedReader::run(const std::stop_token& stop) {
     }
     open(read);
     send(std::move(read));
-  }
-  for (next_due_ = forever; !stop.stop_requested() && !done();) {
-    if (!send_next_recheck(forever)) std::this_thread::sleep_for(longest_sleep);
   }
 }
 
@@ -153,12 +180,8 @@ void SimulatedReader::send(Read read) {
 
   switch (kind_.kind) {
     case ReadKind::picture:
-      return reader_->async_at(at, options, [this, read](Result<Picture> picture) {
-        if (!picture) return on_result(read, fail(picture.error()), {});
-        Answer answer = read.wanted;
-        answer.records = std::move(picture->records);
-        on_result(read, std::move(answer), picture->gathered);
-      });
+      return reader_->async_at(at, options,
+                               std::bind_front(&SimulatedReader::on_picture, this, read));
     case ReadKind::range:
       return reader_->async_range(at - kind_.window, at, options,
                                   [this, read](Result<Records> range) {
@@ -175,6 +198,13 @@ void SimulatedReader::send(Read read) {
         on_result(read, std::move(answer), {});
       });
   }
+}
+
+void SimulatedReader::on_picture(const Read& read, Result<Picture> picture) {
+  if (!picture) return on_result(read, fail(picture.error()), {});
+  Answer answer = read.wanted;
+  answer.records = std::move(picture->records);
+  on_result(read, std::move(answer), picture->gathered);
 }
 
 void SimulatedReader::on_result(const Read& read, Result<Answer> answer,

@@ -49,12 +49,15 @@ class SimulatedReader {
   };
 
   void run(const std::stop_token& stop);
+  void ask(const std::stop_token& stop);
+  void subscribe(const std::stop_token& stop);
   Read draw(Elapsed due);
   Selection draw_sensors();
   void open(const Read& read);
   void close(const Read& read);
   bool send_next_recheck(Elapsed by);
   void send(Read read);
+  void on_picture(const Read& read, Result<Picture> picture);
   void on_result(const Read& read, Result<Answer> answer, std::optional<Instant> gathered);
 
   const ReaderClass& kind_;

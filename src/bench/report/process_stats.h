@@ -11,6 +11,7 @@ namespace freezeframe::bench {
 struct Usage {
   Duration node_cpu{};
   Duration gateway_cpu{};
+  Duration collector_cpu{};
 };
 
 // In bytes of resident memory. A log on tmpfs is not counted.

@@ -31,7 +31,8 @@ double cores(const Report& report, Duration cpu) {
 }
 
 Duration product_cpu(const Report& report) {
-  return report.usage.node_cpu + report.usage.gateway_cpu + report.reader_cpu;
+  return report.usage.node_cpu + report.usage.gateway_cpu + report.usage.collector_cpu +
+         report.reader_cpu;
 }
 
 std::uint64_t refused(const Report& report) {
@@ -74,7 +75,7 @@ bool may_strand_records(const Scenario& scenario) {
     const Event& event = scenario.events[occurrence.event];
     const bool ends = occurrence.until < scenario.end();
     if ((event.target == Target::gateway || event.target == Target::all) && !ends) return true;
-    if (event.target == Target::sensors || event.target == Target::none) continue;
+    if (event.target >= Target::collector) continue;
     if (event.fault == Fault::replace || ends) continue;
     lasting += event.target == Target::group ? event.count : 1;
   }
@@ -191,10 +192,12 @@ std::string describe_costs(const Report& report) {
   }
   if (report.storage == "remote") return text;
   return text + fmt::format(
-                    "CPU      {} cores: nodes {}, gateways {}, readers {}; and {} for the checker\n"
+                    "CPU      {} cores: nodes {}, gateways {}, collectors {}, readers {}; and {} "
+                    "for the checker\n"
                     "Memory   largest node {} MB, gateway {} MB; all {} MB (first half {} MB)\n",
                     cores(report, product_cpu(report)), cores(report, report.usage.node_cpu),
-                    cores(report, report.usage.gateway_cpu), cores(report, report.reader_cpu),
+                    cores(report, report.usage.gateway_cpu),
+                    cores(report, report.usage.collector_cpu), cores(report, report.reader_cpu),
                     cores(report, report.checker_cpu), megabytes(report.memory.largest_node),
                     megabytes(report.memory.largest_gateway), megabytes(report.memory.total),
                     megabytes(report.early_memory));
@@ -312,6 +315,7 @@ std::string as_json(const Report& report) {
   for (const SensorClass& kind : scenario.sensors) sensors += kind.count;
   const Json json{{"nodes", report.scenario.cluster.nodes()},
                   {"gateways", report.gateways},
+                  {"collectors", scenario.cluster.collectors.value_or(0)},
                   {"hosts", report.hosts},
                   {"sensors", sensors},
                   {"storage", report.storage},
@@ -363,6 +367,7 @@ std::string as_json(const Report& report) {
                   {"cpu_cores_of",
                    {{"nodes", cores(report, report.usage.node_cpu)},
                     {"gateways", cores(report, report.usage.gateway_cpu)},
+                    {"collectors", cores(report, report.usage.collector_cpu)},
                     {"readers", cores(report, report.reader_cpu)}}},
                   {"checker_cpu_cores", cores(report, report.checker_cpu)},
                   {"checker_left_idle_priority", report.checks.left_idle_priority},

@@ -76,7 +76,7 @@ void Sampler::break_down(const LiveAnswer& answer) {
   Instant sealed = at;
   Instant received = at;
   Instant held = at;
-  for (ProcessIndex process = 0; process < local_->size(); ++process) {
+  for (ProcessIndex process = 0; process < local_->collector(0); ++process) {
     const std::optional<Trace::Mark> mark = local_->switches(process).trace.first_to_pass(at);
     if (!mark || mark->done > stable) continue;  // The answer did not wait for this one.
     if (process >= scenario_.cluster.nodes()) {

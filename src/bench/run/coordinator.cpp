@@ -10,6 +10,7 @@
 #include "bench/report/sampler.h"
 #include "bench/run/host.h"
 #include "bench/run/hosts.h"
+#include "runtime/host_list.h"
 #include "runtime/local_cluster.h"
 #include "text/time_text.h"
 
@@ -65,9 +66,19 @@ Result<> check_fit(const Fleet& fleet, std::uint32_t hosts, const Address& addre
     return fail(ErrorCode::usage, "each host needs a gateway, and the scenario has {} for {} hosts",
                 fleet.gateways(), hosts);
   }
-  if (std::in_range<std::uint16_t>(address.port + cluster.nodes())) return {};
+  const std::uint32_t servers = cluster.nodes() + cluster.collectors.value_or(0);
+  if (std::in_range<std::uint16_t>(address.port + servers)) return {};
   return fail(ErrorCode::usage, "the nodes take the {} ports after {}, and the last is 65535",
-              cluster.nodes(), address.port);
+              servers, address.port);
+}
+
+Scenario with_collectors_for(std::uint32_t hosts, Scenario scenario) {
+  std::vector<NodeEntry> nodes;
+  for (std::uint32_t node = 0; node < scenario.cluster.nodes(); ++node) {
+    nodes.push_back({.address = {std::to_string(node % hosts)}});
+  }
+  if (!scenario.cluster.collectors) scenario.cluster.collectors = collectors_advised(nodes);
+  return scenario;
 }
 
 // Who runs the nodes and gateways. With neither, it is somebody outside the run.
@@ -213,6 +224,7 @@ class Coordinator {
     const Duration checker = checker_->cpu_time() + receiver_->cpu_time();
     report_.usage.node_cpu += sign * usage.node_cpu;
     report_.usage.gateway_cpu += sign * usage.gateway_cpu;
+    report_.usage.collector_cpu += sign * usage.collector_cpu;
     report_.checker_cpu += sign * checker;
     report_.reader_cpu += sign * (cpu_time_of(CLOCK_PROCESS_CPUTIME_ID) - checker);
   }
@@ -276,7 +288,8 @@ Result<Report> run_here(const Scenario& scenario, const std::filesystem::path& f
   TRY(fleet.check_globs());
   const LocalPlan plan{.nodes = scenario.cluster.nodes(),
                        .host = private_loopback_host(),
-                       .tls = scenario.cluster.tls};
+                       .tls = scenario.cluster.tls,
+                       .collectors = scenario.cluster.collectors.value_or(0)};
   const ClusterFile cluster = TRY(plan_local_cluster(folder, plan));
   const std::unique_ptr<LocalProcesses> local = TRY(LocalProcesses::assemble(fleet, cluster, {}));
   TRY(local->start_nodes());
@@ -284,7 +297,7 @@ Result<Report> run_here(const Scenario& scenario, const std::filesystem::path& f
     TRY(local->check_alive(false));
     return fail(up.error());
   }
-  const Address address{plan.host, static_cast<std::uint16_t>(plan.port - 1)};
+  const Address address{plan.host, static_cast<std::uint16_t>(plan.port - 1 - plan.collectors)};
   Result<Report> report =
       Coordinator(fleet, cluster.path, {.local = local.get()}, context).run(address);
   if (!report) TRY(local->check_alive(true));
@@ -294,12 +307,12 @@ Result<Report> run_here(const Scenario& scenario, const std::filesystem::path& f
 Result<Report> run_on_hosts(const Scenario& scenario, std::uint32_t count, const Address& address,
                             const std::filesystem::path& folder, const RunContext& context) {
   prepare_this_process();
-  const Fleet fleet(scenario);
+  const Fleet fleet(with_collectors_for(count, scenario));
   TRY(fleet.check_globs());
   TRY(check_fit(fleet, count, address));
   fmt::print(stderr, "waiting for {} hosts to join at {}\n", count, address.text());
   const std::unique_ptr<Hosts> hosts = TRY(Hosts::gather(address, count, context.interruptions));
-  const Assignment assignment{scenario, new_cluster_id(), hosts->addresses(),
+  const Assignment assignment{fleet.scenario(), new_cluster_id(), hosts->addresses(),
                               static_cast<std::uint16_t>(address.port + 1)};
   const ClusterFile cluster = TRY(write_cluster_file_of(assignment, fleet, folder));
   TRY(hosts->assign(assignment));

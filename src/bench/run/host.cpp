@@ -75,6 +75,12 @@ Result<ClusterFile> write_cluster_file_of(const Assignment& assignment, const Fl
                              {assignment.addresses[hosts[node]], port},
                              fmt::format("rack-{}", node % racks)});
   }
+  const ProcessIndex nodes = fleet.scenario().cluster.nodes();
+  for (std::uint32_t index = 0; index < fleet.scenario().cluster.collectors.value_or(0); ++index) {
+    const std::string& host = assignment.addresses[hosts[nodes + 2 * fleet.gateways() + index]];
+    const auto port = static_cast<std::uint16_t>(assignment.first_port + nodes + index);
+    cluster.collectors.push_back({collector_id(index), {host, port}, host});
+  }
   TRY(write_cluster_file(cluster));
   return cluster;
 }

@@ -107,6 +107,7 @@ Usage Hosts::usage() const {
   for (const Host& host : hosts_) {
     usage.node_cpu += host.stats->usage.node_cpu;
     usage.gateway_cpu += host.stats->usage.gateway_cpu;
+    usage.collector_cpu += host.stats->usage.collector_cpu;
   }
   return usage;
 }

@@ -52,7 +52,7 @@ void bury(int process, Duration patience) {
 }
 
 std::filesystem::path switches_file_in(const std::filesystem::path& folder) {
-  return folder / "switches_file";
+  return folder / "switches";
 }
 
 FaultSwitches::Needs hooks_needed(const Scenario& scenario, HostPlace berth) {
@@ -90,7 +90,7 @@ LocalProcesses::LocalProcesses(const Fleet& fleet, ClusterFile cluster, FaultSwi
       nodes_(fleet.scenario().cluster.nodes()),
       gateways_(fleet.gateways()),
       board_(std::move(board)),
-      members_(nodes_ + 2 * gateways_) {}
+      members_(nodes_ + 2 * gateways_ + cluster_.collectors.size()) {}
 
 LocalProcesses::~LocalProcesses() {
   for (const Member& member : members_) {
@@ -114,6 +114,13 @@ Result<> LocalProcesses::start_nodes() {
     Member& member = members_[node];
     member.name = fmt::format("node-{}", node);
     member.arguments = {"bench-node", "--id", std::to_string(node)};
+    TRY(spawn(member));
+  }
+  for (std::uint32_t index = 0; index < cluster_.collectors.size(); ++index) {
+    Member& member = members_[collector(index)];
+    member.name = fmt::format("collector-{}", index);
+    member.arguments = {"bench-collector", "--id", std::to_string(index), "--process",
+                        std::to_string(collector(index))};
     TRY(spawn(member));
   }
   return {};
@@ -187,7 +194,8 @@ Result<> LocalProcesses::restart(ProcessIndex process) {
 }
 
 Result<> LocalProcesses::check_alive(bool sensors_done) {
-  for (ProcessIndex process = 0; process < (sensors_done ? nodes_ : members_.size()); ++process) {
+  for (ProcessIndex process = 0; process < members_.size(); ++process) {
+    if (sensors_done && is_gateway(process)) continue;
     Member& member = members_[process];
     int status = 0;
     if (member.id == 0 || ::waitpid(member.id, &status, WNOHANG) == 0) continue;
@@ -238,7 +246,8 @@ Usage LocalProcesses::usage() const {
   const std::vector<Duration> times = cpu_times();
   Usage usage;
   for (ProcessIndex process = 0; process < times.size(); ++process) {
-    (process < nodes_ ? usage.node_cpu : usage.gateway_cpu) += times[process];
+    Duration& others = is_gateway(process) ? usage.gateway_cpu : usage.collector_cpu;
+    (process < nodes_ ? usage.node_cpu : others) += times[process];
   }
   return usage;
 }
@@ -248,8 +257,9 @@ Memory LocalProcesses::memory() const {
   for (ProcessIndex process = 0; process < members_.size(); ++process) {
     if (!has(process)) continue;
     const Resident resident = resident_memory_of(members_[process].id);
-    std::uint64_t& largest = process < nodes_ ? memory.largest_node : memory.largest_gateway;
-    largest = std::max(largest, resident.peak);
+    if (process < nodes_) memory.largest_node = std::max(memory.largest_node, resident.peak);
+    if (is_gateway(process))
+      memory.largest_gateway = std::max(memory.largest_gateway, resident.peak);
     if (process < nodes_) memory.nodes += resident.now;
     memory.total += resident.now;
   }

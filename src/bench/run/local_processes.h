@@ -1,4 +1,4 @@
-// The processes of a run on this machine: nodes, gateways and standbys.
+// The processes of a run on this machine: nodes, gateways, standbys and collectors.
 #pragma once
 
 #include <future>
@@ -33,13 +33,14 @@ class LocalProcesses : public Processes {
   const ClusterFile& cluster() const { return cluster_; }
   ProcessIndex size() const { return static_cast<ProcessIndex>(members_.size()); }
   ProcessIndex gateway(std::uint32_t index, bool standby) const;
+  ProcessIndex collector(std::uint32_t index) const { return nodes_ + 2 * gateways_ + index; }
   Switches& switches(ProcessIndex process) const { return board_[process]; }
   TrueClock true_clock() const { return board_.true_clock(); }
 
   // The calls below that take a process are only for those that are here.
   bool has(ProcessIndex process) const { return members_[process].here; }
 
-  Result<> start_nodes();
+  Result<> start_nodes();  // And the collectors.
   Result<> start_gateways(const Address& coordinator, bool standby);
 
   void pause(ProcessIndex process);
@@ -74,6 +75,9 @@ class LocalProcesses : public Processes {
 
   LocalProcesses(const Fleet& fleet, ClusterFile cluster, FaultSwitches board);
 
+  bool is_gateway(ProcessIndex process) const {
+    return process >= nodes_ && process < collector(0);
+  }
   std::vector<Duration> cpu_times() const;
   Result<> spawn(Member& member);
   void take_down(ProcessIndex process, bool by_power_loss);

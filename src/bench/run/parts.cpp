@@ -127,6 +127,13 @@ Result<> run_bench_node(const std::string& cluster_file, NodeId node,
   return run_node(cluster, node, folder, hooks);
 }
 
+Result<> run_bench_collector(const std::string& cluster_file, std::uint32_t number,
+                             const std::filesystem::path& switches_file, ProcessIndex process) {
+  const FaultSwitches board = TRY(FaultSwitches::open(switches_file));
+  return run_collector(TRY(read_cluster_file(cluster_file)), number, {},
+                       link_and_clock_hooks(board, process, collector_id(number)));
+}
+
 Result<> run_bench_gateway(const GatewayPart& part) {
   const std::unique_ptr<CoordinatorLink> link = TRY(CoordinatorLink::dial(part.coordinator));
   auto welcome = TRY(link->ask<Welcome>(Join{part.gateway, part.standby}));

@@ -12,6 +12,9 @@ namespace freezeframe::bench {
 Result<> run_bench_node(const std::string& cluster_file, NodeId node,
                         const std::filesystem::path& switches_file);
 
+Result<> run_bench_collector(const std::string& cluster_file, std::uint32_t number,
+                             const std::filesystem::path& switches_file, ProcessIndex process);
+
 struct GatewayPart {
   std::string cluster_file;
   Address coordinator;

@@ -49,6 +49,9 @@ std::vector<std::uint32_t> deal_to_hosts(const Fleet& fleet, std::size_t hosts) 
     }
     host_of[load.process] = host;
   }
+  const std::uint32_t collectors = cluster.collectors.value_or(0);
+  for (std::uint32_t index = 0; index < collectors; ++index)
+    host_of.push_back(index * hosts / collectors);
   return host_of;
 }
 
