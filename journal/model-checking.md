@@ -67,6 +67,24 @@ One planted bug was not caught, and we removed it: a gateway that acks once any 
 has the batch. At the sizes tried it loses nothing. It breaks only the wording of P1, "every member", which the
 model takes as the definition of an ack and so does not check by itself.
 
+## A leaver that is still verified
+
+R2 came from a seed, and had only a story. Its model starts after two replacements, with each replica in any state that those allow. We
+wrote the rule as the code had it, expecting a pass: what a leaver remembers counts "while no reporter is verified". Spin broke it in
+50,000 states. The story had *killed* C during its replacement, so C came back unverified. If C is only cut off, it is still verified in
+the first roster. A is then put back from an old backup, B has left and is empty, and C's word overrides B's: the three fork the group. A
+new story forked the released code in 20 seeds of 20. A million seeds had not, since no cut lasts through two replacements.
+
+The exception exists for a group that an operator told to trust its disks, whose terms may be lower than a leaver remembers. Such a group has a
+verified *majority*, which a former roster never has, so that is now the rule (`ONE_VERIFIED_SUFFICES` keeps the old one). Two competing
+terms on five replicas did not finish in 2 GB, and the model has one.
+
+## The majority frontier
+
+D8 holds with a view, a crash or two terms. Two rows from different terms lose a batch, once one of their disks is lost (`ANY_TWO_MIXES_TERMS`).
+Dropping the condition that the term is committed broke nothing with two terms and no crash: two rows of a term show that a majority has
+accepted it. We kept the condition, and have no planted bug for it.
+
 ## The clock stream
 
 The searches found nothing wrong. They show that the counter must be synced, must count toward the bound, must not be

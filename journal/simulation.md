@@ -8,12 +8,12 @@ lands in the middle of the recovery from two others. That needs millions of runs
 ## Choices
 
 **Whom to believe.** The first idea was to ask each replica for its picture after every event and compare them. That
-costs a query for each event, and three replicas can agree on a wrong answer. Instead a ledger reads the wire, works
+costs a query for each event, and three replicas can agree on a wrong answer. Instead a checker reads the wire, works
 out from the rows what is delivered, and turns each claim into a constraint on the future: once anyone has called T
 stable, a later delivery at or beneath T fails at once. Pictures are then only spot checks of the store.
 
 **Check the pledge, not only the loss.** An ack before the sync loses a record only if two disks then lose power at the
-right moment. So the ledger also remembers what each replica said that it held or promised, and checks that after each
+right moment. So the checker also remembers what each replica said that it held or promised, and checks that after each
 restart. One power loss is then enough.
 
 **Few kinds of fault in a run.** Each seed leaves out about half the kinds, and draws its pace and durations on a
@@ -130,16 +130,20 @@ was the leaver, and C was empty. Now such a replica tries after a second, and th
 ## The second million
 
 Seeds 20,000,000 to 20,999,999 on 3df3c9b had the faults above, frames, old catalogues and the majority frontier as well. None gave a wrong picture,
-range or digest, or lost a saved record. 15 failed, and we have not found their causes. Each replays on that commit.
+range or digest, or lost a saved record. 15 failed, from seven causes. Each replays on that commit, where we traced it.
 
-| Failure | Seeds |
-|---|---|
-| A saved key is called `invalid`, by a gateway that started with an old catalogue | 20076479 |
-| An on-time record is late (P10) | 20026481, 20054365, 20103901, 20434511 |
-| The frontier does not move after the faults | 20029415, 20316985, 20615435, 20846890 |
-| No answers after the faults | 20271844, 20904709 |
-| An operator's change does not finish | 20047524, 20140685 |
-| No acks, or a site saves nothing | 20670712, 20893434 |
+| Seeds | Failure | Cause | Fix, and its test |
+|---|---|---|---|
+| 20029415, 20271844, 20316985, 20615435 | The frontier stands | Effects at or beneath a new stream's floor waited for their causes, and held its seal at the floor. The other site's effects waited a second each for that seal, and the first site's for those. With only "a late effect does not wait" switched on at 2.5 s, all four passed within 300 ms. | [The gateway's new design](two-lanes.md); the check of P12 |
+| 20904709 | No answers | Effects held all four seals. A pair also took one group from each other, 15 times, before any wait of a second could run out. That switch did not cure it. | The same |
+| 20846890 | The frontier stands | Each of a pair wrote one group and stood by for the other, with 64 KB of buffer. No record or look-up held either seal, so both had stopped reading their sources: each was full of what it kept for a frontier that waited for the other. | The same |
+| 20076479 | A saved key is `invalid` | A restarted script took its dead predecessor's stream for a rival's. Its catalogue was old, so it knew nothing of the group in which the key was saved, and called the key new. | The same; no `invalid` passes now |
+| 20893434 | A site saves nothing | A gateway started with its clock 228 ms ahead, and noted a tracked sensor's correction as +72 ms for +5. The next one inherited that, and moved it to −44 when its own clock was outvoted. Every later record was late, and a correction rises by only 500 ppm. | [Clock tracking](tracking-a-clock.md) |
+| 20026481, 20054365, 20103901, 20434511 | An on-time record is late (P10) | Overloaded replicas were over half a second behind on the writer's link. What they read from it was for a closed stream, or in turn for another group, so it counted as no sign of life, and the newer stream was closed as silent. | Any old batch counts for all its writer's streams. Story `old-batches-on-a-slow-link-are-no-silence` |
+| 20047524, 20140685 | A replacement does not finish | After a power loss, one of the two replicas that may propose was empty. The other had an old config, by which it lacked a quorum, or was the newcomer. | It tries if a peer that may not propose has promised a later term. Stories `stayer-*` |
+| 20670712 | No acks | The simulator's mistake. A found damage and restarted 0.4 ms before C was stopped for good, which is two faults. | It waits until all have caught up together. |
+
+We had guessed that the four late records were the gateway's fault too, and that the seven stalls had one cause.
 
 They reached 74 of the 80 rare paths.
 
@@ -154,8 +158,7 @@ They reached 74 of the 80 rare paths.
 
 Beyond the model, [damage to a log's last writes](log-recovery.md#damage-that-cannot-be-known) cannot be told from a torn tail.
 
-An effect whose cause is invented holds its group's frontier for up to a second. At several a second the frontier never catches up, and a
-seed can fail for want of a live answer. We have seen one such seed, and left the workload as it is.
+
 
 ## Where the simulator was wrong
 

@@ -35,6 +35,10 @@
 #define N1 1      /* batches in stream 1; at most 2. With 0 it is never opened */
 #endif
 
+#ifndef ANY_TWO
+#define ANY_TWO 0 /* with 1, the dataset has `frontier = majority` (D8) */
+#endif
+
 #define FLOOR_FROM_FRONTIERS 1
 #define REUSE_STREAM         2
 #define TRUST_DISK           3
@@ -53,6 +57,7 @@
 #define RESTARTED_NEVER_VOTE 16   /* costs only progress: it puts a goal out of reach */
 #define GATEWAY_ACKS_UNCOMMITTED 17
 #define GATEWAY_MIXES_EPOCHS 18
+#define ANY_TWO_MIXES_TERMS  19
 
 #define SERVES_AFTER_POWER_AND_DISK_LOSS 1
 #define COMMITS_AFTER_POWER_LOSS         2
@@ -93,6 +98,11 @@ byte members[NE], term_of[NE], sent_row[NE];
 byte row[6 * NE], mark[2 * NE];
 #define ROW(e, r, s) row[6 * (e) + 2 * (r) + (s)]
 #define MARK(e, s) mark[2 * (e) + (s)]
+
+#if ANY_TWO
+byte shown[6 * NT];    /* the most that each replica, member or learner, has shown in each term */
+#define SHOWN(t, r, s) shown[6 * (t) + 2 * (r) + (s)]
+#endif
 
 /* Gateways. */
 bit  opened1;
@@ -158,6 +168,30 @@ inline deliver() {                                                      /* D4, D
     fi
   }
 }
+
+#if ANY_TWO
+/* What this delivers counts as acked, so it is held to P2 as well. */
+inline deliver_by_any_two() {                                           /* D8 */
+  for (s : 0 .. 1) {
+    for (r : 0 .. 2) {
+      t = accepted[r];
+      SHOWN(t, r, s) = (ACTIVE(r) && STATUS(t, s) == OPEN -> HELD(r, s) : SHOWN(t, r, s))
+    }
+    for (t : 0 .. TERMS) {
+      for (r : 0 .. 2) {
+        for (i : 0 .. TERMS) {
+          ok = (IN(t, committed) && (i == t || BUG == ANY_TWO_MIXES_TERMS));
+          x = (ok -> MIN(SHOWN(t, r, s), SHOWN(i, (r + 1) % 3, s)) : 0);
+          delivered[2 * t + s] = MAX(delivered[2 * t + s], x);
+          acked[s] = MAX(acked[s], x)
+        }
+      }
+    }
+  }
+}
+#else
+#define deliver_by_any_two() skip
+#endif
 
 /* The highest count of stream s that the gateway takes from replica r for epoch e. */
 inline row_at_gateway() {
@@ -412,7 +446,7 @@ end:
        fi;
        d_step {
          begin_step();
-         apply(); send_rows(); deliver(); ack_at_gateway(); act_on_commits();
+         apply(); send_rows(); deliver(); ack_at_gateway(); deliver_by_any_two(); act_on_commits();
          for (r : 0 .. 2) {
            for (t : 0 .. TERMS) {
              if

@@ -1,4 +1,4 @@
-/* Terms and restarts without views: the part that roster.pml and clock.pml share.
+/* Terms and restarts without views: the part that all models but group.pml share.
  *
  * Members are left out, in a way that only adds behaviour. Any reporter may accept a config,
  * any majority that accepts it commits it, and any majority whose rows of one term cover a
@@ -13,7 +13,7 @@
  */
 
 #ifndef TERMS
-#define TERMS 2   /* terms after the founding term 0; at most 3 */
+#define TERMS 2   /* terms after the founding term 0 */
 #endif
 #ifndef CRASHES
 #define CRASHES 1 /* each is one restart, or a power loss of all */

@@ -73,12 +73,15 @@ Duration agreed_silence(const Reports& reports, NodeId proposer, StreamId stream
 }
 
 // R2. A replica that has left is empty, but not as a lost disk is: it knows that the group moved
-// on.
+// on. One verified reporter proves nothing, as it may have been cut off since it was replaced. A
+// verified majority is at work, on a base that an operator chose to trust.
 bool is_superseded(const Config& base, const Reports& reports) {
   const auto knows_better = [&](const auto& each) { return each.second.retired_in > base.term; };
-  const auto verified = [](const auto& each) { return each.second.verified; };
-  if (std::ranges::any_of(reports, verified) || std::ranges::none_of(reports, knows_better))
-    return false;
+  Nodes verified;
+  for (const auto& [node, report] : reports) {
+    if (report.verified) verified.push_back(node);
+  }
+  if (base.is_majority(verified) || std::ranges::none_of(reports, knows_better)) return false;
   RARE_PATH("term: a former roster is not revived");
   return true;
 }
