@@ -24,7 +24,7 @@ struct Arguments {
   bool json = false;
 };
 
-void print_ready(const DeviceGateway& gateway, std::size_t devices, bool json) {
+void print_ready(DeviceGateway& gateway, std::size_t devices, bool json) {
   const std::string lateness = format_duration(gateway.lateness());
   if (json) {
     const nlohmann::ordered_json report{{"state", "ready"},
@@ -40,20 +40,29 @@ void print_ready(const DeviceGateway& gateway, std::size_t devices, bool json) {
 }
 
 void print_totals(const DeviceGateway::Totals& totals, bool json) {
-  if (json) {
-    const nlohmann::ordered_json report{{"state", "stopped"},
-                                        {"saved", totals.records.saved},
-                                        {"rejected", totals.records.rejected},
-                                        {"damaged_frames", totals.damaged_frames},
-                                        {"dropped_frames", totals.dropped_frames}};
-    fmt::print("{}", json_line(report));
-  } else {
-    fmt::print(
-        "stopped: {} records saved and {} rejected; {} frames were damaged, and {} could not be "
-        "read\n",
-        totals.records.saved, totals.records.rejected, totals.damaged_frames,
-        totals.dropped_frames);
+  struct Count {
+    const char* key;
+    std::uint64_t number;
+    const char* meaning;
+  };
+  const std::array counts{
+      Count{"kept", totals.kept, "records are in the spool, for the next run"},
+      Count{"lost", totals.unoffered.lost, "records were lost"},
+      Count{"retired", totals.unoffered.retired, "records were those of retired sensors"},
+      Count{"missing_frames", totals.missing_frames, "reports never came"},
+      Count{"damaged_frames", totals.frames.damaged, "frames were damaged"},
+      Count{"dropped_frames", totals.frames.undescribed, "frames had no configuration"},
+      Count{"foreign_frames", totals.frames.foreign, "frames were another host's or stream's"},
+      Count{"kernel_dropped", totals.frames.kernel, "datagrams were dropped by the kernel"}};
+  nlohmann::ordered_json report{
+      {"state", "stopped"}, {"saved", totals.records.saved}, {"rejected", totals.records.rejected}};
+  std::string text = fmt::format("stopped: {} records saved and {} rejected", totals.records.saved,
+                                 totals.records.rejected);
+  for (const auto& [key, number, meaning] : counts) {
+    report[key] = number;
+    if (number > 0) text += fmt::format("; {} {}", number, meaning);
   }
+  fmt::print("{}", json ? json_line(report) : text + "\n");
 }
 
 Result<> run(const Arguments& arguments) {
@@ -65,15 +74,19 @@ Result<> run(const Arguments& arguments) {
 
   const bench::Interruptions interruptions;
   start_logging();
+  for (const devices::BadDevice& bad : settings.bad_devices)
+    log_event(Level::error, "device_refused", {{"device", bad.place}, {"why", bad.why}});
   const auto gateway = TRY(DeviceGateway::open(arguments.cluster, settings));
-  for (bool announced = false; interruptions.sleep(step_period);) {
-    TRY(gateway->step());
-    if (announced || !gateway->ready()) continue;
-    print_ready(*gateway, settings.devices.size(), arguments.json);
-    announced = true;
+  Result<> outcome;
+  for (bool announced = false; outcome && interruptions.sleep(step_period);) {
+    outcome = gateway->step();
+    if (gateway->ready() && !std::exchange(announced, true))
+      print_ready(*gateway, settings.devices.size() + settings.bad_devices.size(), arguments.json);
   }
-  print_totals(TRY(gateway->finish()), arguments.json);
-  return {};
+  const DeviceGateway::Totals totals = gateway->finish();
+  if (outcome || gateway->ready()) print_totals(totals, arguments.json);
+  TRY(outcome);
+  return totals.finished;
 }
 
 Action define(CLI::App& app) {

@@ -1,7 +1,8 @@
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "command.h"
-#include "devices/device.h"
+#include "devices/feed.h"
 #include "formats/c37/data.h"
 #include "operator.h"
 #include "runtime/clock.h"
@@ -19,6 +20,7 @@ using devices::Measurement;
 struct Arguments {
   std::string address;
   std::string listen;
+  std::string interface;
   std::optional<std::uint16_t> id;
   std::string encoding;
   double seconds = 2;
@@ -36,24 +38,23 @@ Result<DeviceSettings> settings_of(const Arguments& arguments) {
     settings = TRY(devices::parse_device((add_scheme ? "udp://" : "") + arguments.address));
   if (!arguments.listen.empty()) settings.listen = TRY(parse_address(arguments.listen));
   if (arguments.id) settings.id = arguments.id;
+  settings.interface = arguments.interface;
   settings.config3 = arguments.config3;
   settings.encoding = arguments.encoding;
   return settings;
 }
 
-// A device that is never admitted only measures its frames.
-Result<> listen(Device& device, runtime::Poller& poller, Duration span) {
+Result<> listen(devices::Feed& feed, const Device& device, Duration span) {
   // One that sends unasked repeats its configuration once a minute.
   Uptime deadline = steady_now() + (device.settings.address ? 1min : 65s);
-  for (bool heard = false; steady_now() < deadline && device.link->trouble().empty();) {
-    device.link->tick(steady_now());
-    poller.wait(steady_now() + 5ms);
-    poller.dispatch(steady_now());
+  for (bool heard = false; steady_now() < deadline && device.link.trouble().empty();) {
+    feed.listen();
+    std::this_thread::sleep_for(1ms);
     if (device.frames > 0 && !std::exchange(heard, true)) deadline = steady_now() + span;
   }
   if (device.frames > 0) return {};
-  const std::string& trouble = device.link->trouble();
-  return fail(ErrorCode::unavailable, "{}: {}", device.settings.label(),
+  const std::string& trouble = device.link.trouble();
+  return fail(ErrorCode::unavailable, "{}: {}", device.label,
               trouble.empty() ? "no configuration arrives" : trouble);
 }
 
@@ -78,7 +79,7 @@ std::string describe_clock(const Measurement& measured) {
 
 std::string advised_settings(const Device& device) {
   DeviceSettings settings = device.settings;
-  settings.id = device.link->stream();
+  settings.id = device.link.stream();
   const Duration error = std::chrono::abs(clock_error(device.measurement).value_or(0s));
   std::string text;
   if (error > 50ms) {
@@ -89,6 +90,8 @@ std::string advised_settings(const Device& device) {
   text += settings.address ? fmt::format("address = \"{}\"\n", settings.label())
                            : fmt::format("id = {}\n", settings.id.value_or(0));
   if (settings.listen) text += fmt::format("listen = \"{}\"\n", settings.listen->text());
+  if (!device.link.sender().empty()) text += fmt::format("from = \"{}\"\n", device.link.sender());
+  if (!settings.interface.empty()) text += fmt::format("interface = \"{}\"\n", settings.interface);
   if (settings.config3) text += "cfg = 3\n";
   if (!settings.encoding.empty()) text += fmt::format("encoding = \"{}\"\n", settings.encoding);
   if (error > 0s) text += "clock = \"tracked\"\n";
@@ -115,10 +118,10 @@ void print_json(const Device& device) {
   const Measurement& measured = device.measurement;
   const auto error = clock_error(measured);
   const Json report{{"device", device.settings.label()},
-                    {"stream", device.link->stream().value_or(0)},
+                    {"stream", device.link.stream().value_or(0)},
                     {"rate", device.config->rate()},
                     {"frames", device.frames},
-                    {"damaged_frames", device.link->damaged()},
+                    {"damaged_frames", device.link.losses().damaged},
                     {"pmus", pmus},
                     {"delay_ms",
                      {{"min", in_ms(measured.delay(0))},
@@ -143,8 +146,8 @@ void print_text(const Device& device) {
   }
   const Measurement& measured = device.measurement;
   fmt::print("{}\nStream {} at {} frames/s: {} frames heard, {} damaged\n", table.take(),
-             device.link->stream().value_or(0), device.config->rate(), device.frames,
-             device.link->damaged());
+             device.link.stream().value_or(0), device.config->rate(), device.frames,
+             device.link.losses().damaged);
   fmt::print("Delay:    {} to {} after the stamps, usually {}\n",
              describe_duration(measured.delay(0)), describe_duration(measured.delay(1)),
              describe_duration(measured.delay(0.5)));
@@ -159,11 +162,10 @@ void print_text(const Device& device) {
 Result<> run(const Arguments& arguments) {
   const auto settings = settings_of(arguments);
   if (!settings) return fail(ErrorCode::usage, "{}", settings.error().message);
-  const auto poller = TRY(runtime::Poller::create());
-  devices::Offers unused;
-  Device device(*settings, unused);
-  device.link = TRY(devices::Link::open(device.settings, *poller, device));
-  TRY(listen(device, *poller,
+  // It measures every frame, and keeps none.
+  const auto feed = TRY(devices::Feed::open({*settings}, {.measuring_time = Duration::max()}));
+  const Device& device = *feed->visit([](auto& state) { return state.devices.front().get(); });
+  TRY(listen(*feed, device,
              std::chrono::round<Duration>(std::chrono::duration<double>(arguments.seconds))));
   (arguments.json ? print_json : print_text)(device);
   return {};
@@ -176,6 +178,9 @@ Action define(CLI::App& app) {
   app.add_option("--id", arguments->id, "The stream's IDCODE, which commands carry (default: 1)");
   app.add_option("--listen", arguments->listen, "Where the device sends its datagrams")
       ->type_name("HOST:PORT");
+  app.add_option("--interface", arguments->interface, "Where a multicast group is joined")
+      ->type_name("NAME")
+      ->needs("--listen");
   app.add_flag("--cfg3", arguments->config3, "Ask for CFG-3, not CFG-2");
   app.add_option("--encoding", arguments->encoding, "Of the names in CFG-2 (default: UTF-8)")
       ->type_name("NAME");

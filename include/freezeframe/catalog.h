@@ -37,6 +37,7 @@ struct Channel {
   std::string circuit;               // The line or equipment that it watches.
   Duration skew{};                   // How long after a record's time it was sampled.
   std::optional<bool> normal_state;  // Of a boolean, while its equipment is in steady service.
+  std::optional<std::uint8_t> bit;   // Of a boolean that repeats a bit of the last word before it.
   auto operator<=>(const Channel&) const = default;
 
   // A channel is an angle if its unit is one, such as "rad", "deg" or "°".

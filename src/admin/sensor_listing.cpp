@@ -47,11 +47,24 @@ std::string notes_on(const Sensor& sensor, const RejectionReport* rejections) {
   return written(fmt::to_string(fmt::join(notes, " ")), Notation::table);
 }
 
+void append_if_known(std::string& out, std::string_view key, const std::string& text) {
+  if (!text.empty()) out += fmt::format(R"(,"{}":{})", key, json_text(text));
+}
+
 void append_channels(std::string& out, const std::vector<Channel>& channels) {
   for (const Channel& channel : channels) {
-    fmt::format_to(std::back_inserter(out), R"({}{{"name":{},"type":"{}","unit":{}}})",
+    fmt::format_to(std::back_inserter(out), R"({}{{"name":{},"type":"{}","unit":{})",
                    &channel == channels.data() ? "" : ",", json_text(channel.name),
                    name_of(channel.field.type), json_text(channel.unit));
+    append_if_known(out, "phase", channel.phase);
+    append_if_known(out, "circuit", channel.circuit);
+    if (const auto& ratio = channel.transformer) {
+      fmt::format_to(std::back_inserter(out),
+                     R"(,"transformer":{{"primary":{},"secondary":{},"side":"{}"}})",
+                     ratio->primary, ratio->secondary,
+                     ratio->side == Transformer::Side::primary ? "primary" : "secondary");
+    }
+    out += '}';
   }
 }
 
@@ -127,7 +140,11 @@ void SensorListing::append_json(std::string& out, const Sensor& sensor) const {
   }
   out += R"(},"channels":[)";
   append_channels(out, sensor.schema->channels);
-  out += R"(],"clock":)";
+  out += ']';
+  append_if_known(out, "station", sensor.installation.station);
+  if (const double hertz = sensor.installation.nominal_hertz; hertz > 0)
+    fmt::format_to(to, R"(,"nominal_hz":{})", hertz);
+  out += R"(,"clock":)";
   append_clock(out, sensor, clock_of(sensor.id));
   if (const RejectionReport* rejections = rejections_of(sensor.id)) {
     fmt::format_to(to, R"(,"rejected":{{"status":"{}","count":{},"error":{}}}}})",

@@ -17,6 +17,7 @@ std::unique_ptr<Interposer> network_hook_of(const GatewayOptions& options) {
 CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr catalog)
     : loop_(std::move(loop)),
       hook_(network_hook_of(setup.options)),
+      hooks_(setup.options.hooks),
       patience_(setup.options.patience),
       core_(hook_ ? *hook_ : static_cast<Interposer&>(carriers_), observed(std::move(setup)),
             std::move(catalog), loop_->now()) {
@@ -67,6 +68,7 @@ void CoreThread::add_metrics(Metrics& metrics) const {
                 number(status.groups_standing_by));
   metrics.gauge("gateway_wall_clock_error_seconds", "The wall clock minus the gateway's own",
                 std::chrono::duration<double>(core_.wall_clock_error()).count());
+  if (hooks_ != nullptr && hooks_->metrics) hooks_->metrics(metrics);
 }
 
 // ---- On the gateway's thread ----
@@ -201,6 +203,8 @@ GatewayReport CoreThread::report(const Dataset& dataset) {
   for (std::optional next = SensorId{0}; next;) {
     next = loop_->call([&] { return core_.report_clocks(*next, report.clocks); });
   }
+  if (hooks_ != nullptr && hooks_->alarms)
+    std::ranges::move(hooks_->alarms(), std::back_inserter(report.alarms));
   report.rejections = rejections.report(dataset);
   if (std::chrono::abs(wall_error) >= wall_error_max) {
     report.alarms.push_back(fmt::format(

@@ -61,6 +61,7 @@ class CoreThread final : private Machine {
   std::unique_ptr<EventLoop> loop_;
   Carriers carriers_{*loop_};
   std::unique_ptr<Interposer> hook_;  // Above the carriers, so that it sees every message.
+  const Hooks* hooks_;
   Duration patience_;
   Inbox inbox_;
   RejectionTally rejections_;

@@ -5,86 +5,90 @@
 namespace freezeframe::devices {
 namespace {
 
-constexpr std::size_t offers_at_once = 256;
-
-// A key follows from the frame's time alone. So a frame that comes twice is stored once, and a
-// restarted or standby gateway gives it the same key.
-//
-// A leap second repeats a second's numbers, so it is a session of its own, between those of its two
-// days. A time far ahead goes to the lowest session, lest every later key seem to be an old one.
-std::uint32_t session_of(const c37::FrameTime& when, Instant arrival, ClockKind clock) {
-  const Duration time = when.time.time_since_epoch();
-  const bool far_ahead = time > arrival.time_since_epoch() + Measurement::delay_max;
-  if (far_ahead && clock == ClockKind::trusted) return 0;
-  return 2 * (time / 24h + 1) + ((when.flags & flag::leap_second) != 0 ? 1 : 0);
+bool is_same(const SensorSpec& one, const SensorSpec& other) {
+  return one.name == other.name && one.channels == other.channels && one.tags == other.tags &&
+         one.timing == other.timing && one.installation == other.installation;
 }
 
 }  // namespace
 
-void Offers::open(Intake& intake, Instant now) {
-  intake_ = &intake;
-  now_ = now;
+Device::Device(DeviceSettings given, LinkHost& host, Router& router, Duration measuring_time)
+    : settings(std::move(given)),
+      label(settings.label()),
+      link(settings, host, *this),
+      router_(router),
+      measuring_time_(measuring_time) {}
+
+PmuFacts Device::describe(const c37::Pmu& pmu) const {
+  SensorSpec spec = sensor_of(pmu, config->rate());
+  if (!settings.name.empty())
+    spec.name = settings.name + (config->pmus.size() == 1 ? "" : "/" + spec.name);
+  spec.tags.insert(spec.tags.end(), settings.tags.begin(), settings.tags.end());
+  if (std::ranges::count(spec.tags, origin_tag, &Tag::key) == 0)
+    spec.tags.push_back({std::string(origin_tag), settings.label_from(link.sender())});
+  spec.timing.clock = settings.clock;
+  spec.timing.path_delay = settings.path_delay;
+  return {std::move(spec), label, config->data_rate};
 }
 
-std::pair<Offer&, std::uint8_t*> Offers::add(std::size_t size, Instant arrival) {
-  if (offers_.size() == offers_at_once || used_ + size > values_.size()) flush();
-  std::uint8_t* values = values_.data() + std::exchange(used_, used_ + size);
-  offers_.push_back({.values = {values, size}, .waited = std::max<Duration>(now_ - arrival, 0s)});
-  return {offers_.back(), values};
-}
-
-void Offers::flush() {
-  if (!offers_.empty()) intake_->offer(offers_);
-  offers_.clear();
-  used_ = 0;
-}
-
+// A configuration that no frame follows makes no sensor.
 void Device::on_config(const c37::ConfigPtr& changed) {
-  offer_waiting();
-  waiting_.release([&](const c37::Frame&, Instant) { ++unadmitted; });
+  if (config && config->data_rate != changed->data_rate) missing.restart();
   config = changed;
+  routed_ = false;
+}
+
+// A PMU that is described as before keeps its route, so it never waits for another's new sensor.
+void Device::find_routes() {
+  std::vector<RoutePtr> routes;
+  for (const c37::Pmu& pmu : config->pmus) {
+    PmuFacts facts = describe(pmu);
+    const auto kept = std::ranges::find_if(
+        routes_, [&](const RoutePtr& route) { return is_same(route->pmu.spec, facts.spec); });
+    routes.push_back(kept != routes_.end() ? *kept : router_.add_route(std::move(facts), losses));
+    if (kept != routes_.end()) routes_.erase(kept);
+  }
+  leave_routes();
+  routes_ = std::move(routes);
+}
+
+void Device::leave_routes() {
+  for (const RoutePtr& route : std::exchange(routes_, {})) route->current = false;
+  router_.note_news();
 }
 
 void Device::on_data(const c37::Frame& frame, Instant arrival) {
-  ++frames;
-  if (!admission_.config) {
-    const auto [time, flags] = time_of(frame, config->time_base);
-    const std::uint32_t all =
-        flags | c37::flags_of(c37::load_big<std::uint16_t>(frame.body.data()));
-    measurement.add(time, arrival, (all & flag::unlocked) != 0, *config);
-  } else if (wants_admission()) {
-    unadmitted += waiting_.add(frame, arrival);
-  } else if (arrival >= admission_.from) {
-    offer_waiting();
-    offer(frame, arrival);
-  }
-}
-
-void Device::admit(Admission admission) {
-  if (admission.config == config) admission_ = std::move(admission);
-}
-
-std::optional<Instant> Device::offer_waiting() {
-  if (!wants_admission())
-    waiting_.release([&](const c37::Frame& frame, Instant arrival) { offer(frame, arrival); });
-  return waiting_.first_arrival();
-}
-
-void Device::offer(const c37::Frame& frame, Instant arrival) {
+  if (!std::exchange(routed_, true)) find_routes();
   const c37::FrameTime when = time_of(frame, config->time_base);
-  const std::uint32_t session = session_of(when, arrival, settings.clock);
-  const std::uint64_t number = report_number(when.time, config->data_rate);
   const std::uint8_t* from = frame.body.data();
-  auto target = admission_.targets.begin();
+  auto route = routes_.begin();
+  locked = true;
   for (const c37::Pmu& pmu : config->pmus) {
-    auto [offer, values] = offers_.add(target->values_size, arrival);
-    offer.key = {target->sensor, session,
-                 target->counted ? number : when.time.time_since_epoch().count()};
-    offer.time = when.time;
-    offer.flags = when.flags | c37::flags_of(decode(pmu, from, values));
+    const std::uint32_t flags = c37::flags_of(c37::load_big<std::uint16_t>(from), when.flags);
+    locked = locked && (flags & flag::unlocked) == 0;
+    if (std::uint8_t* values = router_.add(**route++, {when.time, arrival, flags}))
+      decode(pmu, from, values);
     from += pmu.data_size();
-    ++target;
   }
+  ++frames;
+  last_arrival = arrival;
+  last_delay = arrival.time_since_epoch() - when.time.time_since_epoch();
+  if (config->data_rate != 0 && (when.flags & flag::leap_second) == 0)
+    missing.add(report_number(when.time, config->data_rate), last_delay, config->period());
+  if (measuring_) [[unlikely]] {
+    measurement.add(when.time, arrival, !locked);
+    measuring_ = measurement.span() + 2 * config->period() < measuring_time_;
+    if (!measuring_) router_.note_news();
+  }
+}
+
+void Device::change_sender(const std::string& host) {
+  for (const RoutePtr& route : routes_) router_.shut(*route, Route::State::refused);
+  leave_routes();
+  link.change_sender(host);
+  missing.restart();
+  measurement = {};
+  measuring_ = true;
 }
 
 }  // namespace freezeframe::devices

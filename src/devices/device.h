@@ -1,73 +1,54 @@
-// Turns one device's frames into offers, once the gateway has taken on its sensors.
+// Turns one device's frames into records on its PMUs' routes, and keeps count of them.
 #pragma once
 
 #include "devices/link.h"
 #include "devices/measurement.h"
-#include "freezeframe/offer.h"
+#include "devices/missing_frames.h"
+#include "devices/route.h"
 
 namespace freezeframe::devices {
 
-// Offers on their way to an intake, with the memory for their values.
-class Offers {
- public:
-  void open(Intake& intake, Instant now);
-
-  // Gives room for `size` bytes of values, to be filled before the next call.
-  std::pair<Offer&, std::uint8_t*> add(std::size_t size, Instant arrival);
-  void flush();
-
- private:
-  Intake* intake_ = nullptr;
-  Instant now_;
-  std::vector<Offer> offers_;
-  Bytes values_ = Bytes(values_size_max);
-  std::size_t used_ = 0;
-};
-
-// Where one configuration's records go.
-struct Admission {
-  struct Target {
-    SensorId sensor{};
-    std::size_t values_size = 0;
-    bool counted = false;  // Its sequence numbers count reports; otherwise they are its times.
-  };
-
-  c37::ConfigPtr config;
-  std::vector<Target> targets;  // One for each PMU.
-  Instant from;                 // Frames that arrived earlier are stamped behind the frontier.
-};
+// The tag that says which device a sensor was last heard from.
+constexpr std::string_view origin_tag = "device";
 
 class Device : public c37::StreamDecoder::Listener {
  public:
-  Device(DeviceSettings settings, Offers& offers)
-      : settings(std::move(settings)), offers_(offers) {}
+  Device(DeviceSettings given, LinkHost& host, Router& router, Duration measuring_time);
 
   void on_config(const c37::ConfigPtr& config) override;
   void on_data(const c37::Frame& frame, Instant arrival) override;
 
-  // Whether its configuration is known, and has not been admitted.
-  bool wants_admission() const { return config && config != admission_.config; }
+  // Discards what its present sender has sent, and hears only this host.
+  void change_sender(const std::string& host);
 
-  // Ignored if the configuration has changed again.
-  void admit(Admission admission);
-
-  // Offers the frames that waited for admission, if it has come. Otherwise gives the arrival of the
-  // first of them.
-  std::optional<Instant> offer_waiting();
+  // Whether its frames are coming, and can be read.
+  bool up() const { return frames > 0 && link.trouble().empty(); }
+  bool measured() const { return !measuring_; }
+  const std::vector<RoutePtr>& routes() const { return routes_; }
 
   const DeviceSettings settings;
-  std::unique_ptr<Link> link;
+  const std::string label;
+  Link link;
   c37::ConfigPtr config;
-  Measurement measurement;  // Of the frames before its first admission.
+  Measurement measurement;  // Of its first frames.
+  MissingFrames missing;
+  RouteLosses losses;
   std::uint64_t frames = 0;
-  std::uint64_t unadmitted = 0;  // Frames dropped after a change, for want of a sensor.
+  Instant last_arrival;
+  Duration last_delay{};  // Arrival minus the frame's time.
+  bool locked = false;    // As every PMU in the last frame said.
+  std::string too_slow;   // Why the lateness cannot take its records, with the remedy.
 
  private:
-  void offer(const c37::Frame& frame, Instant arrival);
+  PmuFacts describe(const c37::Pmu& pmu) const;
+  void find_routes();
+  void leave_routes();
 
-  Offers& offers_;
-  Admission admission_;
-  c37::HeldFrames waiting_{8 << 20};
+  Router& router_;
+  std::vector<RoutePtr> routes_;  // One for each PMU.
+  bool routed_ = false;           // They are those of `config`.
+  Duration measuring_time_;
+  bool measuring_ = true;
 };
 
 }  // namespace freezeframe::devices

@@ -1,10 +1,12 @@
-// The `gateway` command: measures each device, fits the dataset's `lateness` to it, and only then
-// takes its records.
+// The `gateway` command. It listens to its devices from its first moment, and keeps what it hears
+// until the cluster takes it.
 #pragma once
 
-#include "admin/admin.h"
-#include "devices/feed.h"
-#include "freezeframe/gateway.h"
+#include <thread>
+
+#include "devices/admission.h"
+#include "devices/device_report.h"
+#include "devices/waiting_files.h"
 
 namespace freezeframe::devices {
 
@@ -12,55 +14,58 @@ class DeviceGateway {
  public:
   struct Totals {
     GatewayStatus records;
-    std::uint64_t damaged_frames = 0;
-    std::uint64_t dropped_frames = 0;  // With no configuration, or no sensor.
+    LinkLosses frames;
+    RouteLosses unoffered;
+    std::uint64_t missing_frames = 0;
+    std::uint64_t kept = 0;  // Records left on disk for the next run.
+    Result<> finished;
   };
 
   // Starts to listen to the devices.
   static Result<std::unique_ptr<DeviceGateway>> open(const std::string& cluster_file,
                                                      GatewaySettings settings);
+  ~DeviceGateway() { stop_keeper(); }
 
-  // Call every few milliseconds. It admits devices that have been measured or have changed, and may
-  // block on the directory meanwhile. Before `ready`, a device that cannot be admitted is an error;
-  // afterwards it is logged and tried again, since the others' records must go on.
+  // Call every few milliseconds. It may block on the cluster. It fails only if no device can be
+  // recorded until an operator acts, and `finish` should still be called then.
   Result<> step();
 
-  // Every device that answered is admitted, and each frame from now on is offered.
-  bool ready() const;
+  // Every device that answered has been measured, and each frame from now on is offered on time.
+  bool ready() const { return ready_; }
 
-  std::size_t devices_admitted() const;
-  std::size_t sensors() const { return owners_.size(); }
-  Duration lateness() const { return lateness_; }
+  // Only once it is ready.
+  std::size_t devices_admitted();
+  std::size_t sensors() const { return admission_->sensors(); }
+  Duration lateness() const { return admission_->lateness(); }
 
-  Result<Totals> finish();
+  Totals finish();
 
  private:
-  struct Candidate {
-    std::size_t device = 0;
-    c37::ConfigPtr config;
-    Measurement measurement;
-  };
-
-  std::vector<Candidate> candidates();
-  Result<> admit(const std::vector<Candidate>& candidates);
-  Result<> fit_lateness(const Dataset& dataset, const Candidate& candidate);
-  SensorSpec sensor_for(const Dataset& dataset, const Candidate& candidate, const c37::Pmu& pmu);
+  Result<> connect();
+  bool all_devices(bool (*test)(const Device&));
+  void keep(const std::stop_token& stop);
+  void store_waiting(Duration waited);
+  void stop_keeper();
   void log_rejections(const Verdicts& verdicts);
 
+  std::string cluster_file_;
   GatewaySettings settings_;
   std::unique_ptr<Admin> admin_;
   std::unique_ptr<Feed> feed_;
+  std::unique_ptr<WaitingFiles> files_;  // The keeper's, while it runs.
+  bool storing_fails_ = false;           // Likewise.
+  Hooks hooks_;
 
-  std::map<std::string, std::size_t> owners_;  // The device of each sensor.
-  std::map<std::string, SensorSpec> specs_;    // Of those sensors.
-  std::vector<bool> admitted_;                 // By device.
-  std::vector<Uptime> retry_at_;               // By device.
-  Duration lateness_{};
   Uptime opened_;
-  std::optional<Instant> ready_at_;
+  Uptime connected_ = never;
+  bool ready_ = false;
   std::map<std::pair<SensorId, Verdict>, Uptime> quiet_until_;  // The gateway's thread owns it.
+  std::atomic<const Gateway*> explainer_ = nullptr;
 
-  std::unique_ptr<Gateway> gateway_;  // Last, since its thread uses the rest until it is destroyed.
+  std::unique_ptr<Gateway> gateway_;  // Its thread uses all of the above until it is destroyed.
+  std::unique_ptr<Admission> admission_;
+  std::atomic<bool> polled_ = false;  // By the gateway.
+  std::jthread keeper_;               // Listens until then, and puts on disk whatever has to wait.
 };
 
 }  // namespace freezeframe::devices

@@ -1,58 +1,100 @@
 #include "devices/feed.h"
 
-#include "runtime/clock.h"
 #include "runtime/socket.h"
 
 namespace freezeframe::devices {
 namespace {
 
 constexpr Duration poll_period = 1ms;
-constexpr Duration tick_period = 5ms;
+constexpr Duration tick_period = 20ms;
 
-// After a change of configuration, the frontier waits this long for the new sensor. It is a silent
-// gateway's grace.
-constexpr Duration admission_wait_max = 500ms;
+// After a pause every socket is full, and a gateway that read them in one turn would seem silent.
+constexpr Duration reading_time_max = 1ms;
 
 // A poller gives at most 1,024 sockets at a time, and a device has one or two.
 constexpr std::size_t devices_per_wait = 512;
 
 }  // namespace
 
-Result<std::unique_ptr<Feed>> Feed::open(const std::vector<DeviceSettings>& settings) {
+Feed::Feed(std::unique_ptr<runtime::Poller> poller, Limits limits)
+    : host_{std::move(poller)}, state_{Router(limits.queued_bytes_max)} {}
+
+Result<std::unique_ptr<Feed>> Feed::open(const std::vector<DeviceSettings>& settings,
+                                         Limits limits) {
   allow_many_descriptors();
-  auto feed = std::make_unique<Feed>();
-  feed->poller_ = TRY(runtime::Poller::create());
+  std::unique_ptr<Feed> feed(new Feed(TRY(runtime::Poller::create()), limits));
   for (const DeviceSettings& each : settings) {
-    Device& device = *feed->devices_.emplace_back(std::make_unique<Device>(each, feed->offers_));
-    device.link = TRY(Link::open(device.settings, *feed->poller_, device));
+    feed->state_.devices.push_back(
+        std::make_unique<Device>(each, feed->host_, feed->state_.router, limits.measuring_time));
   }
   return feed;
 }
 
 Source::Progress Feed::poll(Instant now, Intake& intake) {
   const std::lock_guard lock(mutex_);
-  const Uptime steady = steady_now();
-  offers_.open(intake, now);
-  Progress progress{now + poll_period};
-  for (std::size_t covered = 0; covered < devices_.size(); covered += devices_per_wait) {
-    poller_->wait(long_ago);
-    poller_->dispatch(steady);
+  if (!host_.clock.follow(now)) {
+    host_.swept = offered_through_ = std::min(offered_through_, now);
+    sweep_began_ = std::min(sweep_began_, now);
+    return {.backlog = true, .offered_through = offered_through_};
   }
-  if (steady >= tick_at_) {
-    tick_at_ = steady + tick_period;
-    for (const auto& device : devices_) device->link->tick(steady);
-  }
-  for (const auto& device : devices_) {
-    const auto waiting_since = device->offer_waiting();
-    if (waiting_since && now - *waiting_since < admission_wait_max) progress.backlog = true;
-  }
-  offers_.flush();
-  return progress;
+  Router& router = state_.router;
+  router.begin(&intake, now);
+  if (router.drain()) offered_through_ = host_.swept;
+  const bool swept = closed_ || sweep(&intake);
+  router.flush();
+  if (router.drained()) offered_through_ = host_.swept = closed_ ? now : host_.swept;
+  return {now + poll_period, !swept || !router.drained(), offered_through_};
 }
 
-void Feed::visit(const std::function<void(std::size_t, Device&)>& each) {
+void Feed::listen() {
   const std::lock_guard lock(mutex_);
-  for (std::size_t index = 0; index < devices_.size(); ++index) each(index, *devices_[index]);
+  state_.router.begin(nullptr, {});
+  while (!closed_ && !sweep(nullptr)) {
+  }
+}
+
+void Feed::close() {
+  listen();  // This may only end a sweep that had begun.
+  listen();
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(closed_, true)) return;
+  state_.router.begin(nullptr, {});
+  for (const auto& device : state_.devices) {
+    device->link.close();
+    device->missing.settle();
+  }
+}
+
+// Reads every link that was readable when the sweep began. False if it has to go on next time.
+bool Feed::sweep(const Intake* intake) {
+  const Uptime began = steady_now();
+  if (host_.readable.empty()) {
+    sweep_began_ = host_.clock.now();
+    for (std::size_t covered = 0; covered < state_.devices.size(); covered += devices_per_wait) {
+      host_.poller->wait(long_ago);
+      host_.poller->dispatch(began);
+    }
+    sweep_began_steady_ = began;
+  }
+  while (next_readable_ < host_.readable.size()) {
+    host_.readable[next_readable_++]->read();
+    if (steady_now() - began > reading_time_max || (intake != nullptr && intake->full())) break;
+  }
+  if (next_readable_ < host_.readable.size()) return false;
+  host_.readable.clear();
+  next_readable_ = 0;
+  host_.swept = sweep_began_;
+  // A link that had nothing then was silent until then, however long this process has paused since.
+  if (sweep_began_steady_ >= tick_at_) {
+    tick_at_ = sweep_began_steady_ + tick_period;
+    for (const auto& device : state_.devices) device->link.tick(sweep_began_steady_);
+  }
+  return true;
+}
+
+Instant Feed::now() {
+  const std::lock_guard lock(mutex_);
+  return host_.clock.now();
 }
 
 }  // namespace freezeframe::devices

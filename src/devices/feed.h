@@ -9,19 +9,52 @@ namespace freezeframe::devices {
 
 class Feed : public Source {
  public:
-  static Result<std::unique_ptr<Feed>> open(const std::vector<DeviceSettings>& settings);
+  struct Limits {
+    Duration measuring_time{};
+    std::size_t queued_bytes_max = 0;
+  };
+
+  // What other threads may see and change, through `visit`.
+  struct State {
+    Router router;
+    std::vector<std::unique_ptr<Device>> devices;
+    RouteLosses inherited;  // Of records that an earlier run left waiting.
+  };
+
+  static Result<std::unique_ptr<Feed>> open(const std::vector<DeviceSettings>& settings,
+                                            Limits limits);
 
   Progress poll(Instant now, Intake& intake) override;
 
-  // For other threads. It holds up the gateway, so it must be quick.
-  void visit(const std::function<void(std::size_t index, Device& device)>& each);
+  // In place of `poll`, while there is no gateway: reads what has arrived, and lets it wait.
+  void listen();
+
+  // Reads what has arrived by now, and no more. What it has read can still be polled.
+  void close();
+
+  // It holds up the gateway, so it must be quick.
+  template <class Task>
+  auto visit(Task task) {
+    const std::lock_guard lock(mutex_);
+    return task(state_);
+  }
+
+  Instant now();
 
  private:
+  Feed(std::unique_ptr<runtime::Poller> poller, Limits limits);
+
+  bool sweep(const Intake* intake);
+
   std::mutex mutex_;
-  std::unique_ptr<runtime::Poller> poller_;
-  Offers offers_;
-  std::vector<std::unique_ptr<Device>> devices_;
+  LinkHost host_;
+  State state_;
+  std::size_t next_readable_ = 0;  // Of a sweep that is under way.
+  Instant sweep_began_;
+  Uptime sweep_began_steady_;
+  Instant offered_through_ = beginning_of_time;
   Uptime tick_at_ = long_ago;
+  bool closed_ = false;
 };
 
 }  // namespace freezeframe::devices

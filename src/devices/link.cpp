@@ -1,7 +1,5 @@
 #include "devices/link.h"
 
-#include "devices/datagrams.h"
-#include "runtime/clock.h"
 #include "runtime/log.h"
 #include "runtime/socket.h"
 
@@ -9,11 +7,11 @@ namespace freezeframe::devices {
 namespace {
 
 // A device that sends unasked repeats its configuration once a minute: this holds that minute of
-// a large concentrator.
-constexpr std::size_t held_bytes_max = 8 << 20;
+// a concentrator of 200 PMUs.
+constexpr std::size_t held_bytes_max = 64 << 20;
 
 // As much as a socket can hold, so that all that has arrived is read, but a flood ends the turn.
-constexpr std::size_t bytes_per_turn_max = 8 << 20;
+constexpr std::size_t bytes_per_turn_max = receive_buffer_size;
 constexpr std::size_t read_cost_min = 512;
 constexpr std::size_t garbage_cost = 128;  // Times its size: one full read of it ends the turn.
 
@@ -21,137 +19,267 @@ constexpr Duration ask_again_after = 500ms;
 constexpr Duration silence_max = 3s;
 constexpr Duration redial_after_min = 20ms;
 constexpr Duration redial_after_max = 1s;
+constexpr Duration config3_follows_within = 40ms;
+constexpr Duration count_drops_every = 1s;
 constexpr std::uint16_t usual_stream = 1;
+constexpr std::size_t refused_senders_max = 16;
 
 }  // namespace
 
-Link::Link(const DeviceSettings& settings, runtime::Poller& poller,
-           c37::StreamDecoder::Listener& listener)
+Link::Link(const DeviceSettings& settings, LinkHost& host, c37::StreamDecoder::Listener& listener)
     : settings_(settings),
-      poller_(poller),
-      decoder_(listener, held_bytes_max, settings.encoding),
+      host_(host),
+      listener_(listener),
+      decoder_(std::make_unique<c37::StreamDecoder>(listener, held_bytes_max, settings.encoding)),
       stream_(settings.id),
-      quiet_since_(steady_now()) {}
+      quiet_since_(steady_now()),
+      usable_at_(quiet_since_) {}
 
-Result<std::unique_ptr<Link>> Link::open(const DeviceSettings& settings, runtime::Poller& poller,
-                                         c37::StreamDecoder::Listener& listener) {
-  std::unique_ptr<Link> link(new Link(settings, poller, listener));
-  if (settings.address) link->peer_ = TRY(resolve(*settings.address));
-  if (settings.udp || settings.listen) {
-    std::optional<SocketAddress> local;
-    if (settings.listen) local = TRY(resolve(*settings.listen));
-    link->udp_ = TRY(open_datagrams(local, link->peer_));
-    TRY(poller.watch(link->udp_.get(), EPOLLIN, [self = link.get()](std::uint32_t) {
-      self->read(self->udp_, self->datagrams_);
-    }));
-  }
-  return link;
-}
-
-Link::~Link() {
-  // Over UDP a device cannot tell that nobody listens. A fixed port may have other listeners.
-  if (settings_.udp && !settings_.listen && started_) send(c37::CommandCode::stop);
-  if (tcp_) poller_.unwatch(tcp_.get());
-  if (udp_) poller_.unwatch(udp_.get());
-}
+Link::~Link() { close_sockets(); }
 
 void Link::tick(Uptime now) {
+  if (!find_places(now)) return;
+  if (pending_ && now >= pending_->until) {
+    const c37::Frame frame = std::exchange(pending_, {})->frame;
+    decode(frame, host_.clock.now());
+  }
+  if (udp_ && now >= count_drops_at_) {
+    count_drops_at_ = now + count_drops_every;
+    count_kernel_drops();
+  }
+  const Duration patience = silence_max + 2 * decoder_->period();
   if (std::exchange(heard_, false)) {
     quiet_since_ = now;
     redial_after_ = {};
-    refusal_.clear();
-    report("");
+    if (!decoder_->wants_config()) {
+      usable_at_ = now;
+      refusal_.clear();
+      report("");
+    } else if (settings_.address && now - usable_at_ > patience) {
+      report(explain_silence());
+    }
   }
-  if (peer_ && !settings_.udp && !tcp_) {
+  if (settings_.address && !settings_.udp && !tcp_) {
     if (now >= dial_at_) dial(now);
-  } else if (now - quiet_since_ > silence_max + 2 * decoder_.period()) {
+  } else if (now - quiet_since_ > patience) {
     quiet_since_ = now;
     hang_up(explain_silence());
-  } else if (settings_.udp || connected_) {
+  } else {
     ask(now);
   }
 }
 
+// Names are looked up again for as long as there is trouble, since the device may have moved.
+bool Link::find_places(Uptime now) {
+  if (places_ && trouble_.empty()) return true;
+  if (!looking_up_.valid() && now >= look_up_at_)
+    looking_up_ = look_up_places(settings_, look_ups_++);
+  if (!looking_up_.valid() || looking_up_.wait_for(0s) != std::future_status::ready)
+    return places_.has_value();
+  look_up_at_ = now + (tcp_ || udp_ ? silence_max : redial_after_max);
+  const Result<Places> found = looking_up_.get();
+  if (!found) {
+    if (!places_) report(found.error().message);
+  } else if (*found != places_ && !connected_ && !heard_) {
+    const Result<> opened = open_udp(*found);
+    places_ = opened ? std::optional(*found) : std::nullopt;
+    if (!opened) report(opened.error().message);
+    quiet_since_ = now;
+  }
+  return places_.has_value();
+}
+
+Result<> Link::open_udp(const Places& places) {
+  if (!settings_.udp && !settings_.listen) return {};
+  close_udp();
+  Descriptor socket = TRY(open_datagrams(places.local, places.sender, settings_.interface));
+  TRY(host_.poller->watch(socket.get(), EPOLLIN, [this](std::uint32_t) { on_readable(); }));
+  udp_ = std::move(socket);
+  socket_drops_ = 0;
+  const std::size_t room = receive_buffer_of(udp_);
+  if (room < receive_buffer_size && !std::exchange(buffer_capped_, true)) {
+    log_event(Level::warning, "receive_buffer_capped",
+              {{"device", settings_.label()},
+               {"why", fmt::format("the kernel holds only {} bytes of its datagrams while the "
+                                   "gateway is paused: run `sysctl net.core.rmem_max={}`",
+                                   room, receive_buffer_size)}});
+  }
+  return {};
+}
+
 void Link::dial(Uptime now) {
   quiet_since_ = now;
-  Result<Descriptor> socket = begin_connect(peer_.value_or(SocketAddress()));
+  Result<Descriptor> socket = begin_connect(*places_->peer);
   if (!socket) return hang_up(socket.error().message);
   tcp_ = std::move(*socket);
   note_arrival_times(tcp_);
-  const Result<> watched = poller_.watch(tcp_.get(), EPOLLOUT, [this](std::uint32_t) {
-    connected_ ? read(tcp_, segments_) : on_connected();
-  });
+  const Result<> watched = host_.poller->watch(
+      tcp_.get(), EPOLLOUT, [this](std::uint32_t) { connected_ ? on_readable() : on_connected(); });
   if (!watched) hang_up(watched.error().message);
 }
 
 void Link::on_connected() {
-  const Result<> done = finish_connect(tcp_, peer_.value_or(SocketAddress()));
+  const Result<> done =
+      finish_connect(tcp_, places_.value_or(Places()).peer.value_or(SocketAddress()));
   if (!done) return hang_up(done.error().message);
   connected_ = true;
-  poller_.change(tcp_.get(), EPOLLIN);
+  host_.poller->change(tcp_.get(), EPOLLIN);
+  ask(steady_now());
+}
+
+void Link::on_readable() {
+  if (!std::exchange(listed_, true)) host_.readable.push_back(this);
+}
+
+void Link::close_tcp() {
+  if (tcp_) host_.poller->unwatch(tcp_.get());
+  tcp_ = {};
+  connected_ = false;
+}
+
+void Link::close_udp() {
+  if (!udp_) return;
+  count_kernel_drops();
+  host_.poller->unwatch(udp_.get());
+  udp_ = {};
+}
+
+void Link::close_sockets() {
+  // Over UDP a device cannot tell that nobody listens. A fixed port may have other listeners.
+  if (udp_ && settings_.udp && !settings_.listen && started_) send(c37::CommandCode::stop);
+  close_tcp();
+  close_udp();
 }
 
 void Link::hang_up(std::string why) {
   report(std::move(why));
-  if (!peer_) return;
-  if (tcp_) poller_.unwatch(tcp_.get());
-  tcp_ = {};
+  if (!settings_.address) return;
+  close_tcp();
   segments_.end();
-  while (const auto frame = segments_.next()) take(*frame, wall_now());
-  connected_ = started_ = heard_ = false;
-  decoder_.doubt();
+  while (const auto frame = segments_.next()) {
+    if (is_own(*frame, {})) take(*frame, host_.clock.now());
+  }
+  asked_ = started_ = heard_ = false;
+  decoder_->doubt();
   redial_after_ = std::clamp(2 * redial_after_, redial_after_min, redial_after_max);
   dial_at_ = steady_now() + redial_after_;
   ask_at_ = long_ago;
 }
 
-void Link::read(const Descriptor& socket, c37::FrameCutter& cutter) {
+void Link::read() {
+  listed_ = false;
+  if (drained_) drained_at_ = std::max(drained_at_, host_.swept);
+  drained_ = !connected_ || read(tcp_, segments_, drained_at_);
+  drained_ = (!udp_ || read(udp_, datagrams_, drained_at_)) && drained_;
+  if (decoder_->wants_config() || !started_) ask(steady_now());
+}
+
+// False if more is waiting.
+bool Link::read(const Descriptor& socket, c37::FrameCutter& cutter, Instant not_before) {
   const bool is_tcp = &socket == &tcp_;
-  std::array<std::uint8_t, 1 << 16> buffer;
   for (std::size_t spent = 0; spent < bytes_per_turn_max;) {
-    const Received received = receive(socket, buffer);
-    if (received.size < 0 && (errno == EAGAIN || errno == EINTR)) return;
+    const Received received = receive(socket, host_.buffer);
+    if (received.size < 0 && (errno == EAGAIN || errno == EINTR)) return true;
     if (received.size <= 0 && is_tcp) {
-      return hang_up(received.size == 0 ? "it closed the connection"
-                                        : fail_errno("read", "from it").value().message);
+      hang_up(received.size == 0 ? "it closed the connection"
+                                 : fail_errno("read", "from it").value().message);
+      return true;
     }
     if (received.size < 0) {
       refusal_ = fail_errno("reach", "it").value().message;
-      return;
+      return false;
     }
     const auto size = static_cast<std::size_t>(received.size);
-    const Instant arrival = received.arrival ? *received.arrival : wall_now();
-    cutter.feed(ByteSpan(buffer).first(size));
+    const Instant arrival = host_.clock.arrival_of(received.arrival, not_before);
+    cutter.feed(ByteSpan(host_.buffer).first(size));
     if (!is_tcp) cutter.end();
-    while (const auto frame = cutter.next()) take(*frame, arrival);
-    if (is_tcp && size < buffer.size()) return;
+    while (const auto frame = cutter.next()) {
+      if (is_own(*frame, received.sender)) take(*frame, arrival);
+    }
+    if (is_tcp && size < host_.buffer.size()) return true;
     if (!cutter.in_step()) spent += garbage_cost * size;
     spent += std::max(size, read_cost_min);
   }
+  return false;
 }
 
-void Link::take(const c37::Frame& frame, Instant arrival) {
-  if (frame.kind == c37::FrameKind::command) return;
-  if (!stream_) ask_at_ = long_ago;  // It may have ignored commands that had the wrong IDCODE.
+bool Link::is_own(const c37::Frame& frame, const SocketAddress& from) {
+  if (frame.kind == c37::FrameKind::command) return false;
   if (frame.stream != stream_.value_or(frame.stream)) {
     if (refusal_.empty())
       refusal_ = fmt::format("it sends stream {}, not {}", frame.stream, stream_.value_or(0));
-    return;
+    // Picking one stream out of a group is what an `id` is for.
+    if (settings_.id && places_ && places_->local && is_multicast(*places_->local)) return false;
   }
+  bool own = frame.stream == stream_.value_or(frame.stream);
+  if (settings_.hears_any_host() && !same_host(from, last_from_)) {
+    const std::string host = host_of(from);
+    if (own && sender_.empty()) sender_ = host;
+    if (host == sender_) {
+      last_from_ = from;
+    } else {
+      own = false;
+      if (refused_senders_.size() < refused_senders_max && refused_senders_.insert(host).second)
+        log_event(Level::warning, "sender_refused",
+                  {{"device", settings_.label()}, {"host", host}});
+    }
+  }
+  losses_.foreign += own ? 0 : 1;
+  return own;
+}
+
+void Link::change_sender(const std::string& host) {
+  losses_.foreign += decoder_->held();
+  losses_.undescribed += decoder_->dropped();
+  losses_.damaged += decoder_->mistimed();
+  decoder_ = std::make_unique<c37::StreamDecoder>(listener_, held_bytes_max, settings_.encoding);
+  refused_senders_.erase(host);
+  refused_senders_.insert(std::exchange(sender_, host));
+  last_from_ = {};
+  stream_ = settings_.id;
+  config2_.clear();
+  pending_.reset();
+}
+
+void Link::take(const c37::Frame& frame, Instant arrival) {
+  if (!stream_) ask_at_ = long_ago;  // It may have ignored commands that had the wrong IDCODE.
   stream_ = frame.stream;
-  if (const Result<> taken = decoder_.take(frame, arrival); !taken)
+  heard_ = heard_ || frame.kind == c37::FrameKind::data;
+  has_config3_ = has_config3_ || frame.kind == c37::FrameKind::config3;
+  // Only a CFG-3 has the scales, so no frame is read by a CFG-2 that one may be about to follow.
+  if (frame.kind == c37::FrameKind::config2 && !std::ranges::equal(frame.body, config2_)) {
+    const bool may_follow = has_config3_ || config2_.empty() || pending_;
+    config2_.assign(frame.body.begin(), frame.body.end());
+    if (may_follow) {
+      pending_ = {frame, steady_now() + config3_follows_within};
+      pending_->frame.body = config2_;
+      decoder_->doubt();
+    }
+  }
+  if (frame.kind != c37::FrameKind::config2 || !pending_) decode(frame, arrival);
+}
+
+void Link::decode(const c37::Frame& frame, Instant arrival) {
+  if (const Result<> taken = decoder_->take(frame, arrival); !taken)
     refusal_ = taken.error().message;
-  heard_ = heard_ || (frame.kind == c37::FrameKind::data && (!decoder_.wants_config() || !peer_));
 }
 
 // Commands have no answer and may be lost, so each is repeated until it has had its effect.
 void Link::ask(Uptime now) {
-  if (decoder_.wants_config()) {
+  if (!connected_ && !(settings_.udp && udp_)) return;
+  const bool silent = now - quiet_since_ > ask_again_after + 2 * decoder_->period();
+  if (decoder_->wants_config() && !pending_) {
     if (now < ask_at_) return;
     send(settings_.config3 ? c37::CommandCode::config3 : c37::CommandCode::config2);
     ask_at_ = now + ask_again_after;
-  } else if (!started_ ||
-             (now >= ask_at_ && now - quiet_since_ > ask_again_after + 2 * decoder_.period())) {
+    // Some devices give their configuration only as they start, or once a minute while they run.
+    if (std::exchange(asked_, true) && (!started_ || silent)) {
+      send(c37::CommandCode::start);
+      started_ = true;
+    }
+    return;
+  }
+  if (std::exchange(asked_, false) || !started_ || (now >= ask_at_ && silent)) {
     send(c37::CommandCode::start);
     started_ = true;
     ask_at_ = now + ask_again_after;
@@ -163,18 +291,40 @@ void Link::ask(Uptime now) {
 void Link::send(c37::CommandCode code) {
   Bytes frame;
   append_command(frame, stream_.value_or(usual_stream), code, wall_now());
-  if (settings_.udp && peer_) {
-    ::sendto(udp_.get(), frame.data(), frame.size(), 0, peer_->get(), peer_->size);
+  if (settings_.udp && places_ && places_->peer) {
+    ::sendto(udp_.get(), frame.data(), frame.size(), 0, places_->peer->get(), places_->peer->size);
   } else {
     ::send(tcp_.get(), frame.data(), frame.size(), MSG_NOSIGNAL);
   }
 }
 
+void Link::count_kernel_drops() {
+  const std::uint32_t drops = drops_of(udp_);
+  const std::uint32_t more = drops - std::exchange(socket_drops_, drops);
+  if (more == 0) return;
+  losses_.kernel += more;
+  log_event(Level::error, "kernel_dropped",
+            {{"device", settings_.label()}, {"datagrams", std::to_string(more)}});
+}
+
+void Link::close() {
+  if (pending_) decode(std::exchange(pending_, {})->frame, host_.clock.now());
+  close_sockets();
+  losses_.undescribed += decoder_->held();
+}
+
+LinkLosses Link::losses() const {
+  LinkLosses all = losses_;
+  all.damaged += segments_.damaged() + datagrams_.damaged() + decoder_->mistimed();
+  all.undescribed += decoder_->dropped();
+  return all;
+}
+
 std::string Link::explain_silence() const {
   if (!refusal_.empty()) return refusal_;
   if (tcp_ && !connected_) return "it does not take the connection";
-  if (!peer_) return "nothing arrives";
-  if (!decoder_.wants_config()) return "it has given its configuration, but sends no data";
+  if (!settings_.address) return "nothing arrives";
+  if (!decoder_->wants_config()) return "it has given its configuration, but sends no data";
   return fmt::format(
       "it does not answer a request for CFG-{} of stream {}: if it has another IDCODE, add that to "
       "its address, as in HOST:PORT/241",

@@ -1,8 +1,12 @@
-// Keeps one C37.118 device talking: connects, asks for its configuration, starts its data, and
-// does so again whenever that is needed.
+// Keeps one C37.118 device talking: finds it, connects, asks for its configuration, starts its
+// data, and does so again whenever that is needed.
 #pragma once
 
-#include "devices/settings.h"
+#include <set>
+
+#include "devices/arrival_clock.h"
+#include "devices/datagrams.h"
+#include "devices/places.h"
 #include "formats/c37/stream.h"
 #include "runtime/poller.h"
 
@@ -10,52 +14,116 @@ namespace freezeframe::devices {
 
 namespace c37 = formats::c37;
 
+class Link;
+
+// What all links share.
+struct LinkHost {
+  std::unique_ptr<runtime::Poller> poller;
+  ArrivalClock clock;
+  Instant swept = beginning_of_time;  // Every link that was readable by then has been read.
+  std::vector<Link*> readable;        // A link adds itself, and its `read` is then to be called.
+  Bytes buffer = Bytes(1 << 16);
+};
+
+// Frames that did not reach the listener.
+struct LinkLosses {
+  std::uint64_t damaged = 0;
+  std::uint64_t undescribed = 0;  // No configuration came for them.
+  std::uint64_t foreign = 0;      // From another host, or of another stream.
+  std::uint64_t kernel = 0;       // Datagrams for which the socket had no room.
+};
+
 class Link {
  public:
-  // Looks up names and binds ports, but never waits for the device. The arguments must outlive it.
-  static Result<std::unique_ptr<Link>> open(const DeviceSettings& settings, runtime::Poller& poller,
-                                            c37::StreamDecoder::Listener& listener);
+  // The arguments must outlive it. Nothing happens until the first `tick`.
+  Link(const DeviceSettings& settings, LinkHost& host, c37::StreamDecoder::Listener& listener);
   ~Link();
 
-  // Call every few milliseconds, after the poller has dispatched: after a pause of this process,
-  // frames that are waiting must not be taken for silence.
+  // Call every few milliseconds, once all that has arrived has been read: after a pause of this
+  // process, frames that are waiting must not be taken for silence.
   void tick(Uptime now);
 
-  // Why no data is coming, with the remedy. Empty while it is.
+  void read();
+
+  // Lets go of the device for good, and counts the frames that still wait for a configuration.
+  void close();
+
+  // Why no data is coming, with the remedy. Empty while it is, and at first.
   const std::string& trouble() const { return trouble_; }
 
   std::optional<std::uint16_t> stream() const { return stream_; }
-  std::uint64_t damaged() const { return segments_.damaged() + datagrams_.damaged(); }
-  std::uint64_t undescribed() const { return decoder_.dropped(); }
+  LinkLosses losses() const;
+  bool buffer_capped() const { return buffer_capped_; }
+
+  // Where the settings name no host, only the first that is heard counts. Otherwise it is empty.
+  const std::string& sender() const { return sender_; }
+  const std::set<std::string>& refused_senders() const { return refused_senders_; }
+
+  // Forgets the sender and all that it sent, and hears only this host.
+  void change_sender(const std::string& host);
 
  private:
-  Link(const DeviceSettings& settings, runtime::Poller& poller,
-       c37::StreamDecoder::Listener& listener);
+  // A CFG-2 that a CFG-3 may be about to add to.
+  struct PendingConfig {
+    c37::Frame frame;
+    Uptime until;
+  };
 
+  bool find_places(Uptime now);
+  Result<> open_udp(const Places& places);
   void dial(Uptime now);
   void on_connected();
+  void on_readable();
   void hang_up(std::string why);
-  void read(const Descriptor& socket, c37::FrameCutter& cutter);
+  void close_tcp();
+  void close_udp();
+  void close_sockets();
+  bool read(const Descriptor& socket, c37::FrameCutter& cutter, Instant not_before);
+  bool is_own(const c37::Frame& frame, const SocketAddress& from);
   void take(const c37::Frame& frame, Instant arrival);
+  void decode(const c37::Frame& frame, Instant arrival);
   void ask(Uptime now);
   void send(c37::CommandCode code);
+  void count_kernel_drops();
   std::string explain_silence() const;
   void report(std::string trouble);
 
   const DeviceSettings& settings_;
-  runtime::Poller& poller_;
-  std::optional<SocketAddress> peer_;
+  LinkHost& host_;
+  c37::StreamDecoder::Listener& listener_;
+
+  std::optional<Places> places_;
+  std::future<Result<Places>> looking_up_;
+  std::size_t look_ups_ = 0;
+  Uptime look_up_at_ = long_ago;
+
   Descriptor tcp_;
   Descriptor udp_;
   bool connected_ = false;
+  bool listed_ = false;  // Among the readable.
+  bool drained_ = true;
+  Instant drained_at_ = beginning_of_time;
+  bool buffer_capped_ = false;
+  std::uint32_t socket_drops_ = 0;
+  Uptime count_drops_at_ = long_ago;
+
   c37::FrameCutter segments_;
   c37::FrameCutter datagrams_;
-  c37::StreamDecoder decoder_;
+  std::unique_ptr<c37::StreamDecoder> decoder_;
   std::optional<std::uint16_t> stream_;
+  std::string sender_;
+  SocketAddress last_from_;  // An address that is known to be the sender's.
+  std::set<std::string> refused_senders_;
+  Bytes config2_;  // The body of the latest.
+  std::optional<PendingConfig> pending_;
+  bool has_config3_ = false;
+  LinkLosses losses_;
 
-  bool heard_ = false;  // Usable data has come since the last tick.
+  bool heard_ = false;  // Data has come since the last tick.
+  bool asked_ = false;  // For the configuration, which has not come yet.
   bool started_ = false;
   Uptime quiet_since_;
+  Uptime usable_at_;  // When data last came that had a configuration.
   Uptime dial_at_ = long_ago;
   Uptime ask_at_ = long_ago;
   Duration redial_after_{};

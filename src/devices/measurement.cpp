@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "formats/c37/config.h"
+
 namespace freezeframe::devices {
 namespace {
 
@@ -17,18 +19,17 @@ std::uint64_t report_number(SensorTime time, std::int16_t data_rate) {
          (nanos % nanos_per_second * data_rate + nanos_per_second / 2) / nanos_per_second;
 }
 
-void Measurement::add(SensorTime time, Instant arrival, bool unlocked,
-                      const formats::c37::StreamConfig& config) {
+bool is_regular(SensorTime time, std::int16_t data_rate) {
+  const Duration leeway = formats::c37::StreamConfig{.data_rate = data_rate}.period() * 3 / 10;
+  return report_number(time - leeway, data_rate) == report_number(time + leeway, data_rate);
+}
+
+void Measurement::add(SensorTime time, Instant arrival, bool unlocked) {
   if (frames_++ == 0) first_arrival_ = arrival;
   last_arrival_ = arrival;
   unlocked_ = unlocked_ || unlocked;
   if (delays_.size() < delays_max)
     delays_.push_back(arrival.time_since_epoch() - time.time_since_epoch());
-  // A regular time is nowhere near the point at which it would count as another report.
-  const Duration leeway = config.period() * 3 / 10;
-  regular_ = regular_ && config.data_rate != 0 &&
-             report_number(time - leeway, config.data_rate) ==
-                 report_number(time + leeway, config.data_rate);
 }
 
 Duration Measurement::delay(double share) const {

@@ -4,27 +4,25 @@
 #include <vector>
 
 #include "base/host.h"
-#include "formats/c37/config.h"
+#include "gateway/clock/clock_tracker.h"
 
 namespace freezeframe::devices {
 
 // The number of the report that is due nearest to `time`, counting from 1970.
 std::uint64_t report_number(SensorTime time, std::int16_t data_rate);
 
+// Whether the time is nowhere near the point at which it would count as another report.
+bool is_regular(SensorTime time, std::int16_t data_rate);
+
 class Measurement {
  public:
-  // No path is this slow, so a larger delay is an error of the clock.
-  static constexpr Duration delay_max = 2s;
+  static constexpr Duration delay_max = gateway::path_delay_max;
 
-  void add(SensorTime time, Instant arrival, bool unlocked,
-           const formats::c37::StreamConfig& config);
+  void add(SensorTime time, Instant arrival, bool unlocked);
 
   std::size_t frames() const { return frames_; }
   Duration span() const { return last_arrival_ - first_arrival_; }
   bool unlocked() const { return unlocked_; }
-
-  // Whether every frame's time was that of a report at the nominal rate.
-  bool regular() const { return regular_; }
 
   // Of arrival minus sensor time, which includes the error of the clock. `share` is from 0 to 1.
   Duration delay(double share) const;
@@ -42,7 +40,6 @@ class Measurement {
   Instant first_arrival_;
   Instant last_arrival_;
   bool unlocked_ = false;
-  bool regular_ = true;
 };
 
 }  // namespace freezeframe::devices

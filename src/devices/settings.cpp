@@ -1,6 +1,9 @@
 #include "devices/settings.h"
 
+#include <unistd.h>
+
 #include <charconv>
+#include <map>
 #include <set>
 
 #include "formats/characters.h"
@@ -16,6 +19,8 @@ using toml_fields::field;
 
 constexpr std::uint16_t customary_tcp_port = 4712;
 constexpr std::uint16_t customary_udp_port = 4713;
+constexpr std::string_view sender_mark = " from ";
+constexpr std::int64_t spool_bytes_min = 1 << 20;
 
 // The key's text as `parse` reads it, or nothing if there is no such key.
 template <class T>
@@ -30,6 +35,45 @@ Result<Duration> parse_span(std::string_view text) {
   const Duration span = TRY(parse_duration(text));
   if (span.count() < 0) return fail(ErrorCode::invalid, "'{}' is below zero", text);
   return span;
+}
+
+Result<Address> parse_host(const std::string& text) {
+  if (resolve_numeric({text})) return Address{text};
+  if (text.find(':') != std::string::npos || !parse_address(text, customary_udp_port))
+    return fail(ErrorCode::invalid, "{} is not a host's name or address", formats::quote(text));
+  return Address{text};
+}
+
+Result<std::optional<std::uint64_t>> parse_spool_bytes(const toml::table& top) {
+  static const std::map<std::string_view, double> units{
+      {"", 1},  {"kB", 1e3},     {"MB", 1e6},     {"GB", 1e9},     {"TB", 1e12},
+      {"B", 1}, {"KiB", 0x1p10}, {"MiB", 0x1p20}, {"GiB", 0x1p30}, {"TiB", 0x1p40}};
+  const toml::node* node = top.get("spool_bytes");
+  if (node == nullptr) return std::nullopt;
+  double bytes = node->value_or(0.0);
+  if (const auto text = node->value_exact<std::string_view>()) {
+    const char* end = std::from_chars(text->begin(), text->end(), bytes).ptr;
+    const auto unit = units.find(formats::trim({end, text->end()}));
+    bytes *= unit != units.end() ? unit->second : 0;
+  }
+  if (bytes >= spool_bytes_min && bytes < 0x1p63) return static_cast<std::uint64_t>(bytes);
+  return fail_at(node->source(), R"("spool_bytes" is a size of 1 MiB or more, such as "20GB")");
+}
+
+// A service's state folder; or beside the file; or, if that cannot be written, the user's.
+std::filesystem::path default_spool(const std::filesystem::path& file) {
+  const auto variable = [](const char* name) {
+    const char* value = std::getenv(name);
+    return std::string(value != nullptr ? value : "");
+  };
+  if (const std::string state = variable("STATE_DIRECTORY"); !state.empty())
+    return std::filesystem::path(state.substr(0, state.find(':'))) / "spool";
+  std::error_code error;
+  const std::filesystem::path real = std::filesystem::canonical(file, error);
+  if (is_regular_file(real, error) && ::access(real.parent_path().c_str(), W_OK) == 0)
+    return real.parent_path() / "freezeframe-spool";
+  const std::string state = variable("XDG_STATE_HOME");
+  return (state.empty() ? variable("HOME") + "/.local/state" : state) + "/freezeframe/spool";
 }
 
 Result<ClockKind> parse_clock(std::string_view text) {
@@ -56,7 +100,7 @@ Result<std::vector<Tag>> parse_tags(const toml::table& device) {
   return tags;
 }
 
-Result<DeviceSettings> parse_entry(const toml::node& entry) {
+Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& interface) {
   if (const auto text = entry.value_exact<std::string>()) {
     Result<DeviceSettings> device = parse_device(*text);
     return device ? device : fail_at(entry.source(), device.error().message);
@@ -64,14 +108,18 @@ Result<DeviceSettings> parse_entry(const toml::node& entry) {
   if (!entry.is_table())
     return fail_at(entry.source(), "a device is an address in quotes, or a table");
   const toml::table& table = *entry.as_table();
-  TRY(check_keys(table, {"address", "listen", "id", "cfg", "name", "encoding", "tags", "clock",
-                         "path_delay"}));
+  TRY(check_keys(table, {"address", "listen", "from", "interface", "id", "cfg", "name", "encoding",
+                         "tags", "clock", "path_delay"}));
   DeviceSettings device =
       TRY(parsed<DeviceSettings>(table, "address", parse_device)).value_or(DeviceSettings());
   device.listen = TRY(parsed<Address>(
       table, "listen", [](auto text) { return parse_address(text, customary_udp_port); }));
   if (!device.address && !device.listen)
     return fail_at(table.source(), R"(a device needs "address" or "listen")");
+  device.from = TRY(parsed<Address>(table, "from", parse_host));
+  device.interface = TRY(field<std::string>(table, "interface", interface));
+  if (!device.listen && (device.from || table.contains("interface")))
+    return fail_at(table.source(), R"("from" and "interface" need "listen")");
   if (table.contains("id")) {
     const auto id = TRY(field<std::int64_t>(table, "id"));
     if (!std::in_range<std::uint16_t>(id))
@@ -93,8 +141,20 @@ Result<DeviceSettings> parse_entry(const toml::node& entry) {
 
 std::string DeviceSettings::label() const {
   const std::string place = address ? address->text() : listen.value_or(Address()).text();
-  return fmt::format("{}://{}{}", udp || !address ? "udp" : "tcp", place,
-                     id ? fmt::format("/{}", *id) : "");
+  return fmt::format("{}://{}{}{}{}", udp || !address ? "udp" : "tcp", place,
+                     id ? fmt::format("/{}", *id) : "",
+                     !address && !interface.empty() ? " on " + interface : "",
+                     !address && from ? std::string(sender_mark) + from->host : "");
+}
+
+std::string DeviceSettings::label_from(std::string_view sender) const {
+  return sender.empty() ? label() : fmt::format("{}{}{}", label(), sender_mark, sender);
+}
+
+std::pair<std::string_view, std::string_view> split_label(std::string_view label) {
+  const std::size_t mark = label.find(sender_mark);
+  if (mark == std::string_view::npos) return {label, {}};
+  return {label.substr(0, mark), label.substr(mark + sender_mark.size())};
 }
 
 Result<DeviceSettings> parse_device(std::string_view text) {
@@ -116,12 +176,18 @@ Result<DeviceSettings> parse_device(std::string_view text) {
 
 Result<GatewaySettings> parse_settings(std::string_view text, const std::string& path) {
   const toml::table top = TRY(toml_fields::parse_table(text, path));
-  TRY(check_keys(top, {"devices", "dataset", "slot", "standby", "metrics", "correction_max"}));
+  TRY(check_keys(top, {"devices", "dataset", "slot", "standby", "metrics", "correction_max",
+                       "interface", "spool", "spool_bytes"}));
   GatewaySettings settings;
   settings.dataset = TRY(field<std::string>(top, "dataset", ""));
   settings.standby = TRY(field<bool>(top, "standby", false));
   settings.metrics = TRY(field<std::string>(top, "metrics", ""));
   settings.correction_max = TRY(parsed<Duration>(top, "correction_max", parse_span));
+  settings.spool_bytes = TRY(parse_spool_bytes(top));
+  const auto spool = TRY(field<std::string>(top, "spool", ""));
+  settings.spool =
+      spool.empty() ? default_spool(path) : std::filesystem::path(path).parent_path() / spool;
+  const auto interface = TRY(field<std::string>(top, "interface", ""));
 
   const toml::array* list = top["devices"].as_array();
   if (list == nullptr || list->empty()) {
@@ -129,12 +195,20 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
   }
   std::set<std::string> labels;
   for (const toml::node& entry : *list) {
-    const std::string label = settings.devices.emplace_back(TRY(parse_entry(entry))).label();
-    if (!labels.insert(label).second) return fail_at(entry.source(), label + " is listed twice");
+    Result<DeviceSettings> device = parse_entry(entry, interface);
+    if (device && !labels.insert(device->label()).second)
+      device = fail_at(entry.source(), device->label() + " is listed twice");
+    if (device) {
+      settings.devices.push_back(std::move(*device));
+    } else {
+      const std::size_t number = settings.devices.size() + settings.bad_devices.size() + 1;
+      settings.bad_devices.push_back({fmt::format("entry {}", number), device.error().message});
+    }
   }
+  if (labels.empty()) return fail(ErrorCode::invalid, "{}", settings.bad_devices.front().why);
   // A restart must find its former self, and two gateways must not meet by chance. A file's name
   // would let them, so the default follows from the devices.
-  const std::string& first = *labels.begin();
+  const std::string first = labels.begin()->substr(0, labels.begin()->find(' '));
   settings.slot =
       TRY(field<std::string>(top, "slot", "devices-at-" + first.substr(first.find("//") + 2)));
   if (settings.slot.empty()) return fail_at(top.get("slot")->source(), "a slot needs a name");

@@ -1,6 +1,8 @@
 // The configuration of the `gateway` command. docs/devices.md describes each key.
 #pragma once
 
+#include <filesystem>
+
 #include "freezeframe/catalog.h"
 #include "runtime/address.h"
 
@@ -10,6 +12,8 @@ struct DeviceSettings {
   std::optional<Address> address;   // Where commands go. Empty if the device sends unasked.
   bool udp = false;                 // Commands go by UDP, not TCP.
   std::optional<Address> listen;    // Where its datagrams come, if not back to the commands' port.
+  std::optional<Address> from;      // The host that those come from, if not that of `address`.
+  std::string interface;            // Where a multicast group is joined.
   std::optional<std::uint16_t> id;  // The stream's IDCODE.
   bool config3 = false;
 
@@ -19,8 +23,22 @@ struct DeviceSettings {
   ClockKind clock = ClockKind::trusted;
   std::optional<Duration> path_delay;
 
-  // As `parse_device` reads it.
+  bool hears_any_host() const { return !address && !from; }
+
+  // As `parse_device` reads it. It tells apart the devices of one gateway.
   std::string label() const;
+
+  // With the host that it was heard from, if that could have been any.
+  std::string label_from(std::string_view sender) const;
+};
+
+// Undoes `label_from`.
+std::pair<std::string_view, std::string_view> split_label(std::string_view label);
+
+// An entry that could not be read. The other devices go on without it.
+struct BadDevice {
+  std::string place;  // In the file.
+  std::string why;
 };
 
 struct GatewaySettings {
@@ -29,13 +47,16 @@ struct GatewaySettings {
   bool standby = false;
   std::string metrics;
   std::optional<Duration> correction_max;
+  std::filesystem::path spool;
+  std::optional<std::uint64_t> spool_bytes;
   std::vector<DeviceSettings> devices;
+  std::vector<BadDevice> bad_devices;
 };
 
 // "[tcp://|udp://]HOST[:PORT][/IDCODE]"
 Result<DeviceSettings> parse_device(std::string_view text);
 
-// `path` is for messages.
+// `path` is for messages, and places the spool.
 Result<GatewaySettings> parse_settings(std::string_view text, const std::string& path);
 
 }  // namespace freezeframe::devices

@@ -7,6 +7,7 @@
 
 #include "devices/datagrams.h"
 #include "devices/measurement.h"
+#include "formats/c37/config.h"
 #include "runtime/clock.h"
 #include "runtime/poller.h"
 #include "runtime/socket.h"

@@ -40,7 +40,7 @@ bool Channel::agrees_with(const Channel& other) const {
   };
   return name == other.name && field == other.field && agree(unit, other.unit) &&
          agree(transformer, other.transformer) && agree(phase, other.phase) &&
-         agree(circuit, other.circuit);
+         agree(circuit, other.circuit) && agree(bit, other.bit);
 }
 
 Layout layout_of(const std::vector<Channel>& channels) {

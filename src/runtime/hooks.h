@@ -1,9 +1,12 @@
-// Where `bench` injects faults into the processes that it starts. No other command sets any.
+// Where `bench` injects faults into the processes that it starts, and `gateway` adds its devices
+// to what the library reports.
 #pragma once
 
 #include "base/host.h"
 
 namespace freezeframe {
+
+class Metrics;
 
 // Stands between a loop and its machine: the loop's Machine, and the machine's Network. It may
 // drop messages, or keep them until a later turn.
@@ -18,6 +21,8 @@ struct Hooks {
   std::function<std::unique_ptr<Interposer>()> network;              // Called once for each loop.
   std::function<Instant(Instant)> wall_clock;  // From true time. Any thread may call it.
   std::function<int()> cpu;  // Where the loop's thread stays while it has real-time priority.
+  std::function<void(Metrics&)> metrics;             // Gateways only.
+  std::function<std::vector<std::string>()> alarms;  // Likewise. Any thread may call it.
 };
 
 }  // namespace freezeframe

@@ -6,7 +6,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import Cluster, Program
+from harness import Cluster, Program, private_host
+from pmu import Device
 
 
 @pytest.fixture
@@ -35,3 +36,18 @@ def make_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
 def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
     """A new cluster of two groups: nodes 0 to 2, which also hold the directory, and 3 to 5."""
     return make_cluster()
+
+
+@pytest.fixture
+def make_device() -> Iterator[Callable[..., Device]]:
+    """Starts C37.118 devices, each on a host of its own."""
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(
+            contextlib.closing(Device(private_host(), 4712, **options)))
+
+
+@pytest.fixture
+def patient(cluster: Cluster) -> Cluster:
+    """On a busy machine a test's own devices stall, and their frames would rightly be late."""
+    cluster("dataset", "set", "live", "--lateness", "5s")
+    return cluster

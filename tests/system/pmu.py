@@ -15,11 +15,11 @@ CHANGING = 0x0400
 SYNC_LOST = 0x2000
 
 
-def frame(kind: int, body: bytes, number: int = 0) -> bytes:
+def frame(kind: int, body: bytes, number: int = 0, quality: int = 0) -> bytes:
     """`number` counts reports since 1970."""
     second, part = divmod(number, RATE)
     start = struct.pack(">BBHHII", 0xAA, kind << 4 | 2, len(body) + 16, STREAM, second,
-                        part * 1_000_000 // RATE) + body
+                        quality << 24 | part * 1_000_000 // RATE) + body
     return start + struct.pack(">H", binascii.crc_hqx(start, 0xFFFF))
 
 
@@ -40,9 +40,19 @@ class Layout:
             struct.pack(">I", self.volts_per_bit * 100_000), bytes(4 * self.analogs),
             struct.pack(">HHh", 1, 0, RATE)]))
 
-    def data(self, number: int, stat: int = 0) -> bytes:
+    def config3(self) -> bytes:
+        """It adds that the phasor is of phase A, and that each analog is to be doubled."""
+        names = [self.station, "VA"] + [f"A{i}" for i in range(self.analogs)]
+        counted = [bytes([len(name)]) + name.encode() for name in names]
+        return frame(5, b"".join([
+            struct.pack(">HIH", 0, 1_000_000, 1), counted[0],
+            struct.pack(">H16x4H", 7, 0b0101, 1, self.analogs, 0), *counted[1:],
+            struct.pack(">HBBff", 0, 0b100, 0, self.volts_per_bit, 0),
+            struct.pack(">ff", 2, 0) * self.analogs, bytes(21), struct.pack(">HHh", 1, 0, RATE)]))
+
+    def data(self, number: int, stat: int = 0, quality: int = 0) -> bytes:
         body = struct.pack(">HHhhh", stat, number % 0x10000, -15000, 25, 0)
-        return frame(0, body + struct.pack(">f", 1.5) * self.analogs, number)
+        return frame(0, body + struct.pack(">f", 1.5) * self.analogs, number, quality)
 
 
 class Device(threading.Thread):
@@ -54,7 +64,11 @@ class Device(threading.Thread):
         self.delay = delay
         self.clock_error = 0
         self.state = (Layout(station), 0)  # With its STAT word.
+        self.quality = 0  # Of its clock.
         self.only_own_id = False
+        self.shy = False  # It gives its configuration only once a second, while it sends data.
+        self.config3_too = False
+        self.skip = 0  # Reports that it is to leave out.
         self.data_to: tuple[str, int] | None = None  # By UDP, whoever asked for it.
         self.unasked = False
         self.damage_next = False
@@ -64,6 +78,8 @@ class Device(threading.Thread):
         self._listener = socket.create_server((host, port))
         self._udp = socket.socket(type=socket.SOCK_DGRAM)
         self._udp.bind((host, port))
+        self._udp.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF,
+                             socket.inet_aton("127.0.0.1"))
         self._connections: list[socket.socket] = []
         self._subscribers: set[socket.socket | tuple[str, int]] = set()
         self._stopping = threading.Event()
@@ -108,7 +124,7 @@ class Device(threading.Thread):
         stream, code = struct.unpack(">4xH8xH2x", command)
         if self.only_own_id and stream != STREAM:
             return
-        if code == 5:
+        if code == 5 and not self.shy:
             self._send(client, self.state[0].config())
         elif code == 2:
             self._subscribers.add(self.data_to or client)
@@ -126,11 +142,15 @@ class Device(threading.Thread):
         layout, stat = self.state
         if self.unasked and self.data_to:
             self._subscribers.add(self.data_to)
-            if number % RATE == 0:
-                self._send(self.data_to, layout.config())
-        if not self._subscribers:
+        if (self.unasked or self.shy) and number % RATE == 0:
+            for client in self._subscribers:
+                self._send(client, layout.config())
+                if self.config3_too:
+                    self._send(client, layout.config3())
+        if self.skip or not self._subscribers:
+            self.skip = max(self.skip - 1, 0)
             return
-        data = layout.data(number, stat)
+        data = layout.data(number, stat, self.quality)
         if self.damage_next:
             self.damage_next = False
             data = data[:2] + b"\xF0" + data[3:]

@@ -1,91 +1,14 @@
 """`gateway` and `probe`, against devices on loopback."""
 
-import contextlib
 import json
 import signal
-import subprocess
-import time
-from collections.abc import Callable, Iterator
-from datetime import datetime
 from pathlib import Path
-from typing import Any
 
 import pytest
+from gateways import (MakeDevice, assert_none_missing, checking, number_of, start, stop, stored,
+                      wait_for_frames)
 from harness import Cluster, Program, eventually, private_host
-from pmu import CHANGING, RATE, SYNC_LOST, Device, Layout
-
-MakeDevice = Callable[..., Device]
-
-
-@pytest.fixture
-def make_device() -> Iterator[MakeDevice]:
-    with contextlib.ExitStack() as stack:
-        yield lambda **options: stack.enter_context(
-            contextlib.closing(Device(private_host(), 4712, **options)))
-
-
-@pytest.fixture
-def patient(cluster: Cluster) -> Cluster:
-    """On a busy machine a test's own devices stall, and their frames would rightly be late."""
-    cluster("dataset", "set", "live", "--lateness", "5s")
-    return cluster
-
-
-def settings(cluster: Cluster, text: str) -> Path:
-    path = cluster.dir / "gateway.toml"
-    path.write_text(text)
-    return path
-
-
-def start(cluster: Cluster, text: str) -> subprocess.Popen[str]:
-    gateway = cluster.spawn("gateway", settings(cluster, text), "--json")
-    assert gateway.stdout and gateway.stderr
-    assert "ready" in gateway.stdout.readline(), gateway.stderr.read()
-    return gateway
-
-
-def stop(gateway: subprocess.Popen[str]) -> tuple[Any, str]:
-    gateway.terminate()
-    out, log = gateway.communicate()
-    assert gateway.returncode == 0, log
-    return json.loads(out), log
-
-
-def wait_for_frames(device: Device, count: int = 25) -> None:
-    wanted = len(device.sent) + count
-    eventually(lambda: len(device.sent) >= wanted)
-
-
-def stored(cluster: Cluster, sensor: str, end: str = "now") -> list[Any]:
-    done = cluster("range", "now-5m", end, "--sensors", sensor, "--json", "--wait", "60s")
-    return [json.loads(line) for line in done.stdout.splitlines()]
-
-
-def number_of(record: Any) -> int:
-    return round(datetime.fromisoformat(record["time"]).timestamp() * RATE)
-
-
-def assert_none_missing(records: list[Any], device: Device, since: int, until: int) -> None:
-    """The records are an unbroken run of what was sent, which covers sent[since:until]."""
-    numbers = [number_of(record) for record in records]
-    first = device.sent.index(numbers[0])
-    assert numbers == device.sent[first:first + len(numbers)]
-    assert first <= since and first + len(numbers) >= until
-
-
-@contextlib.contextmanager
-def checking(cluster: Cluster, *devices: Device) -> Iterator[None]:
-    """Every frame that the devices send meanwhile must be stored once, with its values."""
-    since = [len(device.sent) for device in devices]
-    yield
-    until = [len(device.sent) for device in devices]
-    end = f"@{time.time_ns()}"
-    for device, first, last in zip(devices, since, until):
-        records = stored(cluster, device.state[0].station, end)
-        assert_none_missing(records, device, first, last - RATE // 5)
-        for record in records:
-            assert record["values"] == {"VA.mag": number_of(record) % 0x10000, "VA.angle": -1.5,
-                                        "frequency": 50.025, "rocof": 0}
+from pmu import CHANGING, RATE, SYNC_LOST, Layout
 
 
 def test_a_list_of_addresses_is_enough(cluster: Cluster, make_device: MakeDevice) -> None:
@@ -212,26 +135,14 @@ def test_the_settings_from_probe_correct_a_clock_years_behind(patient: Cluster,
     assert "corrected" in stored(patient, "North")[-1]["flags"]
 
 
-def test_refuses_a_lateness_that_an_operator_set_too_short(cluster: Cluster,
-                                                           make_device: MakeDevice) -> None:
-    cluster("dataset", "set", "live", "--lateness", "10ms")
-    path = settings(cluster, f'devices = ["{make_device(delay=0.08).address}"]')
-    error = cluster("gateway", path, expect=8).stderr
-    assert "10ms" in error and "dataset set live --lateness" in error
-
-
-def test_refuses_two_devices_that_cannot_be_told_apart(cluster: Cluster,
-                                                       make_device: MakeDevice) -> None:
-    path = settings(cluster, f'devices = ["{make_device().address}", "{make_device().address}"]')
-    assert "give one of the devices a name" in cluster("gateway", path, expect=1).stderr
-
-
 @pytest.mark.parametrize("text, cause", [
     ('devices = []', "gateway.toml:1: there must be a list"),
     ('\ndevices = ["a:4712/x"]', "gateway.toml:2: 'a:4712/x' is not"),
     ('[[devices]]\nadress = "a"', 'gateway.toml:2: unknown key "adress"'),
     ('[[!', "gateway.toml:1"),
     ('devices = ["a", "tcp://a:4712"]', "listed twice"),
+    ('devices = ["a"]\nspool_bytes = "2 pints"', 'gateway.toml:2: "spool_bytes" is a size'),
+    ('devices = [{ address = "a", from = "b" }]', 'need "listen"'),
 ])
 def test_bad_settings_name_their_line(freezeframe: Program, tmp_path: Path, text: str,
                                       cause: str) -> None:

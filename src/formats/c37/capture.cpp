@@ -72,7 +72,7 @@ class CapturedStream : public StreamDecoder::Listener {
       recording.values.resize(offset + targets_[i].row_size);
       recording.times.push_back(time);
       recording.flags.push_back(
-          flags | flags_of(decode(config_->pmus[i], from, &recording.values[offset])));
+          flags_of(decode(config_->pmus[i], from, &recording.values[offset]), flags));
     }
   }
 

@@ -99,6 +99,7 @@ SensorSpec sensor_of(const Pmu& pmu, double rate) {
           {fmt::format("digital{}", i / 16 + 1), field_of(ChannelType::uint16)});
     if (pmu.bits[i].empty()) continue;
     sensor.channels.push_back({pmu.bits[i], field_of(ChannelType::boolean)});
+    sensor.channels.back().bit = i % 16;
     if (i / 16 < pmu.normal_words.size())
       sensor.channels.back().normal_state = (pmu.normal_words[i / 16] >> i % 16 & 1) != 0;
   }
@@ -160,8 +161,14 @@ FrameTime time_of(const Frame& frame, std::uint32_t time_base) {
   return {SensorTime(std::chrono::seconds(second) + Duration(nanos)), flags};
 }
 
-std::uint32_t flags_of(std::uint16_t word) {
-  return std::uint32_t{word} << flag::device_shift |
+std::uint32_t flags_of(std::uint16_t word, std::uint32_t time_flags) {
+  // A frame's time quality may be a concentrator's, so the PMU's own bound prevails. Its codes run
+  // from 1, for 100 ns, to 6, for 10 ms.
+  const unsigned error = (word & stat::time_error) >> stat::time_error_shift;
+  const bool unlocked = (word & stat::sync_lost) != 0 || (time_flags & flag::unlocked) != 0;
+  if (unlocked && error >= 1 && error <= 6)
+    time_flags = (time_flags & ~flag::clock_quality_mask) | flags_of_clock(error + 2);
+  return time_flags | std::uint32_t{word} << flag::device_shift |
          ((word & stat::data_error) != 0 ? flag::bad_data : 0) |
          ((word & stat::sync_lost) != 0 ? flag::unlocked : 0) |
          ((word & stat::trigger) != 0 ? flag::trigger : 0);

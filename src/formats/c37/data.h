@@ -16,6 +16,8 @@ constexpr std::uint16_t data_error = 0xC000;
 constexpr std::uint16_t sync_lost = 1U << 13;
 constexpr std::uint16_t trigger = 1U << 11;
 constexpr std::uint16_t config_changing = 1U << 10;
+constexpr unsigned time_error_shift = 6;
+constexpr std::uint16_t time_error = 7U << time_error_shift;
 }  // namespace stat
 
 // Named by its station, or by its id if that is blank.
@@ -32,7 +34,8 @@ struct FrameTime {
 // An inserted leap second repeats a second's times, with `flag::leap_second`.
 FrameTime time_of(const Frame& frame, std::uint32_t time_base);
 
-// The record's flags that STAT gives, with the word itself in their upper half.
-std::uint32_t flags_of(std::uint16_t word);
+// The flags of a PMU's record, from those of its frame's time and from its STAT, which is kept
+// whole in their upper half.
+std::uint32_t flags_of(std::uint16_t word, std::uint32_t time_flags = 0);
 
 }  // namespace freezeframe::formats::c37

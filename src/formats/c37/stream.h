@@ -24,9 +24,7 @@ class HeldFrames {
       each(held_.front().frame, held_.front().arrival);
   }
 
-  std::optional<Instant> first_arrival() const {
-    return held_.empty() ? std::nullopt : std::optional(held_.front().arrival);
-  }
+  std::size_t size() const { return held_.size(); }
 
  private:
   struct Held {
@@ -75,6 +73,9 @@ class StreamDecoder {
 
   // No configuration will come. Gives the held frames that fit the last one, and counts them.
   std::size_t release_held();
+
+  // Data frames that wait for a configuration.
+  std::size_t held() const { return held_.size(); }
 
   // Data frames that were never matched with a configuration.
   std::uint64_t dropped() const { return dropped_; }

@@ -212,8 +212,12 @@ void ClockTracker::follow(const ClockLimits& limits) {
 
 bool ClockTracker::estimate_afresh(const ClockLimits& limits) {
   const Duration change = lowest_ - path_delay();
-  if (std::chrono::abs(past_->granted + change) > limits.correction_max) return false;
   const Envelope::Point sample = least_sample();
+  // A correction that a first estimate could make is never refused, whatever went before.
+  const Duration granted = std::min(
+      past_->granted + change, sample.value - path_delay(),
+      [](Duration one, Duration other) { return std::chrono::abs(one) < std::chrono::abs(other); });
+  if (std::chrono::abs(granted) > limits.correction_max) return false;
   line_ = {last_time_, sample.value - path_delay(), corrects_ ? line_.slope : 0};
   excess_ = Duration::zero();
   corrects_ = true;
@@ -221,7 +225,7 @@ bool ClockTracker::estimate_afresh(const ClockLimits& limits) {
   past_->envelope.clear();
   past_->envelope.add(sample);
   past_->spread = highest_ - lowest_;
-  past_->granted += change;
+  past_->granted = granted;
   past_->jump = change;
   past_->late_windows = 0;
   past_->in_doubt = true;
@@ -245,6 +249,7 @@ void ClockTracker::shift(Duration by) {
   }
   past_->envelope.clear();
   past_->last_lowest.reset();
+  past_->in_doubt = true;  // Which of the two it was is a guess, until a window is on time.
   last_arrival_ += by;
   window_end_ = beginning_of_time;
   count_ = 0;

@@ -208,6 +208,18 @@ TEST_F(Tracked, AnInheritedCorrectionKeepsToTheBound) {
   }
 }
 
+TEST_F(Tracked, AWrongCorrectionThatWasInheritedOrShiftedIsMeasuredAgain) {
+  offset = -5ms;
+  tracker.inherit({.line = {SensorTime{now.time_since_epoch()}, -45ms}, .granted = 90ms});
+  run(100ms);
+  EXPECT_LT(run(1s), 100us);
+  for (int times = 0; times < 3; ++times) {
+    tracker.shift(-60ms);
+    run(1500ms);
+    EXPECT_LT(run(1s), 100us);
+  }
+}
+
 TEST_F(Tracked, TheUncertaintyCoversTheError) {
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     random.seed(seed);

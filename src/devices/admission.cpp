@@ -1,0 +1,305 @@
+#include "devices/admission.h"
+
+#include <ranges>
+
+#include "runtime/log.h"
+#include "text/time_text.h"
+
+namespace freezeframe::devices {
+namespace {
+
+using State = Route::State;
+
+constexpr Duration catalog_wait = 200ms;
+constexpr Duration retry_after = 200ms;
+
+// How long a new sender's frames wait, in case the host that its sensor came from still sends.
+constexpr Duration former_sender_wait = 2s;
+
+bool is_registered_as(const SensorSpec& spec, const Sensor& sensor) {
+  return std::ranges::is_permutation(spec.tags, sensor.tags) && spec.timing == sensor.timing &&
+         spec.installation == sensor.installation;
+}
+
+bool is_wild(const Measurement& measured, const Dataset& dataset) {
+  return measured.wild() || measured.delay(0.5) < -dataset.max_skew;
+}
+
+std::string describe_slowness(const Measurement& measured) {
+  return fmt::format("it sends up to {} after its stamps",
+                     describe_duration(measured.lateness_needed()));
+}
+
+std::string explain_pinned(const Measurement& measured, const Dataset& dataset) {
+  return fmt::format(
+      "{0}, but an operator set the lateness of '{1}' to {2}, so its records go to the late log: "
+      "run `freezeframe dataset set {1} --lateness {3}`",
+      describe_slowness(measured), dataset.name, format_duration(dataset.lateness),
+      format_duration(measured.lateness_advised()));
+}
+
+void log_wild_clock(const std::string& device, const Measurement& measured) {
+  const Duration middle = measured.delay(0.5);
+  log_event(Level::warning, "clock_wild",
+            {{"device", device},
+             {"why", fmt::format("its clock is {} {}, so its records will be rejected: mend it, or "
+                                 "set clock = \"tracked\" and correction_max",
+                                 describe_duration(std::chrono::abs(middle)),
+                                 middle > 0s ? "behind" : "ahead")}});
+}
+
+}  // namespace
+
+Admission::Admission(const GatewaySettings& settings, Feed& feed, Admin& admin, Gateway& gateway)
+    : settings_(settings),
+      feed_(feed),
+      admin_(admin),
+      gateway_(gateway),
+      fits_(settings.devices.size()) {}
+
+Duration Admission::lateness() const {
+  const CatalogPtr catalog = admin_.cached();
+  const Dataset* dataset = catalog->find(settings_.dataset);
+  return dataset != nullptr ? dataset->lateness : 0s;
+}
+
+void Admission::step() {
+  const bool news = feed_.visit([](Feed::State& state) { return state.router.take_news(); });
+  // A sensor may have been retired or restored, or the lateness set.
+  const std::uint64_t version = gateway_.catalog()->version;
+  if (std::exchange(catalog_version_, version) == version && !news && steady_now() < retry_at_)
+    return;
+  retry_at_ = never;
+  reconcile();
+}
+
+void Admission::reconcile() {
+  const Result<CatalogPtr> catalog = admin_.catalog(admin_.stale() ? 0s : catalog_wait);
+  if (!catalog) return try_again(catalog.error());
+  const Result<const Dataset*> dataset = (*catalog)->dataset(settings_.dataset);
+  if (!dataset) return try_again(dataset.error());
+  std::vector<Request> requests = decide(**dataset, survey(**dataset));
+  fit_lateness(**dataset, requests);
+  adopt_known(requests);
+  register_new(requests);
+  // Until now an old sensor has held the seal, so that the first records of a new one are on time.
+  release_unused();
+}
+
+// Also forgets the routes that have no more to give, and shuts those of retired sensors.
+std::vector<Admission::Seen> Admission::survey(const Dataset& dataset) {
+  return feed_.visit([&](Feed::State& state) {
+    state.router.remove_spent_routes();
+    std::vector<Seen> routes;
+    for (const RoutePtr& route : state.router.routes()) {
+      const Sensor* sensor =
+          route->state == State::admitted ? dataset.find(route->sensor) : nullptr;
+      if (sensor != nullptr && sensor->retired) state.router.suspend(*route);
+      routes.push_back({route, route->state, route->sensor, route->regular, route->current});
+    }
+    return routes;
+  });
+}
+
+std::vector<Admission::Request> Admission::decide(const Dataset& dataset,
+                                                  const std::vector<Seen>& routes) {
+  const auto undecided = [](const Seen& seen) { return seen.state != State::admitted; };
+  if (std::ranges::none_of(routes, undecided)) return {};
+  SensorChooser chooser(dataset, settings_.devices);
+  for (const Seen& seen : routes) {
+    const Sensor* sensor = seen.state == State::admitted ? dataset.find(seen.sensor) : nullptr;
+    if (sensor != nullptr) chooser.reserve(sensor->name, seen.route->pmu.device, seen.current);
+  }
+  std::vector<Request> requests;
+  for (const Seen& seen : routes | std::views::filter(undecided)) {
+    Request request{seen.route, chooser.choose(seen.route->pmu, seen.regular, seen.current)};
+    if (request.choice.retired) {
+      shut(seen.route, State::retired, "it is retired; `sensors --restore` undoes that");
+    } else if (!request.choice.refusal.empty()) {
+      shut(seen.route, State::refused, request.choice.refusal);
+    } else if (!seen.current || !awaits_former_sender(request)) {
+      requests.push_back(std::move(request));
+    }
+  }
+  return requests;
+}
+
+// Where any host may send, the one that a sensor came from keeps it for as long as it sends.
+bool Admission::awaits_former_sender(const Request& request) {
+  if (request.choice.known == nullptr) return false;
+  const std::string& label = request.route->pmu.device;
+  const auto [former_label, former] = split_label(origin_of(request.choice.known->tags));
+  const std::string_view present = split_label(origin_of(request.choice.spec.tags)).second;
+  if (former_label != label || former.empty() || former == present) return false;
+  const bool still_sends = feed_.visit([&, host = std::string(former)](Feed::State& state) {
+    Device& device = **std::ranges::find(state.devices, label, &Device::label);
+    const bool refused = device.link.refused_senders().contains(host);
+    if (refused) device.change_sender(host);
+    return refused || device.link.sender() == host;
+  });
+  const Uptime since = awaiting_sender_since_.try_emplace(label, steady_now()).first->second;
+  if (!still_sends && steady_now() - since >= former_sender_wait) return false;
+  retry_at_ = steady_now();
+  return true;
+}
+
+void Admission::shut(const RoutePtr& route, State state, const std::string& why) {
+  const bool is_news = feed_.visit([&](Feed::State& feed) {
+    feed.router.shut(*route, state);
+    return std::exchange(route->refusal, why) != why;
+  });
+  if (!is_news) return;
+  const bool retired = state == State::retired;
+  log_event(retired ? Level::info : Level::error, retired ? "sensor_retired" : "device_refused",
+            {{"device", route->pmu.device}, {"sensor", route->pmu.spec.name}, {"why", why}});
+}
+
+// It goes by a device's first frames, so that few are late, and again by its first second.
+void Admission::fit_lateness(const Dataset& dataset, const std::vector<Request>& requests) {
+  struct Measured {
+    std::size_t device = 0;
+    Fit fit{};
+    Measurement measurement;
+  };
+  std::set<const Route*> requested;
+  for (const Request& request : requests) requested.insert(request.route.get());
+  const auto is_wanted = [&](const RoutePtr& route) {
+    return route->state == State::admitted || requested.contains(route.get());
+  };
+  std::vector<Measured> all;
+  feed_.visit([&](Feed::State& state) {
+    for (std::size_t index = 0; index < state.devices.size(); ++index) {
+      const Device& device = *state.devices[index];
+      const Fit fit = device.measured() ? Fit::whole : Fit::first_frames;
+      if ((fit > fits_[index] || !device.too_slow.empty()) && device.measurement.frames() > 0 &&
+          std::ranges::any_of(device.routes(), is_wanted)) {
+        all.push_back({index, fit, device.measurement});
+      }
+    }
+  });
+
+  const Measured* slowest = nullptr;
+  Duration wanted = dataset.lateness;
+  for (const Measured& each : all) {
+    const Measurement& measured = each.measurement;
+    const std::string label = settings_.devices[each.device].label();
+    // One bad clock must not hold everyone's frontier back.
+    if (!settings_.correction_max && is_wild(measured, dataset)) {
+      if (each.fit == Fit::whole) log_wild_clock(label, measured);
+      continue;
+    }
+    const Duration needed = measured.lateness_needed();
+    const Duration advised = measured.lateness_advised();
+    const std::string too_slow = dataset.lateness_pinned && needed > dataset.lateness
+                                     ? explain_pinned(measured, dataset)
+                                     : "";
+    const std::string before = feed_.visit([&](Feed::State& state) {
+      return std::exchange(state.devices[each.device]->too_slow, too_slow);
+    });
+    if (before.empty() && !too_slow.empty())
+      log_event(Level::error, "device_too_slow", {{"device", label}, {"why", too_slow}});
+    // After a restart the first frames should not have to wait for a little more room.
+    const bool will_do =
+        each.fit == Fit::first_frames && (needed + advised) / 2 <= dataset.lateness;
+    if (!dataset.lateness_pinned && !will_do && advised > wanted) {
+      wanted = advised;
+      slowest = &each;
+    }
+  }
+  if (slowest != nullptr) {
+    const Result<> raised = admin_.raise_lateness(dataset.name, wanted);
+    if (!raised) return try_again(raised.error());
+    on_time_from_ = std::max(on_time_from_, steady_now() + wanted);
+    log_event(Level::info, "lateness_raised",
+              {{"dataset", dataset.name},
+               {"from", format_duration(dataset.lateness)},
+               {"to", format_duration(wanted)},
+               {"device", settings_.devices[slowest->device].label()},
+               {"why", describe_slowness(slowest->measurement)}});
+  }
+  for (const Measured& each : all) fits_[each.device] = each.fit;
+}
+
+// These need no directory. Leaves in `requests` those that have something to register.
+void Admission::adopt_known(std::vector<Request>& requests) {
+  std::vector<Request> known;
+  std::vector<SensorId> sensors;
+  std::erase_if(requests, [&](const Request& request) {
+    const Sensor* sensor = request.choice.known;
+    if (sensor == nullptr || sensor->timing.rising != request.choice.spec.timing.rising)
+      return false;
+    known.push_back(request);
+    sensors.push_back(sensor->id);
+    return is_registered_as(request.choice.spec, *sensor);
+  });
+  admit(known, sensors);
+}
+
+void Admission::register_new(std::span<const Request> requests) {
+  if (requests.empty()) return;
+  // A route that has ended may share its sensor with a later one, which has the last word.
+  std::vector<SensorSpec> specs;
+  std::map<std::string_view, std::size_t> places;
+  for (const Request& request : requests) {
+    const auto [place, is_new] = places.try_emplace(request.choice.spec.name, specs.size());
+    if (is_new) specs.emplace_back();
+    specs[place->second] = request.choice.spec;
+  }
+  const Result<std::vector<SensorId>> ids = admin_.register_sensors(settings_.dataset, specs);
+  if (ids) {
+    std::vector<SensorId> sensors;
+    for (const Request& request : requests)
+      sensors.push_back((*ids)[places[request.choice.spec.name]]);
+    admit(requests, sensors);
+  } else if (ids.error().code != ErrorCode::invalid) {
+    try_again(ids.error());
+  } else if (requests.size() > 1) {
+    register_new(requests.first(requests.size() / 2));
+    register_new(requests.subspan(requests.size() / 2));
+  } else if (requests.front().choice.known == nullptr) {
+    shut(requests.front().route, State::refused, ids.error().message);
+  } else {
+    log_event(Level::error, "sensor_not_updated",
+              {{"device", requests.front().route->pmu.device}, {"why", ids.error().message}});
+  }
+}
+
+void Admission::admit(std::span<const Request> requests, std::span<const SensorId> sensors) {
+  if (requests.empty()) return;
+  if (const Result<> adopted = gateway_.adopt(sensors); !adopted) return try_again(adopted.error());
+  const CatalogPtr catalog = admin_.cached();
+  const Dataset& dataset = *catalog->find(settings_.dataset);
+  feed_.visit([&](Feed::State& state) {
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      const bool counted = dataset.find(sensors[index])->timing.rising;
+      state.router.admit(*requests[index].route, sensors[index], counted);
+    }
+  });
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    if (!adopted_.insert(sensors[index]).second) continue;
+    log_event(Level::info, "sensor_admitted",
+              {{"device", requests[index].route->pmu.device},
+               {"sensor", requests[index].choice.spec.name}});
+  }
+}
+
+// A sensor that will never report again would make every answer wait out the lateness.
+void Admission::release_unused() {
+  std::vector<SensorId> used;
+  feed_.visit([&](Feed::State& state) {
+    for (const RoutePtr& route : state.router.routes()) {
+      if (route->state == State::admitted) used.push_back(route->sensor);
+    }
+  });
+  std::ranges::sort(used);
+  std::vector<SensorId> unused;
+  std::ranges::set_difference(adopted_, used, std::back_inserter(unused));
+  for (const SensorId sensor : unused) adopted_.erase(sensor);
+}
+
+void Admission::try_again(const Error& error) {
+  retry_at_ = std::min(retry_at_, steady_now() + retry_after);
+  log_event(Level::warning, "admission_delayed", {{"why", error.message}});
+}
+
+}  // namespace freezeframe::devices

@@ -1,0 +1,72 @@
+// Gives each route its sensor, and fits the dataset's `lateness` to each device. What goes wrong
+// with one is logged and tried again, and holds up no other.
+#pragma once
+
+#include "admin/admin.h"
+#include "devices/feed.h"
+#include "devices/sensor_choice.h"
+#include "freezeframe/gateway.h"
+
+namespace freezeframe::devices {
+
+class Admission {
+ public:
+  // The arguments must outlive it.
+  Admission(const GatewaySettings& settings, Feed& feed, Admin& admin, Gateway& gateway);
+
+  // Call every few milliseconds. It may block on the directory.
+  void step();
+
+  // Whether every PMU that has been heard has had its answer.
+  bool settled() const { return retry_at_ == never; }
+
+  // Frames that arrive from then on are stamped after the frontier that its sensors began with.
+  Uptime on_time_from() const { return on_time_from_; }
+
+  std::size_t sensors() const { return adopted_.size(); }
+  Duration lateness() const;
+
+ private:
+  // A route as it was at one moment.
+  struct Seen {
+    RoutePtr route;
+    Route::State state{};
+    SensorId sensor{};
+    bool regular = false;
+    bool current = false;
+  };
+
+  struct Request {
+    RoutePtr route;
+    SensorChooser::Choice choice;
+  };
+
+  // How much of a device the lateness has been fitted to.
+  enum class Fit { nothing, first_frames, whole };
+
+  void reconcile();
+  std::vector<Seen> survey(const Dataset& dataset);
+  std::vector<Request> decide(const Dataset& dataset, const std::vector<Seen>& routes);
+  bool awaits_former_sender(const Request& request);
+  void shut(const RoutePtr& route, Route::State state, const std::string& why);
+  void fit_lateness(const Dataset& dataset, const std::vector<Request>& requests);
+  void adopt_known(std::vector<Request>& requests);
+  void register_new(std::span<const Request> requests);
+  void admit(std::span<const Request> requests, std::span<const SensorId> sensors);
+  void release_unused();
+  void try_again(const Error& error);
+
+  const GatewaySettings& settings_;
+  Feed& feed_;
+  Admin& admin_;
+  Gateway& gateway_;
+
+  std::set<SensorId> adopted_;
+  std::vector<Fit> fits_;                                // By device.
+  std::map<std::string, Uptime> awaiting_sender_since_;  // By device.
+  std::uint64_t catalog_version_ = 0;
+  Uptime retry_at_ = never;
+  Uptime on_time_from_ = long_ago;
+};
+
+}  // namespace freezeframe::devices

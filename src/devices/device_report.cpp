@@ -1,0 +1,112 @@
+#include "devices/device_report.h"
+
+#include <fmt/format.h>
+
+namespace freezeframe::devices {
+namespace {
+
+constexpr std::size_t alarms_max = 12;
+
+DeviceReport report_of(const Device& device) {
+  DeviceReport report{.device = device.label,
+                      .up = device.up(),
+                      .locked = device.locked,
+                      .buffer_capped = device.link.buffer_capped(),
+                      .frames = device.frames,
+                      .missing = device.missing.count(),
+                      .last_delay = device.last_delay,
+                      .link = device.link.losses(),
+                      .records = device.losses};
+  if (device.frames > 0) report.last_arrival = device.last_arrival;
+  bool retired = !device.routes().empty();
+  for (const RoutePtr& route : device.routes()) {
+    if (route->state == Route::State::refused) report.refusal = route->refusal;
+    retired = retired && route->state == Route::State::retired;
+  }
+  if (!device.link.trouble().empty() && !retired) report.troubles.push_back(device.link.trouble());
+  if (!device.too_slow.empty()) report.troubles.push_back(device.too_slow);
+  if (const auto& others = device.link.refused_senders(); !others.empty()) {
+    report.troubles.push_back(fmt::format(
+        "{} frames from {} were refused, since it is heard from {}: `from` chooses another host",
+        report.link.foreign, fmt::join(others, ", "),
+        device.link.sender().empty() ? "no host yet" : device.link.sender()));
+  }
+  return report;
+}
+
+void add_alarms(std::vector<std::string>& alarms, const DeviceReport& device) {
+  const auto add = [&](const std::string& text) {
+    alarms.push_back(fmt::format("device {}: {}", device.device, text));
+  };
+  if (!device.refusal.empty()) add(device.refusal);
+  for (const std::string& trouble : device.troubles) add(trouble);
+  if (device.link.kernel > 0) {
+    add(fmt::format("the kernel has dropped {} of its datagrams{}", device.link.kernel,
+                    device.buffer_capped ? "; net.core.rmem_max caps its buffer" : ""));
+  }
+  if (device.link.undescribed > 0)
+    add(fmt::format("{} frames were lost for want of a configuration", device.link.undescribed));
+  if (device.records.lost > 0 && device.refusal.empty())
+    add(fmt::format("{} records were lost for want of a sensor", device.records.lost));
+}
+
+}  // namespace
+
+std::vector<DeviceReport> report_devices(Feed& feed, const GatewaySettings& settings) {
+  std::vector<DeviceReport> reports;
+  reports.reserve(settings.devices.size() + settings.bad_devices.size());
+  for (const BadDevice& bad : settings.bad_devices)
+    reports.push_back({.device = bad.place, .refusal = bad.why});
+  feed.visit([&](Feed::State& state) {
+    for (const auto& device : state.devices) reports.push_back(report_of(*device));
+  });
+  return reports;
+}
+
+void add_metrics(Metrics& metrics, const std::vector<DeviceReport>& devices) {
+  const auto seconds = [](Duration span) { return std::chrono::duration<double>(span).count(); };
+  for (const DeviceReport& device : devices) {
+    const Metrics::Labels labels{{"device", device.device}};
+    const auto state = [&](std::string_view name, std::string_view help, bool value) {
+      metrics.gauge(name, help, value ? 1 : 0, labels);
+    };
+    const auto count = [&](std::string_view name, std::string_view help, std::uint64_t value) {
+      metrics.counter(name, help, static_cast<double>(value), labels);
+    };
+    state("device_up", "Whether its frames are coming, and can be read", device.up);
+    state("device_refused", "Whether a setting or a name keeps a PMU of it from being recorded",
+          !device.refusal.empty());
+    state("device_receive_buffer_capped", "Whether net.core.rmem_max limits its socket",
+          device.buffer_capped);
+    count("device_frames_total", "Data frames read", device.frames);
+    count("device_missing_frames_total", "Reports that never came", device.missing);
+    count("device_damaged_frames_total", "Frames that were damaged", device.link.damaged);
+    count("device_dropped_frames_total", "Frames that no configuration described",
+          device.link.undescribed);
+    count("device_foreign_frames_total", "Frames refused as another host's or stream's",
+          device.link.foreign);
+    count("device_kernel_dropped_total", "Datagrams that the kernel had no room for",
+          device.link.kernel);
+    count("device_lost_records_total", "Records lost for want of a sensor", device.records.lost);
+    if (!device.last_arrival) continue;
+    metrics.gauge("device_last_frame_timestamp_seconds", "When its last frame arrived",
+                  seconds(device.last_arrival->time_since_epoch()), labels);
+    metrics.gauge("device_delay_seconds", "That frame's arrival minus its time",
+                  seconds(device.last_delay), labels);
+    state("device_clock_locked", "Whether that frame said that every clock is locked",
+          device.locked);
+  }
+}
+
+std::vector<std::string> alarms_of(const std::vector<DeviceReport>& devices) {
+  std::vector<std::string> alarms;
+  for (const DeviceReport& device : devices) add_alarms(alarms, device);
+  if (const std::size_t count = alarms.size(); count > alarms_max) {
+    alarms.resize(alarms_max - 1);
+    alarms.push_back(fmt::format("its devices have {} more faults: see its log or its metrics",
+                                 count - alarms.size()));
+  }
+  return alarms;
+}
+
+}  // namespace freezeframe::devices

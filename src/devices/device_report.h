@@ -1,0 +1,31 @@
+// What a gateway says of its devices: in its metrics, in `status`, and when it stops.
+#pragma once
+
+#include "devices/feed.h"
+#include "runtime/metrics.h"
+
+namespace freezeframe::devices {
+
+struct DeviceReport {
+  std::string device;
+  bool up = false;
+  bool locked = false;
+  bool buffer_capped = false;
+  std::uint64_t frames = 0;
+  std::uint64_t missing = 0;
+  std::optional<Instant> last_arrival;
+  Duration last_delay{};
+  LinkLosses link;
+  RouteLosses records;
+  std::string refusal;                // Why some PMU of it is not recorded.
+  std::vector<std::string> troubles;  // All else that is wrong with it now.
+};
+
+std::vector<DeviceReport> report_devices(Feed& feed, const GatewaySettings& settings);
+
+void add_metrics(Metrics& metrics, const std::vector<DeviceReport>& devices);
+
+// A sentence for each fault, and one for all past the first few.
+std::vector<std::string> alarms_of(const std::vector<DeviceReport>& devices);
+
+}  // namespace freezeframe::devices

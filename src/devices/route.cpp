@@ -1,0 +1,173 @@
+#include "devices/route.h"
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "devices/measurement.h"
+
+namespace freezeframe::devices {
+namespace {
+
+constexpr std::size_t offers_at_once = 256;
+
+// A millisecond or two of work.
+constexpr std::size_t drained_at_once = 8192;
+
+// The gateway judges a record by the clock that it read before the turn. If the process is paused
+// within the turn, what arrives meanwhile would seem to come from the future.
+constexpr Duration turn_length_max = 2ms;
+
+constexpr std::uint32_t checks_min = 8;
+
+// A key follows from the frame's time alone. So a frame that comes twice is stored once, and a
+// restarted or standby gateway gives it the same key.
+//
+// A leap second repeats a second's numbers, so it is a session of its own, between those of its two
+// days. A time far ahead goes to the lowest session, lest every later key seem to be an old one.
+std::uint32_t session_of(const Reading& reading, ClockKind clock) {
+  const Duration time = reading.time.time_since_epoch();
+  const bool far_ahead = time > reading.arrival.time_since_epoch() + Measurement::delay_max;
+  if (far_ahead && clock == ClockKind::trusted) return 0;
+  return 2 * (time / 24h + 1) + ((reading.flags & flag::leap_second) != 0 ? 1 : 0);
+}
+
+}  // namespace
+
+Route::Route(PmuFacts given, RouteLosses& counts)
+    : regular(given.data_rate != 0),
+      checks_left(regular ? std::max<std::int32_t>(given.data_rate, checks_min) : 0),
+      values_size(size_of(layout_of(given.spec.channels))),
+      losses(counts),
+      pmu(std::move(given)) {}
+
+void Route::check_regularity(SensorTime time) {
+  regular = is_regular(time, pmu.data_rate);
+  checks_left = regular ? checks_left - 1 : 0;
+}
+
+Reading Route::front() const {
+  CHECK(first < queue.size(), "only a route with a queue has a front");
+  const std::uint8_t* at = &queue[first];
+  return {load<SensorTime>(at), load<Instant>(at + 8), load<std::uint32_t>(at + 16)};
+}
+
+RoutePtr Router::add_route(PmuFacts pmu, RouteLosses& losses, Bytes queue) {
+  const RoutePtr& route = routes_.emplace_back(std::make_shared<Route>(std::move(pmu), losses));
+  route->queue = std::move(queue);
+  queued_bytes_ += route->stored = route->queue.size();
+  for (std::size_t at = 0; at < route->queue.size(); at += route->stride())
+    route->check_time(load<SensorTime>(&route->queue[at]));
+  news_ = true;
+  return route;
+}
+
+void Router::remove_spent_routes() {
+  std::erase_if(routes_,
+                [](const RoutePtr& route) { return !route->current && route->queue.empty(); });
+}
+
+void Router::suspend(Route& route) {
+  route.state = Route::State::waiting;
+  std::erase(draining_, &route);
+  news_ = true;
+}
+
+void Router::admit(Route& route, SensorId sensor, bool counted) {
+  if (route.state == Route::State::admitted) return;
+  // It may have turned out irregular while its sensor was being registered.
+  if (counted && !route.regular) return note_news();
+  route.state = Route::State::admitted;
+  route.sensor = sensor;
+  route.counted = counted;
+  route.refusal.clear();
+  if (!route.queue.empty()) draining_.push_back(&route);
+  news_ = news_ || !route.current;
+}
+
+void Router::shut(Route& route, Route::State state) {
+  route.state = state;
+  (state == Route::State::retired ? route.losses.retired : route.losses.lost) +=
+      route.queued().size() / route.stride();
+  take_off(route, route.queued().size());
+  std::erase(draining_, &route);
+}
+
+void Router::take_off(Route& route, std::size_t bytes) {
+  queued_bytes_ -= bytes;
+  route.first += bytes;
+  if (route.first < route.queue.size()) return;
+  route.queue = Bytes();
+  route.first = route.stored = 0;
+  news_ = news_ || !route.current;
+}
+
+void Router::begin(Intake* intake, Instant now) {
+  intake_ = intake;
+  now_ = now;
+  horizon_ = intake != nullptr ? now + turn_length_max : beginning_of_time;
+}
+
+bool Router::drain() {
+  std::size_t left = intake_ != nullptr ? drained_at_once : 0;
+  std::erase_if(draining_, [&](Route* route) {
+    for (; left > 0 && !route->queue.empty(); --left) {
+      std::memcpy(offer(*route, route->front()), &route->queued()[Reading::stored_size],
+                  route->values_size);
+      take_off(*route, route->stride());
+    }
+    return route->queue.empty();
+  });
+  return drained();
+}
+
+std::uint8_t* Router::add(Route& route, const Reading& reading) {
+  route.check_time(reading.time);
+  if (route.state == Route::State::admitted && route.counted && !route.regular) [[unlikely]] {
+    // Two of its frames could get one number, so its sensor has to be declared afresh.
+    suspend(route);
+  }
+  if (route.state == Route::State::admitted && route.queue.empty() && reading.arrival <= horizon_)
+      [[likely]] {
+    return offer(route, reading);
+  }
+  if (route.state == Route::State::retired) {
+    ++route.losses.retired;
+  } else if (route.state == Route::State::refused || queued_bytes_ >= queued_bytes_max_) {
+    ++route.losses.lost;
+  } else {
+    return enqueue(route, reading);
+  }
+  return nullptr;
+}
+
+std::uint8_t* Router::offer(const Route& route, const Reading& reading) {
+  if (offers_.size() == offers_at_once || used_ + route.values_size > values_.size()) flush();
+  std::uint8_t* values = values_.data() + std::exchange(used_, used_ + route.values_size);
+  const std::uint64_t number = route.counted ? report_number(reading.time, route.pmu.data_rate)
+                                             : reading.time.time_since_epoch().count();
+  offers_.push_back(
+      {.key = {route.sensor, session_of(reading, route.pmu.spec.timing.clock), number},
+       .time = reading.time,
+       .flags = reading.flags,
+       .values = {values, route.values_size},
+       .waited = std::max<Duration>(now_ - reading.arrival, 0s)});
+  return values;
+}
+
+std::uint8_t* Router::enqueue(Route& route, const Reading& reading) {
+  if (route.queue.empty() && route.state == Route::State::admitted) draining_.push_back(&route);
+  queued_bytes_ += route.stride();
+  route.queue.resize(route.queue.size() + route.stride());
+  std::uint8_t* at = &route.queue[route.queue.size() - route.stride()];
+  store(at, reading.time);
+  store(at + 8, reading.arrival);
+  store(at + 16, reading.flags);
+  return at + Reading::stored_size;
+}
+
+void Router::flush() {
+  if (!offers_.empty()) intake_->offer(offers_);
+  offers_.clear();
+  used_ = 0;
+}
+
+}  // namespace freezeframe::devices

@@ -1,0 +1,124 @@
+// The way from one PMU to its sensor. Records that cannot be offered yet wait on it, in order.
+#pragma once
+
+#include "freezeframe/catalog.h"
+#include "freezeframe/offer.h"
+
+namespace freezeframe::devices {
+
+// A PMU as its device and the settings describe it. It is stored, so new fields go at the end.
+struct PmuFacts {
+  SensorSpec spec;     // With the name that it asks for.
+  std::string device;  // Its label.
+  std::int16_t data_rate = 0;
+};
+
+// A record, less its values.
+struct Reading {
+  static constexpr std::size_t stored_size = 20;
+
+  SensorTime time;
+  Instant arrival;
+  std::uint32_t flags = 0;
+};
+
+// Records of one device that were not offered.
+struct RouteLosses {
+  std::uint64_t lost = 0;     // For want of a sensor, or of room to wait.
+  std::uint64_t retired = 0;  // As the operator wishes.
+};
+
+struct Route {
+  enum class State { waiting, admitted, refused, retired };
+
+  Route(PmuFacts given, RouteLosses& counts);
+
+  // Watches its first second, for a time that is not that of a report at the nominal rate.
+  void check_time(SensorTime time) {
+    if (checks_left > 0) [[unlikely]]
+      check_regularity(time);
+  }
+  void check_regularity(SensorTime time);
+
+  std::size_t stride() const { return Reading::stored_size + values_size; }
+  ByteSpan queued() const { return ByteSpan(queue).subspan(first); }
+  Reading front() const;
+
+  State state = State::waiting;
+  SensorId sensor{};     // Once it has been admitted.
+  bool counted = false;  // Its sequence numbers count reports; otherwise they are its times.
+  bool regular = true;
+  bool current = true;  // Its device still sends it.
+  std::uint32_t checks_left = 0;
+  std::size_t values_size = 0;
+
+  Bytes queue;             // Each record is its time, its arrival, its flags and its values.
+  std::size_t first = 0;   // The bytes before this have been offered.
+  std::size_t stored = 0;  // And those before this are on disk.
+
+  RouteLosses& losses;
+  const PmuFacts pmu;
+  std::string refusal;
+};
+
+using RoutePtr = std::shared_ptr<Route>;
+
+// Takes the records of all routes to the gateway.
+class Router {
+ public:
+  explicit Router(std::size_t queued_bytes_max) : queued_bytes_max_(queued_bytes_max) {}
+
+  RoutePtr add_route(PmuFacts pmu, RouteLosses& losses, Bytes queue = {});
+  const std::vector<RoutePtr>& routes() const { return routes_; }
+
+  // Those that no device sends any more, and that have no queue.
+  void remove_spent_routes();
+
+  void admit(Route& route, SensorId sensor, bool counted);
+
+  // Its records wait until it is admitted or shut.
+  void suspend(Route& route);
+
+  // From now on its records are only counted, as are those that wait.
+  void shut(Route& route, Route::State state);
+
+  // Whether, since the last call, a route has come to need a decision.
+  bool take_news() { return std::exchange(news_, false); }
+  void note_news() { news_ = true; }
+
+  // ---- One turn ----
+
+  // With no intake, every record waits.
+  void begin(Intake* intake, Instant now);
+
+  // Offers some of what waits on admitted routes. True if that was all.
+  bool drain();
+
+  // Gives room for the record's values, to be filled before the next call; or null.
+  std::uint8_t* add(Route& route, const Reading& reading);
+
+  void flush();
+
+  bool drained() const { return draining_.empty(); }
+  std::size_t queued_bytes() const { return queued_bytes_; }
+
+ private:
+  std::uint8_t* offer(const Route& route, const Reading& reading);
+  std::uint8_t* enqueue(Route& route, const Reading& reading);
+  void take_off(Route& route, std::size_t bytes);
+
+  std::vector<RoutePtr> routes_;
+  std::vector<Route*> draining_;  // Those that are admitted, and have a queue.
+  std::size_t queued_bytes_ = 0;
+  std::size_t queued_bytes_max_;
+  bool news_ = false;
+
+  Intake* intake_ = nullptr;
+  Instant now_;
+  Instant horizon_ = beginning_of_time;  // What arrives after this waits for the next turn.
+  std::vector<Offer> offers_;
+  Bytes values_ = Bytes(values_size_max);
+  std::size_t used_ = 0;
+};
+
+}  // namespace freezeframe::devices

@@ -1,0 +1,43 @@
+// Keeps on disk the records that wait on a route, as they do while the cluster cannot register
+// their sensor. The next run takes them up. docs/devices.md has the format.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "devices/feed.h"
+#include "runtime/descriptor.h"
+
+namespace freezeframe::devices {
+
+class WaitingFiles {
+ public:
+  // Puts on `feed` what runs that have ended left in `folder`.
+  WaitingFiles(std::filesystem::path folder, Feed& feed);
+
+  // Writes and syncs the records of each route whose first has waited this long.
+  Result<> store(Duration waited);
+
+  // Whether every record in the files has left its route.
+  bool spent();
+
+  void remove();
+
+ private:
+  struct File {
+    std::filesystem::path path;
+    Descriptor descriptor;  // Locked.
+  };
+
+  void take_up(const std::filesystem::path& path);
+  Result<> write();
+
+  std::filesystem::path folder_;
+  Feed& feed_;
+  std::vector<File> inherited_;
+  File own_;
+  std::map<RoutePtr, std::uint32_t> numbers_;  // Of the routes that `own_` describes.
+  Bytes unwritten_;
+};
+
+}  // namespace freezeframe::devices
