@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "runtime/clock.h"
+#include "runtime/event_ring.h"
 #include "runtime/monitoring_pages.h"
 #include "runtime/scheduling.h"
 #include "runtime/socket.h"
@@ -23,7 +24,7 @@ constexpr int local_rounds_max = 3;
 
 }  // namespace
 
-class EventLoop::State {
+class EventLoop::State final : public Network {
  public:
   State(const ClusterFile& cluster, LoopOptions options, std::unique_ptr<Poller> new_poller,
         std::unique_ptr<TlsContext> tls)
@@ -32,6 +33,7 @@ class EventLoop::State {
         workers(mailbox, options.disk_in_memory),
         endpoint(cluster, options.node, std::move(tls), *poller, workers,
                  [this](Peer from, Message&& message) {
+                   if (ring) ring->add(EventRing::Step::received, now().wall, from, message);
                    machine_->on_message(from, std::move(message), now_);
                  }),
         transport(endpoint,
@@ -39,7 +41,12 @@ class EventLoop::State {
                     return answer_monitoring_request(request, monitoring, endpoint);
                   }),
         interposer(hooks.network ? hooks.network() : nullptr) {
-    if (interposer) interposer->network = &transport;
+    if (interposer) interposer->network = this;
+  }
+
+  void send(Peer to, const Message& message) override {
+    if (ring) ring->add(EventRing::Step::sent, now().wall, to, message);
+    transport.send(to, message);
   }
 
   Now now() const {
@@ -56,6 +63,7 @@ class EventLoop::State {
       take_input(due);
       due = take_turns();
       transport.flush();
+      if (ring) ring->add({.time = now().wall, .step = EventRing::Step::flushed});
       priority.set_needed(machine.on_live_path());
       priority.review(now_.steady);
       endpoint.has_live_priority = priority.held();
@@ -71,6 +79,7 @@ class EventLoop::State {
   Endpoint endpoint;
   Transport transport;
   std::unique_ptr<Interposer> interposer;
+  std::unique_ptr<EventRing> ring;  // Usually null.
   std::thread thread;
   bool stopping = false;
 
@@ -90,6 +99,9 @@ class EventLoop::State {
     mailbox.wake_up();
     read_clock();
     const Uptime woke = now_.steady;
+    if (ring)
+      ring->add({now_.wall,
+                 until == long_ago ? now_.wall : now_.wall + (std::min(until, woke + 1h) - woke)});
     poller->dispatch(woke);
     mailbox.run_tasks();
     read_clock();
@@ -141,8 +153,11 @@ Result<std::unique_ptr<EventLoop>> EventLoop::create(const ClusterFile& cluster,
     tls = TRY(TlsContext::create(cluster, needed));
   }
   std::unique_ptr<Poller> poller = TRY(Poller::create());
+  auto ring = TRY(EventRing::open(options.node ? name_of(*options.node, '-')
+                                               : std::string(name_of(options.role))));
   auto state =
       std::make_unique<State>(cluster, std::move(options), std::move(poller), std::move(tls));
+  state->ring = std::move(ring);
   const Descriptor& bell = state->mailbox.bell();
   if (!bell) return fail_errno("create", "an event descriptor");
   TRY(state->poller->watch(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {}));
@@ -173,7 +188,7 @@ void EventLoop::stop() {
 
 Network& EventLoop::network() {
   if (state_->interposer) return *state_->interposer;
-  return state_->transport;
+  return *state_;
 }
 
 Workers& EventLoop::workers() { return state_->workers; }
