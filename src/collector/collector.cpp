@@ -73,7 +73,8 @@ void Collector::gather(Shares::iterator share, AskShare&& ask, Now now) {
   request_bytes_ += share->first.size();
   share->second.missing = ask.questions.size();
   share->second.answers.resize(ask.questions.size());
-  const reads::ReadTerms terms{now.steady + std::clamp(ask.wait, Duration{}, share_wait_max)};
+  const reads::ReadTerms terms{
+      .deadline = now.steady + std::clamp(ask.wait, Duration{}, share_wait_max), .live = true};
   for (std::size_t part = 0; part < ask.questions.size(); ++part) {
     Question& question = ask.questions[part];
     const GroupId group = question.group;

@@ -106,6 +106,7 @@ Uptime Asker::start_waiting(Now now) {
   if (waiting_.empty()) return never;
   Uptime when = busy(now) ? last_start_ + hold_max : now.steady;
   for (const Task& task : waiting_) {
+    if (task.terms.live) when = now.steady;
     const Duration ahead = std::min(instant_needed(task.question.query) - now.wall, hold_max);
     when = std::min({when, now.steady + ahead, task.terms.deadline - hold_max});
   }

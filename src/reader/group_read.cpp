@@ -43,7 +43,7 @@ GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, Group
       link_(link),
       network_(network),
       fast_(!terms.replica && terms.deadline > now.steady && at_ > link.frontier() &&
-            at_ > now.wall - timing::live_age_max),
+            (terms.live || at_ > now.wall - timing::live_age_max)),
       thrift_(thrift),
       straggle_(straggle),
       last_progress_(now.steady) {}

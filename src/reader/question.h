@@ -11,7 +11,8 @@ struct ReadTerms {
   Uptime deadline = long_ago;       // For the instant to become stable.
   std::optional<unsigned> replica;  // Ask only this roster position.
   bool frontier_only = false;       // Skip the query, and find out how far the group has got.
-  bool wide = false;                // It has enough groups to be worth asking the collectors.
+  bool live = false;  // The instant is the present, whatever this machine's clock says.
+  bool wide = false;  // It has enough groups to be worth asking the collectors.
 };
 
 }  // namespace freezeframe::reads
