@@ -161,6 +161,7 @@ std::optional<Holdup> holdup_of_live(const Survey& survey, const Group& group,
                                      const GroupStatus& status, const ReplicaStatus& best) {
   std::optional<ReplicaStatus::Progress> last;
   for (const ReplicaStatus::Progress& each : best.streams) {
+    if (const Stream* of = best.config->find(each.stream); of != nullptr && of->side) continue;
     const ReplicaStatus::Progress progress = furthest(status, each);
     if (!last || progress.held.seal < last->held.seal) last = progress;
   }

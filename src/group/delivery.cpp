@@ -118,10 +118,24 @@ void Delivery::raise_frontier() {
   }
   // D6. The members' rows are not enough: a learner may not hold the data yet.
   const Instant stable = std::min(state_.rows.stable(config.term), sealed_in(config));
-  const Instant frontier = std::max(config.bound, stable);
-  if (frontier <= frontier_) return;
+  const Instant frontier = std::max({frontier_, config.bound, stable});
+  // L3. Ordinary streams log too, and a later side stream's floor is at least the frontier.
+  const Instant late_frontier =
+      std::max(late_frontier_, std::min(frontier, side_sealed_in(config)));
+  if (frontier == frontier_ && late_frontier == late_frontier_) return;
   frontier_ = frontier;
-  state_.store.settle(frontier_);
+  late_frontier_ = late_frontier;
+  state_.store.settle(frontier_, late_frontier_);
+}
+
+// By batches that are delivered and held here.
+Instant Delivery::side_sealed_in(const Config& config) const {
+  Instant least = end_of_time;
+  for (const Stream& stream : config.streams) {
+    if (stream.closed || !stream.side) continue;
+    least = std::min(least, std::max(stream.floor, state_.store.delivered_seal(stream.id)));
+  }
+  return least;
 }
 
 // The instant up to which this replica holds every open stream. It holds the cuts, so the bound
@@ -130,7 +144,8 @@ Instant Delivery::sealed_in(const Config& config) const {
   if (config.settings.kind != DatasetKind::live) return config.bound;
   std::optional<Instant> least;
   for (const Stream& stream : config.streams) {
-    if (!stream.closed) least = std::min(least.value_or(end_of_time), state_.held(stream).seal);
+    if (stream.holds_frontier())
+      least = std::min(least.value_or(end_of_time), state_.held(stream).seal);
   }
   return std::max(config.bound, least.value_or(config.bound));
 }

@@ -28,6 +28,7 @@ class Delivery {
   const Row* row() const;
 
   Instant frontier() const { return frontier_; }
+  Instant late_frontier() const { return late_frontier_; }
   std::uint64_t delivered(StreamId stream) const;
 
   // Whether this replica holds batches that it does not yet know to be delivered.
@@ -43,6 +44,7 @@ class Delivery {
   void enter_term(const Config& config);
   void adopt(const View& view);
   void raise_frontier();
+  Instant side_sealed_in(const Config& config) const;
   Instant sealed_in(const Config& config) const;
 
   ReplicaState& state_;
@@ -51,6 +53,7 @@ class Delivery {
   std::map<StreamId, std::uint64_t> delivered_;  // Of the streams in `delivered_term_`.
   Term delivered_term_;
   Instant frontier_ = beginning_of_time;
+  Instant late_frontier_ = beginning_of_time;
   bool holds_undelivered_ = false;
 
   std::uint64_t row_changes_ = 0;

@@ -72,6 +72,10 @@ bool Intake::has_room() const { return state_.store.unsynced_bytes() < unsynced_
 Result<> Intake::append(const Batch& batch) {
   Instant sealed = state_.store.appended(batch.stream).seal;
   if (const Stream* stream = state_.committed ? state_.committed->find(batch.stream) : nullptr) {
+    if (batch.side != stream->side) {
+      return fail(ErrorCode::invalid, "batch {} is of the wrong kind for stream {}", batch.number,
+                  raw(batch.stream));
+    }
     sealed = std::max(sealed, stream->floor);
   }
   if (batch.seal < sealed || batch.least <= sealed) {

@@ -34,7 +34,7 @@ void trim(Config& config, const Reports& reports) {
       if (entry != nullptr && means_same(report, stream))
         stream.cut = std::max(stream.cut, entry->held);
     }
-    least_seal = std::min(least_seal.value_or(end_of_time), stream.cut.seal);
+    if (!stream.side) least_seal = std::min(least_seal.value_or(end_of_time), stream.cut.seal);
   }
   if (least_seal && config.settings.kind == DatasetKind::live) {
     config.bound = std::max(config.bound, *least_seal);

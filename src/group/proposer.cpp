@@ -48,7 +48,8 @@ std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
   }
 
   // Trust stands in for replicas that are gone, never for one that is only slower to report.
-  const Circumstances known = circumstances(now);
+  Circumstances known = circumstances(now);
+  known.know_side_streams = know_side_streams_;
   const bool trust =
       requests_.trusts_disks(now) && std::ranges::all_of(known.present, [&](const Voter& voter) {
         return reports_.contains(voter.node) || !contains(roll_.replicas(), voter.node);
@@ -64,7 +65,8 @@ std::optional<Wedge> Proposer::on_turn(Now now) {
   if (promises_since_commit_ > 0) RARE_PATH("term: retried after a timeout");
   counter_seen_ =
       1 + std::max({counter_seen_, state_.vote.promised.counter, state_.committed_term().counter});
-  proposal_ = Wedge{{counter_seen_, state_.self, state_.incarnation}, roll_.names()};
+  proposal_ = Wedge{{counter_seen_, state_.self, state_.incarnation}, roll_.names(), true};
+  know_side_streams_ = roll_.know_side_streams();
   reports_.clear();
   return proposal_;
 }
@@ -83,7 +85,7 @@ void Proposer::review(Now now) {
   if (!state_.committed) return;
   if (!state_.committed->next_roster.empty()) review_at_ = now.steady + timing::urgent_heartbeat;
   for (const Stream& stream : state_.committed->streams) {
-    if (stream.closed || stream.slot == clock_slot) continue;
+    if (stream.closed || stream.slot == clock_slot || !is_in_the_way(stream)) continue;
     const Duration left = requests_.patience_with(stream) - silence_.of(stream.id);
     if (left <= 0ns) {
       if (vouched_silence(stream.id, now) < requests_.patience_with(stream)) roll_.ask_all();
@@ -117,8 +119,17 @@ bool Proposer::needs_a_term(Now now) const {
   if (!state_.working()) return false;  // It is catching up, and the others see the same requests.
   Config changed = *state_.committed;
   Circumstances known = circumstances(now);
-  known.silent_for = [&](StreamId stream) { return vouched_silence(stream, now); };
+  known.know_side_streams = roll_.know_side_streams();
+  known.silent_for = [&](StreamId stream) {
+    return is_in_the_way(*state_.committed->find(stream)) ? vouched_silence(stream, now) : 0ns;
+  };
   return requests_.apply(changed, known);
+}
+
+// A term stops the group for two syncs. So a silent side stream that nobody waits for is left for
+// the next term to close.
+bool Proposer::is_in_the_way(const Stream& stream) const {
+  return !stream.side || state_.held(stream).seal <= state_.revision_awaited;
 }
 
 // To a replica whose own link has stalled, every writer is silent, and its term would only stop the

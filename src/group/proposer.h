@@ -43,6 +43,7 @@ class Proposer {
   void review(Now now);
   bool may_try(Now now) const;
   bool needs_a_term(Now now) const;
+  bool is_in_the_way(const Stream& stream) const;
   Duration vouched_silence(StreamId stream, Now now) const;
   Circumstances circumstances(Now now) const;
   Duration timeout() const;
@@ -55,6 +56,7 @@ class Proposer {
   Requests requests_;
 
   std::optional<Wedge> proposal_;
+  Nodes know_side_streams_;  // Of those that it names.
   Reports reports_;
   std::uint64_t counter_seen_ = 0;
   unsigned promises_since_commit_ = 0;

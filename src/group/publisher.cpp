@@ -13,14 +13,21 @@ constexpr Duration writer_lifetime = 10s;
 
 }  // namespace
 
-void Publisher::follow(Peer writer, StreamId stream, Now now) {
-  const auto known = std::ranges::find(writers_, writer, &Writer::peer);
+Publisher::Writer* Publisher::find_or_add(Peer writer, Now now) {
+  auto known = std::ranges::find(writers_, writer, &Writer::peer);
   if (known == writers_.end()) {
-    if (writers_.size() < writers_max) writers_.push_back({writer, stream, 0, now.steady});
-    return;
+    if (writers_.size() >= writers_max) return nullptr;
+    known = writers_.insert(known, {writer});
   }
-  if (stream > known->stream) *known = {writer, stream};
   known->heard_at = now.steady;
+  return &*known;
+}
+
+void Publisher::follow(Peer writer, StreamId stream, bool side, Now now) {
+  Writer* known = find_or_add(writer, now);
+  if (known == nullptr) return;
+  Followed& followed = side ? known->side : known->main;
+  if (stream > followed.stream) followed = {stream};
 }
 
 void Publisher::forget(Peer writer) {
@@ -30,7 +37,8 @@ void Publisher::forget(Peer writer) {
 std::optional<Peer> Publisher::writer_of(StreamId stream) const {
   const Writer* latest = nullptr;
   for (const Writer& each : writers_) {
-    if (each.stream == stream && (latest == nullptr || each.heard_at > latest->heard_at))
+    if ((each.main.stream == stream || each.side.stream == stream) &&
+        (latest == nullptr || each.heard_at > latest->heard_at))
       latest = &each;
   }
   return latest != nullptr ? std::optional(latest->peer) : std::nullopt;
@@ -38,7 +46,10 @@ std::optional<Peer> Publisher::writer_of(StreamId stream) const {
 
 void Publisher::on_poll(Peer from, const Poll& poll) {
   const Row* row = delivery_.row();
-  if (row != nullptr) {
+  // It may have missed what is awaited of it.
+  const auto writer = std::ranges::find(writers_, from, &Writer::peer);
+  if (poll.side && writer != writers_.end()) writer->side.told_awaited = end_of_time;
+  if (row != nullptr && !poll.idle) {
     state_.send(from, RowUpdate{*row});
     // The writer may have missed the last row of a member that has since stopped.
     for (const NodeId member : row->epoch.view.members) {
@@ -82,13 +93,28 @@ void Publisher::tell_writers(const Row* row, bool new_epoch, Instant awaited, No
   config_told_ = state_.committed_term();
   for (Writer& writer : writers_) {
     if (new_config) state_.send(writer.peer, Committed{*state_.committed});
-    if (row == nullptr || writer.stream == StreamId{}) continue;
-    const std::uint64_t held = row->held(writer.stream);
-    if (held == writer.told && awaited >= writer.told_awaited && !new_epoch) continue;
-    state_.send(writer.peer, RowUpdate{.row = *row, .awaited = awaited});
-    writer.told = held;
-    writer.told_awaited = awaited;
+    if (row == nullptr) continue;
+    const Instant revision = revision_awaited_of(writer.side.stream);
+    const bool main_has_news = writer.main.catch_up(*row, awaited, new_epoch);
+    if (writer.side.catch_up(*row, revision, new_epoch) || main_has_news) {
+      state_.send(writer.peer,
+                  RowUpdate{.row = *row, .awaited = awaited, .revision_awaited = revision});
+    }
   }
+}
+
+bool Publisher::Followed::catch_up(const Row& row, Instant awaited, bool new_epoch) {
+  const std::uint64_t held = row.held(stream);
+  if (stream == StreamId{} || (held == told && awaited >= told_awaited && !new_epoch)) return false;
+  told = held;
+  told_awaited = awaited;
+  return true;
+}
+
+Instant Publisher::revision_awaited_of(StreamId side) const {
+  const bool in_the_way =
+      side != StreamId{} && state_.store.appended(side).seal <= state_.revision_awaited;
+  return in_the_way ? *state_.revision_awaited : end_of_time;
 }
 
 Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) {

@@ -15,7 +15,8 @@ class Publisher {
       : state_(state), delivery_(delivery) {}
 
   // A writer gets rows, and each new config, until it falls silent or disconnects.
-  void follow(Peer writer, StreamId stream, Now now);
+  void follow(Peer writer, Now now) { find_or_add(writer, now); }
+  void follow(Peer writer, StreamId stream, bool side, Now now);
   void forget(Peer writer);
   std::optional<Peer> writer_of(StreamId stream) const;
 
@@ -35,14 +36,24 @@ class Publisher {
   Uptime on_turn(bool ask, Awaited awaited, Now now);
 
  private:
-  struct Writer {
-    Peer peer{};
+  struct Followed {
     StreamId stream{};
     std::uint64_t told = 0;
-    Uptime heard_at;
     Instant told_awaited = end_of_time;
+
+    // Returns whether its writer has to be sent the row.
+    bool catch_up(const Row& row, Instant awaited, bool new_epoch);
   };
 
+  struct Writer {
+    Peer peer{};
+    Followed main;
+    Followed side;
+    Uptime heard_at;
+  };
+
+  Writer* find_or_add(Peer writer, Now now);
+  Instant revision_awaited_of(StreamId side) const;
   void tell_writers(const Row* row, bool new_epoch, Instant awaited, Now now);
   Uptime tell_peers(const Row& row, bool ask, Instant wanted, Now now);
   bool has_relay() const;

@@ -27,17 +27,18 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
   std::visit(Overloaded{
                  [&](Append& append) { on_append(from, append, now); },
                  [&](Open& open) {
-                   publisher_.follow(from, StreamId{}, now);
+                   publisher_.follow(from, now);
                    const bool up_to_date = open.known == state_.committed_term();
                    if (!open.after_silence || !up_to_date) publisher_.tell_config(from);
                    proposer_.on_request(std::move(open), now);
                  },
                  [&](Poll& poll) {
-                   publisher_.follow(from, poll.stream, now);
+                   publisher_.follow(from, poll.stream, poll.side, now);
+                   if (poll.side) silence_.on_batch(poll.stream, false);
                    publisher_.on_poll(from, poll);
                  },
                  [&](Finish& finish) {
-                   publisher_.follow(from, finish.stream, now);
+                   publisher_.follow(from, now);
                    publisher_.tell_config(from);
                    proposer_.on_request(finish, now);
                  },
@@ -54,7 +55,7 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   const StreamId stream = append.batch.stream;
   // It may have missed a change of roster, and be sending to none of the others.
   if (publisher_.writer_of(stream) != from) publisher_.tell_config(from);
-  publisher_.follow(from, stream, now);
+  publisher_.follow(from, stream, append.batch.side, now);
   const bool too_early = intake_.is_sealed_too_far(append.batch, now);
   const Result<> taken = intake_.offer(std::move(append.batch), now);
   silence_.on_batch(stream, too_early || (!taken && taken.error().code == ErrorCode::invalid));
@@ -65,12 +66,22 @@ void Replica::on_congestion(Peer writer, Now now) {
   if (!state_.current) return;
   for (const Stream& stream : state_.current->streams) {
     if (stream.closed || publisher_.writer_of(stream.id) != writer) continue;
-    publisher_.follow(writer, stream.id, now);
+    publisher_.follow(writer, stream.id, stream.side, now);
     silence_.on_batch(stream.id, false);
   }
 }
 
+// L1. A replica of an earlier release gets no name, no config and no promise.
+bool Replica::would_count_side_streams(const GroupMessage& message) const {
+  const auto* hello = std::get_if<Hello>(&message);
+  const auto* wedge = std::get_if<Wedge>(&message);
+  const bool is_old = (hello != nullptr && !hello->knows_side_streams) ||
+                      (wedge != nullptr && !wedge->knows_side_streams);
+  return is_old && state_.latest() != nullptr && state_.latest()->has_side_streams();
+}
+
 void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
+  if (would_count_side_streams(message)) return;
   roll_.on_any_message(from, now);
   std::visit(Overloaded{
                  [&](RowUpdate& update) {
@@ -122,6 +133,11 @@ void Replica::advance(Now now) {
 
 Uptime Replica::on_turn(Now now) {
   if (stopped_) return never;
+  // A side stream that sealed ahead of the clock would be refused.
+  const Instant revision =
+      std::min(std::exchange(revision_awaited_, end_of_time), state_.store.revision_wanted());
+  const bool is_due = revision < end_of_time && revision <= std::max(now.wall, frontier());
+  state_.revision_awaited = is_due ? std::optional(revision) : std::nullopt;
   const Publisher::Awaited awaited = std::exchange(awaited_, {});
   const Uptime next = std::min({
       publisher_.on_turn(advice_.ask, awaited, now),
@@ -152,6 +168,12 @@ void Replica::move_to(const Epoch& wanted) {
 void Replica::hurry(Instant at) {
   if (at > frontier()) awaited_.delivered = std::min(awaited_.delivered, at);
   expect(at);
+}
+
+void Replica::await_revision(Instant revision) {
+  if (revision < late_frontier()) return;
+  revision_awaited_ = std::min(revision_awaited_, revision);
+  hurry(revision + 1ns);
 }
 
 void Replica::expect(Instant at) {

@@ -48,6 +48,8 @@ class Replica final : public Standing {
   bool verified() const override { return state_.verified; }
   const Config* current() const override { return state_.current ? &*state_.current : nullptr; }
   Instant frontier() const override { return delivery_.frontier(); }
+  Instant late_frontier() const override { return delivery_.late_frontier(); }
+  void await_revision(Instant revision) override;
   std::uint64_t delivered(StreamId stream) const override { return delivery_.delivered(stream); }
   std::optional<Peer> writer_of(StreamId stream) const override {
     return publisher_.writer_of(stream);
@@ -63,6 +65,7 @@ class Replica final : public Standing {
 
  private:
   void on_client_message(Peer from, GroupMessage& message, Now now);
+  bool would_count_side_streams(const GroupMessage& message) const;
   void on_peer_message(NodeId from, GroupMessage& message, Now now);
   void on_message_while_stopped(Peer from, const GroupMessage& message);
   void on_append(Peer from, Append& append, Now now);
@@ -82,6 +85,7 @@ class Replica final : public Standing {
   std::optional<Error> stopped_;
   Pace::Advice advice_;
   Publisher::Awaited awaited_;
+  Instant revision_awaited_ = end_of_time;
   Uptime started_at_;
   Uptime last_turn_;
   Uptime next_turn_;

@@ -10,7 +10,7 @@ namespace freezeframe::protocol {
 namespace {
 
 // Past these, new requests are dropped, and their senders repeat them.
-constexpr std::size_t opens_max = 2 * open_streams_max;
+constexpr std::size_t opens_max = 4 * open_streams_max;
 constexpr std::size_t amends_max = 32;
 
 void close(Stream& stream) {
@@ -34,7 +34,36 @@ bool extend_claims(Config& config, Stream& stream, const std::vector<SensorId>& 
   return !free.empty();
 }
 
+// L2. Its floor is the bound, which no revision that is final can be past.
+bool open_side_stream(Config& config, Nonce nonce, const Open& writer) {
+  const Open open{.slot = side_slot(nonce), .side = true};
+  if (nonce == Nonce{} || !config.has_side_streams() || config.find(nonce) != nullptr ||
+      obstacle_to(open, config)) {
+    return false;
+  }
+  RARE_PATH("term: side stream opened");
+  Stream& stream = open_stream(config, open.slot, config.bound);
+  stream.nonce = nonce;
+  stream.grace = writer.grace;
+  stream.owner = writer.owner;
+  stream.side = true;
+  return true;
+}
+
+// L1. A replica of an earlier release has rewritten its log no further than the bound, and with no
+// logging stamps. So revisions begin there.
+bool allow_side_streams(Config& config, const Circumstances& circumstances) {
+  const auto knows = [&](NodeId node) { return contains(circumstances.know_side_streams, node); };
+  if (config.has_side_streams() || config.settings.kind != DatasetKind::live ||
+      !std::ranges::all_of(config.replicas(), knows)) {
+    return false;
+  }
+  config.revisions_from = config.streams_opened == 0 ? beginning_of_time : config.bound;
+  return true;
+}
+
 bool apply_open(Config& config, const Open& open, const Circumstances& circumstances) {
+  if (open.side) return open_side_stream(config, open.nonce, open);
   if (const auto mine = std::ranges::find(config.streams, open.nonce, &Stream::nonce);
       mine != config.streams.end()) {
     if (mine->closed || !extend_claims(config, *mine, open.claims)) return false;
@@ -59,6 +88,7 @@ bool apply_open(Config& config, const Open& open, const Circumstances& circumsta
   stream.owner = open.owner;
   stream.hears_from = open.hears_from;
   stream.claims = open.claims;
+  open_side_stream(config, open.with_side, open);
   return true;
 }
 
@@ -126,8 +156,9 @@ bool amend_dataset(Config& config, const Amend& amend) {
 bool tend_clock_stream(Config& config) {
   if (config.settings.kind != DatasetKind::live) return false;
   const auto is_clock = [](const Stream& stream) { return stream.slot == clock_slot; };
-  const bool has_writer = std::ranges::any_of(
-      config.streams, [&](const Stream& stream) { return !stream.closed && !is_clock(stream); });
+  const bool has_writer = std::ranges::any_of(config.streams, [&](const Stream& stream) {
+    return stream.holds_frontier() && !is_clock(stream);
+  });
   if (has_writer) return std::erase_if(config.streams, is_clock) > 0;
   if (config.latest_in(clock_slot) != nullptr) return false;
   open_stream(config, clock_slot, config.bound).owner = "the clock";
@@ -163,7 +194,8 @@ void Requests::expire(Now now) {
 }
 
 bool Requests::apply(Config& config, const Circumstances& circumstances) const {
-  bool changed = close_streams(config, circumstances);
+  bool changed = allow_side_streams(config, circumstances);
+  changed |= close_streams(config, circumstances);
   for (const auto& [nonce, open] : opens_)
     changed |= apply_open(config, open.request, circumstances);
   // One step of a replacement at a time: each must be built on a majority of the last.

@@ -17,6 +17,7 @@ struct Circumstances {
   std::function<Duration(StreamId)> silent_for;
   // The term of a committed config, once all of its `next_roster` have accepted it.
   std::optional<Term> accepted_by_next_roster;
+  Nodes know_side_streams;  // By the Hellos of the incarnations that the term names.
 };
 
 // A request is kept only while its sender repeats it, so nothing here needs to be durable.

@@ -37,9 +37,10 @@ Uptime RollCall::on_turn(Now now) {
 
 void RollCall::greet(NodeId node, bool answer_wanted) const {
   const bool proposes = state_.latest() != nullptr && may_propose(*state_.latest(), state_.self);
-  state_.send(peer_of(node),
-              Hello{state_.incarnation, state_.committed_term(), state_.verified, state_.intact(),
-                    answer_wanted, proposes ? Term{} : state_.vote.promised, state_.heard_in_vain});
+  state_.send(
+      peer_of(node),
+      Hello{state_.incarnation, state_.committed_term(), state_.verified, state_.intact(),
+            answer_wanted, proposes ? Term{} : state_.vote.promised, state_.heard_in_vain, true});
 }
 
 void RollCall::greet_all(bool answer_wanted) const {
@@ -92,6 +93,14 @@ Names RollCall::names() const {
     }
   }
   return names;
+}
+
+Nodes RollCall::know_side_streams() const {
+  Nodes nodes{state_.self};
+  for (const auto& [node, peer] : peers_) {
+    if (peer.hello.knows_side_streams) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 bool RollCall::has_stranger(const Config& config, Now now) const {

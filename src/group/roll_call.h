@@ -36,6 +36,7 @@ class RollCall {
 
   // T1: the latest incarnation known of each replica.
   Names names() const;
+  Nodes know_side_streams() const;  // Of those incarnations.
 
   // Whether a replica that is up cannot take part in the config, which does not name its
   // incarnation or lies beneath its promise (T8).

@@ -19,6 +19,12 @@ class Standing {
   // Everything up to here is delivered and held (D6).
   virtual Instant frontier() const = 0;
 
+  // The same for the late log: every revision before this is final (L3).
+  virtual Instant late_frontier() const = 0;
+
+  // Someone waits here for that to pass `revision`. Call it again on each turn.
+  virtual void await_revision(Instant revision) = 0;
+
   // How many of the stream's batches are both delivered and held.
   virtual std::uint64_t delivered(StreamId stream) const = 0;
 

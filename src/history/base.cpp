@@ -38,11 +38,33 @@ void Base::add_lapsed(Key key) {
   }
 }
 
+bool Base::has_lapsed(Key key) const {
+  const auto place = std::ranges::lower_bound(lapsed, key);
+  return place != lapsed.end() && place->sensor == key.sensor;
+}
+
 bool Base::keeps(Instant from, Instant to) const {
   return std::ranges::any_of(kept, [&](Hold span) { return span.from <= from && to <= span.to; });
 }
 
+std::vector<FileRef> LateFiles::refs() const {
+  std::vector<FileRef> all;
+  all.reserve(files.size());
+  for (const LateRef& each : files) all.push_back(each.file);
+  return all;
+}
+
+std::uint64_t LateFiles::bytes() const {
+  std::uint64_t sum = 0;
+  for (const LateRef& each : files) sum += each.file.size;
+  return sum;
+}
+
 bool Base::keeps(const FileRef& file) const {
+  if (file.is_late()) {
+    return std::ranges::any_of(late.files,
+                               [&](const LateRef& each) { return each.file.name == file.name; });
+  }
   return std::ranges::any_of(kept,
                              [&](Hold span) { return span.from < file.to && file.from < span.to; });
 }

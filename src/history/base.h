@@ -2,6 +2,7 @@
 // commit point of retention, of rewriting and of a copy.
 #pragma once
 
+#include "history/outline.h"
 #include "history/sensor_tails.h"
 #include "history/tree_file.h"
 #include "wire/epoch.h"
@@ -18,6 +19,29 @@ using Spans = std::vector<Hold>;
 
 Spans merged(std::vector<Hold> holds);
 Spans common(const Spans& a, const Spans& b);
+
+// A file of the late log. It lies in no span of the tree, so its `from` and `to` are upside down.
+struct LateRef {
+  FileRef file;
+  TimeSpan logged;
+  bool shown = false;        // Its entries are those that the view with late records shows.
+  std::uint64_t weight = 0;  // About how many there are.
+  std::uint64_t sieve = 0;   // Stands for the spans that were kept when its expired ones went.
+
+  TimeSpan times() const { return file.rejected; }
+};
+
+// The late log beneath the base.
+struct LateFiles {
+  // Entries that were logged up to here are in these files, and any later ones are in the blocks.
+  // It keeps up with the base once the group has revisions.
+  Instant through = beginning_of_time;
+  std::vector<LateRef> files;
+  std::vector<Outline::Times> times;  // Of all that the view has ever shown from them.
+
+  std::vector<FileRef> refs() const;
+  std::uint64_t bytes() const;
+};
 
 struct Base {
   CheckpointEntry checkpoint;
@@ -37,13 +61,22 @@ struct Base {
   // whatever its own time, so the picture at the horizon cannot tell.
   std::vector<Key> lapsed;
 
+  LateFiles late;
+
   void add_lapsed(Key key);
+  bool has_lapsed(Key key) const;
 
   Instant at() const { return checkpoint.at; }
   bool keeps(Instant from, Instant to) const;
 
   // Any other file has been deleted, or soon will be.
   bool keeps(const FileRef& file) const;
+
+  // Whether an entry of the late log is within retention or a hold.
+  bool keeps_entry(Instant logged, Instant base_time, bool shown) const {
+    return logged > horizon || keeps(logged - 1ns, logged) ||
+           (shown && keeps(base_time, base_time));
+  }
 };
 
 }  // namespace freezeframe::storage

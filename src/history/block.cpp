@@ -110,8 +110,12 @@ Result<bool> Block::scan(Instant after, Instant through, const Selection& select
 }
 
 Result<> Block::late(Records& records, std::vector<Verdict>& reasons) {
+  return get_late_part(TRY(last_part()), records, reasons);
+}
+
+Result<ByteSpan> Block::last_part() {
   const std::size_t parts = contents_.part_sizes.size();
-  return get_late_part(TRY(file_.read(parts - 1, parts)).front(), records, reasons);
+  return TRY(file_.read(parts - 1, parts)).front();
 }
 
 }  // namespace freezeframe::storage

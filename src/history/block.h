@@ -27,6 +27,7 @@ class Block {
                     std::size_t records_wanted = SIZE_MAX);
 
   Result<> late(Records& records, std::vector<Verdict>& reasons);
+  Result<ByteSpan> last_part();
 
  private:
   std::size_t slice_at(Instant at) const;

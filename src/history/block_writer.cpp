@@ -161,14 +161,20 @@ void BlockWriter::put_bands() {
 }
 
 Result<FileRef> BlockWriter::save(const Folder& folder) {
+  Bytes late;
+  put_late_part(late, rejected_, reasons_);
+  return save(folder, late, rejected_span_);
+}
+
+Result<FileRef> BlockWriter::save(const Folder& folder, ByteSpan last_part, TimeSpan rejected) {
   file_.contents.to = checkpoint_.at;
   file_.contents.layouts = rows_.layouts;
   file_.bytes().reserve(bytes_ + bytes_ / 32 + 4096);
   put_bands();
   slices_.clear();
-  put_late_part(file_.bytes(), rejected_, reasons_);
+  file_.bytes().insert(file_.bytes().end(), last_part.begin(), last_part.end());
   file_.end_part();
-  return file_.save(folder, 0, rejected_span_);
+  return file_.save(folder, 0, rejected);
 }
 
 }  // namespace freezeframe::storage

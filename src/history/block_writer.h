@@ -19,6 +19,10 @@ class BlockWriter {
 
   Result<FileRef> save(const Folder& folder);
 
+  // For a file of the late log, whose records are all at hand, in the order of a range.
+  void add_slices(Records sorted);
+  Result<FileRef> save(const Folder& folder, ByteSpan last_part, TimeSpan rejected);
+
  private:
   struct Slice {
     Bytes runs;
@@ -28,7 +32,6 @@ class BlockWriter {
   };
 
   std::size_t slice_size() const;
-  void add_slices(Records sorted);
   void add_slice();  // Of `rows_`.
   void put_runs(Slice& slice, std::span<const std::uint32_t> rows, std::size_t own);
   void put_bands();

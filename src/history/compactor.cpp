@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "history/block_writer.h"
 #include "history/index.h"
+#include "history/late_writer.h"
 #include "log/twin_file.h"
 
 namespace freezeframe::storage {
@@ -24,7 +25,8 @@ struct Lapses {
   // Their batches reach no further than `reach`.
   void note(const Records& rejected, Instant reach, Base& base) const {
     for (std::size_t row = 0; row < rejected.size(); ++row) {
-      const Key key = rejected[row].key;
+      const Key key = position_of(rejected, row).key;
+      if (base.has_lapsed(key)) continue;
       const auto latest = ledger->tail(key.sensor).value_or(SensorTail()).latest;
       if (latest && latest->key < key && latest->stamp.instant - stamps_ahead_max > reach) continue;
       base.add_lapsed(key);
@@ -39,6 +41,7 @@ struct Work {
   std::vector<BatchRef> rejections;
   Spans holds;
   Lapses lapses;
+  bool has_revisions = false;  // So rejected records go to the files of the late log.
 };
 
 // Nothing that has expired comes back, whatever holds are added.
@@ -65,6 +68,22 @@ Result<> index_roots(Tree& tree, const HistoryShape& shape, Compactor::Change& c
   return {};
 }
 
+Result<> change_late_log(Work& work, Compactor::Change& change) {
+  Base& next = change.base;
+  LateWriter writer(work.shape, work.sources, next, [&](const LateEntries& expired) {
+    work.lapses.note(expired.records, std::ranges::max(expired.logged), next);
+  });
+  if (next.late.through < work.sources.tree.base().at()) {
+    TRY(writer.add_from_blocks());
+  } else {
+    TRY(writer.add(std::move(work.rejections)));
+    next.late.through = next.at();
+  }
+  TRY(writer.sift());
+  change.dropped = writer.dropped();
+  return {};
+}
+
 Result<Compactor::Change> make_change(Work& work) {
   Tree& tree = work.sources.tree;
   Compactor::Change change{tree.base()};
@@ -75,20 +94,25 @@ Result<Compactor::Change> make_change(Work& work) {
     TRY(block.add_saved(work.step.to, work.sources.batches, reader));
     std::erase_if(work.rejections,
                   [&](const BatchRef& batch) { return batch.reach > change.checkpoint.at; });
-    TRY(block.add_rejected(work.rejections, reader));
+    if (!work.has_revisions) TRY(block.add_rejected(work.rejections, reader));
     change.base.roots.push_back(TRY(block.save(tree.folder())));
     change.base.tree_bytes += change.base.roots.back().size;
     TRY(index_roots(tree, work.shape, change));
   } else {
     change.checkpoint = TRY(checkpoint_at(work.sources, reader, work.step.to));
     for (const BatchRef& batch : work.rejections) {
-      if (batch.reach > work.step.to) continue;
+      if (work.has_revisions) break;
       work.lapses.note(TRY(reader.read(batch))->rejected, batch.reach, change.base);
     }
   }
   change.base.checkpoint = change.checkpoint.entry();
   change.base.horizon = std::min(work.step.horizon, change.checkpoint.at);
   change.base.kept = kept_after(tree.base(), work.holds, change.base.horizon);
+  if (!work.has_revisions) return change;
+  tree.forget_damage();
+  const Result<> changed = change_late_log(work, change);
+  if (!changed && !tree.damaged()) return fail(changed.error());
+  if (!changed) return Compactor::Change{.damaged = tree.damaged(), .postponed = true};
   return change;
 }
 
@@ -105,7 +129,7 @@ Result<std::vector<FileRef>> doomed_by(const Base& next, Tree& tree) {
 
 // A block that cannot be read has expired all the same.
 void note_lapsed(Tree& tree, const FileRef& ref, const Lapses& lapses, Base& next) {
-  if (ref.level > 0 || ref.rejected == TimeSpan()) return;
+  if (ref.level > 0 || ref.rejected == TimeSpan() || ref.to <= next.late.through) return;
   std::ignore = tree.open(ref, [&](TreeFile& file) -> Result<> {
     Records rejected;
     std::vector<Verdict> reasons;
@@ -120,6 +144,7 @@ Result<> sweep(Tree tree) {
   std::set<std::string> wanted;
   const std::vector<FileRef> files = TRY(tree.list([](const FileRef&) { return true; }));
   for (const FileRef& ref : files) wanted.insert(file_name(ref.name));
+  for (const FileRef& ref : tree.base().late.refs()) wanted.insert(file_name(ref.name));
   const Folder& folder = tree.folder();
   const std::vector<std::string> names = TRY(folder.disk->list(folder.path));
   for (const std::string& name : names) {
@@ -141,8 +166,10 @@ Compactor::Compactor(Holdings& holdings, std::function<void()> on_installed,
       on_installed_(std::move(on_installed)),
       on_damaged_(std::move(on_damaged)) {}
 
-void Compactor::configure(const Settings& settings) {
+void Compactor::configure(const Config& config) {
+  const Settings& settings = config.settings;
   configured_ = true;
+  has_revisions_ = config.has_side_streams();
   // A finished archive's frontier is plus infinity, so any retention would expire all of it.
   retention_ = settings.kind == DatasetKind::live ? settings.retention : std::nullopt;
   lateness_ = settings.lateness;
@@ -150,8 +177,14 @@ void Compactor::configure(const Settings& settings) {
   stamps_ahead_max_ = settings.lateness + settings.max_skew + leap_second;
 }
 
-std::optional<Compactor::Step> Compactor::plan_expiry() const {
-  const Instant limit = holdings_.below_frontier();
+std::optional<Compactor::Step> Compactor::plan(Instant limit) const {
+  const Base& base = *holdings_.base;
+  if (has_revisions_ && base.late.through < base.at()) return Step{base.at(), false, base.horizon};
+  const std::optional<Step> expiry = plan_expiry(limit);
+  return expiry ? expiry : plan_rewrite(limit);
+}
+
+std::optional<Compactor::Step> Compactor::plan_expiry(Instant limit) const {
   const Base& base = *holdings_.base;
   if (!retention_ || limit == end_of_time) return {};
   // A full disk stalls the frontier, and would never be freed if retention followed that alone.
@@ -165,7 +198,7 @@ std::optional<Compactor::Step> Compactor::plan_expiry() const {
   if (hold != holds_.end() && hold->from <= base.at()) {
     RARE_PATH("a hold is rewritten as it expires");
     const Instant block_end =
-        holdings_.index.cut(base.at(), holdings_.shape.block_bytes).value_or(end_of_time);
+        holdings_.index.cut(base.at(), holdings_.shape.block_bytes, true).value_or(end_of_time);
     return Step{std::min({block_end, hold->to, expiry}), true, expiry};
   }
   Instant to = hold != holds_.end() ? std::min(hold->from, expiry) : expiry;
@@ -174,8 +207,7 @@ std::optional<Compactor::Step> Compactor::plan_expiry() const {
   return Step{to, false, to};
 }
 
-std::optional<Compactor::Step> Compactor::plan_rewrite() const {
-  const Instant limit = holdings_.below_frontier();
+std::optional<Compactor::Step> Compactor::plan_rewrite(Instant limit) const {
   const HistoryShape& shape = holdings_.shape;
   const Base& base = *holdings_.base;
   if (limit <= base.at()) return {};
@@ -186,7 +218,7 @@ std::optional<Compactor::Step> Compactor::plan_rewrite() const {
   const bool clogged = holdings_.index.weight() > 0 &&
                        holdings_.log.stored_bytes() > 2 * budget + 8 * shape.segment_bytes;
   if (holdings_.index.weight() <= budget && !finished && !clogged) return {};
-  const std::optional<Instant> cut = holdings_.index.cut(base.at(), shape.block_bytes);
+  const std::optional<Instant> cut = holdings_.index.cut(base.at(), shape.block_bytes, true);
   if (cut && *cut > limit) return {};
   return Step{cut.value_or(limit), true, base.horizon};
 }
@@ -195,8 +227,13 @@ bool Compactor::start_next(bool thorough) {
   if (busy_) return false;
   if (!configured_ || (!trouble_.empty() && !thorough)) return true;
   const Base& base = *holdings_.base;
-  std::optional<Step> step = plan_expiry();
-  if (!step) step = plan_rewrite();
+  // An idle side stream seals only when it is asked to. Meanwhile only the disk's need of room is a
+  // reason to take a shorter step than the other replicas will.
+  std::optional<Step> step = plan(holdings_.below_frontier());
+  const Instant limit = holdings_.below_late_frontier();
+  const bool must_wait = step && step->to > std::max(limit, base.at());
+  revision_wanted_ = must_wait ? step->to : end_of_time;
+  if (must_wait) step = thorough ? plan_expiry(limit) : std::nullopt;
   if (!step && thorough) {
     Base same{{base.at()}, {}, {}, base.streams};
     holdings_.describe_log(same);
@@ -221,10 +258,10 @@ void Compactor::build(const Step& step) {
                          : holdings_.sources_at(step.to),
             {},
             holds_,
-            {holdings_.ledger, stamps_ahead_max_}};
+            {holdings_.ledger, stamps_ahead_max_},
+            has_revisions_};
   work.sources.after.reset();
-  if (step.to > base.at())
-    work.rejections = holdings_.index.with_rejections(Instant::min(), Instant::max());
+  if (step.to > base.at()) work.rejections = holdings_.index.with_rejections(step.to);
   Instant first_stamp = step.to;
   for (const BatchRef& batch : work.sources.batches)
     first_stamp = std::min(first_stamp, batch.stamps.least);
@@ -234,6 +271,7 @@ void Compactor::build(const Step& step) {
       [this, first_stamp](Result<Change> change) {
         if (!change) return stop(change.error());
         if (change->damaged) on_damaged_(*change->damaged);
+        if (change->postponed) return rest("the late log waits for a file to be repaired");
         Base& next = change->base;
         if (next.at() > holdings_.base->at()) {
           next.streams = holdings_.index.prefixes_through(next.at());
@@ -306,7 +344,7 @@ void Compactor::commit(Change change, bool adopted) {
         std::erase_if(base->roots, [&](const FileRef& ref) { return !base->keeps(ref); });
         return std::pair(TwinFile(folder, base_name).save(serialize(*base)), std::move(doomed));
       },
-      [this, base, adopted,
+      [this, base, adopted, dropped = std::move(change.dropped),
        checkpoint = std::move(change.checkpoint)](std::pair<Result<>, Doomed> saved) mutable {
         if (!saved.first) return holdings_.on_failed(saved.first.error());
         if (adopted) {
@@ -316,7 +354,8 @@ void Compactor::commit(Change change, bool adopted) {
         swept_ &= !adopted && saved.second;
         trouble_.clear();
         holdings_.install(base, std::move(checkpoint));
-        tidy(std::move(saved.second).value_or(std::vector<FileRef>()));
+        if (saved.second) std::ranges::copy(*saved.second, std::back_inserter(dropped));
+        tidy(std::move(dropped));
         on_installed_();
       });
 }
@@ -338,11 +377,18 @@ void Compactor::tidy(std::vector<FileRef> doomed) {
 
 // With no room to rewrite, the log simply stays as it is, and still serves.
 void Compactor::stop(const Error& error) {
+  if (error.code != ErrorCode::no_space) {
+    busy_ = false;
+    return holdings_.on_failed(error);
+  }
+  RARE_PATH("compactor finds the disk full");
+  rest(error.message);
+}
+
+void Compactor::rest(std::string trouble) {
   busy_ = false;
   swept_ = false;
-  if (error.code != ErrorCode::no_space) return holdings_.on_failed(error);
-  RARE_PATH("compactor finds the disk full");
-  trouble_ = error.message;
+  trouble_ = std::move(trouble);
   on_installed_();
 }
 

@@ -12,7 +12,7 @@ class Compactor {
   Compactor(Holdings& holdings, std::function<void()> on_installed,
             std::function<void(const FileRef&)> on_damaged);
 
-  void configure(const Settings& settings);
+  void configure(const Config& config);
   void set_clock(Instant clock) { clock_ = clock; }
 
   // Starts the change that is due, if any. With `thorough` it also looks for segments to free.
@@ -23,6 +23,7 @@ class Compactor {
   void adopt(Base offered);
 
   bool busy() const { return busy_; }
+  Instant revision_wanted() const { return revision_wanted_; }  // As in a Store.
   const std::string& trouble() const { return trouble_; }
 
   // How many bytes a second the latest blocks have added. Zero until there is one.
@@ -39,6 +40,8 @@ class Compactor {
     Base base;
     Checkpoint checkpoint;
     std::optional<FileRef> damaged;
+    std::vector<FileRef> dropped;  // Of the late log.
+    bool postponed = false;        // Nothing can be done until the damaged file is repaired.
   };
 
  private:
@@ -49,17 +52,21 @@ class Compactor {
   };
 
   void note_rewrite(const Base& next, Instant first_stamp);
-  std::optional<Step> plan_expiry() const;
-  std::optional<Step> plan_rewrite() const;
+  std::optional<Step> plan(Instant limit) const;
+  std::optional<Step> plan_expiry(Instant limit) const;
+  std::optional<Step> plan_rewrite(Instant limit) const;
   void build(const Step& step);
   void commit(Change change, bool adopted);
   void tidy(std::vector<FileRef> doomed);
   void stop(const Error& error);
+  void rest(std::string trouble);  // Until the next thorough look.
 
   Holdings& holdings_;
   const std::function<void()> on_installed_;
   const std::function<void(const FileRef&)> on_damaged_;
   bool configured_ = false;
+  bool has_revisions_ = false;
+  Instant revision_wanted_ = end_of_time;
   std::optional<Duration> retention_;
   Duration lateness_{};
   Instant clock_ = beginning_of_time;

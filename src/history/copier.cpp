@@ -55,6 +55,7 @@ void Copier::copy_base(NodeId from) {
   copy_ = Copy{from};
   copy_->complete = std::make_shared<std::set<FileName>>();
   for (const FileRef& root : holdings_.base->roots) copy_->complete->insert(root.name);
+  for (const LateRef& late : holdings_.base->late.files) copy_->complete->insert(late.file.name);
   download_.reset();
   ++task_;
 }
@@ -113,7 +114,8 @@ void Copier::start_copy_step(Now now) {
     copy_->offer_outdated = true;
     const FileRef& file = copy_->lacking.back();
     const auto chunks = static_cast<std::int64_t>(file.size / holdings_.shape.chunk_bytes + 1);
-    const Duration gaining = (file.to - file.from) / chunks / lead_over_ingest;
+    const Duration gaining =
+        file.is_late() ? copy_->pause : (file.to - file.from) / chunks / lead_over_ingest;
     download(copy_->peer, file.name, file.size, std::min(copy_->pause, gaining));
   } else {
     find_lacking();
@@ -171,6 +173,7 @@ void Copier::find_lacking() {
       [tree = Tree(holdings_.tree_folder, copy_->offer), complete = copy_->complete]() mutable {
         std::vector<FileRef> lacking;
         list_lacking(tree, tree.base().roots, *complete, lacking);
+        list_lacking(tree, tree.base().late.refs(), *complete, lacking);
         return lacking;
       },
       [this](std::vector<FileRef> lacking) {

@@ -1,5 +1,7 @@
 #include "history/holdings.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 #include "base/check.h"
 
 namespace freezeframe::storage {
@@ -51,7 +53,8 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
       settled(base.at()),
       edge(std::make_shared<Checkpoint>(checkpoint)),
       ledger(std::make_shared<SensorTails>(base.ledger)),
-      ring_(shape.pending_bytes) {
+      ring_(shape.pending_bytes),
+      caches_(std::make_shared<Caches>()) {
   for (const RecoveredEntry& found : recovered.entries) {
     if (const auto* batch = std::get_if<BatchEntry>(&found.entry)) {
       moves.insert(batch->moves.begin(), batch->moves.end());
@@ -73,7 +76,7 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
 
 Result<> Holdings::append(const Batch& batch) {
   bool in_ring = false;
-  const auto skim = Ring::is_wide(batch) ? std::nullopt : digester_.skim(batch);
+  const auto skim = batch.side || Ring::is_wide(batch) ? std::nullopt : digester_.skim(batch);
   if (skim) {
     const BatchEntry entry{batch, skim->saved};
     BatchRef& added = index.add(entry, log.append(entry));
@@ -82,11 +85,11 @@ Result<> Holdings::append(const Batch& batch) {
   } else {
     const BatchContent& content = *TRY(reader.decode(batch));
     const BatchEntry entry = entry_for(batch, content);
-    in_ring = ring_.add(batch, content.saved);
+    in_ring = !batch.side && ring_.add(batch, content.saved);
     index.add(entry, log.append(entry)).in_ring = in_ring;
     moves.insert(entry.moves.begin(), entry.moves.end());
   }
-  if (!batch.body.empty() && (!skim || !skim->steady)) {
+  if (!batch.body.empty() && !batch.side && (!skim || !skim->steady)) {
     Instant& until = in_ring ? ledger_eager_until_ : eager_until_;
     until = std::max({until, batch.greatest, batch.seal + 1ns});
   }
@@ -103,6 +106,7 @@ void Holdings::discard(const EndEntry& entry) {
 void Holdings::forget(StreamId stream) {
   if (!index[stream].batches.empty()) empty_ring();
   index.forget(stream);
+  sections_.drop_missing(index);
   digester_.forget(stream);
   std::erase_if(unshared(ledger).progress,
                 [&](const SensorTails::Progress& progress) { return progress.stream == stream; });
@@ -143,7 +147,50 @@ Sources Holdings::sources_at(Instant at) const {
 }
 
 Sources Holdings::sources_of(std::vector<BatchRef> batches) const {
-  return {tree(), base_checkpoint_, {}, std::move(batches)};
+  return {
+      .tree = tree(), .before = base_checkpoint_, .batches = std::move(batches), .caches = caches_};
+}
+
+// An outline has an entry or two for each sensor, and should be far smaller than its section.
+void Holdings::follow_delivery() {
+  constexpr std::size_t bytes_per_sensor = 256;
+  sections_.follow(index, std::clamp(bytes_per_sensor * ledger->keys.size(), shape.checkpoint_bytes,
+                                     std::max(shape.checkpoint_bytes, shape.pending_bytes)));
+}
+
+Sources Holdings::sources_for_keys(TimeSpan span) {
+  Sources sources = sources_of({});
+  sources.rejected = rejections_in(span);
+  sources.saved = sections_.saved(index, span, sources.batches);
+  return sources;
+}
+
+SectionList Holdings::rejections_in(TimeSpan span) {
+  index.deliver_through(below_frontier(), below_late_frontier());
+  follow_delivery();
+  return sections_.rejected(span);
+}
+
+// A batch that is not known here to be delivered may have been acked all the same.
+Instant Holdings::last_logged(Instant through) {
+  Instant last = beginning_of_time;
+  for (const LateRef& file : base->late.files) {
+    if (file.shown && file.times().least <= through) last = std::max(last, file.logged.greatest);
+  }
+  for (const auto& section : rejections_in({Instant::min(), through})) {
+    for (const Section::Member& member : boost::adaptors::reverse(section->members())) {
+      if (member.times.least > through) continue;
+      last = std::max(last, member.logged);
+      break;
+    }
+  }
+  for (const auto& [stream, state] : index.streams()) {
+    for (const BatchRef& batch : boost::adaptors::reverse(state.batches)) {
+      if (batch.number <= state.delivered) break;
+      if (batch.rejected.meets(Instant::min(), through)) last = std::max(last, batch.reach);
+    }
+  }
+  return last;
 }
 
 std::vector<BatchRef> Holdings::unledgered(std::size_t bytes_max) const {
@@ -157,6 +204,7 @@ std::vector<BatchRef> Holdings::unledgered(std::size_t bytes_max) const {
 }
 
 bool Holdings::advance() {
+  follow_delivery();
   // Each step decodes a record of every sensor, so with many sensors the steps are longer. But a
   // read must not find the edge so far behind that it has to wait.
   const std::size_t stride = std::max(shape.checkpoint_bytes / 2,
@@ -174,7 +222,7 @@ bool Holdings::advance() {
 }
 
 void Holdings::infer_delivery() {
-  index.deliver_through(below_frontier());
+  index.deliver_through(below_frontier(), below_late_frontier());
   advance_ledger();
 }
 
@@ -287,6 +335,7 @@ void Holdings::install(std::shared_ptr<const Base> next, Checkpoint checkpoint) 
   settled = std::max(settled, base->at());
   moves.insert(base->moves.begin(), base->moves.end());
   index.raise_base(base->streams);
+  sections_.drop_missing(index);
   log.release(base->first_ordinal);
 }
 

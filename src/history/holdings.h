@@ -35,6 +35,7 @@ class Holdings {
   // As the protocol last gave it. A peer's base raises `settled` but proves nothing about our own
   // batches, which may lie past an end that we have not heard of.
   Instant frontier = beginning_of_time;
+  Instant late_frontier = beginning_of_time;  // Likewise.
   std::set<MovedSensor> moves;
 
   // The newest checkpoint, which follows `settled`, and the ledger, which follows delivery. They
@@ -45,6 +46,11 @@ class Holdings {
   // Every batch that reaches no further is delivered. One whose seal equals the frontier may not
   // be.
   Instant below_frontier() const { return frontier == end_of_time ? frontier : frontier - 1ns; }
+
+  // The same for side streams too.
+  Instant below_late_frontier() const {
+    return late_frontier == end_of_time ? late_frontier : late_frontier - 1ns;
+  }
 
   // The batch is the next of its stream. Fails, and stores nothing, if it does not decode.
   Result<> append(const Batch& batch);
@@ -59,6 +65,13 @@ class Holdings {
   Tree tree() const { return {tree_folder, base}; }
   Sources sources_at(Instant at) const;
   Sources sources_of(std::vector<BatchRef> batches) const;
+
+  // For the keys of records in this span, and for entries of the late log in it.
+  Sources sources_for_keys(TimeSpan span);
+  SectionList rejections_in(TimeSpan span);
+
+  // At least the logging stamp of every entry held that has a base time up to `through`.
+  Instant last_logged(Instant through);
 
   // The latest checkpoint that is at or before `at`, which must not be beneath the base.
   CheckpointRef checkpoint_before(Instant at) const;
@@ -83,6 +96,7 @@ class Holdings {
 
  private:
   void empty_ring();
+  void follow_delivery();
   bool advance_ledger();
   Instant between_batches_by(Instant instant) const;
   bool advance_edge();
@@ -90,6 +104,8 @@ class Holdings {
 
   BatchDigester digester_;
   Ring ring_;
+  Sections sections_;
+  const std::shared_ptr<Caches> caches_;
   // The edge and the ledger wait for many batches at a time, since only the last will be decoded.
   // But they keep up with every step until they have passed a batch that was not steady.
   Instant eager_until_ = beginning_of_time;

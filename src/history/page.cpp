@@ -30,6 +30,18 @@ void sort_by_stamp(const std::vector<Instant>& stamps, std::vector<std::uint32_t
   }
 }
 
+void cut_to(RangePage& page, std::size_t count) {
+  Records& records = page.records;
+  if (count == records.size()) return;
+  records.values.resize(records.offset[count]);
+  for_each_plain_column([&](auto column) { (records.*column).resize(count); });
+  records.layout.resize(count);
+  records.offset.resize(count);
+  if (!page.reasons.empty()) page.reasons.resize(count);
+}
+
+}  // namespace
+
 std::vector<std::uint32_t> range_order(const Records& records) {
   std::vector<std::uint32_t> order(records.size());
   std::iota(order.begin(), order.end(), 0);
@@ -47,18 +59,6 @@ std::vector<std::uint32_t> range_order(const Records& records) {
   }
   return order;
 }
-
-void cut_to(RangePage& page, std::size_t count) {
-  Records& records = page.records;
-  if (count == records.size()) return;
-  records.values.resize(records.offset[count]);
-  for_each_plain_column([&](auto column) { (records.*column).resize(count); });
-  records.layout.resize(count);
-  records.offset.resize(count);
-  if (!page.reasons.empty()) page.reasons.resize(count);
-}
-
-}  // namespace
 
 RangePosition position_through(Instant instant) {
   return {{instant, UINT32_MAX}, {SensorId{UINT32_MAX}, UINT32_MAX, UINT64_MAX}};
@@ -116,28 +116,16 @@ void PageBuilder::trim_if_large() {
 }
 
 Result<> PageBuilder::add_saved(const std::vector<BatchRef>& batches, BatchReader& reader) {
-  return add_batches(batches, reader, false);
-}
-
-Result<> PageBuilder::add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader) {
-  return add_batches(batches, reader, true);
-}
-
-Result<> PageBuilder::add_batches(const std::vector<BatchRef>& batches, BatchReader& reader,
-                                  bool rejected) {
   const Instant start = start_of(query_);
   std::vector<std::pair<Instant, std::size_t>> order;
   for (std::size_t i = 0; i < batches.size(); ++i) {
-    const TimeSpan& span = rejected ? batches[i].rejected : batches[i].stamps;
+    const TimeSpan& span = batches[i].stamps;
     if (span.meets(start, query_.to)) order.emplace_back(span.least, i);
   }
   std::ranges::sort(order);
   for (const auto& [least, i] : order) {
     if (!has_room_for(least)) break;
-    if (rejected) {
-      const BatchContent& content = *TRY(reader.read(batches[i]));
-      add(content.rejected, content.reasons);
-    } else if (query_.sensors) {
+    if (query_.sensors) {
       add(*TRY(reader.read_saved(batches[i], query_.sensors)));
     } else {
       add_selected(TRY(reader.read(batches[i]))->saved);

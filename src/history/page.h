@@ -11,6 +11,9 @@ RangePosition position_through(Instant instant);
 // Every record still to be given is stamped after this.
 Instant start_of(const RangeQuery& query);
 
+// Its rows by position. Those with the same one stay in their order.
+std::vector<std::uint32_t> range_order(const Records& records);
+
 struct RangePage {
   Records records;
   std::vector<Verdict> reasons;
@@ -32,9 +35,8 @@ class PageBuilder {
   // The same, for records that are all of the query's sensors.
   void add_selected(const Records& records);
 
-  // Takes the saved or the rejected records of those batches that can make the page.
+  // Takes the saved records of those batches that can make the page.
   Result<> add_saved(const std::vector<BatchRef>& batches, BatchReader& reader);
-  Result<> add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader);
 
   // Whether a record with this stamp could still make the page.
   bool has_room_for(Instant stamp) const { return !last_ || stamp <= last_->stamp.instant; }
@@ -43,7 +45,6 @@ class PageBuilder {
   RangePage finish();
 
  private:
-  Result<> add_batches(const std::vector<BatchRef>& batches, BatchReader& reader, bool rejected);
   // The page takes the positions in (first, last].
   RangePosition first() const;
   RangePosition last() const { return last_.value_or(position_through(query_.to)); }

@@ -61,8 +61,9 @@ Uptime Scrubber::on_turn(Now now) {
   if (!pass_ends_) pass_ends_ = holdings_.base->at();
   if (checked_through_ < *pass_ends_) {
     check_next_file();
-  } else if (!check_next_batches()) {
+  } else if (!check_next_late_file() && !check_next_batches()) {
     checked_through_ = beginning_of_time;
+    late_checked_.reset();
     pass_ends_.reset();
     stream_ = {};
     job_ = true;
@@ -91,6 +92,28 @@ void Scrubber::check_next_file() {
         RARE_PATH("the scrubber finds a damaged file");
         on_damaged_(*check.damaged);
       });
+}
+
+// In order of name, since the list changes meanwhile.
+bool Scrubber::check_next_late_file() {
+  std::optional<FileRef> next;
+  for (const LateRef& late : holdings_.base->late.files) {
+    if (late.file.name > late_checked_ && (!next || late.file.name < next->name)) next = late.file;
+  }
+  if (!next) return false;
+  late_checked_ = next->name;
+  job_ = true;
+  holdings_.jobs.run(
+      Lane::upkeep,
+      [folder = holdings_.tree_folder, file = *next] { return TreeFile::check(folder, file); },
+      [this, file = *next, adoptions = holdings_.adoptions](const Result<>& checked) {
+        job_ = false;
+        pause_ = time_for(file.size);
+        if (checked || holdings_.may_have_dropped(file, adoptions)) return;
+        RARE_PATH("the scrubber finds a damaged file of the late log");
+        on_damaged_(file);
+      });
+  return true;
 }
 
 bool Scrubber::check_next_batches() {

@@ -15,6 +15,7 @@ class Scrubber {
 
  private:
   void check_next_file();
+  bool check_next_late_file();
   bool check_next_batches();
 
   Holdings& holdings_;
@@ -26,6 +27,7 @@ class Scrubber {
   // A pass goes through the tree by time, and then through the log by stream.
   Instant checked_through_ = beginning_of_time;
   std::optional<Instant> pass_ends_;
+  std::optional<FileName> late_checked_;
   StreamId stream_{};
   std::uint64_t number_ = 0;
   std::uint64_t last_number_ = 0;  // Held when the pass got to this stream, so that it ends.

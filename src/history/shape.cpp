@@ -15,6 +15,7 @@ HistoryShape HistoryShape::tiny() {
           .slice_records_per_sensor = 2,
           .slice_records = 6,
           .band_bytes = 400,
+          .late_file_weight = 256,
           .fanout = 3,
           .chunk_bytes = 1024,
           .reserve_bytes = 16 << 10,

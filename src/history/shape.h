@@ -34,6 +34,8 @@ struct HistoryShape {
   // Sensors are read, and checked, together if they have no more than this in a block between them.
   // At 1,000 records a second each is alone, and a picture takes at most 700 reads at any rate.
   std::size_t band_bytes = 16 << 10;
+  // Files of the late log are merged until they have about this many entries.
+  std::size_t late_file_weight = 256 << 10;
   // Children of an index.
   std::size_t fanout = 16;
   // One message of a copy, sent every 4 ms at first: 130 MB/s, which leaves room for live traffic.

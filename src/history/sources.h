@@ -1,7 +1,8 @@
 // What one query may read, from the log above the base and the tree beneath it.
 #pragma once
 
-#include "history/tree.h"
+#include "history/late_file.h"
+#include "history/sections.h"
 
 namespace freezeframe::storage {
 
@@ -15,6 +16,9 @@ struct Sources {
   Instant through = end_of_time;   // `batches` may lack records stamped after this.
   Workers* workers = nullptr;      // For a query that is worth several threads.
   std::vector<MovedSensor> moves;  // For a range: those of its sensors.
+  SectionList saved;               // For a search of keys: in place of all but the newest batches.
+  SectionList rejected;            // For whatever reads the late log.
+  std::shared_ptr<Caches> caches;
 };
 
 // If the reader must stay in memory and cannot, this fails as `overloaded`.

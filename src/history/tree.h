@@ -19,6 +19,7 @@ class Tree {
 
   // The file that the last error was about, if it was about one.
   const std::optional<FileRef>& damaged() const { return damaged_; }
+  void forget_damage() { damaged_.reset(); }
 
   Result<> open(const FileRef& ref, const std::function<Result<>(TreeFile&)>& use);
 

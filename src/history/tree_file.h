@@ -17,6 +17,8 @@ struct FileRef {
   TimeSpan rejected;
   std::uint64_t size = 0;
   std::uint32_t contents_size = 0;
+
+  bool is_late() const { return from > to; }  // See LateRef.
 };
 
 std::string file_name(FileName name);

@@ -60,17 +60,16 @@ BatchRef& BatchIndex::push(const BatchEntry& entry, const EntryPlace& place) {
   BatchRef added{
       batch.stream, batch.number, batch.seal, {batch.least, batch.greatest}, entry.rejected};
   added.reach = std::max(batch.seal, batch.greatest);
-  added.reach_of_all = std::max(added.reach, entry.rejected.greatest);
   if (!state.batches.empty()) {
     const BatchRef& last = state.batches.back();
     added.reach = std::max(added.reach, last.reach);
-    added.reach_of_all = std::max(added.reach_of_all, last.reach_of_all);
     added.weight_before = last.weight_before + last.weight();
   }
   added.saved = entry.saved;
   added.place = place;
   state.batches.push_back(std::move(added));
   state.appended = batch.prefix();
+  state.side = batch.side;
   weight_ += state.batches.back().weight();
   return state.batches.back();
 }
@@ -148,8 +147,17 @@ void BatchIndex::deliver(StreamId stream, std::uint64_t count) {
   }
 }
 
-void BatchIndex::deliver_through(Instant instant) {
-  for (const auto& [stream, prefix] : prefixes_through(instant)) deliver(stream, prefix.count);
+void BatchIndex::deliver_through(Instant instant, Instant logged) {
+  for (const auto& [stream, state] : streams_) {
+    const auto past = first_past(state.batches, state.side ? logged : instant);
+    if (past != state.batches.begin()) deliver(stream, std::prev(past)->number);
+  }
+}
+
+Instant BatchIndex::delivered_seal(StreamId stream) const {
+  const StreamState& state = (*this)[stream];
+  if (state.delivered <= state.base.count || state.is_clock()) return state.base.seal;
+  return state.batches[state.delivered - state.base.count - 1].seal;
 }
 
 void BatchIndex::evict(Instant edge, Instant settled, std::size_t final_bytes,
@@ -171,6 +179,7 @@ std::vector<BatchRef> BatchIndex::overlapping_if(Instant after, Instant through,
                                                  Wanted wanted) const {
   std::vector<BatchRef> found;
   for (const auto& [stream, state] : streams_) {
+    if (state.side) continue;
     for (auto batch = first_past(state.batches, after); batch != state.batches.end(); ++batch) {
       if (wanted(*batch) && batch->stamps.meets(after, through)) found.push_back(*batch);
       if (batch->seal >= through) break;
@@ -187,28 +196,14 @@ std::vector<BatchRef> BatchIndex::outside_ring(Instant after, Instant through) c
   return overlapping_if(after, through, [](const BatchRef& batch) { return !batch.in_ring; });
 }
 
-template <class Wanted>
-std::vector<BatchRef> BatchIndex::delivered_if(Instant after, Wanted wanted) const {
+std::vector<BatchRef> BatchIndex::with_rejections(Instant through) const {
   std::vector<BatchRef> found;
   for (const auto& [stream, state] : streams_) {
-    for (auto batch = std::ranges::upper_bound(state.batches, after, {}, &BatchRef::reach_of_all);
-         batch != state.batches.end() && batch->number <= state.delivered; ++batch) {
-      if (wanted(*batch)) found.push_back(*batch);
-    }
+    std::copy_if(state.batches.begin(), first_past(state.batches, through),
+                 std::back_inserter(found),
+                 [](const BatchRef& batch) { return batch.rejected != TimeSpan(); });
   }
   return found;
-}
-
-std::vector<BatchRef> BatchIndex::with_rejections(Instant after, Instant through) const {
-  return delivered_if(after,
-                      [&](const BatchRef& batch) { return batch.rejected.meets(after, through); });
-}
-
-std::vector<BatchRef> BatchIndex::delivered_in(TimeSpan span) const {
-  const Instant after = span.least - 1ns;
-  return delivered_if(after, [&](const BatchRef& batch) {
-    return batch.stamps.meets(after, span.greatest) || batch.rejected.meets(after, span.greatest);
-  });
 }
 
 std::vector<BatchRef> BatchIndex::slice(StreamId stream, std::uint64_t first, std::uint64_t last,
@@ -244,15 +239,16 @@ std::size_t BatchIndex::weight_between(Instant after, Instant through) const {
   for (const auto& [stream, state] : streams_) {
     const auto first = first_past(state.batches, after);
     const auto end = first_past(state.batches, through);
-    if (first >= end) continue;
+    if (first >= end || state.side) continue;
     weight += std::prev(end)->weight_before + std::prev(end)->weight() - first->weight_before;
   }
   return weight;
 }
 
-std::optional<Instant> BatchIndex::cut(Instant after, std::size_t weight) const {
+std::optional<Instant> BatchIndex::cut(Instant after, std::size_t weight, bool with_side) const {
   std::vector<std::pair<Instant, std::size_t>> steps;
   for (const auto& [stream, state] : streams_) {
+    if (state.side && !with_side) continue;
     std::size_t taken = 0;
     for (auto batch = first_past(state.batches, after);
          batch != state.batches.end() && taken < weight; ++batch) {

@@ -14,8 +14,9 @@ struct BatchRef {
   Instant seal;
   TimeSpan stamps;
   TimeSpan rejected;
-  Instant reach;         // The greatest seal or stamp of the stream up to here, so it never falls.
-  Instant reach_of_all;  // The same, with the rejected records.
+  // The greatest seal or stamp of the stream up to here, so it never falls. It is the logging stamp
+  // of the rejected records.
+  Instant reach;
   std::uint64_t weight_before = 0;  // Of the stream, from some start.
   std::uint32_t saved = 0;
   bool in_ring = false;  // The owner has a copy of its saved records, sorted by time.
@@ -54,6 +55,7 @@ class BatchIndex {
     Prefix appended;
     std::uint64_t delivered = 0;
     std::deque<BatchRef> batches;  // From base.count + 1 on. A clock stream has none.
+    bool side = false;
 
     bool is_clock() const { return appended.count > base.count + batches.size(); }
   };
@@ -75,7 +77,9 @@ class BatchIndex {
 
   void deliver(StreamId stream, std::uint64_t count);
   // A seal beneath the frontier proves delivery, even in a stream that the config has forgotten.
-  void deliver_through(Instant instant);
+  // A side stream's has to be beneath the late frontier.
+  void deliver_through(Instant instant, Instant logged);
+  Instant delivered_seal(StreamId stream) const;
 
   // Lets go of the oldest bodies that are synced: while more than `final_bytes` are in memory,
   // those that a checkpoint at `edge` will not need to reach `settled`; and any while more than
@@ -85,15 +89,13 @@ class BatchIndex {
   // Those with a saved record in (after, through].
   std::vector<BatchRef> overlapping(Instant after, Instant through) const;
   std::vector<BatchRef> outside_ring(Instant after, Instant through) const;
-  // Those that are delivered and have a rejected record in (after, through].
-  std::vector<BatchRef> with_rejections(Instant after, Instant through) const;
-  // Those that are delivered and have a record, saved or rejected, in this span.
-  std::vector<BatchRef> delivered_in(TimeSpan span) const;
+  // Those that have a rejected record, and reach no further than this.
+  std::vector<BatchRef> with_rejections(Instant through) const;
   // Those of a stream from number `first` to `last`, but none after `bytes_max` is reached.
   std::vector<BatchRef> slice(StreamId stream, std::uint64_t first, std::uint64_t last,
                               std::size_t bytes_max = SIZE_MAX) const;
 
-  // Of the batches whose reach is in (after, through].
+  // Of the batches whose reach is in (after, through], but for those of side streams.
   std::size_t weight_between(Instant after, Instant through) const;
 
   // The delivered batches after the first `count`, less any that others of them supersede.
@@ -102,7 +104,7 @@ class BatchIndex {
 
   // The first instant by which batches reaching past `after` weigh this much. If that instant is
   // final, every replica finds the same one.
-  std::optional<Instant> cut(Instant after, std::size_t weight) const;
+  std::optional<Instant> cut(Instant after, std::size_t weight, bool with_side = false) const;
 
   // What would be beneath a base at this instant.
   std::vector<StreamPrefix> prefixes_through(Instant instant) const;
@@ -125,8 +127,6 @@ class BatchIndex {
   };
 
   BatchRef& push(const BatchEntry& entry, const EntryPlace& place);
-  template <class Wanted>
-  std::vector<BatchRef> delivered_if(Instant after, Wanted wanted) const;
   template <class Wanted>
   std::vector<BatchRef> overlapping_if(Instant after, Instant through, Wanted wanted) const;
   BatchRef* find(StreamId stream, std::uint64_t number);

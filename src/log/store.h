@@ -74,10 +74,15 @@ class Store {
 
   // The first `count` batches of the stream are held and delivered, so their verdicts are final.
   virtual void deliver(StreamId stream, std::uint64_t count) = 0;
+  virtual Instant delivered_seal(StreamId stream) const = 0;
 
   // Every record stamped at or before `frontier` is held, and no batch that may yet be discarded
-  // has one. Checkpoints, rewriting and retention work at or below it.
-  virtual void settle(Instant frontier) = 0;
+  // has one. Checkpoints, rewriting and retention work at or below it. The late
+  // frontier is the lesser of the two, and says the same of entries logged before it.
+  virtual void settle(Instant frontier, Instant late_frontier = end_of_time) = 0;
+
+  // The base cannot rise as it should until the late frontier is past this; or `end_of_time`.
+  virtual Instant revision_wanted() const = 0;
 
   // The highest such instant. After a restart or a copy it is at least `base`.
   virtual Instant settled() const = 0;

@@ -13,6 +13,9 @@ namespace {
 constexpr std::size_t requests_max = 1024;
 constexpr Duration request_lasts = 1s;
 
+// A search that took longer was mostly waiting for a core, or for another group's search.
+constexpr Duration rest_max = 50ms;
+
 // Past this, a straggler that belongs among the records left out is `out_of_order`.
 constexpr std::size_t recent_bytes_max = 16 << 20;
 
@@ -20,8 +23,14 @@ constexpr std::size_t recent_bytes_max = 16 << 20;
 
 void KeyService::on_message(Peer from, KeyMessage&& message, Now now) {
   std::visit(Overloaded{
-                 [&](AskTails& ask) { park(from, std::move(ask), now); },
-                 [&](AskVerdicts& ask) { park(from, std::move(ask), now); },
+                 [&](AskTails& ask) { park(from, std::move(ask), false, now); },
+                 [&](AskVerdicts& ask) {
+                   const bool paced = ask.paced;
+                   park(from, std::move(ask), paced, now);
+                 },
+                 [&](AskKeys& ask) {
+                   if (is_well_formed(ask.keys)) park(from, std::move(ask), true, now);
+                 },
                  [&](AwaitCauses& ask) { causes_.await(from, ask, now); },
                  [&](AskWriter& ask) { causes_.pass_on(from, ask); },
                  [&](WriterNews& news) { causes_.pass_back(std::move(news)); },
@@ -39,10 +48,10 @@ void KeyService::on_message(Peer from, KeyMessage&& message, Now now) {
 }
 
 template <class Ask>
-void KeyService::park(Peer from, Ask ask, Now now) {
+void KeyService::park(Peer from, Ask ask, bool paced, Now now) {
   if (requests_.size() >= requests_max) return;
   const RequestKey key{from, ask.request};
-  requests_.try_emplace(key, Request{std::move(ask)}).first->second.expires_at =
+  requests_.try_emplace(key, Request{std::move(ask), paced, ++serial_}).first->second.expires_at =
       now.steady + request_lasts;
 }
 
@@ -52,32 +61,70 @@ void KeyService::on_disconnect(Peer peer, Now /*now*/) {
 
 Uptime KeyService::on_turn(Now now) {
   causes_.on_turn(now);
-  if (requests_.empty()) return never;
+  if (requests_.empty() && !paced_) return never;
   std::erase_if(requests_, [&](const auto& entry) {
     return !entry.second.started && entry.second.expires_at <= now.steady;
   });
   // An answer from memory removes its request at once.
   std::vector<std::pair<RequestKey, decltype(Request::ask)>> ready;
   for (auto& [key, request] : requests_) {
-    if (request.started) continue;
+    if (request.started || request.paced) continue;
     request.started = std::visit([&](const auto& ask) { return can_answer(ask); }, request.ask);
     if (request.started) ready.emplace_back(key, std::move(request.ask));
   }
   for (const auto& entry : ready) {
     std::visit([&](const auto& ask) { answer(entry.first, ask); }, entry.second);
   }
-  return never;
+  return start_paced(now);
+}
+
+// P12. One runs at a time, on a thread that gives way to others, and is followed by a rest as long
+// as itself. So together they take at most half a core, and half of one reader's share of the disk.
+Uptime KeyService::start_paced(Now now) {
+  if (paced_ && requests_.contains(*paced_) && requests_.at(*paced_).started) return never;
+  if (std::exchange(paced_, std::nullopt)) {
+    paced_at_ = now.steady + std::min(now.steady - paced_at_, rest_max);
+  }
+  Request* first = nullptr;
+  RequestKey first_key;
+  for (auto& [key, request] : requests_) {
+    if (!request.paced || request.started) continue;
+    const bool ready = std::visit([&](const auto& ask) { return can_answer(ask); }, request.ask);
+    if (!ready || (first != nullptr && first->serial < request.serial)) continue;
+    first = &request;
+    first_key = key;
+  }
+  if (first == nullptr) return never;
+  if (now.steady < paced_at_) return paced_at_;
+  first->started = true;
+  paced_ = first_key;
+  paced_at_ = now.steady;
+  const auto ask = std::move(first->ask);
+  std::visit([&](const auto& kind) { answer(first_key, kind); }, ask);
+  return requests_.contains(first_key) ? never : now.steady;
 }
 
 bool KeyService::is_current(const Term& term) const {
   return context_.replica.verified() && context_.replica.current()->term >= term;
 }
 
-bool KeyService::can_answer(const AskVerdicts& ask) {
+template <class Ask>
+bool KeyService::has_reached(const Ask& ask) {
   Standing& replica = context_.replica;
   if (!is_current(ask.term)) return false;
-  if (replica.frontier() >= ask.frontier && replica.delivered(ask.stream) >= ask.count) return true;
+  if (replica.frontier() >= ask.frontier && replica.delivered(ask.stream) >= ask.count &&
+      replica.delivered(ask.side_stream) >= ask.side_count) {
+    return true;
+  }
   replica.hurry(std::max(ask.frontier, replica.frontier() + 1ns));
+  return false;
+}
+
+bool KeyService::can_answer(const AskVerdicts& ask) {
+  if (!has_reached(ask)) return false;
+  if (ask.revision == beginning_of_time || context_.replica.late_frontier() > ask.revision)
+    return true;
+  context_.replica.await_revision(ask.revision);
   return false;
 }
 
@@ -94,7 +141,17 @@ void KeyService::answer(RequestKey request, const AskVerdicts& ask) {
                                  SharedBytes(encoded(found->rejected)), std::move(found->reasons),
                                  std::move(found->expired)});
   };
-  context_.history.find_keys(ask.keys, ask.since, done, ask.until);
+  context_.history.find_keys(ask.keys, ask.since, done, ask.until, ask.paced);
+}
+
+void KeyService::answer(RequestKey request, const AskKeys& ask) {
+  const auto done = [this, request, frontier = context_.replica.frontier(),
+                     term = context_.replica.current()->term](Result<FoundRuns> found) {
+    if (!found) return void(requests_.erase(request));
+    reply(request, KnownKeys{request.second, std::move(found->known), std::move(found->expired),
+                             frontier, term});
+  };
+  context_.history.find_runs({ask.keys, ask.since, ask.until, true}, done);
 }
 
 void KeyService::answer(RequestKey request, const AskTails& ask) {

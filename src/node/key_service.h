@@ -22,16 +22,23 @@ class KeyService {
 
   // It waits until the replica knows enough, and then for the history.
   struct Request {
-    std::variant<AskTails, AskVerdicts> ask;
+    std::variant<AskTails, AskVerdicts, AskKeys> ask;
+    bool paced = false;
+    std::uint64_t serial = 0;  // Paced ones take their turns in this order.
     Uptime expires_at;
     bool started = false;
   };
 
   template <class Ask>
-  void park(Peer from, Ask ask, Now now);
+  void park(Peer from, Ask ask, bool paced, Now now);
+  Uptime start_paced(Now now);
+  template <class Ask>
+  bool has_reached(const Ask& ask);
   bool is_current(const Term& term) const;
   bool can_answer(const AskTails& ask) const { return is_current(ask.term); }
   bool can_answer(const AskVerdicts& ask);
+  bool can_answer(const AskKeys& ask) { return has_reached(ask); }
+  void answer(RequestKey request, const AskKeys& ask);
   void answer(RequestKey request, const AskTails& ask);
   void answer(RequestKey request, const AskVerdicts& ask);
   void add_recent(RequestKey request, Tails tails, Instant after);
@@ -40,6 +47,9 @@ class KeyService {
 
   ServiceContext context_;
   std::map<RequestKey, Request> requests_;
+  std::uint64_t serial_ = 0;
+  std::optional<RequestKey> paced_;  // The one that is under way, or has just ended.
+  Uptime paced_at_ = long_ago;       // When that began; or else when the next may.
   CauseWatch causes_;
 };
 

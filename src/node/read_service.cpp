@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/fail.h"
 #include "query/history.h"
 #include "wire/message.h"
 
@@ -27,13 +28,17 @@ void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
   Read* read = std::get_if<Read>(&message);
   if (read == nullptr) return;
   now_ = now.steady;
-  const Ticket ticket{instant_needed(read->query), from, read->id};
+  const Revision revision = revision_of(read->query);
+  const Instant past_revision =
+      revision ? std::min(*revision, end_of_time - 1ns) + 1ns : Instant::min();
+  const Ticket ticket{std::max(instant_needed(read->query), past_revision), from, read->id};
+  if (revision) read->provisional = false;
   if (!context_.replica.verified()) {
     return refuse(ticket, ErrorCode::unavailable, "it is catching up after a restart");
   }
   if (read->wanted_epoch) context_.replica.move_to(*read->wanted_epoch);
   if (read->subscription > 0ns) subscribe(from, *read, now);
-  for (Queue* queue : {&plain_, &provisional_}) {
+  for (Queue* queue : {&plain_, &provisional_, &with_late_}) {
     const auto earlier = queue->find(ticket);
     if (earlier == queue->end()) continue;
     // Messages may be reordered, so the request for more is the one that stands.
@@ -51,7 +56,7 @@ void ReadService::on_disconnect(Peer peer, Now /*now*/) {
   std::erase_if(subscribers_, [&](const Subscriber& each) { return each.peer == peer; });
   std::erase_if(combiners_, [&](const Combiner& each) { return each.peer == peer; });
   if (!parked_bytes_of_.contains(peer)) return;
-  for (Queue* queue : {&plain_, &provisional_}) {
+  for (Queue* queue : {&plain_, &provisional_, &with_late_}) {
     for (auto parked = queue->begin(); parked != queue->end();) {
       parked = parked->first.peer == peer ? unpark(*queue, parked) : std::next(parked);
     }
@@ -61,13 +66,16 @@ void ReadService::on_disconnect(Peer peer, Now /*now*/) {
 Uptime ReadService::on_turn(Now now) {
   now_ = now.steady;
   const bool more_provisional = release(provisional_);
-  if (release(plain_) || more_provisional) return now.steady;
+  const bool more_with_late = release(with_late_);
+  if (release(plain_) || more_provisional || more_with_late) return now.steady;
   if (now.steady >= next_expiry_) {
     next_expiry_ = never;
     expire(plain_, now);
     expire(provisional_, now);
+    expire(with_late_, now);
   }
   if (!plain_.empty()) context_.replica.hurry(plain_.begin()->first.at);
+  if (!with_late_.empty()) context_.replica.await_revision(with_late_.begin()->first.at - 1ns);
   send_news(now);
   send_new_epoch();
   if (const Instant next = next_expected(); next != end_of_time) context_.replica.expect(next);
@@ -141,10 +149,30 @@ Instant ReadService::next_expected() const {
   return expected;
 }
 
+// Refuses the read if not.
+bool ReadService::has_revision(const Ticket& ticket, Instant revision) {
+  const std::optional<Instant> first = context_.replica.current()->revisions_from;
+  if (!first) {
+    refuse(ticket, ErrorCode::unavailable, "late records can be read once every node is upgraded");
+  } else if (revision < *first) {
+    refuse(ticket, ErrorCode::expired,
+           fmt::format("revisions start at @{}, when its nodes were upgraded",
+                       first->time_since_epoch().count()));
+  }
+  return first && revision >= *first;
+}
+
+ReadService::Queue& ReadService::queue_for(const Read& read) {
+  if (revision_of(read.query)) return with_late_;
+  return read.provisional ? provisional_ : plain_;
+}
+
 bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
   const Standing& replica = context_.replica;
   if (!replica.verified()) return false;
-  const bool final = ticket.at <= replica.frontier();
+  const Revision revision = revision_of(read.query);
+  const bool final = ticket.at <= (revision ? replica.late_frontier() : replica.frontier());
+  if (revision && !has_revision(ticket, *revision)) return true;
   if (!final && !read.provisional) return false;
   std::optional<Row> row = replica.provisional_row(ticket.at);
   if (!final && !row) return false;
@@ -166,7 +194,9 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
   const std::pair job(ticket, reply.outcome);
   if (running_.insert(job).second) {
     const std::uint64_t labels = context_.replica.current()->settings.labels_version;
-    auto done = [this, job, labels, reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
+    const Revision first = context_.replica.current()->revisions_from;
+    auto done = [this, job, labels, first,
+                 reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
       if (!answer) {
         const ErrorCode code = answer.error().code;
@@ -174,6 +204,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
                       std::move(answer.error().message));
       }
       answer->labels_version = labels;
+      if (answer->revision) answer->revision = std::max(answer->revision, first);
       reply.answer = std::move(*answer);
       send(job.first.peer, std::move(reply));
     };
@@ -201,7 +232,7 @@ void ReadService::park(const Ticket& ticket, Read&& read, Now now) {
     send(ticket.peer, reply_to(ticket, Outcome::parked));
   }
   next_expiry_ = std::min(next_expiry_, until);
-  Queue& queue = read.provisional ? provisional_ : plain_;
+  Queue& queue = queue_for(read);
   queue.emplace(ticket, Parked{std::move(read), until, bytes});
 }
 
@@ -230,7 +261,9 @@ void ReadService::expire(Queue& queue, Now now) {
       next_expiry_ = std::min(next_expiry_, parked->second.until);
       ++parked;
     } else {
-      refuse(parked->first, ErrorCode::unstable, "");
+      const bool only_late = parked->first.at <= context_.replica.frontier();
+      refuse(parked->first, ErrorCode::unstable,
+             only_late ? "a writer of late records has yet to seal the revision" : "");
       parked = unpark(queue, parked);
     }
   }

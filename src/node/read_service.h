@@ -54,6 +54,8 @@ class ReadService {
     Row told;
   };
 
+  Queue& queue_for(const Read& read);
+  bool has_revision(const Ticket& ticket, Instant revision);
   bool answer_if_ready(const Ticket& ticket, Read& read);
   void run_query(const Ticket& ticket, Read& read, ReadReply reply);
   void park(const Ticket& ticket, Read&& read, Now now);
@@ -74,6 +76,7 @@ class ReadService {
   ServiceContext context_;
   Queue plain_;
   Queue provisional_;
+  Queue with_late_;  // These wait for the late frontier.
   std::vector<Subscriber> subscribers_;
   std::vector<Combiner> combiners_;
   bool was_settling_ = false;

@@ -1,7 +1,7 @@
 // How each query is answered, from the log above the base and the tree beneath it.
 #pragma once
 
-#include "history/sources.h"
+#include "query/changes.h"
 
 namespace freezeframe::storage {
 
@@ -29,11 +29,11 @@ Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const RangeQuer
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const LateQuery& query);
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const SummaryQuery& query);
 
+// A page of a range with no late record. If it asks for changes, it must be told of those.
+Result<RangeAnswer> saved_page(Sources& sources, BatchReader& reader, const RangeQuery& query,
+                               Interruptions interruptions);
+
 // Cuts down the records of a picture or a page. A summary has left the others out already.
 Result<> keep_picked_channels(AnswerBody& body, const ChannelPlan& plan);
-
-// `keys` are sorted and distinct.
-Result<FoundKeys> search_keys(Sources& sources, BatchReader& reader, const std::vector<Key>& keys,
-                              TimeSpan span);
 
 }  // namespace freezeframe::storage

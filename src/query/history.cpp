@@ -103,7 +103,7 @@ class StoredHistory final : public History {
 
   void configure(const Config& current) override {
     lane_ = current.settings.kind == DatasetKind::live ? Lane::log : Lane::archive;
-    compactor_.configure(current.settings);
+    compactor_.configure(current);
     copier_.set_peers(current.replicas());
     remembered_ = {current.forgotten, current.streams_opened, {}};
     for (const Stream& stream : current.streams) remembered_.streams.insert(stream.id);
@@ -114,9 +114,15 @@ class StoredHistory final : public History {
   void deliver(StreamId stream, std::uint64_t count) override {
     holdings_.index.deliver(stream, count);
   }
-  void settle(Instant frontier) override {
-    if (frontier <= holdings_.frontier) return;
-    holdings_.frontier = frontier;
+  Instant delivered_seal(StreamId stream) const override {
+    return holdings_.index.delivered_seal(stream);
+  }
+  Instant revision_wanted() const override { return compactor_.revision_wanted(); }
+  void settle(Instant frontier, Instant late_frontier) override {
+    late_frontier = std::min(frontier, late_frontier);
+    if (frontier <= holdings_.frontier && late_frontier <= holdings_.late_frontier) return;
+    holdings_.frontier = std::max(holdings_.frontier, frontier);
+    holdings_.late_frontier = std::max(holdings_.late_frontier, late_frontier);
     holdings_.settled = std::max(holdings_.settled, frontier);
     upkeep_is_due_ = true;
   }
@@ -136,9 +142,12 @@ class StoredHistory final : public History {
   void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) override {
     queries_.tails(std::move(sensors), std::move(done));
   }
-  void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done,
-                 Instant until) override {
-    queries_.find_keys(std::move(keys), {since, until}, std::move(done));
+  void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done, Instant until,
+                 bool paced) override {
+    queries_.find_keys(std::move(keys), {{}, since, until, paced}, std::move(done));
+  }
+  void find_runs(KeySought sought, Done<FoundRuns> done) override {
+    queries_.find_runs(std::move(sought), std::move(done));
   }
   std::vector<MovedSensor> moves(Instant since, Instant before) const override {
     std::vector<MovedSensor> found;
@@ -150,12 +159,13 @@ class StoredHistory final : public History {
   Instant horizon() const override { return holdings_.base->horizon; }
 
   Usage usage() const override {
-    Usage usage{holdings_.log.stored_bytes() + holdings_.base->tree_bytes,
-                free_bytes_,
-                holdings_.log.written_bytes(),
-                copier_.trouble(),
-                is_full(),
-                compactor_.growth()};
+    Usage usage{
+        holdings_.log.stored_bytes() + holdings_.base->tree_bytes + holdings_.base->late.bytes(),
+        free_bytes_,
+        holdings_.log.written_bytes(),
+        copier_.trouble(),
+        is_full(),
+        compactor_.growth()};
     if (usage.trouble.empty()) usage.trouble = is_full() ? full_message() : compactor_.trouble();
     return usage;
   }

@@ -5,6 +5,7 @@
 #include "history/shape.h"
 #include "log/store.h"
 #include "wire/copy_messages.h"
+#include "wire/key_runs.h"
 #include "wire/query.h"
 
 namespace freezeframe {
@@ -39,7 +40,10 @@ class History : public Store {
 
   // Searches newest first. The caller knows that all were stamped, or rejected, in [since, until].
   virtual void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done,
-                         Instant until = end_of_time) = 0;
+                         Instant until = end_of_time, bool paced = false) = 0;
+
+  // The same for any number of keys, without their records.
+  virtual void find_runs(KeySought sought, Done<FoundRuns> done) = 0;
 
   // The moves out of this group at instants in [since, before).
   virtual std::vector<MovedSensor> moves(Instant since, Instant before) const = 0;

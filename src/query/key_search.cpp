@@ -1,174 +1,216 @@
-// Finding the verdicts of keys: among the saved records first, then in the late log.
-#include <bitset>
-#include <map>
-#include <set>
+#include "query/key_search.h"
+
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "history/index.h"
+#include "history/late_log.h"
 #include "query/answers.h"
 
 namespace freezeframe::storage {
 namespace {
 
-Key key_of(const Records& records, std::size_t row) {
-  return {records.sensor[row], records.session[row], records.seq[row]};
-}
-
 class KeySearch {
  public:
-  KeySearch(Sources& sources, BatchReader& reader, const std::vector<Key>& keys, TimeSpan span)
+  // The records go to `verdicts`, unless that is null.
+  KeySearch(Sources& sources, BatchReader& reader, const KeySought& sought, FoundKeys* verdicts)
       : sources_(sources),
         reader_(reader),
-        sought_(keys.begin(), keys.end()),
-        after_(span.least - 1ns),
-        through_(span.greatest) {
-    for (const Key& key : keys) likely_.set(raw(key.sensor) % likely_.size());
-  }
+        keys_(sought.keys),
+        span_{sought.since, sought.until},
+        after_(sought.since - 1ns),
+        paced_(sought.paced),
+        verdicts_(verdicts),
+        found_(keys_.size()),
+        left_(keys_.size()) {}
 
-  Result<FoundKeys> run() {
-    std::ranges::sort(sources_.batches, std::greater(), &BatchRef::reach);
-    TRY(search_log(&BatchRef::stamps, [this](const auto& content) { take_saved(content.saved); }));
+  Result<FoundRuns> run() {
+    TRY(search_log());
     TRY(search_files(sources_.tree.base().roots));
-    TRY(search_log(&BatchRef::rejected, [this](const BatchContent& content) {
-      take_rejected(content.rejected, content.reasons);
-    }));
-    TRY(search_late_parts());
-    // A retry with other values is a conflict, but the key's verdict is the one that it clashed
-    // with.
-    for (const auto& [key, row] : conflict_rows_) {
-      if (sought_.erase(key) > 0) add_rejected(conflicts_[row], Verdict::conflict);
+    TRY(search_late_log());
+    const std::vector<Key> passed = TRY(expired_through());
+    FoundRuns runs;
+    std::size_t place = 0;
+    for (const KeyRun& run : keys_.runs()) {
+      const auto last = std::ranges::lower_bound(passed, run.first.sensor, {}, &Key::sensor);
+      const bool any_expired = last != passed.end() && last->sensor == run.first.sensor;
+      for (Key key = run.first; key.seq - run.first.seq < run.count; ++key.seq) {
+        if (found_[place++]) {
+          append_key(runs.known, key);
+        } else if (any_expired && key <= *last) {
+          append_key(runs.expired, key);
+        }
+      }
     }
-    TRY(find_expired());
-    return std::move(found_);
+    return runs;
   }
 
  private:
-  template <class Take>
-  Result<> search_log(TimeSpan BatchRef::*span, Take take) {
+  bool tick_off(std::size_t place) {
+    if (found_[place]) return false;
+    found_[place] = true;
+    --left_;
+    return true;
+  }
+
+  bool take_saved(const Records& records) {
+    rows_.clear();
+    keys_.match(records, [&](std::uint32_t row, std::size_t place) {
+      if (tick_off(place)) rows_.push_back(row);
+    });
+    if (verdicts_ != nullptr) verdicts_->saved.append(records, rows_);
+    return left_ > 0;
+  }
+
+  Result<> search_log() {
+    std::ranges::sort(sources_.batches, std::greater(), &BatchRef::reach);
     for (const BatchRef& batch : sources_.batches) {
-      if (sought_.empty()) break;
-      if ((batch.*span).meets(after_, through_)) take(*TRY(reader_.read(batch)));
+      if (!take_saved(TRY(reader_.read(batch))->saved)) return {};
+    }
+    for (const auto& section : boost::adaptors::reverse(sources_.saved)) {
+      if (TRY(section->outline(reader_))->sensors_with(keys_).empty()) continue;
+      for (const Section::Member& member : boost::adaptors::reverse(section->members())) {
+        if (!member.times.meets(after_, span_.greatest)) continue;
+        if (!take_saved(TRY(section->read(member, reader_))->saved)) return {};
+      }
     }
     return {};
   }
 
-  void take_saved(const Records& records) {
-    for (std::size_t row = 0; row < records.size(); ++row) {
-      if (!likely_[raw(records.sensor[row]) % likely_.size()]) continue;
-      if (sought_.erase(key_of(records, row)) > 0) found_.saved.push_back(records[row]);
-    }
-  }
-
-  void take_rejected(const Records& records, const std::vector<Verdict>& reasons) {
-    for (std::size_t row = 0; row < records.size(); ++row) {
-      const Key key = key_of(records, row);
-      if (reasons[row] != Verdict::conflict) {
-        if (sought_.erase(key) > 0) add_rejected(records[row], reasons[row]);
-      } else if (sought_.contains(key) && conflict_rows_.emplace(key, conflicts_.size()).second) {
-        conflicts_.push_back(records[row]);
-      }
-    }
-  }
-
-  void add_rejected(const Record& record, Verdict reason) {
-    found_.rejected.push_back(record);
-    found_.reasons.push_back(reason);
-  }
-
-  Selection sensors() const {
+  std::vector<SensorId> sensors_left() const {
     std::vector<SensorId> sensors;
-    for (const Key& key : sought_) {
-      if (sensors.empty() || sensors.back() != key.sensor) sensors.push_back(key.sensor);
+    auto first = found_.begin();
+    for (const KeyRun& run : keys_.runs()) {
+      const auto end = first + static_cast<std::ptrdiff_t>(run.count);
+      if ((sensors.empty() || sensors.back() != run.first.sensor) &&
+          std::find(first, end, false) != end) {
+        sensors.push_back(run.first.sensor);
+      }
+      first = end;
     }
     return sensors;
   }
 
-  Result<> search_files(const std::vector<FileRef>& files) {
-    for (auto ref = files.rbegin(); ref != files.rend() && !sought_.empty(); ++ref) {
-      if (ref->to <= after_ || ref->from >= through_ || !sources_.tree.base().keeps(*ref)) continue;
-      if (!reader_.may_block()) return would_block();
-      TRY(sources_.tree.open(*ref, [&](TreeFile& file) {
-        return ref->level == 0 ? search_block(file) : search_index(file);
-      }));
-    }
+  Result<> search_files(const std::vector<FileRef>& roots) {
+    if (left_ == 0 || roots.empty()) return {};
+    const Selection sensors = sensors_left();
+    for (const FileRef& root : boost::adaptors::reverse(roots))
+      TRY(search_file(root, sensors, true));
     return {};
   }
 
-  Result<> search_block(TreeFile& file) {
-    TRY(Block(file).scan(after_, through_, sensors(), [this](const Records& records) {
-      take_saved(records);
-      return !sought_.empty();
-    }));
-    return {};
-  }
-
-  Result<> search_index(TreeFile& file) {
-    std::set<std::uint32_t> likely;
-    const std::vector<SensorTotals> all = TRY(read_totals(file, sensors()));
-    for (const SensorTotals& totals : all) {
-      const auto key = sought_.lower_bound(totals.least_key);
-      if (key != sought_.end() && *key <= totals.greatest_key) likely.insert(totals.child);
+  // An outline takes a reading of the whole file, and pays for itself in later searches. So for a
+  // few sensors one is made only of a root, and only if nothing live is waiting.
+  Result<> search_file(const FileRef& ref, Selection sensors, bool is_root) {
+    if (left_ == 0 || sensors->empty() || ref.to <= after_ || ref.from >= span_.greatest ||
+        !sources_.tree.base().keeps(ref)) {
+      return {};
     }
-    std::vector<FileRef> children;
-    children.reserve(likely.size());
-    for (const std::uint32_t child : likely) children.push_back(file.contents().children[child]);
-    return search_files(children);
-  }
-
-  Result<> search_late_parts() {
-    const auto wanted = [this](const FileRef& ref) {
-      return !sought_.empty() && ref.rejected.meets(after_, through_);
-    };
-    if (std::ranges::none_of(sources_.tree.base().roots, wanted)) return {};
     if (!reader_.may_block()) return would_block();
-    Records records;
-    std::vector<Verdict> reasons;
-    TRY(sources_.tree.walk(wanted, [&](const FileRef&, Block& block) -> Result<bool> {
-      TRY(block.late(records, reasons));
-      take_rejected(records, reasons);
+    FileCache<Outline>& cache = sources_.caches->tree;
+    std::shared_ptr<const Outline> outline = cache.find(ref.name);
+    if (outline && outline->sensors_with(keys_).empty()) return {};
+    return sources_.tree.open(ref, [&](TreeFile& file) -> Result<> {
+      if (!outline && (!is_narrow(sensors) || (is_root && paced_))) {
+        outline = cache.add(ref.name,
+                            TRY(ref.level == 0 ? outline_of(Block(file)) : outline_of(file, {})));
+      }
+      if (ref.level == 0) {
+        if (outline) sensors = outline->sensors_with(keys_);
+        TRY(Block(file).scan(after_, span_.greatest, sensors,
+                             [this](const Records& records) { return take_saved(records); }));
+        return {};
+      }
+      if (!outline) outline = std::make_shared<Outline>(TRY(outline_of(file, sensors)));
+      const std::vector<FileRef>& children = file.contents().children;
+      for (auto child = static_cast<std::uint32_t>(children.size()); child-- > 0;) {
+        TRY(search_file(children[child], outline->sensors_with(keys_, child), false));
+      }
+      return {};
+    });
+  }
+
+  static Result<Outline> outline_of(Block block) {
+    OutlineBuilder builder;
+    TRY(block.scan(beginning_of_time, end_of_time, {}, [&](const Records& records) {
+      builder.add_keys(records);
       return true;
     }));
-    return {};
+    return builder.finish();
   }
 
-  void expire_through(Key last) {
-    const auto first = sought_.lower_bound({last.sensor});
-    const auto end = sought_.upper_bound(last);
-    found_.expired.insert(found_.expired.end(), first, end);
-    sought_.erase(first, end);
+  static Result<Outline> outline_of(TreeFile& index, const Selection& sensors) {
+    Outline outline;
+    const std::vector<SensorTotals> all = TRY(read_totals(index, sensors));
+    for (const SensorTotals& totals : all) {
+      outline.keys.push_back({totals.least_key, totals.greatest_key, totals.child});
+    }
+    return outline;
   }
 
-  // A key has expired if its sensor had got past it by the horizon.
-  Result<> find_expired() {
-    for (const Key& last : sources_.tree.base().lapsed) expire_through(last);
+  // A retry with other values is a conflict, but the key's verdict is the one that it clashed with.
+  // So a conflict counts only if nothing else is left of its key.
+  Result<> search_late_log() {
+    if (left_ == 0) return {};
+    LateEntries conflicts;
+    const auto take = [&](const LateEntries& entries, std::span<const std::uint32_t> rows) {
+      rows_.clear();
+      for (const std::uint32_t row : rows) {
+        if (entries.reasons[row] == Verdict::conflict && &entries != &conflicts) {
+          conflicts.append(entries, std::span(&row, 1));
+        } else if (tick_off(*keys_.place_of(position_of(entries.records, row).key))) {
+          rows_.push_back(row);
+        }
+      }
+      if (verdicts_ == nullptr) return Result<>();
+      verdicts_->rejected.append(entries.records, rows_);
+      for (const std::uint32_t row : rows_) verdicts_->reasons.push_back(entries.reasons[row]);
+      return Result<>();
+    };
+    TRY(LateLog(sources_, sources_.tree, reader_).find(keys_, span_, take));
+    return take(conflicts, conflicts.rows_where([](std::size_t) { return true; }));
+  }
+
+  // By sensor. A key has expired if its sensor had got past it by the horizon.
+  Result<std::vector<Key>> expired_through() {
+    Base passed{.lapsed = sources_.tree.base().lapsed};
     const Instant horizon = sources_.tree.base().horizon;
-    if (sought_.empty() || after_ >= horizon || horizon == beginning_of_time) return {};
+    if (left_ == 0 || after_ >= horizon || horizon == beginning_of_time) return passed.lapsed;
     // The horizon is never above the base, so the picture there needs no batch.
     std::vector<BatchRef> batches = std::exchange(sources_.batches, {});
-    Result<Records> taken = picture_at(sources_, reader_, {horizon, sensors()});
+    Result<Records> taken = picture_at(sources_, reader_, {horizon, sensors_left()});
     sources_.batches = std::move(batches);
     const Records picture = TRY(std::move(taken));
-    for (std::size_t row = 0; row < picture.size(); ++row) {
-      expire_through(key_of(picture, row));
-    }
-    return {};
+    for (std::size_t row = 0; row < picture.size(); ++row) passed.add_lapsed(picture[row].key);
+    return passed.lapsed;
   }
 
   Sources& sources_;
   BatchReader& reader_;
-  std::set<Key> sought_;
-  std::bitset<4096> likely_;  // By sensor. Most rows are of others.
+  const KeySet keys_;
+  const TimeSpan span_;
   const Instant after_;
-  const Instant through_;
-  FoundKeys found_;
-  Records conflicts_;
-  std::map<Key, std::size_t> conflict_rows_;
+  const bool paced_;
+  FoundKeys* const verdicts_;
+  std::vector<bool> found_;  // By place in `keys_`.
+  std::size_t left_;
+  std::vector<std::uint32_t> rows_;
 };
 
 }  // namespace
 
-Result<FoundKeys> search_keys(Sources& sources, BatchReader& reader, const std::vector<Key>& keys,
-                              TimeSpan span) {
-  return KeySearch(sources, reader, keys, span).run();
+Result<FoundKeys> search_verdicts(Sources& sources, BatchReader& reader, const KeySought& sought) {
+  FoundKeys found;
+  const FoundRuns runs = TRY(KeySearch(sources, reader, sought, &found).run());
+  for (const KeyRun& run : runs.expired) {
+    for (Key key = run.first; key.seq - run.first.seq < run.count; ++key.seq) {
+      found.expired.push_back(key);
+    }
+  }
+  return found;
+}
+
+Result<FoundRuns> search_runs(Sources& sources, BatchReader& reader, const KeySought& sought) {
+  return KeySearch(sources, reader, sought, nullptr).run();
 }
 
 }  // namespace freezeframe::storage

@@ -3,7 +3,8 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "history/page.h"
-#include "query/answers.h"
+#include "query/key_search.h"
+#include "query/late_view.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -29,7 +30,13 @@ const Selection& selection_of(const Query& query) {
       query);
 }
 
+LateQuery::Want late_want_of(const Query& query) {
+  const auto* late = std::get_if<LateQuery>(&query);
+  return late != nullptr ? late->want : LateQuery::Want::entries;
+}
+
 bool is_of_an_instant(const Query& query) {
+  if (late_want_of(query) == LateQuery::Want::sensors_in_picture) return true;
   return std::holds_alternative<PictureQuery>(query) || std::holds_alternative<DigestQuery>(query);
 }
 
@@ -57,7 +64,10 @@ Result<> make_safe(Query& query) {
     return fail(ErrorCode::usage, "the channels of a query must be sorted by sensor");
   }
   return std::visit(Overloaded{[&](RangeQuery& range) { return clamp_range(range); },
-                               [&](LateQuery& late) { return clamp_range(late.range); },
+                               [&](LateQuery& late) {
+                                 late.range.revision.reset();
+                                 return clamp_range(late.range);
+                               },
                                [&](SummaryQuery& summary) -> Result<> {
                                  if (summary.points > 0) return clamp_span(summary);
                                  return fail(ErrorCode::usage, "a summary needs at least 1 point");
@@ -90,12 +100,13 @@ template <class T, class Work, class Again>
 void Queries::run(Priority priority, Sources sources, Work work, Again again, Done<T> done) {
   const bool lookup = priority == Priority::lookup;
   holdings_.reader.stay_in_memory(inline_bytes_max, lookup);
-  if (Result<T> result = work(sources, holdings_.reader);
+  const bool paced = priority == Priority::paced;
+  if (Result<T> result = paced ? would_block() : work(sources, holdings_.reader);
       result || result.error().code != ErrorCode::overloaded) {
     return done(std::move(result));
   }
-  const bool urgent = priority == Priority::urgent;
-  Line& line = lookup ? lookups_ : others_;
+  const bool urgent = priority == Priority::urgent || paced;
+  Line& line = lookup ? lookups_ : paced ? paced_ : others_;
   if ((urgent ? line.started : lookups_.queued.size() + others_.queued.size()) >= jobs_max)
     return done(too_many());
   sources.workers = &workers_;
@@ -193,8 +204,30 @@ Result<Sources> Queries::gather(const RangeQuery& query) const {
 }
 
 Result<Sources> Queries::gather(const LateQuery& query) const {
-  return holdings_.sources_of(
-      holdings_.index.with_rejections(start_of(query.range), query.range.to));
+  if (query.want == LateQuery::Want::sensors_in_picture)
+    return gather(PictureQuery{query.range.to});
+  return holdings_.sources_of({});
+}
+
+Result<> Queries::add_late_log(const Query& query, Sources& sources) {
+  const Revision revision = revision_of(query);
+  const auto* late = std::get_if<LateQuery>(&query);
+  if (!revision && late == nullptr) return {};
+  const Base& base = *holdings_.base;
+  if (revision && base.late.through < base.at()) {
+    return fail(ErrorCode::overloaded, "it is indexing its late log after an upgrade");
+  }
+  // Of the entries from before a span, only those that its own revisions can show are kept.
+  if (const auto* picture = std::get_if<PictureQuery>(&query)) {
+    const Hold& span = *std::ranges::lower_bound(base.kept, picture->at, {}, &Hold::to);
+    if (*revision < span.from) {
+      return fail(ErrorCode::expired, "revision @{} is past the retention; they start at @{}",
+                  revision->time_since_epoch().count(), span.from.time_since_epoch().count());
+    }
+  }
+  sources.rejected = holdings_.rejections_in(
+      {Instant::min(), late != nullptr ? late->range.to : instant_needed(query)});
+  return {};
 }
 
 Result<Sources> Queries::gather(const SummaryQuery& query) const {
@@ -205,8 +238,9 @@ Result<Sources> Queries::gather(const SummaryQuery& query) const {
 }
 
 std::vector<MovedSensor> Queries::moves_for(const Query& query) const {
-  const Instant last =
-      std::holds_alternative<LateQuery>(query) ? end_of_time : instant_needed(query);
+  const Instant last = std::holds_alternative<LateQuery>(query) || revision_of(query)
+                           ? end_of_time
+                           : instant_needed(query);
   std::vector<MovedSensor> moves;
   for (const MovedSensor& move : holdings_.moves) {
     if (move.after < last && selects(selection_of(query), move.sensor)) moves.push_back(move);
@@ -216,7 +250,10 @@ std::vector<MovedSensor> Queries::moves_for(const Query& query) const {
 
 void Queries::query(Query query, Done<QueryAnswer> done) {
   if (Result<> safe = make_safe(query); !safe) return done(fail(safe.error()));
-  if (std::holds_alternative<LateQuery>(query)) holdings_.infer_delivery();
+  if (late_want_of(query) == LateQuery::Want::revision) {
+    const Instant revision = holdings_.last_logged(std::get<LateQuery>(query).range.to);
+    return done(QueryAnswer{.moves = moves_for(query), .revision = revision});
+  }
   if (auto* picture = std::get_if<PictureQuery>(&query); picture != nullptr && picture->last_only) {
     picture->at = std::max(picture->at, holdings_.edge->at);  // It is in memory.
   }
@@ -230,14 +267,22 @@ void Queries::query(Query query, Done<QueryAnswer> done) {
   }
   Result<Sources> gathered = std::visit([this](const auto& kind) { return gather(kind); }, query);
   if (!gathered) return done(fail(gathered.error()));
+  if (Result<> added = add_late_log(query, *gathered); !added) return done(fail(added.error()));
   auto shared = std::make_shared<const Query>(std::move(query));
   run(
       is_of_an_instant(*shared) ? Priority::lookup : Priority::ordinary, std::move(*gathered),
       [shared, moves = moves_for(*shared)](Sources& sources,
                                            BatchReader& reader) -> Result<QueryAnswer> {
+        if (late_want_of(*shared) != LateQuery::Want::entries) {
+          const auto& late = std::get<LateQuery>(*shared);
+          return QueryAnswer{.moves = moves,
+                             .late_sensors = TRY(sensors_with_late(sources, reader, late))};
+        }
         const auto answer_it = [&](const auto& kind) { return answer(sources, reader, kind); };
-        QueryAnswer whole{
-            .body = TRY(std::visit(answer_it, *shared)), .moves = moves, .follows_plan = true};
+        QueryAnswer whole{.body = TRY(std::visit(answer_it, *shared)),
+                          .moves = moves,
+                          .revision = revision_of(*shared),
+                          .follows_plan = true};
         TRY(keep_picked_channels(whole.body, channels_of(*shared)));
         return whole;
       },
@@ -259,24 +304,37 @@ void Queries::tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>>
       never_again, std::move(done));
 }
 
-void Queries::find_keys(std::vector<Key> keys, TimeSpan span, Done<FoundKeys> done) {
-  holdings_.infer_delivery();
-  span.least = std::clamp(span.least, beginning_of_time, end_of_time);
-  if (holdings_.unledgered(1).empty()) {
-    // A key above its sensor's last would otherwise be sought all the way back.
+template <class T, class Search>
+void Queries::search_keys(KeySought sought, Search search, Done<T> done) {
+  if (sought.keys.empty()) return done(T());
+  sought.since = std::clamp(sought.since, beginning_of_time, end_of_time);
+  const auto shared = std::make_shared<const KeySought>(std::move(sought));
+  run(
+      shared->paced ? Priority::paced : Priority::urgent,
+      holdings_.sources_for_keys({shared->since, shared->until}),
+      [shared, search](Sources& sources, BatchReader& reader) {
+        return search(sources, reader, *shared);
+      },
+      [this, shared, search](Done<T> done) { search_keys(*shared, search, std::move(done)); },
+      std::move(done));
+}
+
+void Queries::find_keys(std::vector<Key> keys, KeySought where, Done<FoundKeys> done) {
+  if (!where.paced) holdings_.infer_delivery();
+  if (!where.paced && holdings_.unledgered(1).empty()) {
+    // A key above its sensor's last needs no worker.
     std::erase_if(keys, [this](const Key& key) {
       const std::optional<SensorTail> tail = holdings_.ledger->tail(key.sensor);
       return !tail || key > tail->last_key;
     });
   }
-  if (keys.empty()) return done(FoundKeys());
-  run(
-      Priority::urgent, holdings_.sources_of(holdings_.index.delivered_in(span)),
-      [keys, span](Sources& sources, BatchReader& reader) {
-        return search_keys(sources, reader, keys, span);
-      },
-      [this, keys, span](Done<FoundKeys> done) { find_keys(keys, span, std::move(done)); },
-      std::move(done));
+  std::ranges::sort(keys);
+  where.keys = runs_of(keys);
+  search_keys(std::move(where), search_verdicts, std::move(done));
+}
+
+void Queries::find_runs(KeySought sought, Done<FoundRuns> done) {
+  search_keys(std::move(sought), search_runs, std::move(done));
 }
 
 void Queries::read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,

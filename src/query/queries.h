@@ -20,7 +20,8 @@ class Queries {
   // As in a History.
   void query(Query query, Done<QueryAnswer> done);
   void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done);
-  void find_keys(std::vector<Key> keys, TimeSpan span, Done<FoundKeys> done);
+  void find_keys(std::vector<Key> keys, KeySought where, Done<FoundKeys> done);
+  void find_runs(KeySought sought, Done<FoundRuns> done);
   void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
                     Done<std::vector<Batch>> done);
 
@@ -32,8 +33,9 @@ class Queries {
 
  private:
   // Writers and lagging peers wait for `urgent` work, so it goes ahead of reads of history.
-  // A `lookup` is short, and has a lane of its own.
-  enum class Priority { ordinary, lookup, urgent };
+  // A `lookup` is short, and has a lane of its own. So has a `paced` search of keys, which never
+  // runs on the machine's thread.
+  enum class Priority { ordinary, lookup, urgent, paced };
 
   // The jobs of one lane.
   struct Line {
@@ -58,9 +60,13 @@ class Queries {
   template <class T, class Work, class Again>
   void run(Priority priority, Sources sources, Work work, Again again, Done<T> done);
 
+  template <class T, class Search>
+  void search_keys(KeySought sought, Search search, Done<T> done);
+
   bool is_far_ahead(const Query& query) const;
 
   Result<> check_kept(Instant from, Instant to) const;
+  Result<> add_late_log(const Query& query, Sources& sources);
   Result<Sources> gather(const PictureQuery& query) const;
   Result<Sources> gather(const DigestQuery& query) const;
   Result<Sources> gather(const RangeQuery& query) const;
@@ -74,6 +80,7 @@ class Queries {
   const std::function<void(const FileRef&)> on_damaged_;
   Line lookups_{Lane::lookup};
   Line others_{Lane::query};
+  Line paced_{Lane::keys};
   std::deque<Parked> parked_;
   Instant parked_at_;  // The edge, when they were last looked at.
   bool edge_moves_ = true;

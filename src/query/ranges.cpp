@@ -1,9 +1,9 @@
-// Pages of a range, and of the late log.
+// Pages of a range.
 #include "base/columns.h"
 #include "history/index.h"
 #include "history/page.h"
-#include "query/answers.h"
 #include "query/changes.h"
+#include "query/late_view.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
@@ -219,7 +219,7 @@ void read_ahead(Tree tree, const FileRef& ref, const RangeQuery& query) {
   });
 }
 
-Result<AnswerBody> range_from_tree(Sources& sources, const RangeQuery& whole) {
+Result<RangeAnswer> range_from_tree(Sources& sources, const RangeQuery& whole) {
   RangeQuery query = whole;
   query.to = std::min(whole.to, sources.tree.base().at());
   SharePlan plan(sources.tree, query);
@@ -254,12 +254,12 @@ Result<AnswerBody> range_from_tree(Sources& sources, const RangeQuery& whole) {
 
 }  // namespace
 
-Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const RangeQuery& query) {
-  if (asks_for_changes(query) && !query.revision) {
-    Interruptions moves;
-    for (const MovedSensor& move : sources.moves) moves[move.sensor].push_back(move.after);
-    for (auto& [sensor, instants] : moves) std::ranges::sort(instants);
-    return TRY(changes_in(sources, reader, query, moves));
+Result<RangeAnswer> saved_page(Sources& sources, BatchReader& reader, const RangeQuery& query,
+                               Interruptions interruptions) {
+  if (asks_for_changes(query)) {
+    for (const MovedSensor& move : sources.moves) interruptions[move.sensor].push_back(move.after);
+    for (auto& [sensor, instants] : interruptions) std::ranges::sort(instants);
+    return changes_in(sources, reader, query, interruptions);
   }
   if (start_of(query) < sources.tree.base().at()) {
     if (!reader.may_block()) return would_block();
@@ -274,24 +274,9 @@ Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const RangeQuer
   return answer;
 }
 
-Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const LateQuery& query) {
-  if (!reader.may_block()) return would_block();
-  const Instant start = start_of(query.range);
-  PageBuilder builder(query.range);
-  Records records;
-  std::vector<Verdict> reasons;
-  TRY(sources.tree.walk(
-      [&](const FileRef& ref) {
-        return ref.rejected.meets(start, query.range.to) &&
-               builder.has_room_for(ref.rejected.least);
-      },
-      [&](const FileRef&, Block& block) -> Result<bool> {
-        TRY(block.late(records, reasons));
-        builder.add(records, reasons);
-        return true;
-      }));
-  TRY(builder.add_rejected(sources.batches, reader));
-  return answer_of(builder.finish(), false);
+Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const RangeQuery& query) {
+  if (query.revision) return answer_with_late(sources, reader, query);
+  return TRY(saved_page(sources, reader, query, {}));
 }
 
 }  // namespace freezeframe::storage

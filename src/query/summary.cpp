@@ -3,6 +3,7 @@
 #include <map>
 
 #include "history/index.h"
+#include "history/late_log.h"
 #include "query/answers.h"
 
 namespace freezeframe::storage {
@@ -100,15 +101,16 @@ class Summarizer {
         to_(query.edge(last)),
         candidates_(query.sensors ? *query.sensors : stored) {}
 
-  Result<SummaryAnswer> run(const std::vector<BatchRef>& batches) {
+  Result<SummaryAnswer> run(const Sources& sources) {
     if (from_ == to_) return finish();
     for (const FileRef& root : tree_.base().roots) TRY(add_file(root, candidates_));
     const Instant after = std::max(from_, tree_.base().at());
     BatchReader reader;
-    for (const BatchRef& batch : batches) {
+    for (const BatchRef& batch : sources.batches) {
       if (!batch.stamps.meets(after, to_)) continue;
       TRY(add_records(*TRY(reader.read_saved(batch, query_.sensors)), after));
     }
+    if (query_.revision) TRY(add_late(LateLog(sources, tree_, reader)));
     return finish();
   }
 
@@ -123,6 +125,17 @@ class Summarizer {
     return tree_.open(ref, [&](TreeFile& file) {
       return ref.level == 0 ? add_block(file, sensors) : add_index(file, sensors);
     });
+  }
+
+  // A later page need not read the sensors of those before it.
+  Result<> add_late(LateLog log) {
+    Selection sensors = TRY(log.sensors_in(from_, to_, query_.sensors));
+    std::erase_if(*sensors, [this](SensorId sensor) { return !wants(sensor); });
+    return log.scan({from_, to_, sensors, query_.revision},
+                    [this](const LateEntries& entries, std::span<const std::uint32_t> rows) {
+                      if (rows.size() == entries.size()) return add_records(entries.records, from_);
+                      return add_records(entries.only(rows).records, from_);
+                    });
   }
 
   Result<> add_records(const Records& records, Instant after) {
@@ -308,7 +321,7 @@ Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const SummaryQu
   const auto summarize = [&](std::size_t share, Tree& tree) {
     return Summarizer(tree, query, first_of(share), first_of(share + 1),
                       sources.before.loaded->latest.rows().sensor)
-        .run(sources.batches);
+        .run(sources);
   };
   return joined(TRY(in_shares<SummaryAnswer>(sources, shares, summarize)));
 }

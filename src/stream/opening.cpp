@@ -17,7 +17,7 @@ std::optional<Error> obstacle_to(const Open& open, const Config& config) {
   if (config.finished()) return Error{ErrorCode::unsafe, "the archive is finished, and so final"};
   std::size_t others = 0;
   for (const Stream& stream : config.streams) {
-    if (stream.closed || stream.slot == open.slot) continue;
+    if (stream.closed || stream.slot == open.slot || stream.side != open.side) continue;
     ++others;
     const auto taken = std::ranges::find_if(open.claims, [&](SensorId sensor) {
       return std::ranges::binary_search(stream.claims, sensor);

@@ -6,7 +6,8 @@
 
 namespace freezeframe {
 
-// Bounds the size of a row. Past it, a writer is refused as `overloaded`.
+// Bounds the size of a row. Past it, a writer is refused as `overloaded`. A group may have as many
+// side streams again.
 constexpr std::size_t open_streams_max = 256;
 
 // The open stream that has claimed the sensor, or null.

@@ -19,6 +19,9 @@ constexpr Duration patience_max = 240ms;
 // A standby's request waits at the replicas for 300 ms, so it need only be renewed.
 constexpr Duration standby_asks_every = 100ms;
 
+// An idle side stream's writer shows that it is alive this many times in each grace.
+constexpr int polls_per_grace = 4;
+
 // A resend that fills the replica's queue would only be dropped again.
 constexpr std::size_t resend_bytes_max = 2 << 20;
 
@@ -32,8 +35,13 @@ void sort_unique(std::vector<SensorId>& sensors) {
 StreamWriter::StreamWriter(Network& network, Options options)
     : network_(network),
       group_(options.group),
-      open_{options.slot, options.nonce,        {}, options.grace, std::move(options.owner),
-            {},           options.after_silence},
+      open_{.slot = options.side ? side_slot(options.nonce) : options.slot,
+            .nonce = options.nonce,
+            .grace = options.grace,
+            .owner = std::move(options.owner),
+            .after_silence = options.after_silence,
+            .side = options.side,
+            .with_side = options.with_side},
       wanted_(std::move(options.claims)) {
   sort_unique(wanted_);
   follow(options.roster);
@@ -51,13 +59,13 @@ void StreamWriter::on_message(NodeId from, const GroupMessage& message, Now now)
 
 Uptime StreamWriter::on_turn(Now now) {
   if (state_ == State::closed || state_ == State::refused) return never;
+  if (state_ == State::open && !finishing_ && seal_wanted_ > sent_.seal) log({}, now);
   Uptime next = never;
-  if (has_request()) {
+  if (has_request() || idles()) {
     if (now.steady >= ask_at_) {
       broadcast(request());
       asked_at_ = now.steady;
-      const bool waits = state_ == State::opening && open_.after_silence && taken_over();
-      ask_at_ = now.steady + (waits ? standby_asks_every : ask_every);
+      ask_at_ = now.steady + request_period();
     }
     next = ask_at_;
   }
@@ -75,10 +83,28 @@ bool StreamWriter::has_request() const {
   return (finishing_ && acked_ == sent_.count) || (epoch != nullptr && epoch->term > config_->term);
 }
 
+bool StreamWriter::idles() const {
+  return open_.side && state_ == State::open && !finishing_ && acked_ == sent_.count;
+}
+
+Duration StreamWriter::request_period() const {
+  if (idles()) return std::max<Duration>(open_.grace / polls_per_grace, 1ms);
+  if (state_ != State::opening || !config_) return ask_every;
+  const bool waits =
+      open_.side ? !config_->has_side_streams() : open_.after_silence && taken_over();
+  return waits ? standby_asks_every : ask_every;
+}
+
+Poll StreamWriter::poll() const {
+  return {stream_, config_ ? config_->term : Term{}, open_.side, idles()};
+}
+
 GroupMessage StreamWriter::request() const {
+  // L1: a replica that does not know of side streams would open an ordinary one.
+  if (open_.side && !(config_ && config_->has_side_streams())) return poll();
   if (state_ == State::opening || !wanted_.empty()) return opening();
   if (finishing_ && acked_ == sent_.count) return Finish{stream_};
-  return Poll{stream_, config_->term};
+  return poll();
 }
 
 void StreamWriter::take_over_after(Duration silence) {
@@ -96,7 +122,7 @@ Open StreamWriter::opening() const {
 
 void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
   CHECK(state_ == State::open && !finishing_, "a batch needs an open stream");
-  Append append{encode_batch(stream_, sent_.count + 1, seal, content)};
+  Append append{encode_batch(stream_, sent_.count + 1, seal, content, open_.side)};
   CHECK(seal >= sent_.seal, "a seal fell");
   CHECK(append.batch.least > sent_.seal, "P7: a record is stamped beneath its stream's seal");
   sent_ = append.batch.prefix();
@@ -107,7 +133,7 @@ void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
   for (Follower& follower : followers_) {
     if (follower.row_to_relay) append.rows.push_back(std::move(*follower.row_to_relay));
     follower.row_to_relay.reset();
-    if (const Duration took = std::exchange(follower.slowest_ack, {}); took > 0ns) {
+    if (const Duration took = std::exchange(follower.slowest_ack, {}); took > 0ns && !open_.side) {
       append.ack_times.push_back({follower.node, took});
     }
     follower.resend_at = std::min(follower.resend_at, now.steady + resend_after);
@@ -115,12 +141,17 @@ void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
   broadcast(std::move(append));
 }
 
+void StreamWriter::log(const BatchContent& content, Now now) {
+  CHECK(open_.side && content.is_only_rejections(), "only a side stream logs, and only rejections");
+  send(std::max({sent_.seal, seal_wanted_, now.wall}), content, now);
+}
+
 // Acked batches that a replica lacks are its own business: it fetches them from a peer (D2).
 void StreamWriter::resend_to(Follower& follower, Now now) {
   follower.resend_at = now.steady + resend_after;
   // A replica that has not answered the last poll is down or paused, and needs no more bytes.
   if (std::exchange(follower.answered, false)) send_missing(follower, now);
-  network_.send(peer_of(follower.node), {group_, Poll{stream_, config_->term}});
+  network_.send(peer_of(follower.node), {group_, poll()});
 }
 
 // Behind a queue, a replica answers old polls while it drops duplicates, and so seems to be stuck.
@@ -144,6 +175,10 @@ void StreamWriter::send_missing(Follower& follower, Now now) {
 
 void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   if (state_ != State::open) return;
+  if (open_.side && update.revision_awaited < end_of_time) {
+    seal_wanted_ = std::max(seal_wanted_, update.revision_awaited + 1ns);
+  }
+  if (idles()) return;  // These are the rows of its owner's other stream.
   const Row& row = update.row;
   rows_.add(row);
   const std::uint64_t delivered = std::min(rows_.held_by_members(stream_), sent_.count);
@@ -177,6 +212,7 @@ Instant StreamWriter::awaited() const {
 void StreamWriter::on_committed(NodeId from, const Config& config) {
   if (config_ && config.term < config_->term) return;
   if (!config_ || config.term > config_->term) {
+    if (open_.side && state_ == State::opening && config.has_side_streams()) ask_at_ = long_ago;
     config_ = config;
     witnesses_.clear();
     follow(config.replicas());

@@ -32,6 +32,9 @@ class StreamWriter {
     std::vector<SensorId> claims;
     // If the slot has an open stream: replace it at once, or after it has been silent this long.
     std::optional<Duration> after_silence;
+    // A side stream has no slot or claims. It stays `opening` until the group `has_side_streams`.
+    bool side = false;
+    Nonce with_side{};  // Of the owner's side stream, so that one term opens both.
   };
 
   StreamWriter(Network& network, Options options);
@@ -68,6 +71,10 @@ class StreamWriter {
   // Encodes the next batch, sends it to the whole roster, and keeps it until it is acked. The
   // owner bounds `unacked_bytes`, and keeps the body within `batch_size_max`.
   void send(Instant seal, const BatchContent& content, Now now);
+
+  // The same for a side stream, whose content is rejected records. The batch's seal is their
+  // logging stamp. The writer also sends empty batches by itself, when a revision is awaited.
+  void log(const BatchContent& content, Now now);
 
   // The oldest batch that is acked and not yet taken.
   std::optional<Batch> take_acked();
@@ -116,6 +123,9 @@ class StreamWriter {
   void resend_to(Follower& follower, Now now);
   bool has_request() const;
   GroupMessage request() const;
+  Duration request_period() const;
+  bool idles() const;
+  Poll poll() const;
   void send_missing(Follower& follower, Now now);
   Open opening() const;
   void broadcast(GroupMessage message);
@@ -133,6 +143,7 @@ class StreamWriter {
 
   StreamId stream_{};
   Prefix sent_;
+  Instant seal_wanted_ = beginning_of_time;  // Of a side stream, by the replicas.
   std::uint64_t acked_ = 0;
   std::deque<Batch> unacked_;
   std::size_t unacked_bytes_ = 0;

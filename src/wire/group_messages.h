@@ -23,6 +23,8 @@ struct Open {
   Term known;  // A standby is answered only when there is a later config than this.
   // Set by one of a pair: it started lately, and may lack records with base times up to this.
   Instant hears_from = beginning_of_time;
+  bool side = false;  // Only for a config that `has_side_streams`.
+  Nonce with_side{};  // Of a side stream to open in the same term, if the group can.
 };
 
 // How long a replica took to ack a batch. Only the writer can time all the replicas alike.
@@ -43,6 +45,8 @@ struct Append {
 struct Poll {
   StreamId stream{};
   Term term;
+  bool side = false;
+  bool idle = false;  // It only shows that a side stream's writer is alive, and wants no row.
 };
 
 // Closes a stream whose batches are all acked.
@@ -68,6 +72,7 @@ struct Hello {
   // Its promise, if it may not propose. Should that term have died, another must start the next.
   Term awaited;
   std::vector<StreamId> heard;  // Their writers are sending it batches that it cannot store yet.
+  bool knows_side_streams = false;
 };
 
 // Also a replica's ack to a writer.
@@ -75,6 +80,7 @@ struct RowUpdate {
   Row row;
   bool answer_wanted = false;
   Instant awaited = end_of_time;  // For a writer: someone waits for a seal that reaches this.
+  Instant revision_awaited = end_of_time;  // For a side stream's: for a seal that is past this.
 };
 
 struct Fetch {
@@ -93,6 +99,7 @@ struct Fetched {
 struct Wedge {
   Term term;
   Names names;
+  bool knows_side_streams = false;
 };
 
 struct Nack {

@@ -43,6 +43,8 @@ struct AskVerdicts {
   // It also waits until this revision is final. Then an entry that was logged by that instant is
   // known to be its key's first, or not to be.
   Instant revision = beginning_of_time;
+  StreamId side_stream{};  // The asker's other stream, which is waited for as the first is.
+  std::uint64_t side_count = 0;
 };
 
 struct FoundVerdicts {
@@ -64,6 +66,8 @@ struct AskKeys {
   KeyRuns keys;  // At most `keys_asked_max` keys in all.
   Instant since = beginning_of_time;
   Instant until = end_of_time;
+  StreamId side_stream{};
+  std::uint64_t side_count = 0;
 };
 
 struct KnownKeys {

@@ -5,15 +5,11 @@
 namespace freezeframe {
 
 void append_key(KeyRuns& runs, const Key& key) {
-  if (!runs.empty()) {
-    const Key last = runs.back().last();
-    if (last == key) return;
-    if (last.sensor == key.sensor && last.session == key.session && last.seq + 1 == key.seq) {
-      ++runs.back().count;
-      return;
-    }
+  if (!runs.empty() && runs.back().is_followed_by(key)) {
+    ++runs.back().count;
+  } else if (runs.empty() || runs.back().last() != key) {
+    runs.push_back({key});
   }
-  runs.push_back({key});
 }
 
 KeyRuns runs_of(std::span<const Key> sorted) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "freezeframe/ids.h"
+#include "freezeframe/time.h"
 
 namespace freezeframe {
 
@@ -15,6 +16,10 @@ struct KeyRun {
   std::uint64_t count = 1;
 
   Key last() const { return {first.sensor, first.session, first.seq + (count - 1)}; }
+  bool is_followed_by(const Key& key) const {
+    return key.sensor == first.sensor && key.session == first.session && key.seq > first.seq &&
+           key.seq - first.seq == count;
+  }
   bool operator==(const KeyRun&) const = default;
 };
 
@@ -23,6 +28,20 @@ using KeyRuns = std::vector<KeyRun>;
 
 // In one request: ten seconds of a group at full load.
 constexpr std::uint64_t keys_asked_max = 1 << 22;
+
+// What a replica is to search for. None was stamped, or rejected, outside [since, until].
+struct KeySought {
+  KeyRuns keys;
+  Instant since = beginning_of_time;
+  Instant until = end_of_time;
+  bool paced = false;  // Nothing live waits for it.
+};
+
+// A key that is in neither has no verdict in the group.
+struct FoundRuns {
+  KeyRuns known;
+  KeyRuns expired;  // Not found, but they may have had a verdict past retention.
+};
 
 // `key` must not be below any that `runs` has.
 void append_key(KeyRuns& runs, const Key& key);

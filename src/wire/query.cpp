@@ -23,8 +23,21 @@ Instant instant_needed(const Query& query) {
                                       [](const DigestQuery& digest) { return digest.at; },
                                       [](const RangeQuery& range) { return range.to; },
                                       [](const SummaryQuery& summary) { return summary.to; },
-                                      [](const LateQuery&) { return beginning_of_time; }),
+                                      [](const LateQuery& late) {
+                                        const bool of_a_picture =
+                                            late.want == LateQuery::Want::sensors_in_picture;
+                                        return of_a_picture ? late.range.to : beginning_of_time;
+                                      }),
                     query);
+}
+
+Revision revision_of(const Query& query) {
+  return std::visit(
+      [](const auto& kind) {
+        if constexpr (requires { kind.revision; }) return kind.revision;
+        return Revision();
+      },
+      query);
 }
 
 const ChannelPlan& channels_of(const Query& query) {

@@ -64,7 +64,16 @@ struct DigestQuery {
 // One page of the rejected records whose base time is in (from, to], among delivered batches.
 // The late log is part of no snapshot: any span may be asked for, and it may gain records later.
 struct LateQuery {
+  // All but the first are notices beside a final answer. An earlier release gives a page anyway.
+  enum class Want : std::uint8_t {
+    entries,
+    sensors_in_span,     // Those for which the view with late records has more in (from, to].
+    sensors_in_picture,  // Those for which it has another picture at `to`.
+    revision,            // One that has every entry so far with a base time up to `to`.
+  };
+
   RangeQuery range;
+  Want want = Want::entries;
 };
 
 // Aggregates of (from, to], cut into `points` windows.
@@ -87,8 +96,12 @@ constexpr std::size_t summary_cells_max = 1 << 18;
 
 using Query = std::variant<PictureQuery, RangeQuery, DigestQuery, LateQuery, SummaryQuery>;
 
-// The instant that must be stable for the answer to be final. For the late log, minus infinity.
+// The instant that must be stable for the answer to be final. For most of the late log, minus
+// infinity.
 Instant instant_needed(const Query& query);
+
+// Empty for a query of the final view.
+Revision revision_of(const Query& query);
 
 // Empty for a digest.
 const ChannelPlan& channels_of(const Query& query);
@@ -151,9 +164,10 @@ struct QueryAnswer {
   // never took effect: asking one group too many changes no answer.
   std::vector<MovedSensor> moves;
 
-  std::uint64_t labels_version = 0;  // From the group's settings.
-  Revision revision;                 // As asked. A replica that knows of none leaves it out.
-  bool follows_plan = false;         // A replica that knows of no ChannelPlan leaves it out.
+  std::uint64_t labels_version = 0;    // From the group's settings.
+  Revision revision;                   // As asked. A replica that knows of none leaves it out.
+  bool follows_plan = false;           // A replica that knows of no ChannelPlan leaves it out.
+  std::vector<SensorId> late_sensors;  // For a LateQuery that wants them. Rising.
 };
 
 // ---- For a sensor's next writer. These cover every delivered batch, stable or not ----

@@ -61,6 +61,8 @@ class CauseWatchTest : public testing::Test, Standing, Network, Workers, Store::
   const Row* row() const override { return nullptr; }
   bool epoch_in_force() const override { return true; }
   void move_to(const Epoch& /*wanted*/) override {}
+  Instant late_frontier() const override { return frontier(); }
+  void await_revision(Instant /*revision*/) override {}
   void hurry(Instant /*at*/) override {}
   void expect(Instant /*at*/) override {}
   void send(Peer /*to*/, const Message& message) override {

@@ -42,6 +42,8 @@ class ReadServiceTest : public testing::Test, Standing, Network, Store::Listener
   const Row* row() const override { return nullptr; }
   bool epoch_in_force() const override { return true; }
   void move_to(const Epoch& /*wanted*/) override {}
+  Instant late_frontier() const override { return frontier(); }
+  void await_revision(Instant /*revision*/) override {}
   void hurry(Instant at) override { hurried = at; }
   void expect(Instant at) override { expected = at; }
   void send(Peer /*to*/, const Message& message) override {

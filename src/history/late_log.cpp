@@ -1,0 +1,373 @@
+#include "history/late_log.h"
+
+#include <boost/range/adaptor/reversed.hpp>
+
+#include <numeric>
+#include <set>
+
+#include "base/check.h"
+
+namespace freezeframe::storage {
+namespace {
+
+constexpr TimeSpan all_time{Instant::min() + 1ns, Instant::max()};
+
+bool is_wanted(const LateEntries& entries, std::size_t row, const LateLog::Scan& scan) {
+  const Instant time = entries.records.stamp[row];
+  return time > scan.after && time <= scan.through &&
+         selects(scan.sensors, entries.records.sensor[row]) &&
+         (!scan.revision || (entries.shows(row) && entries.logged[row] <= *scan.revision));
+}
+
+Result<> take_wanted(const LateEntries& entries, const LateLog::Scan& scan,
+                     const LateLog::Take& take) {
+  const std::vector<std::uint32_t> rows =
+      entries.rows_where([&](std::size_t row) { return is_wanted(entries, row, scan); });
+  return rows.empty() ? Result<>() : take(entries, rows);
+}
+
+}  // namespace
+
+struct LateLog::Firsts {
+  LateEntries entries;
+  std::vector<const Section*> origins;  // Null for a file.
+};
+
+// The latest entries found so far, and the sensors for which a later one may yet be found.
+class LateLog::Contest {
+ public:
+  Contest(const Records& picture, Instant at, Instant revision)
+      : at(at), revision(revision), picture_(picture) {}
+
+  const Instant at;
+  const Instant revision;
+
+  // An entry wins only if its base time is after this.
+  Instant floor_of(SensorId sensor) const {
+    Instant floor = beginning_of_time;
+    for (const Records* rows : {&picture_, &best_.rows()}) {
+      const std::size_t place = place_of(rows->sensor, sensor, 0);
+      if (place == rows->size() || rows->sensor[place] != sensor) continue;
+      floor = std::max(floor, rows->stamp[place] - 1ns);
+    }
+    return floor;
+  }
+
+  void enter(const std::vector<Outline::Times>& all, const Selection& sensors) {
+    for (const Outline::Times& times : all) {
+      if (times.span.meets(floor_of(times.sensor), at) && selects(sensors, times.sensor)) {
+        cover(open_, times);
+      }
+    }
+  }
+
+  // Parts come latest first, so a sensor that this one cannot help is settled.
+  bool is_settled_by(Instant greatest) {
+    std::erase_if(open_, [&](const auto& each) { return floor_of(each.sensor) >= greatest; });
+    return open_.empty();
+  }
+
+  std::vector<SensorId> contenders_in(const Outline& outline) const {
+    std::vector<SensorId> sensors;
+    for (const Outline::Times& each : open_) {
+      if (outline.times_of(each.sensor).meets(floor_of(each.sensor), at)) {
+        sensors.push_back(each.sensor);
+      }
+    }
+    return sensors;
+  }
+
+  Instant least_floor(const std::vector<SensorId>& sensors) const {
+    Instant least = at;
+    for (const SensorId sensor : sensors) least = std::min(least, floor_of(sensor));
+    return least;
+  }
+
+  void offer(const Records& records) { best_.offer(records, at); }
+
+  Records winners() const {
+    const Records& best = best_.rows();
+    std::vector<std::uint32_t> rows;
+    for (std::uint32_t row = 0; row < best.size(); ++row) {
+      const std::size_t place = place_of(picture_.sensor, best.sensor[row], row);
+      const bool has_rival = place < picture_.size() && picture_.sensor[place] == best.sensor[row];
+      if (!has_rival || best.rank(row) > picture_.rank(place)) rows.push_back(row);
+    }
+    Records won;
+    won.append(best, rows);
+    return won;
+  }
+
+ private:
+  const Records& picture_;
+  Latest best_;
+  std::vector<Outline::Times> open_;
+};
+
+std::vector<LateLog::Part> LateLog::parts_in(Instant after, Instant through,
+                                             Revision revision) const {
+  std::vector<Part> parts;
+  for (const LateRef& file : tree_.base().late.files) {
+    if (revision && (!file.shown || file.logged.least > *revision)) continue;
+    if (file.times().meets(after, through)) parts.push_back({file.times(), &file});
+  }
+  for (const auto& section : sections_) {
+    if (revision && section->members().front().logged > *revision) continue;
+    if (section->times().meets(after, through)) {
+      parts.push_back({section->times(), nullptr, section.get()});
+    }
+  }
+  return parts;
+}
+
+Result<std::shared_ptr<const Outline>> LateLog::outline_of(const Part& part) {
+  if (part.section != nullptr) return part.section->outline(reader_);
+  const auto details = TRY(LateFile(tree_, *part.file, cache_).details(reader_.may_block()));
+  return std::shared_ptr<const Outline>(details, &details->outline);
+}
+
+// Those of an archive, and those that a live group has yet to move to the files. They have no
+// logging stamps, and no revision is read while there are any.
+Result<> LateLog::walk_blocks(Instant after, Instant through, const LateFile::Take& take) {
+  const Base& base = tree_.base();
+  const auto wanted = [&](const FileRef& ref) {
+    return ref.to > base.late.through && ref.rejected.meets(after, through);
+  };
+  if (std::ranges::none_of(base.roots, wanted)) return {};
+  if (!reader_.may_block()) return would_block();
+  LateEntries entries;
+  TRY(tree_.walk(wanted, [&](const FileRef& ref, Block& block) -> Result<bool> {
+    TRY(block.late(entries.records, entries.reasons));
+    entries.logged.assign(entries.size(), ref.to);
+    return take(entries);
+  }));
+  return {};
+}
+
+Result<> LateLog::find(const KeySet& keys, TimeSpan span, const Take& take) {
+  return find_with_origin(keys, span,
+                          [&](const Section*, const LateEntries& entries,
+                              std::span<const std::uint32_t> rows) { return take(entries, rows); });
+}
+
+Result<> LateLog::find_with_origin(const KeySet& keys, TimeSpan span, const TakeFrom& take) {
+  const Instant after = span.least - 1ns;
+  std::vector<std::uint32_t> rows;
+  const auto take_from = [&](const Section* origin, const LateEntries& entries) -> Result<bool> {
+    rows.clear();
+    keys.match(entries.records, [&](std::uint32_t row, std::size_t) { rows.push_back(row); });
+    if (!rows.empty()) TRY(take(origin, entries, rows));
+    return true;
+  };
+  const auto take_stored = [&](const LateEntries& entries) { return take_from(nullptr, entries); };
+
+  std::vector<std::pair<const Section*, const Section::Member*>> batches;
+  for (const Part& part : parts_in(after, span.greatest, {})) {
+    const Selection sensors = TRY(outline_of(part))->sensors_with(keys);
+    if (sensors->empty()) continue;
+    if (!reader_.may_block()) return would_block();
+    if (part.file != nullptr) {
+      TRY(LateFile(tree_, *part.file, cache_).scan(after, span.greatest, sensors, take_stored));
+      continue;
+    }
+    for (const Section::Member& member : part.section->members()) {
+      if (member.times.meets(after, span.greatest)) batches.emplace_back(part.section, &member);
+    }
+  }
+  TRY(walk_blocks(after, span.greatest, take_stored));
+
+  std::ranges::sort(batches, {}, [](const auto& batch) {
+    return std::tuple(batch.second->logged, batch.first->stream(), batch.second->number);
+  });
+  LateEntries entries;
+  for (const auto& [section, member] : batches) {
+    const BatchContent& content = *TRY(section->read(*member, reader_));
+    entries.clear();
+    entries.append(content.rejected, content.reasons, member->logged);
+    TRY(take_from(section, entries));
+  }
+  return {};
+}
+
+Result<LateLog::Firsts> LateLog::first_entries(const Records& records) {
+  const KeySet keys = KeySet::of(records);
+  std::vector<bool> found(keys.size());
+  Firsts firsts;
+  const auto take = [&](const Section* origin, const LateEntries& entries,
+                        std::span<const std::uint32_t> rows) -> Result<> {
+    std::vector<std::uint32_t> fresh;
+    for (const std::uint32_t row : rows) {
+      const std::size_t place = *keys.place_of(position_of(entries.records, row).key);
+      if (entries.reasons[row] == Verdict::conflict || found[place]) continue;
+      found[place] = true;
+      fresh.push_back(row);
+    }
+    firsts.entries.append(entries, fresh);
+    firsts.origins.resize(firsts.entries.size(), origin);
+    return {};
+  };
+  TRY(find_with_origin(keys, all_time, take));
+  return firsts;
+}
+
+Result<> LateLog::scan(const Scan& scan, const Take& take) {
+  if (!scan.revision) {
+    TRY(walk_blocks(scan.after, scan.through, [&](const LateEntries& entries) -> Result<bool> {
+      TRY(take_wanted(entries, scan, take));
+      return true;
+    }));
+  }
+  std::vector<Part> parts = parts_in(scan.after, scan.through, scan.revision);
+  std::ranges::stable_sort(parts, {}, [](const Part& part) { return part.times.least; });
+  for (const Part& part : parts) {
+    if (!scan.wants(part.times.least)) break;
+    if (!reader_.may_block()) return would_block();
+    if (scan.revision && scan.sensors) {
+      const auto outline = TRY(outline_of(part));
+      const auto is_there = [&](SensorId sensor) {
+        return outline->times_of(sensor).meets(scan.after, scan.through);
+      };
+      if (std::ranges::none_of(*scan.sensors, is_there)) continue;
+    }
+    TRY(part.file != nullptr ? scan_file(*part.file, scan, take)
+                             : scan_section(*part.section, scan, take));
+  }
+  return {};
+}
+
+// Later slices have no earlier base times.
+Result<> LateLog::scan_file(const LateRef& file, const Scan& scan, const Take& take) {
+  return LateFile(tree_, file, cache_)
+      .scan(scan.after, scan.through, scan.sensors,
+            [&](const LateEntries& entries) -> Result<bool> {
+              TRY(take_wanted(entries, scan, take));
+              return scan.wants(std::ranges::max(entries.records.stamp));
+            });
+}
+
+Result<> LateLog::scan_section(const Section& section, const Scan& scan, const Take& take) {
+  LateEntries entries;
+  for (const Section::Member& member : section.members()) {
+    if (!member.times.meets(scan.after, scan.through)) continue;
+    const BatchContent& content = *TRY(section.read(member, reader_));
+    entries.append(content.rejected, content.reasons, member.logged);
+  }
+  entries.keep_where([&](std::size_t row) { return is_wanted(entries, row, scan); });
+  if (entries.empty()) return {};
+  Firsts firsts = TRY(first_entries(entries.records));
+  firsts.entries.keep_where([&](std::size_t row) { return firsts.origins[row] == &section; });
+  firsts.entries.append(entries, entries.rows_where([&](std::size_t row) {
+    return entries.reasons[row] == Verdict::conflict;
+  }));
+  return take_wanted(firsts.entries, scan, take);
+}
+
+Result<Records> LateLog::latest(const Records& picture, Instant at, const Selection& sensors,
+                                Instant revision) {
+  Contest contest(picture, at, revision);
+  std::vector<Part> parts = parts_in(beginning_of_time, at, revision);
+  if (parts.empty()) return Records();
+  contest.enter(tree_.base().late.times, sensors);
+  for (const Part& part : parts) {
+    if (part.section != nullptr) contest.enter(TRY(outline_of(part))->times, sensors);
+  }
+  std::ranges::stable_sort(parts, std::greater(), [](const Part& p) { return p.times.greatest; });
+  for (const Part& part : parts) {
+    if (contest.is_settled_by(std::min(part.times.greatest, at))) break;
+    const Selection contenders = contest.contenders_in(*TRY(outline_of(part)));
+    if (contenders->empty()) continue;
+    if (!reader_.may_block()) return would_block();
+    TRY(part.file != nullptr ? offer_file(*part.file, contenders, contest)
+                             : offer_section(*part.section, contenders, contest));
+  }
+  return contest.winners();
+}
+
+Result<> LateLog::offer_file(const LateRef& file, const Selection& sensors, Contest& contest) {
+  if (file.logged.greatest <= contest.revision) {
+    contest.offer(TRY(LateFile(tree_, file, cache_).latest(contest.at, sensors)).records);
+    return {};
+  }
+  RARE_PATH("late: a revision cuts through a file");
+  const Scan scan{contest.least_floor(*sensors), contest.at, sensors, contest.revision};
+  return scan_file(file, scan, [&](const LateEntries& entries, auto rows) -> Result<> {
+    contest.offer(entries.only(rows).records);
+    return {};
+  });
+}
+
+// Only the latest of each sensor is checked for being a repeat, and it hardly ever is one.
+Result<> LateLog::offer_section(const Section& section, const Selection& sensors,
+                                Contest& contest) {
+  const Instant after = contest.least_floor(*sensors);
+  for (std::set<RangePosition> repeats;;) {
+    Latest best;
+    for (const Section::Member& member : boost::adaptors::reverse(section.members())) {
+      if (member.logged > contest.revision || !member.times.meets(after, contest.at)) continue;
+      if (best.rows().size() == sensors->size() &&
+          std::ranges::min(best.rows().stamp) > member.times.greatest) {
+        continue;
+      }
+      const BatchContent& content = *TRY(section.read(member, reader_));
+      const Records& rejected = content.rejected;
+      std::vector<std::uint32_t> rows;
+      for (std::uint32_t row = 0; row < rejected.size(); ++row) {
+        if (is_shown(content.reasons[row], rejected.stamp[row]) &&
+            (repeats.empty() || !repeats.contains(position_of(rejected, row)))) {
+          rows.push_back(row);
+        }
+      }
+      Records some;
+      if (rows.size() < rejected.size()) some.append(rejected, rows);
+      best.offer(rows.size() < rejected.size() ? some : rejected, contest.at, sensors);
+    }
+
+    // A first entry may differ from its repeat in its values too, so it is what gets offered.
+    LateEntries firsts = TRY(first_entries(best.rows())).entries;
+    firsts.keep_where([&](std::size_t row) { return firsts.shows(row); });
+    std::set<RangePosition> sound;
+    for (std::size_t row = 0; row < firsts.size(); ++row) {
+      sound.insert(position_of(firsts.records, row));
+    }
+    const std::size_t known = repeats.size();
+    for (std::size_t row = 0; row < best.rows().size(); ++row) {
+      const RangePosition position = position_of(best.rows(), row);
+      if (!sound.contains(position)) repeats.insert(position);
+    }
+    if (repeats.size() == known) {
+      contest.offer(firsts.records);
+      return {};
+    }
+    RARE_PATH("late: a repeat is kept out of a picture");
+  }
+}
+
+Result<std::vector<SensorId>> LateLog::sensors_in(Instant after, Instant through,
+                                                  const Selection& sensors) {
+  std::set<SensorId> found;
+  const auto note = [&](const LateEntries& entries, std::span<const std::uint32_t> rows) {
+    for (const std::uint32_t row : rows) found.insert(entries.records.sensor[row]);
+    return Result<>();
+  };
+  for (const Part& part : parts_in(after, through, end_of_time)) {
+    Selection unsure{std::in_place};
+    const auto outline = TRY(outline_of(part));
+    for (const auto& [sensor, span] : outline->times) {
+      if (!span.meets(after, through) || !selects(sensors, sensor) || found.contains(sensor))
+        continue;
+      if (span.least > after || span.greatest <= through) {
+        found.insert(sensor);
+      } else {
+        unsure->push_back(sensor);
+      }
+    }
+    if (unsure->empty()) continue;
+    if (!reader_.may_block()) return would_block();
+    const Scan scan{after, through, unsure, end_of_time};
+    TRY(part.file != nullptr ? scan_file(*part.file, scan, note)
+                             : scan_section(*part.section, scan, note));
+  }
+  return std::vector(found.begin(), found.end());
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,75 @@
+// Reading the late log: files beneath the base, and sections of the log above it.
+//
+// A key may be logged twice, as by both of a pair of gateways. Its first entry decides, in order of
+// logging stamp, stream and place in the stream, and no read shows another. The files have no
+// others. A conflict is nobody's first entry, and is never a repeat.
+#pragma once
+
+#include "history/late_file.h"
+#include "history/sources.h"
+
+namespace freezeframe::storage {
+
+// For one job. If the reader must stay in memory and cannot, calls fail as `overloaded`.
+class LateLog {
+ public:
+  // Gives rows of a table that lasts only for the call.
+  using Take = std::function<Result<>(const LateEntries&, std::span<const std::uint32_t> rows)>;
+
+  // `tree` may be a copy of that of the sources, for a thread of its own.
+  LateLog(const Sources& sources, Tree& tree, BatchReader& reader)
+      : sections_(sources.rejected), cache_(sources.caches->late), tree_(tree), reader_(reader) {}
+
+  // Every entry of these keys with a base time in the span, conflicts and repeats too. Those of
+  // each key come in the order in which they were logged, but for conflicts.
+  Result<> find(const KeySet& keys, TimeSpan span, const Take& take);
+
+  struct Scan {
+    Instant after;
+    Instant through;
+    const Selection& sensors;
+    // Only what the view shows at this revision; or else every entry that is no repeat.
+    Revision revision;
+    // Whether an entry with this base time is still of use. Parts are read in order of their least.
+    std::function<bool(Instant)> wants = [](Instant) { return true; };
+  };
+  Result<> scan(const Scan& scan, const Take& take);
+
+  // For each selected sensor, the latest entry by `at` that the view shows, if it is later than the
+  // sensor's record in `picture`. By sensor.
+  Result<Records> latest(const Records& picture, Instant at, const Selection& sensors,
+                         Instant revision);
+
+  // The selected sensors that have an entry in (after, through] for the view to show, rising.
+  Result<std::vector<SensorId>> sensors_in(Instant after, Instant through,
+                                           const Selection& sensors);
+
+ private:
+  // A file or a section.
+  struct Part {
+    TimeSpan times;
+    const LateRef* file = nullptr;
+    const Section* section = nullptr;
+  };
+  struct Firsts;
+  class Contest;
+
+  std::vector<Part> parts_in(Instant after, Instant through, Revision revision) const;
+  Result<std::shared_ptr<const Outline>> outline_of(const Part& part);
+  using TakeFrom =
+      std::function<Result<>(const Section*, const LateEntries&, std::span<const std::uint32_t>)>;
+  Result<> find_with_origin(const KeySet& keys, TimeSpan span, const TakeFrom& take);
+  Result<> walk_blocks(Instant after, Instant through, const LateFile::Take& take);
+  Result<Firsts> first_entries(const Records& records);
+  Result<> scan_file(const LateRef& file, const Scan& scan, const Take& take);
+  Result<> scan_section(const Section& section, const Scan& scan, const Take& take);
+  Result<> offer_file(const LateRef& file, const Selection& sensors, Contest& contest);
+  Result<> offer_section(const Section& section, const Selection& sensors, Contest& contest);
+
+  const SectionList& sections_;
+  FileCache<LateDetails>& cache_;
+  Tree& tree_;
+  BatchReader& reader_;
+};
+
+}  // namespace freezeframe::storage

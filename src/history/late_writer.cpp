@@ -1,0 +1,204 @@
+#include "history/late_writer.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/check.h"
+#include "history/page.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// Whatever their number, a file's entries must fit in memory a few times over.
+constexpr std::size_t file_values_max = 32 << 20;
+
+// So that the log, which waits meanwhile, is soon rewritten again.
+constexpr std::size_t blocks_at_once = 16;
+
+// Every entry of the file that could have expired by now is gone if this has not changed since the
+// file was written. Zero while all of them must stay.
+std::uint64_t sieve_for(const LateRef& file, const Base& base) {
+  if (file.logged.greatest > base.horizon) return 0;
+  const Instant last =
+      std::max(file.logged.greatest, file.shown ? file.times().greatest + 1ns : beginning_of_time);
+  return checksum(serialize(common(base.kept, {{beginning_of_time, last}}))) | 1;
+}
+
+bool is_due(const LateRef& file, const Base& base) { return sieve_for(file, base) != file.sieve; }
+
+}  // namespace
+
+Result<> LateWriter::add(std::vector<BatchRef> batches) {
+  std::ranges::sort(batches, {}, [](const BatchRef& batch) {
+    return std::tuple(batch.reach, batch.stream, batch.number);
+  });
+  BatchReader reader;
+  LateEntries entries;
+  for (const BatchRef& batch : batches) {
+    const BatchContent& content = *TRY(reader.read(batch));
+    entries.append(content.rejected, content.reasons, batch.reach);
+    if (entries.size() >= 2 * shape_.late_file_weight ||
+        entries.records.values.size() >= file_values_max) {
+      TRY(add_new(std::exchange(entries, {})));
+    }
+  }
+  return add_new(std::move(entries));
+}
+
+Result<> LateWriter::add_from_blocks() {
+  RARE_PATH("late: entries move out of the blocks");
+  const auto wanted = [this](const FileRef& ref) {
+    return ref.to > next_.late.through && ref.rejected != TimeSpan();
+  };
+  Instant through = next_.at();
+  for (std::size_t blocks = 0; blocks < blocks_at_once; ++blocks) {
+    LateEntries entries;
+    const bool passed_all =
+        TRY(sources_.tree.walk(wanted, [&](const FileRef& ref, Block& block) -> Result<bool> {
+          TRY(block.late(entries.records, entries.reasons));
+          through = ref.to;
+          return false;
+        }));
+    if (passed_all) {
+      next_.late.through = next_.at();
+      break;
+    }
+    entries.logged.assign(entries.size(), through);
+    TRY(add_new(std::move(entries)));
+    next_.late.through = through;
+  }
+  return {};
+}
+
+Result<> LateWriter::add_new(LateEntries entries) {
+  if (entries.empty()) return {};
+  TRY(drop_repeats(entries));
+  const std::vector<std::uint32_t> hidden =
+      entries.rows_where([&](std::size_t row) { return !entries.shows(row); });
+  if (!hidden.empty()) TRY(store(entries.only(hidden), false));
+  entries.keep_where([&](std::size_t row) { return entries.shows(row); });
+  return entries.empty() ? Result<>() : store(std::move(entries), true);
+}
+
+Result<> LateWriter::drop_repeats(LateEntries& entries) {
+  const KeySet keys = KeySet::of(entries.records);
+  std::vector<bool> seen(keys.size());
+  const auto note = [&](const LateEntries& stored) {
+    keys.match(stored.records, [&](std::size_t row, std::size_t place) {
+      if (stored.reasons[row] != Verdict::conflict) seen[place] = true;
+    });
+    return true;
+  };
+  for (const LateRef& ref : next_.late.files) {
+    LateFile file(sources_.tree, ref, sources_.caches->late);
+    const Selection sensors = TRY(file.details())->outline.sensors_with(keys);
+    if (!sensors->empty()) TRY(file.scan(beginning_of_time, end_of_time, sensors, note));
+  }
+  entries.keep_where([&](std::size_t row) {
+    if (entries.reasons[row] == Verdict::conflict) return true;
+    const std::size_t place = *keys.place_of(position_of(entries.records, row).key);
+    const bool is_repeat = seen[place];
+    seen[place] = true;
+    if (is_repeat) RARE_PATH("late: a repeat is dropped");
+    return !is_repeat;
+  });
+  return {};
+}
+
+Result<> LateWriter::take_file(std::size_t place, LateEntries& into) {
+  const LateRef ref = next_.late.files[place];
+  TRY(LateFile(sources_.tree, ref, sources_.caches->late)
+          .scan(beginning_of_time, end_of_time, {}, [&](const LateEntries& entries) {
+            into.append(entries);
+            return true;
+          }));
+  next_.late.files.erase(next_.late.files.begin() + static_cast<std::ptrdiff_t>(place));
+  dropped_.push_back(ref.file);
+  return {};
+}
+
+// A trickle would make a tiny file at each step. So the newest files are taken in while they are no
+// more than twice as large, and each entry is rewritten only a few times. What has outlived its
+// logging stamp is kept apart, and all of that which is small is taken in, since one entry there
+// may put an end to another.
+Result<> LateWriter::store(LateEntries entries, bool shown) {
+  const bool old = std::ranges::max(entries.logged) <= next_.horizon;
+  std::uint64_t weight = entries.size();
+  for (std::size_t place = next_.late.files.size(); place-- > 0;) {
+    const LateRef& file = next_.late.files[place];
+    if (file.shown != shown || (file.sieve != 0) != old) continue;
+    const bool small = file.file.size < file_values_max / 4 &&
+                       (old ? file.weight <= shape_.late_file_weight / 16
+                            : file.weight <= 2 * weight + shape_.late_file_weight / 64 &&
+                                  file.weight + weight <= shape_.late_file_weight);
+    if (!small && !old) break;
+    if (!small) continue;
+    weight += file.weight;
+    TRY(take_file(place, entries));
+  }
+  if (const auto order = range_order(entries.records); !std::ranges::is_sorted(order)) {
+    entries = entries.only(order);
+  }
+  drop_expired(entries);
+  if (entries.empty()) return {};
+
+  LateRef ref = TRY(write_late_file(sources_.tree.folder(), shape_, entries));
+  ref.sieve = sieve_for(ref, next_);
+  const auto details = TRY(LateFile(sources_.tree, ref, sources_.caches->late).details());
+  for (const Outline::Times& times : details->outline.times) cover(next_.late.times, times);
+  next_.late.files.push_back(ref);
+  return {};
+}
+
+// A picture in a kept span may show an entry from before the span, at a revision from the span's
+// start on. So such an entry stays unless a later one of its sensor is in every revision that it
+// is.
+void LateWriter::drop_expired(LateEntries& sorted) const {
+  if (std::ranges::min(sorted.logged) > next_.horizon) return;
+  boost::unordered_flat_map<std::pair<SensorId, const Hold*>, Instant> first_revisions;
+  const auto is_carried = [&](std::size_t row) {
+    const Hold& span =
+        *std::ranges::lower_bound(next_.kept, sorted.records.stamp[row], {}, &Hold::from);
+    const Instant revision = std::max(sorted.logged[row], span.from);
+    Instant& least =
+        first_revisions.try_emplace({sorted.records.sensor[row], &span}, end_of_time).first->second;
+    return revision < std::exchange(least, std::min(least, revision));
+  };
+  std::vector<std::uint32_t> kept;
+  std::vector<std::uint32_t> expired;
+  for (auto row = static_cast<std::uint32_t>(sorted.size()); row-- > 0;) {
+    const bool stays =
+        next_.keeps_entry(sorted.logged[row], sorted.records.stamp[row], sorted.shows(row)) ||
+        (sorted.shows(row) && is_carried(row));
+    (stays ? kept : expired).push_back(row);
+  }
+  if (expired.empty()) return;
+  on_expired_(sorted.only(expired));
+  std::ranges::reverse(kept);
+  sorted = sorted.only(kept);
+}
+
+Result<> LateWriter::sift() {
+  std::vector<LateRef>& files = next_.late.files;
+  for (;;) {
+    const auto due =
+        std::ranges::find_if(files, [&](const LateRef& file) { return is_due(file, next_); });
+    if (due == files.end()) return {};
+    RARE_PATH("late: a file is sifted");
+    const bool shown = due->shown;
+    LateEntries entries;
+    TRY(take_file(due - files.begin(), entries));
+    TRY(store(std::move(entries), shown));
+  }
+}
+
+// A file that was written again may have the same bytes, and so the same name.
+std::vector<FileRef> LateWriter::dropped() const {
+  std::vector<FileRef> files;
+  for (const FileRef& ref : dropped_) {
+    if (next_.keeps(ref) || std::ranges::count(files, ref.name, &FileRef::name) > 0) continue;
+    files.push_back(ref);
+  }
+  return files;
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,149 @@
+#include "history/sections.h"
+
+#include <boost/range/iterator_range.hpp>
+
+#include "history/late_entries.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// A trickle of rejections has a few in each batch, and each batch is a read of its own.
+constexpr std::size_t rejecting_batches_max = 64;
+
+bool overlap(TimeSpan a, TimeSpan b) { return a.least <= b.greatest && b.least <= a.greatest; }
+
+// The delivered batches after the first `count`.
+auto delivered_after(const BatchIndex::StreamState& state, std::uint64_t count) {
+  const auto place_of = [&](std::uint64_t number) {
+    const std::uint64_t above_base = number - std::min(number, state.base.count);
+    return state.batches.begin() +
+           static_cast<std::ptrdiff_t>(std::min<std::uint64_t>(above_base, state.batches.size()));
+  };
+  return boost::make_iterator_range(place_of(std::min(count, state.delivered)),
+                                    place_of(state.delivered));
+}
+
+void drop_through(std::uint64_t count, bool rejected, SectionList& sections) {
+  std::erase_if(sections, [&](const auto& each) { return each->members().back().number <= count; });
+  if (sections.empty() || sections.front()->members().front().number > count) return;
+  std::vector<Section::Member> rest = sections.front()->members();
+  std::erase_if(rest, [&](const Section::Member& member) { return member.number <= count; });
+  sections.front() =
+      std::make_shared<const Section>(sections.front()->stream(), rejected, std::move(rest));
+}
+
+void add_overlapping(const SectionList& sections, TimeSpan span, SectionList& found) {
+  std::ranges::copy_if(sections, std::back_inserter(found),
+                       [&](const auto& section) { return overlap(section->times(), span); });
+}
+
+}  // namespace
+
+Section::Section(StreamId stream, bool rejected, std::vector<Member> members)
+    : stream_(stream), rejected_(rejected), members_(std::move(members)) {
+  for (const Member& member : members_) times_.cover(member.times);
+}
+
+Result<const BatchContent*> Section::read(const Member& member, BatchReader& reader) const {
+  return reader.read({.stream = stream_, .number = member.number, .place = member.place});
+}
+
+// No lock is held meanwhile: a look-up that is kept off the cores must not hold up a read.
+Result<std::shared_ptr<const Outline>> Section::outline(BatchReader& reader) const {
+  if (const std::lock_guard lock(mutex_); outline_) return outline_;
+  if (!reader.may_block()) return would_block();
+  OutlineBuilder builder;
+  for (const Member& member : members_) {
+    const BatchContent& content = *TRY(read(member, reader));
+    builder.add_keys(rejected_ ? content.rejected : content.saved);
+    for (std::size_t row = 0; rejected_ && row < content.rejected.size(); ++row) {
+      if (!is_shown(content.reasons[row], content.rejected.stamp[row])) continue;
+      builder.add_time(content.rejected.sensor[row], content.rejected.stamp[row]);
+    }
+  }
+  const auto made = std::make_shared<const Outline>(builder.finish());
+  const std::lock_guard lock(mutex_);
+  return outline_ = made;
+}
+
+void Sections::follow(const BatchIndex& index, std::size_t bytes) {
+  for (const auto& [stream, state] : index.streams()) {
+    if (state.batches.empty()) continue;
+    OfStream& own = streams_[stream];
+    if (own.rejected_through == state.delivered) continue;
+    follow_rejected(state, bytes, own);
+    follow_saved(state, bytes, own);
+  }
+}
+
+// It leaves as much again, so that a fresh cause is found with no worker.
+void Sections::follow_saved(const BatchIndex::StreamState& state, std::size_t bytes,
+                            OfStream& own) {
+  for (;;) {
+    const auto waiting = delivered_after(state, own.saved_through);
+    if (waiting.empty() || waiting.back().weight_before - waiting.front().weight_before < 2 * bytes)
+      return;
+    std::vector<Section::Member> members;
+    for (const BatchRef& batch : waiting) {
+      if (batch.weight_before - waiting.front().weight_before >= bytes) break;
+      if (batch.saved > 0)
+        members.push_back({batch.number, batch.reach, batch.stamps, batch.place});
+      own.saved_through = batch.number;
+    }
+    if (members.empty()) continue;
+    own.saved.push_back(
+        std::make_shared<const Section>(waiting.front().stream, false, std::move(members)));
+  }
+}
+
+void Sections::follow_rejected(const BatchIndex::StreamState& state, std::size_t bytes,
+                               OfStream& own) {
+  for (const BatchRef& batch : delivered_after(state, own.rejected_through)) {
+    if (batch.rejected == TimeSpan()) continue;
+    own.open.push_back({batch.number, batch.reach, batch.rejected, batch.place});
+    own.open_bytes += batch.weight();
+    own.of_open.reset();
+    if (own.open_bytes < bytes && own.open.size() < rejecting_batches_max) continue;
+    own.rejected.push_back(
+        std::make_shared<const Section>(batch.stream, true, std::exchange(own.open, {})));
+    own.open_bytes = 0;
+  }
+  own.rejected_through = state.delivered;
+}
+
+void Sections::drop_missing(const BatchIndex& index) {
+  std::erase_if(streams_, [&](const auto& each) { return index[each.first].batches.empty(); });
+  for (auto& [stream, own] : streams_) {
+    const std::uint64_t count = index[stream].base.count;
+    drop_through(count, false, own.saved);
+    drop_through(count, true, own.rejected);
+    if (std::erase_if(own.open, [&](const auto& member) { return member.number <= count; }) > 0) {
+      own.of_open.reset();
+    }
+  }
+}
+
+SectionList Sections::saved(const BatchIndex& index, TimeSpan span,
+                            std::vector<BatchRef>& newest) const {
+  SectionList found;
+  for (const auto& [stream, own] : streams_) {
+    add_overlapping(own.saved, span, found);
+    std::ranges::copy_if(
+        delivered_after(index[stream], own.saved_through), std::back_inserter(newest),
+        [&](const BatchRef& batch) { return batch.saved > 0 && overlap(batch.stamps, span); });
+  }
+  return found;
+}
+
+SectionList Sections::rejected(TimeSpan span) {
+  SectionList found;
+  for (auto& [stream, own] : streams_) {
+    add_overlapping(own.rejected, span, found);
+    if (own.open.empty()) continue;
+    if (!own.of_open) own.of_open = std::make_shared<const Section>(stream, true, own.open);
+    add_overlapping({own.of_open}, span, found);
+  }
+  return found;
+}
+
+}  // namespace freezeframe::storage
