@@ -138,7 +138,7 @@ range or digest, or lost a saved record. 15 failed, from seven causes. Each repl
 | 20904709 | No answers | Effects held all four seals. A pair also took one group from each other, 15 times, before any wait of a second could run out. That switch did not cure it. | The same |
 | 20846890 | The frontier stands | Each of a pair wrote one group and stood by for the other, with 64 KB of buffer. No record or look-up held either seal, so both had stopped reading their sources: each was full of what it kept for a frontier that waited for the other. | The same |
 | 20076479 | A saved key is `invalid` | A restarted script took its dead predecessor's stream for a rival's. Its catalogue was old, so it knew nothing of the group in which the key was saved, and called the key new. | The same; no `invalid` passes now |
-| 20893434 | A site saves nothing | A gateway started with its clock 228 ms ahead, and noted a tracked sensor's correction as +72 ms for +5. The next one inherited that, and moved it to −44 when its own clock was outvoted. Every later record was late, and a correction rises by only 500 ppm. | [Clock tracking](tracking-a-clock.md) |
+| 20893434 | A site saves nothing | A gateway started with its clock 228 ms ahead, and noted a tracked sensor's correction as +72 ms for +5. The next one inherited that, and moved it to −44 when its own clock was outvoted. Every later record was late, and a correction rises by only 500 ppm. | An inherited or moved correction is measured again (fc735ed) |
 | 20026481, 20054365, 20103901, 20434511 | An on-time record is late (P10) | Overloaded replicas were over half a second behind on the writer's link. What they read from it was for a closed stream, or in turn for another group, so it counted as no sign of life, and the newer stream was closed as silent. | Any old batch counts for all its writer's streams. Story `old-batches-on-a-slow-link-are-no-silence` |
 | 20047524, 20140685 | A replacement does not finish | After a power loss, one of the two replicas that may propose was empty. The other had an old config, by which it lacked a quorum, or was the newcomer. | It tries if a peer that may not propose has promised a later term. Stories `stayer-*` |
 | 20670712 | No acks | The simulator's mistake. A found damage and restarted 0.4 ms before C was stopped for good, which is two faults. | It waits until all have caught up together. |
