@@ -94,6 +94,12 @@ class Stage {
       const Duration span = line.duration_option("for").value_or(deny_for);
       REQUIRE(!world_.run_until(condition(line), span), "{}: it came true\n{}", line.place(),
               cluster_.survey());
+    } else if (verb == "run-until-joint") {  // That may last less than a step of `expect`.
+      for (const Instant limit = world_.now() + expect_within; !checker().latest().joint;) {
+        REQUIRE(world_.now() < limit, "{}: no config is joint\n{}", line.place(),
+                cluster_.survey());
+        world_.run_for(10us);
+      }
     } else if (!play_network(verb, line) && !play_client(verb, line)) {
       do {
         play_process(verb, process(line), line);
@@ -220,6 +226,7 @@ class Stage {
     if (what == "new-term") {
       return [this, term = checker().latest().term] { return checker().latest().term > term; };
     }
+
     if (what == "roster") {
       return [this, names = line.word()] { return show(checker().latest().replicas()) == names; };
     }

@@ -74,13 +74,13 @@ std::optional<Wedge> Proposer::on_turn(Now now) {
 void Proposer::review(Now now) {
   requests_.expire(now);
   review_at_ = now.steady + timing::heartbeat;
-  // A replica that cannot gather a quorum keeps quiet: its Wedge would only stop the others.
-  if (!has_quorum(now) || now.steady < barred_until_ || !may_try(now) || !needs_a_term(now)) {
+  if (now.steady < barred_until_ || !may_try(now) || !needs_a_term(now)) {
     propose_at_ = never;
   } else if (propose_at_ == never) {
     const Uptime free_at = promises_since_commit_ > 0 ? promised_at_ + timeout() : long_ago;
     propose_at_ = std::max(now.steady, free_at) + stagger(now);
-    if (!may_propose(*state_.latest(), state_.self)) propose_at_ += timing::term_timeout_max / 2;
+    if (!may_propose(*state_.latest(), state_.self) || !has_quorum(now))
+      propose_at_ += timing::term_timeout_max / 2;
   }
   if (!state_.committed) return;
   if (!state_.committed->next_roster.empty()) review_at_ = now.steady + timing::urgent_heartbeat;
@@ -96,10 +96,15 @@ void Proposer::review(Now now) {
   }
 }
 
-// After restarts, two replicas may each take themselves for the one that is leaving. Only the
-// reports show who may propose, so such a replica tries too, if nobody else has for a long while.
+// A replica that cannot gather a quorum keeps quiet: its Wedge would only stop the others. But
+// after restarts its config may be old, and only the reports show who may propose, with whom. So
+// one that takes itself for the leaver, or that a peer waits for, tries too if nobody else has for
+// long.
 bool Proposer::may_try(Now now) const {
+  if (state_.latest() == nullptr) return false;
   const Config& config = *state_.latest();
+  if (roll_.is_left_to_others(config.term, now) && state_.in_roster()) return true;
+  if (!has_quorum(now)) return false;
   if (may_propose(config, state_.self)) return true;
   Nodes verified;
   for (const Voter& voter : roll_.present(now)) {

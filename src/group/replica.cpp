@@ -62,12 +62,11 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   if (!taken) state_.send(from, Refused{stream, taken.error()});
 }
 
-void Replica::on_congestion(Peer writer, Now now) {
+void Replica::on_congestion(const Stream& heard, bool of_this_group) {
   if (!state_.current) return;
   for (const Stream& stream : state_.current->streams) {
-    if (stream.closed || publisher_.writer_of(stream.id) != writer) continue;
-    publisher_.follow(writer, stream.id, stream.side, now);
-    silence_.on_batch(stream.id, false);
+    if (stream.closed || stream.slot != heard.slot || stream.owner != heard.owner) continue;
+    if (!of_this_group || stream.id != heard.id) silence_.on_batch(stream.id, false);
   }
 }
 

@@ -30,8 +30,9 @@ class Replica final : public Standing {
   // but still answers for all that is beneath its frontier.
   void stop(const Error& why) { stopped_ = why; }
 
-  // The link from this writer is overloaded, so it is not to blame if nothing comes.
-  void on_congestion(Peer writer, Now now);
+  // The link from the writer of `heard`, a stream of any group, is overloaded. So that writer is
+  // not to blame if nothing comes of its other streams.
+  void on_congestion(const Stream& heard, bool of_this_group);
 
   // For a replica that gets no turns while it rests. The answer, if wanted, wakes the peer too.
   void greet_peers(bool answer_wanted) const { roll_.greet_all(answer_wanted); }

@@ -114,6 +114,14 @@ bool RollCall::has_stranger(const Config& config, Now now) const {
          });
 }
 
+bool RollCall::is_left_to_others(Term term, Now now) const {
+  return std::ranges::none_of(present(now), &Voter::verified) &&
+         std::ranges::any_of(peers_, [&](const auto& entry) {
+           const Entry& peer = entry.second;
+           return now.steady < peer.hello_at + timing::presence && peer.hello.awaited > term;
+         });
+}
+
 Uptime RollCall::heard_at(NodeId node) const {
   const auto peer = peers_.find(node);
   return peer != peers_.end() ? peer->second.heard_at : long_ago;

@@ -42,6 +42,9 @@ class RollCall {
   // incarnation or lies beneath its promise (T8).
   bool has_stranger(const Config& config, Now now) const;
 
+  // Whether a peer that may not propose has promised a term past this one, while none is verified.
+  bool is_left_to_others(Term term, Now now) const;
+
   Uptime heard_at(NodeId node) const;
   Uptime last_heard_a_peer() const;
 

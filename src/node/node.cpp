@@ -79,9 +79,7 @@ void Node::on_group_message(Peer from, GroupId group, GroupMessage&& message, No
   const bool wants_status = is_one_of<Create, Amend, AskStatus, Drop>(message);
   HostedGroup* hosted = find(group);
   const auto* append = std::get_if<Append>(&message);
-  if (append != nullptr && hosted != nullptr && groups_.size() > 1) {
-    look_for_congestion(from, *hosted, append->batch, now);
-  }
+  if (append != nullptr && hosted != nullptr) look_for_congestion(*hosted, append->batch, now);
   if (hosted != nullptr) {
     schedule_.notify(group);
     hosted->on_group_message(from, std::move(message), now);
@@ -92,14 +90,21 @@ void Node::on_group_message(Peer from, GroupId group, GroupMessage&& message, No
   host_.network.send(from, {group, std::move(status)});
 }
 
-// P10. A writer's groups share its link to this node. A batch out of turn shows that the link has
-// been dropping or repeating, and then one group's batches may crowd out all of another's.
-void Node::look_for_congestion(Peer from, HostedGroup& hosted, const Batch& batch, Now now) {
-  const History* history = hosted.history();
-  if (history == nullptr || batch.number == history->appended(batch.stream).count + 1) return;
+// P10. All a writer's streams share its link to this node. A batch that is out of turn, or old,
+// shows that the link has been dropping or is far behind, and then those of another stream may not
+// come.
+void Node::look_for_congestion(HostedGroup& hosted, const Batch& batch, Now now) {
+  const protocol::Replica* receiver = hosted.replica();
+  if (receiver == nullptr || receiver->current() == nullptr) return;
+  const Config& config = *receiver->current();
+  const Stream* stream = config.find(batch.stream);
+  if (stream == nullptr || stream->side) return;
+  const bool in_turn =
+      !stream->closed && batch.number == hosted.history()->appended(batch.stream).count + 1;
+  if (in_turn && batch.seal >= now.wall - config.settings.lateness - stream->grace / 2) return;
   for (const auto& [id, other] : schedule_.active()) {
-    protocol::Replica* replica = other->replica();
-    if (replica != nullptr && other != &hosted) replica->on_congestion(from, now);
+    if (protocol::Replica* replica = other->replica())
+      replica->on_congestion(*stream, other == &hosted);
   }
 }
 
