@@ -111,8 +111,15 @@ std::optional<ReplicaStatus> Cluster::status(NodeId node, GroupId group) {
 std::optional<StoreChecker::Subject> Cluster::answering(NodeId node, GroupId group) {
   const std::optional<Hosted> found = hosted(node, group);
   if (!found || !found->replica->verified()) return std::nullopt;
-  return StoreChecker::Subject{node, group, found->history, &checker(group),
-                               found->replica->frontier()};
+  const Standing& replica = *found->replica;
+  const Instant last = replica.late_frontier() - 1ns;
+  const bool has_revisions = last >= replica.current()->revisions_from.value_or(end_of_time);
+  return StoreChecker::Subject{node,
+                               group,
+                               found->history,
+                               &checker(group),
+                               replica.frontier(),
+                               has_revisions ? Revision(last) : std::nullopt};
 }
 
 bool Cluster::caught_up(NodeId node) {

@@ -153,7 +153,15 @@ void GroupChecker::deliver(StreamId stream, std::uint64_t count) {
             "P7: batch {} of stream {} adds a record at {}, but {} was stable", batch.number,
             raw(stream), show(batch.least), show(stable_));
     REQUIRE(decode_batch(batch, content), "a batch that does not decode is delivered");
-    truth_.add(group_, content);
+    account.reach = std::max({account.reach, batch.seal, batch.greatest});
+    REQUIRE(content.rejected.empty() || account.reach >= late_stable_,
+            "batch {} of stream {} is logged at {}, but revisions were final up to {}",
+            batch.number, raw(stream), show(account.reach), show(late_stable_));
+    REQUIRE(!batch.side ||
+                (content.is_only_rejections() &&
+                 std::ranges::count(content.reasons, Verdict::late) == std::ssize(content.reasons)),
+            "side stream {} decides what only a sensor's writer may", raw(stream));
+    truth_.add(group_, stream, account.reach, content);
   }
 }
 
@@ -173,7 +181,9 @@ void GroupChecker::on_turn_of(NodeId node, const Standing& replica) {
   for (const Stream& stream : current->streams) {
     if (!stream.closed) deliver(stream.id, replica.delivered(stream.id));
   }
-  if (replica.verified()) stable_ = std::max(stable_, replica.frontier());
+  if (!replica.verified()) return;
+  stable_ = std::max(stable_, replica.frontier());
+  late_stable_ = std::max(late_stable_, replica.late_frontier());
 }
 
 void GroupChecker::on_restart_of(NodeId node, const Store& store) const {
@@ -197,7 +207,7 @@ void GroupChecker::on_clock_of(NodeId node, Instant clock) {
 Instant GroupChecker::sealed() const {
   Instant least = end_of_time;
   for (const Stream& stream : latest_.streams) {
-    if (stream.closed || stream.slot == clock_slot) continue;
+    if (stream.closed || stream.side || stream.slot == clock_slot) continue;
     const Account& account = accounts_.at(stream.id);
     least = std::min(
         least, account.delivered > 0 ? account.sent[account.delivered - 1].seal : stream.floor);

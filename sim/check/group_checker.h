@@ -43,7 +43,8 @@ class GroupChecker {
   struct Account {
     std::vector<Batch> sent;
     std::uint64_t delivered = 0;
-    std::uint64_t on_members = 0;  // Less than `delivered` only by D8.
+    Instant reach = beginning_of_time;  // The greatest seal or stamp that it has delivered.
+    std::uint64_t on_members = 0;       // Less than `delivered` only by D8.
     std::optional<std::uint64_t> end;
     bool is_clock = false;
   };
@@ -76,6 +77,7 @@ class GroupChecker {
   Config latest_;
   Epoch epoch_;
   Instant stable_ = beginning_of_time;
+  Instant late_stable_ = beginning_of_time;  // Every revision before this has been called final.
   std::vector<Settings> settings_;
   std::map<NodeId, Instant> latest_clocks_;
   std::uint64_t acks_ = 0;

@@ -36,6 +36,11 @@ Selection StoreChecker::draw_filter() {
   return sensors;
 }
 
+Revision StoreChecker::draw_revision(const Subject& subject) {
+  if (!subject.last_revision || !world_.random().one_in(3)) return std::nullopt;
+  return draw_instant(*subject.last_revision);
+}
+
 void StoreChecker::spot_check(const Subject& subject) {
   if (subject.frontier == beginning_of_time) return;
   const Instant at = draw_instant(subject.frontier);
@@ -46,10 +51,11 @@ void StoreChecker::spot_check(const Subject& subject) {
     case 1: {
       const Instant from = std::min(at, world_.now()) - world_.random().any_scale(1ms, 300ms);
       const auto page = world_.random().pick<std::uint32_t>({3, 20, 1000});
-      return check_range(subject, {from, at, draw_filter(), {}, page}, {}, nothing);
+      return check_range(subject, {from, at, draw_filter(), {}, page, draw_revision(subject)}, {},
+                         nothing);
     }
     default:
-      return check_picture(subject, {at, draw_filter()}, nothing);
+      return check_picture(subject, {at, draw_filter(), false, draw_revision(subject)}, nothing);
   }
 }
 
@@ -58,7 +64,9 @@ void StoreChecker::audit(const Subject& subject, const Action& passed) {
   const std::optional<Duration> retention = subject.checker->latest().settings.retention;
   const Instant from = std::max(subject.history->horizon(),
                                 retention ? subject.frontier - *retention / 2 : beginning_of_time);
-  check_range(subject, {std::min(from, subject.frontier), subject.frontier}, {}, [=, this] {
+  RangeQuery all{std::min(from, subject.frontier), subject.frontier};
+  if (world_.random().one_in(2)) all.revision = subject.last_revision;
+  check_range(subject, all, {}, [=, this] {
     check_picture(subject, {subject.frontier},
                   [=, this] { check_digest(subject, subject.frontier, passed); });
   });
@@ -76,8 +84,13 @@ void StoreChecker::ask(const Subject& subject, const Query& query, Instant earli
     }
     if (answer.error().code != ErrorCode::expired) return;
     RARE_PATH("sim: an instant has expired");
-    REQUIRE(subject.checker->may_have_expired(earliest, instant_needed(query)),
-            "P3: {} is within retention", name(subject, "refusal", earliest));
+    const Revision revision = revision_of(query);
+    REQUIRE(
+        subject.checker->may_have_expired(earliest, instant_needed(query)) ||
+            (revision &&
+             (*revision < earliest || subject.checker->may_have_expired(*revision, *revision)) &&
+             subject.checker->may_have_expired(beginning_of_time, *revision)),
+        "P3: {} is within retention", name(subject, "refusal", earliest));
   });
 }
 
@@ -85,8 +98,8 @@ void StoreChecker::check_picture(const Subject& subject, const PictureQuery& que
                                  const Action& passed) {
   ask(subject, query, query.at, [=, this](const QueryAnswer& answer) {
     require_same(decoded(std::get<PictureAnswer>(answer.body).records),
-                 truth_.picture(subject.group, query.at, query.sensors),
-                 name(subject, "picture", query.at));
+                 truth_.picture(subject.group, query.at, query.sensors, query.revision),
+                 name(subject, "picture", query.at) + show(query.revision));
     passed();
   });
 }
@@ -105,8 +118,9 @@ void StoreChecker::check_range(const Subject& subject, const RangeQuery& query,
       check_range(subject, rest, all, passed);
       return;
     }
-    require_same(all, truth_.range(subject.group, query.from, query.to, query.sensors),
-                 name(subject, "range", query.to));
+    require_same(all,
+                 truth_.range(subject.group, query.from, query.to, query.sensors, query.revision),
+                 name(subject, "range", query.to) + show(query.revision));
     passed();
   });
 }

@@ -16,6 +16,7 @@ class StoreChecker {
     History* history = nullptr;
     const GroupChecker* checker = nullptr;
     Instant frontier;
+    std::optional<Instant> last_revision;  // That is final, if the group has any.
   };
 
   StoreChecker(World& world, const Truth& truth) : world_(world), truth_(truth) {}
@@ -31,6 +32,7 @@ class StoreChecker {
   Selection draw_filter();
 
  private:
+  Revision draw_revision(const Subject& subject);
   void ask(const Subject& subject, const Query& query, Instant earliest,
            std::function<void(const QueryAnswer&)> check);
   void check_picture(const Subject& subject, const PictureQuery& query, const Action& passed);

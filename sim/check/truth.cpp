@@ -19,9 +19,14 @@ std::string show(const Key& key) {
   return fmt::format("{}/{}/{}", raw(key.sensor), key.session, key.seq);
 }
 
-void Truth::add(GroupId group, const BatchContent& delivered) {
+std::string show(const Revision& revision) {
+  return revision ? ", at revision " + show(*revision) : "";
+}
+
+void Truth::add(GroupId group, StreamId stream, Instant logged, const BatchContent& delivered) {
   const auto keep = [&](const Record& record, Verdict verdict) {
     records_.push_back(record);
+    if (verdict != Verdict::saved) records_.flags.back() |= flag::late;
     return Entry{group, static_cast<std::uint32_t>(records_.size() - 1), verdict};
   };
   for (std::size_t row = 0; row < delivered.saved.size(); ++row) {
@@ -33,7 +38,10 @@ void Truth::add(GroupId group, const BatchContent& delivered) {
   }
   for (std::size_t row = 0; row < delivered.rejected.size(); ++row) {
     const Record record = delivered.rejected[row];
-    verdicts_.emplace(record.key, keep(record, delivered.reasons[row]));
+    const Logged entry{logged, stream, keep(record, delivered.reasons[row])};
+    verdicts_.emplace(record.key, entry.entry);
+    Logged& first = first_logged_.try_emplace({record.key, group}, entry).first->second;
+    if (std::tie(logged, stream) < std::tie(first.at, first.stream)) first = entry;
   }
   if (on_added) on_added(delivered);
 }
@@ -44,22 +52,33 @@ const Truth::Entry* Truth::find(const Key& key) const {
 }
 
 Records Truth::range(std::optional<GroupId> group, Instant from, Instant to,
-                     const Selection& sensors) const {
+                     const Selection& sensors, Revision revision) const {
   std::vector<std::uint32_t> rows;
-  for (auto it = saved_.lower_bound({{from + 1ns}}); it != saved_.end(); ++it) {
-    const auto& [position, entry] = *it;
-    if (position.stamp.instant > to) break;
-    if (group && entry.group != *group) continue;
-    if (sensors && !std::ranges::binary_search(*sensors, position.key.sensor)) continue;
+  const auto offer = [&](const Entry& entry) {
+    if (group && entry.group != *group) return;
+    if (sensors && !std::ranges::binary_search(*sensors, records_.sensor[entry.row])) return;
     rows.push_back(entry.row);
+  };
+  for (auto it = saved_.lower_bound({{from + 1ns}}); it != saved_.end(); ++it) {
+    if (it->first.stamp.instant > to) break;
+    offer(it->second);
+  }
+  if (revision) {
+    for (const auto& [key, logged] : first_logged_) {
+      const Instant base = records_.stamp[logged.entry.row];
+      const bool shown = logged.at <= *revision && logged.entry.verdict != Verdict::future;
+      if (shown && from < base && base <= to) offer(logged.entry);
+    }
+    std::ranges::sort(rows, {}, [this](std::uint32_t row) { return position_of(records_, row); });
   }
   Records found;
   found.append(records_, rows);
   return found;
 }
 
-Records Truth::picture(std::optional<GroupId> group, Instant at, const Selection& sensors) const {
-  return latest_of_each_sensor(range(group, beginning_of_time, at, sensors));
+Records Truth::picture(std::optional<GroupId> group, Instant at, const Selection& sensors,
+                       Revision revision) const {
+  return latest_of_each_sensor(range(group, beginning_of_time, at, sensors, revision));
 }
 
 Records decoded(const SharedBytes& bytes) {

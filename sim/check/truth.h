@@ -17,8 +17,8 @@ class Truth {
     Verdict verdict = Verdict::saved;
   };
 
-  // Fails if a key is saved twice.
-  void add(GroupId group, const BatchContent& delivered);
+  // Fails if a key is saved twice. `logged` is the logging stamp of the rejected records.
+  void add(GroupId group, StreamId stream, Instant logged, const BatchContent& delivered);
 
   // Told of each batch once it is added.
   std::function<void(const BatchContent&)> on_added;
@@ -27,18 +27,27 @@ class Truth {
   const Entry* find(const Key& key) const;
   Record record(const Entry& entry) const { return records_[entry.row]; }
 
-  // Each covers one group, or all of them.
-  Records picture(std::optional<GroupId> group, Instant at, const Selection& sensors) const;
-  Records range(std::optional<GroupId> group, Instant from, Instant to,
-                const Selection& sensors) const;
+  // Each covers one group, or all of them. With a revision it is of the view with late records.
+  Records picture(std::optional<GroupId> group, Instant at, const Selection& sensors,
+                  Revision revision = {}) const;
+  Records range(std::optional<GroupId> group, Instant from, Instant to, const Selection& sensors,
+                Revision revision = {}) const;
 
  private:
+  struct Logged {
+    Instant at;
+    StreamId stream{};
+    Entry entry;
+  };
+
   Records records_;
   std::map<Key, Entry> verdicts_;
   std::map<RangePosition, Entry> saved_;
+  std::map<std::pair<Key, GroupId>, Logged> first_logged_;
 };
 
 std::string show(const Key& key);
+std::string show(const Revision& revision);  // To follow the name of a read.
 Records decoded(const SharedBytes& bytes);
 Records latest_of_each_sensor(const Records& all);
 
