@@ -3,11 +3,10 @@
 cluster nodes=5
 replace C D
 run-until-joint
-drop A * Wedge
-drop B * Wedge
-run 20ms
+hold * * Report
+run 2ms
 drop * A
-allow B * Wedge
+allow * * Report
 expect roster ABD
 replace D E
 expect roster ABDE

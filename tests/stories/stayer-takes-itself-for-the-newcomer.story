@@ -3,12 +3,10 @@
 cluster nodes=4
 replace C D
 run-until-joint
-drop A * Wedge
-drop B * Wedge
-run 20ms
+hold * * Report
+run 2ms
 drop * D
-allow A * Wedge
-allow B * Wedge
+allow * * Report
 expect roster ABD
 replace B C
 expect roster ABDC

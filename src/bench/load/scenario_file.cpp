@@ -330,6 +330,9 @@ Result<Scenario> load_scenario(const std::string& path) {
     return fail(ErrorCode::not_found, "cannot read {}: {}", path, std::strerror(errno));
   }
   if (!file.eof()) return fail(ErrorCode::invalid, "{} is not UTF-8 text", path);
+  // All the defaults make 300 nodes, which a failed copy should not start.
+  if (text.find_first_not_of(" \t\r\n") == text.npos)
+    return fail(ErrorCode::invalid, "{} is empty", path);
   return parse_scenario(text, path);
 }
 
