@@ -13,7 +13,7 @@ Result<> print_picture(Reading& reading) {
   }
   if (reading.raw()) return emit_raw(records, false);
   std::string text;
-  TRY(TRY(reading.printer_for(records)).print_picture(text, at, records));
+  TRY(TRY(reading.printer_for(picture)).print_picture(text, at, records));
   return emit(text);
 }
 

@@ -42,7 +42,7 @@ Result<std::map<SensorId, formats::Recording>> gather(Reading& reading) {
         return {};
       }));
   if (recordings.empty()) return fail(ErrorCode::not_found, "there is no record in that span");
-  const auto dataset = TRY(reading.reader().dataset_with(recordings.rbegin()->first));
+  const auto dataset = TRY(reading.reader().catalog_at(span[1], reading.options())).dataset;
   for (auto& [id, recording] : recordings) {
     const Sensor& sensor = *dataset->find(id);
     recording.sensor = {sensor.name,   sensor.schema->channels, sensor.tags,

@@ -6,7 +6,7 @@ namespace {
 
 Result<> print_range(Reading& reading) {
   const std::vector<Instant> span = TRY(reading.open());
-  StreamOutput output(reading, RecordPrinter::Kind::range);
+  StreamOutput output(reading, RecordPrinter::Kind::range, span[1]);
   std::size_t count = 0;
   TRY(reading.reader().range(span[0], span[1], reading.options(), [&](const Records& records) {
     count += records.size();

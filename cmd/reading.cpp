@@ -32,6 +32,12 @@ std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
                    "Only sensors that have this tag; may be repeated")
         ->type_name("KEY=VALUE")
         ->allow_extra_args(false);
+    app.add_option("--channels", reading->arguments_.channels,
+                   "Only channels whose name matches, and sensors that have one; may be repeated")
+        ->type_name("GLOB")
+        ->allow_extra_args(false);
+    app.add_flag("--current-names", reading->arguments_.current_names,
+                 "Select and print by the present names, tags and rates, not those of the instant");
   }
   app.add_option("--wait", reading->arguments_.wait,
                  "How long to wait for stability; 0 refuses at once")
@@ -91,16 +97,9 @@ Notation Reading::notation() const {
   return format_ == "csv" ? Notation::csv : Notation::table;
 }
 
-Result<RecordPrinter> Reading::printer_for(const Records& picture) {
-  auto dataset =
-      picture.empty() ? reader_->dataset() : TRY(reader_->dataset_with(picture.sensor.back()));
-  return RecordPrinter(RecordPrinter::Kind::picture, notation(), std::move(dataset),
-                       picture.sensor);
-}
-
-RecordPrinter Reading::printer_for_selection(RecordPrinter::Kind kind) {
-  const auto dataset = reader_->fetch_dataset();
-  return {kind, notation(), dataset, dataset->select(options_.filter)};
+Result<RecordPrinter> Reading::printer_for(const Picture& picture) {
+  return RecordPrinter(RecordPrinter::Kind::picture, notation(),
+                       TRY(reader_->dataset_of(picture, options_)), picture.records->sensor);
 }
 
 Result<> emit(std::string_view text) {
@@ -123,10 +122,11 @@ Result<> emit_raw(const Records& records, bool in_stream) {
 
 Result<> StreamOutput::add(const Records& records, std::span<const Verdict> reasons) {
   if (!reading_.raw()) {
-    // Made at the first page, when the span is stable, and so all its sensors are registered.
     if (!printer_) {
-      if (!records.empty()) TRY(reading_.reader().dataset_with(records.sensor.front()));
-      printer_.emplace(reading_.printer_for_selection(kind_));
+      Reader& reader = reading_.reader();
+      const CatalogView catalog = TRY(end_ ? reader.catalog_at(*end_, reading_.options())
+                                           : reader.catalog_now(reading_.options()));
+      printer_.emplace(kind_, reading_.notation(), catalog.dataset, catalog.sensors);
     }
     text_.clear();
     TRY(printer_->print_rows(text_, records, reasons));

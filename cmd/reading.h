@@ -26,10 +26,7 @@ class Reading {
   bool raw() const { return format_ == "raw"; }
   Notation notation() const;
 
-  // With columns for the sensors in a picture; or for all that the options select, from a
-  // catalogue fetched now.
-  Result<RecordPrinter> printer_for(const Records& picture);
-  RecordPrinter printer_for_selection(RecordPrinter::Kind kind);
+  Result<RecordPrinter> printer_for(const Picture& picture);
 
  private:
   Result<std::unique_ptr<Reader>> connect() const;
@@ -56,7 +53,9 @@ Result<> emit_raw(const Records& records, bool in_stream);
 // that every replica gives the same bytes.
 class StreamOutput {
  public:
-  StreamOutput(Reading& reading, RecordPrinter::Kind kind) : reading_(reading), kind_(kind) {}
+  // Names and columns are those at the span's `end`; or with none, the present ones.
+  StreamOutput(Reading& reading, RecordPrinter::Kind kind, std::optional<Instant> end = {})
+      : reading_(reading), kind_(kind), end_(end) {}
 
   Result<> add(const Records& records, std::span<const Verdict> reasons = {});
   Result<> finish();
@@ -64,6 +63,7 @@ class StreamOutput {
  private:
   Reading& reading_;
   RecordPrinter::Kind kind_;
+  std::optional<Instant> end_;
   std::optional<RecordPrinter> printer_;
   std::string text_;
   Records table_;

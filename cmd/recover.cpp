@@ -71,6 +71,18 @@ Result<> trust(Admin& admin, std::map<GroupId, Nodes> waiting) {
       describe_group(waiting.begin()->first));
 }
 
+// The audit hears of it first, unless the directory itself has to be recovered.
+Result<> trust_and_note(Admin& admin, const std::map<GroupId, Nodes>& waiting) {
+  NoteRecovery note;
+  for (const auto& [id, nodes] : waiting) note.groups.push_back(id);
+  const bool noted = !waiting.contains(directory_group) && admin.change(note);
+  Result<> trusted = trust(admin, waiting);
+  if (const Result<> late = noted ? Result<>() : admin.change(note); !late) {
+    fmt::print(stderr, "`audit` may not show this recovery: {}\n", late.error().message);
+  }
+  return trusted;
+}
+
 Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   Json recovered = Json::array();
@@ -83,7 +95,7 @@ Result<> run(const Options& options) {
   // While the directory itself waits, the other groups are unknown, so they take a second pass.
   for (int pass = 0; pass < 2 && !waits.helped.empty(); ++pass) {
     TRY(get_consent(options, waits));
-    TRY(trust(*admin, waits.helped));
+    TRY(trust_and_note(*admin, waits.helped));
     for (const auto& [id, nodes] : waits.helped) {
       recovered.push_back(id == directory_group ? Json("directory") : Json(id));
       text += fmt::format("Recovered {} on {}.\n", describe_group(id), describe_nodes(nodes));

@@ -83,11 +83,17 @@ Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(role));
   const std::vector<SensorId> ids =
       TRY(adding ? add(options, *admin) : select_and_change(options, *admin));
-  if (options.rename || (adding && !options.tags.empty())) {
-    TRY(admin->await_labels(options.dataset, ids));
+  if (options.rename || options.retire || options.restore || adding) {
+    std::vector<SensorId> sorted = ids;
+    std::ranges::sort(sorted);
+    TRY(admin->await_labels(options.dataset, sorted));
   }
   const CatalogPtr catalog = admin->cached();
   const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
+  if (options.rename && dataset.archive && dataset.state != Dataset::State::open) {
+    fmt::print(stderr,
+               "The archive is finished, so only reads with --current-names use this name.\n");
+  }
   const SensorListing listing(
       dataset, admin->stale() ? std::vector<GatewayReport>()
                               : admin->reports().value_or(std::vector<GatewayReport>()));

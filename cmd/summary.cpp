@@ -10,8 +10,7 @@ Result<> print_summary(Reading& reading, std::uint32_t points) {
   const std::vector<Instant> span = TRY(reading.open());
   SummaryPrinter printer(reading.notation());
   const auto print = [&](const Summary& summary) -> Result<> {
-    const auto dataset = TRY(reading.reader().dataset_with(summary.sensor));
-    printer.add(*dataset->find(summary.sensor), summary);
+    printer.add(summary);
     return emit(printer.take());
   };
   TRY(reading.reader().summary(span[0], span[1], points, reading.options(), print));

@@ -62,7 +62,7 @@ struct Watch {
 
   Result<> run() const {
     const std::vector<Instant> from = TRY(reading->open());
-    PictureSeries series(reading->reader(),
+    PictureSeries series(reading->reader(), reading->options(),
                          reading->raw() ? std::nullopt : std::optional(reading->notation()));
     if (!rate) return show_periods(series);
     return show_reports(series, from.empty() ? std::nullopt : std::optional(from.front()));

@@ -119,14 +119,39 @@ struct Sensor {
   std::vector<GroupId> former_groups;  // Oldest first.
   Installation installation;
   std::vector<RecordingFacts> recordings;  // In the order in which they were added.
+  // Set when it is retired, to a retention later. Pictures of instants past this leave it out,
+  // unless it is asked for by name or has reported since.
+  std::optional<Instant> pictured_until;
 
   GroupId home() const { return former_groups.empty() ? group : former_groups.front(); }
+};
+
+// All that a read shows or selects by, and that may change.
+struct Labels {
+  std::string name;
+  std::vector<Tag> tags;
+  double rate = 0;
+  Installation installation;
+  bool retired = false;
+  std::optional<Instant> pictured_until;
+  bool operator==(const Labels&) const = default;
+};
+
+struct LabelChange {
+  SensorId sensor{};
+  Labels before;
+  std::uint64_t version = 0;  // The dataset's `settings_version` that tells of it.
+  Instant asked_at;
+  Instant not_before;
+  // It applies to instants past this. Empty until the sensor's home group has heard of it.
+  std::optional<Instant> after;
 };
 
 // The sensors whose name matches any of the globs (or all, with no glob) and that have every tag.
 struct SensorFilter {
   std::vector<std::string> globs;
   std::vector<Tag> tags;
+  bool operator==(const SensorFilter&) const = default;
 
   bool takes_all() const { return globs.empty() && tags.empty(); }
 };
@@ -174,7 +199,7 @@ struct DatasetHead {
   std::uint64_t settings_version = 0;  // Rises with each change to what its groups must know.
   std::vector<GroupId> groups;         // The anchor first.
   // For each of `groups`, as far as any has one: the `settings_version` at which a sensor whose
-  // `home` it is last got a new name or new tags.
+  // `home` it is last got new labels.
   std::vector<std::uint64_t> labels_versions;
   // An instant is stable once any two replicas hold it. An ack still needs every member.
   bool majority_frontier = false;
@@ -185,6 +210,7 @@ struct DatasetHead {
 // Finds sensors by name. It holds only their ids, so it must be given the sensors that it indexes.
 class NameIndex {
  public:
+  // A sensor bears its first name back to the start, when an older one may have had it. That wins.
   const Sensor* find(const SharedVector<Sensor>& sensors, const std::string& name) const;
 
   // Call it when a sensor gets a name. A name that it had before needs no removing.
@@ -202,6 +228,18 @@ struct Dataset : DatasetHead {
   NameIndex names;
   std::map<GroupId, std::uint64_t> loads;  // The summed `Timing::load` of each group's sensors.
   std::map<SensorId, std::vector<ImportedRows>> imports;  // Oldest first, until it is finished.
+  SharedVector<LabelChange> label_changes;                // Oldest first.
+  std::vector<std::size_t> unfixed_changes;    // The places of those that have no instant yet.
+  Instant labels_changed = beginning_of_time;  // The latest instant of the others.
+
+  // With each sensor's labels as they were at that instant. To be final, the catalogue must know of
+  // every change that a read of the instant tells of; `Reader::catalog_at` sees to that.
+  Dataset as_of(Instant at) const;
+  bool has_labels_of(Instant at) const { return unfixed_changes.empty() && at > labels_changed; }
+
+  // Whether it has each change up to this version, with the instant of any that concerns these
+  // sensors, which are sorted; or any sensor, if none is given.
+  bool knows_labels(std::uint64_t version, std::span<const SensorId> among = {}) const;
 
   // Null if there is none.
   const Sensor* find(SensorId id) const;

@@ -12,6 +12,7 @@
 
 #include "freezeframe/catalog.h"
 #include "freezeframe/error.h"
+#include "freezeframe/events.h"
 #include "freezeframe/records.h"
 
 namespace freezeframe {
@@ -28,6 +29,13 @@ struct ReadOptions {
 
   // Ask only this roster position of each group. `wait` then also covers its restart and repair.
   std::optional<unsigned> replica;
+
+  // Only the channels that match any of these globs, and only sensors that have one.
+  std::vector<std::string> channels;
+
+  // Names, tags and rates are those of the read's instant, or of its span's end, so that it gives
+  // the same for ever. This takes the present ones instead.
+  bool current_names = false;
 };
 
 // The latest record of each sensor that has one stamped at or before `at`.
@@ -35,6 +43,13 @@ struct Picture {
   Instant at;
   std::shared_ptr<const Records> records;  // By sensor. Once dropped, its memory serves another.
   Instant gathered;                        // When the last group's part came, by this clock.
+};
+
+// The catalogue that goes with a read. Its sensors have only the channels that were asked for, so
+// their schemas are those of the read's records.
+struct CatalogView {
+  std::shared_ptr<const Dataset> dataset;
+  std::vector<SensorId> sensors;  // Those that are selected, by id.
 };
 
 // A hash of every record in a snapshot.
@@ -63,7 +78,8 @@ struct Summary {
     Instant to;
   };
 
-  // NaN counts as missing. With no number at all, the last three are NaN.
+  // NaN and bad data are left out. With no number at all, the last three are NaN. The mean of an
+  // angle is the direction of its unit vectors' sum.
   struct Cell {
     std::uint64_t count = 0;
     double min = 0;
@@ -73,7 +89,9 @@ struct Summary {
 
   SensorId sensor{};
   std::vector<Window> windows;
-  std::vector<Cell> cells;  // For each window, one for each channel.
+  std::vector<Cell> cells;                 // For each window, one for each channel.
+  std::vector<std::uint64_t> bad;          // For each window, how many records had bad data.
+  std::shared_ptr<const Dataset> dataset;  // As in a CatalogView.
 };
 
 // One picture of a subscription.
@@ -111,7 +129,7 @@ class Subscription {
 //   unavailable   no replica of some group answered, for `wait` and for at least a second; or the
 //                 catalogue is too old for the filter, and the directory gave no newer one
 //   overloaded    too many reads are in flight
-//   not_found     the filter matches no sensor
+//   not_found     the filter matches no sensor, or a glob or condition no channel
 class Reader {
  public:
   // Fetches the catalogue. `threads` is chosen from the number of groups unless given.
@@ -140,6 +158,12 @@ class Reader {
   // Cuts (from, to] into `points` windows, and gives `each` one sensor at a time, by id.
   Result<> summary(Instant from, Instant to, std::uint32_t points, const ReadOptions& options,
                    const std::function<Result<>(const Summary&)>& each);
+
+  // Gives `each` the events in (from, to], in the order of a range, some at a time: when each
+  // condition, such as "v? < 200", began and ended; or with none, when each boolean changed.
+  Result<> events(Instant from, Instant to, const std::vector<std::string>& conditions,
+                  const ReadOptions& options,
+                  const std::function<Result<>(std::span<const Event>)>& each);
 
   // Always of all sensors.
   Result<Digest> digest(Instant at, const ReadOptions& options = {});
@@ -172,6 +196,18 @@ class Reader {
   void reserve_pictures(std::size_t count);
 
   // ---- Names ----
+
+  // The catalogue as of that instant, for it and for any span that ends then. Its `sensors` are
+  // those that have a record by then. It waits and fails as `at` does, and is as final.
+  Result<CatalogView> catalog_at(Instant at, const ReadOptions& options = {});
+
+  // The same, for a picture that this reader gave with these options. It asks no group, and gives
+  // the same object for as long as nothing changes.
+  Result<std::shared_ptr<const Dataset>> dataset_of(const Picture& picture,
+                                                    const ReadOptions& options = {});
+
+  // The present catalogue, for rejected records.
+  Result<CatalogView> catalog_now(const ReadOptions& options = {});
 
   // The dataset's catalogue as last fetched. Never blocks.
   std::shared_ptr<const Dataset> dataset() const;

@@ -1,4 +1,4 @@
-"""What a read gives: a picture, a range, a summary or the late log."""
+"""What a read gives: a picture, a range, a summary, events or the late log."""
 
 from __future__ import annotations
 
@@ -22,7 +22,11 @@ _PARQUET_GROUP_ROWS = 1 << 20
 
 _SUMMARY_ROW = np.dtype(
     [("sensor", "u4"), ("channel", "u4"), ("from", "M8[ns]"), ("to", "M8[ns]"), ("count", "i8"),
-     ("min", "f8"), ("mean", "f8"), ("max", "f8")]
+     ("min", "f8"), ("mean", "f8"), ("max", "f8"), ("bad", "i8")]
+)
+_EVENT_ROW = np.dtype(
+    [("stamp", "M8[ns]"), ("time", "M8[ns]"), ("value", "f8"), ("kind", "i8"), ("flags", "u4"),
+     ("begins", "u4")]
 )
 
 
@@ -31,19 +35,19 @@ class Source:
 
     def __init__(self, cluster: str, dataset: str) -> None:
         self.reader = _native.Reader(cluster, dataset)
-        self._catalog = Catalog(self.reader.dataset_with(None))
+        self._catalog: Catalog | None = None
 
-    def catalog_with(self, sensors: Array) -> Catalog:
-        if len(sensors) == 0:
-            return self._catalog
-        return self._adopt(self.reader.dataset_with(int(sensors.max())))
+    def catalog_at(self, at: int | None, options: _native.ReadOptions) -> tuple[Catalog, Array]:
+        """As it was then, or is now; and the sensors that the options select."""
+        dataset, sensors = self.reader.catalog_at(at, options)
+        return self.adopt(dataset), as_array(sensors, np.uint32)
 
     def fresh_catalog(self) -> Catalog:
-        return self._adopt(self.reader.fetch_dataset())
+        return self.adopt(self.reader.fetch_dataset())
 
-    def _adopt(self, dataset: _native.Dataset) -> Catalog:
+    def adopt(self, dataset: _native.Dataset) -> Catalog:
         catalog = self._catalog
-        if dataset is not catalog.dataset:
+        if catalog is None or dataset is not catalog.dataset:
             catalog = self._catalog = Catalog(dataset)
         return catalog
 
@@ -60,9 +64,12 @@ class Picture(Table):
     Its columns are sensor, stamp, time, state and flags, and then the channels.
     """
 
-    def __init__(self, source: Source, at: int, records: Mapping[str, _native.Buffer]) -> None:
+    def __init__(
+        self, source: Source, options: _native.ReadOptions, at: int,
+        records: Mapping[str, _native.Buffer]
+    ) -> None:
         sensors = as_array(records["sensor"], np.uint32)
-        catalog = source.catalog_with(sensors[-1:])
+        catalog = source.adopt(source.reader.dataset_of(at, sensors, options))
         states = catalog.states(sensors, as_array(records["stamp"], np.int64), at)
         columns, units = catalog.columns(records)
         columns = _with_column(columns, "state", states)
@@ -85,17 +92,21 @@ class Report(Picture):
     """One picture of a subscription."""
 
     def __init__(
-        self, source: Source, time: int, at: int, records: Mapping[str, _native.Buffer]
+        self, source: Source, options: _native.ReadOptions, time: int, at: int,
+        records: Mapping[str, _native.Buffer]
     ) -> None:
-        super().__init__(source, at, records)
+        super().__init__(source, options, at, records)
         self.time = np.datetime64(time, "ns")  # When the devices nominally reported.
 
 
 class Subscription:
     """Gives each report in turn. After an exception it goes on with the same one."""
 
-    def __init__(self, source: Source, stream: _native.ReportStream) -> None:
+    def __init__(
+        self, source: Source, options: _native.ReadOptions, stream: _native.ReportStream
+    ) -> None:
         self._source = source
+        self._options = options
         self._stream = stream
         self._taken: tuple[int, int, Mapping[str, _native.Buffer]] | None = None
         self._lock = threading.Lock()
@@ -108,7 +119,8 @@ class Subscription:
             self._taken = self._taken or self._stream.next()
             if self._taken is None:
                 raise StopIteration
-            report = Report(self._source, *self._taken)  # It may have to fetch a name, and fail.
+            # It may have to fetch a name, and fail.
+            report = Report(self._source, self._options, *self._taken)
             self._taken = None
             return report
 
@@ -120,18 +132,15 @@ class Range:
     """
 
     def __init__(
-        self, source: Source, span: tuple[int, int], options: _native.ReadOptions,
-        globs: list[str], tags: dict[str, str]
+        self, source: Source, span: tuple[int, int], options: _native.ReadOptions, selects: bool
     ) -> None:
-        # Two empty spans show now, not at the first conversion, whether it can be read.
-        for edge in reversed(span):
-            source.reader.range(edge, edge, options, 1, lambda _: None)
         self._reader = source.reader
         self._span = span
-        self._catalog = source.fresh_catalog()
-        selected = self._catalog.select(globs, tags)
+        self._catalog, selected = source.catalog_at(span[1], options)
         self._schemas = self._catalog.schemas_among(selected)
-        self._options = options.with_sensors(selected) if globs or tags else options
+        self._options = options.with_sensors(selected) if selects else options
+        # An empty span shows now, not at the first conversion, whether the start has expired.
+        source.reader.range(span[0], span[0], self._options, 1, lambda _: None)
 
     def for_each_chunk(self, each: Callable[[Table], object], rows: int = 1 << 18) -> None:
         """Streams it in bounded memory, about `rows` at a time. The last chunk may be empty."""
@@ -183,8 +192,8 @@ class Range:
 def read_summary(
     source: Source, span: tuple[int, int], points: int, options: _native.ReadOptions
 ) -> Table:
-    rows = as_array(source.reader.summary(*span, points, options), _SUMMARY_ROW)
-    catalog = source.catalog_with(rows["sensor"][-1:])
+    packed, dataset = source.reader.summary(*span, points, options)
+    rows, catalog = as_array(packed, _SUMMARY_ROW), source.adopt(dataset)
     names = [dtype.names or () for dtype in catalog.schemas]
     first_of_schema = np.cumsum([0] + [len(channels) for channels in names])
     codes = first_of_schema[catalog.schema_of[rows["sensor"]]] + rows["channel"]
@@ -196,12 +205,31 @@ def read_summary(
         "channel": channels,
         **{name: rows[name] for name in ("count", "min", "mean", "max")},
         "unit": Labels(codes, units),
+        "bad": rows["bad"],
+    })
+
+
+def read_events(
+    source: Source, span: tuple[int, int], conditions: list[str], options: _native.ReadOptions
+) -> Table:
+    packed, kinds = source.reader.events(*span, conditions, options)
+    rows = as_array(packed, _EVENT_ROW)
+    sensor, channel, unit, condition = (
+        Labels(rows["kind"], texts) for texts in np.array(kinds, object).reshape(-1, 4).T)
+    return Table({
+        "sensor": sensor,
+        "channel": channel,
+        **{name: rows[name] for name in ("stamp", "time", "value")},
+        "begins": rows["begins"].astype(bool),
+        "unit": unit,
+        "condition": condition,
+        "flags": rows["flags"],
     })
 
 
 def read_rejected(source: Source, span: tuple[int, int], options: _native.ReadOptions) -> Table:
     records, reasons = source.reader.rejected(*span, options)
-    catalog = source.catalog_with(as_array(records["sensor"], np.uint32))
+    catalog, _ = source.catalog_at(None, options)
     column = Labels(np.arange(len(reasons)), np.array(reasons, object))
     columns, units = catalog.columns(records)
     return Table(_with_column(columns, "reason", column), units)

@@ -11,7 +11,7 @@ from . import _native
 from .errors import Invalid
 from .importing import split_by_sensor
 from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
-from .reads import Picture, Range, Source, Subscription, read_rejected, read_summary
+from .reads import Picture, Range, Source, Subscription, read_events, read_rejected, read_summary
 from .sensors import Extent, SensorList
 from .table import Path, Table
 from .writer import Writer
@@ -39,9 +39,11 @@ def _globs(sensors: Sensors) -> list[str]:
 
 
 def _options(
-    wait: Duration, replica: int | None, sensors: Sensors = None, tags: Tags = None
+    wait: Duration, replica: int | None, sensors: Sensors = None, tags: Tags = None,
+    channels: Sensors = None, current_names: bool = False
 ) -> _native.ReadOptions:
-    return _native.ReadOptions(_globs(sensors), dict(tags or {}), duration_to_nanos(wait), replica)
+    return _native.ReadOptions(_globs(sensors), dict(tags or {}), duration_to_nanos(wait), replica,
+                               _globs(channels), current_names)
 
 
 class Store:
@@ -49,6 +51,8 @@ class Store:
 
     Reads take `sensors` (a glob, or a list of them) and `tags` to choose sensors, `wait` for how
     long the instant may take to become stable, and `replica` to ask one roster position only.
+    `channels` takes globs too. Names, tags and rates are those of the instant, or of a span's end,
+    unless `current_names`.
     They raise Unstable, Expired, Lost or Unavailable, and never give part of an answer.
     """
 
@@ -60,17 +64,19 @@ class Store:
 
     def at(
         self, instant: Instant, *, dataset: str = "live", sensors: Sensors = None,
-        tags: Tags = None, wait: Duration = "1s", replica: int | None = None
+        tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
+        channels: Sensors = None, current_names: bool = False
     ) -> Picture:
         """What each sensor showed at an instant."""
-        source, options = self._source(dataset), _options(wait, replica, sensors, tags)
+        source = self._source(dataset)
+        options = _options(wait, replica, sensors, tags, channels, current_names)
         at = self._nanos(instant, source, options)
-        return Picture(source, at, source.reader.at(at, options))
+        return Picture(source, options, at, source.reader.at(at, options))
 
     def subscribe(
         self, rate: float, *, after: Instant | None = None, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration | None = None,
-        replica: int | None = None
+        replica: int | None = None, channels: Sensors = None, current_names: bool = False
     ) -> Subscription:
         """One picture for each report of devices that report `rate` times a second, on the second.
 
@@ -78,36 +84,55 @@ class Store:
         `time`. It waits out any stall, unless `wait` says how overdue a picture may be.
         """
         source = self._source(dataset)
-        options = _options("1s" if wait is None else wait, replica, sensors, tags)
+        options = _options("1s" if wait is None else wait, replica, sensors, tags, channels,
+                           current_names)
         start = None if after is None else self._nanos(after, source, options)
-        return Subscription(source, source.reader.subscribe(rate, start, options, wait is not None))
+        stream = source.reader.subscribe(rate, start, options, wait is not None)
+        return Subscription(source, options, stream)
 
     def range(
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
-        tags: Tags = None, wait: Duration = "1s", replica: int | None = None
+        tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
+        channels: Sensors = None, current_names: bool = False
     ) -> Range:
         """Every record stamped after `start`, up to and including `end`."""
-        source, options = self._source(dataset), _options(wait, replica, sensors, tags)
+        source = self._source(dataset)
+        options = _options(wait, replica, sensors, tags, channels, current_names)
         span = self._span(start, end, source, options)
-        return Range(source, span, options, _globs(sensors), dict(tags or {}))
+        return Range(source, span, options, bool(_globs(sensors) or tags or _globs(channels)))
 
     def summary(
         self, start: Instant, end: Instant, *, points: int = 1, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
-        replica: int | None = None
+        replica: int | None = None, channels: Sensors = None, current_names: bool = False
     ) -> Table:
-        """The count, min, mean and max of each channel, in `points` equal windows."""
+        """The count, min, mean and max of each channel, in `points` equal windows.
+
+        Records with bad data are left out, and counted in `bad`. Angles are averaged as angles.
+        """
         if not 0 < points < 2**32:
             raise Invalid(f"a summary cannot have {points} points")
-        source, options = self._source(dataset), _options(wait, replica, sensors, tags)
+        source = self._source(dataset)
+        options = _options(wait, replica, sensors, tags, channels, current_names)
         return read_summary(source, self._span(start, end, source, options), points, options)
+
+    def events(
+        self, start: Instant, end: Instant, *, where: str | Sequence[str] = (),
+        dataset: str = "live", sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
+        replica: int | None = None, channels: Sensors = None, current_names: bool = False
+    ) -> Table:
+        """Each change of a boolean or, with `where="v? < 200"`, when conditions began and ended."""
+        source = self._source(dataset)
+        options = _options(wait, replica, sensors, tags, channels, current_names)
+        conditions = [where] if isinstance(where, str) else list(where)
+        return read_events(source, self._span(start, end, source, options), conditions, options)
 
     def rejected(
         self, start: Instant | None = None, end: Instant | None = None, *, dataset: str = "live",
-        sensors: Sensors = None, tags: Tags = None
+        sensors: Sensors = None, tags: Tags = None, channels: Sensors = None
     ) -> Table:
         """The late log: records that were rejected, each with its reason."""
-        source, options = self._source(dataset), _options("1s", None, sensors, tags)
+        source, options = self._source(dataset), _options("1s", None, sensors, tags, channels)
         first = ALL_TIME[0] if start is None else self._nanos(start, source, options)
         last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
         return read_rejected(source, (first, last), options)

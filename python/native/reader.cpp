@@ -4,6 +4,7 @@
 #include "chunk.h"
 #include "client/report_stream.h"
 #include "freezeframe/extent.h"
+#include "text/channel_columns.h"
 #include "text/digest_printer.h"
 
 namespace freezeframe::python {
@@ -62,26 +63,76 @@ auto read_rejected(Reader& reader, std::int64_t from, std::int64_t to, const Rea
 }
 
 // One row for each sensor, window and channel. The Python side has the same layout.
-Buffer read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint32_t points,
-                    const ReadOptions& options) {
+auto read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint32_t points,
+                  const ReadOptions& options) {
   struct SummaryRow {
     SensorId sensor;
     std::uint32_t channel;
     Summary::Window window;
     Summary::Cell cell;
+    std::uint64_t bad;
   };
+  std::shared_ptr<const Dataset> dataset = reader.dataset();
   std::vector<SummaryRow> rows;
   const auto keep = [&](const Summary& summary) -> Result<> {
     for (std::size_t i = 0; i < summary.cells.size(); ++i) {
       const std::size_t channels = summary.cells.size() / summary.windows.size();
       rows.push_back({summary.sensor, static_cast<std::uint32_t>(i % channels),
-                      summary.windows[i / channels], summary.cells[i]});
+                      summary.windows[i / channels], summary.cells[i], summary.bad[i / channels]});
     }
+    dataset = summary.dataset;
     check_signals();
     return {};
   };
   without_gil([&] { return reader.summary(instant(from), instant(to), points, options, keep); });
-  return Buffer::of(std::move(rows));
+  return std::pair(Buffer::of(std::move(rows)), expose(dataset));
+}
+
+// One row for each event, with the layout that the Python side has; and for each `kind` of those,
+// its sensor, channel, unit and condition.
+auto read_events(Reader& reader, std::int64_t from, std::int64_t to,
+                 const std::vector<std::string>& conditions, const ReadOptions& options) {
+  struct EventRow {
+    Instant stamp;
+    SensorTime time;
+    double value;
+    std::uint64_t kind;
+    std::uint32_t flags;
+    std::uint32_t begins;
+  };
+  std::vector<EventRow> rows;
+  std::vector<std::array<std::string, 4>> kinds;
+  std::map<std::tuple<const Sensor*, const Channel*, std::string_view>, std::size_t> places;
+  const auto keep = [&](std::span<const Event> events) -> Result<> {
+    for (const Event& event : events) {
+      const auto [place, fresh] =
+          places.try_emplace({event.sensor, event.channel, event.condition}, kinds.size());
+      if (fresh) {
+        kinds.push_back({event.sensor->name, event.channel->name, unit_label(*event.channel),
+                         std::string(event.condition)});
+      }
+      rows.push_back(
+          {event.stamp, event.time, event.value, place->second, event.flags, event.begins});
+    }
+    check_signals();
+    return {};
+  };
+  without_gil([&] { return reader.events(instant(from), instant(to), conditions, options, keep); });
+  return std::pair(Buffer::of(std::move(rows)), kinds);
+}
+
+auto catalog_at(Reader& reader, std::optional<std::int64_t> at, const ReadOptions& options) {
+  CatalogView view = without_gil(
+      [&] { return at ? reader.catalog_at(instant(*at), options) : reader.catalog_now(options); });
+  return std::pair(expose(view.dataset), Buffer::of(std::move(view.sensors)));
+}
+
+auto dataset_of(Reader& reader, std::int64_t at, const py::buffer& sensors,
+                const ReadOptions& options) {
+  const Items<SensorId> ids(sensors);
+  const auto records = std::make_shared<Records>();
+  records->sensor.assign(ids.span().begin(), ids.span().end());
+  return expose(without_gil([&] { return reader.dataset_of({instant(at), records}, options); }));
 }
 
 std::string verify(Reader& reader, std::int64_t at, std::int64_t wait,
@@ -126,8 +177,13 @@ ReportStream subscribe(Reader& reader, double rate, std::optional<std::int64_t> 
 void bind_reader(py::module_& module) {
   py::class_<ReadOptions>(module, "ReadOptions")
       .def(py::init([](std::vector<std::string> globs, const Tags& tags, std::int64_t wait,
-                       std::optional<unsigned> replica) {
-        return ReadOptions{{}, {std::move(globs), tags_of(tags)}, Duration(wait), replica};
+                       std::optional<unsigned> replica, std::vector<std::string> channels,
+                       bool current_names) {
+        return ReadOptions{.filter = {std::move(globs), tags_of(tags)},
+                           .wait = Duration(wait),
+                           .replica = replica,
+                           .channels = std::move(channels),
+                           .current_names = current_names};
       }))
       .def("with_sensors", [](ReadOptions options, const py::buffer& sensors) {
         const Items<SensorId> ids(sensors);
@@ -149,6 +205,9 @@ void bind_reader(py::module_& module) {
       .def("range", read_range)
       .def("rejected", read_rejected)
       .def("summary", read_summary)
+      .def("events", read_events)
+      .def("catalog_at", catalog_at)
+      .def("dataset_of", dataset_of)
       .def("digest",
            [](Reader& reader, std::int64_t at, const ReadOptions& options) {
              return without_gil([&] { return reader.digest(instant(at), options); }).hash;
@@ -160,14 +219,9 @@ void bind_reader(py::module_& module) {
            [](Reader& reader, const ReadOptions& options) {
              return nanos(without_gil([&] { return reader.stable(options); }));
            })
-      .def("fetch_dataset",
-           [](Reader& reader) {
-             const py::gil_scoped_release released;
-             return expose(reader.fetch_dataset());
-           })
-      .def("dataset_with", [](Reader& reader, std::optional<std::uint32_t> sensor) {
-        if (!sensor) return expose(reader.dataset());
-        return expose(without_gil([&] { return reader.dataset_with(SensorId{*sensor}); }));
+      .def("fetch_dataset", [](Reader& reader) {
+        const py::gil_scoped_release released;
+        return expose(reader.fetch_dataset());
       });
 }
 

@@ -9,6 +9,7 @@
 #include "base/overloaded.h"
 #include "directory/decide.h"
 #include "directory/registration.h"
+#include "runtime/user.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -44,6 +45,11 @@ std::vector<std::vector<SensorSpec>> requests_for(const Dataset& dataset,
     size += encoded_size(spec, scratch);
   }
   return requests;
+}
+
+AskChange as_asked(Change change) {
+  static const std::string user = user_at_host();
+  return {std::move(change), {user}};
 }
 
 Result<> outcome_of(const DirectoryMessage::Body& answer) {
@@ -84,6 +90,8 @@ void Admin::set_notices(std::function<void(const std::string&)> notice) {
 const ClusterFile& Admin::cluster() const { return link_->cluster(); }
 CatalogPtr Admin::cached() const { return link_->cached(); }
 Error Admin::explain(Error error) const { return link_->explain(std::move(error)); }
+void Admin::keep_entries() { link_->keep_entries(); }
+std::vector<SharedBytes> Admin::entries() { return link_->entries(); }
 bool Admin::stale() const { return link_->stale(); }
 
 Result<CatalogPtr> Admin::catalog(Duration wait) {
@@ -103,7 +111,7 @@ Result<> Admin::change(Change change) {
 
 Result<> Admin::ask_change(Change change, Duration wait) {
   TRY(link_->check_not_dropped());
-  const Result<DirectoryMessage::Body> answer = link_->ask(AskChange{std::move(change)}, wait);
+  const Result<DirectoryMessage::Body> answer = link_->ask(as_asked(std::move(change)), wait);
   link_->publish();
   if (answer) return outcome_of(*answer);
   if (answer.error().code != ErrorCode::unavailable) return fail(answer.error());
@@ -121,7 +129,7 @@ Result<> Admin::change_for_certain(Change change) {
     return fail(why.code, "nothing was changed: {}", why.message);
   }
   TRY(outcome_of(*probed));
-  const DirectoryMessage::Body answer = link_->insist(AskChange{std::move(change)}, patience_, [&] {
+  const DirectoryMessage::Body answer = link_->insist(as_asked(std::move(change)), patience_, [&] {
     notice_(
         "The directory has stopped answering since this change was sent. Waiting to learn the "
         "outcome; if you interrupt this, the change may still take effect.");
@@ -153,7 +161,7 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
   for (auto& specs : requests_for(*TRY(before->dataset(dataset)), sensors)) {
     const std::string last = specs.back().name;
     RegisterSensors request{dataset, std::move(specs), dataset_rate, used};
-    TRY(outcome_of(TRY(link_->ask(AskChange{std::move(request)}, patience_))));
+    TRY(outcome_of(TRY(link_->ask(as_asked(std::move(request)), patience_))));
     // Only the group that was filled last can have room left.
     if (const std::optional<GroupId> group = link_->group_of(dataset, last)) used = {*group};
   }
@@ -266,7 +274,11 @@ Result<> Admin::await_labels(const std::string& dataset, std::span<const SensorI
   std::set<GroupId> homes;
   for (const SensorId sensor : sensors) homes.insert(known.find(sensor)->home());
   std::erase_if(homes, [&](GroupId home) { return known.labels_version(home) == 0; });
-  return await_settings(dataset, homes);
+  TRY(await_settings(dataset, homes));
+  return await_catalog("fixing the instant of the change", [&](const Catalog& latest) {
+    const Dataset* found = latest.find(dataset);
+    return found == nullptr || found->knows_labels(known.settings_version, sensors);
+  });
 }
 
 // One replica of each group is enough, since the config that it shows is committed.

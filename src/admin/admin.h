@@ -51,6 +51,10 @@ class Admin {
   // Whether the last `catalog` had to do without the writer.
   bool stale() const;
 
+  // The directory's whole log, if the first was called before anything was fetched.
+  void keep_entries();
+  std::vector<SharedBytes> entries();
+
   // ---- Changes. Each returns once the groups concerned show it ----
 
   // Gives the ids, in order; `cached` has the rest. A sensor that exists keeps its id.
@@ -91,7 +95,8 @@ class Admin {
 
   Result<std::uint32_t> add_hold(const AddHold& hold);
 
-  // After a change to their names or tags: returns once readers will be told of it.
+  // After a change to the labels of these sensors, which are sorted: returns once it has its
+  // instant.
   Result<> await_labels(const std::string& dataset, std::span<const SensorId> sensors);
 
   // Any other change. Returns once it is saved, and `cached` shows it.

@@ -79,6 +79,16 @@ std::optional<GroupId> DirectoryLink::group_of(const std::string& dataset,
   return known == nullptr ? std::nullopt : std::optional(known->group);
 }
 
+void DirectoryLink::keep_entries() {
+  const std::scoped_lock lock(turn_);
+  client_.keep_entries();
+}
+
+std::vector<SharedBytes> DirectoryLink::entries() {
+  const std::scoped_lock lock(turn_);
+  return client_.entries();
+}
+
 CatalogPtr DirectoryLink::publish() {
   const std::scoped_lock lock(turn_);
   CatalogPtr latest = client_.snapshot();

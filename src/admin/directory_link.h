@@ -37,6 +37,10 @@ class DirectoryLink final : private Machine {
   void follow(std::string dataset) { followed_ = std::move(dataset); }
   Result<> check_not_dropped() const;
 
+  // As in a DirectoryClient.
+  void keep_entries();
+  std::vector<SharedBytes> entries();
+
   // Lets `cached` see what has been fetched.
   CatalogPtr publish();
   CatalogPtr cached() const;

@@ -1,10 +1,12 @@
 #include "freezeframe/reader.h"
 
 #include <future>
+#include <thread>
 
 #include "admin/admin.h"
 #include "base/fail.h"
 #include "client/reader_loops.h"
+#include "reader/events.h"
 #include "reader/matcher.h"
 #include "reader/pictures.h"
 #include "reader/scan.h"
@@ -24,6 +26,10 @@ constexpr std::size_t reads_in_flight_max = 2048;
 
 // Reads go on while the directory is down, so they wait only briefly for it.
 constexpr Duration catalog_wait = 200ms;
+
+// A change of labels is fixed a few milliseconds after its group has heard of it.
+constexpr Duration fixing_wait = 5 * catalog_wait;
+constexpr Duration fixing_pause = 2ms;
 
 constexpr std::size_t groups_per_thread = 16;
 constexpr std::size_t threads_max = 8;
@@ -48,13 +54,35 @@ bool is_filtered(const ReadOptions& options) {
   return !options.sensors && !options.filter.takes_all();
 }
 
-Selection ids_in(const ReadOptions& options) {
-  Selection ids = options.sensors;
-  if (ids) {
+Wanted wanted_by(const ReadOptions& options) {
+  Wanted wanted{options.sensors, options.sensors ? SensorFilter() : options.filter,
+                options.channels, options.current_names};
+  if (Selection& ids = wanted.ids) {
     std::ranges::sort(*ids);
     ids->erase(std::unique(ids->begin(), ids->end()), ids->end());
   }
-  return ids;
+  return wanted;
+}
+
+// What a read of records covers.
+struct Covered {
+  Selection sensors;
+  ChannelPlan channels;
+
+  static Covered by(const Choice& choice, bool picks_channels) {
+    return {choice.sensors, picks_channels ? choice.plan : ChannelPlan()};
+  }
+
+  PictureQuery picture(Instant at) && {
+    return {.at = at, .sensors = std::move(sensors), .channels = std::move(channels)};
+  }
+  RangeQuery range(Instant from, Instant to) && {
+    return {.from = from, .to = to, .sensors = std::move(sensors), .channels = std::move(channels)};
+  }
+};
+
+bool needs_catalog(const ReadOptions& options) {
+  return is_filtered(options) || !options.channels.empty();
 }
 
 Result<> check_instant(Instant at) {
@@ -90,36 +118,77 @@ class Reader::Impl {
   }
 
   // If this fails, the catalogue as last fetched has to do.
-  void refresh() { std::ignore = fetch(catalog_wait); }
+  void refresh() {
+    const Uptime deadline = steady_now() + fixing_wait;
+    while (fetch(catalog_wait) && !admin_->stale() && steady_now() < deadline) {
+      const DatasetPtr known = dataset();
+      if (known->knows_labels(std::min(labels_heard(), known->settings_version))) return;
+      std::this_thread::sleep_for(fixing_pause);
+    }
+  }
 
   std::shared_ptr<const Dataset> dataset() const {
     const std::lock_guard lock(mutex_);
     return dataset_;
   }
 
-  // The sensors that a read of `at` covers. Only a filter has to wait for them.
-  void select(Instant at, const ReadOptions& options, const ReadTerms& terms,
-              Done<Selection> done) {
-    if (!is_filtered(options)) return done(ids_in(options));
+  void choose(Instant at, const ReadOptions& options, const ReadTerms& terms,
+              Done<ChoicePtr> done) {
     done = admit(at, std::move(done));
-    if (done) matcher_.match(options.filter, at, terms, std::move(done));
+    if (done) matcher_.match(wanted_by(options), at, terms, std::move(done));
   }
 
-  Result<Selection> select(Instant at, const ReadOptions& options) {
-    return launch<Selection>([&](auto done) { select(at, options, terms_of(options), done); })
+  Result<ChoicePtr> choose(Instant at, const ReadOptions& options) {
+    return launch<ChoicePtr>([&](auto done) { choose(at, options, terms_of(options), done); })
         .get();
   }
 
   // For what is not final anyway, and so waits for no group.
-  Result<Selection> select_now(const ReadOptions& options) {
-    if (!is_filtered(options)) return ids_in(options);
+  Result<ChoicePtr> choose_now(const ReadOptions& options) {
     refresh();
-    return selection_in(*dataset(), options.filter);
+    Wanted wanted = wanted_by(options);
+    wanted.current_names = true;
+    return matcher_.chooser().choose(dataset(), end_of_time, wanted);
   }
 
-  bool knows_labels() {
-    const auto heard = gatherer.update([](Placement& known) { return known.labels_version(); });
-    return dataset()->settings_version >= heard;
+  // Only names, tags and channels have to wait for the catalogue.
+  void cover(Instant at, const ReadOptions& options, const ReadTerms& terms, Done<Covered> done) {
+    if (!needs_catalog(options)) return done(Covered{wanted_by(options).ids});
+    choose(at, options, terms,
+           [picks = !options.channels.empty(), done = std::move(done)](Result<ChoicePtr> choice) {
+             if (!choice) return done(fail(std::move(choice.error())));
+             done(Covered::by(**choice, picks));
+           });
+  }
+
+  Result<Covered> cover(Instant at, const ReadOptions& options) {
+    return launch<Covered>([&](auto done) { cover(at, options, terms_of(options), done); }).get();
+  }
+
+  Result<Covered> cover_now(const ReadOptions& options) {
+    if (!needs_catalog(options)) return Covered{wanted_by(options).ids};
+    return Covered::by(*TRY(choose_now(options)), !options.channels.empty());
+  }
+
+  DatasetPtr view(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
+    return matcher_.chooser().view(latest, at, options.current_names, options.channels);
+  }
+
+  // One that has these sensors, which are sorted, and whatever a read has told of their labels.
+  Result<DatasetPtr> dataset_with(std::span<const SensorId> sensors) {
+    const std::uint64_t heard = labels_heard();
+    for (unsigned fetches = 0;; ++fetches) {
+      DatasetPtr known = dataset();
+      if (sensors.empty() || (known->find(sensors.back()) && known->knows_labels(heard, sensors))) {
+        return known;
+      }
+      if (fetches == fetches_max) return catalog_too_old();
+      refresh();
+    }
+  }
+
+  std::uint64_t labels_heard() {
+    return gatherer.update([](Placement& known) { return known.labels_version(); });
   }
 
   void read_picture(PictureQuery query, const ReadTerms& terms, Done<Picture> done) {
@@ -193,6 +262,13 @@ class Reader::Impl {
     }
   }
 
+  Result<> read_range(RangeQuery query, const ReadOptions& options,
+                      const std::function<Result<>(const Records&)>& each) {
+    const Instant to = query.to;
+    return stream(*scan(std::move(query), options), to,
+                  [&](const Scan::Page& page) { return each(page.records); });
+  }
+
   ReaderLoops loops{[this] { refresh(); }};
   Gatherer gatherer{loops};
   Pictures pictures{gatherer};
@@ -226,31 +302,30 @@ Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
 void Reader::async_at(Instant at, const ReadOptions& options, Done<Picture> done) {
   if (const Result<> valid = check_instant(at); !valid) return done(fail(valid.error()));
   const ReadTerms terms = terms_of(options);
-  impl_->select(
+  impl_->cover(
       at, options, terms,
-      [impl = impl_.get(), at, terms, done = std::move(done)](Result<Selection> sensors) mutable {
-        if (!sensors) return done(fail(std::move(sensors.error())));
-        impl->read_picture({at, std::move(*sensors)}, terms, std::move(done));
+      [impl = impl_.get(), at, terms, done = std::move(done)](Result<Covered> covered) mutable {
+        if (!covered) return done(fail(std::move(covered.error())));
+        impl->read_picture(std::move(*covered).picture(at), terms, std::move(done));
       });
 }
 
 void Reader::async_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done) {
   if (const Result<> valid = check_span(from, to); !valid) return done(fail(valid.error()));
   const ReadOptions pace{.wait = options.wait, .replica = options.replica};
-  impl_->select(
-      to, options, terms_of(options),
-      [impl = impl_.get(), from, to, pace,
-       done = std::move(done)](Result<Selection> sensors) mutable {
-        if (!sensors) return done(fail(std::move(sensors.error())));
-        done = impl->admit(to, std::move(done));
-        if (done)
-          impl->scan(RangeQuery{from, to, std::move(*sensors)}, pace)->collect(std::move(done));
-      });
+  impl_->cover(to, options, terms_of(options),
+               [impl = impl_.get(), from, to, pace,
+                done = std::move(done)](Result<Covered> covered) mutable {
+                 if (!covered) return done(fail(std::move(covered.error())));
+                 done = impl->admit(to, std::move(done));
+                 if (done)
+                   impl->scan(std::move(*covered).range(from, to), pace)->collect(std::move(done));
+               });
 }
 
 void Reader::async_digest(Instant at, const ReadOptions& options, Done<Digest> done) {
   if (const Result<> valid = check_instant(at); !valid) return done(fail(valid.error()));
-  if (options.sensors || !options.filter.takes_all()) {
+  if (options.sensors || needs_catalog(options)) {
     return done(fail(ErrorCode::usage, "a digest covers every sensor, so it takes no selection"));
   }
   impl_->gather(DigestQuery{at}, terms_of(options), [done = std::move(done)](Result<Parts> parts) {
@@ -265,15 +340,14 @@ Result<Picture> Reader::at(Instant at, const ReadOptions& options) {
 Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
                        const std::function<Result<>(const Records&)>& each) {
   TRY(check_span(from, to));
-  const auto scan = impl_->scan(RangeQuery{from, to, TRY(impl_->select(to, options))}, options);
-  return impl_->stream(*scan, to, [&](const Scan::Page& page) { return each(page.records); });
+  return impl_->read_range(TRY(impl_->cover(to, options)).range(from, to), options, each);
 }
 
 Result<> Reader::rejected(
     Instant from, Instant to, const ReadOptions& options,
     const std::function<Result<>(const Records&, std::span<const Verdict>)>& each) {
   TRY(check_span(from, to));
-  const auto scan = impl_->scan(LateQuery{{from, to, TRY(impl_->select_now(options))}}, options);
+  const auto scan = impl_->scan(LateQuery{TRY(impl_->cover_now(options)).range(from, to)}, options);
   return impl_->stream(*scan, to,
                        [&](const Scan::Page& page) { return each(page.records, page.reasons); });
 }
@@ -282,7 +356,12 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
                          const std::function<Result<>(const Summary&)>& each) {
   TRY(check_span(from, to));
   if (points == 0) return fail(ErrorCode::usage, "a summary needs at least one point");
-  const SummaryQuery query{from, to, points, TRY(impl_->select(to, options))};
+  const ChoicePtr choice = TRY(impl_->choose(to, options));
+  const SummaryQuery query{.from = from,
+                           .to = to,
+                           .points = points,
+                           .sensors = choice->sensors,
+                           .channels = choice->plan};
   const auto ask = [&](const Question& question) -> Result<Answer> {
     const auto start = [&](auto done) {
       impl_->loops.dispatch({{question, terms_of(options), done}});
@@ -290,7 +369,32 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
     Result<Answer> answer = launch<Answer>(start).get();
     return answer ? std::move(answer) : fail(impl_->explain(std::move(answer.error()), to));
   };
-  return merge_summaries(TRY(impl_->gather(query, terms_of(options)).get()), ask, each);
+  return merge_summaries(TRY(impl_->gather(query, terms_of(options)).get()), choice->narrowed, ask,
+                         each);
+}
+
+Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>& conditions,
+                        const ReadOptions& options,
+                        const std::function<Result<>(std::span<const Event>)>& each) {
+  TRY(check_span(from, to));
+  std::vector<Condition> parsed;
+  parsed.reserve(conditions.size());
+  for (const std::string& text : conditions) parsed.push_back(TRY(parse_condition(text)));
+  const ChoicePtr choice = TRY(impl_->choose(to, options));
+  EventFinder finder = TRY(EventFinder::of(*choice, std::move(parsed), options.channels));
+  const auto scan = impl_->scan(finder.query(from, to), options);
+  if (from > beginning_of_time) {
+    ReadOptions whole = options;
+    whole.sensors = finder.sensors();
+    whole.channels.clear();
+    TRY(finder.start(*TRY(at(from, whole)).records, from, [&](RangeQuery query, const auto& take) {
+      return impl_->read_range(std::move(query), options, take);
+    }));
+  }
+  return impl_->stream(*scan, to, [&](const Scan::Page& page) -> Result<> {
+    const std::span<const Event> events = TRY(finder.take(page.records));
+    return events.empty() ? Result<>() : each(events);
+  });
 }
 
 Result<Digest> Reader::digest(Instant at, const ReadOptions& options) {
@@ -314,7 +418,8 @@ std::vector<Result<ReplicaDigest>> Reader::verify(Instant at, Duration wait) {
 
 Result<Instant> Reader::stable(const ReadOptions& options) {
   const bool any_group = is_filtered(options) && !fetch_dataset()->has_names(options.filter);
-  const Selection sensors = any_group ? Selection() : TRY(impl_->select_now(options));
+  const ReadOptions named{.sensors = options.sensors, .filter = options.filter};
+  const Selection sensors = any_group ? Selection() : TRY(impl_->cover_now(named)).sensors;
   ReadTerms terms = terms_of(options);
   terms.frontier_only = true;
   const PictureQuery query{beginning_of_time, sensors};
@@ -336,11 +441,22 @@ std::shared_ptr<const Dataset> Reader::fetch_dataset() {
 }
 
 Result<std::shared_ptr<const Dataset>> Reader::dataset_with(SensorId sensor) {
-  const auto is_named = [&] { return dataset()->find(sensor) != nullptr && impl_->knows_labels(); };
-  if (!is_named()) TRY(impl_->fetch(1s));
-  if (is_named()) return dataset();
-  return fail(ErrorCode::unavailable, "the directory could not give the name of sensor {}",
-              raw(sensor));
+  return impl_->dataset_with({&sensor, 1});
+}
+
+Result<CatalogView> Reader::catalog_at(Instant at, const ReadOptions& options) {
+  const Picture picture = TRY(this->at(at, options));
+  return CatalogView{TRY(dataset_of(picture, options)), picture.records->sensor};
+}
+
+Result<std::shared_ptr<const Dataset>> Reader::dataset_of(const Picture& picture,
+                                                          const ReadOptions& options) {
+  return impl_->view(TRY(impl_->dataset_with(picture.records->sensor)), picture.at, options);
+}
+
+Result<CatalogView> Reader::catalog_now(const ReadOptions& options) {
+  const ChoicePtr choice = TRY(impl_->choose_now(options));
+  return CatalogView{choice->narrowed, choice->sensors};
 }
 
 }  // namespace freezeframe

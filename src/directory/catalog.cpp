@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
+#include <utility>
 
 #include "base/fail.h"
 #include "base/glob.h"
@@ -57,11 +58,12 @@ std::uint64_t Timing::load() const {
 const Sensor* NameIndex::find(const SharedVector<Sensor>& sensors, const std::string& name) const {
   if (slots_.empty()) return nullptr;
   const std::size_t mask = slots_.size() - 1;
+  const Sensor* found = nullptr;
   for (std::size_t slot = hash_of(name); slots_[slot & mask] != vacant; ++slot) {
     const Sensor& sensor = sensors[raw(slots_[slot & mask])];
-    if (sensor.name == name) return &sensor;
+    if (sensor.name == name && (found == nullptr || sensor.id < found->id)) found = &sensor;
   }
-  return nullptr;
+  return found;
 }
 
 void NameIndex::add(const SharedVector<Sensor>& sensors, SensorId id) {
@@ -91,6 +93,33 @@ const Sensor* Dataset::find(SensorId id) const {
 
 const Sensor* Dataset::find(const std::string& sensor_name) const {
   return names.find(sensors, sensor_name);
+}
+
+Dataset Dataset::as_of(Instant at) const {
+  Dataset past = *this;
+  for (std::size_t place = label_changes.size(); place-- > 0;) {
+    const LabelChange& change = label_changes[place];
+    if (change.after.value_or(end_of_time) < at) continue;
+    Sensor& sensor = past.sensors.edit(raw(change.sensor));
+    sensor.tags = change.before.tags;
+    sensor.timing.rate = change.before.rate;
+    sensor.installation = change.before.installation;
+    sensor.retired = change.before.retired;
+    sensor.pictured_until = change.before.pictured_until;
+    if (std::exchange(sensor.name, change.before.name) != change.before.name) {
+      past.names.add(past.sensors, sensor.id);
+    }
+  }
+  return past;
+}
+
+bool Dataset::knows_labels(std::uint64_t version, std::span<const SensorId> among) const {
+  return settings_version >= version &&
+         std::ranges::none_of(unfixed_changes, [&](std::size_t place) {
+           const LabelChange& change = label_changes[place];
+           return change.version <= version &&
+                  (among.empty() || std::ranges::binary_search(among, change.sensor));
+         });
 }
 
 bool Dataset::has_names(const SensorFilter& filter) const {

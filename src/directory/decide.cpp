@@ -4,6 +4,8 @@
 #include <set>
 
 #include "base/fail.h"
+#include "base/overloaded.h"
+#include "directory/labels.h"
 #include "directory/names.h"
 #include "directory/placement.h"
 #include "directory/registration.h"
@@ -216,12 +218,16 @@ Result<Edits> edits_for(const Catalog& catalog, const RenameSensor& change) {
   return Edits{PutSensor{dataset.name, change.sensor, std::move(facts)}};
 }
 
-Result<Edits> edits_for(const Catalog& catalog, const RetireSensors& change) {
+Result<Edits> edits_for(const Catalog& catalog, const RetireSensors& change, Instant now) {
   const Dataset& dataset = *TRY(live_dataset(catalog, change.dataset));
   Edits edits;
   for (const SensorId id : change.sensors) {
     SensorFacts facts = facts_of(*TRY(sensor_in(dataset, id)));
     if (std::exchange(facts.retired, change.retired) == change.retired) continue;
+    facts.pictured_until.reset();
+    if (change.retired && dataset.retention) {
+      facts.pictured_until = std::min(now, end_of_time - *dataset.retention) + *dataset.retention;
+    }
     edits.emplace_back(PutSensor{dataset.name, id, std::move(facts)});
   }
   return edits;
@@ -282,29 +288,18 @@ Result<Edits> edits_for(const Catalog& catalog, const DropHold& change) {
   return with_new_settings(std::move(head));
 }
 
-// Every read of a sensor asks its home group. So that group tells a reader that its names or tags
-// are out of date, and reads by name need not ask the directory.
-void announce_labels(const Catalog& catalog, Edits& edits) {
-  std::optional<DatasetHead> head;
-  for (const Edit& edit : edits) {
-    const auto* put = std::get_if<PutSensor>(&edit);
-    if (put == nullptr) continue;
-    const Dataset& dataset = *catalog.find(put->dataset);
-    const Sensor& sensor = *dataset.find(put->id);
-    if (sensor.name == put->facts.name && sensor.tags == put->facts.tags) continue;
-    if (!head) ++head.emplace(dataset).settings_version;
-    head->labels_versions.resize(head->groups.size());
-    const auto home = std::ranges::find(head->groups, sensor.home()) - head->groups.begin();
-    head->labels_versions[home] = head->settings_version;
-  }
-  if (head) edits.emplace_back(PutDataset{std::move(*head)});
+Result<Edits> edits_for(const Catalog& /*catalog*/, const NoteRecovery& /*change*/) {
+  return Edits();
 }
 
 }  // namespace
 
-Result<Edits> decide(const Catalog& catalog, const Change& change) {
-  Edits edits = TRY(std::visit([&](const auto& each) { return edits_for(catalog, each); }, change));
-  announce_labels(catalog, edits);
+Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now) {
+  const Overloaded decide_it{
+      [&](const RetireSensors& retire) { return edits_for(catalog, retire, now); },
+      [&](const auto& other) { return edits_for(catalog, other); }};
+  Edits edits = TRY(std::visit(decide_it, change));
+  TRY(announce_labels(catalog, edits, now));
   return edits;
 }
 

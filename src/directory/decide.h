@@ -6,7 +6,7 @@
 namespace freezeframe::directory {
 
 // The edits that make `change`, none if it has been made already; or why it is refused.
-Result<Edits> decide(const Catalog& catalog, const Change& change);
+Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now = {});
 
 // The settings that one of the dataset's groups should hold.
 Settings settings_for(const DatasetHead& dataset, GroupId group);

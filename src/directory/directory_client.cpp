@@ -90,6 +90,7 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
         trouble_ = taken.error();
         return cancel();
       }
+      if (entries_) entries_->push_back(entry);
     }
     pull_at_ = long_ago;
   }

@@ -36,6 +36,10 @@ class DirectoryClient final : public Machine {
   // It changes only while `busy`.
   const Catalog& catalog() const { return *catalog_; }
 
+  // From now on, keeps each entry that it fetches.
+  void keep_entries() { entries_.emplace(); }
+  const std::vector<SharedBytes>& entries() const { return entries_.value(); }
+
   // One that never changes.
   CatalogPtr snapshot();
 
@@ -57,6 +61,7 @@ class DirectoryClient final : public Machine {
   std::mt19937_64 random_;
   std::shared_ptr<Catalog> catalog_ = std::make_shared<Catalog>();
   bool shared_ = false;
+  std::optional<std::vector<SharedBytes>> entries_;
   std::optional<Error> trouble_;
   std::optional<NodeId> writer_;
 

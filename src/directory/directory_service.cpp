@@ -89,7 +89,7 @@ class DirectoryService::Impl {
   }
 
   void on(Peer from, RequestId id, AskChange& request, Now /*now*/) {
-    if (editor_) editor_->submit(from, id, std::move(request.change));
+    if (editor_) editor_->submit(from, id, std::move(request));
   }
 
   void on(Peer from, RequestId id, const AskEntries& request, Now now) {

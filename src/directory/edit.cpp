@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "directory/labels.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -23,6 +24,7 @@ void set_facts(Dataset& dataset, Sensor& sensor, const SensorFacts& facts) {
   sensor.group = facts.group;
   sensor.retired = facts.retired;
   sensor.installation = facts.installation;
+  sensor.pictured_until = facts.pictured_until;
   std::ranges::copy(facts.new_recordings, std::back_inserter(sensor.recordings));
   if (!sensor.retired) dataset.loads[sensor.group] += sensor.timing.load();
 }
@@ -55,6 +57,7 @@ Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
   Dataset& dataset = catalog.datasets[edit.head.name];
   static_cast<DatasetHead&>(dataset) = edit.head;
   if (dataset.state == Dataset::State::finished) dataset.imports.clear();
+  if (edit.labels_known) note_fixed(dataset, *edit.labels_known);
   return {};
 }
 
@@ -88,6 +91,7 @@ Result<> apply_edit(const PutSensor& edit, Catalog& catalog) {
   if (dataset.find(edit.id) == nullptr) {
     return fail(ErrorCode::damaged, "an edit names the unknown sensor {}", raw(edit.id));
   }
+  if (edit.timing) note_change(dataset, edit.id, *edit.timing);
   Sensor& sensor = dataset.sensors.edit(raw(edit.id));
   if (!sensor.retired) dataset.loads[sensor.group] -= sensor.timing.load();
   if (sensor.group != edit.facts.group) sensor.former_groups.push_back(sensor.group);
@@ -114,8 +118,8 @@ Result<> apply_edit(const NoteImports& edit, Catalog& catalog) {
 }  // namespace
 
 SensorFacts facts_of(const Sensor& sensor) {
-  return {sensor.name,  sensor.tags,    sensor.timing,
-          sensor.group, sensor.retired, sensor.installation};
+  return {sensor.name,         sensor.tags, sensor.timing,        sensor.group, sensor.retired,
+          sensor.installation, {},          sensor.pictured_until};
 }
 
 Result<> apply_entry(const Entry& entry, Catalog& catalog) {

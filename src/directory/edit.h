@@ -6,8 +6,17 @@
 
 namespace freezeframe::directory {
 
+// A committed config of the group has the changes of labels up to `version`.
+struct LabelsKnown {
+  GroupId group{};
+  std::uint64_t version = 0;
+  Instant bound;
+  Instant clock;  // Of the replica that showed it.
+};
+
 struct PutDataset {
   DatasetHead head;
+  std::optional<LabelsKnown> labels_known;
 };
 
 struct PutGroup {
@@ -23,6 +32,7 @@ struct SensorFacts {
   bool retired = false;
   Installation installation;
   std::vector<RecordingFacts> new_recordings;
+  std::optional<Instant> pictured_until;
   bool operator==(const SensorFacts&) const = default;
 };
 
@@ -35,10 +45,18 @@ struct AddSensors {
   std::vector<SensorFacts> sensors;
 };
 
+// As in a LabelChange.
+struct LabelTiming {
+  std::uint64_t version = 0;
+  Instant asked_at;
+  Instant not_before = beginning_of_time;
+};
+
 struct PutSensor {
   std::string dataset;
   SensorId id{};
   SensorFacts facts;
+  std::optional<LabelTiming> timing;  // Without it, new labels apply to all of its history.
 };
 
 // These are stored, so new edits go at the end.
@@ -50,6 +68,9 @@ using Edits = std::vector<Edit>;
 struct Entry {
   RequestId request{};  // Zero for the writer's own.
   Edits edits;
+  std::optional<Instant> time;  // By the writer's clock.
+  Author author;
+  std::vector<GroupId> recovered;  // As in a NoteRecovery.
 };
 
 // Safe on any entry. One that the writer did not make may fail part-way.

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "directory/decide.h"
+#include "directory/names.h"
 #include "wire/message.h"
 
 namespace freezeframe::directory {
@@ -46,12 +47,12 @@ bool Editor::deposed() const {
   return writer_.state() != StreamWriter::State::opening;
 }
 
-void Editor::submit(Peer from, RequestId id, Change change) {
+void Editor::submit(Peer from, RequestId id, AskChange asked) {
   const auto waiting = std::ranges::find(requests_, id, &Request::id);
   if (waiting != requests_.end()) {
     waiting->from = from;
   } else if (requests_.size() < requests_max) {
-    requests_.push_back({from, id, std::move(change)});
+    requests_.push_back({from, id, std::move(asked)});
   }
 }
 
@@ -100,21 +101,23 @@ void Editor::replay_some() {
 
 void Editor::serve(const Request& request, Now now) {
   const std::uint64_t batch = writer_.sent().count + 1;
-  Result<Edits> edits = Edits();
+  Result<> outcome;
   if (served_.contains(request.id)) {
     RARE_PATH("directory: a change is asked for again");
   } else {
-    edits = decide(catalog_, request.change);
-  }
-  Result<> outcome;
-  if (!edits) {
-    outcome = fail(edits.error());
-  } else if (!edits->empty()) {
-    outcome = write({request.id, std::move(*edits)}, now);
+    outcome = make_change(request, now);
   }
   if (writer_.sent().count < batch) writer_.send(writer_.sent().seal, {}, now);
   replies_.push_back(
       {batch, request.from, request.id, outcome ? std::nullopt : std::optional(outcome.error())});
+}
+
+Result<> Editor::make_change(const Request& request, Now now) {
+  const auto& [change, author] = request.asked;
+  if (!author.user.empty()) TRY(check_text("the user's name", author.user));
+  Entry entry{request.id, TRY(decide(catalog_, change, now.wall)), now.wall, author};
+  if (const auto* note = std::get_if<NoteRecovery>(&change)) entry.recovered = note->groups;
+  return entry.edits.empty() && entry.recovered.empty() ? Result<>() : write(entry, now);
 }
 
 // The seal never moves, so the store never rewrites these batches and the group never forgets

@@ -17,7 +17,7 @@ class Editor {
   Editor(NodeId node, Network& network, EntryLog& log, const Nodes& roster, std::uint64_t seed);
 
   // Dropped if too many wait; the client repeats it.
-  void submit(Peer from, RequestId id, Change change);
+  void submit(Peer from, RequestId id, AskChange asked);
 
   void on_group_message(NodeId from, GroupId group, const GroupMessage& message, Now now);
   Uptime on_turn(Now now);
@@ -30,7 +30,7 @@ class Editor {
   struct Request {
     Peer from{};
     RequestId id{};
-    Change change;
+    AskChange asked;
   };
 
   struct Reply {
@@ -42,6 +42,7 @@ class Editor {
 
   void replay_some();
   void serve(const Request& request, Now now);
+  Result<> make_change(const Request& request, Now now);
   Result<> write(const Entry& entry, Now now);
   void answer_acked();
 

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "directory/decide.h"
+#include "directory/labels.h"
 #include "directory/placement.h"
 #include "wire/message.h"
 
@@ -187,6 +188,7 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
     if (group.state == Group::State::joining && has_joined(*dataset, group, watch)) {
       return {in_state(group, Group::State::ready)};
     }
+    if (auto fixed = fix_labels(*dataset, group.id, *best_informed(watch.status))) return {*fixed};
   }
   return replace_the_dead(catalog, group, watch, now);
 }

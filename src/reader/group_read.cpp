@@ -57,6 +57,9 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   }
   leg.silent_since = never;
   leg.refusal.reset();
+  if (reply.answer && !reply.answer->follows_plan && !channels_of(question_.query).empty()) {
+    reply = {.error = Error{ErrorCode::unavailable, "its release is too old for this read"}};
+  }
 
   if (reply.outcome == Outcome::parked || reply.outcome == Outcome::working) {
     if (leg.state == Leg::State::replied) return;

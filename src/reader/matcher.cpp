@@ -1,22 +1,16 @@
 #include "reader/matcher.h"
 
 #include "base/fail.h"
+#include "base/glob.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::reads {
 namespace {
 
-// Each waits a fifth of a second for the directory. A large catalogue may need several.
-constexpr unsigned fetches_max = 5;
-
 // What the groups have shown that a catalogue must know.
 struct Needs {
   std::size_t sensors = 0;
   std::uint64_t labels_version = 0;
-
-  bool met_by(const Dataset& dataset) const {
-    return dataset.sensors.size() >= sensors && dataset.settings_version >= labels_version;
-  }
 };
 
 Result<Needs> needs_in(const Parts& parts) {
@@ -35,76 +29,78 @@ Result<Needs> needs_in(const Parts& parts) {
 
 bool lacks_a_name(const Dataset& dataset, const SensorFilter& filter) {
   return std::ranges::any_of(filter.globs, [&](const std::string& glob) {
-    return glob.find_first_of("*?[\\") == std::string::npos && dataset.find(glob) == nullptr;
+    return !is_pattern(glob) && dataset.find(glob) == nullptr;
   });
 }
 
 }  // namespace
 
-Result<Selection> selection_in(const Dataset& dataset, const SensorFilter& filter) {
-  std::vector<SensorId> ids = dataset.select(filter);
-  if (!ids.empty()) return Selection(std::move(ids));
-  return fail(ErrorCode::not_found, "no sensor of dataset {} matches; `sensors` lists them",
-              dataset.name);
-}
-
 struct Matcher::Match {
-  SensorFilter filter;
+  Wanted wanted;
   Instant at;
   ReadTerms terms;
   Done done;
 
   DatasetPtr dataset;
-  Result<Selection> selection;  // In `dataset`.
-  bool asked_every_group = false;
+  Selection asked;  // The sensors whose groups were asked.
   Needs needs;
   unsigned fetches = 0;
 
-  void use(DatasetPtr newer) {
-    if (std::exchange(dataset, std::move(newer)) != dataset) {
-      selection = selection_in(*dataset, filter);
-    }
+  bool is_new_enough() const {
+    return dataset->sensors.size() >= needs.sensors &&
+           dataset->knows_labels(wanted.current_names ? 0 : needs.labels_version,
+                                 asked ? *asked : std::span<const SensorId>()) &&
+           dataset->settings_version >= needs.labels_version;
   }
 };
 
-void Matcher::match(SensorFilter filter, Instant at, const ReadTerms& terms, Done done) {
-  const MatchPtr match(new Match{std::move(filter), at, terms, std::move(done)});
-  match->use(latest_());
-  if (match->selection && !lacks_a_name(*match->dataset, match->filter)) return ask_groups(match);
+void Matcher::match(Wanted wanted, Instant at, const ReadTerms& terms, Done done) {
+  const MatchPtr match(new Match{std::move(wanted), at, terms, std::move(done), latest_()});
+  const Result<ChoicePtr> choice = chooser_.choose(match->dataset, at, match->wanted);
+  if (choice && !lacks_a_name(*(*choice)->dataset, match->wanted.filter)) return ask_groups(match);
   // No group knows of a sensor that has no record yet.
   gatherer_.courier().refresh([this, match] {
-    match->use(latest_());
+    match->dataset = latest_();
     ask_groups(match);
   });
 }
 
 // Until the instant is stable in a group, a sensor that is not registered yet may get a record
-// there. So only whole names can do without the other groups.
+// there. So only ids and whole names can do without the other groups.
 void Matcher::ask_groups(const MatchPtr& match) {
-  PictureQuery query{.at = match->at, .last_only = true};
-  match->asked_every_group = !match->dataset->has_names(match->filter);
-  if (!match->asked_every_group) query.sensors = match->dataset->select({match->filter.globs});
-  gatherer_.gather(std::move(query), match->terms, [this, match](const Result<Parts>& parts) {
+  const Wanted& wanted = match->wanted;
+  const DatasetPtr view = chooser_.view(match->dataset, match->at, wanted.current_names);
+  match->asked = wanted.ids;
+  if (!wanted.ids && view->has_names(wanted.filter)) {
+    match->asked = view->select({wanted.filter.globs});
+  }
+  const PictureQuery query{.at = match->at, .sensors = match->asked, .last_only = true};
+  gatherer_.gather(query, match->terms, [this, match](const Result<Parts>& parts) {
     const Result<Needs> needs = parts ? needs_in(*parts) : fail(parts.error());
     if (!needs) return match->done(fail(needs.error()));
     match->needs = *needs;
-    if (needs->met_by(*match->dataset)) return match->done(std::move(match->selection));
-    catch_up(match);
+    match->is_new_enough() ? finish(*match) : catch_up(match);
   });
 }
 
 void Matcher::catch_up(const MatchPtr& match) {
-  if (++match->fetches > fetches_max) {
-    return match->done(fail(ErrorCode::unavailable,
-                            "sensors have been added or renamed since this catalogue was fetched, "
-                            "and the directory has not given a newer one; see `status`"));
-  }
+  if (++match->fetches > fetches_max) return match->done(catalog_too_old());
   gatherer_.courier().refresh([this, match] {
-    match->use(latest_());
-    if (!match->needs.met_by(*match->dataset)) return catch_up(match);
-    if (match->asked_every_group) return match->done(std::move(match->selection));
+    match->dataset = latest_();
+    if (!match->is_new_enough()) return catch_up(match);
+    if (!match->asked) return finish(*match);
     ask_groups(match);  // The names may now be those of other sensors.
   });
+}
+
+void Matcher::finish(Match& match) {
+  match.done(chooser_.choose(match.dataset, match.at, match.wanted));
+}
+
+tl::unexpected<Error> catalog_too_old() {
+  return fail(ErrorCode::unavailable,
+              "sensors have been added or renamed since this catalogue was fetched, and the "
+              "directory has not given a newer one; see `status`");
 }
 
 }  // namespace freezeframe::reads

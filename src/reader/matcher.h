@@ -1,28 +1,27 @@
 // Turns names, patterns and tags into ids, for one instant.
 //
 // The catalogue in hand may be old, and the directory may be down or deposed. So the groups judge
-// it: each says, once the instant is stable, which sensor is its newest and when a name or tag of
-// one of its sensors last changed. Only a catalogue that knows as much is used.
+// it: each says, once the instant is stable, which sensor is its newest and when the labels of one
+// of its sensors last changed. Only a catalogue that knows as much is used.
 #pragma once
 
+#include "reader/choice.h"
 #include "reader/gatherer.h"
 
 namespace freezeframe::reads {
 
-// Fails with `not_found` if nothing matches.
-Result<Selection> selection_in(const Dataset& dataset, const SensorFilter& filter);
-
 // Any thread may call it. It must outlive the reads.
 class Matcher {
  public:
-  using DatasetPtr = std::shared_ptr<const Dataset>;
-  using Done = std::function<void(Result<Selection>)>;
+  using Done = std::function<void(Result<ChoicePtr>)>;
 
   // `latest` gives the dataset as the gatherer's courier last fetched it.
   Matcher(Gatherer& gatherer, std::function<DatasetPtr()> latest)
       : gatherer_(gatherer), latest_(std::move(latest)) {}
 
-  void match(SensorFilter filter, Instant at, const ReadTerms& terms, Done done);
+  void match(Wanted wanted, Instant at, const ReadTerms& terms, Done done);
+
+  Chooser& chooser() { return chooser_; }
 
  private:
   struct Match;
@@ -30,9 +29,17 @@ class Matcher {
 
   void ask_groups(const MatchPtr& match);
   void catch_up(const MatchPtr& match);
+  void finish(Match& match);
 
   Gatherer& gatherer_;
   std::function<DatasetPtr()> latest_;
+  Chooser chooser_;
 };
+
+// Each waits a fifth of a second for the directory. A large catalogue may need several.
+constexpr unsigned fetches_max = 5;
+
+// What to say when those were not enough.
+tl::unexpected<Error> catalog_too_old();
 
 }  // namespace freezeframe::reads

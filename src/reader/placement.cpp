@@ -3,9 +3,17 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "base/overloaded.h"
 
 namespace freezeframe::reads {
 namespace {
+
+ChannelPlan* plan_of(Query& query) {
+  return std::visit(Overloaded{[](DigestQuery&) -> ChannelPlan* { return nullptr; },
+                               [](LateQuery& late) { return &late.range.channels; },
+                               [](auto& other) { return &other.channels; }},
+                    query);
+}
 
 // Parts are in the order of their groups.
 const Part* find_part(const Parts& parts, GroupId group) {
@@ -56,6 +64,9 @@ Result<Parts> Placement::plan(Query query) const {
   Selection* selection = selection_of(query);
   const Selection wanted = selection != nullptr ? std::exchange(*selection, {}) : Selection();
 
+  ChannelPlan* plan = wanted ? plan_of(query) : nullptr;
+  const ChannelPlan whole_plan = plan != nullptr ? std::move(*plan) : ChannelPlan();
+
   std::map<GroupId, std::vector<SensorId>> shares;
   bool everywhere = !wanted;
   for (const SensorId sensor : wanted ? std::span(*wanted) : std::span<const SensorId>()) {
@@ -72,6 +83,7 @@ Result<Parts> Placement::plan(Query query) const {
   for (const auto& [group, roster] : rosters_) {
     if (wanted && !shares.contains(group)) continue;
     if (roster.empty()) return fail(ErrorCode::not_found, "group {} is new", raw(group));
+    if (plan != nullptr) *plan = plan_for(whole_plan, shares[group]);
     if (wanted) *selection = std::move(shares[group]);
     parts.push_back({{group, roster, query, everywhere ? listed_by_anchor_ : UINT32_MAX}});
   }

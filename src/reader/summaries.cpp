@@ -23,7 +23,8 @@ class Feed {
       if (page == nullptr) return malformed(part_.answer);
       if (next_ < page->sensors.size()) {
         SensorSummary& summary = page->sensors[next_];
-        if (summary.cells.size() != summary.windows.size() * summary.layout.size()) {
+        if (summary.cells.size() != summary.windows.size() * summary.layout.size() ||
+            summary.bad.size() != summary.windows.size()) {
           return malformed(part_.answer);
         }
         return &summary;
@@ -48,32 +49,45 @@ SensorSummary join(const SensorSummary& a, const SensorSummary& b) {
   std::ranges::set_union(a.windows, b.windows, std::back_inserter(both.windows));
   const std::size_t channels = a.layout.size();
   both.cells.resize(both.windows.size() * channels);
+  both.bad.resize(both.windows.size());
   for (const SensorSummary* share : {&a, &b}) {
-    for (std::size_t cell = 0; cell < share->cells.size(); ++cell) {
+    for (std::size_t own = 0; own < share->windows.size(); ++own) {
       const std::size_t window =
-          std::ranges::lower_bound(both.windows, share->windows[cell / channels]) -
-          both.windows.begin();
-      both.cells.at(window * channels + cell % channels).merge(share->cells[cell]);
+          std::ranges::lower_bound(both.windows, share->windows[own]) - both.windows.begin();
+      both.bad.at(window) += share->bad[own];
+      for (std::size_t channel = 0; channel < channels; ++channel) {
+        both.cells.at(window * channels + channel).merge(share->cells[own * channels + channel]);
+      }
     }
   }
   return both;
 }
 
-Summary present(const SensorSummary& summary, const SummaryQuery& query) {
-  Summary result{summary.sensor};
+Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
+                        const std::shared_ptr<const Dataset>& dataset) {
+  const Sensor* sensor = dataset->find(summary.sensor);
+  if (sensor == nullptr || sensor->schema->layout != summary.layout) {
+    return fail(ErrorCode::unavailable, "the catalogue does not have sensor {} as it is stored",
+                raw(summary.sensor));
+  }
+  std::vector<AngleUnit> angles;
+  for (const Channel& channel : sensor->schema->channels) angles.push_back(channel.angle_unit());
+  Summary result{.sensor = summary.sensor, .bad = summary.bad, .dataset = dataset};
   for (const std::uint32_t window : summary.windows) {
     result.windows.push_back({query.edge(window), query.edge(window + 1)});
   }
   for (const Aggregate& cell : summary.cells) {
     const bool any = cell.min <= cell.max;
-    result.cells.push_back({cell.count, any ? cell.min : NAN, cell.mean(), any ? cell.max : NAN});
+    const AngleUnit angle = angles[result.cells.size() % angles.size()];
+    const double mean = angle == AngleUnit::none ? cell.mean() : cell.mean_angle(angle);
+    result.cells.push_back({cell.count, any ? cell.min : NAN, mean, any ? cell.max : NAN});
   }
   return result;
 }
 
 }  // namespace
 
-Result<> merge_summaries(Parts parts, const Ask& ask,
+Result<> merge_summaries(Parts parts, const std::shared_ptr<const Dataset>& dataset, const Ask& ask,
                          const std::function<Result<>(const Summary&)>& each) {
   if (parts.empty()) return {};
   const SummaryQuery query = std::get<SummaryQuery>(parts.front().question.query);
@@ -98,7 +112,7 @@ Result<> merge_summaries(Parts parts, const Ask& ask,
       whole = whole ? join(*whole, *head) : std::move(*head);
       feed.pop();
     }
-    TRY(each(present(*whole, query)));
+    TRY(each(TRY(present(*whole, query, dataset))));
   }
 }
 

@@ -8,7 +8,8 @@ namespace freezeframe::reads {
 
 // `parts` has each group's first page, and `ask` gets a further one. Only a page of each group is
 // held at once.
-Result<> merge_summaries(Parts parts, const std::function<Result<Answer>(const Question&)>& ask,
+Result<> merge_summaries(Parts parts, const std::shared_ptr<const Dataset>& dataset,
+                         const std::function<Result<Answer>(const Question&)>& ask,
                          const std::function<Result<>(const Summary&)>& each);
 
 }  // namespace freezeframe::reads

@@ -99,6 +99,10 @@ Result<> Visitor::on_frame(FrameKind kind, ByteSpan payload) {
                                         name_of(identity_.role), name_of(needed))});
     return {};
   }
+  if (auto* directory = std::get_if<DirectoryMessage>(&message->body)) {
+    auto* asked = std::get_if<AskChange>(&directory->body);
+    if (asked != nullptr) asked->author.certificate = endpoint_.tls ? identity_.name : "";
+  }
   endpoint_.deliver(peer_, std::move(*message));
   return {};
 }

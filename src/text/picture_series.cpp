@@ -14,11 +14,10 @@ Result<std::string_view> PictureSeries::print(const Picture& picture) {
     store<std::uint64_t>(bytes_.data(), bytes_.size() - sizeof(std::uint64_t));
     return std::string_view(reinterpret_cast<const char*>(bytes_.data()), bytes_.size());
   }
-  const std::shared_ptr<const Dataset> dataset =
-      records.empty() ? reader_.dataset() : TRY(reader_.dataset_with(records.sensor.back()));
-  if (!printer_ || labels_versions_ != dataset->labels_versions || !printer_->covers(records)) {
+  const std::shared_ptr<const Dataset> dataset = TRY(reader_.dataset_of(picture, options_));
+  if (printer_) printer_->use_labels_of(dataset);
+  if (!printer_ || !printer_->covers(records)) {
     printer_.emplace(RecordPrinter::Kind::picture, *notation_, dataset, records.sensor);
-    labels_versions_ = dataset->labels_versions;
   }
   text_.clear();
   TRY(printer_->print_picture(text_, picture.at, records));

@@ -9,17 +9,17 @@ namespace freezeframe {
 class PictureSeries {
  public:
   // With no notation, each is in the canonical encoding, after its length in 64 bits.
-  PictureSeries(Reader& reader, std::optional<Notation> notation)
-      : reader_(reader), notation_(notation) {}
+  PictureSeries(Reader& reader, ReadOptions options, std::optional<Notation> notation)
+      : reader_(reader), options_(std::move(options)), notation_(notation) {}
 
   // The text lasts until the next call.
   Result<std::string_view> print(const Picture& picture);
 
  private:
   Reader& reader_;
+  ReadOptions options_;
   std::optional<Notation> notation_;
   std::optional<RecordPrinter> printer_;
-  std::vector<std::uint64_t> labels_versions_;  // Of the names that `printer_` has.
   std::string text_;
   Bytes bytes_;
 };

@@ -46,6 +46,12 @@ RecordPrinter::RecordPrinter(Kind kind, Notation notation, std::shared_ptr<const
   for (const SensorId sensor : sensors) columns_.add(dataset_->find(sensor)->schema);
 }
 
+void RecordPrinter::use_labels_of(std::shared_ptr<const Dataset> dataset) {
+  if (dataset == dataset_) return;
+  dataset_ = std::move(dataset);
+  quoted_names_.assign(dataset_->sensors.size(), {});
+}
+
 bool RecordPrinter::covers(const Records& records) const {
   return std::ranges::all_of(records.sensor, [this](SensorId id) {
     const Sensor* sensor = dataset_->find(id);

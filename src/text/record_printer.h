@@ -19,6 +19,9 @@ class RecordPrinter {
   RecordPrinter(Kind kind, Notation notation, std::shared_ptr<const Dataset> dataset,
                 std::span<const SensorId> sensors);
 
+  // From now on, takes names and rates from another view of the same dataset.
+  void use_labels_of(std::shared_ptr<const Dataset> dataset);
+
   // Whether it knows every one of these sensors, and has columns for them.
   bool covers(const Records& records) const;
 

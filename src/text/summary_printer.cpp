@@ -1,22 +1,9 @@
 #include "text/summary_printer.h"
 
-#include <fmt/format.h>
-
-#include <array>
-#include <utility>
-
-#include "text/time_text.h"
+#include "text/channel_columns.h"
 
 namespace freezeframe {
 namespace {
-
-constexpr std::array headings{"sensor", "from", "to", "channel", "count", "min", "mean", "max"};
-
-std::string text_cell(std::string_view text, Notation notation) {
-  std::string cell;
-  append_text(cell, text, notation);
-  return cell;
-}
 
 std::string number_cell(double number, ChannelType type, Notation notation) {
   std::string cell;
@@ -31,48 +18,34 @@ std::string number_cell(double number, ChannelType type, Notation notation) {
 }  // namespace
 
 SummaryPrinter::SummaryPrinter(Notation notation)
-    : notation_(notation), table_({headings.begin(), headings.end()}) {
-  if (notation == Notation::csv) text_ = fmt::format("{}\n", fmt::join(headings, ","));
-}
+    : rows_(notation,
+            {"sensor", "from", "to", "channel", "count", "min", "mean", "max", "unit", "bad"}) {}
 
-void SummaryPrinter::add(const Sensor& sensor, const Summary& summary) {
-  const std::string name = text_cell(sensor.name, notation_);
+void SummaryPrinter::add(const Summary& summary) {
+  const Sensor& sensor = *summary.dataset->find(summary.sensor);
+  const std::string name = rows_.text(sensor.name);
   const std::vector<Channel>& channels = sensor.schema->channels;
-  std::vector<std::string> channel_names;
-  channel_names.reserve(channels.size());
-  for (const Channel& channel : channels)
-    channel_names.push_back(text_cell(channel.name, notation_));
+  std::vector<std::pair<std::string, std::string>> names_and_units;
+  names_and_units.reserve(channels.size());
+  for (const Channel& channel : channels) {
+    names_and_units.emplace_back(rows_.text(channel.name), rows_.text(unit_label(channel)));
+  }
 
-  const char* quote = notation_ == Notation::json ? "\"" : "";
-  std::size_t next = 0;
-  for (const Summary::Window& window : summary.windows) {
-    const std::string from = quote + format_instant(window.from) + quote;
-    const std::string to = quote + format_instant(window.to) + quote;
+  const Notation notation = rows_.notation();
+  for (std::size_t window = 0; window < summary.windows.size(); ++window) {
+    const std::string from = rows_.instant(summary.windows[window].from);
+    const std::string to = rows_.instant(summary.windows[window].to);
     for (std::size_t channel = 0; channel < channels.size(); ++channel) {
-      const Summary::Cell& cell = summary.cells.at(next++);
+      const Summary::Cell& cell = summary.cells.at(window * channels.size() + channel);
       // The least and greatest are values of records, so they are printed as `range` prints them.
       const ChannelType type = channels[channel].field.type;
-      add_row({name, from, to, channel_names[channel], std::to_string(cell.count),
-               number_cell(cell.min, type, notation_),
-               number_cell(cell.mean, ChannelType::float64, notation_),
-               number_cell(cell.max, type, notation_)});
+      rows_.add({name, from, to, names_and_units[channel].first, std::to_string(cell.count),
+                 number_cell(cell.min, type, notation),
+                 number_cell(cell.mean, ChannelType::float64, notation),
+                 number_cell(cell.max, type, notation), names_and_units[channel].second,
+                 std::to_string(summary.bad.at(window))});
     }
   }
-}
-
-void SummaryPrinter::add_row(std::vector<std::string> cells) {
-  if (notation_ == Notation::table) return table_.add(std::move(cells));
-  const bool json = notation_ == Notation::json;
-  for (std::size_t i = 0; i < cells.size(); ++i) {
-    if (json) text_.append(i == 0 ? "{\"" : "\"").append(headings.at(i)).append("\":");
-    text_.append(cells[i]) += ',';
-  }
-  text_.pop_back();
-  text_ += json ? "}\n" : "\n";
-}
-
-std::string SummaryPrinter::take() {
-  return notation_ == Notation::table ? table_.take() : std::exchange(text_, {});
 }
 
 }  // namespace freezeframe

@@ -2,8 +2,7 @@
 #pragma once
 
 #include "freezeframe/reader.h"
-#include "text/cells.h"
-#include "text/table.h"
+#include "text/rows.h"
 
 namespace freezeframe {
 
@@ -11,17 +10,13 @@ class SummaryPrinter {
  public:
   explicit SummaryPrinter(Notation notation);
 
-  void add(const Sensor& sensor, const Summary& summary);
+  void add(const Summary& summary);
 
   // The text since the last call. The first call's starts with the headings.
-  std::string take();
+  std::string take() { return rows_.take(); }
 
  private:
-  void add_row(std::vector<std::string> cells);
-
-  Notation notation_;
-  Table table_;
-  std::string text_;
+  RowPrinter rows_;
 };
 
 }  // namespace freezeframe

@@ -30,6 +30,8 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
   ReadArguments arguments;
   arguments.globs = query.take_all("sensors");
   arguments.tags = query.take_all("tag");
+  arguments.channels = query.take_all("channels");
+  arguments.current_names = TRY(query.take_flag("current_names"));
   arguments.wait = query.take("wait").value_or(arguments.wait);
   arguments.replica = TRY(query.take_number("replica"));
 

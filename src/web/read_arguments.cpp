@@ -29,7 +29,10 @@ Result<std::vector<Tag>> parse_tags(const std::vector<std::string>& texts) {
 }
 
 Result<ReadOptions> ReadArguments::parse() const {
-  ReadOptions options{.filter{.globs = globs}, .replica = replica};
+  ReadOptions options{.filter{.globs = globs},
+                      .replica = replica,
+                      .channels = channels,
+                      .current_names = current_names};
   options.filter.tags = TRY(parse_tags(tags));
   options.wait = TRY(as_usage(parse_duration(wait)));
   if (options.wait < Duration{}) return fail(ErrorCode::usage, "the wait cannot be negative");

@@ -14,6 +14,8 @@ struct ReadArguments {
   std::vector<std::string> tags;
   std::string wait = "1s";
   std::optional<unsigned> replica;
+  std::vector<std::string> channels;
+  bool current_names = false;
 
   Result<ReadOptions> parse() const;
 };

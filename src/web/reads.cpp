@@ -1,5 +1,6 @@
 // The pages that give the same bytes as the commands of their names.
 #include "text/digest_printer.h"
+#include "text/event_printer.h"
 #include "text/record_printer.h"
 #include "text/summary_printer.h"
 #include "web/read_arguments.h"
@@ -15,11 +16,12 @@ class RowWriter {
       : read_(read), kind_(kind), response_(response) {}
 
   Result<> add(const Records& records, std::span<const Verdict> reasons = {}) {
-    // Made at the first page, when the span is stable, and so all its sensors are registered.
     if (!printer_) {
-      if (!records.empty()) TRY(read_.reader->dataset_with(records.sensor.front()));
-      const std::shared_ptr<const Dataset> dataset = read_.reader->fetch_dataset();
-      printer_.emplace(kind_, read_.notation, dataset, dataset->select(read_.options.filter));
+      const CatalogView catalog =
+          TRY(kind_ == RecordPrinter::Kind::rejected
+                  ? read_.reader->catalog_now(read_.options)
+                  : read_.reader->catalog_at(read_.instants[1], read_.options));
+      printer_.emplace(kind_, read_.notation, catalog.dataset, catalog.sensors);
     }
     text_.clear();
     TRY(printer_->print_rows(text_, records, reasons));
@@ -48,9 +50,7 @@ Result<> serve_at(Call& call) {
     encode_records(records, bytes);
     return call.response.write({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
   }
-  const std::shared_ptr<const Dataset> dataset =
-      records.empty() ? read.reader->dataset()
-                      : TRY(read.reader->dataset_with(records.sensor.back()));
+  const auto dataset = TRY(read.reader->dataset_of(picture, read.options));
   RecordPrinter printer(RecordPrinter::Kind::picture, read.notation, dataset, records.sensor);
   std::string text;
   TRY(printer.print_picture(text, picture.at, records));
@@ -80,11 +80,22 @@ Result<> serve_summary(Call& call) {
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   SummaryPrinter printer(read.notation);
   const auto send = [&](const Summary& summary) -> Result<> {
-    const std::shared_ptr<const Dataset> dataset = TRY(read.reader->dataset_with(summary.sensor));
-    printer.add(*dataset->find(summary.sensor), summary);
+    printer.add(summary);
     return call.response.write(printer.take());
   };
   TRY(read.reader->summary(read.instants[0], read.instants[1], points, read.options, send));
+  return call.response.write(printer.take());
+}
+
+Result<> serve_events(Call& call) {
+  const std::vector<std::string> conditions = call.query.take_all("where");
+  const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
+  EventPrinter printer(read.notation);
+  const auto send = [&](std::span<const Event> events) {
+    printer.add(events);
+    return call.response.write(printer.take());
+  };
+  TRY(read.reader->events(read.instants[0], read.instants[1], conditions, read.options, send));
   return call.response.write(printer.take());
 }
 
@@ -98,7 +109,7 @@ Result<> serve_verify(Call& call) {
   const std::optional<std::string> given = call.query.take("digest");
   const std::string expected = given ? TRY(parse_hash(*given)) : "";
   const Read read = TRY(call.take_read(Shape::object, {"t"}));
-  if (!read.options.filter.takes_all() || read.options.replica) {
+  if (!read.options.filter.takes_all() || !read.options.channels.empty() || read.options.replica) {
     return fail(ErrorCode::usage, "this compares every sensor on every replica");
   }
   const Digests digests = read.reader->verify(read.instants[0], read.options.wait);

@@ -20,7 +20,8 @@ Result<> serve_watch(Call& call) {
   if (!instants.empty()) options.from = read.instants[0];
 
   ReportStream stream = TRY(ReportStream::open(*read.reader, options));
-  PictureSeries series(*read.reader, read.raw ? std::nullopt : std::optional(read.notation));
+  PictureSeries series(*read.reader, read.options,
+                       read.raw ? std::nullopt : std::optional(read.notation));
   const auto while_wanted = [&](const std::optional<Error>&) -> Result<> {
     if (call.response.client_has_gone()) return fail(ErrorCode::failed, "the client has gone");
     return {};

@@ -123,10 +123,15 @@ struct DropDataset {
   GroupId anchor{};  // So that it cannot strike a later dataset of that name.
 };
 
+// For the audit: an operator has told these groups to trust their disks.
+struct NoteRecovery {
+  std::vector<GroupId> groups;
+};
+
 using Change =
     std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset, RegisterSensors,
                  RenameSensor, RetireSensors, MoveSensors, AddGroup, ReplaceReplica, AddHold,
-                 DropHold, SetReplaceAfter, NoteImports, DropDataset>;
+                 DropHold, SetReplaceAfter, NoteImports, DropDataset, NoteRecovery>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 
@@ -170,8 +175,14 @@ struct GatewayReport {
 // Drawn at random by the client. A repeated request takes effect once.
 enum class RequestId : std::uint64_t {};
 
+struct Author {
+  std::string user;         // As the client says: "name@host".
+  std::string certificate;  // The name in its certificate, which the node fills in.
+};
+
 struct AskChange {
   Change change;
+  Author author;
 };
 
 // Comes once the change is saved. Entries up to `version` include it.

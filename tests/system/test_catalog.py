@@ -98,7 +98,7 @@ def test_sensors_are_added_renamed_and_retired_and_pictures_keep_their_bytes(
     assert [(name, each["id"], each["retired"]) for name, each in sensors(cluster).items()] == [
         ("north/old", 0, False), ("south/meter", 1, True), ("north/relay", 2, False)]
     assert raw_picture(cluster, stamp) == before
-    old = cluster.json("at", stamp, "--sensors", "north/old", "--json")["records"]
+    old = cluster.json("at", stamp, "--sensors", "north/relay", "--json")["records"]
     assert old[0]["values"]["count"] == 2**62 + 1
 
 

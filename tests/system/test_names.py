@@ -117,4 +117,5 @@ def test_a_sensor_of_a_finished_archive_can_be_renamed(cluster: Cluster) -> None
     store = ff.connect(cluster.file)
     assert names(store, at, dataset="event", sensors="*") == ["a"]
     cluster.run("sensors", "a", "--dataset", "event", "--rename", "b")
-    assert names(store, at, dataset="event", sensors="*") == ["b"]
+    assert names(store, at, dataset="event", sensors="*") == ["a"]
+    assert names(store, at, dataset="event", sensors="*", current_names=True) == ["b"]

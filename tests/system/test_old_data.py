@@ -30,6 +30,13 @@ def old(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
         cluster.close()
 
 
+def without_units(text: bytes) -> bytes:
+    """CSV has since gained columns of units, after all the others."""
+    lines = text.splitlines()
+    added = lines[0].count(b",units.")
+    return b"".join(line.rsplit(b",", added)[0] + b"\n" for line in lines)
+
+
 def test_every_replica_gives_the_same_bytes_as_it_did(old: Cluster) -> None:
     old("dataset", "finish", "open")
     answers = json.loads((old.dir / "answers.json").read_text())
@@ -37,6 +44,7 @@ def test_every_replica_gives_the_same_bytes_as_it_did(old: Cluster) -> None:
     for answer in answers:
         for replica in range(3):
             output = old(*answer["read"], "--replica", replica, "--wait", "60s", text=False).stdout
+            output = without_units(output) if "csv" in answer["read"] else output
             assert hashlib.sha256(output).hexdigest() == answer["sha256"], (answer, replica)
 
 

@@ -178,6 +178,9 @@ def test_recover_says_what_it_risks_and_acts_only_when_told(cluster: Cluster) ->
     done = cluster.run("recover", "--trust-disks", "--json")
     assert "may be lost" in done.stderr
     assert json.loads(done.stdout)["recovered"] == ["directory", 0, 1]
+    audited = cluster.json("audit", "--json")["changes"]
+    assert {each["subject"] for each in audited if each["what"] == "recovery"} == {
+        "the directory", "group 0", "group 1"}
     assert raw_picture(cluster, stamp) == before
     cluster.run("at", "now", *LONG)
 

@@ -46,7 +46,7 @@ def test_pages_give_the_bytes_that_the_commands_give(site: Site) -> None:
     assert sorted(each["sensor"] for each in chosen["records"]) == ["north/relay 7", "south/meter"]
     assert json.loads(site.get("status")).keys() == site.cluster.json("status", "--json").keys()
     site.cluster.run("sensors", "south/meter", "--rename", "renamed")
-    eventually(lambda: b'"renamed"' in site.get("at", t=end))
+    eventually(lambda: b'"renamed"' in site.get("at", t=end, current_names=1))
     assert site.request("/healthz") == (200, b"ok\n")
     assert b"freezeframe_http_requests_total" in site.request("/metrics")[1]
 

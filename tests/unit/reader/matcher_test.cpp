@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/fail.h"
 #include "fake_cluster.h"
 
 namespace freezeframe::reads {
@@ -21,7 +22,7 @@ class Matching : public testing::Test {
   void list(const std::string& name, std::uint32_t group) {
     auto newer = std::make_shared<Dataset>(*dataset);
     const auto id = static_cast<SensorId>(newer->sensors.size());
-    newer->sensors.push_back({.id = id, .name = name});
+    newer->sensors.push_back({.id = id, .name = name, .schema = std::make_shared<Schema>()});
     newer->names.add(newer->sensors, id);
     dataset = newer;
     cluster.reader().gatherer().update([&](Placement& known) { known.place(id, GroupId{group}); });
@@ -34,12 +35,14 @@ class Matching : public testing::Test {
   }
 
   void match(const std::string& glob) {
-    matcher.match({{glob}}, soon, cluster.within(1s), [&](auto ids) { result = std::move(ids); });
+    matcher.match({.filter{{glob}}}, soon, cluster.within(1s), [&](Result<ChoicePtr> choice) {
+      result = choice ? Result<Selection>((*choice)->sensors) : fail(choice.error());
+    });
     cluster.run(100ms);
   }
 
   std::optional<Result<Selection>> result;
-  Matcher::DatasetPtr dataset = std::make_shared<Dataset>();
+  DatasetPtr dataset = std::make_shared<Dataset>();
   FakeCluster cluster{2};
   Matcher matcher{cluster.reader().gatherer(), [this] { return dataset; }};
 };

@@ -1,0 +1,137 @@
+#include "directory/audit.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace freezeframe::directory {
+namespace {
+
+std::string text_of(const std::vector<Tag>& tags) {
+  std::string text;
+  for (const auto& [key, value] : tags) {
+    text += fmt::format("{}{}={}", text.empty() ? "" : " ", key, value);
+  }
+  return text;
+}
+
+std::string text_of(const Installation& installation) {
+  if (installation == Installation{}) return {};
+  return fmt::format("{}, {}, {} Hz", installation.station, installation.device,
+                     installation.nominal_hertz);
+}
+
+std::string text_of(double rate) { return rate == 0 ? "none" : fmt::format("{}", rate); }
+
+class Auditor {
+ public:
+  explicit Auditor(AuditWords show) : show_(show) {}
+
+  Result<> take(Entry entry) {
+    made_ = {entry.time, std::move(entry.author)};
+    for (const GroupId id : entry.recovered) {
+      const Group* group = catalog_.find(id);
+      made_.dataset = group != nullptr ? group->dataset : "";
+      made_.subject = id == directory_group ? "the directory" : fmt::format("group {}", raw(id));
+      add("recovery", "", "forced, by trusting its disks");
+    }
+    for (Edit& edit : entry.edits) {
+      if (const auto* put = std::get_if<PutDataset>(&edit)) note(put->head);
+      if (const auto* put = std::get_if<PutSensor>(&edit)) note(*put);
+      TRY(apply_entry({.edits{std::move(edit)}}, catalog_));
+    }
+    std::erase_if(unfixed_, [this](const Unfixed& each) {
+      AuditEvent& event = events_[each.event];
+      const Dataset* dataset = catalog_.find(event.dataset);
+      if (dataset != nullptr) event.in_force_after = dataset->label_changes[each.change].after;
+      return dataset == nullptr || event.in_force_after;
+    });
+    return {};
+  }
+
+  std::vector<AuditEvent> finish() { return std::move(events_); }
+
+ private:
+  struct Unfixed {
+    std::size_t event = 0;
+    std::size_t change = 0;  // Among its dataset's.
+  };
+
+  void add(std::string what, std::string before, std::string after) {
+    if (before == after) return;
+    AuditEvent& event = events_.emplace_back(made_);
+    event.what = std::move(what);
+    event.before = std::move(before);
+    event.after = std::move(after);
+  }
+
+  void note(const PutSensor& put) {
+    const Dataset* dataset = catalog_.find(put.dataset);
+    const Sensor* sensor = dataset != nullptr ? dataset->find(put.id) : nullptr;
+    if (sensor == nullptr) return;
+    made_.dataset = put.dataset;
+    made_.subject = sensor->name;
+    const std::size_t first = events_.size();
+    const auto state = [](bool retired) { return retired ? "retired" : "in service"; };
+    add("name", sensor->name, put.facts.name);
+    add("tags", text_of(sensor->tags), text_of(put.facts.tags));
+    add("rate", text_of(sensor->timing.rate), text_of(put.facts.timing.rate));
+    add("installation", text_of(sensor->installation), text_of(put.facts.installation));
+    add("service", state(sensor->retired), state(put.facts.retired));
+    for (std::size_t event = first; put.timing && event < events_.size(); ++event) {
+      unfixed_.push_back({event, dataset->label_changes.size()});
+    }
+  }
+
+  void note(const DatasetHead& head) {
+    made_.dataset = head.name;
+    made_.subject.clear();
+    const auto retention = [this](const DatasetHead& each) {
+      return each.retention ? show_.duration(*each.retention) : "forever";
+    };
+    const DatasetHead* old = catalog_.find(head.name);
+    if (old == nullptr) {
+      add("dataset", "", "created");
+      if (head.retention) add("retention", "", retention(head));
+      return;
+    }
+    if (head.state == Dataset::State::dropped) return add("dataset", "", "dropped");
+    if (head.state == Dataset::State::finishing && old->state != head.state) {
+      add("dataset", "", "finished");
+    }
+    add("retention", retention(*old), retention(head));
+    add("lateness", show_.duration(old->lateness), show_.duration(head.lateness));
+    add("max_skew", show_.duration(old->max_skew), show_.duration(head.max_skew));
+    const auto frontier = [](bool majority) { return majority ? "majority" : "all"; };
+    add("frontier", frontier(old->majority_frontier), frontier(head.majority_frontier));
+    for (const EventHold& hold : old->holds) {
+      if (std::ranges::count(head.holds, hold.id, &EventHold::id) == 0) note(hold, false);
+    }
+    for (const EventHold& hold : head.holds) {
+      if (hold.id > old->holds_made) note(hold, true);
+    }
+  }
+
+  void note(const EventHold& hold, bool added) {
+    made_.subject = fmt::format("hold {}", hold.id);
+    const std::string text =
+        fmt::format("{} to {}: {}", show_.instant(hold.from), show_.instant(hold.to), hold.why);
+    add("hold", added ? "" : text, added ? text : "");
+  }
+
+  AuditWords show_;
+  Catalog catalog_;
+  AuditEvent made_;  // What the next events have in common.
+  std::vector<AuditEvent> events_;
+  std::vector<Unfixed> unfixed_;
+};
+
+}  // namespace
+
+Result<std::vector<AuditEvent>> audit_of(std::span<const SharedBytes> entries, AuditWords show) {
+  Auditor auditor(show);
+  for (const SharedBytes& entry : entries) TRY(auditor.take(TRY(deserialize<Entry>(entry.span()))));
+  return auditor.finish();
+}
+
+}  // namespace freezeframe::directory

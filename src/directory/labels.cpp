@@ -1,0 +1,96 @@
+#include "directory/labels.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+
+namespace freezeframe::directory {
+namespace {
+
+Labels labels_in(const SensorFacts& facts) {
+  return {facts.name,         facts.tags,    facts.timing.rate,
+          facts.installation, facts.retired, facts.pictured_until};
+}
+
+// Two groups fix their changes apart, and yet no name may pass to one sensor before it has left
+// another.
+Result<Instant> last_held(const Dataset& dataset, const std::string& name, SensorId taker) {
+  Instant until = beginning_of_time;
+  for (const LabelChange& change : dataset.label_changes) {
+    if (change.before.name != name || change.sensor == taker) continue;
+    if (!change.after) {
+      return fail(
+          ErrorCode::unavailable,
+          "sensor {} gives up the name '{}' only once group {} has heard of it; see `status`",
+          raw(change.sensor), name, raw(dataset.find(change.sensor)->home()));
+    }
+    until = std::max(until, *change.after);
+  }
+  return until;
+}
+
+bool is_known(const Dataset& dataset, const LabelChange& change, const LabelsKnown& known) {
+  return change.version <= known.version && dataset.find(change.sensor)->home() == known.group;
+}
+
+void fix(Dataset& dataset, LabelChange& change, Instant after) {
+  change.after = after;
+  dataset.labels_changed = std::max(dataset.labels_changed, after);
+}
+
+}  // namespace
+
+Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
+  std::optional<DatasetHead> head;
+  for (Edit& edit : edits) {
+    auto* put = std::get_if<PutSensor>(&edit);
+    if (put == nullptr) continue;
+    const Dataset& dataset = *catalog.find(put->dataset);
+    const Sensor& sensor = *dataset.find(put->id);
+    if (labels_in(facts_of(sensor)) == labels_in(put->facts)) continue;
+    if (!head) ++head.emplace(dataset).settings_version;
+    head->labels_versions.resize(head->groups.size());
+    const auto home = std::ranges::find(head->groups, sensor.home()) - head->groups.begin();
+    head->labels_versions[home] = head->settings_version;
+    // Nothing of an open archive has been read, so there a change applies from the start.
+    if (dataset.archive && dataset.state == Dataset::State::open) continue;
+    put->timing = {head->settings_version, now};
+    if (sensor.name != put->facts.name) {
+      put->timing->not_before = TRY(last_held(dataset, put->facts.name, sensor.id));
+    }
+  }
+  if (head) edits.emplace_back(PutDataset{std::move(*head)});
+  return {};
+}
+
+std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group,
+                               const ReplicaStatus& replica) {
+  const LabelsKnown known{group, replica.config->settings.labels_version, replica.config->bound,
+                          replica.clock};
+  const bool any = std::ranges::any_of(dataset.unfixed_changes, [&](std::size_t place) {
+    return is_known(dataset, dataset.label_changes[place], known);
+  });
+  return any ? std::optional<Edit>(PutDataset{dataset, known}) : std::nullopt;
+}
+
+void note_change(Dataset& dataset, SensorId sensor, const LabelTiming& timing) {
+  LabelChange& change =
+      dataset.label_changes.push_back({sensor, labels_in(facts_of(*dataset.find(sensor))),
+                                       timing.version, timing.asked_at, timing.not_before});
+  if (dataset.archive) return fix(dataset, change, end_of_time);
+  dataset.unfixed_changes.push_back(dataset.label_changes.size() - 1);
+}
+
+// The bound may lie well before the request. The change does not reach back so far, unless the
+// replica's clock says that the directory's is ahead.
+void note_fixed(Dataset& dataset, const LabelsKnown& known) {
+  std::erase_if(dataset.unfixed_changes, [&](std::size_t place) {
+    if (!is_known(dataset, dataset.label_changes[place], known)) return false;
+    LabelChange& change = dataset.label_changes.edit(place);
+    fix(dataset, change,
+        std::max({known.bound, change.not_before, std::min(change.asked_at, known.clock)}));
+    return true;
+  });
+}
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,24 @@
+// When a change to a sensor's name, tags or rate takes effect.
+//
+// Every read of a sensor asks its home group, which gives the version of the last change that it
+// has been told of. Once a config of that group has the version, every answer past its bound does
+// too. So the directory then fixes the change after that bound, and a reader that hears of a
+// version waits for a catalogue in which it is fixed. No answer that was given can change.
+#pragma once
+
+#include "directory/edit.h"
+#include "directory/health.h"
+
+namespace freezeframe::directory {
+
+// Marks those of `edits` that change labels, and adds the edit that tells their groups.
+Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now);
+
+// The edit that fixes the changes which this verified replica has been told of, if any wait.
+std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const ReplicaStatus& replica);
+
+// For applying those edits. The first comes before the sensor changes.
+void note_change(Dataset& dataset, SensorId sensor, const LabelTiming& timing);
+void note_fixed(Dataset& dataset, const LabelsKnown& known);
+
+}  // namespace freezeframe::directory

@@ -1,0 +1,152 @@
+#include "reader/choice.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "base/glob.h"
+
+namespace freezeframe::reads {
+namespace {
+
+constexpr std::size_t kept_max = 16;
+
+template <class Item>
+void keep(std::deque<Item>& items, Item item) {
+  if (items.size() == kept_max) items.pop_back();
+  items.push_front(std::move(item));
+}
+
+void keep_wanted_channels(Dataset& dataset, const std::vector<std::string>& globs,
+                          Chooser::Narrowed& narrowed) {
+  for (std::size_t id = 0; id < dataset.sensors.size(); ++id) {
+    std::shared_ptr<const Schema>& schema = dataset.sensors.edit(id).schema;
+    std::shared_ptr<const Schema>& narrow = narrowed[schema];
+    if (!narrow) {
+      std::vector<Channel> channels = schema->channels;
+      std::erase_if(channels, [&](const Channel& channel) { return !is_wanted(channel, globs); });
+      narrow = std::make_shared<const Schema>(Schema{channels, layout_of(channels)});
+    }
+    schema = narrow;
+  }
+}
+
+std::vector<PickedChannel> picks_of(const Schema& schema, const std::vector<std::string>& globs) {
+  std::vector<PickedChannel> picks;
+  for (std::uint32_t place = 0; place < schema.channels.size(); ++place) {
+    const Channel& channel = schema.channels[place];
+    if (is_wanted(channel, globs)) picks.push_back({place, channel.angle_unit()});
+  }
+  return picks;
+}
+
+Result<std::vector<SensorId>> sensors_in(const Dataset& dataset, const Dataset& latest,
+                                         const Wanted& wanted) {
+  if (wanted.ids) {
+    return std::vector(wanted.ids->begin(),
+                       std::ranges::lower_bound(*wanted.ids, SensorId(dataset.sensors.size())));
+  }
+  for (const std::string& glob : wanted.filter.globs) {
+    const Sensor* named = dataset.find(glob) == nullptr ? latest.find(glob) : nullptr;
+    if (named == nullptr || is_pattern(glob)) continue;
+    return fail(ErrorCode::not_found,
+                "no sensor was named '{}' at that instant; the one that is now was then '{}'. Use "
+                "that name, or --current-names",
+                glob, dataset.find(named->id)->name);
+  }
+  std::vector<SensorId> ids = dataset.select(wanted.filter);
+  if (!ids.empty() || wanted.filter.takes_all()) return ids;
+  if (!latest.select(wanted.filter).empty()) {
+    return fail(ErrorCode::not_found,
+                "no sensor of dataset {} matches by the names and tags of that instant, but some "
+                "do with --current-names",
+                dataset.name);
+  }
+  return fail(ErrorCode::not_found, "no sensor of dataset {} matches; `sensors` lists them",
+              dataset.name);
+}
+
+// Adds the sensors and the plan.
+Result<Choice> complete(Choice choice, const Dataset& latest, const Wanted& wanted) {
+  const DatasetPtr dataset = choice.dataset;
+  std::vector<std::string> unmatched = wanted.channels;
+  const Schema* last = nullptr;
+  bool has_any = false;
+  for (const std::vector<SensorId> ids = TRY(sensors_in(*dataset, latest, wanted));
+       const SensorId id : ids) {
+    const Schema* schema = dataset->find(id)->schema.get();
+    if (std::exchange(last, schema) != schema) {
+      ChannelRun run{id, picks_of(*schema, wanted.channels)};
+      has_any = wanted.channels.empty() || !run.picks.empty();
+      if (has_any) extend(choice.plan, std::move(run));
+      std::erase_if(unmatched,
+                    [&](const auto& glob) { return !picks_of(*schema, {glob}).empty(); });
+    }
+    if (has_any) choice.sensors.push_back(id);
+  }
+  if (unmatched.empty()) return choice;
+  return fail(ErrorCode::not_found,
+              "none of those sensors has a channel that matches '{}'; `sensors` lists them",
+              fmt::join(unmatched, "' or '"));
+}
+
+}  // namespace
+
+bool is_wanted(const Channel& channel, std::span<const std::string> globs) {
+  return globs.empty() || std::ranges::any_of(globs, [&](const std::string& glob) {
+           return glob == channel.name || glob_matches(glob, channel.name);
+         });
+}
+
+void extend(ChannelPlan& plan, ChannelRun run) {
+  if (plan.empty() || plan.back().picks != run.picks || plan.back().thresholds != run.thresholds) {
+    plan.push_back(std::move(run));
+  }
+}
+
+DatasetPtr Chooser::view(const DatasetPtr& latest, Instant at, bool current_names,
+                         const std::vector<std::string>& channels) {
+  if (current_names) at = Instant::max();
+  if (channels.empty() && (current_names || latest->has_labels_of(at))) return latest;
+  const std::lock_guard lock(mutex_);
+  for (const View& kept : views_) {
+    if (kept.latest == latest && kept.from < at && at <= kept.to && kept.channels == channels) {
+      return kept.dataset;
+    }
+  }
+  View made{latest, Instant::min(), Instant::max(), channels};
+  for (const LabelChange& change : latest->label_changes) {
+    const Instant after = change.after.value_or(end_of_time);
+    if (after < at) {
+      made.from = std::max(made.from, after);
+    } else {
+      made.to = std::min(made.to, after);
+    }
+  }
+  auto dataset = std::make_shared<Dataset>(latest->as_of(at));
+  if (!channels.empty()) {
+    // An earlier view's schemas are used again, so that its printers still know them.
+    const auto earlier = std::ranges::find(views_, channels, &View::channels);
+    if (earlier != views_.end()) made.narrowed = earlier->narrowed;
+    keep_wanted_channels(*dataset, channels, made.narrowed);
+  }
+  made.dataset = dataset;
+  keep(views_, std::move(made));
+  return dataset;
+}
+
+Result<ChoicePtr> Chooser::choose(const DatasetPtr& latest, Instant at, const Wanted& wanted) {
+  const DatasetPtr dataset = view(latest, at, wanted.current_names);
+  const DatasetPtr narrowed = view(latest, at, wanted.current_names, wanted.channels);
+  const std::lock_guard lock(mutex_);
+  for (const Chosen& kept : chosen_) {
+    if (kept.choice->dataset == dataset && kept.wanted == wanted) return kept.choice;
+  }
+  const auto choice =
+      std::make_shared<const Choice>(TRY(complete({dataset, narrowed}, *latest, wanted)));
+  keep(chosen_, {wanted, choice});
+  return choice;
+}
+
+}  // namespace freezeframe::reads

@@ -1,0 +1,69 @@
+// The sensors and channels that a read covers, by the catalogue as it was at the read's instant.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "wire/query.h"
+
+namespace freezeframe::reads {
+
+using DatasetPtr = std::shared_ptr<const Dataset>;
+
+// What a caller asked for, in the terms of ReadOptions.
+struct Wanted {
+  Selection ids;
+  SensorFilter filter;  // Unless there are `ids`.
+  std::vector<std::string> channels;
+  bool current_names = false;
+  bool operator==(const Wanted&) const = default;
+};
+
+struct Choice {
+  DatasetPtr dataset;             // Its sensors have all their channels.
+  DatasetPtr narrowed;            // Here they have only those that are wanted.
+  std::vector<SensorId> sensors;  // Sorted. Each has a channel that is wanted, if any are named.
+  ChannelPlan plan;               // Those channels, and which of them are angles.
+};
+using ChoicePtr = std::shared_ptr<const Choice>;
+
+// Whether the channel is among those that the globs name. With no glob, all are.
+bool is_wanted(const Channel& channel, std::span<const std::string> globs);
+
+// Adds a run for this sensor, unless the last one asks for the same.
+void extend(ChannelPlan& plan, ChannelRun run);
+
+// Keeps its latest results, since a watch asks for the same hundreds of times a second. Any thread
+// may call it.
+class Chooser {
+ public:
+  using Narrowed = std::map<std::shared_ptr<const Schema>, std::shared_ptr<const Schema>>;
+
+  // With the names of that instant, or the present ones, and with only the wanted channels. It is
+  // the same object for as long as none of that changes.
+  DatasetPtr view(const DatasetPtr& latest, Instant at, bool current_names,
+                  const std::vector<std::string>& channels = {});
+
+  // Fails with `not_found` if nothing matches.
+  Result<ChoicePtr> choose(const DatasetPtr& latest, Instant at, const Wanted& wanted);
+
+ private:
+  struct View {
+    DatasetPtr latest;
+    Instant from;  // It is right for the instants in (from, to].
+    Instant to;
+    std::vector<std::string> channels;
+    DatasetPtr dataset;
+    Narrowed narrowed;
+  };
+  struct Chosen {
+    Wanted wanted;
+    ChoicePtr choice;
+  };
+
+  std::mutex mutex_;
+  std::deque<View> views_;
+  std::deque<Chosen> chosen_;
+};
+
+}  // namespace freezeframe::reads

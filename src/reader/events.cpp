@@ -1,0 +1,185 @@
+#include "reader/events.h"
+
+#include <boost/algorithm/string/trim.hpp>
+#include <charconv>
+#include <cmath>
+
+#include "base/fail.h"
+
+namespace freezeframe::reads {
+namespace {
+
+using Comparison = Threshold::Comparison;
+
+// The search for a last good value goes back this far at first, and then so many times further.
+constexpr Duration first_look = std::chrono::milliseconds(100);
+constexpr int look_growth = 16;
+
+// A float32 that prints as 59.9 is not above 59.9.
+double limit_for(ChannelType type, double limit) {
+  const bool fits = std::abs(limit) <= std::numeric_limits<float>::max();
+  return type == ChannelType::float32 && fits ? static_cast<float>(limit) : limit;
+}
+
+}  // namespace
+
+Result<Condition> parse_condition(const std::string& text) {
+  const auto refuse = [&](std::string_view why) {
+    return fail(ErrorCode::usage,
+                "the condition '{}' {}; write it as 'CHANNEL < NUMBER', with <, >, <= or >=", text,
+                why);
+  };
+  const std::size_t sign = text.find_last_of("<>");
+  if (sign == std::string::npos) return refuse("has no comparison");
+  const bool or_equal = text.compare(sign + 1, 1, "=") == 0;
+  Condition condition{text, boost::trim_copy(text.substr(0, sign))};
+  if (condition.channel.empty()) return refuse("names no channel");
+  if (text[sign] == '<') {
+    condition.comparison = or_equal ? Comparison::at_most : Comparison::below;
+  } else {
+    condition.comparison = or_equal ? Comparison::at_least : Comparison::above;
+  }
+  const std::string number = boost::trim_copy(text.substr(sign + (or_equal ? 2 : 1)));
+  const char* last = number.data() + number.size();
+  const auto [end, error] =
+      std::from_chars(number.data() + (number.starts_with('+') ? 1 : 0), last, condition.limit);
+  if (error != std::errc() || end != last || !std::isfinite(condition.limit)) {
+    return refuse("does not end in a number");
+  }
+  return condition;
+}
+
+Result<EventFinder> EventFinder::of(const Choice& choice, std::vector<Condition> conditions,
+                                    const std::vector<std::string>& channels) {
+  EventFinder finder;
+  finder.dataset_ = choice.dataset;
+  finder.conditions_ = std::move(conditions);
+  std::vector<bool> used(finder.conditions_.size());
+  for (const SensorId id : choice.sensors) {
+    const Schema& schema = *choice.dataset->find(id)->schema;
+    const auto [entry, fresh] = finder.watches_.try_emplace(&schema);
+    Watch& watch = entry->second;
+    if (fresh) watch = finder.watch_for(schema, channels);
+    if (watch.thresholds.empty()) continue;
+    for (const std::size_t condition : watch.conditions) used[condition] = true;
+    finder.sensors_.push_back(id);
+    finder.tracks_.emplace(id, Track{&watch, ThresholdStates(watch.thresholds)});
+  }
+  for (std::size_t i = 0; i < used.size(); ++i) {
+    if (used[i]) continue;
+    return fail(ErrorCode::not_found,
+                "the condition '{}' fits none of those sensors: no channel of numbers matches "
+                "'{}'; `sensors` lists them",
+                finder.conditions_[i].text, finder.conditions_[i].channel);
+  }
+  return finder;
+}
+
+EventFinder::Watch EventFinder::watch_for(const Schema& schema,
+                                          const std::vector<std::string>& channels) const {
+  Watch watch;
+  std::uint32_t offset = 0;
+  for (std::uint32_t place = 0; place < schema.channels.size();
+       offset += schema.layout[place++].size) {
+    const Channel& channel = schema.channels[place];
+    const ChannelType type = channel.field.type;
+    if (is_bytes(type) || !is_wanted(channel, channels)) continue;
+    if (conditions_.empty() && type == ChannelType::boolean) {
+      watch.thresholds.push_back({place, offset});
+    }
+    for (std::size_t i = 0; i < conditions_.size(); ++i) {
+      const Condition& condition = conditions_[i];
+      if (!is_wanted(channel, {&condition.channel, 1})) continue;
+      watch.thresholds.push_back(
+          {place, offset, type, condition.comparison, limit_for(type, condition.limit)});
+      watch.conditions.push_back(i);
+    }
+  }
+  return watch;
+}
+
+RangeQuery EventFinder::query(Instant from, Instant to) const {
+  RangeQuery query{from, to, sensors_};
+  for (const SensorId id : sensors_) {
+    extend(query.channels, {.first = id, .thresholds = tracks_.at(id).watch->thresholds});
+  }
+  return query;
+}
+
+Result<EventFinder::Track*> EventFinder::track_of(const Records& records, std::size_t row) {
+  const SensorId id = records.sensor[row];
+  const auto found = tracks_.find(id);
+  if (found != tracks_.end() && *records[row].layout == dataset_->find(id)->schema->layout) {
+    return &found->second;
+  }
+  return fail(ErrorCode::unavailable, "the catalogue does not have sensor {} as it is stored",
+              raw(id));
+}
+
+Result<> EventFinder::start(const Records& picture, Instant from, const ReadRange& read) {
+  std::vector<SensorId> unknown;
+  for (std::size_t row = 0; row < picture.size(); ++row) {
+    ThresholdStates& states = TRY(track_of(picture, row))->states;
+    states.take(picture, row, [](auto...) {});
+    if (!states.all_known()) unknown.push_back(picture.sensor[row]);
+  }
+  for (Duration look = first_look; !unknown.empty() && from > beginning_of_time;) {
+    const Instant earlier = from > beginning_of_time + look ? from - look : beginning_of_time;
+    const Result<> looked = look_back(unknown, earlier, std::exchange(from, earlier), read);
+    if (!looked) return looked.error().code == ErrorCode::expired ? Result<>() : looked;
+    look = std::min(look, end_of_time.time_since_epoch() / look_growth) * look_growth;
+  }
+  return {};
+}
+
+// Asks only about the thresholds that are not known, since another may change all the time.
+Result<> EventFinder::look_back(std::vector<SensorId>& unknown, Instant from, Instant to,
+                                const ReadRange& read) {
+  RangeQuery query{from, to, unknown};
+  std::unordered_map<SensorId, ThresholdStates> earlier;
+  for (const SensorId id : unknown) {
+    const Track& track = tracks_.at(id);
+    extend(query.channels, {.first = id, .thresholds = track.states.unknown()});
+    earlier.try_emplace(id, track.watch->thresholds);
+  }
+  TRY(read(std::move(query), [&](const Records& records) -> Result<> {
+    for (std::size_t row = 0; row < records.size(); ++row) {
+      const auto found = earlier.find(records.sensor[row]);
+      if (found != earlier.end()) found->second.take(records, row, [](auto...) {});
+    }
+    return {};
+  }));
+  std::erase_if(unknown, [&](SensorId id) {
+    ThresholdStates& states = tracks_.at(id).states;
+    states.fill_from(earlier.at(id));
+    return states.all_known();
+  });
+  return {};
+}
+
+Result<std::span<const Event>> EventFinder::take(const Records& records) {
+  events_.clear();
+  for (std::size_t row = 0; row < records.size(); ++row) {
+    Track& track = *TRY(track_of(records, row));
+    const Sensor& sensor = *dataset_->find(records.sensor[row]);
+    track.states.take(
+        records, row, [&](std::size_t index, std::optional<bool> before, double value) {
+          const Threshold& threshold = track.watch->thresholds[index];
+          const bool begins = threshold.is_met_by(value);
+          // A boolean's first value is no change, unless its sensor reports only when something
+          // happens.
+          const bool first_counts = begins && (!conditions_.empty() || sensor.timing.rate == 0);
+          if (!before && !first_counts) return;
+          const Channel& channel = sensor.schema->channels[threshold.channel];
+          events_.push_back({&sensor, &channel,
+                             conditions_.empty() ? std::string_view()
+                                                 : conditions_[track.watch->conditions[index]].text,
+                             begins, records.stamp[row], records.time[row], records.flags[row],
+                             value,
+                             records.values_of(row).subspan(threshold.offset, channel.field.size)});
+        });
+  }
+  return events_;
+}
+
+}  // namespace freezeframe::reads
