@@ -31,6 +31,8 @@ std::uint64_t total_of(const Loads& loads) {
   return total;
 }
 
+bool is_steady(std::uint64_t load) { return load > 1; }
+
 GroupId lightest_of(const Loads& loads) {
   return std::ranges::min_element(loads, {}, &Loads::value_type::second)->first;
 }
@@ -41,6 +43,26 @@ std::uint64_t fill_level(const Loads& loads, std::uint64_t total, double dataset
   if (dataset_rate < 1) return loads.at(lightest_of(loads)) + group_load_default;
   total = std::max(total, static_cast<std::uint64_t>(dataset_rate));
   return (total + loads.size() - 1) / loads.size();
+}
+
+// A group in which nothing reports steadily cannot seal early, so every picture waits out the whole
+// lateness there. While that is long and the dataset is light, each such group is given a share.
+// A heavy dataset is still filling its groups, and spreading it would only multiply the streams.
+std::vector<GroupId> groups_to_start(const Dataset& dataset, const Loads& filled,
+                                     std::span<const std::uint64_t> loads, std::uint64_t total) {
+  const auto steady = static_cast<std::size_t>(std::ranges::count_if(loads, is_steady));
+  if (steady == 0 || dataset.lateness <= DatasetHead().lateness || total >= group_load_default) {
+    return {};
+  }
+  Loads idle = filled;
+  for (const Sensor& sensor : dataset.sensors) {
+    if (!sensor.retired && is_steady(sensor.timing.load())) idle.erase(sensor.group);
+  }
+  std::vector<GroupId> groups;  // One for each sensor.
+  for (const auto& [group, load] : idle) {
+    groups.insert(groups.end(), std::max(steady / filled.size(), 1UL), group);
+  }
+  return groups;
 }
 
 ReplicaCounts count_replicas(const Catalog& catalog) {
@@ -80,6 +102,9 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
                                    const std::vector<GroupId>& beside) {
   Loads filled = loads_of(catalog, dataset);
   const std::uint64_t total = std::accumulate(loads.begin(), loads.end(), total_of(filled));
+  const std::vector<GroupId> to_start =
+      dataset_rate < 1 ? groups_to_start(dataset, filled, loads, total) : std::vector<GroupId>();
+  std::size_t started = 0;
   std::uint64_t level = 0;
   std::vector<GroupId> placed;
   placed.reserve(loads.size());
@@ -88,7 +113,9 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
       const auto found = filled.find(group);
       return found != filled.end() && found->second + (load + 1) / 2 <= level;
     };
-    if (!placed.empty() && has_room(placed.back())) {
+    if (is_steady(load) && started < to_start.size()) {
+      placed.push_back(to_start[started++]);
+    } else if (!placed.empty() && has_room(placed.back())) {
       placed.push_back(placed.back());
     } else {
       level = fill_level(filled, total, dataset_rate);

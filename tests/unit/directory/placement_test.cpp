@@ -81,6 +81,31 @@ TEST(Placement, AWritersLaterSensorsJoinItsGroupAndAnothersDoNot) {
   EXPECT_EQ(rig.live().find("b-0")->group, GroupId{1});
 }
 
+TEST(Placement, NoGroupIsLeftToWaitOutALongLateness) {
+  using namespace std::chrono_literals;
+  CatalogRig at_once(4, 0);
+  ASSERT_TRUE(at_once.change(RaiseLateness{"live", 190ms}));
+  ASSERT_TRUE(at_once.change(RegisterSensors{"live", make_specs("script", 30, 0)}));
+  ASSERT_TRUE(at_once.change(RegisterSensors{"live", make_specs("pmu", 200, 60)}));
+  EXPECT_EQ(spread_of(at_once.live()).runs, 1U + 4);
+  EXPECT_LT(spread_of(at_once.live()).heaviest, 1.01);
+
+  CatalogRig singly(3, 0);
+  ASSERT_TRUE(singly.change(RaiseLateness{"live", 190ms}));
+  std::vector<GroupId> placed{GroupId{0}};
+  for (const SensorSpec& spec : make_specs("pmu", 5, 60)) {
+    ASSERT_TRUE(singly.change(RegisterSensors{"live", {spec}, 0, {placed.back()}}));
+    placed.push_back(singly.live().sensors.back().group);
+  }
+  EXPECT_THAT(placed,
+              ElementsAre(GroupId{0}, GroupId{0}, GroupId{1}, GroupId{2}, GroupId{2}, GroupId{2}));
+
+  CatalogRig heavy(100, 0);
+  ASSERT_TRUE(heavy.change(RaiseLateness{"live", 26ms}));
+  ASSERT_TRUE(heavy.change(RegisterSensors{"live", make_specs("g", 2000, 1000)}));
+  EXPECT_EQ(spread_of(heavy.live()).streams, 5U);
+}
+
 TEST(Placement, RostersSpanRacksHoweverTheNodesAreNumbered) {
   Catalog catalog;
   std::set<NodeId> nodes;
