@@ -27,6 +27,7 @@ struct LateRef {
   bool shown = false;        // Its entries are those that the view with late records shows.
   std::uint64_t weight = 0;  // About how many there are.
   std::uint64_t sieve = 0;   // Stands for the spans that were kept when its expired ones went.
+  bool carried = false;      // Its entries have expired, but pictures at the horizon show them.
 
   TimeSpan times() const { return file.rejected; }
 };

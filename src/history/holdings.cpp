@@ -160,15 +160,15 @@ void Holdings::follow_delivery() {
 
 Sources Holdings::sources_for_keys(TimeSpan span) {
   Sources sources = sources_of({});
-  sources.rejected = rejections_in(span);
+  sources.rejected = rejections();
   sources.saved = sections_.saved(index, span, sources.batches);
   return sources;
 }
 
-SectionList Holdings::rejections_in(TimeSpan span) {
+SectionList Holdings::rejections() {
   index.deliver_through(below_frontier(), below_late_frontier());
   follow_delivery();
-  return sections_.rejected(span);
+  return sections_.rejected();
 }
 
 // A batch that is not known here to be delivered may have been acked all the same.
@@ -177,7 +177,8 @@ Instant Holdings::last_logged(Instant through) {
   for (const LateRef& file : base->late.files) {
     if (file.shown && file.times().least <= through) last = std::max(last, file.logged.greatest);
   }
-  for (const auto& section : rejections_in({Instant::min(), through})) {
+  for (const auto& section : rejections()) {
+    if (section->times().least > through) continue;
     for (const Section::Member& member : boost::adaptors::reverse(section->members())) {
       if (member.times.least > through) continue;
       last = std::max(last, member.logged);

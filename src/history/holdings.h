@@ -66,9 +66,9 @@ class Holdings {
   Sources sources_at(Instant at) const;
   Sources sources_of(std::vector<BatchRef> batches) const;
 
-  // For the keys of records in this span, and for entries of the late log in it.
+  // For the keys of records in this span, and for the late log.
   Sources sources_for_keys(TimeSpan span);
-  SectionList rejections_in(TimeSpan span);
+  SectionList rejections();
 
   // At least the logging stamp of every entry held that has a base time up to `through`.
   Instant last_logged(Instant through);

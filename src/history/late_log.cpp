@@ -26,6 +26,29 @@ Result<> take_wanted(const LateEntries& entries, const LateLog::Scan& scan,
   return rows.empty() ? Result<>() : take(entries, rows);
 }
 
+// The latest by `at` of each of these sensors that the view would show, but for known repeats.
+Records latest_in(const BatchContent& content, Instant at, const std::vector<SensorId>& sensors,
+                  const std::set<RangePosition>& repeats) {
+  constexpr std::uint32_t none = UINT32_MAX;
+  const Records& rejected = content.rejected;
+  std::vector<std::uint32_t> rows(sensors.size(), none);
+  for (auto row = static_cast<std::uint32_t>(rejected.size()); row-- > 0;) {
+    const Instant time = rejected.stamp[row];
+    if (time > at) continue;
+    const std::size_t place = place_of(sensors, rejected.sensor[row], 0);
+    if (place == sensors.size() || sensors[place] != rejected.sensor[row]) continue;
+    std::uint32_t& best = rows[place];
+    if (best != none && (time < rejected.stamp[best] || rejected.rank(row) < rejected.rank(best)))
+      continue;
+    if (is_shown(content.reasons[row], time) && !repeats.contains(position_of(rejected, row)))
+      best = row;
+  }
+  std::erase(rows, none);
+  Records latest;
+  latest.append(rejected, rows);
+  return latest;
+}
+
 }  // namespace
 
 struct LateLog::Firsts {
@@ -309,17 +332,7 @@ Result<> LateLog::offer_section(const Section& section, const Selection& sensors
         continue;
       }
       const BatchContent& content = *TRY(section.read(member, reader_));
-      const Records& rejected = content.rejected;
-      std::vector<std::uint32_t> rows;
-      for (std::uint32_t row = 0; row < rejected.size(); ++row) {
-        if (is_shown(content.reasons[row], rejected.stamp[row]) &&
-            (repeats.empty() || !repeats.contains(position_of(rejected, row)))) {
-          rows.push_back(row);
-        }
-      }
-      Records some;
-      if (rows.size() < rejected.size()) some.append(rejected, rows);
-      best.offer(rows.size() < rejected.size() ? some : rejected, contest.at, sensors);
+      best.offer(latest_in(content, contest.at, *sensors, repeats), contest.at);
     }
 
     // A first entry may differ from its repeat in its values too, so it is what gets offered.

@@ -118,14 +118,13 @@ Result<> LateWriter::take_file(std::size_t place, LateEntries& into) {
 
 // A trickle would make a tiny file at each step. So the newest files are taken in while they are no
 // more than twice as large, and each entry is rewritten only a few times. What has outlived its
-// logging stamp is kept apart, and all of that which is small is taken in, since one entry there
-// may put an end to another.
+// logging stamp is there for a hold, and is kept apart.
 Result<> LateWriter::store(LateEntries entries, bool shown) {
   const bool old = std::ranges::max(entries.logged) <= next_.horizon;
   std::uint64_t weight = entries.size();
   for (std::size_t place = next_.late.files.size(); place-- > 0;) {
     const LateRef& file = next_.late.files[place];
-    if (file.shown != shown || (file.sieve != 0) != old) continue;
+    if (file.shown != shown || file.carried || (file.sieve != 0) != old) continue;
     const bool small = file.file.size < file_values_max / 4 &&
                        (old ? file.weight <= shape_.late_file_weight / 16
                             : file.weight <= 2 * weight + shape_.late_file_weight / 64 &&
@@ -135,14 +134,27 @@ Result<> LateWriter::store(LateEntries entries, bool shown) {
     weight += file.weight;
     TRY(take_file(place, entries));
   }
-  if (const auto order = range_order(entries.records); !std::ranges::is_sorted(order)) {
-    entries = entries.only(order);
-  }
-  drop_expired(entries);
-  if (entries.empty()) return {};
+  sort_and_thin(entries);
+  return write(entries, false);
+}
 
-  LateRef ref = TRY(write_late_file(sources_.tree.folder(), shape_, entries));
+// They are always merged, since each puts an end to the one that was carried before it.
+Result<> LateWriter::store_carried() {
+  if (carried_.empty()) return {};
+  LateEntries entries = std::exchange(carried_, {});
+  for (std::size_t place = next_.late.files.size(); place-- > 0;) {
+    if (next_.late.files[place].carried) TRY(take_file(place, entries));
+  }
+  sort_and_thin(entries);
+  TRY(write(entries, false));  // Those that a new hold needs.
+  return write(std::exchange(carried_, {}), true);
+}
+
+Result<> LateWriter::write(const LateEntries& sorted, bool carried) {
+  if (sorted.empty()) return {};
+  LateRef ref = TRY(write_late_file(sources_.tree.folder(), shape_, sorted));
   ref.sieve = sieve_for(ref, next_);
+  ref.carried = carried;
   const auto details = TRY(LateFile(sources_.tree, ref, sources_.caches->late).details());
   for (const Outline::Times& times : details->outline.times) cover(next_.late.times, times);
   next_.late.files.push_back(ref);
@@ -152,29 +164,35 @@ Result<> LateWriter::store(LateEntries entries, bool shown) {
 // A picture in a kept span may show an entry from before the span, at a revision from the span's
 // start on. So such an entry stays unless a later one of its sensor is in every revision that it
 // is.
-void LateWriter::drop_expired(LateEntries& sorted) const {
-  if (std::ranges::min(sorted.logged) > next_.horizon) return;
-  boost::unordered_flat_map<std::pair<SensorId, const Hold*>, Instant> first_revisions;
-  const auto is_carried = [&](std::size_t row) {
-    const Hold& span =
-        *std::ranges::lower_bound(next_.kept, sorted.records.stamp[row], {}, &Hold::from);
-    const Instant revision = std::max(sorted.logged[row], span.from);
-    Instant& least =
-        first_revisions.try_emplace({sorted.records.sensor[row], &span}, end_of_time).first->second;
-    return revision < std::exchange(least, std::min(least, revision));
-  };
-  std::vector<std::uint32_t> kept;
-  std::vector<std::uint32_t> expired;
-  for (auto row = static_cast<std::uint32_t>(sorted.size()); row-- > 0;) {
-    const bool stays =
-        next_.keeps_entry(sorted.logged[row], sorted.records.stamp[row], sorted.shows(row)) ||
-        (sorted.shows(row) && is_carried(row));
-    (stays ? kept : expired).push_back(row);
+void LateWriter::sort_and_thin(LateEntries& entries) {
+  if (const auto order = range_order(entries.records); !std::ranges::is_sorted(order)) {
+    entries = entries.only(order);
   }
-  if (expired.empty()) return;
-  on_expired_(sorted.only(expired));
+  if (std::ranges::min(entries.logged) > next_.horizon) return;
+  std::vector<std::uint32_t> kept;
+  std::vector<std::uint32_t> carried;
+  std::vector<std::uint32_t> expired;
+  boost::unordered_flat_map<std::pair<SensorId, const Hold*>, Instant> first_revisions;
+  const auto fate_of = [&](std::size_t row) -> std::vector<std::uint32_t>& {
+    const Instant time = entries.records.stamp[row];
+    if (next_.keeps_entry(entries.logged[row], time, entries.shows(row))) return kept;
+    if (!entries.shows(row)) return expired;
+    const Hold& span = *std::ranges::lower_bound(next_.kept, time, {}, &Hold::from);
+    const Instant revision = std::max(entries.logged[row], span.from);
+    const std::pair place(entries.records.sensor[row], &span);
+    Instant& least = first_revisions.try_emplace(place, end_of_time).first->second;
+    if (revision >= least) return expired;
+    least = revision;
+    return &span == &next_.kept.back() ? carried : kept;
+  };
+  for (auto row = static_cast<std::uint32_t>(entries.size()); row-- > 0;) {
+    fate_of(row).push_back(row);
+  }
+  if (!expired.empty()) on_expired_(entries.only(expired));
+  std::ranges::reverse(carried);
+  carried_.append(entries, carried);
   std::ranges::reverse(kept);
-  sorted = sorted.only(kept);
+  if (kept.size() < entries.size()) entries = entries.only(kept);
 }
 
 Result<> LateWriter::sift() {
@@ -182,7 +200,7 @@ Result<> LateWriter::sift() {
   for (;;) {
     const auto due =
         std::ranges::find_if(files, [&](const LateRef& file) { return is_due(file, next_); });
-    if (due == files.end()) return {};
+    if (due == files.end()) return store_carried();
     RARE_PATH("late: a file is sifted");
     const bool shown = due->shown;
     LateEntries entries;

@@ -24,7 +24,7 @@ class LateWriter {
   // Adds those of the next few blocks that were written before the group had revisions.
   Result<> add_from_blocks();
 
-  // Rewrites or drops the files whose entries may have expired.
+  // Rewrites or drops the files whose entries may have expired. Call it last.
   Result<> sift();
 
   // Files that `next` no longer lists, some of which no base ever did.
@@ -35,13 +35,16 @@ class LateWriter {
   Result<> drop_repeats(LateEntries& entries);
   Result<> store(LateEntries entries, bool shown);
   Result<> take_file(std::size_t place, LateEntries& into);
-  void drop_expired(LateEntries& sorted) const;
+  Result<> store_carried();
+  Result<> write(const LateEntries& sorted, bool carried);
+  void sort_and_thin(LateEntries& entries);
 
   const HistoryShape& shape_;
   Sources& sources_;
   Base& next_;
   const OnExpired on_expired_;
   std::vector<FileRef> dropped_;
+  LateEntries carried_;
 };
 
 }  // namespace freezeframe::storage

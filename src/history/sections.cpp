@@ -32,11 +32,6 @@ void drop_through(std::uint64_t count, bool rejected, SectionList& sections) {
       std::make_shared<const Section>(sections.front()->stream(), rejected, std::move(rest));
 }
 
-void add_overlapping(const SectionList& sections, TimeSpan span, SectionList& found) {
-  std::ranges::copy_if(sections, std::back_inserter(found),
-                       [&](const auto& section) { return overlap(section->times(), span); });
-}
-
 }  // namespace
 
 Section::Section(StreamId stream, bool rejected, std::vector<Member> members)
@@ -127,7 +122,8 @@ SectionList Sections::saved(const BatchIndex& index, TimeSpan span,
                             std::vector<BatchRef>& newest) const {
   SectionList found;
   for (const auto& [stream, own] : streams_) {
-    add_overlapping(own.saved, span, found);
+    std::ranges::copy_if(own.saved, std::back_inserter(found),
+                         [&](const auto& section) { return overlap(section->times(), span); });
     std::ranges::copy_if(
         delivered_after(index[stream], own.saved_through), std::back_inserter(newest),
         [&](const BatchRef& batch) { return batch.saved > 0 && overlap(batch.stamps, span); });
@@ -135,13 +131,13 @@ SectionList Sections::saved(const BatchIndex& index, TimeSpan span,
   return found;
 }
 
-SectionList Sections::rejected(TimeSpan span) {
+SectionList Sections::rejected() {
   SectionList found;
   for (auto& [stream, own] : streams_) {
-    add_overlapping(own.rejected, span, found);
+    found.insert(found.end(), own.rejected.begin(), own.rejected.end());
     if (own.open.empty()) continue;
     if (!own.of_open) own.of_open = std::make_shared<const Section>(stream, true, own.open);
-    add_overlapping({own.of_open}, span, found);
+    found.push_back(own.of_open);
   }
   return found;
 }

@@ -53,8 +53,9 @@ class Sections {
   // memory still, are in none yet, and are added to `newest`.
   SectionList saved(const BatchIndex& index, TimeSpan span, std::vector<BatchRef>& newest) const;
 
-  // The same for every rejected record.
-  SectionList rejected(TimeSpan span);
+  // Those with rejected records, of any time: the first entry of a key may lie outside a span that
+  // has its repeat.
+  SectionList rejected();
 
  private:
   struct OfStream {

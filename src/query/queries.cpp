@@ -211,8 +211,7 @@ Result<Sources> Queries::gather(const LateQuery& query) const {
 
 Result<> Queries::add_late_log(const Query& query, Sources& sources) {
   const Revision revision = revision_of(query);
-  const auto* late = std::get_if<LateQuery>(&query);
-  if (!revision && late == nullptr) return {};
+  if (!revision && !std::holds_alternative<LateQuery>(query)) return {};
   const Base& base = *holdings_.base;
   if (revision && base.late.through < base.at()) {
     return fail(ErrorCode::overloaded, "it is indexing its late log after an upgrade");
@@ -225,8 +224,7 @@ Result<> Queries::add_late_log(const Query& query, Sources& sources) {
                   revision->time_since_epoch().count(), span.from.time_since_epoch().count());
     }
   }
-  sources.rejected = holdings_.rejections_in(
-      {Instant::min(), late != nullptr ? late->range.to : instant_needed(query)});
+  sources.rejected = holdings_.rejections();
   return {};
 }
 

@@ -1,0 +1,453 @@
+// The late log and its revisions, under random traffic, against a model that forgets nothing.
+#include <map>
+#include <random>
+#include <set>
+
+#include "unit/history/rig.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::storage {
+namespace {
+
+constexpr Instant start{Duration{1'800'000'000'000'000'000}};
+constexpr std::uint32_t sensors = 6;
+constexpr StreamId main_stream{1};
+
+struct Entry {
+  RangePosition position;
+  std::int64_t value = 0;
+  std::uint32_t flags = 0;
+  Verdict reason = Verdict::saved;
+  bool operator==(const Entry&) const = default;
+
+  friend std::ostream& operator<<(std::ostream& out, const Entry& entry) {
+    const auto& [stamp, key] = entry.position;
+    return out << raw(key.sensor) << '/' << key.seq << '@' << (stamp.instant - start).count() << '='
+               << entry.value << ' ' << name_of(entry.reason);
+  }
+};
+using Entries = std::vector<Entry>;
+
+Entries entries_of(const SharedBytes& table, std::span<const Verdict> reasons = {}) {
+  Records records;
+  EXPECT_TRUE(decode_records(table.span(), records));
+  Entries entries;
+  for (std::size_t row = 0; row < records.size(); ++row) {
+    entries.push_back({position_of(records, row), load<std::int64_t>(records.values_of(row).data()),
+                       records.flags[row], reasons.empty() ? Verdict::saved : reasons[row]});
+  }
+  return entries;
+}
+
+// One ordinary stream and two side streams.
+class Group {
+ public:
+  explicit Group(std::uint64_t seed) : random_(seed) {
+    config.settings.kind = DatasetKind::live;
+    config.roster = {NodeId{0}, NodeId{1}};
+    config.revisions_from = beginning_of_time;
+    config.streams_opened = batches_.size();
+    for (std::uint64_t id = 1; id <= batches_.size(); ++id)
+      config.streams.push_back({StreamId{id}});
+  }
+
+  std::int64_t below(std::int64_t bound) { return static_cast<std::int64_t>(random_() % bound); }
+  Instant now() const { return now_; }
+  Instant any_instant() { return start + Duration(below((now_ - start).count())); }
+
+  Selection any_selection() {
+    if (below(2) == 0) return {};
+    std::vector<SensorId> some;
+    for (std::uint32_t id = 0; id <= sensors; ++id) {
+      if (below(2) == 0) some.push_back(SensorId{id});
+    }
+    return some;
+  }
+
+  void grow(int milliseconds) {
+    for (int step = 0; step < milliseconds; ++step) {
+      if (below(30) == 0) silent_ = below(1 << sensors);
+      BatchContent content;
+      for (std::uint32_t id = 0; id < sensors; ++id) {
+        const Key key{SensorId{id}, 1, ++next_seq_.at(id)};
+        const Entry entry{{{now_ + 1ns + Duration(below(4) * 250'000)}, key}, below(1000)};
+        // The last sensor is never on time.
+        if ((silent_ >> id & 1) != 0 || id == sensors - 1 || below(8) == 0) {
+          backlog_.push_back(entry);
+        } else {
+          add(saved_.emplace_back(entry), content);
+        }
+      }
+      now_ += 1ms;
+      if (below(6) == 0) reject_some(content, 3);
+      send(main_stream, now_, content);
+      for (const StreamId side : {StreamId{2}, StreamId{3}}) {
+        if (!config.has_side_streams() || below(8) != 0) continue;
+        content.clear();
+        reject_some(content, below(4) == 0 ? 80 : 6);
+        send(side, now_ + 1ms * below(2), content);
+      }
+    }
+  }
+
+  // Every side stream seals up to the frontier, or else the late frontier stays behind.
+  void feed(Rig& rig, bool seal = true) {
+    Instant late_frontier = now_;
+    for (std::size_t i = 0; i < batches_.size(); ++i) {
+      const StreamId stream{i + 1};
+      if (stream != main_stream && !config.has_side_streams()) continue;
+      if (seal && seal_of(stream) < now_) send(stream, now_, {});
+      for (std::size_t n = rig->appended(stream).count; n < batches_.at(i).size(); ++n) {
+        ASSERT_TRUE(rig->append(batches_.at(i)[n]));
+      }
+      rig.run();
+      rig->deliver(stream, batches_.at(i).size());
+      late_frontier = std::min(late_frontier, seal_of(stream));
+    }
+    rig->settle(now_, late_frontier);
+    rig.run(40ms);
+    ASSERT_FALSE(rig.failure) << rig.failure->message;
+  }
+
+  // The first entry of each key, and every conflict.
+  Entries listed(Instant revision) const {
+    Entries found;
+    std::set<Key> seen;
+    for (const auto& [order, entry] : logged_) {
+      if (std::get<0>(order) > revision) break;
+      if (entry.reason == Verdict::conflict || seen.insert(entry.position.key).second) {
+        found.push_back(entry);
+      }
+    }
+    return found;
+  }
+
+  Entries view(Instant from, Instant to, const Selection& selection, Instant revision) const {
+    Entries all = saved_;
+    for (Entry entry : listed(revision)) {
+      if (entry.reason == Verdict::conflict || entry.reason == Verdict::future) continue;
+      entry.flags |= flag::late;
+      entry.reason = Verdict::saved;
+      all.push_back(entry);
+    }
+    std::erase_if(all, [&](const Entry& entry) {
+      const auto& [stamp, key] = entry.position;
+      return stamp.instant <= from || stamp.instant > to ||
+             (selection && std::ranges::count(*selection, key.sensor) == 0);
+    });
+    std::ranges::sort(all, {}, &Entry::position);
+    return all;
+  }
+
+  Entries picture(Instant at, const Selection& selection, Instant revision) const {
+    std::map<SensorId, Entry> latest;
+    for (const Entry& entry : view(beginning_of_time, at, selection, revision)) {
+      latest[entry.position.key.sensor] = entry;
+    }
+    Entries rows;
+    for (const auto& [sensor, entry] : latest) rows.push_back(entry);
+    return rows;
+  }
+
+  std::set<Key> keys_with_a_verdict() const {
+    std::set<Key> keys;
+    for (const Entry& entry : saved_) keys.insert(entry.position.key);
+    for (const auto& [order, entry] : logged_) keys.insert(entry.position.key);
+    return keys;
+  }
+
+  Config config;
+  bool repeats = true;
+
+ private:
+  void add(const Entry& entry, BatchContent& content) {
+    std::array<std::uint8_t, 8> value{};
+    store(value.data(), entry.value);
+    const bool saved = entry.reason == Verdict::saved;
+    (saved ? content.saved : content.rejected)
+        .push_back({entry.position.key, entry.position.stamp, {}, entry.flags, &layout_, value});
+    if (!saved) content.reasons.push_back(entry.reason);
+    if (!saved) pending_.push_back(entry);
+  }
+
+  // Mostly the oldest first. Some stay, to be logged again with another time, value or reason.
+  void reject_some(BatchContent& content, std::int64_t most) {
+    for (std::int64_t left = 1 + below(most); left > 0 && !backlog_.empty(); --left) {
+      const auto place = backlog_.begin() + (below(4) == 0 ? below(std::ssize(backlog_)) : 0);
+      Entry entry = *place;
+      const std::array reasons{Verdict::future, Verdict::conflict, Verdict::cause_rejected};
+      entry.reason = below(8) == 0 ? reasons.at(below(3)) : Verdict::late;
+      if (entry.reason == Verdict::future) entry.position.stamp.instant += 1h;
+      entry.flags = below(10) == 0 ? flag::trigger : 0;
+      add(entry, content);
+      if (!repeats || below(8) != 0) {
+        backlog_.erase(place);
+      } else {
+        place->position.stamp.instant += 1ms * (below(5) - 2);
+        place->value += below(2);
+      }
+    }
+  }
+
+  Instant seal_of(StreamId stream) const {
+    const std::vector<Batch>& own = batches_.at(raw(stream) - 1);
+    return own.empty() ? start : own.back().seal;
+  }
+
+  void send(StreamId stream, Instant seal, const BatchContent& content) {
+    std::vector<Batch>& own = batches_.at(raw(stream) - 1);
+    seal = std::max(seal, seal_of(stream));
+    own.push_back(encode_batch(stream, own.size() + 1, seal, content, stream != main_stream));
+    for (const Entry& entry : std::exchange(pending_, {})) {
+      logged_.emplace(std::tuple(seal, stream, logged_.size()), entry);
+    }
+  }
+
+  std::mt19937_64 random_;
+  const Layout layout_{field_of(ChannelType::int64)};
+  Instant now_ = start;
+  std::int64_t silent_ = 0;  // A bit for each sensor.
+  std::array<std::uint64_t, sensors> next_seq_{};
+  std::array<std::vector<Batch>, 3> batches_;
+  Entries backlog_;
+  Entries pending_;
+  Entries saved_;
+  std::map<std::tuple<Instant, StreamId, std::size_t>, Entry> logged_;
+};
+
+class LateView : public testing::TestWithParam<int> {
+ protected:
+  // Whether both the instant and the revision are promised to be kept.
+  bool is_kept(Rig& rig, Instant from, Instant to, Instant revision) const {
+    const auto within = [&](Hold span) {
+      return span.from <= from && to <= span.to && span.from <= revision;
+    };
+    return within({rig->horizon(), end_of_time}) ||
+           std::ranges::any_of(group.config.settings.holds, within);
+  }
+
+  Instant any_revision(Instant at) {
+    const Instant first = std::max(start, *group.config.revisions_from);
+    const Instant last = group.now() - 1ns;
+    if (group.below(3) == 0) return last;
+    return std::clamp(std::max(at, group.any_instant()) - 3ms * group.below(2), first, last);
+  }
+
+  Instant any_instant(Rig& rig) {
+    const auto& holds = group.config.settings.holds;
+    const Instant edge = holds.empty() || group.below(2) == 0 ? rig->horizon() : holds[0].from;
+    const bool at_an_edge = edge > start && group.below(2) == 0;
+    return std::min(at_an_edge ? edge + 500us * group.below(12) : group.any_instant(), group.now());
+  }
+
+  void check_picture(Rig& rig) {
+    const Instant at = any_instant(rig);
+    const PictureQuery query{at, group.any_selection(), false, any_revision(at)};
+    const Result<QueryAnswer> answer = rig.ask(query);
+    ASSERT_TRUE(answer || !is_kept(rig, at, at, *query.revision)) << answer.error().message;
+    if (!answer) return;
+    ++answered;
+    const Entries expected = group.picture(at, query.sensors, *query.revision);
+    ASSERT_EQ(entries_of(std::get<PictureAnswer>(answer->body).records), expected);
+  }
+
+  Result<Entries> pages(Rig& rig, RangeQuery query) {
+    query.records_max = 1 + group.below(40);
+    for (Entries all;;) {
+      const QueryAnswer answer = TRY(rig.ask(query.revision ? Query(query) : LateQuery{query}));
+      const auto& page = std::get<RangeAnswer>(answer.body);
+      std::ranges::copy(entries_of(page.records, page.reasons), std::back_inserter(all));
+      if (!page.next) return all;
+      query.after = page.next;
+    }
+  }
+
+  void check_span(Rig& rig) {
+    const Instant from = any_instant(rig);
+    const Instant to = std::min(from + 1ms * group.below(60), group.now());
+    const Selection selection = group.any_selection();
+    const Instant revision = any_revision(to);
+    if (!is_kept(rig, from, to, end_of_time)) return;
+    const Entries expected = group.view(from, to, selection, revision);
+    ASSERT_EQ(pages(rig, {.from = from, .to = to, .sensors = selection, .revision = revision}),
+              expected);
+
+    const SummaryQuery query{
+        .from = from, .to = to, .points = 3, .sensors = selection, .revision = revision};
+    const auto summary = std::get<SummaryAnswer>(rig.ask(query).value().body);
+    std::uint64_t counted = 0;
+    for (const SensorSummary& sensor : summary.sensors) {
+      for (const Aggregate& cell : sensor.cells) counted += cell.count;
+    }
+    ASSERT_EQ(counted, expected.size());
+  }
+
+  void check_notices(Rig& rig) {
+    const Instant to = any_instant(rig);
+    const RangeQuery range{to - 1ms * group.below(20), to, group.any_selection()};
+    if (!is_kept(rig, range.from, to, end_of_time)) return;
+    const auto late_in = [](const Entries& entries) {
+      std::set<SensorId> found;
+      for (const Entry& entry : entries) {
+        if ((entry.flags & flag::late) != 0) found.insert(entry.position.key.sensor);
+      }
+      return std::vector(found.begin(), found.end());
+    };
+    using enum LateQuery::Want;
+    const Entries everything = group.picture(to, range.sensors, end_of_time);
+    ASSERT_EQ(rig.ask(LateQuery{range, sensors_in_picture})->late_sensors, late_in(everything));
+    const std::vector<SensorId> named = rig.ask(LateQuery{range, sensors_in_span})->late_sensors;
+    const auto real = late_in(group.view(range.from, to, range.sensors, end_of_time));
+    // A repeat with another base time may make it name a sensor too many.
+    ASSERT_TRUE(group.repeats ? std::ranges::includes(named, real) : named == real);
+    const Instant latest = *rig.ask(LateQuery{range, revision})->revision;
+    ASSERT_EQ(group.picture(to, range.sensors, std::max(latest, to)), everything);
+  }
+
+  void check_keys(Rig& rig) {
+    const std::set<Key> real = group.keys_with_a_verdict();
+    KeySought sought{.paced = group.below(2) == 0};
+    for (std::uint32_t id = 0; id <= sensors; id += 1 + group.below(2)) {
+      const auto first = static_cast<std::uint64_t>(group.below((group.now() - start) / 1ms + 5));
+      sought.keys.push_back({{SensorId{id}, 1, first}, 1U + group.below(50)});
+    }
+    const FoundRuns found =
+        rig.await<FoundRuns>([&](auto done) { rig->find_runs(sought, done); }).value();
+    for (const KeyRun& run : sought.keys) {
+      for (Key key = run.first; key <= run.last(); ++key.seq) {
+        if (contains(found.expired, key)) {
+          ASSERT_GT(rig->horizon(), start);
+        } else {
+          ASSERT_EQ(contains(found.known, key), real.contains(key)) << key.seq;
+        }
+      }
+    }
+  }
+
+  void check_listing(Rig& rig) {
+    Entries expected = group.listed(end_of_time);
+    Entries listed = pages(rig, {beginning_of_time, end_of_time}).value();
+    const auto order = [](const Entry& entry) {
+      return std::tuple(entry.position, entry.reason, entry.value, entry.flags);
+    };
+    std::ranges::sort(expected, {}, order);
+    std::ranges::sort(listed, {}, order);
+    ASSERT_EQ(listed, expected);
+  }
+
+  void check_all(Rig& rig) {
+    for (int round = 0; round < 6 && !HasFailure(); ++round) {
+      check_picture(rig);
+      check_span(rig);
+      check_notices(rig);
+      check_keys(rig);
+    }
+  }
+
+  void live_a_while(int steps) {
+    for (int step = 0; step < steps && !HasFailure(); ++step) {
+      group.grow(1 + static_cast<int>(group.below(40)));
+      group.feed(rig, false);
+      if (group.below(8) == 0) rig.restart();
+      group.feed(rig);
+      rig.run(1s * group.below(2));
+      check_all(rig);
+    }
+  }
+
+  std::vector<std::string> files(Rig& of) { return of.disk.list("group/history").value(); }
+
+  Group group{static_cast<std::uint64_t>(GetParam())};
+  Rig rig;
+  int answered = 0;
+};
+
+TEST_P(LateView, EveryRevisionKeepsItsAnswersAndEachKeyItsFirstEntry) {
+  rig.configure(group.config);
+  live_a_while(20);
+  check_listing(rig);
+  EXPECT_GT(rig->base(), start);
+}
+
+TEST_P(LateView, RetentionAndHoldsChangeNoAnswerThatTheyKeep) {
+  group.repeats = false;  // A gateway logs no key whose first entry may have expired.
+  group.config.settings.retention = 60ms + 1ms * group.below(60);
+  group.config.settings.holds = {{start + 100ms, start + 130ms}};
+  rig.configure(group.config);
+  live_a_while(35);
+  EXPECT_GT(rig->horizon(), start + 130ms);
+  EXPECT_GT(answered, 30);
+
+  // All that is left is the one entry of each sensor that a picture may still show.
+  group.config.settings.holds.clear();
+  group.config.settings.retention = 1ms;
+  rig.configure(group.config);
+  for (int step = 0; step < 3; ++step) {
+    group.grow(3);
+    group.feed(rig);
+    rig.run(1s);
+  }
+  check_all(rig);
+  EXPECT_LE(files(rig).size(), 6U);
+}
+
+TEST_P(LateView, EntriesFromBeforeTheUpgradeMoveOutOfTheBlocks) {
+  group.repeats = false;
+  group.config.revisions_from.reset();
+  rig.configure(group.config);
+  group.grow(200);
+  group.feed(rig);
+  rig.run(1s);
+  ASSERT_GT(rig->base(), start);
+  check_listing(rig);
+  check_keys(rig);
+
+  group.config.revisions_from = group.now();
+  rig.configure(group.config);
+  live_a_while(6);
+  check_listing(rig);
+}
+
+TEST_P(LateView, ACopyHasItAndMendsADamagedFile) {
+  rig.configure(group.config);
+  live_a_while(15);
+  Rig copy(NodeId{1});
+  copy.configure(group.config);
+  copy->copy_base(rig.node);
+  copy.run_with({&rig}, 2s);
+  ASSERT_EQ(copy->base(), rig->base());
+  group.feed(copy);
+  check_all(copy);
+  check_listing(copy);
+
+  for (const std::string& name : files(copy)) {
+    ASSERT_TRUE(copy.disk.open("group/history/" + name).value()->write(0, Bytes{0xAB, 0xCD, 0xEF}));
+  }
+  copy.run_with({&rig}, 30s);
+  EXPECT_EQ(copy->usage().trouble, "");
+  check_listing(copy);
+}
+
+TEST_P(LateView, TheBaseWaitsForAnIdleSideStreamAndSaysSo) {
+  rig.configure(group.config);
+  group.config.revisions_from.reset();  // So that the side streams send nothing.
+  group.grow(200);
+  group.config.revisions_from = beginning_of_time;
+  group.feed(rig, false);
+  EXPECT_LE(rig->base(), start);
+  EXPECT_LT(rig->revision_wanted(), group.now());
+  group.feed(rig);
+  rig.run(1s);
+  EXPECT_GT(rig->base(), start);
+  EXPECT_EQ(rig->revision_wanted(), end_of_time);
+}
+
+int seeds() {
+  const char* given = std::getenv("FREEZEFRAME_SEEDS");
+  return given != nullptr ? std::stoi(given) : 4;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LateView, testing::Range(0, seeds()));
+
+}  // namespace
+}  // namespace freezeframe::storage
