@@ -133,6 +133,9 @@ class Stage {
       add_writer(line);
     } else if (verb == "send") {
       send(line);
+    } else if (verb == "await-revision") {
+      Process& self = process(line);
+      self.post([&self] { writer_in(self).await_revision(self.now()); });
     } else if (verb == "finish") {
       Process& self = process(line);
       self.post([&self] { writer_in(self).stream().finish(); });
@@ -193,7 +196,8 @@ class Stage {
                                      .grace = line.duration_option("grace").value_or(1h),
                                      .period = line.duration_option("every"),
                                      .standby = line.duration_option("standby"),
-                                     .blob_size = blob_size};
+                                     .blob_size = blob_size,
+                                     .side = line.option("kind") == "side"};
     cluster_
         .add_client(name,
                     [this, habits](Process& self) {
@@ -233,6 +237,9 @@ class Stage {
     if (what == "stable") {
       const Instant at = world_.now() + line.duration_option("ahead").value_or(0ms);
       return [this, at] { return checker().stable() >= at; };
+    }
+    if (what == "revised") {
+      return [this, at = world_.now()] { return checker().late_stable() > at; };
     }
     if (what == "verified") {
       return [this, id = node(line)] { return cluster_.answering(id, the_group).has_value(); };

@@ -21,7 +21,8 @@ void BatchWriter::open() {
   stream_.emplace(
       process_, StreamWriter::Options{habits_.group, checker_.latest().roster, habits_.slot,
                                       Nonce{world_.random().next()}, process_.name(), habits_.grace,
-                                      habits_.sensors, habits_.standby});
+                                      habits_.side ? std::vector<SensorId>() : habits_.sensors,
+                                      habits_.standby, habits_.side});
   finishing_ = false;
 }
 
@@ -56,35 +57,56 @@ Uptime BatchWriter::on_turn(Now now) {
 }
 
 void BatchWriter::send(Instant seal, std::size_t records, Now now) {
+  if (habits_.side) return log(records, now);
   Random& random = world_.random();
   const Instant floor = stream_->sent().seal;
   seal = std::max(seal, floor);
   const Instant from = std::max(floor, seal - 50ms);
-  const auto session = static_cast<std::uint32_t>(raw(stream_->stream()));
-
   BatchContent content;
   for (std::size_t i = 0; i < records; ++i) {
-    const SensorId sensor = random.pick(habits_.sensors);
-    const Layout layout{raw(sensor) % 2 == 0 ? field_of(ChannelType::int64)
-                                             : field_of(ChannelType::blob, habits_.blob_size)};
-    Bytes values(size_of(layout));
-    for (std::uint8_t& byte : values) byte = static_cast<std::uint8_t>(random.next());
     const Duration offset = random.one_in(8) ? 1ns : random.between(1ns, seal - from + 2ms);
-    const Instant stamp = from + offset;
-    content.saved.push_back({{sensor, session, ++seq_},
-                             {stamp},
-                             SensorTime(stamp.time_since_epoch()),
-                             0,
-                             &layout,
-                             values});
+    add(content.saved, random.pick(habits_.sensors), from + offset);
   }
   stream_->send(seal, content, now);
+}
+
+// Now and then it logs the same entries again, as a gateway does whose stream has closed.
+void BatchWriter::log(std::size_t records, Now now) {
+  Random& random = world_.random();
+  if (!random.one_in(8)) {
+    logged_.clear();
+    for (std::size_t i = 0; i < records; ++i) {
+      add(logged_.rejected, random.pick(habits_.sensors), now.wall - random.any_scale(1ms, 2s));
+    }
+    logged_.reasons.resize(records, Verdict::late);
+  }
+  stream_->log(logged_, now);
+}
+
+void BatchWriter::add(Records& records, SensorId sensor, Instant stamp) {
+  const Layout layout{raw(sensor) % 2 == 0 ? field_of(ChannelType::int64)
+                                           : field_of(ChannelType::blob, habits_.blob_size)};
+  Bytes values(size_of(layout));
+  for (std::uint8_t& byte : values) byte = static_cast<std::uint8_t>(world_.random().next());
+  const Key key{sensor, static_cast<std::uint32_t>(raw(stream_->stream())), ++seq_};
+  records.push_back({key, {stamp}, SensorTime(stamp.time_since_epoch()), 0, &layout, values});
+}
+
+void BatchWriter::await_revision(Now now) {
+  const AskVerdicts ask{.request = world_.random().next(), .revision = now.wall};
+  for (const NodeId node : stream_->replicas()) {
+    process_.send(peer_of(node), {habits_.group, KeyMessage{ask}});
+  }
 }
 
 BatchWriters::BatchWriters(Cluster& cluster) : cluster_(cluster) {
   for (const auto& [group, checker] : cluster.checkers()) {
     const std::uint32_t slots = cluster.world().random().pick({0, 1, 1, 1, 1, 2, 2, 3});
     for (std::uint32_t slot = 1; slot <= slots; ++slot) add_slot(group, slot, slots);
+    if (checker.latest().settings.kind != DatasetKind::live) continue;
+    for (int sides = cluster.world().random().pick({0, 1, 1, 2}); sides > 0; --sides) {
+      add_side_stream(group);
+    }
   }
 }
 
@@ -99,14 +121,30 @@ void BatchWriters::add_slot(GroupId group, std::uint32_t slot, std::uint32_t slo
                              .finish_odds = random.pick<std::uint64_t>({0, 0, 10, 60}),
                              .blob_size = random.pick<std::size_t>({3, 40, 700})};
   for (int copies = random.pick({1, 1, 2}); copies > 0; --copies) {
-    const auto program = [&cluster = cluster_, habits](Process& self) {
-      return std::make_unique<BatchWriter>(cluster.world(), self, cluster.checker(habits.group),
-                                           habits);
-    };
-    cluster_.add_client(fmt::format("w{}", cluster_.clients().size()), program).start();
+    start(habits);
     if (random.one_in(2)) habits.standby = random.any_scale(10ms, 100ms);
   }
   written_.insert(group);
+}
+
+// Its sensors are those of the first slot, and one that has no other records.
+void BatchWriters::add_side_stream(GroupId group) {
+  Random& random = cluster_.world().random();
+  const std::uint32_t first = 12 * raw(group);
+  start({.group = group,
+         .sensors = {SensorId{first}, SensorId{first + 3}, SensorId{first + 4}},
+         .grace = random.any_scale(20ms, 500ms),
+         .period = random.any_scale(2ms, 400ms),
+         .finish_odds = random.pick<std::uint64_t>({0, 0, 10}),
+         .side = true});
+}
+
+void BatchWriters::start(const BatchWriter::Habits& habits) {
+  const auto program = [&cluster = cluster_, habits](Process& self) {
+    return std::make_unique<BatchWriter>(cluster.world(), self, cluster.checker(habits.group),
+                                         habits);
+  };
+  cluster_.add_client(fmt::format("w{}", cluster_.clients().size()), program).start();
 }
 
 std::function<std::string()> BatchWriters::expect_progress() {

@@ -19,6 +19,7 @@ class BatchWriter final : public Machine {
     std::optional<Duration> standby;  // Takes the slot over after this much silence, not at once.
     std::uint64_t finish_odds = 0;    // For each batch, that it is the last of its stream.
     std::size_t blob_size = 8;
+    bool side = false;  // It logs late records, of any age, through a side stream.
   };
 
   BatchWriter(World& world, Process& process, GroupChecker& checker, Habits habits);
@@ -30,11 +31,16 @@ class BatchWriter final : public Machine {
   // Seals up to `seal`, with records both beneath and past it.
   void send(Instant seal, std::size_t records, Now now);
 
+  // Has the replicas wait for the revision of this instant, for about a second.
+  void await_revision(Now now);
+
   StreamWriter& stream() { return *stream_; }
   std::uint64_t acked() const { return acked_; }
 
  private:
   void open();
+  void log(std::size_t records, Now now);
+  void add(Records& records, SensorId sensor, Instant stamp);
 
   World& world_;
   Process& process_;
@@ -42,12 +48,14 @@ class BatchWriter final : public Machine {
   Habits habits_;
   std::optional<StreamWriter> stream_;
   std::uint64_t seq_ = 0;
+  BatchContent logged_;  // Last.
   std::uint64_t acked_ = 0;
   bool finishing_ = false;
   Uptime next_at_ = long_ago;
 };
 
-// From none to three slots in each group, some with two writers that contend for them.
+// From none to three slots in each group, some with two writers that contend for them, and up to
+// two side streams.
 class BatchWriters final : public Workload {
  public:
   explicit BatchWriters(Cluster& cluster);
@@ -55,6 +63,9 @@ class BatchWriters final : public Workload {
 
  private:
   void add_slot(GroupId group, std::uint32_t slot, std::uint32_t slots);
+
+  void add_side_stream(GroupId group);
+  void start(const BatchWriter::Habits& habits);
 
   Cluster& cluster_;
   std::set<GroupId> written_;

@@ -30,6 +30,7 @@ class GroupChecker {
 
   // The highest frontier that any replica has had, and the highest committed config.
   Instant stable() const { return stable_; }
+  Instant late_stable() const { return late_stable_; }
   const Config& latest() const { return latest_; }
   // The least delivered seal of the writers' open streams, or the end of time if there is none.
   Instant sealed() const;
