@@ -76,16 +76,44 @@ struct Hashes {
   }
 };
 
+// The usual table has one layout of whole words, end to end, which can be read a column at a time.
+template <std::size_t words = value_words>
+[[gnu::always_inline]] inline bool get_even_words(const Records& records, std::size_t first,
+                                                  const LayoutFacts& facts, Hashes& hashes,
+                                                  std::array<Column, value_words>& values) {
+  constexpr std::size_t size = words * sizeof(std::uint64_t);
+  if (facts.size != size) {
+    if constexpr (words > 1)
+      return get_even_words<words - 1>(records, first, facts, hashes, values);
+    return false;
+  }
+  const std::size_t span = records.offset[first + hashes.count - 1] - records.offset[first];
+  if (records.layouts.size() != 1 || span != (hashes.count - 1) * size) return false;
+  const std::uint8_t* __restrict from = &records.values[records.offset[first]];
+  for (std::size_t i = 0; i < hashes.count; ++i) {
+    hashes.low[i] = facts.seed;
+    hashes.high[i] = ~facts.seed;
+    for (std::size_t word = 0; word < value_words; ++word) {
+      values[word][i] = word < words ? load<std::uint64_t>(from + i * size + word * 8) : 0;
+    }
+  }
+  return true;
+}
+
 VECTORISED void hash_rows(const Records& records, std::size_t first, const LayoutFacts* layouts,
                           Hashes& result) {
   Hashes hashes;  // A local, so that the compiler knows that nothing else points to it.
   hashes.count = result.count;
-  std::array<ValueWords, chunk_rows> values;
-  for (std::size_t i = 0; i < hashes.count; ++i) {
-    const LayoutFacts& facts = layouts[records.layout[first + i]];
-    hashes.low[i] = facts.seed;
-    hashes.high[i] = ~facts.seed;
-    get_words(ByteSpan(records.values).subspan(records.offset[first + i]), facts, values[i]);
+  std::array<Column, value_words> values;
+  if (!get_even_words(records, first, layouts[0], hashes, values)) {
+    for (std::size_t i = 0; i < hashes.count; ++i) {
+      const LayoutFacts& facts = layouts[records.layout[first + i]];
+      hashes.low[i] = facts.seed;
+      hashes.high[i] = ~facts.seed;
+      ValueWords words;
+      get_words(ByteSpan(records.values).subspan(records.offset[first + i]), facts, words);
+      for (std::size_t word = 0; word < value_words; ++word) values[word][i] = words[word];
+    }
   }
   const auto pair = [first](const auto& low, const auto& high) {
     return [low = &low[first], high = &high[first]](std::size_t i) {
@@ -100,10 +128,7 @@ VECTORISED void hash_rows(const Records& records, std::size_t first, const Layou
   hashes.absorb(ticks(records.stamp));
   hashes.absorb(pair(records.logical, records.flags));
   hashes.absorb(ticks(records.time));
-  hashes.absorb([&](std::size_t i) { return values[i][0]; });
-  hashes.absorb([&](std::size_t i) { return values[i][1]; });
-  hashes.absorb([&](std::size_t i) { return values[i][2]; });
-  hashes.absorb([&](std::size_t i) { return values[i][3]; });
+  for (const Column& word : values) hashes.absorb([&](std::size_t i) { return word[i]; });
   result = hashes;
 }
 

@@ -9,7 +9,10 @@ namespace {
 
 // One step on the machine's thread takes about this much of the log: 25 ms of a group at full load,
 // in 0.2 ms.
-constexpr std::size_t step_bytes = 256 << 10;
+constexpr std::size_t least_step_bytes = 256 << 10;
+
+// A group of 6,000 sensors or more then keeps 8 MB of final batches in memory.
+constexpr std::size_t scale_max = 8;
 
 BatchEntry entry_for(const Batch& batch, const BatchContent& content) {
   BatchEntry entry{batch, static_cast<std::uint32_t>(content.saved.size())};
@@ -28,7 +31,7 @@ std::size_t weight_of(const std::vector<BatchRef>& batches) {
 
 // Whether those that matter can be decoded here without holding up the next batch.
 template <class Matters>
-bool at_hand(const std::vector<BatchRef>& batches, Matters matters) {
+bool at_hand(const std::vector<BatchRef>& batches, std::size_t step_bytes, Matters matters) {
   std::size_t weight = 0;
   for (const BatchRef& batch : batches) {
     if (!matters(batch)) continue;
@@ -204,12 +207,15 @@ std::vector<BatchRef> Holdings::unledgered(std::size_t bytes_max) const {
   return batches;
 }
 
+// Each step of the edge decodes a record of every sensor, so with many sensors it must be longer.
+std::size_t Holdings::scale() const {
+  const std::size_t wanted = shape.checkpoint_spacing * checkpoint_size_ / shape.checkpoint_bytes;
+  return std::clamp<std::size_t>(wanted, 1, scale_max);
+}
+
 bool Holdings::advance() {
   follow_delivery();
-  // Each step decodes a record of every sensor, so with many sensors the steps are longer. But a
-  // read must not find the edge so far behind that it has to wait.
-  const std::size_t stride = std::max(shape.checkpoint_bytes / 2,
-                                      std::min(8 * checkpoint_size_, shape.backlog_bytes * 3 / 4));
+  const std::size_t stride = shape.checkpoint_bytes / 2 * scale();
   if (edge->at < eager_until_ || settled == end_of_time ||
       index.weight_between(edge->at, settled) >= stride) {
     const bool more_for_ledger = advance_ledger();
@@ -218,7 +224,7 @@ bool Holdings::advance() {
     return true;
   }
   ring_.drop_through(edge->at);
-  index.evict(edge->at, settled, shape.recent_bytes, shape.pending_bytes);
+  index.evict(edge->at, settled, shape.recent_bytes * scale(), shape.pending_bytes * scale());
   return false;
 }
 
@@ -230,9 +236,10 @@ void Holdings::infer_delivery() {
 bool Holdings::advance_ledger() {
   reader.stay_in_memory(SIZE_MAX);
   if (ledger_job_) return false;
+  const std::size_t step_bytes = least_step_bytes * scale();
   std::vector<BatchRef> batches = unledgered(step_bytes);
   if (batches.empty()) return false;
-  if (at_hand(batches, [](const BatchRef&) { return true; })) {
+  if (at_hand(batches, step_bytes, [](const BatchRef&) { return true; })) {
     CHECK(unshared(ledger).add(batches, reader), "a batch that was checked does not decode");
     return !unledgered(1).empty();
   }
@@ -270,13 +277,14 @@ bool Holdings::advance_edge() {
   // Part of a table costs as much to hash as all of it.
   const Instant goal = between_batches_by(ring_.boundary_by(settled));
   if (edge_job_ || edge->at >= goal) return false;
+  const std::size_t step_bytes = least_step_bytes * scale();
   // All the way, if that needs few batches; or else one step.
   for (const std::size_t weight : {16 * step_bytes, step_bytes}) {
     const Instant to =
         index.weight_between(edge->at, goal) > weight ? *index.cut(edge->at, weight) : goal;
     const std::vector<BatchRef> batches = index.outside_ring(edge->at, to);
     const auto matters = [&](const BatchRef& batch) { return batch.matters_for(edge->at, to); };
-    if (!at_hand(batches, matters)) continue;
+    if (!at_hand(batches, step_bytes, matters)) continue;
     CHECK(unshared(edge).advance(to, batches, ring_.through(to), reader),
           "a batch that was checked does not decode");
     return to < goal;

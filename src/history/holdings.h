@@ -20,6 +20,9 @@ class Holdings {
            Checkpoint checkpoint, RecoveredLog& recovered, std::function<void(Result<>)> on_flushed,
            std::function<void(Error)> on_failed);
 
+  // By how much the shape's bounds on the log in memory are raised, for a group of many sensors.
+  std::size_t scale() const;
+
   const HistoryShape shape;
   const Folder folder;
   const Folder tree_folder;

@@ -156,7 +156,7 @@ void Queries::Line::start_jobs() {
 bool Queries::is_far_ahead(const Query& query) const {
   if (!edge_moves_ || !is_of_an_instant(query)) return false;
   return holdings_.index.weight_between(holdings_.edge->at, instant_needed(query)) >
-         holdings_.shape.backlog_bytes;
+         holdings_.shape.backlog_bytes * holdings_.scale();
 }
 
 bool Queries::resume() {
