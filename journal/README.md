@@ -51,6 +51,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 
 | Entry | Question | Answer |
 |---|---|---|
+| [Serving HTTP](serving-http.md) | What does a connection cost, and when may the console be believed? | A socket, and a thread only while it is answered. Only while its last answer is young. |
 | [Building a live picture](building-a-picture.md) | Is a picture kept ready or built on request? | One checkpoint trails the frontier, and most batches are only skimmed. |
 | [Assembling answers](assembling-answers.md) | How do 100 parts become one picture in time? | Each part is copied, as it arrives, to where it went in the last picture. |
 | [A thousand pictures a second](many-pictures.md) | How does a busy reader send fewer messages? | It allows some slack, so that one batch serves several instants, and subscribes to the rows. |

@@ -8,7 +8,7 @@ macro(add_console_file name file)
   file(READ ${file} text)
   get_filename_component(extension ${name} LAST_EXT)
   string(APPEND console_files "ConsoleFile{\"/${name}\", \"${type_of${extension}}; charset=utf-8\", "
-         "R\"file(${text})file\"},\n")
+         "R\"file(${text})file\"sv},\n")
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
 endmacro()
 
@@ -17,4 +17,11 @@ file(GLOB names CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_LIST_DIR}/console
 foreach(name IN LISTS names)
   add_console_file(${name} ${CMAKE_CURRENT_LIST_DIR}/console/${name})
 endforeach()
+
+include(${CMAKE_CURRENT_LIST_DIR}/uplot.cmake)
+if(uplot)
+  add_console_file(uplot.js ${uplot}/dist/uPlot.esm.js)
+  add_console_file(uplot.css ${uplot}/dist/uPlot.min.css)
+  add_console_file(uplot-licence.txt ${uplot}/LICENSE)
+endif()
 configure_file(${CMAKE_CURRENT_LIST_DIR}/console_files.h.in generated/console_files.h @ONLY)

@@ -1,13 +1,22 @@
 """The console, in a real browser."""
 
-import os
-import shutil
-from collections.abc import Iterator
+import json
+import signal
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
+from browser import Console, chromium
 from harness import Cluster, eventually
-from served import MARKUP, Site, write_some
+from python_package import freezeframe as ff
+from served import MARKUP, PORT, Site, write_some
+
+START = np.datetime64("2020-01-01T00:00:00", "ns")
+MS = np.timedelta64(1, "ms")
+RIGHT, LEFT = "\ue014", "\ue012"
 
 
 @pytest.fixture
@@ -15,60 +24,237 @@ def site(cluster: Cluster) -> Site:
     return Site(cluster)
 
 
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Console]:
+    with chromium() as console:
+        yield console
+
+
 @pytest.fixture
-def browser() -> Iterator[Any]:
-    webdriver = pytest.importorskip("selenium.webdriver")
-    driver = shutil.which("chromedriver") or pytest.skip("needs chromium-driver")
-    options = webdriver.ChromeOptions()
-    for flag in ("headless", "disable-gpu", "disable-quic", "disable-background-networking",
-                 "disable-component-update", "disable-sync", "window-size=1300,1200",
-                 "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
-                 *(["no-sandbox"] if os.geteuid() == 0 else [])):
-        options.add_argument(f"--{flag}")
-    service = webdriver.chrome.service.Service(driver)
-    with webdriver.Chrome(service=service, options=options) as chrome:
-        yield chrome
+def console(browser: Console) -> Iterator[Console]:
+    yield browser
+    browser.driver.get("about:blank")
+    faults = [entry for entry in browser.driver.get_log("browser") if entry["source"] != "network"]
+    assert faults == []
 
 
-def test_the_console_shows_groups_a_picture_and_waveforms(site: Site, browser: Any) -> None:
-    def texts(selector: str) -> list[str]:
-        script = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)"
-        return list(browser.execute_script(script, selector))
+def at(ms: float) -> str:
+    return f"{START + np.timedelta64(round(ms * 1e6), 'ns')}Z"
 
-    def pick(instant: str) -> None:
-        field = browser.find_element("id", "instant")
-        field.clear()
-        field.send_keys(instant + "\n")
 
-    end = write_some(site.cluster)
-    site.cluster.run("at", end, "--wait", "60s")
-    browser.get(site.url)
-    eventually(lambda: texts(".group b") == ["0", "1", "directory"] and texts("#lag .trace"))
-    pick(end)
-    eventually(lambda: texts("#picture-note") == [f"3 sensors at {end}"])
-    assert texts("#picture td:last-child") == ["49"] * 3
-    assert MARKUP in texts("#picture button") and not texts("img")
-    browser.find_element("xpath", "//button[.='south/meter']").click()
-    eventually(lambda: texts("#waveforms-note") == ["south/meter around the instant"])
-    assert texts("#waveforms figcaption") == ["amps"]
-    assert browser.get_log("browser") == []
+def load(cluster: Cluster, records: list[dict[str, Any]], rate: float = 0) -> None:
+    """Makes the archive `event`. Each record's time is in milliseconds from START."""
+    cluster.run("dataset", "create", "event", "--archive")
+    for sensor, values in {each["sensor"]: each["values"] for each in records}.items():
+        channels = [f"{name}:{'bool' if type(value) is bool else 'float64'}"
+                    for name, value in values.items()]
+        cluster.run("sensors", sensor, "--add", ",".join(channels), "--rate", rate,
+                    "--dataset", "event")
+    lines = [json.dumps(each | {"time": at(each["time"])}) for each in records]
+    cluster.run("write", "--dataset", "event", input="\n".join(lines))
+    cluster.run("dataset", "finish", "event")
 
-    pick("now+1h")
-    eventually(lambda: "unstable" in texts("#picture-note")[0] and not texts("#picture td"))
-    site.cluster.kill(4)
-    site.cluster.kill(5)
-    eventually(lambda: texts(".held .down") == ["4", "5"])
-    assert "nodes 4 and 5" in texts("#verdict")[0]
-    loaded = browser.execute_script(
+
+def ramp(sensor: str, times: Any) -> list[dict[str, Any]]:
+    return [{"sensor": sensor, "time": ms, "values": {"n": ms}} for ms in times]
+
+
+def test_it_never_shows_old_state_as_current(site: Site, console: Console) -> None:
+    def says(words: str, *tones: str) -> None:
+        eventually(lambda: any(words in console.text(f"#verdict.{tone}") for tone in tones), 30)
+
+    def is_live() -> None:
+        says("Live", "good", "warn")
+        eventually(lambda: console.texts(".member")[3:] and " now" in console.text("#lag-now"))
+
+    def is_unknown(why: str) -> None:
+        says(why, "bad")
+        assert console.texts(".member, #lag-now") == [] and console.text("#unknown")
+
+    cluster = site.cluster
+    source = cluster.spawn("simulate", "--seconds", 600, "--json")
+    console.open(site.url, tab="cluster")
+    is_live()
+    site.process.send_signal(signal.SIGSTOP)
+    is_unknown("the server does not answer")
+    site.process.send_signal(signal.SIGCONT)
+    is_live()
+    source.kill()
+    says("No sensor has reported for", "warn")
+    cluster.kill(4)
+    cluster.kill(5)
+    says("nodes 4 and 5", "bad")
+    assert console.texts(".held .down") == ["4", "5"]
+    cluster.down()
+    is_unknown("is the cluster running?")
+    cluster.up()
+    says("No sensor has reported for", "warn")
+
+    console.open(site.url, follow=600)
+    eventually(lambda: console.texts("#picture .stale") and console.plots())
+    site.process.kill()
+    says("the server does not answer", "bad")
+    assert console.find("#plots .content").value_of_css_property("filter") == "grayscale(1)"
+
+
+def test_it_follows_the_frontier_and_loads_nothing_from_elsewhere(
+        site: Site, console: Console) -> None:
+    site.cluster.spawn("simulate", "--seconds", 600, "--json")
+    console.open(site.url, follow=2)
+    seen = set()
+
+    def has_moved_twice() -> bool:
+        seen.update(plot["ticks"][0] for plot in console.plots().values())
+        return len(seen) > 2
+
+    eventually(has_moved_twice)
+    resources = console.driver.execute_script(
         "return performance.getEntriesByType('resource').map(entry => entry.name)")
-    assert loaded and all(url.startswith(site.url) for url in loaded)
+    assert resources and all(url.startswith(site.url) for url in resources)
 
 
-def test_the_console_opens_an_archive_at_its_last_record(site: Site, browser: Any) -> None:
-    file = site.cluster.dir / "event.csv"
-    file.write_text("time,volts\n2020-01-01T00:00:00Z,1\n2020-01-01T00:00:00.1Z,2\n")
-    site.cluster.run("import", file, "--dataset", "event")
-    browser.get(site.url)
-    eventually(lambda: browser.find_elements("css selector", "option[value=event]"))[0].click()
-    eventually(lambda: "00:00:00.100000000Z" in browser.find_element("id", "picture-note").text)
-    eventually(lambda: browser.find_elements("css selector", "#waveforms .trace"))
+def test_it_shows_every_channel_and_names_only_as_text(site: Site, console: Console) -> None:
+    names = [f"c{n}" for n in range(126)] + [MARKUP]
+    with ff.connect(site.cluster.file).writer() as writer:
+        writer.declare(MARKUP, dict.fromkeys(names, "float64") | {"count": "int64", "mode": "U8"},
+                       units={name: "kV" if n % 2 else "A" for n, name in enumerate(names)})
+        values: dict[str, Any] = {name: n for n, name in enumerate(names)}
+        stamp = writer.append(MARKUP, values | {"count": 2**62 + 1, "mode": "auto"}).stamp
+    site.cluster.run("at", f"{stamp}Z", "--wait", "60s")
+    console.open(site.url, follow=600)
+    eventually(lambda: len(console.plots()) == 3)
+    plots = console.plots()
+    drawn = [line[0][0] for unit in ("A", "kV") for line in plots[unit]["lines"]]
+    assert sorted(drawn) == list(range(127))
+    assert console.texts("#picture .value") == [*map(str, range(127)), str(2**62 + 1), "auto"]
+    assert console.text("#channels .note") == "128 of 129 channels plotted"
+    assert MARKUP in console.texts("#sensors span") and MARKUP in console.texts(".trace")
+    assert not console.driver.find_elements("css selector", "img")
+
+    console.click("#no-channels")
+    console.click("#channels [name=c1]")
+    eventually(lambda: list(console.plots()) == ["kV"])
+    assert console.text("#channels .note") == "1 of 129 channels plotted"
+    assert console.download("range").splitlines()[0] == "sensor,stamp,time,flags,c1,units.c1"
+
+
+@pytest.mark.parametrize("rate", [100, 0])
+def test_lines_stop_at_gaps_and_leave_out_bad_data(site: Site, console: Console, rate: int) -> None:
+    holed = ramp("holed", [ms for ms in range(0, 1000, 10) if not 300 < ms < 500 and ms != 700])
+    holed[10] |= {"values": {"n": -1}, "flags": ["bad_data"]}
+    load(site.cluster, holed + ramp("whole", range(3, 1000, 10)), rate)
+    console.open(site.url, dataset="event", plot=["holed", "whole"])
+    lines = eventually(console.plots)["n"]["lines"]
+    assert [(run[0], run[-1]) for run in lines[0]] == [(0, 90), (110, 300), (500, 690), (710, 990)]
+    assert lines[1] == [list(range(3, 1000, 10))]
+    assert console.columns_of("bad") > 0 and "bad data" in console.text("#plots .note")
+    console.point(0.4).perform()
+    assert console.texts("#readout td")[:2] == ["holed n", "no data"]
+    console.type("#instant", "00:00:00.1\n")
+    eventually(lambda: console.texts("#picture .untrusted") == ["-1"])
+
+
+def test_the_pointer_and_keys_move_a_view_that_the_address_holds(
+        site: Site, console: Console) -> None:
+    def window() -> list[int]:
+        ends = [np.datetime64(console.view()[end][0][:-1]) for end in ("from", "to")]
+        return [round((end - START) / MS / 20) * 20 for end in ends]
+
+    def picture_is(ms: int) -> None:
+        eventually(lambda: console.texts("#picture .value") == [str(ms)])
+        assert console.view()["at"] == [at(ms)]
+
+    load(site.cluster, ramp("pmu", range(0, 2001, 20)), rate=50)
+    console.open(site.url)
+    console.find("option[value=event]").click()
+    eventually(lambda: console.text("#timeline span") ==
+               "First 2020-01-01 00:00:00 Last 2020-01-01 00:00:02" and console.plots())
+    assert window() == [0, 2000]
+    console.point(0.1, drag_to=0.6).perform()
+    assert window() == [200, 1200]
+    console.settle()
+    console.point(0.6, drag_to=0.4, shift=True).perform()
+    assert window() == [400, 1400]
+    console.settle()
+    console.point(0.5).click().perform()
+    picture_is(900)
+    assert console.texts("#readout td") == ["n", "900"]
+    console.find("body").send_keys(RIGHT * 3 + LEFT)
+    picture_is(940)
+    assert console.download("picture").splitlines()[1].endswith(",940")
+    assert len(console.download("range").splitlines()) in (51, 52)
+
+    address, before = console.driver.current_url, console.plots()
+    console.driver.back()
+    eventually(lambda: "at" not in console.view() and console.texts("#picture .value") != ["940"])
+    console.driver.get("about:blank")
+    console.driver.get(address)
+    picture_is(940)
+    assert eventually(console.plots) == before
+    for second in (0, 1):
+        console.driver.get(f"{site.url}#dataset=event&from={at(1000 * second)}"
+                           f"&to={at(1000 * second + 1000)}")
+        eventually(lambda: console.plots()["n"]["ticks"][0] == f"00:00:0{second}.0", 20)
+
+
+def test_events_lead_to_their_picture(site: Site, console: Console) -> None:
+    load(site.cluster, [
+        {"sensor": name, "time": ms, "values": {"amps": 900 if ms >= trip - 20 else 5,
+                                                "trip": ms >= trip}}
+        for name, trip in (("east", 540), ("west", 500)) for ms in range(0, 1000, 10)], rate=100)
+    console.open(site.url, dataset="event", list="events")
+    eventually(lambda: console.texts("#events td:nth-child(3)") == ["west", "east"])
+    assert console.texts("#events td:nth-child(2)") == ["", "+40 ms"]
+    console.type("#where", "amps > 800\n")
+    eventually(lambda: console.texts("#events td:nth-child(5)") == ["amps > 800 begins"] * 2)
+    assert len(console.download("events").splitlines()) == 3
+    console.click("#events td:nth-child(3) button")
+    console.click("#events td button")
+    assert console.view()["at"] == [at(480)] and console.view()["plot"] == ["east", "west"]
+    console.type("#where", "volts > 1\n")
+    eventually(lambda: "volts" in console.text("#events .note.bad"))
+    assert console.texts("#events td") == []
+
+
+def test_it_finds_one_of_40_000_sensors(site: Site, console: Console) -> None:
+    names = [f"Station-{n // 100}/pmu-{n % 100}" for n in range(40_000)]
+    with ff.connect(site.cluster.file).writer() as writer:
+        writer.declare(names[:-1], {"hz": "float32"})
+        writer.declare(names[-1], {"hz": "float32"}, tags={"kind": "spare"})
+        writer.append_many(names, {"hz": np.arange(40_000)})
+    site.cluster.run("at", "now", "--sensors", names[0], "--wait", "60s")
+    console.open(site.url, follow=600)
+    eventually(lambda: console.text("#sensors .note") == "1–50 of 40,000 sensors")
+    eventually(lambda: "50 of 40,000 sensors" in console.text("#picture .note"))
+    assert len(console.download("picture").splitlines()) == 40_001
+    console.type("#search", "station-123/")
+    eventually(lambda: console.text("#sensors .note") == "1–50 of 100 sensors")
+    console.click("#next-page")
+    console.click("#sensors [name='Station-123/pmu-99']")
+    eventually(lambda: [line[0][0] for line in console.plots()["hz"]["lines"]] == [0, 12_399])
+    console.type("#search", "kind=spare")
+    eventually(lambda: console.texts("#picture .value") == ["0", "12399", "39999"])
+    largest = console.driver.execute_script(
+        "return Math.max(...performance.getEntriesByType('resource')"
+        ".filter(entry => !entry.name.includes('csv')).map(entry => entry.decodedBodySize))")
+    assert largest < 200_000
+
+
+def test_it_works_over_tls(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = make_cluster(groups=1, tls=True)
+    own = cluster.dir / "console.pem"
+    cluster.run("cert", "console", "--role", "reader", "--host", cluster.host, "--out", own)
+    url = Site(cluster, env=cluster.env | {"FREEZEFRAME_CERT": str(own)}).greeting.split()[-1]
+    write_some(cluster)
+    # As docs/http.md tells a person to.
+    subprocess.run(["bash", "-euc", f"""
+        mkdir -p .pki/nssdb && certutil -d sql:.pki/nssdb -N --empty-password
+        openssl pkcs12 -export -in {cluster.dir}/certs/reader.pem -out reader.p12 -passout pass:
+        pk12util -d sql:.pki/nssdb -i reader.p12 -W ''
+        certutil -d sql:.pki/nssdb -A -n freezeframe -t C,, -i {cluster.dir}/certs/ca.pem
+        """], cwd=tmp_path, check=True)
+    unasked = {f"https://{cluster.host}:{PORT},*": {"setting": {"filters": [{}]}}}
+    settings = {"content_settings": {"exceptions": {"auto_select_certificate": unasked}}}
+    with chromium(home=str(tmp_path), profile=settings) as console:
+        console.open(url, follow=600)
+        eventually(lambda: console.texts("#picture .value") == ["49"] * 3 and console.plots())

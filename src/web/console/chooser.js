@@ -1,0 +1,136 @@
+// The lists from which sensors and channels are chosen. The server searches, and gives a page at a time.
+
+import { byId, counted, fill, html, say, span } from "./page.js";
+import { offerDownload, Panel, readObject } from "./server.js";
+import { change, view } from "./view.js";
+
+const PAGE_SIZE = 50;
+const PLOTTED_MAX = 24;
+const TYPING_MS = 150;
+
+export const isNumeric = (channel) => !["text", "blob"].includes(channel.type);
+
+// A glob that matches just this text.
+export const literally = (text) => text.replace(/[*?[\\]/g, (sign) => `\\${sign}`);
+
+// Words with `=` are tags. The rest is a glob, or else any part of a name, in either case.
+export function searchFilter() {
+  const words = view.search.trim().split(" ");
+  const tag = words.filter((word) => word.includes("="));
+  const name = words.filter((word) => !word.includes("=")).join(" ");
+  const eitherCase = (letter) => `[${letter.toLowerCase()}${letter.toUpperCase()}]`;
+  const glob = /[*?[]/.test(name) ? name : `*${literally(name).replace(/\p{L}/gu, eitherCase)}*`;
+  return { sensors: name ? glob : null, tag };
+}
+
+export function plotSensor(name, fields = {}) {
+  const plot = view.plot ?? [];
+  change({ ...fields, plot: plot.includes(name) || plot.length >= PLOTTED_MAX ? plot : [...plot, name] });
+}
+
+function choice(name, aside, properties) {
+  return html("label", { title: name }, html("input", { type: "checkbox", name, ...properties }),
+    span("", name), html("small", {}, aside));
+}
+
+// Renewing a list takes the focus from it, so that is done only if it differs.
+function fillList(list, key, make) {
+  if (list.dataset.key === JSON.stringify(key) && list.firstChild) return;
+  const focused = list.contains(document.activeElement) ? document.activeElement.name : null;
+  list.dataset.key = JSON.stringify(key);
+  list.replaceChildren(...make());
+  [...list.querySelectorAll("input")].find(({ name }) => name === focused)?.focus({ preventScroll: true });
+}
+
+export class Chooser {
+  page = null; // The sensors that the search has found, or null while that is unknown.
+  matching = 0;
+  plotted = null; // The entries of `view.plot`, or null likewise.
+  #plottedNames;
+
+  constructor(render) {
+    const forget = (field, panel) => () => {
+      this[field] = null;
+      this[panel].content.replaceChildren();
+    };
+    this.sensors = new Panel(byId("sensors"), {
+      load: (query, signal) => readObject("sensors", query, signal),
+      show: ({ sensors, matching }) => {
+        Object.assign(this, { page: sensors, matching });
+        if (view.plot === null && sensors.length) change({ plot: [sensors[0].name] }, { minor: true });
+        render();
+      },
+      clear: forget("page", "sensors"),
+    });
+    this.channels = new Panel(byId("channels"), {
+      load: async (query, signal) => (query.sensors.length ? readObject("sensors", query, signal) : { sensors: [] }),
+      show: ({ sensors }, query) => {
+        this.plotted = query.sensors.flatMap((name) => sensors.filter((each) => each.name === name));
+        render();
+      },
+      clear: forget("plotted", "channels"),
+    });
+
+    let typing;
+    byId("search").oninput = ({ target }) => {
+      clearTimeout(typing);
+      typing = setTimeout(() => change({ search: target.value, page: 1 }, { minor: true }), TYPING_MS);
+    };
+    byId("previous-page").onclick = () => change({ page: view.page - 1 }, { minor: true });
+    byId("next-page").onclick = () => change({ page: view.page + 1 }, { minor: true });
+    byId("all-channels").onclick = () => change({ channel: null });
+    byId("no-channels").onclick = () => change({ channel: [] });
+  }
+
+  // `age` changes whenever the catalogue should be fetched again.
+  update(age) {
+    const { dataset } = view;
+    fill(byId("search"), view.search);
+    const found = { dataset, ...searchFilter() };
+    const page = { ...found, offset: (Math.ceil(view.page) - 1) * PAGE_SIZE, limit: PAGE_SIZE };
+    const plotted = { dataset, sensors: (view.plot ?? []).slice(0, PLOTTED_MAX) };
+    if (this.#plottedNames !== JSON.stringify(plotted)) this.plotted = null;
+    this.#plottedNames = JSON.stringify(plotted);
+    this.sensors.update(page, age, page);
+    this.channels.update(plotted, age, plotted);
+    offerDownload("sensors", "sensors", found);
+    if (this.page) this.#listSensors(page.offset);
+    if (this.plotted) this.#listChannels();
+  }
+
+  #listSensors(offset) {
+    const plot = view.plot ?? [];
+    const full = plot.length >= PLOTTED_MAX;
+    const rates = new Map(this.page.map(({ name, rate, retired }) => [name, retired ? "retired" : rate ? `${rate}/s` : ""]));
+    const item = (name) => choice(name, rates.get(name) ?? "", {
+      checked: plot.includes(name),
+      disabled: full && !plot.includes(name),
+      onchange: ({ target }) => (target.checked ? plotSensor(name) : change({ plot: plot.filter((each) => each !== name) })),
+    });
+    const elsewhere = plot.filter((name) => !rates.has(name));
+    fillList(this.sensors.content, [plot, ...rates], () =>
+      [...elsewhere.map(item), elsewhere.length ? html("hr", {}) : "", ...[...rates.keys()].map(item)]);
+    const part = this.matching > PAGE_SIZE ? `${offset + 1}–${offset + this.page.length} of ` : "";
+    say(this.sensors.note, `${part}${counted(this.matching, "sensor")}${full ? `; ${PLOTTED_MAX} can be plotted` : ""}`);
+    byId("previous-page").disabled = offset === 0;
+    byId("next-page").disabled = offset + PAGE_SIZE >= this.matching;
+  }
+
+  #listChannels() {
+    const all = new Map();
+    for (const channel of this.plotted.flatMap(({ channels }) => channels)) {
+      all.set(channel.name, [...(all.get(channel.name) ?? []), channel]);
+    }
+    const numeric = [...all.keys()].filter((name) => all.get(name).some(isNumeric));
+    const chosen = numeric.filter((name) => view.channel?.includes(name) ?? true);
+    const item = ([name, alike]) => choice(name, [...new Set(alike.map(({ unit, type }) => unit || type))].join(", "), {
+      checked: chosen.includes(name),
+      disabled: !numeric.includes(name),
+      onchange: ({ target }) => change({ channel: target.checked ? [...chosen, name] : chosen.filter((each) => each !== name) }),
+    });
+    fillList(this.channels.content, [chosen, ...all], () => [...all].map(item));
+    const unknown = (view.plot ?? []).filter((name) => !this.plotted.some((each) => each.name === name));
+    if (unknown.length) say(this.channels.note, `Not plotted: ${unknown.join(", ")}`, "bad");
+    else say(this.channels.note, `${chosen.length} of ${counted(all.size, "channel")} plotted`);
+  }
+}

@@ -1,0 +1,106 @@
+// The console. Whatever happens, `render` works out the scene and offers it to each part, which
+// reads again only if its own share has changed.
+
+import { Chooser } from "./chooser.js";
+import { showCluster } from "./cluster.js";
+import { Health } from "./health.js";
+import { Lists } from "./lists.js";
+import { byId } from "./page.js";
+import { Picture } from "./picture.js";
+import { Plots } from "./plots.js";
+import { floorTo, fromMs, greatest, least, roundStep } from "./time.js";
+import { change, openDataset, view, watchView } from "./view.js";
+import { chooseWindow, Window } from "./window.js";
+
+// The catalogue and the late log may change at any time, and are read again this often.
+const SLOW_RENEWAL_MS = 5000;
+
+watchView(render);
+const health = new Health(render);
+const chooser = new Chooser(render);
+const timeWindow = new Window();
+const plots = new Plots();
+const picture = new Picture(() => plots.sensors);
+const lists = new Lists();
+
+const slowAge = () => Math.floor(Date.now() / SLOW_RENEWAL_MS);
+
+function sceneIn(bounds) {
+  const { archive } = health;
+  const length = view.follow && greatest(fromMs(1000 * view.follow), 1000n);
+  const to = length ? floorTo(archive ? bounds.last ?? 0n : bounds.stable, roundStep(length, 10_000)) : view.to;
+  const from = length ? to - length : view.from;
+  // Only this part can be read. Late records may be older than the first that came on time.
+  const t0 = view.late || bounds.first === null ? from : greatest(from, bounds.first - 1n);
+  const t1 = least(to, bounds.stable);
+  const read = { dataset: view.dataset, current_names: true };
+  const late = view.late ? { with_late: true, revision: view.revision } : {};
+  return {
+    bounds, archive, from, to, t0, t1, read, late, at: view.at ?? t1, slowAge: slowAge(),
+    wanted: [read, late, view.follow ?? [from, to]],
+    age: [t0, t1, view.late && !view.revision && slowAge()],
+  };
+}
+
+function showRecords() {
+  const { bounds } = health;
+  const hasWindow = view.follow || (view.from !== null && view.to > view.from);
+  if (bounds && !hasWindow) return chooseWindow(bounds, health.archive);
+  chooser.update(slowAge());
+  const scene = bounds ? sceneIn(bounds) : null;
+  timeWindow.update(scene);
+  if (!scene) {
+    const why = health.extent.error?.message ?? "";
+    for (const { panel } of [plots, picture, lists.events, lists.gaps]) panel.rest(why, "bad");
+    return;
+  }
+  plots.update(scene, chooser.plotted);
+  picture.update(scene, chooser, view.list === "picture");
+  lists.update(scene);
+}
+
+function showChoices(datasets) {
+  const select = byId("dataset");
+  if (`${[...select.options].map(({ value }) => value)}` !== `${datasets}`) {
+    select.replaceChildren(...datasets.map((name) => new Option(name, name)));
+  }
+  if (select.value !== view.dataset) select.value = view.dataset;
+  for (const field of ["tab", "list"]) {
+    for (const button of document.querySelectorAll(`[data-sets=${field}] button`)) {
+      button.ariaPressed = button.value === view[field];
+      button.onclick = () => change({ [field]: button.value });
+    }
+    for (const part of document.querySelectorAll(`[data-${field}]`)) part.hidden = part.dataset[field] !== view[field];
+  }
+}
+
+let datasets = [];
+
+function render() {
+  health.update();
+  const status = health.status.value;
+  if (status && view.dataset === null) return change({ dataset: status.dataset }, { minor: true });
+  datasets = status?.datasets ?? datasets;
+  showChoices(datasets);
+  document.title = `${view.dataset ?? ""} · freezeframe`;
+  showCluster(health.status.current);
+  if (view.tab === "records" && view.dataset !== null && (status || health.status.error)) showRecords();
+}
+
+byId("verdict").onclick = () => change({ tab: "cluster" });
+byId("dataset").onchange = ({ target }) => openDataset(target.value);
+
+addEventListener("keydown", (event) => {
+  const typing = event.target.matches("input:not([type=checkbox]), select");
+  if (typing || event.ctrlKey || event.altKey || event.metaKey || view.tab !== "records") return;
+  const button = {
+    ArrowLeft: event.shiftKey ? "earlier" : "step-back",
+    ArrowRight: event.shiftKey ? "later" : "step-on",
+    "+": "zoom-in", "=": "zoom-in", "-": "zoom-out",
+  }[event.key];
+  if (!button) return;
+  event.preventDefault();
+  byId(button).click();
+});
+
+render();

@@ -1,0 +1,117 @@
+// Reads this server's /v1 pages, and keeps a panel up to date with one.
+
+import { say } from "./page.js";
+import { formatInstant } from "./time.js";
+
+// A browser opens six connections to a server. Two are left for asking how it is.
+const READS_MAX = 4;
+
+export function urlOf(page, parameters) {
+  const query = new URLSearchParams();
+  for (const [name, given] of Object.entries(parameters)) {
+    for (const value of [given].flat()) {
+      if (value === null || value === undefined || value === false) continue;
+      query.append(name, typeof value === "bigint" ? formatInstant(value) : value);
+    }
+  }
+  return `v1/${page}?${query}`;
+}
+
+async function open(page, parameters, signal) {
+  const response = await fetch(urlOf(page, parameters), { signal }).catch(() => {
+    throw new Error("the server does not answer");
+  });
+  if (response.ok) return response;
+  const { error, message } = await response.json();
+  throw Object.assign(new Error(message), { code: error });
+}
+
+export const probe = async (page, parameters, signal) => (await open(page, parameters, signal)).json();
+
+let reads = 0;
+const queued = [];
+
+async function inTurn(read) {
+  if (++reads > READS_MAX) await new Promise((resolve) => queued.push(resolve));
+  try {
+    return await read();
+  } finally {
+    --reads;
+    queued.shift()?.();
+  }
+}
+
+export const readObject = (page, parameters, signal, revive) =>
+  inTurn(async () => JSON.parse(await (await open(page, parameters, signal)).text(), revive));
+
+// Gives up to `most` rows, and sets `more` on the array if there were others.
+export const readRows = (page, parameters, signal, most = Infinity) => inTurn(async () => {
+  const reader = (await open(page, parameters, signal)).body.pipeThrough(new TextDecoderStream()).getReader();
+  const rows = [];
+  for (let rest = ""; rows.length <= most;) {
+    const { value, done } = await reader.read();
+    if (done) return rows;
+    const lines = (rest + value).split("\n");
+    rest = lines.pop();
+    for (const line of lines) rows.push(JSON.parse(line));
+  }
+  await reader.cancel();
+  return Object.assign(rows.slice(0, most), { more: true });
+});
+
+export function offerDownload(name, page, parameters) {
+  const link = document.querySelector(`[data-download=${name}]`);
+  if (!parameters) return link.removeAttribute("href");
+  link.href = urlOf(page, parameters);
+  link.download = `${parameters.dataset}-${name}.${parameters.format ?? "json"}`;
+}
+
+const keyOf = (value) => JSON.stringify(value, (_, each) => (typeof each === "bigint" ? `${each}` : each));
+
+// A part of the page that shows the answer to a read. It never keeps an answer whose successor failed.
+export class Panel {
+  #wanted = null;
+  #age = null;
+  #loading = null;
+
+  // `clear` is called in place of `show` after a failure.
+  constructor(element, { load, show, clear = () => this.content.replaceChildren() }) {
+    Object.assign(this, { element, load, show, clear });
+    this.content = element.querySelector(".content");
+    this.note = element.querySelector(".note");
+  }
+
+  // A change of `wanted` abandons the load under way. A change of `age` waits for it.
+  async update(wanted, age, ...given) {
+    const changed = keyOf(wanted) !== this.#wanted;
+    if (!changed && (this.#loading || keyOf(age) === this.#age)) return;
+    this.#loading?.abort();
+    const loading = (this.#loading = new AbortController());
+    [this.#wanted, this.#age] = [keyOf(wanted), keyOf(age)];
+    this.element.classList.add(changed ? "changing" : "renewing");
+    try {
+      const answer = await this.load(...given, loading.signal);
+      if (!loading.signal.aborted) this.show(answer, ...given);
+    } catch (error) {
+      if (!loading.signal.aborted) this.fail(error.message);
+    }
+    if (loading.signal.aborted) return;
+    this.#loading = null;
+    this.element.classList.remove("changing", "renewing");
+  }
+
+  fail(why) {
+    this.#age = null;
+    this.clear();
+    say(this.note, why, "bad");
+  }
+
+  // Shows only `why`, until the next update.
+  rest(why, tone = "") {
+    this.#loading?.abort();
+    this.#wanted = this.#loading = null;
+    this.element.classList.remove("changing", "renewing");
+    this.clear();
+    say(this.note, why, tone);
+  }
+}

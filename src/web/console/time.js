@@ -1,0 +1,63 @@
+// An instant is a BigInt of nanoseconds since 1970, since a Number would round it. All is in UTC.
+
+export const MS = 1_000_000n;
+export const SECOND = 1000n * MS;
+
+export const least = (a, b) => (a < b ? a : b);
+export const greatest = (a, b) => (a > b ? a : b);
+export const floorTo = (instant, step) => instant - (((instant % step) + step) % step);
+export const fromMs = (ms) => BigInt(Math.round(ms * 1e6));
+export const toMs = (nanoseconds) => Number(nanoseconds) / 1e6;
+
+// A date and time, with any fraction and offset. A time of day is taken on the date of `near`.
+// Gives null for anything else.
+export function parseInstant(text, near = 0n) {
+  const parts = /^(?:(\d{4}-\d\d-\d\d)[T ])?(\d\d:\d\d)(?:(:\d\d)(?:\.(\d{1,9}))?)? ?(Z|[+-]\d\d:\d\d)?$/
+    .exec(text ?? "");
+  if (!parts) return null;
+  const [, date = formatInstant(near).slice(0, 10), minute, second = ":00", fraction = "", zone = "Z"] = parts;
+  const ms = Date.parse(`${date}T${minute}${second}${zone}`);
+  const realDate = !Number.isNaN(ms) && new Date(date).toISOString().startsWith(date);
+  return realDate ? BigInt(ms) * MS + BigInt(fraction.padEnd(9, "0")) : null;
+}
+
+export function formatInstant(instant) {
+  const whole = floorTo(instant, SECOND);
+  const fraction = `${instant - whole}`.padStart(9, "0");
+  return `${new Date(Number(whole / MS)).toISOString().slice(0, 19)}.${fraction}Z`;
+}
+
+// The same, without the zeros that say nothing.
+export const showInstant = (instant) =>
+  formatInstant(instant).replace("T", " ").replace(/(\.000000000|(000)*)Z$/, "");
+
+export function describe(ms) {
+  const units = [[86_400_000, "d"], [3_600_000, "h"], [60_000, "min"], [1000, "s"], [1, "ms"]];
+  const [size, unit] = units.find(([each]) => Math.abs(ms) >= each) ?? [0.001, "µs"];
+  return ms === 0 ? "0" : `${Number((ms / size).toPrecision(3))} ${unit}`;
+}
+
+const DAY = 86_400n * SECOND;
+const TICK_STEPS = [
+  ...[0n, 1n, 2n, 3n, 4n, 5n, 6n, 7n, 8n].flatMap((power) => [1n, 2n, 5n].map((n) => n * 10n ** power)),
+  ...[1n, 2n, 5n, 10n, 15n, 30n, 60n, 120n, 300n, 600n, 900n, 1800n].map((n) => n * SECOND),
+  ...[1n, 2n, 3n, 6n, 12n].map((n) => n * 3600n * SECOND),
+  ...[1n, 2n, 7n, 14n, 30n, 90n, 365n, 3650n, 36_500n].map((n) => n * DAY),
+];
+
+// The round step that cuts `length` into at most `most` parts.
+export const roundStep = (length, most) =>
+  TICK_STEPS.find((step) => step * BigInt(Math.max(most, 1)) >= length) ?? TICK_STEPS.at(-1);
+
+// Round instants between two others, each with a label as exact as its neighbours need.
+export function ticksBetween(from, to, most) {
+  const step = roundStep(to - from, most);
+  const decimals = 10 - `${step}`.length;
+  const [start, end] = step >= DAY ? [0, 10] : to - from >= DAY ? [5, 16]
+    : [11, step >= 60n * SECOND ? 16 : decimals > 0 ? 20 + decimals : 19];
+  const ticks = [];
+  for (let at = floorTo(from - 1n, step) + step; at <= to; at += step) {
+    ticks.push({ at, label: formatInstant(at).slice(start, end).replace("T", " ") });
+  }
+  return ticks;
+}

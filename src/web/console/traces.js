@@ -1,0 +1,123 @@
+// Reads what the plots need. A sensor with few records in the window is drawn from those, and any
+// other from a summary. Either way a line stops at a gap, and bad data is never a point on it.
+//
+// A sensor's `samples` are, by time: {at, until, values, bad, late}. A window of a summary lasts from
+// `at` to `until`, and its values have a `low` and a `high`. A sample with no `values` is a break.
+
+import { isNumeric, literally } from "./chooser.js";
+import { readObject, readRows } from "./server.js";
+import { least, parseInstant } from "./time.js";
+
+const RECORDS_MAX = 2500; // For each sensor. Twice the windows, so that none is empty by chance.
+const WINDOWS_MAX = 600;
+const WINDOWS_MIN = 100;
+const CELLS_MAX = 40_000;
+const GAPS_MAX = 2000;
+
+// As for a stale record: the next is overdue by half a period.
+const OVERDUE_PERIODS = 1.5;
+
+function groupBy(rows, key) {
+  const groups = new Map();
+  for (const row of rows) groups.get(row[key])?.push(row) ?? groups.set(row[key], [row]);
+  return groups;
+}
+
+const finite = (value) => (Number.isFinite(Number(value ?? NaN)) ? Number(value) : null);
+
+// In nanoseconds; or null for a sensor that reports only when something happens.
+function periodOf(sensor, stamps) {
+  if (sensor.rate > 0) return 1e9 / sensor.rate;
+  const steps = stamps.slice(1).map((at, index) => Number(at - stamps[index])).sort((a, b) => a - b);
+  const [low, middle, high] = [0.25, 0.5, 0.75].map((share) => steps[Math.floor(share * steps.length)]);
+  return steps.length >= 4 && middle > 0 && high - low < middle / 2 ? middle : null;
+}
+
+function fromRecords(sensor, records, gaps, end) {
+  const stamps = records.map(({ stamp }) => parseInstant(stamp));
+  const period = periodOf(sensor, stamps);
+  const samples = [];
+  records.forEach(({ values, flags }, index) => {
+    const [at, next] = [stamps[index], stamps[index + 1] ?? end];
+    const bad = flags.includes("bad_data");
+    const entries = bad ? [] : Object.entries(values).map(([name, value]) => [name, { value: finite(value) }]);
+    const sample = { at, values: new Map(entries), bad, late: flags.includes("late"), record: true };
+    samples.push(sample);
+    if (period !== null) {
+      if (Number(next - at) > OVERDUE_PERIODS * period) samples.push({ at: at + BigInt(Math.round(period)) });
+      return;
+    }
+    // Its state lasts until its next record, unless its gateway was away.
+    const away = gaps.find(({ from, to }) => to > at && from < next);
+    const lasts = least(away?.from ?? next, next) - 2n;
+    if (lasts > at) samples.push({ ...sample, at: lasts, bad: false, record: false });
+    if (away && lasts + 1n > at) samples.push({ at: lasts + 1n });
+  });
+  return { samples, period, irregular: period === null };
+}
+
+function fromWindows(cells, finalCells) {
+  const totalOf = (window = []) => window.reduce((sum, { count, bad }) => sum + count + bad, 0);
+  const finals = finalCells && groupBy(finalCells, "from");
+  const samples = [];
+  for (const [from, window] of groupBy(cells, "from")) {
+    const [at, until] = [parseInstant(from), parseInstant(window[0].to)];
+    if (samples.length && samples.at(-1).until < at) samples.push({ at: samples.at(-1).until + 1n });
+    const entries = window.map(({ channel, min, mean, max }) =>
+      [channel, { value: finite(mean), low: finite(min), high: finite(max) }]);
+    const late = finals !== null && totalOf(window) > totalOf(finals.get(from));
+    samples.push({ at, until, values: new Map(entries), bad: window[0].bad > 0, late });
+  }
+  return { samples, window: samples.length ? samples[0].until - samples[0].at : null };
+}
+
+// `read` has what all reads share, and `late` what makes one take in late records.
+export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal) {
+  const wanted = (channel) => isNumeric(channel) && (chosen?.includes(channel.name) ?? true);
+  const sensors = plotted.map((sensor) => ({ ...sensor, channels: sensor.channels.filter(wanted) }))
+    .filter(({ channels }) => channels.length > 0);
+  const namesOf = (some) => some.map(({ name }) => name);
+  const channels = chosen && [...new Set(sensors.flatMap((sensor) => namesOf(sensor.channels)))].map(literally);
+  const rowsOf = async (page, some, more) => groupBy(some.length === 0 ? []
+    : await readRows(page, { ...read, t0, t1, sensors: namesOf(some), channels, ...more }, signal), "sensor");
+  if (sensors.length === 0) return { sensors, gaps: [] };
+
+  const [totals, gapRows] = await Promise.all([rowsOf("summary", sensors, late),
+    readRows("gaps", { ...read, t0, t1, sensors: namesOf(sensors) }, signal, GAPS_MAX)
+      .catch(({ message }) => Object.assign([], { failure: message }))]);
+  const isDense = ({ name }) => totals.get(name)?.some(({ count, bad }) => count + bad > RECORDS_MAX);
+  const [dense, sparse] = [sensors.filter(isDense), sensors.filter((each) => !isDense(each))];
+  const traces = dense.reduce((sum, sensor) => sum + sensor.channels.length, 0);
+  const points = Math.max(WINDOWS_MIN, Math.min(WINDOWS_MAX, Math.floor(CELLS_MAX / traces)));
+  const [cells, finalCells, records, before] = await Promise.all([
+    rowsOf("summary", dense, { points, ...late }),
+    late.with_late ? rowsOf("summary", dense, { points }) : null,
+    rowsOf("range", sparse, late),
+    sparse.length ? readObject("at", { ...read, ...late, t: t0, sensors: namesOf(sparse), channels }, signal) : null,
+  ]);
+
+  const gaps = gapRows.map(({ sensor, from, to }) => ({ sensor, from: parseInstant(from), to: parseInstant(to) }));
+  for (const sensor of sensors) {
+    const { name } = sensor;
+    const own = (rows) => rows.filter((each) => each.sensor === name);
+    const units = totals.get(name) ?? [];
+    sensor.channels = sensor.channels.map((channel) =>
+      ({ ...channel, unit: units.find((cell) => cell.channel === channel.name)?.unit ?? channel.unit }));
+    Object.assign(sensor, isDense(sensor)
+      ? fromWindows(cells.get(name) ?? [], finalCells && (finalCells.get(name) ?? []))
+      : fromRecords(sensor, [...own(before.records), ...(records.get(name) ?? [])], own(gaps), t1));
+  }
+  const unshaded = gapRows.more ? "there are more gaps than are shaded" : gapRows.failure && `gaps are not shaded: ${gapRows.failure}`;
+  return { sensors, gaps, unshaded };
+}
+
+// The sample that a sensor shows near an instant, if it has one within its period or `reach`.
+export function sampleNear({ samples, period, irregular }, at, reach) {
+  const next = samples.findIndex((sample) => sample.at >= at);
+  const [before, after] = next < 0 ? [samples.at(-1)] : [samples[next - 1], samples[next]];
+  if (before?.until >= at) return before;
+  const distance = (sample) => Math.abs(Number(sample.at - at));
+  const [nearest] = [before, after].filter((sample) => sample?.record).sort((a, b) => distance(a) - distance(b));
+  if (nearest && distance(nearest) <= Math.max(Number(reach), (period ?? 0) * OVERDUE_PERIODS / 2)) return nearest;
+  return irregular && before?.values && after ? before : null;
+}

@@ -1,0 +1,63 @@
+// What is being looked at. The address holds all of it, so it can be sent to somebody else.
+
+import { formatInstant, parseInstant } from "./time.js";
+
+const text = { read: ([first]) => first, write: (value) => [value] };
+const flag = { read: () => true, write: () => ["1"] };
+const instant = { read: ([first]) => parseInstant(first), write: (at) => [formatInstant(at)] };
+const number = { read: ([first]) => (Number(first) > 0 && Number(first) < 1e10 ? Number(first) : null), write: (n) => [n] };
+const names = { read: (all) => all.filter(Boolean), write: (all) => (all.length ? all : [""]) };
+
+// Each field's kind, and what it is if the address leaves it out.
+const FIELDS = {
+  dataset: [text, null],
+  tab: [text, "records"],
+  from: [instant, null],
+  to: [instant, null],
+  follow: [number, null], // Instead of those two: this many seconds, up to the frontier.
+  at: [instant, null], // The picture's instant, or else the end of the window.
+  plot: [names, null],
+  channel: [names, null], // All, if null.
+  search: [text, ""],
+  page: [number, 1],
+  list: [text, "picture"],
+  where: [text, ""],
+  late: [flag, false],
+  revision: [text, null],
+};
+
+export const view = {};
+let render = () => {};
+
+function readAddress() {
+  const given = new URLSearchParams(location.hash.slice(1));
+  for (const [name, [kind, usual]] of Object.entries(FIELDS)) {
+    view[name] = (given.has(name) ? kind.read(given.getAll(name)) : null) ?? usual;
+  }
+}
+
+// A change that is `minor` is no step for the browser's Back button.
+export function change(fields, { minor = false } = {}) {
+  Object.assign(view, fields);
+  const address = new URLSearchParams();
+  for (const [name, [kind, usual]] of Object.entries(FIELDS)) {
+    if (view[name] !== usual) for (const value of kind.write(view[name])) address.append(name, value);
+  }
+  const hash = `#${address}`.replaceAll("%3A", ":").replaceAll("%2F", "/");
+  if (hash !== location.hash) history[minor ? "replaceState" : "pushState"](null, "", hash);
+  render();
+}
+
+export function openDataset(dataset) {
+  const usual = Object.entries(FIELDS).map(([name, [, value]]) => [name, value]);
+  change({ ...Object.fromEntries(usual), dataset, tab: view.tab });
+}
+
+export function watchView(onChange) {
+  render = onChange;
+  readAddress();
+  addEventListener("hashchange", () => {
+    readAddress();
+    render();
+  });
+}

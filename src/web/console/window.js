@@ -1,0 +1,135 @@
+// The span of time that is shown: its fields, its buttons and keys, and its place in the dataset.
+
+import { byId, fill } from "./page.js";
+import { floorTo, fromMs, greatest, least, parseInstant, roundStep, SECOND, showInstant, toMs } from "./time.js";
+import { change, view } from "./view.js";
+
+const LENGTH_MIN = 1000n;
+const [EARLIEST, LATEST] = [parseInstant("1824-01-01T00:00Z"), parseInstant("2116-01-01T00:00Z")];
+const FOLLOWED_SECONDS = 10;
+
+// Its ends are rounded outwards, to what a person would type.
+export function showWindow(from, to, fields = {}, options = {}) {
+  const step = roundStep(greatest(to - from, LENGTH_MIN), 2000);
+  const start = greatest(floorTo(from, step), EARLIEST);
+  const end = least(floorTo(greatest(to, start + LENGTH_MIN) - 1n, step) + step, LATEST);
+  change({ from: start, to: end, follow: null, ...fields }, options);
+}
+
+export function zoom({ from, to }, factor, middle = null) {
+  if (view.follow && middle === null) return change({ follow: Number((view.follow * factor).toPrecision(3)) });
+  const centre = middle ?? (view.at > from && view.at < to ? view.at : (from + to) / 2n);
+  const scaled = (at) => centre + fromMs(toMs(at - centre) * factor);
+  showWindow(scaled(from), scaled(to));
+}
+
+function pan({ from, to }, direction) {
+  const shift = direction * (to - from) / 2n;
+  change({ from: from + shift, to: to + shift, follow: null });
+}
+
+// Takes the picture there, and brings it into the window if it is not.
+export function showInstantIn({ from, to }, at, options) {
+  const start = at >= from && at <= to ? from : at - (to - from) / 2n;
+  change({ at, from: start, to: start + to - from, follow: null }, options);
+}
+
+// For an address that names no window: an archive whole, or else the latest records.
+export function chooseWindow({ first, last, stable }, archive) {
+  const recent = BigInt(FOLLOWED_SECONDS) * SECOND;
+  const start = archive ? first : first && greatest(first, last - recent);
+  if (start !== null && (archive || stable - last > recent)) showWindow(start - 1n, last, {}, { minor: true });
+  else change({ follow: FOLLOWED_SECONDS }, { minor: true });
+}
+
+// An instant typed into a field, or null if the field has been marked wrong.
+export function typedInstant(input, near) {
+  const at = parseInstant(input.value.trim(), near);
+  const fits = at !== null && at >= EARLIEST && at <= LATEST;
+  input.setCustomValidity(fits ? "" : "Give a time in UTC, such as 2027-01-04 14:02:07.000350 or 14:02:07");
+  input.oninput = input.onblur = () => input.setCustomValidity("");
+  return input.reportValidity() ? at : null;
+}
+
+export class Window {
+  #scene = null;
+  #dragFrom = null;
+
+  constructor() {
+    const withScene = (act) => (event) => this.#scene && act(this.#scene, event);
+    const actions = {
+      earlier: (scene) => pan(scene, -1n),
+      later: (scene) => pan(scene, 1n),
+      "zoom-in": (scene) => zoom(scene, 0.5),
+      "zoom-out": (scene) => zoom(scene, 2),
+      whole: ({ bounds: { first, last } }) => first !== null && showWindow(first - 1n, last),
+      follow: ({ from, to }) => (view.follow ? showWindow(from, to)
+        : change({ follow: Number((toMs(to - from) / 1000).toPrecision(2)), from: null, to: null, at: null })),
+    };
+    for (const [id, act] of Object.entries(actions)) byId(id).onclick = withScene(act);
+    byId("window").onsubmit = (event) => {
+      event.preventDefault();
+      withScene((scene) => this.#takeFields(scene))();
+    };
+    const track = byId("track");
+    track.onpointerdown = ({ pointerId, clientX }) => {
+      track.setPointerCapture(pointerId);
+      this.#dragFrom = clientX;
+    };
+    track.onpointermove = withScene((scene, { clientX }) =>
+      this.#dragFrom !== null && this.#placeThumb(...this.#dragged(clientX)));
+    track.onpointerup = withScene(({ from, to }, { clientX }) => {
+      if (this.#dragFrom === null) return;
+      const [start, end] = this.#dragged(clientX);
+      const half = Math.abs(clientX - this.#dragFrom) < 4 ? (to - from) / 2n : 0n;
+      this.#dragFrom = null;
+      showWindow(start - half, (half ? start : end) + half);
+    });
+  }
+
+  // If only one end was typed and it lies past the other, the window keeps its length.
+  #takeFields(scene) {
+    const from = typedInstant(byId("from"), scene.from);
+    const to = from === null ? null : typedInstant(byId("to"), from);
+    if (to === null) return;
+    const length = scene.to - scene.from;
+    const typedFrom = document.activeElement === byId("from");
+    document.activeElement.blur();
+    change({ follow: null, ...(from < to ? { from, to } : typedFrom ? { from, to: from + length } : { from: to - length, to }) });
+  }
+
+  #ends() {
+    const { first, last, stable } = this.#scene.bounds;
+    return [first ?? stable, this.#scene.archive ? last ?? stable : stable];
+  }
+
+  #dragged(clientX) {
+    const [first, last] = this.#ends();
+    const { left, width } = byId("track").getBoundingClientRect();
+    return [this.#dragFrom, clientX].sort((a, b) => a - b)
+      .map((x) => first + fromMs(toMs(last - first) * Math.min(1, Math.max(0, (x - left) / width))));
+  }
+
+  #placeThumb(from, to) {
+    const [first, last] = this.#ends();
+    const [left, right] = [from, to].map((at) => Math.min(100, Math.max(0, 100 * Number(at - first) / (Number(last - first) || 1))));
+    Object.assign(byId("thumb").style, { left: `min(${left}%, 100% - 4px)`, width: `${right - left}%` });
+  }
+
+  update(scene) {
+    this.#scene = scene;
+    const { first, last } = scene?.bounds ?? {};
+    byId("first").textContent = !scene ? "" : first === null ? "No records" : `First ${showInstant(first)}`;
+    byId("last").textContent = scene && last !== null ? `Last ${showInstant(last)}` : "";
+    byId("thumb").hidden = !scene;
+    if (!scene) return;
+    // While one end is being typed, the other must not move on.
+    if (!byId("window").querySelector("#from:focus, #to:focus")) {
+      fill(byId("from"), showInstant(scene.from));
+      fill(byId("to"), showInstant(scene.to));
+    }
+    byId("follow").ariaPressed = Boolean(view.follow);
+    byId("follow").disabled = scene.archive;
+    if (this.#dragFrom === null) this.#placeThumb(scene.from, scene.to);
+  }
+}
