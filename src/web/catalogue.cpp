@@ -20,8 +20,9 @@ Result<> serve_sensors(Call& call) {
   const SensorListing listing(*dataset, TRY(call.site.recent_survey())->reports);
   std::string json = listing.json(rest.first(std::min(limit, rest.size())));
 
-  // The catalogue is still worth having when the records cannot be read.
+  // The catalogue is still worth having while the records cannot be read.
   const Result<Extent> extent = call.site.extent_of(name);
+  if (!extent && extent.error().code == ErrorCode::lost) return fail(extent.error());
   const std::string span = extent ? print_extent(*extent, Notation::json) : "";
   const std::string_view members = extent ? std::string_view(span).substr(1, span.size() - 3)
                                           : R"("first":null,"last":null,"stable":null)";

@@ -36,6 +36,7 @@ unsigned status_of(ErrorCode code) {
 Result<> Response::write(std::string_view text) {
   if (held_.size() >= piece_size) TRY(flush());
   held_ += text;
+  written_ = true;
   return {};
 }
 

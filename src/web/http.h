@@ -33,6 +33,8 @@ class Response {
   Result<> write(std::string_view text);
   Result<> flush();
 
+  bool untouched() const { return !written_; }
+
   // For a handler that waits with nothing to write.
   virtual bool client_has_gone() const = 0;
 
@@ -46,6 +48,9 @@ class Response {
   virtual Result<> send(bool last) = 0;
 
   std::string held_;
+
+ private:
+  bool written_ = false;
 };
 
 // Runs on a thread of its own, so it may block. An error that it returns becomes the response.

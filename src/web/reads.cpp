@@ -67,7 +67,10 @@ Result<> serve_range(Call& call) {
 
 Result<> serve_late(Call& call) {
   const bool every_reason = TRY(call.query.take_flag("all"));
-  const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
+  std::vector<std::string> ends{"t0", "t1"};
+  if (!call.query.has("t0") && !call.query.has("t1")) ends.clear();
+  Read read = TRY(call.take_read(Shape::rows, ends));
+  if (ends.empty()) read.instants = {beginning_of_time, end_of_time - 1ns};
   RowWriter rows(read, RecordPrinter::Kind::rejected, call.response);
   const EachRejected add = std::bind_front(&RowWriter::add, &rows);
   TRY(read.reader->rejected(read.instants[0], read.instants[1], read.options,

@@ -68,6 +68,12 @@ Result<> route(Site& site, const Request& request, Response& response) {
   ++site.counts.requests;
   Call call{site, Query(request), response};
   Result<> outcome = run(request.path, call);
+  // The dataset may have been dropped since its reader connected, and another given its name.
+  if (!outcome && outcome.error().code == ErrorCode::lost && response.untouched()) {
+    site.forget_reader(Query(request).take("dataset").value_or(site.default_dataset()));
+    call.query = Query(request);
+    outcome = run(request.path, call);
+  }
   if (!outcome) ++site.counts.failures;
   return outcome;
 }

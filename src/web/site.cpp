@@ -38,6 +38,11 @@ Result<std::shared_ptr<Reader>> Site::reader_of(const std::string& dataset) {
   return reader;
 }
 
+void Site::forget_reader(const std::string& dataset) {
+  const std::scoped_lock lock(readers_mutex_);
+  std::erase_if(readers_, [&](const OpenReader& open) { return open.dataset == dataset; });
+}
+
 Result<Extent> Site::extent_of(const std::string& dataset) {
   const std::shared_ptr<Reader> reader = TRY(reader_of(dataset));
   const auto remember = [&](const std::optional<Extent>& extent) {

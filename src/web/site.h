@@ -18,6 +18,8 @@ class Site {
   const std::string& default_dataset() const { return dataset_; }
 
   Result<std::shared_ptr<Reader>> reader_of(const std::string& dataset);
+  // Its next read connects afresh.
+  void forget_reader(const std::string& dataset);
   Result<Extent> extent_of(const std::string& dataset);
   Result<std::shared_ptr<const Survey>> recent_survey();
 

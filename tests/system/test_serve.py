@@ -39,7 +39,7 @@ def test_pages_give_the_bytes_that_the_commands_give(site: Site) -> None:
         assert site.get("digest", t=end, format=form) == command("digest", end, "--format", form)
         assert site.get("verify", t=end, format=form, wait="60s") == command(
             "verify", end, "--format", form)
-        late = site.get("late", t0="@0", t1=end, format=form)
+        late = site.get("late", format=form)
         assert b"2020-01-01" in late and late == command("late", "@0", end, "--format", form)
     assert json.loads(site.get("verify", 409, t=end, digest="0" * 32))["error"] == "mismatch"
     chosen = json.loads(site.get("at", t=end, sensors=["north/relay 7", "s*"], replica=2))
@@ -86,6 +86,16 @@ def test_the_first_instant_follows_retention_and_holds(site: Site) -> None:
         site.cluster.run("hold", "drop", "1")
         eventually(lambda: first() is None)
         assert eventually(lambda: writer.append("relay", {"n": 4}) and first()) > f"{held}Z"
+
+
+def test_a_dataset_that_is_dropped_and_made_again_is_read_afresh(site: Site) -> None:
+    file = site.cluster.dir / "event.csv"
+    for year, page in ((2020, "sensors"), (2021, "sensors"), (2022, "extent")):
+        file.write_text(f"time,year\n{year}-01-01T00:00:00Z,{year}\n")
+        site.cluster.run("import", file, "--dataset", "event")
+        assert json.loads(site.get(page, dataset="event"))["first"].startswith(str(year))
+        site.cluster.run("dataset", "drop", "event", "--yes")
+    site.get("at", 404, t="stable", dataset="event")
 
 
 def test_refusals_have_a_status_a_name_and_no_data(site: Site) -> None:

@@ -10,6 +10,9 @@ const TYPING_MS = 150;
 
 export const isNumeric = (channel) => !["text", "blob"].includes(channel.type);
 
+const unitOf = ({ unit, type, transformer: ratio }) =>
+  `${unit || type}${ratio?.side === "secondary" && ratio.primary !== ratio.secondary ? " secondary" : ""}`;
+
 // A glob that matches just this text.
 export const literally = (text) => text.replace(/[*?[\\]/g, (sign) => `\\${sign}`);
 
@@ -46,6 +49,7 @@ export class Chooser {
   page = null; // The sensors that the search has found, or null while that is unknown.
   matching = 0;
   plotted = null; // The entries of `view.plot`, or null likewise.
+  #dataset;
   #plottedNames;
 
   constructor(render) {
@@ -57,7 +61,6 @@ export class Chooser {
       load: (query, signal) => readObject("sensors", query, signal),
       show: ({ sensors, matching }) => {
         Object.assign(this, { page: sensors, matching });
-        if (view.plot === null && sensors.length) change({ plot: [sensors[0].name] }, { minor: true });
         render();
       },
       clear: forget("page", "sensors"),
@@ -85,6 +88,9 @@ export class Chooser {
   // `age` changes whenever the catalogue should be fetched again.
   update(age) {
     const { dataset } = view;
+    if (dataset !== this.#dataset) this.page = null;
+    this.#dataset = dataset;
+    if (view.plot === null && this.page?.length) return change({ plot: [this.page[0].name] }, { minor: true });
     fill(byId("search"), view.search);
     const found = { dataset, ...searchFilter() };
     const page = { ...found, offset: (Math.ceil(view.page) - 1) * PAGE_SIZE, limit: PAGE_SIZE };
@@ -123,7 +129,7 @@ export class Chooser {
     }
     const numeric = [...all.keys()].filter((name) => all.get(name).some(isNumeric));
     const chosen = numeric.filter((name) => view.channel?.includes(name) ?? true);
-    const item = ([name, alike]) => choice(name, [...new Set(alike.map(({ unit, type }) => unit || type))].join(", "), {
+    const item = ([name, alike]) => choice(name, [...new Set(alike.map(unitOf))].join(", "), {
       checked: chosen.includes(name),
       disabled: !numeric.includes(name),
       onchange: ({ target }) => change({ channel: target.checked ? [...chosen, name] : chosen.filter((each) => each !== name) }),

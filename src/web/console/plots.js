@@ -100,7 +100,7 @@ export class Plots {
     this.#resize();
   }
 
-  #show({ sensors, gaps, unshaded }, { from, to, t0, t1 }) {
+  #show({ sensors, gaps, unshaded, lacksLate }, { from, to, t0, t1 }) {
     Object.assign(this.#shared, { origin: floorTo(from, SECOND), t0, t1, gaps }, !this.#held && { from, to });
     const layouts = arrange(sensors);
     this.#build(layouts);
@@ -114,6 +114,7 @@ export class Plots {
     const flaws = [
       silent.length && `no records of ${silent.length > 2 ? counted(silent.length, "sensor") : silent.map(({ name }) => name).join(" or ")}`,
       unshaded || (gaps.length && counted(gaps.length, "gap")),
+      lacksLate && "late records exist for them",
       sensors.some(({ samples }) => samples.some((sample) => sample.bad && inWindow(sample))) && "bad data left out",
     ].filter(Boolean);
     const detail = sensors.length === 0 ? "choose channels to plot"

@@ -108,7 +108,7 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
       : fromRecords(sensor, [...own(before.records), ...(records.get(name) ?? [])], own(gaps), t1));
   }
   const unshaded = gapRows.more ? "there are more gaps than are shaded" : gapRows.failure && `gaps are not shaded: ${gapRows.failure}`;
-  return { sensors, gaps, unshaded };
+  return { sensors, gaps, unshaded, lacksLate: !late.with_late && gapRows.some((gap) => gap.late_records > 0) };
 }
 
 // The sample that a sensor shows near an instant, if it has one within its period or `reach`.
