@@ -60,6 +60,7 @@ add_executable(freezeframe-static EXCLUDE_FROM_ALL $<TARGET_OBJECTS:freezeframe>
 target_link_libraries(freezeframe-static PRIVATE outer)
 target_link_options(freezeframe-static PRIVATE -static)
 set_target_properties(freezeframe-static PROPERTIES LINKS_ARCHIVES ON)
+configure_file(packaging/STATIC-NOTICE freezeframe-static.NOTICE COPYONLY)
 
 if(FREEZEFRAME_TESTS)
   enable_testing()

@@ -4,6 +4,7 @@
 #include "command.h"
 #include "runtime/certificates.h"
 #include "text/json_line.h"
+#include "text/table.h"
 
 namespace freezeframe {
 namespace {
@@ -15,6 +16,8 @@ struct CertOptions {
   std::vector<std::string> hosts;
   int days = static_cast<int>(default_credential_lifetime.count());
   std::string out;
+  std::string revoke;
+  bool list = false;
   bool json = false;
 };
 
@@ -45,6 +48,51 @@ Result<Identity> identity_for(const ClusterFile& cluster, CertOptions& options) 
   return Identity{implied.value_or(given.value_or(Role::reader)), options.name};
 }
 
+void print(const ClusterFile& cluster, const std::vector<Issued>& credentials, bool json) {
+  Table table({"SERIAL", "NAME", "ROLE", "EXPIRES", "REVOKED"});
+  nlohmann::ordered_json listed = nlohmann::ordered_json::array();
+  for (const auto& [identity, expires] : credentials) {
+    const bool revoked = !check_not_revoked(cluster, identity);
+    const std::string role(name_of(identity.role));
+    table.add({identity.serial, identity.name, role, expires, revoked ? "yes" : "no"});
+    listed.push_back({{"serial", identity.serial},
+                      {"name", identity.name},
+                      {"role", role},
+                      {"expires", expires},
+                      {"revoked", revoked}});
+  }
+  const nlohmann::ordered_json report{{"credentials", listed}};
+  fmt::print("{}", json ? json_line(report) : table.take());
+}
+
+// A name stands for all that have been issued under it so far.
+Result<> revoke(ClusterFile cluster, const CertOptions& options) {
+  std::vector<Issued> chosen = TRY(list_issued(cluster));
+  std::error_code ignored;
+  const std::optional<Identity> in_file = std::filesystem::is_regular_file(options.revoke, ignored)
+                                              ? std::optional(TRY(identity_in_file(options.revoke)))
+                                              : std::nullopt;
+  const ClusterFile wanted{.revoked = {in_file ? in_file->serial : options.revoke}};
+  std::erase_if(chosen, [&](const Issued& each) {
+    return check_not_revoked(wanted, each.identity).has_value();
+  });
+  if (chosen.empty() && in_file) chosen.push_back({*in_file, "unknown"});
+  if (chosen.empty()) {
+    return fail(ErrorCode::not_found,
+                "\"{}\" is no file, and `cert --list` has no such name or serial number. If it was "
+                "issued elsewhere, add it to `revoked` in {}",
+                options.revoke, cluster.path.native());
+  }
+  for (const auto& [identity, expires] : chosen) {
+    if (std::ranges::count(cluster.revoked, identity.serial) == 0)
+      cluster.revoked.push_back(identity.serial);
+  }
+  TRY(write_cluster_file(cluster));
+  print(cluster, chosen, options.json);
+  fmt::print(stderr, "Now copy {} to every machine.\n", cluster.path.native());
+  return {};
+}
+
 Result<> cert(CertOptions& options) {
   const ClusterFile cluster = TRY(read_cluster_file(options.cluster));
   if (!cluster.uses_tls()) {
@@ -53,12 +101,23 @@ Result<> cert(CertOptions& options) {
                 "`freezeframe cert`, and restart every process",
                 cluster.path.native());
   }
+  if (!options.revoke.empty()) return revoke(cluster, options);
+  if (options.list) {
+    print(cluster, TRY(list_issued(cluster)), options.json);
+    return {};
+  }
   std::vector<std::filesystem::path> written;
   if (options.name.empty()) {
     written = TRY(issue_missing_credentials(cluster));
     if (written.empty()) fmt::print(stderr, "Every node and role has its credential already.\n");
   } else {
     const Identity identity = TRY(identity_for(cluster, options));
+    if (!check_not_revoked(cluster, identity)) {
+      return fail(ErrorCode::unsafe,
+                  "{0} revokes the name \"{1}\", so a new credential would be refused too. Run "
+                  "`freezeframe cert --revoke {1}`, then take the name out of `revoked`",
+                  cluster.path.native(), identity.name);
+    }
     for (std::string& host : options.hosts) host = TRY(parse_address(Address{host, 1}.text())).host;
     written = {options.out.empty() ? credential_file_of(cluster, identity.name)
                                    : std::filesystem::path(options.out)};
@@ -96,11 +155,20 @@ Action define(CLI::App& app) {
   app.add_option("--out", options->out, "Where to write it [NAME.pem among the certificates]")
       ->type_name("FILE")
       ->needs(name);
+  CLI::Option* revoke =
+      app.add_option(
+             "--revoke", options->revoke,
+             "Revoke a credential, given its file or serial number; or all so far of one name")
+          ->type_name("WHICH")
+          ->excludes(name);
+  app.add_flag("--list", options->list, "List those that were issued here")
+      ->excludes(name)
+      ->excludes(revoke);
   app.add_flag("--json", options->json, "Report as JSON");
   return [options] { return cert(*options); };
 }
 
-const Command command(Section::operate, "cert", "Issue or renew a TLS credential",
+const Command command(Section::operate, "cert", "Issue, renew or revoke a TLS credential",
                       "freezeframe cert alice --role reader --out alice.pem\n"
                       "  FREEZEFRAME_CERT=alice.pem freezeframe at now",
                       define);

@@ -65,6 +65,7 @@ Result<> list(const Options& options) {
 
 Result<> drop(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  TRY(TRY(admin->catalog())->dataset(options.dataset));
   TRY(admin->change(DropHold{options.dataset, options.id}));
   options.common.print({{"dropped", options.id}}, fmt::format("Dropped hold {}.\n", options.id));
   return {};

@@ -110,7 +110,15 @@ std::string describe(const Diagnosis& diagnosis, bool all) {
   text += tabulate(
       Table({"NODE", "ADDRESS", "RACK", "PID", "STATE", "STORED", "FREE", "FULL IN", "VERSION"}),
       diagnosis.nodes, "nodes", all);
-  return text;
+  if (diagnosis.collectors.empty()) return text;
+  Table collectors({"COLLECTOR", "ADDRESS", "RACK", "PID", "STATE", "VERSION"});
+  for (const auto& [id, machine] : diagnosis.collectors) {
+    collectors.add({std::to_string(number_of(id)), machine.address, printable(machine.rack),
+                    machine.pid ? std::to_string(*machine.pid) : "-",
+                    machine.running ? "up" : "down",
+                    machine.running ? printable(machine.version) : "-"});
+  }
+  return text + "\n" + collectors.take();
 }
 
 Result<> run(const Options& options) {

@@ -1,5 +1,5 @@
-# Assembles the Python package in python/ of the build folder. python/build_backend.py makes the
-# wheel from that.
+# Assembles the Python package in python/ of the build folder. setup.py takes the extension from
+# there.
 if(FREEZEFRAME_SANITIZE)
   return()
 endif()

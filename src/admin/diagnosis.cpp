@@ -168,6 +168,23 @@ void warn_of_nodes(const Survey& survey, Diagnosis& diagnosis) {
   }
 }
 
+void warn_of_processes(const Survey& survey, Diagnosis& diagnosis) {
+  std::map<std::string, Nodes> sayers;
+  for (const auto& [id, machine] : survey.nodes) {
+    for (const std::string& warning : machine.warnings) sayers[warning].push_back(id);
+  }
+  for (const auto& [warning, nodes] : sayers) {
+    diagnosis.warnings.push_back(fmt::format(
+        "at {}, {}",
+        nodes.size() > 6 ? fmt::format("{} nodes", nodes.size()) : describe_nodes(nodes), warning));
+  }
+  for (const auto& [id, machine] : survey.collectors) {
+    if (machine.running) continue;
+    diagnosis.warnings.push_back(
+        fmt::format("no answer from {}; live pictures may come later", name_of(id)));
+  }
+}
+
 void warn_of_versions(Diagnosis& diagnosis) {
   std::map<std::string, std::size_t> counts;
   for (const NodeDiagnosis& node : diagnosis.nodes) {
@@ -255,7 +272,8 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
   Diagnosis diagnosis{.dataset = dataset,
                       .taken_at = survey.taken_at,
                       .directory = diagnose_group(survey, *survey.catalog->find(directory_group)),
-                      .nodes = diagnose_nodes(survey, dataset)};
+                      .nodes = diagnose_nodes(survey, dataset),
+                      .collectors = survey.collectors};
   const Result<const Dataset*> found = survey.catalog->dataset(dataset);
   for (const auto& [name, each] : survey.catalog->datasets) diagnosis.datasets.push_back(name);
   if (found) {
@@ -272,6 +290,7 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
   }
   warn_of_groups(survey, diagnosis);
   warn_of_nodes(survey, diagnosis);
+  warn_of_processes(survey, diagnosis);
   warn_of_versions(diagnosis);
   return diagnosis;
 }

@@ -50,6 +50,7 @@ struct Diagnosis {
   std::vector<GroupDiagnosis> groups;
   GroupDiagnosis directory;
   std::vector<NodeDiagnosis> nodes;
+  std::map<NodeId, Survey::Machine> collectors;
   std::vector<Rejections> rejections;  // The latest first.
   std::vector<std::string> datasets;   // All of the cluster's.
   std::size_t clocks_tracked = 0;

@@ -71,6 +71,19 @@ Json node_json(const NodeDiagnosis& node) {
           {"version", node.machine.version.empty() ? Json() : Json(node.machine.version)}};
 }
 
+Json collectors_json(const std::map<NodeId, Survey::Machine>& collectors) {
+  Json list = Json::array();
+  for (const auto& [id, machine] : collectors) {
+    list.push_back({{"id", number_of(id)},
+                    {"pid", or_null(machine.pid)},
+                    {"address", machine.address},
+                    {"state", machine.running ? "up" : "down"},
+                    {"rack", machine.rack},
+                    {"version", machine.running ? Json(machine.version) : Json()}});
+  }
+  return list;
+}
+
 Json rejections_json(const Rejections& rejections) {
   return {{"sensor", rejections.sensor},
           {"gateway", rejections.gateway},
@@ -112,7 +125,8 @@ Json to_json(const Diagnosis& diagnosis) {
            {{"tracked", diagnosis.clocks_tracked},
             {"worst", list_json(diagnosis.worst_clocks, clock_json)}}},
           {"datasets", diagnosis.datasets},
-          {"warnings", diagnosis.warnings}};
+          {"warnings", diagnosis.warnings},
+          {"collectors", collectors_json(diagnosis.collectors)}};
 }
 
 }  // namespace freezeframe

@@ -57,22 +57,28 @@ Result<Survey> take_survey(Admin& admin) {
   for (const auto& [id, group] : survey.catalog->groups) asked[id] = replicas_of(group);
   Nodes& everyone = asked[directory_group] = {};
   for (const NodeEntry& node : cluster.nodes) everyone.push_back(node.id);
+  const Nodes nodes = everyone;
+  for (const NodeEntry& each : cluster.collectors) everyone.push_back(each.id);
   survey.status = admin.ask_replicas(asked, AskStatus{}, answer_wait);
   GroupStatus& answers = survey.status[directory_group];
-  if (answers.empty()) {
+  if (answers.empty() || is_collector(answers.begin()->first)) {
     return fail(admin.explain(
         {ErrorCode::unavailable,
          fmt::format("no node of {} answers; is the cluster running?", cluster.path.string())}));
   }
-  for (const NodeEntry& node : cluster.nodes) {
-    const bool running = answers.contains(node.id);
-    survey.nodes[node.id] = {
-        node.address.host, node.address.text(), node.rack, running,
-        running ? admin.process_of(node.id) : local_process_of(cluster, node.id)};
-    if (running) survey.nodes[node.id].version = version_of(answers.at(node.id));
+  for (const NodeEntry& server : cluster.servers()) {
+    Survey::Machine& machine =
+        (is_collector(server.id) ? survey.collectors : survey.nodes)[server.id];
+    machine = {server.address.host, server.address.text(), server.rack,
+               answers.contains(server.id)};
+    machine.pid =
+        machine.running ? admin.process_of(server.id) : local_process_of(cluster, server.id);
+    if (!machine.running) continue;
+    machine.version = version_of(answers.at(server.id));
+    machine.warnings = answers.at(server.id).warnings;
   }
   if (survey.catalog->find(directory_group) == nullptr) {
-    survey.catalog = directory_alone(answers, everyone);
+    survey.catalog = directory_alone(answers, nodes);
   }
   const Nodes replicas = replicas_of(*survey.catalog->find(directory_group));
   std::erase_if(answers, [&](const auto& each) { return !contains(replicas, each.first); });

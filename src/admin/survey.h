@@ -13,6 +13,7 @@ struct Survey {
     bool running = false;
     std::optional<int> pid;
     std::string version;  // Empty if it does not answer.
+    std::vector<std::string> warnings;
   };
 
   CatalogPtr catalog;
@@ -21,6 +22,7 @@ struct Survey {
   ClusterStatus status;  // Has each group of the catalogue.
   std::vector<GatewayReport> reports;
   Instant taken_at;
+  std::map<NodeId, Machine> collectors;
 };
 
 // Of the program that answered.

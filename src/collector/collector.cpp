@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/version.h"
 #include "reader/timing.h"
 #include "wire/message.h"
 
@@ -38,6 +39,9 @@ Collector::Counts Collector::counts() const {
 
 void Collector::on_message(Peer from, Message&& message, Now now) {
   now_ = now.steady;
+  if (std::get_if<AskStatus>(std::get_if<GroupMessage>(&message.body)) != nullptr) {
+    return network_.send(from, {message.group, ReplicaStatus{.version = release_version()}});
+  }
   auto* ask = std::get_if<AskShare>(std::get_if<ReadMessage>(&message.body));
   if (ask == nullptr) return asker_.on_message(from, std::move(message), now);
   on_request(from, std::move(*ask), now);

@@ -87,6 +87,7 @@ void Node::on_group_message(Peer from, GroupId group, GroupMessage&& message, No
   if (!wants_status) return;
   ReplicaStatus status = hosted != nullptr ? hosted->status(now) : ReplicaStatus{};
   status.version = release_version();
+  if (group == directory_group) status.warnings = warnings_;
   host_.network.send(from, {group, std::move(status)});
 }
 

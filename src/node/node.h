@@ -41,6 +41,9 @@ class Node final : public Machine {
   // The same but for finished archives that are well, which may be thousands.
   std::map<GroupId, ReplicaStatus> notable_status(Now now) const;
 
+  // What the process has to say in `status`, apart from any group.
+  void set_warnings(std::vector<std::string> warnings) { warnings_ = std::move(warnings); }
+
   // Null if the group is not hosted here.
   HostedGroup* find(GroupId group);
 
@@ -52,6 +55,7 @@ class Node final : public Machine {
   Host host_;
   Schedule::Groups groups_;
   Schedule schedule_{groups_};
+  std::vector<std::string> warnings_;
 };
 
 }  // namespace freezeframe

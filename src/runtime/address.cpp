@@ -9,11 +9,12 @@
 #include <cstring>
 
 #include "base/fail.h"
+#include "runtime/descriptor.h"
 
 namespace freezeframe {
 namespace {
 
-Result<SocketAddress> look_up(const Address& address, int flags) {
+Result<std::vector<SocketAddress>> look_up(const Address& address, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   const int status =
@@ -22,11 +23,16 @@ Result<SocketAddress> look_up(const Address& address, int flags) {
     return fail(ErrorCode::unavailable, "cannot look up {}: {}", address.host,
                 gai_strerror(status));
   }
-  SocketAddress result{.size = found->ai_addrlen};
-  std::memcpy(&result.storage, found->ai_addr, found->ai_addrlen);
+  std::vector<SocketAddress> all;
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
+    SocketAddress& added = all.emplace_back(SocketAddress{.size = each->ai_addrlen});
+    std::memcpy(&added.storage, each->ai_addr, each->ai_addrlen);
+  }
   freeaddrinfo(found);
-  return result;
+  return all;
 }
+
+bool has_ipv6() { return static_cast<bool>(Descriptor(::socket(AF_INET6, SOCK_STREAM, 0))); }
 
 bool may_be_in_host(unsigned char c) {
   return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_' || c == ':' || c == '%';
@@ -66,21 +72,35 @@ bool SocketAddress::is_loopback() const {
   return ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
-std::string SocketAddress::text() const {
+Address SocketAddress::address() const {
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
   getnameinfo(get(), size, host.data(), host.size(), port.data(), port.size(),
               NI_NUMERICHOST | NI_NUMERICSERV);
   Address address{host.data()};
   std::from_chars(port.begin(), port.end(), address.port);
-  return address.text();
+  // A socket that takes both families shows an IPv4 peer in this form.
+  constexpr std::string_view mapped = "::ffff:";
+  if (address.host.starts_with(mapped)) address.host.erase(0, mapped.size());
+  return address;
 }
 
 std::optional<SocketAddress> resolve_numeric(const Address& address) {
-  const Result<SocketAddress> found = look_up(address, AI_NUMERICHOST);
-  return found ? std::optional(*found) : std::nullopt;
+  const Result<std::vector<SocketAddress>> found = look_up(address, AI_NUMERICHOST);
+  return found ? std::optional(found->front()) : std::nullopt;
 }
 
-Result<SocketAddress> resolve(const Address& address) { return look_up(address, 0); }
+Result<std::vector<SocketAddress>> resolve_all(const Address& address) {
+  return look_up(address, 0);
+}
+
+Result<SocketAddress> resolve(const Address& address) { return TRY(resolve_all(address)).front(); }
+
+Result<SocketAddress> address_to_listen_at(const Address& address) {
+  if (const std::optional<SocketAddress> numeric = resolve_numeric(address)) return *numeric;
+  if (address.host == "localhost") return resolve({"127.0.0.1", address.port});
+  TRY(resolve(address));  // A misspelt name must not open every interface.
+  return resolve({has_ipv6() ? "::" : "0.0.0.0", address.port});
+}
 
 }  // namespace freezeframe

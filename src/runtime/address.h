@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "freezeframe/error.h"
 
@@ -27,13 +28,20 @@ struct SocketAddress {
 
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   bool is_loopback() const;
-  std::string text() const;
+  Address address() const;
+  std::string text() const { return address().text(); }
 };
 
 // Empty if the host is a name. Never blocks.
 std::optional<SocketAddress> resolve_numeric(const Address& address);
 
-// Blocks while a name is looked up.
-Result<SocketAddress> resolve(const Address& address);
+// These block while a name is looked up. A name may have several addresses, any of which may be
+// the only one that works, so whoever connects must try them all.
+Result<std::vector<SocketAddress>> resolve_all(const Address& address);
+Result<SocketAddress> resolve(const Address& address);  // The first.
+
+// Where to listen so as to be reached at `address`. A machine's own name often means loopback
+// there, so a name other than "localhost" stands for every interface, over IPv4 and IPv6.
+Result<SocketAddress> address_to_listen_at(const Address& address);
 
 }  // namespace freezeframe

@@ -1,13 +1,18 @@
 #include "runtime/certificates.h"
 
+#include <fmt/format.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <array>
+#include <ranges>
+#include <sstream>
 
 #include "runtime/clock.h"
 #include "runtime/whole_file.h"
+#include "text/time_text.h"
 
 namespace freezeframe {
 namespace {
@@ -32,6 +37,65 @@ std::string subject_entry(const X509& certificate, int nid) {
   std::array<char, ub_common_name + 1> text{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), nid, text.data(), text.size());
   return text.data();
+}
+
+std::string serial_of(const X509& certificate) {
+  const ASN1_INTEGER* serial = X509_get0_serialNumber(&certificate);
+  const std::span bytes(ASN1_STRING_get0_data(serial),
+                        static_cast<std::size_t>(ASN1_STRING_length(serial)));
+  return fmt::format("{:02X}", fmt::join(bytes, ""));
+}
+
+// Tools print a serial number in either case, with or without colons.
+bool names_serial(std::string_view entry, std::string_view serial) {
+  auto digits = entry | std::views::filter([](char c) { return c != ':'; });
+  return !serial.empty() &&
+         std::ranges::equal(digits, serial, {}, [](unsigned char c) { return std::toupper(c); });
+}
+
+// Once a credential has been renewed or handed out, only this has its serial number.
+fs::path register_of(const ClusterFile& cluster) {
+  return cluster.folder() / cluster.certificates / "issued.txt";
+}
+
+Issued issued_as(const X509& certificate, Identity identity) {
+  const std::string instant = format_instant(expiry_of(certificate));
+  return {std::move(identity), instant.substr(0, instant.find('T'))};
+}
+
+Result<> save_register(const ClusterFile& cluster, const std::vector<Issued>& all) {
+  std::string text;
+  for (const auto& [identity, expires] : all) {
+    text += fmt::format("{} {} {} {}\n", identity.serial, name_of(identity.role), identity.name,
+                        expires);
+  }
+  return replace_whole_file(register_of(cluster), text, Secrecy::owner_only);
+}
+
+Result<std::vector<Issued>> read_register(const ClusterFile& cluster) {
+  std::vector<Issued> all;
+  if (!is_present(register_of(cluster))) return all;
+  std::istringstream lines(TRY(read_whole_file(register_of(cluster))));
+  Issued each;
+  for (std::string role;
+       lines >> each.identity.serial >> role >> each.identity.name >> each.expires;) {
+    each.identity.role = parse_role(role).value_or(Role::reader);
+    all.push_back(each);
+  }
+  return all;
+}
+
+void add_if_new(std::vector<Issued>& all, const X509& certificate) {
+  const Result<Identity> identity = identity_in(certificate);
+  const auto same = [&](const Issued& each) { return each.identity.serial == identity->serial; };
+  if (identity && std::ranges::none_of(all, same)) all.push_back(issued_as(certificate, *identity));
+}
+
+Owned<X509> certificate_in(const fs::path& file) {
+  const Owned<BIO> pem(BIO_new_file(file.c_str(), "r"));
+  Owned<X509> certificate(pem ? PEM_read_bio_X509(pem.get(), nullptr, nullptr, nullptr) : nullptr);
+  ERR_clear_error();
+  return certificate;
 }
 
 bool add_subject_entry(X509& certificate, int nid, std::string_view text) {
@@ -92,7 +156,7 @@ Result<> save(const fs::path& file, const X509& certificate, const EVP_PKEY* key
                             key != nullptr ? Secrecy::owner_only : Secrecy::shared);
 }
 
-Result<Credential> load_credential(const fs::path& file) {
+Result<Credential> read_credential(const fs::path& file) {
   const Result<std::string> text = read_whole_file(file);
   if (!text) return fail(ErrorCode::denied, "{}", text.error().message);
   const auto pem = [&] {
@@ -105,18 +169,6 @@ Result<Credential> load_credential(const fs::path& file) {
   if (loaded.certificate && loaded.key) return loaded;
   return fail_openssl(ErrorCode::denied,
                       file.native() + " must hold a certificate and its unencrypted key, as PEM");
-}
-
-fs::path choose_credential_file(const ClusterFile& cluster, const Identity& needed) {
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing here changes the environment.
-  const char* chosen = std::getenv("FREEZEFRAME_CERT");
-  if (chosen != nullptr && *chosen != '\0') return chosen;
-  if (!needed.name.empty()) return credential_file_of(cluster, needed.name);
-  for (const Role role : client_roles) {
-    fs::path file = credential_file_of(cluster, name_of(role));
-    if (role >= needed.role && ::access(file.c_str(), R_OK) == 0) return file;
-  }
-  return credential_file_of(cluster, name_of(needed.role));
 }
 
 Result<> create_authority(const ClusterFile& cluster) {
@@ -136,12 +188,31 @@ Result<Identity> identity_in(const X509& certificate) {
   const std::string unit = subject_entry(certificate, NID_organizationalUnitName);
   const std::optional<Role> role = parse_role(unit);
   if (!role) return fail(ErrorCode::denied, "the certificate's OU, \"{}\", is not a role", unit);
-  return Identity{*role, subject_entry(certificate, NID_commonName)};
+  return Identity{*role, subject_entry(certificate, NID_commonName), serial_of(certificate)};
 }
 
-Result<> check_not_revoked(const ClusterFile& cluster, const std::string& name) {
-  if (std::ranges::find(cluster.revoked, name) == cluster.revoked.end()) return {};
-  return fail(ErrorCode::denied, "the credential of \"{}\" is revoked", name);
+Result<Identity> identity_in_file(const fs::path& file) {
+  if (const Owned<X509> certificate = certificate_in(file)) return identity_in(*certificate);
+  return fail(ErrorCode::invalid, "{} holds no certificate as PEM", file.native());
+}
+
+Result<> check_not_revoked(const ClusterFile& cluster, const Identity& identity) {
+  for (const std::string& entry : cluster.revoked) {
+    if (entry != identity.name && !names_serial(entry, identity.serial)) continue;
+    return fail(ErrorCode::denied, "the credential {} of \"{}\" is revoked", identity.serial,
+                identity.name);
+  }
+  return {};
+}
+
+Result<std::vector<Issued>> list_issued(const ClusterFile& cluster) {
+  std::vector<Issued> all = TRY(read_register(cluster));
+  std::error_code ignored;
+  for (const auto& file : fs::directory_iterator(register_of(cluster).parent_path(), ignored)) {
+    if (file.path().extension() != ".pem") continue;
+    if (const Owned<X509> certificate = certificate_in(file)) add_if_new(all, *certificate);
+  }
+  return all;
 }
 
 Instant expiry_of(const X509& certificate) {
@@ -157,17 +228,29 @@ fs::path credential_file_of(const ClusterFile& cluster, std::string_view name) {
   return cluster.folder() / cluster.certificates / fmt::format("{}.pem", name);
 }
 
-Result<Credential> find_credential(const ClusterFile& cluster, const Identity& needed) {
-  const fs::path file = choose_credential_file(cluster, needed);
+fs::path choose_credential_file(const ClusterFile& cluster, const Identity& needed) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing here changes the environment.
+  const char* chosen = std::getenv("FREEZEFRAME_CERT");
+  if (chosen != nullptr && *chosen != '\0') return chosen;
+  if (!needed.name.empty()) return credential_file_of(cluster, needed.name);
+  for (const Role role : client_roles) {
+    fs::path file = credential_file_of(cluster, name_of(role));
+    if (role >= needed.role && ::access(file.c_str(), R_OK) == 0) return file;
+  }
+  return credential_file_of(cluster, name_of(needed.role));
+}
+
+Result<Credential> load_credential(const fs::path& file, const Identity& needed) {
   if (!is_present(file)) {
     return fail(ErrorCode::denied,
                 "this needs the role {}, but there is no {}; `freezeframe cert` issues a "
                 "credential, and FREEZEFRAME_CERT may name its file",
                 name_of(needed.role), file.native());
   }
-  Credential credential = TRY(load_credential(file));
+  Credential credential = TRY(read_credential(file));
   const Identity held = TRY(identity_in(*credential.certificate));
-  if (needed.name.empty() ? held.role < needed.role : held != needed) {
+  if (needed.name.empty() ? held.role < needed.role
+                          : held.role != needed.role || held.name != needed.name) {
     return fail(ErrorCode::denied, "{} is for \"{}\" in the role {}, and this needs {}",
                 file.native(), held.name, name_of(held.role),
                 needed.name.empty() ? name_of(needed.role) : needed.name);
@@ -181,18 +264,23 @@ Result<Credential> find_credential(const ClusterFile& cluster, const Identity& n
 Result<> issue_credential(const ClusterFile& cluster, const Identity& identity,
                           const std::vector<std::string>& hosts, std::chrono::days lifetime,
                           const fs::path& file) {
-  const Credential authority = TRY(load_credential(authority_key_of(cluster)));
+  const Credential authority = TRY(read_credential(authority_key_of(cluster)));
   Extensions extensions{{NID_basic_constraints, "critical,CA:FALSE"},
                         {NID_key_usage, "critical,digitalSignature"},
                         {NID_ext_key_usage, "clientAuth,serverAuth"}};
   std::string names;
-  for (const std::string& host : hosts) {
+  const std::vector<std::string> loopback{"localhost", "127.0.0.1", "::1"};
+  for (const std::string& host : hosts.empty() ? loopback : hosts) {
     names += fmt::format("{}{}:{}", names.empty() ? "" : ",",
                          resolve_numeric({host}) ? "IP" : "DNS", host);
   }
   if (!names.empty()) extensions.emplace_back(NID_subject_alt_name, names);
   const Credential made =
       TRY(make_credential(name_of(identity.role), identity.name, lifetime, extensions, &authority));
+  std::vector<Issued> all = TRY(read_register(cluster));
+  if (const Owned<X509> replaced = certificate_in(file)) add_if_new(all, *replaced);
+  add_if_new(all, *made.certificate);
+  TRY(save_register(cluster, all));
   return save(file, *made.certificate, made.key.get());
 }
 
@@ -201,23 +289,23 @@ Result<std::vector<fs::path>> issue_missing_credentials(const ClusterFile& clust
     // A new authority would orphan every credential of the old one.
     if (is_present(authority_key_of(cluster))) {
       TRY(save(authority_file_of(cluster),
-               *TRY(load_credential(authority_key_of(cluster))).certificate, nullptr));
+               *TRY(read_credential(authority_key_of(cluster))).certificate, nullptr));
     } else {
       TRY(create_authority(cluster));
     }
   }
-  std::vector<std::pair<Identity, std::string>> wanted;
+  std::vector<std::pair<Identity, std::vector<std::string>>> wanted;
   for (const NodeEntry& node : cluster.servers()) {
-    wanted.emplace_back(Identity::of(node.id), node.address.host);
+    wanted.emplace_back(Identity::of(node.id), std::vector{node.address.host});
   }
   for (const Role role : client_roles) {
-    wanted.emplace_back(Identity{role, std::string(name_of(role))}, "localhost");
+    wanted.emplace_back(Identity{role, std::string(name_of(role))}, std::vector<std::string>());
   }
   std::vector<fs::path> written;
-  for (const auto& [identity, host] : wanted) {
+  for (const auto& [identity, hosts] : wanted) {
     const fs::path file = credential_file_of(cluster, identity.name);
     if (is_present(file)) continue;
-    TRY(issue_credential(cluster, identity, {host}, default_credential_lifetime, file));
+    TRY(issue_credential(cluster, identity, hosts, default_credential_lifetime, file));
     written.push_back(file);
   }
   return written;

@@ -12,12 +12,14 @@ namespace freezeframe {
 struct Identity {
   Role role = Role::reader;
   std::string name;
+  std::string
+      serial;  // Of the certificate, if it came from one: in hexadecimal, as OpenSSL prints it.
 
   // A collector needs no more of the nodes than a reader does.
   static Identity of(NodeId node) {
     return {is_collector(node) ? Role::reader : Role::node, name_of(node, '-')};
   }
-  bool operator==(const Identity&) const = default;
+  bool is(NodeId node) const { return role == of(node).role && name == of(node).name; }
 };
 
 struct Credential {
@@ -26,7 +28,7 @@ struct Credential {
 };
 
 Result<Identity> identity_in(const X509& certificate);
-Result<> check_not_revoked(const ClusterFile& cluster, const std::string& name);
+Result<> check_not_revoked(const ClusterFile& cluster, const Identity& identity);
 Instant expiry_of(const X509& certificate);
 
 // The authority's certificate, which every process needs.
@@ -37,9 +39,23 @@ std::filesystem::path credential_file_of(const ClusterFile& cluster, std::string
 
 // $FREEZEFRAME_CERT if it is set; otherwise the node's own file, or for a client the first of
 // reader.pem, writer.pem and admin.pem that is there and allows `needed.role`.
-Result<Credential> find_credential(const ClusterFile& cluster, const Identity& needed);
+std::filesystem::path choose_credential_file(const ClusterFile& cluster, const Identity& needed);
 
-// `hosts` go into the certificate for the sake of HTTPS clients. Our own check only the subject.
+// Fails unless the file is there, is in date and serves for `needed`.
+Result<Credential> load_credential(const std::filesystem::path& file, const Identity& needed);
+
+// The certificate in a credential, or in a file that has no key.
+Result<Identity> identity_in_file(const std::filesystem::path& file);
+
+// What the authority has issued from this folder, oldest first.
+struct Issued {
+  Identity identity;
+  std::string expires;  // As a date.
+};
+Result<std::vector<Issued>> list_issued(const ClusterFile& cluster);
+
+// `hosts` go into the certificate for the sake of HTTPS clients, or else this machine's loopback
+// names do. Our own check only the subject.
 Result<> issue_credential(const ClusterFile& cluster, const Identity& identity,
                           const std::vector<std::string>& hosts, std::chrono::days lifetime,
                           const std::filesystem::path& file);

@@ -57,7 +57,8 @@ Result<std::vector<std::string>> parse_revoked(const toml::table& top) {
   if (node == nullptr) return names;
   const toml::array* list = node->as_array();
   if (list == nullptr || !(list->empty() || list->is_homogeneous<std::string>())) {
-    return fail_at(node->source(), R"("revoked" must be a list of names, such as ["alice"])");
+    return fail_at(node->source(),
+                   R"("revoked" must be a list of serial numbers or names, in quotes)");
   }
   for (const toml::node& name : *list) names.push_back(name.as_string()->get());
   return names;

@@ -22,7 +22,7 @@ struct ClusterFile {
   std::string id;                    // Processes of different clusters refuse each other.
   std::vector<NodeEntry> nodes;      // By id.
   std::string certificates;          // A folder, relative to the file's. If set, mutual TLS is on.
-  std::vector<std::string> revoked;  // Names of credentials that are no longer accepted.
+  std::vector<std::string> revoked;  // Serial numbers, or names, that are no longer accepted.
   bool insecure = false;             // Allows listening beyond loopback without TLS.
 
   std::vector<NodeEntry> collectors;  // By id. Each has its `collector_id`.

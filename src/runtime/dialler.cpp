@@ -14,6 +14,7 @@ constexpr Duration look_up_every = 1s;
 void Dialler::start() {
   if (std::exchange(under_way_, true)) return;
   deadline_ = endpoint_.now + patience;
+  tried_ = refused_ = 0;
   attempt_at(last_attempt_ + redial_every);
 }
 
@@ -33,51 +34,65 @@ void Dialler::attempt_at(Uptime when) {
 }
 
 void Dialler::attempt() {
-  if (endpoint_.now > deadline_) return finish(fail(ErrorCode::failed, "it does not answer"));
+  if (endpoint_.now > deadline_) {
+    ++preferred_;  // So that each address gets the long attempt in its turn.
+    return finish(fail(ErrorCode::failed, "it does not answer"));
+  }
   attempt_at(endpoint_.now + redial_every);
   // A node that cannot be reached may have moved.
   if (last_attempt_ != long_ago) endpoint_.refresh_cluster();
   last_attempt_ = endpoint_.now;
-  const std::optional<SocketAddress> address = find_address();
-  if (!address) return;
+  find_addresses();
+  if (!addresses_.empty()) connect_to_next(first_ ? latest_ : first_);
+}
+
+void Dialler::connect_to_next(Descriptor& socket) {
+  const std::size_t position = (preferred_ + tried_++) % addresses_.size();
+  const SocketAddress address = addresses_[position];
   ++endpoint_.counts.dials;
-  Result<Descriptor> begun = begin_connect(*address);
-  if (!begun) return finish(std::move(begun));
-  Descriptor& socket = first_ ? latest_ : first_;
   endpoint_.poller.unwatch(socket.get());
+  Result<Descriptor> begun = begin_connect(address);
+  if (!begun) return on_refused(socket, begun.error());
   socket = std::move(*begun);
-  const Result<> watched =
-      endpoint_.poller.watch(socket.get(), EPOLLOUT, [this, &socket, address](std::uint32_t) {
-        const Result<> connected = finish_connect(socket, *address);
-        if (!connected) return finish(fail(connected.error()));
+  const Result<> watched = endpoint_.poller.watch(
+      socket.get(), EPOLLOUT, [this, &socket, address, position](std::uint32_t) {
+        const Result<> connected = finish_connect(socket, address);
         endpoint_.poller.unwatch(socket.get());
+        if (!connected) return on_refused(socket, connected.error());
+        preferred_ = position;
         finish(std::move(socket));
       });
   if (!watched) finish(fail(watched.error()));
 }
 
-// A name is looked up off the loop's thread, and its last known address is used meanwhile.
-std::optional<SocketAddress> Dialler::find_address() {
+void Dialler::on_refused(Descriptor& socket, const Error& why) {
+  socket = {};
+  if (++refused_ < addresses_.size()) return connect_to_next(socket);
+  ++preferred_;
+  finish(fail(why));
+}
+
+// A name is looked up off the loop's thread, and its last known addresses are used meanwhile.
+void Dialler::find_addresses() {
   const NodeEntry* entry = endpoint_.cluster().find(node_);
-  if (entry == nullptr) return std::nullopt;
-  if (auto numeric = resolve_numeric(entry->address)) return numeric;
-  if (endpoint_.now < next_look_up_) return looked_up_;
+  if (entry == nullptr) return addresses_.clear();
+  if (const auto numeric = resolve_numeric(entry->address)) return addresses_.assign(1, *numeric);
+  if (endpoint_.now < next_look_up_) return;
   next_look_up_ = never;
-  auto found = std::make_shared<Result<SocketAddress>>();
+  auto found = std::make_shared<Result<std::vector<SocketAddress>>>();
   endpoint_.workers.run(
-      Lane::query, [found, address = entry->address] { *found = resolve(address); },
+      Lane::query, [found, address = entry->address] { *found = resolve_all(address); },
       [this, found] {
         next_look_up_ = endpoint_.now + look_up_every;
         if (!*found) {
           endpoint_.refusals.note(node_, found->error());
           return log_event(Level::warning, "look_up_failed", {{"cause", found->error().message}});
         }
-        looked_up_ = **found;
+        addresses_ = std::move(**found);
         if (!under_way_ || first_) return;
         ++round_;
         attempt();
       });
-  return looked_up_;
 }
 
 void Dialler::finish(Result<Descriptor> result) {

@@ -10,6 +10,7 @@ constexpr Duration redial_every = 40ms;
 
 // The kernel repeats a lost SYN only after a second, yet a short timeout would never reach a
 // distant node. So the first attempt is kept, and a fresh one runs beside it every `redial_every`.
+// Each attempt takes the next of the host's addresses, beginning with the last that worked.
 class Dialler {
  public:
   using Done = std::function<void(Result<Descriptor>)>;
@@ -22,10 +23,15 @@ class Dialler {
   void start();
   void cancel();
 
+  // What answered was not the node, so begin with its next address.
+  void distrust_address() { ++preferred_; }
+
  private:
   void attempt_at(Uptime when);
   void attempt();
-  std::optional<SocketAddress> find_address();
+  void connect_to_next(Descriptor& socket);
+  void on_refused(Descriptor& socket, const Error& why);
+  void find_addresses();
   void finish(Result<Descriptor> result);
 
   Endpoint& endpoint_;
@@ -37,7 +43,10 @@ class Dialler {
   Uptime last_attempt_ = long_ago;
   Descriptor first_;
   Descriptor latest_;
-  std::optional<SocketAddress> looked_up_;
+  std::vector<SocketAddress> addresses_;
+  std::size_t preferred_ = 0;
+  std::size_t tried_ = 0;    // In this round.
+  std::size_t refused_ = 0;  // Of those.
   Uptime next_look_up_ = long_ago;
 };
 

@@ -11,6 +11,11 @@ namespace {
 constexpr std::size_t read_size = 256 << 10;
 constexpr std::size_t tls_record_size = 16 << 10;
 constexpr Duration refresh_pause = 100ms;
+constexpr Duration refresh_under_tls_every = 1s;
+
+constexpr std::size_t bad_credentials_max = 16;
+constexpr Duration bad_credential_shown_for = 1min;
+constexpr std::chrono::days expiry_shown_from{30};
 
 std::string describe(std::optional<NodeId> node) { return node ? name_of(*node) : "a client"; }
 
@@ -46,7 +51,16 @@ Endpoint::Endpoint(ClusterFile cluster, std::optional<NodeId> self, std::unique_
       now(steady_now()),
       received(read_size),
       decrypted(this->tls ? tls_record_size : 0),
-      cluster_(std::move(cluster)) {}
+      cluster_(std::move(cluster)) {
+  if (this->tls) keep_refreshing();
+}
+
+void Endpoint::keep_refreshing() {
+  poller.at(now + refresh_under_tls_every, [this] {
+    refresh_cluster();
+    keep_refreshing();
+  });
+}
 
 // The text is compared, since two writes within a clock tick leave the same modification time.
 void Endpoint::refresh_cluster() {
@@ -54,6 +68,7 @@ void Endpoint::refresh_cluster() {
   next_refresh_ = never;
   auto fresh = std::make_shared<std::optional<Result<ClusterFile>>>();
   const auto read = [this, fresh, path = cluster_.path] {
+    if (tls) tls->reload();
     Result<std::string> text = read_whole_file(path);
     if (!text || *text == cluster_text_) return;
     cluster_text_ = std::move(*text);
@@ -77,7 +92,25 @@ void Endpoint::adopt(Result<ClusterFile> fresh) {
 }
 
 Result<> Endpoint::check_not_revoked(const Identity& identity) const {
-  return freezeframe::check_not_revoked(cluster_, identity.name);
+  return freezeframe::check_not_revoked(cluster_, identity);
+}
+
+void Endpoint::note_bad_credential(const SocketAddress& from, const Error& cause) {
+  const std::string text = fmt::format("{} is refused: {}", from.address().host, cause.message);
+  if (bad_credentials_.size() < bad_credentials_max || bad_credentials_.contains(text)) {
+    bad_credentials_[text] = now;
+  }
+}
+
+std::vector<std::string> Endpoint::warnings() {
+  std::erase_if(bad_credentials_,
+                [this](const auto& each) { return now > each.second + bad_credential_shown_for; });
+  std::vector<std::string> all;
+  for (const auto& [text, seen_at] : bad_credentials_) all.push_back(text);
+  if (tls && tls->certificate_expiry() < wall_now() + expiry_shown_from) {
+    all.emplace_back("a certificate expires within 30 days; renew it with `freezeframe cert NAME`");
+  }
+  return all;
 }
 
 Greeting Endpoint::greeting_to(std::optional<NodeId> peer) const {

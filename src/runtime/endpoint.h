@@ -40,11 +40,16 @@ class Endpoint {
 
   const ClusterFile& cluster() const { return cluster_; }
 
-  // Soon takes up the file's nodes and revocations, if it has changed. Cheap enough to call often.
+  // Soon takes up the file's nodes and revocations, and the credential, if they have changed. Cheap
+  // enough to call often. Under TLS it is called every second anyway.
   void refresh_cluster();
 
   // `denied` if the cluster file, as last read, revokes it.
   Result<> check_not_revoked(const Identity& identity) const;
+
+  // For `status`: credentials that were refused in the last minute, and our own if it expires soon.
+  void note_bad_credential(const SocketAddress& from, const Error& cause);
+  std::vector<std::string> warnings();
 
   Greeting greeting_to(std::optional<NodeId> peer) const;
 
@@ -70,10 +75,12 @@ class Endpoint {
   Bytes decrypted;
 
  private:
+  void keep_refreshing();
   void adopt(Result<ClusterFile> fresh);
 
   ClusterFile cluster_;
-  std::string cluster_text_;  // Only the job that reads the file touches this.
+  std::string cluster_text_;                       // Only the job that reads the file touches this.
+  std::map<std::string, Uptime> bad_credentials_;  // With when each was last seen.
   Uptime next_refresh_ = long_ago;
 };
 

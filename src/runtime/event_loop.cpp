@@ -212,6 +212,8 @@ std::optional<int> EventLoop::process_of(NodeId node) const {
   return state_->transport.process_of(node);
 }
 
+std::vector<std::string> EventLoop::warnings() { return state_->endpoint.warnings(); }
+
 Now EventLoop::now() const { return state_->now(); }
 
 void EventLoop::post(std::function<void()> task) { state_->mailbox.post(std::move(task)); }

@@ -58,6 +58,9 @@ class EventLoop {
   void monitor(Monitoring monitoring);
   Result<> listen(const Address& address);
 
+  // Sentences for `status`, about credentials.
+  std::vector<std::string> warnings();
+
   // The process id that the node last gave in a handshake.
   std::optional<int> process_of(NodeId node) const;
 

@@ -78,13 +78,15 @@ void Link::on_ready(std::uint32_t events) {
   Result<> result;
   if (events != EPOLLOUT) {
     unanswered_since_ = never;
-    result = connection_->receive([this](ByteSpan bytes) {
+    result = connection_->receive([this](ByteSpan bytes) -> Result<> {
+      if (greeted_ && endpoint_.tls) TRY(endpoint_.check_not_revoked(identity_));
       return frames_.feed(
           bytes, [this](FrameKind kind, ByteSpan payload) { return on_frame(kind, payload); });
     });
   }
   if (result && (writable || !was_greeted)) result = connection_->flush();
   if (result) return;
+  if (!was_greeted) dialler_.distrust_address();
   const bool only_cut_off = result.error().code == ErrorCode::failed;
   drop(was_greeted || only_cut_off ? result.error() : note_refusal(result.error()));
 }
@@ -109,10 +111,10 @@ Result<> Link::on_frame(FrameKind kind, ByteSpan payload) {
 Result<> Link::on_greeting(ByteSpan payload) {
   const Greeting greeting = TRY(endpoint_.read_greeting(payload, true));
   if (const TlsSession* tls = connection_->tls()) {
-    const Identity shown = TRY(tls->peer());
-    TRY(endpoint_.check_not_revoked(shown));
-    if (shown != Identity::of(node_)) {
-      return fail(ErrorCode::denied, "it shows the certificate of \"{}\"", shown.name);
+    identity_ = TRY(tls->peer());
+    TRY(endpoint_.check_not_revoked(identity_));
+    if (!identity_.is(node_)) {
+      return fail(ErrorCode::denied, "it shows the certificate of \"{}\"", identity_.name);
     }
   }
   greeted_ = true;

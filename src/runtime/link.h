@@ -31,7 +31,8 @@ class Link {
   std::unique_ptr<Connection> connection_;
   FrameReader frames_;
   bool greeted_ = false;
-  Outbox waiting_;  // Until the node has said who it is.
+  Identity identity_;  // Under TLS, once it has greeted.
+  Outbox waiting_;     // Until the node has said who it is.
   bool flush_due_ = false;
   bool reported_down_ = false;
   std::optional<int> process_;

@@ -11,19 +11,11 @@ namespace {
 // Few, since under TLS each costs a handshake on this thread.
 constexpr int accepts_per_turn = 4;
 constexpr Duration accept_retry = 50ms;
-constexpr Duration revocations_every = 1s;
-
-// A machine's own name often resolves to loopback there, so a name stands for every interface.
-Result<SocketAddress> address_to_bind(const Address& address) {
-  if (address.host == "localhost" || resolve_numeric(address)) return resolve(address);
-  const bool ipv6 = TRY(resolve(address)).storage.ss_family == AF_INET6;
-  return resolve({ipv6 ? "::" : "0.0.0.0", address.port});
-}
 
 }  // namespace
 
 Result<> Listener::listen(const Address& address) {
-  const SocketAddress local = TRY(address_to_bind(address));
+  const SocketAddress local = TRY(address_to_listen_at(address));
   if (!local.is_loopback() && !endpoint_.tls && !endpoint_.cluster().insecure) {
     return fail(ErrorCode::unsafe,
                 "listening at {} would let anyone on the network read and change the data; set "
@@ -31,15 +23,7 @@ Result<> Listener::listen(const Address& address) {
                 address.text(), endpoint_.cluster().path.native());
   }
   socket_ = TRY(listen_at(local));
-  if (endpoint_.tls) watch_for_revocations();
   return endpoint_.poller.watch(socket_.get(), EPOLLIN, [this](std::uint32_t) { accept_some(); });
-}
-
-void Listener::watch_for_revocations() {
-  endpoint_.poller.at(endpoint_.now + revocations_every, [this] {
-    endpoint_.refresh_cluster();
-    watch_for_revocations();
-  });
 }
 
 void Listener::accept_some() {

@@ -35,7 +35,6 @@ class Listener {
     std::size_t memory = 0;  // As last counted.
   };
 
-  void watch_for_revocations();
   void accept_some();
   void admit(Descriptor socket, const SocketAddress& address);
   void on_ready(Peer id, std::uint32_t events);

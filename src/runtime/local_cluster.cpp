@@ -26,7 +26,7 @@ struct Child {
 };
 
 bool is_listening(const Address& address) {
-  const Result<SocketAddress> target = resolve(address);
+  const Result<SocketAddress> target = address_to_listen_at(address);
   if (!target) return false;
   const Result<Descriptor> socket = begin_connect(*target);
   if (!socket) return false;

@@ -3,6 +3,8 @@
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
 
+#include "runtime/clock.h"
+
 namespace freezeframe::runtime {
 namespace {
 
@@ -38,6 +40,9 @@ void add_traffic_metrics(Metrics& metrics, const Endpoint& endpoint) {
 
 Page page_at(std::string_view path, const Monitoring& monitoring, const Endpoint& endpoint) {
   if (path == "/healthz") {
+    if (endpoint.tls && endpoint.tls->certificate_expiry() < wall_now()) {
+      return {"503 Service Unavailable", "this process's certificate has expired\n"};
+    }
     const Result<> health = monitoring.health ? monitoring.health() : Result<>();
     if (health) return {"200 OK", "ok\n"};
     return {"503 Service Unavailable", health.error().message + "\n"};

@@ -50,10 +50,11 @@ Hooks with_core(Hooks hooks, const ClusterFile& cluster, const NodeEntry& self) 
   return hooks;
 }
 
-void keep_logging_changes(EventLoop& loop, const Node& node, const NodeStatus& before) {
+void keep_logging_changes(EventLoop& loop, Node& node, const NodeStatus& before) {
   loop.at(steady_now() + log_changes_every, [&loop, &node, before] {
     const NodeStatus after = node.notable_status(loop.now());
     log_changes(before, after);
+    node.set_warnings(loop.warnings());
     keep_logging_changes(loop, node, after);
   });
 }
@@ -66,7 +67,7 @@ void keep_tending_ballast(EventLoop& loop, const std::filesystem::path& folder) 
       });
 }
 
-void monitor(EventLoop& loop, const Node& node) {
+void monitor(EventLoop& loop, Node& node) {
   loop.monitor(
       {.metrics = [&](Metrics& metrics) { add_node_metrics(metrics, node.status(loop.now())); },
        .health = [&] { return node_health(node.notable_status(loop.now())); }});

@@ -41,6 +41,7 @@ Result<Descriptor> new_socket(const SocketAddress& address) {
 Result<Descriptor> listen_at(const SocketAddress& address) {
   Descriptor socket = TRY(new_socket(address));
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (address.storage.ss_family == AF_INET6) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   if (::bind(socket.get(), address.get(), address.size) != 0 ||
       ::listen(socket.get(), SOMAXCONN) != 0) {
     return fail_errno("listen at", address.text());

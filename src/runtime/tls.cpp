@@ -4,6 +4,8 @@
 #include <openssl/ssl.h>
 
 #include "base/check.h"
+#include "runtime/log.h"
+#include "runtime/whole_file.h"
 
 namespace freezeframe::runtime {
 
@@ -85,9 +87,35 @@ Result<Identity> TlsSession::peer() const {
   return identity_in(*certificate);
 }
 
+TlsContext::TlsContext(const ClusterFile& cluster, Identity needed)
+    : needed_(std::move(needed)),
+      credential_file_(std::filesystem::absolute(choose_credential_file(cluster, needed_))),
+      authority_file_(authority_file_of(cluster)) {}
+
 Result<std::unique_ptr<TlsContext>> TlsContext::create(const ClusterFile& cluster,
                                                        const Identity& needed) {
-  const Credential own = TRY(find_credential(cluster, needed));
+  std::unique_ptr<TlsContext> made(new TlsContext(cluster, needed));
+  TRY(made->load_if_changed());
+  return made;
+}
+
+void TlsContext::reload() {
+  const Result<bool> changed = load_if_changed();
+  if (!changed) {
+    log_event(Level::error, "credential_ignored", {{"cause", changed.error().message}});
+  } else if (*changed) {
+    log_event(Level::info, "credential_reloaded", {{"file", credential_file_.native()}});
+  }
+}
+
+Result<bool> TlsContext::load_if_changed() {
+  const std::scoped_lock loading(loading_);
+  const std::string text = read_whole_file(credential_file_).value_or("") +
+                           read_whole_file(authority_file_).value_or("");
+  const std::uint64_t sum =
+      checksum({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+  if (std::exchange(files_checksum_, sum) == sum) return false;
+  const Credential own = TRY(load_credential(credential_file_, needed_));
   Owned<SSL_CTX> context(SSL_CTX_new(TLS_method()));
   SSL_CTX* raw_context = context.get();
   if (!context || SSL_CTX_set_min_proto_version(raw_context, TLS1_3_VERSION) != 1 ||
@@ -96,7 +124,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::create(const ClusterFile& cluste
           1) {
     return fail_openssl(ErrorCode::denied, "cannot use the credential");
   }
-  const std::string authority = authority_file_of(cluster);
+  const std::string authority = authority_file_;
   if (SSL_CTX_load_verify_file(raw_context, authority.c_str()) != 1) {
     return fail_openssl(ErrorCode::denied, "cannot read the authority's certificate " + authority);
   }
@@ -105,19 +133,27 @@ Result<std::unique_ptr<TlsContext>> TlsContext::create(const ClusterFile& cluste
   SSL_CTX_set_mode(raw_context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_num_tickets(raw_context, 0);
   SSL_CTX_set_session_cache_mode(raw_context, SSL_SESS_CACHE_OFF);
-  return std::unique_ptr<TlsContext>(new TlsContext(std::move(context)));
+  const std::scoped_lock lock(mutex_);
+  context_ = std::move(context);
+  return true;
+}
+
+Owned<SSL_CTX> TlsContext::native() const {
+  const std::scoped_lock lock(mutex_);
+  SSL_CTX_up_ref(context_.get());
+  return Owned<SSL_CTX>(context_.get());
 }
 
 std::unique_ptr<TlsSession> TlsContext::dial() const {
-  return std::unique_ptr<TlsSession>(new TlsSession(context_.get(), TlsSession::Side::dialler));
+  return std::unique_ptr<TlsSession>(new TlsSession(native().get(), TlsSession::Side::dialler));
 }
 
 std::unique_ptr<TlsSession> TlsContext::accept() const {
-  return std::unique_ptr<TlsSession>(new TlsSession(context_.get(), TlsSession::Side::listener));
+  return std::unique_ptr<TlsSession>(new TlsSession(native().get(), TlsSession::Side::listener));
 }
 
 Instant TlsContext::certificate_expiry() const {
-  return expiry_of(*SSL_CTX_get0_certificate(context_.get()));
+  return expiry_of(*SSL_CTX_get0_certificate(native().get()));
 }
 
 }  // namespace freezeframe::runtime

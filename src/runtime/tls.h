@@ -3,6 +3,8 @@
 
 #include <openssl/bio.h>
 
+#include <mutex>
+
 #include "runtime/certificates.h"
 #include "runtime/frames.h"
 
@@ -37,23 +39,35 @@ class TlsSession {
   Outbox sealed_;
 };
 
+// Thread-safe.
 class TlsContext {
  public:
   // Trusts the cluster's authority and no other.
   static Result<std::unique_ptr<TlsContext>> create(const ClusterFile& cluster,
                                                     const Identity& needed);
 
+  // Takes up the credential and the authority again, if their files have changed. Files that cannot
+  // be used are logged, and leave the old ones in force. Open sessions go on. Blocks.
+  void reload();
+
   std::unique_ptr<TlsSession> dial() const;
   std::unique_ptr<TlsSession> accept() const;
 
   // For a library that makes its own sessions.
-  SSL_CTX* native() const { return context_.get(); }
+  Owned<SSL_CTX> native() const;
 
   Instant certificate_expiry() const;
 
  private:
-  explicit TlsContext(Owned<SSL_CTX> context) : context_(std::move(context)) {}
+  TlsContext(const ClusterFile& cluster, Identity needed);
+  Result<bool> load_if_changed();
 
+  const Identity needed_;
+  const std::filesystem::path credential_file_;
+  const std::filesystem::path authority_file_;
+  std::mutex loading_;
+  std::optional<std::uint64_t> files_checksum_;  // As last tried.
+  mutable std::mutex mutex_;
   Owned<SSL_CTX> context_;
 };
 

@@ -35,6 +35,9 @@ bool Visitor::on_ready(std::uint32_t events) {
   const Result<> received = events == EPOLLOUT ? Result<>() : receive();
   if (received) return flush_due_ || flush();
   if (received.error().code != ErrorCode::failed) {
+    if (received.error().code == ErrorCode::denied && connection_.tls() != nullptr) {
+      endpoint_.note_bad_credential(address_, received.error());
+    }
     refuse(received.error());
     flush();
   }
@@ -111,7 +114,7 @@ Result<> Visitor::on_greeting(ByteSpan payload) {
   if (!endpoint_.self) return fail(ErrorCode::unavailable, "this process is not a node");
   const Greeting greeting = TRY(endpoint_.read_greeting(payload, false));
   if (greeting.from) {
-    if (endpoint_.tls && identity_ != Identity::of(*greeting.from)) {
+    if (endpoint_.tls && !identity_.is(*greeting.from)) {
       return fail(ErrorCode::denied, "the certificate of \"{}\" is not that of node {}",
                   identity_.name, raw(*greeting.from));
     }

@@ -1,6 +1,5 @@
 #include "web/revocations.h"
 
-#include "runtime/certificates.h"
 #include "runtime/clock.h"
 
 namespace freezeframe::web {
@@ -10,14 +9,14 @@ constexpr Duration read_every = 1s;
 
 }  // namespace
 
-Result<> Revocations::check(const std::string& name) {
+Result<> Revocations::check(const Identity& identity) {
   const std::scoped_lock lock(mutex_);
   if (steady_now() >= read_at_) {
     Result<ClusterFile> fresh = read_cluster_file(cluster_.path);
     if (fresh && fresh->id == cluster_.id) cluster_ = std::move(*fresh);
     read_at_ = steady_now() + read_every;
   }
-  return check_not_revoked(cluster_, name);
+  return check_not_revoked(cluster_, identity);
 }
 
 }  // namespace freezeframe::web

@@ -1,10 +1,10 @@
-// The names that the cluster file revokes, kept up to date for the server's threads.
+// The credentials that the cluster file revokes, kept up to date for the server's threads.
 #pragma once
 
 #include <mutex>
 
 #include "base/host.h"
-#include "runtime/cluster_file.h"
+#include "runtime/certificates.h"
 
 namespace freezeframe::web {
 
@@ -13,7 +13,7 @@ class Revocations {
   explicit Revocations(ClusterFile cluster) : cluster_(std::move(cluster)) {}
 
   // May read the file again. As on a node, one that cannot be read leaves the last list in force.
-  Result<> check(const std::string& name);
+  Result<> check(const Identity& identity);
 
  private:
   std::mutex mutex_;

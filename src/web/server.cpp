@@ -57,13 +57,13 @@ class Server::Impl {
  public:
   Result<> listen(const ClusterFile& cluster, const Address& address) {
     address_ = address;
-    const SocketAddress local = TRY(resolve(address));
+    const SocketAddress local = TRY(address_to_listen_at(address));
     if (cluster.uses_tls()) {
       tls_ = TRY(runtime::TlsContext::create(cluster, {Role::reader}));
       // The nodes see only this server's credential, so they cannot refuse the client's.
       connections_.check_client =
           [revocations = std::make_shared<Revocations>(cluster)](const X509& client) -> Result<> {
-        return revocations->check(TRY(identity_in(client)).name);
+        return revocations->check(TRY(identity_in(client)));
       };
     } else if (!local.is_loopback() && !cluster.insecure) {
       return fail(ErrorCode::unsafe,
@@ -86,7 +86,7 @@ class Server::Impl {
 
   Result<std::string> url() {
     if (!tls_) return fmt::format("http://{}/", address_.text());
-    std::vector<std::string> hosts = hosts_in(*SSL_CTX_get0_certificate(tls_->native()));
+    std::vector<std::string> hosts = hosts_in(*SSL_CTX_get0_certificate(tls_->native().get()));
     std::ranges::stable_partition(hosts, [&](const auto& host) { return host == address_.host; });
     for (const std::string& host : hosts) {
       if (is_reached_as(host)) return "https://" + Address{host, address_.port}.text() + "/";
@@ -146,7 +146,8 @@ class Server::Impl {
       idle.splice(idle.end(), idle, idle.begin());  // It leaves once it has seen that.
     }
     socket.set_option(tcp::no_delay(true), ignored);
-    serve_connection(std::move(socket), tls_ ? tls_->native() : nullptr, connections_);
+    if (tls_) tls_->reload();  // It reads two small files, which is little beside a handshake.
+    serve_connection(std::move(socket), tls_ ? tls_->native().get() : nullptr, connections_);
   }
 
   Address address_;

@@ -201,6 +201,7 @@ struct ReplicaStatus {
   bool full = false;     // Its disk has no room for more records.
   double growth = 0;     // Bytes a second that are added to its blocks; zero if that is unknown.
   bool dropped = false;  // It has had a Drop, and its files are gone.
+  std::vector<std::string> warnings;  // Of the whole process, when asked about the directory.
 };
 
 using GroupMessage =

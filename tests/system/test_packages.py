@@ -58,3 +58,10 @@ def test_systemd_accepts_the_units(root: Path, tmp_path: Path) -> None:
     checked = subprocess.run(["systemd-analyze", "verify", "--man=no", *units.glob("*.service")],
                              capture_output=True, text=True)
     assert checked.returncode == 0 and "freezeframe" not in checked.stderr, checked.stderr
+
+
+def test_the_program_gets_the_system_s_fixes(root: Path) -> None:
+    libraries = output_of("ldd", root / "usr/bin/freezeframe")
+    assert "libssl.so" in libraries and "libc.so" in libraries
+    needs = output_of("dpkg-deb", "--field", next(root.parent.glob("freezeframe_*.deb")), "Depends")
+    assert "libssl3" in needs and "libc6" in needs

@@ -255,8 +255,10 @@ def test_the_worked_example_finds_the_first_relay(cluster: Cluster, tmp_path: Pa
 
 def test_the_wheel_works_outside_the_checkout(cluster: Cluster, tmp_path: Path) -> None:
     site = tmp_path / "site"
+    cluster.env["FREEZEFRAME_BUILD"] = str(PROGRAM.parent)
     python(cluster, tmp_path, Path(os.devnull), "-m", "pip", "install", "--no-index", "--no-deps",
-           "--no-cache-dir", "--target", site, f"--config-settings=built={PROGRAM.parent}", ROOT)
+           "--no-cache-dir", "--no-build-isolation", "--target", site, ROOT)
+    subprocess.run([site / "bin/freezeframe", "status"], env=cluster.env, check=True)
     script = "import freezeframe as f; print(f.__file__, len(f.connect().at('now', wait='60s')))"
     assert python(cluster, tmp_path, site, "-c", script).split() == [
         str(site / "freezeframe/__init__.py"), "0"]

@@ -1,10 +1,15 @@
 """Mutual TLS, through the commands. The unit tests cover each kind of message."""
 
+import json
+import os
+import shutil
+import ssl
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from harness import Cluster, Program
+from harness import PROGRAM, Cluster, Program, eventually
 
 ROLES = ["reader", "writer", "admin"]
 TRIP = '{"sensor": "relay-7", "values": {"tripped": 1}}\n'
@@ -70,3 +75,98 @@ def test_a_node_will_not_listen_beyond_loopback_unprotected(
     assert "insecure = true" in freezeframe.run(*node, expect=8).stderr
     file.write_text("insecure = true\n" + text)
     assert "cannot listen at 192.0.2.1:7400" in freezeframe.run(*node, expect=1).stderr
+
+
+def serial_of(cluster: Cluster, name: str) -> str:
+    listed = cluster.json("cert", "--list", "--json")["credentials"]
+    return str([each["serial"] for each in listed if each["name"] == name][-1])
+
+
+def test_a_leaked_key_is_refused_and_its_successor_works(cluster: Cluster, tmp_path: Path) -> None:
+    old, new = ({"FREEZEFRAME_CERT": str(tmp_path / name)} for name in ("old.pem", "new.pem"))
+    cluster.run("cert", "alice", "--role", "reader", "--out", tmp_path / "old.pem")
+    leaked = serial_of(cluster, "alice")
+    cluster.run("cert", "alice", "--role", "reader", "--out", tmp_path / "new.pem")
+    cluster.run("cert", "--revoke", leaked.lower())
+    eventually(lambda: cluster.run("sensors", env=old, expect=None).returncode == DENIED)
+    cluster.run("at", "now", env=new)
+    eventually(lambda: f'{leaked} of "alice" is revoked' in cluster.run("status").stdout)
+    assert cluster.run("cert", "--revoke", "bob", expect=None).returncode != 0
+    cluster.run("cert", "--revoke", tmp_path / "new.pem")
+    eventually(lambda: cluster.run("sensors", env=new, expect=None).returncode == DENIED)
+
+
+def test_renewed_credentials_are_taken_up_without_a_restart(cluster: Cluster) -> None:
+    writer = cluster.spawn("write")
+    assert writer.stdin and writer.stdout
+    print(TRIP, end="", file=writer.stdin, flush=True)
+    assert json.loads(writer.stdout.readline())["status"] == "saved"
+
+    (cluster.dir / "certs/node-0.pem").write_text("half a file")
+    eventually(lambda: "credential_ignored" in cluster.log(0))
+    cluster.run("at", "now", "--replica", 0, "--wait", "60s")
+
+    names = ["writer", *(f"node-{node}" for node in cluster.nodes)]
+    old = [serial_of(cluster, name) for name in names]
+    for name in names:
+        cluster.run("cert", name, "--days", 10)
+    for serial in old:
+        cluster.run("cert", "--revoke", serial)
+    eventually(lambda: "is revoked" in cluster.log(0))
+    print(TRIP, end="", file=writer.stdin, flush=True)
+    assert json.loads(writer.stdout.readline())["status"] == "saved"
+    eventually(lambda: "expires within 30 days" in cluster.run("status").stdout)
+
+
+def test_serve_takes_up_a_renewed_credential(cluster: Cluster) -> None:
+    address = cluster.address(20)
+    cluster.run("cert", "reader", "--host", cluster.host)
+    cluster.spawn("serve", "--listen", "%s:%d" % address)
+
+    def shows_the_latest() -> bool:
+        try:
+            shown = ssl.get_server_certificate(address)
+        except OSError:
+            return False
+        return shown in (cluster.dir / "certs/reader.pem").read_text()
+
+    eventually(shows_the_latest)
+    cluster.run("cert", "reader", "--host", cluster.host)
+    eventually(shows_the_latest)
+
+
+# A machine's own name means loopback there, and another's has addresses that do not all work.
+HOSTS = """127.0.0.1 localhost
+::1 localhost
+127.0.1.1 store-0
+::1 store-1
+127.0.0.1 store-1
+fd00::7 store-2
+10.9.0.7 store-2
+10.9.0.1 store-2
+"""
+
+
+def test_a_cluster_forms_whichever_of_a_host_s_addresses_works(tmp_path: Path) -> None:
+    if os.geteuid() != 0 or not shutil.which("unshare"):
+        pytest.skip("a private network and /etc/hosts need root")
+    (tmp_path / "etc-hosts").write_text(HOSTS)
+    (tmp_path / "hosts.txt").write_text("store-0:7400\nstore-1:7401\nstore-2:7402\n")
+    script = f"""
+        ip link set lo up
+        ip link add near type veth peer name far
+        ip address add 10.9.0.1/24 dev near
+        ip link set near up
+        ip link set far up
+        mount --bind etc-hosts /etc/hosts
+        {PROGRAM} init hosts.txt
+        export FREEZEFRAME_CLUSTER=cluster.toml FREEZEFRAME_REALTIME=0
+        for n in 0 1 2; do {PROGRAM} node --id $n --dir node-$n & done
+        {PROGRAM} init hosts.txt --create
+        {PROGRAM} write
+        {PROGRAM} verify now --wait 60s
+    """
+    unshare = ["unshare", "--net", "--mount", "--pid", "--kill-child"]
+    done = subprocess.run([*unshare, "sh", "-ec", script],
+                          cwd=tmp_path, input=TRIP, text=True, capture_output=True, timeout=120)
+    assert done.returncode == 0 and '"saved"' in done.stdout, done.stderr

@@ -1,0 +1,46 @@
+"""Has CMake build the extension and the command. $FREEZEFRAME_BUILD may name a finished build."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
+
+ROOT = Path(__file__).resolve().parent
+VERSION = re.findall(r"freezeframe VERSION (\S+)", (ROOT / "CMakeLists.txt").read_text())[0]
+
+
+def compile_in(build: Path) -> None:
+    try:
+        subprocess.run(["cmake", "-S", ROOT, "-B", build, "-G", "Ninja", "-DFREEZEFRAME_TESTS=OFF",
+                        f"-DPython_EXECUTABLE={sys.executable}"], check=True)
+        subprocess.run(["cmake", "--build", build, "--target", "_native", "freezeframe",
+                        "-j", str(len(os.sched_getaffinity(0)))], check=True)
+    except (OSError, subprocess.CalledProcessError) as error:
+        lines = map(str.split, (ROOT / "scripts/packages.txt").read_text().splitlines())
+        needed = " ".join(name for words in lines if words[:1] == ["build"] for name in words[1:])
+        sys.exit(f"{error}\nOn Debian 12, the build needs: apt-get install {needed}")
+
+
+class BuildWithCMake(build_ext):  # type: ignore[misc]
+    def build_extension(self, extension: Extension) -> None:
+        built = os.environ.get("FREEZEFRAME_BUILD")
+        build = Path(built or self.build_temp).resolve()
+        if not built:
+            compile_in(build)
+        target = Path(self.get_ext_fullpath(extension.name))
+        target.parent.mkdir(parents=True, exist_ok=True)
+        self.copy_file(str(build / "python/freezeframe" / target.name), str(target))
+        self.distribution.data_files[:] = [("bin", [str(build / "freezeframe")])]
+
+
+setup(
+    version=VERSION,
+    ext_modules=[Extension("freezeframe._native", sources=[])],
+    data_files=[("bin", [])],
+    cmdclass={"build_ext": BuildWithCMake},
+    options={"build": {"build_base": "build/setuptools"}},
+)
