@@ -12,7 +12,7 @@ namespace {
 // One socket serves both, so a host's address must be of the family of the `local` one.
 Result<SocketAddress> choose(const Address& address, const std::optional<SocketAddress>& local,
                              std::size_t attempt) {
-  std::vector<SocketAddress> found = {TRY(resolve(address))};
+  std::vector<SocketAddress> found = TRY(resolve_all(address));
   std::erase_if(found, [&](const SocketAddress& each) {
     return local && each.storage.ss_family != local->storage.ss_family;
   });
