@@ -7,6 +7,7 @@
 #include "base/version.h"
 #include "command.h"
 #include "freezeframe/ids.h"
+#include "runtime/scheduling.h"
 
 namespace freezeframe {
 namespace {
@@ -51,6 +52,12 @@ void keep_heaps_still() {
   mallopt(M_MMAP_THRESHOLD, 8 * megabyte);
 }
 
+// These may share a machine with nodes and gateways, and nothing live waits for them.
+bool is_bulk_work(std::string_view command) {
+  constexpr std::array bulk{"range", "summary", "export", "late", "import", "backup", "restore"};
+  return std::ranges::count(bulk, command) != 0;
+}
+
 using Actions = std::vector<std::pair<const CLI::App*, Action>>;
 
 Actions define_commands(CLI::App& app) {
@@ -87,6 +94,7 @@ int run(int argc, char** argv) {
   }
   for (const auto& [sub, action] : actions) {
     if (!sub->parsed()) continue;
+    if (is_bulk_work(sub->get_name())) runtime::yield_to_live_path(5);
     const Result<> result = action();
     if (!result) return report(result.error());
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {

@@ -70,12 +70,13 @@ enum class Lane {
   log,      // Writes and syncs of live groups. Nothing else may delay these.
   archive,  // The same for archives and the directory.
   lookup,   // Pictures and digests of the past. Each is short, so none waits behind a long read.
-  query,    // Other reads of history, which someone is waiting for.
+  query,    // Reads of history that a writer or a lagging peer is waiting for.
   upkeep,   // Checkpoints, rewriting, scrubbing and copying.
   keys,     // Look-ups of keys that nothing live waits for.
+  scan,     // Ranges and summaries. They give way to everything live.
 };
-inline constexpr std::array all_lanes{Lane::log,   Lane::archive, Lane::lookup,
-                                      Lane::query, Lane::upkeep,  Lane::keys};
+inline constexpr std::array all_lanes{Lane::log,    Lane::archive, Lane::lookup, Lane::query,
+                                      Lane::upkeep, Lane::keys,    Lane::scan};
 
 class Workers {
  public:
@@ -85,7 +86,7 @@ class Workers {
   // inside this call.
   virtual void run(Lane lane, std::function<void()> job, std::function<void()> done) = 0;
 
-  // For a job of the query lane: calls `work` with each number below `count`, perhaps on several
+  // For a job of the scan lane: calls `work` with each number below `count`, perhaps on several
   // threads at once, and returns when all the calls have.
   virtual void share(std::size_t count, const std::function<void(std::size_t)>& work) {
     for (std::size_t number = 0; number < count; ++number) work(number);

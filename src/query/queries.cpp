@@ -15,7 +15,7 @@ constexpr std::size_t inline_bytes_max = 512 << 10;
 // Each pins some of the log, and a longer queue would outlast any caller's patience.
 constexpr std::size_t jobs_max = 256;
 
-// The rest wait here and not in the lane, which the edge and urgent work must get through quickly.
+// The rest wait here and not in the lane, so that a node's groups take turns there.
 constexpr std::size_t started_max = 2;
 
 // The most of the log that one page of a range looks at.
@@ -106,8 +106,8 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
     return done(std::move(result));
   }
   const bool urgent = priority == Priority::urgent || paced;
-  Line& line = lookup ? lookups_ : paced ? paced_ : others_;
-  if ((urgent ? line.started : lookups_.queued.size() + others_.queued.size()) >= jobs_max)
+  Line& line = lookup ? lookups_ : paced ? paced_ : urgent ? urgent_ : scans_;
+  if ((urgent ? line.started : lookups_.queued.size() + scans_.queued.size()) >= jobs_max)
     return done(too_many());
   sources.workers = &workers_;
   auto job = [sources = std::move(sources), work = std::move(work)]() mutable {

@@ -79,7 +79,8 @@ class Queries {
   Jobs jobs_;  // Its own, since the others are abandoned when a write fails.
   const std::function<void(const FileRef&)> on_damaged_;
   Line lookups_{Lane::lookup};
-  Line others_{Lane::query};
+  Line urgent_{Lane::query};
+  Line scans_{Lane::scan};
   Line paced_{Lane::keys};
   std::deque<Parked> parked_;
   Instant parked_at_;  // The edge, when they were last looked at.

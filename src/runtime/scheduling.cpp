@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <fstream>
 
 #include "runtime/clock.h"
 
@@ -43,6 +44,16 @@ Duration thread_cpu_time() {
 
 bool has_ordinary_policy() { return (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_OTHER; }
 
+// The second figure there.
+Duration time_waiting_for_a_core() {
+  std::int64_t running = 0;
+  std::int64_t waiting = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> running >> waiting;
+  return Duration(waiting);
+}
+
+}  // namespace
+
 // A batch thread never preempts another when it wakes. The idle classes would be gentler still,
 // but on a busy machine they starve, and then retention stops and the disk fills.
 void yield_to_live_path(int niceness) {
@@ -52,7 +63,14 @@ void yield_to_live_path(int niceness) {
   syscall(SYS_ioprio_set, io_priority_of_thread, 0, lowest_best_effort);
 }
 
-}  // namespace
+Contention::Contention() : ran_(thread_cpu_time()), waited_(time_waiting_for_a_core()) {}
+
+Duration Contention::rest_due() const {
+  constexpr int rest_per_wait = 8;
+  constexpr int rest_per_run_max = 4;
+  return std::min(rest_per_wait * (time_waiting_for_a_core() - waited_),
+                  rest_per_run_max * (thread_cpu_time() - ran_));
+}
 
 LivePriority::LivePriority(std::function<int()> cpu)
     : cpu_(std::move(cpu)), reviewed_(steady_now()), cpu_time_(thread_cpu_time()) {
@@ -101,7 +119,7 @@ void LivePriority::pin(std::optional<int> cpu) {
 }
 
 void schedule_as_lane(Lane lane) {
-  constexpr std::array names{"log", "archive", "lookup", "query", "upkeep", "keys"};
+  constexpr std::array names{"log", "archive", "lookup", "query", "upkeep", "keys", "scan"};
   static_assert(names.size() == all_lanes.size());
   pthread_setname_np(pthread_self(), names.at(static_cast<std::size_t>(lane)));
   run_on(allowed_cores());

@@ -46,6 +46,22 @@ class LivePriority {
   Duration cpu_time_{};
 };
 
+// Lowers the calling thread's claim on cores and disks, and that of the threads that it starts.
+void yield_to_live_path(int niceness);
+
+// A low priority is not enough for bulk work: its answers are sent by live threads, and it leaves
+// no core idle for one that wakes. So it rests if it had to wait for a core, and runs flat out if
+// there are cores to spare.
+class Contention {
+ public:
+  Contention();               // Before a piece of work,
+  Duration rest_due() const;  // and after it, on the same thread.
+
+ private:
+  Duration ran_;
+  Duration waited_;
+};
+
 // For a worker thread, at its start.
 void schedule_as_lane(Lane lane);
 

@@ -21,6 +21,8 @@ constexpr int jobs_averaged = 16;
 // Eight reads at once keep a disk busy, and a node's other cores are left to the live path.
 constexpr std::size_t sharing_threads_max = 8;
 
+constexpr Duration scan_rest_max = 100ms;
+
 // A helper may wake after the work is all done, and then touches nothing but `next`.
 struct SharedWork {
   SharedWork(std::size_t count, const std::function<void(std::size_t)>& work)
@@ -109,7 +111,9 @@ bool WorkerThreads::log_lane_is_inline() {
 
 void WorkerThreads::run(Lane lane, std::function<void()> job, std::function<void()> done) {
   if (!done) done = [] {};
+  if (lane == Lane::scan) job = [this, work = std::move(job)] { run_scan(work); };
   if (lane != Lane::log) return run_on_thread(lane, {std::move(job), std::move(done)});
+  log_jobs_.fetch_add(1, std::memory_order_relaxed);
   if (log_lane_is_inline()) return inline_jobs_.push_back({std::move(job), std::move(done)});
   ++log_jobs_on_thread_;
   run_on_thread(lane, {[this, job = std::move(job)] { run_timed(job); },
@@ -125,7 +129,7 @@ void WorkerThreads::share(std::size_t count, const std::function<void(std::size_
   for (std::size_t helper = 0; helper + 1 < std::min({count, cores, sharing_threads_max});
        ++helper) {
     if (helper == helpers_.size())
-      helpers_.push_back(std::make_unique<Thread>(Lane::query, mailbox_));
+      helpers_.push_back(std::make_unique<Thread>(Lane::scan, mailbox_));
     helpers_[helper]->add({[shared] { shared->take_part(); }, {}});
   }
   shared->take_part();
@@ -136,6 +140,16 @@ void WorkerThreads::run_on_thread(Lane lane, Job job) {
   std::unique_ptr<Thread>& thread = threads_.at(static_cast<std::size_t>(lane));
   if (!thread) thread = std::make_unique<Thread>(lane, mailbox_);
   thread->add(std::move(job));
+}
+
+// The rest comes before the next job, so a short read that comes alone never has one.
+void WorkerThreads::run_scan(const std::function<void()>& work) {
+  const std::uint64_t log_jobs_before = log_jobs_;
+  std::this_thread::sleep_until(scans_rest_until_);
+  const Contention contention;
+  work();
+  const bool live = log_jobs_ != log_jobs_before;
+  if (live) scans_rest_until_ = steady_now() + std::min(contention.rest_due(), scan_rest_max);
 }
 
 void WorkerThreads::run_timed(const std::function<void()>& work) {

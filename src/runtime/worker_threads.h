@@ -1,6 +1,8 @@
 // Workers with one thread for each lane, started when the lane is first used.
 #pragma once
 
+#include <atomic>
+
 #include <array>
 
 #include "base/host.h"
@@ -37,6 +39,7 @@ class WorkerThreads final : public Workers {
 
   bool log_lane_is_inline();
   void run_on_thread(Lane lane, Job job);
+  void run_scan(const std::function<void()>& work);
   void run_timed(const std::function<void()>& work);
 
   Mailbox& mailbox_;
@@ -47,8 +50,10 @@ class WorkerThreads final : public Workers {
   bool inline_ = true;
   std::size_t log_jobs_on_thread_ = 0;
   Duration usual_log_job_{};  // Written by the log lane, and read only while that is idle.
+  std::atomic<std::uint64_t> log_jobs_ = 0;
+  Uptime scans_rest_until_ = long_ago;  // Only their lane touches it.
   std::array<std::unique_ptr<Thread>, all_lanes.size()> threads_;
-  std::vector<std::unique_ptr<Thread>> helpers_;  // Of the query lane, whose thread starts them.
+  std::vector<std::unique_ptr<Thread>> helpers_;  // Of the scan lane, whose thread starts them.
 };
 
 }  // namespace freezeframe::runtime

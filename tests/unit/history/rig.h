@@ -36,7 +36,9 @@ class Rig : public Store::Listener, public Network {
   Result<T> await(Start start) {
     std::optional<Result<T>> result;
     start([&](Result<T> given) { result = std::move(given); });
-    while (!result && (workers.step(Lane::lookup) || workers.step(Lane::query))) continue;
+    while (!result &&
+           (workers.step(Lane::lookup) || workers.step(Lane::query) || workers.step(Lane::scan)))
+      continue;
     if (!result) run();  // It may be waiting for the edge.
     return result.value_or(tl::unexpected(Error{ErrorCode::failed, "no answer"}));
   }
