@@ -193,14 +193,19 @@ Result<StreamConfig> parse_config(FrameKind kind, ByteSpan body, const std::stri
   return config;
 }
 
-void append_config(Bytes& to, const StreamConfig& config, Frame header, std::size_t fragment_size) {
+Bytes body_of(const StreamConfig& config) {
   const bool third = config.kind == FrameKind::config3;
   Bytes body;
   append_big(body, config.time_base);
   append_big<std::uint16_t>(body, config.pmus.size());
   for (const Pmu& pmu : config.pmus) append_pmu(body, pmu, third);
   append_big(body, config.data_rate);
+  return body;
+}
 
+void append_config(Bytes& to, const StreamConfig& config, Frame header, std::size_t fragment_size) {
+  const bool third = config.kind == FrameKind::config3;
+  const Bytes body = body_of(config);
   header.kind = config.kind;
   const std::size_t pieces = third ? (body.size() + fragment_size - 1) / fragment_size : 1;
   for (std::size_t i = 0; i < pieces; ++i) {

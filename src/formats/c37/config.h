@@ -67,6 +67,9 @@ bool retells(const StreamConfig& one, const StreamConfig& other);
 // are decoded from `encoding`, or UTF-8 if that is empty.
 Result<StreamConfig> parse_config(FrameKind kind, ByteSpan body, const std::string& encoding = {});
 
+// What `parse_config` reads.
+Bytes body_of(const StreamConfig& config);
+
 // The frame, or fragments, that say this. `header` gives their stream, version and time.
 void append_config(Bytes& to, const StreamConfig& config, Frame header,
                    std::size_t fragment_size = body_size_max - 2);
