@@ -90,10 +90,12 @@ void Admission::reconcile() {
 std::vector<Admission::Seen> Admission::survey(const Dataset& dataset) {
   return feed_.visit([&](Feed::State& state) {
     state.router.remove_spent_routes();
+    state.lateness = dataset.lateness;
     std::vector<Seen> routes;
     for (const RoutePtr& route : state.router.routes()) {
       const Sensor* sensor =
           route->state == State::admitted ? dataset.find(route->sensor) : nullptr;
+      if (sensor != nullptr) route->group = sensor->group;
       if (sensor != nullptr && sensor->retired) state.router.suspend(*route);
       routes.push_back({route, route->state, route->sensor, route->regular, route->current});
     }
@@ -271,8 +273,9 @@ void Admission::admit(std::span<const Request> requests, std::span<const SensorI
   const Dataset& dataset = *catalog->find(settings_.dataset);
   feed_.visit([&](Feed::State& state) {
     for (std::size_t index = 0; index < requests.size(); ++index) {
-      const bool counted = dataset.find(sensors[index])->timing.rising;
-      state.router.admit(*requests[index].route, sensors[index], counted);
+      const Sensor& sensor = *dataset.find(sensors[index]);
+      requests[index].route->group = sensor.group;
+      state.router.admit(*requests[index].route, sensor.id, sensor.timing.rising);
     }
   });
   for (std::size_t index = 0; index < requests.size(); ++index) {

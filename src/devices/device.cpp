@@ -57,9 +57,16 @@ void Device::leave_routes() {
   router_.note_news();
 }
 
-void Device::on_data(const c37::Frame& frame, Instant arrival) {
+void Device::on_data(const c37::Frame& frame, Instant read_arrival) {
   if (!std::exchange(routed_, true)) find_routes();
   const c37::FrameTime when = time_of(frame, config->time_base);
+  const Instant as_given{when.time.time_since_epoch()};
+  const Duration delay = read_arrival - as_given;
+  least_delay_ = std::min(least_delay_, delay);
+  // The kernel gives only the arrival of a read's last frame. Others that gathered came earlier.
+  const bool gathered =
+      link.rested() && delay > usual_delay_ && delay < usual_delay_ + 2 * gathering_;
+  const Instant arrival = gathered ? as_given + usual_delay_ : read_arrival;
   const std::uint8_t* from = frame.body.data();
   auto route = routes_.begin();
   locked = true;
@@ -72,7 +79,10 @@ void Device::on_data(const c37::Frame& frame, Instant arrival) {
   }
   ++frames;
   last_arrival = arrival;
-  last_delay = arrival.time_since_epoch() - when.time.time_since_epoch();
+  last_delay = arrival - as_given;
+  // The seal cannot pass its later frames before this one is `lateness` old. So they may go unread
+  // until then, and still count as offered. A clock that is tracked needs every arrival.
+  link.allow_rest(locked ? gathering_ : 0s, as_given + lateness_ - gathering_);
   if (config->data_rate != 0 && (when.flags & flag::leap_second) == 0)
     missing.add(report_number(when.time, config->data_rate), last_delay, config->period());
   if (measuring_) [[unlikely]] {
@@ -80,6 +90,25 @@ void Device::on_data(const c37::Frame& frame, Instant arrival) {
     measuring_ = measurement.span() + 2 * config->period() < measuring_time_;
     if (!measuring_) router_.note_news();
   }
+}
+
+Pace Device::take_pace() {
+  usual_delay_ = std::exchange(least_delay_, Duration::max());
+  Pace pace{.delay = usual_delay_};
+  if (usual_delay_ == Duration::max()) usual_delay_ = 0s;
+  bool steady = !measuring_ && settings.clock == ClockKind::trusted;
+  for (const RoutePtr& route : routes_) {
+    if (route->state != Route::State::admitted) continue;
+    steady = steady && route->counted;
+    if (std::ranges::count(pace.groups, route->group) == 0) pace.groups.push_back(route->group);
+  }
+  if (steady && config) pace.period = config->period();
+  return pace;
+}
+
+void Device::gather_for(Duration span, Duration lateness) {
+  gathering_ = span;
+  lateness_ = lateness;
 }
 
 void Device::change_sender(const std::string& host) {

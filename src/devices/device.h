@@ -4,6 +4,7 @@
 #include "devices/link.h"
 #include "devices/measurement.h"
 #include "devices/missing_frames.h"
+#include "devices/read_plan.h"
 #include "devices/route.h"
 
 namespace freezeframe::devices {
@@ -20,6 +21,10 @@ class Device : public c37::StreamDecoder::Listener {
 
   // Discards what its present sender has sent, and hears only this host.
   void change_sender(const std::string& host);
+
+  // Of its frames since the last call.
+  Pace take_pace();
+  void gather_for(Duration span, Duration lateness);
 
   // Whether its frames are coming, and can be read.
   bool up() const { return frames > 0 && link.trouble().empty(); }
@@ -49,6 +54,10 @@ class Device : public c37::StreamDecoder::Listener {
   bool routed_ = false;           // They are those of `config`.
   Duration measuring_time_;
   bool measuring_ = true;
+  Duration least_delay_ = Duration::max();  // Since the last `take_pace`.
+  Duration usual_delay_{};                  // Before that.
+  Duration gathering_{};
+  Duration lateness_{};
 };
 
 }  // namespace freezeframe::devices

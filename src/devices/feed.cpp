@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration poll_period = 1ms;
 constexpr Duration tick_period = 20ms;
+constexpr Duration plan_period = 500ms;
 
 // After a pause every socket is full, and a gateway that read them in one turn would seem silent.
 constexpr Duration reading_time_max = 1ms;
@@ -54,6 +55,7 @@ void Feed::listen() {
 }
 
 void Feed::close() {
+  visit([this](State&) { closing_ = true; });
   listen();  // This may only end a sweep that had begun.
   listen();
   const std::lock_guard lock(mutex_);
@@ -74,7 +76,10 @@ bool Feed::sweep(const Intake* intake) {
       host_.poller->wait(long_ago);
       host_.poller->dispatch(began);
     }
-    sweep_began_steady_ = began;
+    host_.sweep_began = began;
+    for (auto& resting = host_.resting;
+         !resting.empty() && (closing_ || resting.top().first <= began); resting.pop())
+      resting.top().second->wake();
   }
   while (next_readable_ < host_.readable.size()) {
     host_.readable[next_readable_++]->read();
@@ -85,11 +90,23 @@ bool Feed::sweep(const Intake* intake) {
   next_readable_ = 0;
   host_.swept = sweep_began_;
   // A link that had nothing then was silent until then, however long this process has paused since.
-  if (sweep_began_steady_ >= tick_at_) {
-    tick_at_ = sweep_began_steady_ + tick_period;
-    for (const auto& device : state_.devices) device->link.tick(sweep_began_steady_);
+  if (host_.sweep_began >= tick_at_) {
+    tick_at_ = host_.sweep_began + tick_period;
+    for (const auto& device : state_.devices) device->link.tick(host_.sweep_began);
+  }
+  if (host_.sweep_began >= plan_at_) {
+    plan_at_ = host_.sweep_began + plan_period;
+    plan();
   }
   return true;
+}
+
+void Feed::plan() {
+  std::vector<Pace> paces;
+  for (const auto& device : state_.devices) paces.push_back(device->take_pace());
+  const std::vector<Duration> plan = plan_reads(paces, state_.lateness);
+  for (std::size_t index = 0; index < plan.size(); ++index)
+    state_.devices[index]->gather_for(plan[index], state_.lateness);
 }
 
 Instant Feed::now() {

@@ -19,6 +19,7 @@ class Feed : public Source {
     Router router;
     std::vector<std::unique_ptr<Device>> devices;
     RouteLosses inherited;  // Of records that an earlier run left waiting.
+    Duration lateness{};    // The dataset's, once it is known.
   };
 
   static Result<std::unique_ptr<Feed>> open(const std::vector<DeviceSettings>& settings,
@@ -45,15 +46,17 @@ class Feed : public Source {
   Feed(std::unique_ptr<runtime::Poller> poller, Limits limits);
 
   bool sweep(const Intake* intake);
+  void plan();
 
   std::mutex mutex_;
   LinkHost host_;
   State state_;
   std::size_t next_readable_ = 0;  // Of a sweep that is under way.
   Instant sweep_began_;
-  Uptime sweep_began_steady_;
   Instant offered_through_ = beginning_of_time;
   Uptime tick_at_ = long_ago;
+  Uptime plan_at_ = long_ago;
+  bool closing_ = false;
   bool closed_ = false;
 };
 

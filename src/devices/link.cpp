@@ -134,7 +134,7 @@ void Link::on_readable() {
 void Link::close_tcp() {
   if (tcp_) host_.poller->unwatch(tcp_.get());
   tcp_ = {};
-  connected_ = false;
+  connected_ = resting_ = false;
 }
 
 void Link::close_udp() {
@@ -168,10 +168,28 @@ void Link::hang_up(std::string why) {
 
 void Link::read() {
   listed_ = false;
-  if (drained_) drained_at_ = std::max(drained_at_, host_.swept);
+  rest_allowed_ = 0s;
+  if (drained_ && !resting_) drained_at_ = std::max(drained_at_, host_.swept);
   drained_ = !connected_ || read(tcp_, segments_, drained_at_);
   drained_ = (!udp_ || read(udp_, datagrams_, drained_at_)) && drained_;
   if (decoder_->wants_config() || !started_) ask(steady_now());
+  if (connected_ && !udp_) rest_or_watch();
+}
+
+void Link::rest_or_watch() {
+  const bool rests = rest_allowed_ > 0s && drained_ && !decoder_->wants_config() &&
+                     host_.clock.now() + rest_allowed_ < rest_limit_;
+  if (rests != std::exchange(resting_, rests))
+    host_.poller->change(tcp_.get(), rests ? 0U : EPOLLIN);
+  if (!rests) return;
+  drained_at_ = host_.swept;
+  if (!std::exchange(awaits_waking_, true))
+    host_.resting.emplace(host_.sweep_began + rest_allowed_, this);
+}
+
+void Link::wake() {
+  awaits_waking_ = false;
+  if (resting_) on_readable();
 }
 
 // False if more is waiting.

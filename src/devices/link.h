@@ -2,6 +2,7 @@
 // data, and does so again whenever that is needed.
 #pragma once
 
+#include <queue>
 #include <set>
 
 #include "devices/arrival_clock.h"
@@ -21,7 +22,13 @@ struct LinkHost {
   std::unique_ptr<runtime::Poller> poller;
   ArrivalClock clock;
   Instant swept = beginning_of_time;  // Every link that was readable by then has been read.
+  Uptime sweep_began;                 // Of the one that is under way.
   std::vector<Link*> readable;        // A link adds itself, and its `read` is then to be called.
+
+  // Links that are not watched meanwhile, with when each is to be `wake`d.
+  using Rest = std::pair<Uptime, Link*>;
+  std::priority_queue<Rest, std::vector<Rest>, std::greater<>> resting;
+
   Bytes buffer = Bytes(1 << 16);
 };
 
@@ -44,6 +51,15 @@ class Link {
   void tick(Uptime now);
 
   void read();
+
+  // For the listener. After this read, frames may gather in its TCP socket for `span`, if that
+  // ends before `limit`.
+  void allow_rest(Duration span, Instant limit) {
+    rest_allowed_ = span;
+    rest_limit_ = limit;
+  }
+  bool rested() const { return resting_; }
+  void wake();
 
   // Lets go of the device for good, and counts the frames that still wait for a configuration.
   void close();
@@ -74,6 +90,7 @@ class Link {
   void dial(Uptime now);
   void on_connected();
   void on_readable();
+  void rest_or_watch();
   void hang_up(std::string why);
   void close_tcp();
   void close_udp();
@@ -101,6 +118,10 @@ class Link {
   Descriptor udp_;
   bool connected_ = false;
   bool listed_ = false;  // Among the readable.
+  bool resting_ = false;
+  bool awaits_waking_ = false;
+  Duration rest_allowed_{};
+  Instant rest_limit_;
   bool drained_ = true;
   Instant drained_at_ = beginning_of_time;
   bool buffer_capped_ = false;

@@ -46,6 +46,7 @@ struct Route {
 
   State state = State::waiting;
   SensorId sensor{};     // Once it has been admitted.
+  GroupId group{};       // Likewise.
   bool counted = false;  // Its sequence numbers count reports; otherwise they are its times.
   bool regular = true;
   bool current = true;  // Its device still sends it.

@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import time
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -121,6 +122,23 @@ def test_pauses_reject_nothing_as_future(patient: Cluster, make_device: MakeDevi
             time.sleep(0.0002)  # It is still reading what came meanwhile.
         wait_for_frames(devices[0])
         assert stop(gateway)[0]["rejected"] == 0
+
+
+def test_frames_that_gather_in_their_sockets_are_all_stored(patient: Cluster) -> None:
+    devices = patient.spawn("simulate", "--c37118", private_host(), "--devices", 3, "--rate", 500)
+    assert devices.stdout
+    gateway = start(patient, "".join(devices.stdout.readline() for _ in range(5)))
+    eventually(lambda: sensors(patient)["pmu-1"]["clock"]["delay_ns"])
+    for _ in range(10):
+        gateway.send_signal(signal.SIGSTOP)
+        time.sleep(0.15)
+        gateway.send_signal(signal.SIGCONT)
+        time.sleep(0.1)
+    totals = stop(gateway)[0]
+    numbers = [round(datetime.fromisoformat(record["time"]).timestamp() * 500)
+               for record in stored(patient, "pmu-1")]
+    assert numbers == list(range(numbers[0], numbers[-1] + 1)) and len(numbers) > 1000
+    assert totals["missing_frames"] == totals["lost"] == 0
 
 
 def test_missing_reports_and_the_kernels_drops_are_counted(patient: Cluster,
