@@ -18,7 +18,8 @@ One second of frames does not show a path's worst: 100 simulated devices set to 
 Since the seal follows the devices, room in `lateness` costs nothing while they all report, so we add 100 ms. It is raised only when a
 device is first heard. Raising it whenever a record is late would let one backlog slow every answer for good.
 
-The measured frames are dropped. They cannot be stored: until `lateness` is raised, the frontier is ahead of them.
+The measured frames were at first dropped, since the frontier is ahead of them until `lateness` is raised.
+[They are now kept](keeping-every-frame.md).
 
 ## Holding frames in doubt
 

@@ -52,6 +52,21 @@ That cut the rejections to between 58,000 and 346,000, so it was not the whole s
 reading from before the turn's messages, and releasing parked records before it polled: under a backlog, milliseconds, in window
 after window. With the clock read just before the poll, three runs rejected no on-time record.
 
+## A clock that states its bound
+
+A PMU with an exact clock and a path of 40 ms said "unlocked, within 1 µs". We moved its stamps by 40 ms and gave an uncertainty of 83 µs,
+which was only the scatter about the line. One picture then held report 700 of one PMU and 697 of another.
+
+- **Clamping the correction** to the bound is the obvious cure, and is not enough. The stamps still move by 1 µs, always later, so the
+  picture at a report's own instant holds the report before.
+- **Leaving the clock alone** where arrivals cannot do better is what we chose, with the clamp for the rest. They cannot do better than
+  about 1 ms on a real path, nor at all while the path is unknown: then a correction is the path's delay as likely as the clock's error.
+
+For the uncertainty of a locked clock we weighed its apparent delay, which is false for a clock that is ahead, and `lateness`, which is
+true by assumption and useless. Neither is knowledge, so none is shown. Where one is, a test holds it against the true error over 60 seeds.
+That test at once found an error of 4.7 ms under a stated 59 µs: the guard against a sharp fall had replaced the first window's least
+sample by its greatest, and the spread was worked out afterwards, as zero.
+
 ## The gateway's own clock
 
 The first version took the median of the nodes' clocks as heard one way. Two things were wrong, and neither showed in the
@@ -65,3 +80,6 @@ unit tests.
 
 Moving the gateway's clock also moved every correction with it, including one just inherited from a gateway whose clock had
 been right. That sensor was then 96 minutes late for ever. A correction now moves only if it fitted the old clock.
+
+That rule is a guess, and a simulated run with two restarts made it guess wrong: a correction ended 49 ms too low, and the sensor's steady
+rhythm forbade a fresh estimate for good. A correction that was moved is now in doubt until a window is on time.

@@ -1,4 +1,5 @@
-// Pictures as the frames of a concentrator: one PMU for each sensor. docs/devices.md has the rules.
+// Pictures as the frames of a concentrator: one PMU for each sensor. docs/publishing.md has the
+// rules.
 #pragma once
 
 #include "formats/c37/config.h"
