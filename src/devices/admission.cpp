@@ -119,7 +119,7 @@ std::vector<Admission::Request> Admission::decide(const Dataset& dataset,
       shut(seen.route, State::retired, "it is retired; `sensors --restore` undoes that");
     } else if (!request.choice.refusal.empty()) {
       shut(seen.route, State::refused, request.choice.refusal);
-    } else if (!seen.current || !awaits_former_sender(request)) {
+    } else if (!awaits_former_sender(request)) {
       requests.push_back(std::move(request));
     }
   }
@@ -134,13 +134,17 @@ bool Admission::awaits_former_sender(const Request& request) {
   const std::string_view present = split_label(origin_of(request.choice.spec.tags)).second;
   if (former_label != label || former.empty() || former == present) return false;
   const bool still_sends = feed_.visit([&, host = std::string(former)](Feed::State& state) {
-    Device& device = **std::ranges::find(state.devices, label, &Device::label);
-    const bool refused = device.link.refused_senders().contains(host);
-    if (refused) device.change_sender(host);
-    return refused || device.link.sender() == host;
+    const auto device = std::ranges::find(state.devices, label, &Device::label);
+    if (device == state.devices.end()) return false;
+    if ((*device)->link.refused_senders().contains(host)) (*device)->change_sender(host);
+    return (*device)->link.sender() == host;
   });
   const Uptime since = awaiting_sender_since_.try_emplace(label, steady_now()).first->second;
-  if (!still_sends && steady_now() - since >= former_sender_wait) return false;
+  if (still_sends) {
+    shut(request.route, State::refused, fmt::format("{} is not its host, {}", present, former));
+  } else if (steady_now() - since >= former_sender_wait) {
+    return false;
+  }
   retry_at_ = steady_now();
   return true;
 }

@@ -112,9 +112,11 @@ void Device::gather_for(Duration span, Duration lateness) {
 }
 
 void Device::change_sender(const std::string& host) {
+  const RouteLosses own = losses;
   for (const RoutePtr& route : routes_) router_.shut(*route, Route::State::refused);
+  losses = own;
   leave_routes();
-  link.change_sender(host);
+  link.change_sender(host, std::exchange(frames, 0));
   missing.restart();
   measurement = {};
   measuring_ = true;

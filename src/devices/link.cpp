@@ -16,6 +16,7 @@ constexpr std::size_t read_cost_min = 512;
 constexpr std::size_t garbage_cost = 128;  // Times its size: one full read of it ends the turn.
 
 constexpr Duration ask_again_after = 500ms;
+constexpr Duration config_period = 1min;  // Of a device that sends unasked.
 constexpr Duration silence_max = 3s;
 constexpr Duration redial_after_min = 20ms;
 constexpr Duration redial_after_max = 1s;
@@ -55,7 +56,7 @@ void Link::tick(Uptime now) {
       usable_at_ = now;
       refusal_.clear();
       report("");
-    } else if (settings_.address && now - usable_at_ > patience) {
+    } else if (now - usable_at_ > patience + (settings_.address ? 0s : config_period)) {
       report(explain_silence());
     }
   }
@@ -246,8 +247,8 @@ bool Link::is_own(const c37::Frame& frame, const SocketAddress& from) {
   return own;
 }
 
-void Link::change_sender(const std::string& host) {
-  losses_.foreign += decoder_->held();
+void Link::change_sender(const std::string& host, std::uint64_t frames_given) {
+  losses_.foreign += frames_given + decoder_->held();
   losses_.undescribed += decoder_->dropped();
   losses_.damaged += decoder_->mistimed();
   decoder_ = std::make_unique<c37::StreamDecoder>(listener_, held_bytes_max, settings_.encoding);
@@ -341,7 +342,10 @@ LinkLosses Link::losses() const {
 std::string Link::explain_silence() const {
   if (!refusal_.empty()) return refusal_;
   if (tcp_ && !connected_) return "it does not take the connection";
-  if (!settings_.address) return "nothing arrives";
+  if (!settings_.address)
+    return decoder_->held() > 0 && usable_at_ + config_period < quiet_since_
+               ? "it sends no configuration"
+               : "nothing arrives";
   if (!decoder_->wants_config()) return "it has given its configuration, but sends no data";
   return fmt::format(
       "it does not answer a request for CFG-{} of stream {}: if it has another IDCODE, add that to "

@@ -75,8 +75,8 @@ class Link {
   const std::string& sender() const { return sender_; }
   const std::set<std::string>& refused_senders() const { return refused_senders_; }
 
-  // Forgets the sender and all that it sent, and hears only this host.
-  void change_sender(const std::string& host);
+  // Hears only this host, and counts as foreign all that the former sender sent.
+  void change_sender(const std::string& host, std::uint64_t frames_given);
 
  private:
   // A CFG-2 that a CFG-3 may be about to add to.

@@ -59,7 +59,7 @@ def test_a_second_host_is_refused_even_if_it_is_heard_first(patient: Cluster,
     own.skip = RATE // 2
     gateway = start(patient, text)
     wait_for_frames(own, RATE)
-    stop(gateway)
+    assert stop(gateway)[0]["lost"] == 0
     records = stored(patient, "North")
     assert number_of(records[-1]) >= own.sent[-1] - 10 * RATE and list(sensors(patient)) == ["North"]
     assert all(record["values"]["VA.mag"] == number_of(record) % 0x10000 for record in records)

@@ -143,6 +143,21 @@ def test_a_gateway_stores_from_it_just_what_was_stored(patient: Cluster) -> None
     assert len(copied) >= 30 and copied == original[first:first + len(copied)]
 
 
+def test_channels_and_past_names_select_what_is_replayed(patient: Cluster) -> None:
+    simulate(patient)
+    then = f"@{time.time_ns()}"
+    patient("at", then, "--wait", "60s")
+    patient("sensors", "pmu-1", "--rename", "later")
+    with publishing(patient, "--rate", 60, "--from", then, "--sensors", "pmu-1", "--channels",
+                    "IA.*", "--channels", "frequency") as address:
+        client = Client(address)
+        client.command(CFG2, START)
+        config, data = client.frame(), client.frame()
+    assert b"pmu-1 " in config and b"IA " in config and b"VA " not in config
+    stat, amperes, _, hertz, _ = struct.unpack(">H4f", data[14:-2])
+    assert (stat, round(amperes), round(hertz)) == (0, 400, 60)
+
+
 def test_every_frame_comes_once_through_a_stall_and_each_kind_of_break(patient: Cluster) -> None:
     simulate(patient)
     with publishing(patient, "--rate", 60, "--resume") as address:

@@ -19,15 +19,21 @@ constexpr Duration attention_period = 50ms;
 }  // namespace
 
 Result<Selection> select_now(Reader& reader, const Publication& publication) {
-  const std::shared_ptr<const Dataset> dataset = reader.fetch_dataset();
+  // A replay goes by the names that were in force where it starts.
+  const ReadOptions& options = publication.options;
+  const CatalogView all = TRY(reader.catalog_now({.channels = options.channels}));
+  const Dataset dataset = publication.from && !options.current_names
+                              ? all.dataset->as_of(*publication.from)
+                              : *all.dataset;
   std::vector<Sensor> sensors;
   std::vector<SensorId> ids;
-  for (const SensorId id : dataset->select(publication.options.filter)) {
-    if (dataset->find(id)->retired && !publication.from) continue;
-    sensors.push_back(*dataset->find(id));
+  for (const SensorId id : dataset.select(options.filter)) {
+    const Sensor& sensor = *dataset.find(id);
+    if (sensor.retired || !std::ranges::binary_search(all.sensors, id)) continue;
+    sensors.push_back(sensor);
     ids.push_back(id);
   }
-  if (ids.empty()) return fail(ErrorCode::not_found, "no sensor of '{}' matches", dataset->name);
+  if (ids.empty()) return fail(ErrorCode::not_found, "no sensor of '{}' matches", dataset.name);
   Selection selection{
       TRY(PictureFrames::of(sensors, TRY(data_rate_of(publication.rate)), publication.stream)),
       publication.options};
