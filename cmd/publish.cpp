@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::uint16_t customary_port = 4712;
 
+// A frame gives its time to the microsecond, and that time must name it.
+constexpr Duration rounding = std::chrono::nanoseconds(500);
+
 struct Publish {
   std::shared_ptr<Reading> reading;
   std::string address;
@@ -24,8 +27,8 @@ struct Publish {
     TRY(devices::data_rate_of(publication.rate));
     const bench::Interruptions interruptions;
     const std::vector<Instant> instants = TRY(reading->open());
-    if (!from->empty()) publication.from = instants.front();
-    if (!to->empty()) publication.to = instants.back();
+    if (!from->empty()) publication.from = instants.front() + rounding;
+    if (!to->empty()) publication.to = instants.back() + rounding;
     if (publication.from && publication.to && publication.to <= publication.from)
       return fail(ErrorCode::usage, "--to must be after --from");
     publication.options = reading->options();

@@ -34,6 +34,9 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [The cost of a record](cost-of-a-record.md) | How does one thread take 2 million records a second? | One cache line for each sensor, which also takes stragglers, and one run for a frame of them. |
 | [A busy gateway](a-busy-gateway.md) | What if one thread is not enough? | Others take over its sockets, and the core stays as it is. |
 | [Taking device streams](taking-device-streams.md) | What is a C37.118 frame's key? | Its report number since 1970, so that every gateway gives it the same one. |
+| [Keeping every frame](keeping-every-frame.md) | Where does a record wait that cannot be offered yet? | In one queue for each PMU, and on disk if that lasts. |
+| [A thousand connections](a-thousand-connections.md) | What does a frame cost, and what avoids that? | Its read and acknowledgement. Fast devices are read seldom, while the slowest is awaited. |
+| [Publishing](publishing.md) | How does a client with no memory get every frame once? | It has a subscription of its own, and the store is its buffer. |
 | [Reading field files](reading-field-files.md) | What does an import do with a doubtful file? | It refuses and names the flag. Keys come from the contents, so a rerun is safe. |
 
 ## Storage

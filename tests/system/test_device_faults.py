@@ -1,6 +1,5 @@
 """One bad device stops only itself, and whatever `gateway` hears is kept or counted."""
 
-import json
 import os
 import signal
 import socket
@@ -9,8 +8,8 @@ from datetime import datetime
 from pathlib import Path
 
 import pytest
-from gateways import (MakeDevice, assert_all_kept, checking, kept, listing, metric, number_of,
-                      sensors, settings, start, stop, stored, wait_for_frames, with_metrics)
+from gateways import (MakeDevice, assert_all_kept, checking, kept, listing, metric, sensors,
+                      settings, start, stop, stored, wait_for_frames, with_metrics)
 from harness import Cluster, eventually, private_host
 from pmu import RATE, Layout
 

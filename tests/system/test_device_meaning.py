@@ -61,7 +61,8 @@ def test_a_second_host_is_refused_even_if_it_is_heard_first(patient: Cluster,
     wait_for_frames(own, RATE)
     assert stop(gateway)[0]["lost"] == 0
     records = stored(patient, "North")
-    assert number_of(records[-1]) >= own.sent[-1] - 10 * RATE and list(sensors(patient)) == ["North"]
+    assert number_of(records[-1]) >= own.sent[-1] - 10 * RATE
+    assert list(sensors(patient)) == ["North"]
     assert all(record["values"]["VA.mag"] == number_of(record) % 0x10000 for record in records)
 
     # With the first host gone, a restart takes the new one.

@@ -176,7 +176,8 @@ def test_every_frame_comes_once_through_a_stall_and_each_kind_of_break(patient: 
         client = Client(address)
         client.command(START)
         reports += client.reports(40, 60)
-    with publishing(patient, "--rate", 60, "--from", f"@{reports[-1] * 10**9 // 60 + 500}") as again:
+    last = f"@{(reports[-1] * 10**6 + 30) // 60 * 1000}"  # As its frame gave it.
+    with publishing(patient, "--rate", 60, "--from", last) as again:
         for client in (Client(again), Client(again)):
             client.command(START)
             more = client.reports(40, 60)
