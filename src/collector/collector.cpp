@@ -65,8 +65,9 @@ void Collector::on_request(Peer from, AskShare&& ask, Now now) {
     ++counts_.refused;
     return;
   }
-  const Request request{from, ask.id};
+  const Request request{from, ask.id, ask.spare};
   const auto [share, is_new] = shares_.try_emplace(identity_of(ask.questions));
+  ++share->second.readers;
   if (is_new) gather(share, std::move(ask), now);
   if (share->second.missing == 0) return reply(share->second, {&request, 1});
   share->second.requests.push_back(request);
@@ -127,6 +128,10 @@ void Collector::conclude(Shares::iterator share) {
 void Collector::reply(const Share& share, std::span<const Request> requests) {
   Message message{GroupId{}, ReadMessage(ShareReply{.answers = share.answers})};
   for (const Request& request : requests) {
+    if (request.spare && share.readers > eager_readers_max) {
+      network_.send(request.reader, {GroupId{}, ReadMessage(ShareReply{request.id})});
+      continue;
+    }
     std::get<ShareReply>(std::get<ReadMessage>(message.body)).id = request.id;
     network_.send(request.reader, message);
   }

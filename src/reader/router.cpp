@@ -51,6 +51,7 @@ void Router::on_disconnect(Peer peer, Now now) {
   for (const auto& [id, read] : sent_) {
     const auto gone = std::ranges::remove(read->awaited, node_of(peer));
     read->awaited.erase(gone.begin(), gone.end());
+    if (read->ready && !read->twin_asked) set_alarm(id, *read, now.steady);
     if (read->awaited.empty()) hopeless.push_back(id);
   }
   for (const ReadId id : hopeless) give_up(id);
@@ -58,7 +59,8 @@ void Router::on_disconnect(Peer peer, Now now) {
 
 Uptime Router::on_turn(Now now) {
   now_ = now.steady;
-  while (!alarms_.empty() && alarms_.begin()->first <= now.steady) give_up(alarms_.begin()->second);
+  while (!alarms_.empty() && alarms_.begin()->first <= now.steady)
+    on_alarm(alarms_.begin()->second);
   route_waiting(now);
   const Uptime due = asker_.on_turn(now);
   if (!waiting_.empty()) return now.steady;
@@ -103,24 +105,58 @@ void Router::send(const ShareReadPtr& read, Now now) {
                               read->tasks.front().terms.deadline);
   const ReadId id{next_id_++};
   sent_.emplace(id, read);
-  alarms_.emplace(read->give_up_at, id);
-
-  AskShare ask{.id = id, .wait = read->give_up_at - now.steady};
-  for (const Asker::Task& task : read->tasks) ask.questions.push_back(task.question);
-  const Message message{GroupId{}, ReadMessage(std::move(ask))};
-  for (const NodeId collector : read->awaited) network_.send(peer_of(collector), message);
+  set_alarm(id, *read, read->give_up_at);
+  for (const NodeId collector : read->awaited) {
+    ask_collector(id, *read, collector, collector != read->awaited.front());
+  }
   if (read->share->failing) ask_replicas(read);
+}
+
+void Router::ask_collector(ReadId id, const ShareRead& read, NodeId collector, bool spare) {
+  AskShare ask{.id = id, .wait = read.give_up_at - now_, .spare = spare};
+  for (const Asker::Task& task : read.tasks) ask.questions.push_back(task.question);
+  network_.send(peer_of(collector), {GroupId{}, ReadMessage(std::move(ask))});
+}
+
+void Router::set_alarm(ReadId id, ShareRead& read, Uptime when) {
+  alarms_.erase({read.alarm, id});
+  read.alarm = std::min(when, read.give_up_at);
+  alarms_.emplace(read.alarm, id);
+}
+
+void Router::on_alarm(ReadId id) {
+  ShareRead& read = *sent_.at(id);
+  if (!read.ready || now_ >= read.give_up_at) return give_up(id);
+  RARE_PATH("read: asked a collector's twin for its copy");
+  read.twin_asked = true;
+  ask_collector(id, read, *read.ready, false);
+  set_alarm(id, read, read.give_up_at);
+}
+
+// A copy that was asked for in vain only lengthened the queue.
+void Router::note_winner(const ShareRead& read, NodeId winner) {
+  Share& share = *read.share;
+  const bool wasted = read.twin_asked && winner != read.ready;
+  share.twin_wait += wasted ? share.twin_wait / 4 : -share.twin_wait / 64;
+  share.twin_wait = std::clamp(share.twin_wait, timing::twin_wait_min, timing::collectors_overdue);
+  if (read.twin_asked && !wasted && winner != share.collectors.front()) {
+    std::ranges::reverse(share.collectors);
+  }
 }
 
 void Router::on_share(NodeId from, ShareReply&& reply) {
   const auto found = sent_.find(reply.id);
-  if (found == sent_.end() || !contains(found->second->awaited, from) ||
-      found->second->tasks.size() != reply.answers.size()) {
-    return;
+  if (found == sent_.end() || !contains(found->second->awaited, from)) return;
+  if (ShareRead& read = *found->second; read.tasks.size() != reply.answers.size()) {
+    if (read.ready) return;
+    read.ready = from;
+    return set_alarm(reply.id, read,
+                     now_ + (read.awaited.size() > 1 ? read.share->twin_wait : 0ns));
   }
   const ShareReadPtr read = take(reply.id);
   RARE_PATH("read: a share from a collector");
   read->share->failing = false;
+  note_winner(*read, from);
   note_lag(*read);
   for (std::size_t i = 0; i < reply.answers.size(); ++i) {
     finish(read->tasks[i], std::move(reply.answers[i]));
@@ -129,7 +165,7 @@ void Router::on_share(NodeId from, ShareReply&& reply) {
 
 Router::ShareReadPtr Router::take(ReadId id) {
   ShareReadPtr read = std::move(sent_.extract(id).mapped());
-  alarms_.erase({read->give_up_at, id});
+  alarms_.erase({read->alarm, id});
   return read;
 }
 

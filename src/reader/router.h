@@ -31,8 +31,9 @@ class Router final : public Machine {
 
  private:
   struct Share {
-    Nodes collectors;
-    Duration usual_lag{};  // From when an answer could first have come.
+    Nodes collectors;  // The first sends its answer. The second may only say that it is ready.
+    Duration twin_wait = timing::twin_wait_min;  // From then until it is asked for its copy.
+    Duration usual_lag{};                        // From when an answer could first have come.
     bool failing = false;  // Neither collector has answered since a read last gave up on them.
   };
 
@@ -44,6 +45,9 @@ class Router final : public Machine {
     Nodes awaited;
     Uptime answerable_at;
     Uptime give_up_at;
+    Uptime alarm;
+    std::optional<NodeId> ready;  // The twin that has said so.
+    bool twin_asked = false;
     bool replicas_asked = false;
   };
   using ShareReadPtr = std::shared_ptr<ShareRead>;
@@ -51,6 +55,10 @@ class Router final : public Machine {
   bool suits_collectors(const Asker::Task& task, Now now) const;
   void route_waiting(Now now);
   void send(const ShareReadPtr& read, Now now);
+  void ask_collector(ReadId id, const ShareRead& read, NodeId collector, bool spare);
+  void set_alarm(ReadId id, ShareRead& read, Uptime when);
+  void on_alarm(ReadId id);
+  void note_winner(const ShareRead& read, NodeId winner);
   void on_share(NodeId from, ShareReply&& reply);
   ShareReadPtr take(ReadId id);
   void give_up(ReadId id);

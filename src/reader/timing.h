@@ -21,6 +21,9 @@ constexpr int eviction_rarity = 50;
 // path. It is more than an eviction takes, since that path is slower.
 constexpr Duration majority_overdue = 8ms;
 
+// Once a busy collector's twin is ready, it gets at least this long before the twin is asked.
+constexpr Duration twin_wait_min = 500us;
+
 // Beyond twice a share's usual lag, its collectors get this long before the replicas are asked.
 constexpr Duration collectors_overdue = 25ms;
 

@@ -87,11 +87,13 @@ struct AskShare {
   ReadId id{};
   std::vector<Question> questions;  // For a picture.
   Duration wait{};
+  bool spare =
+      false;  // The twin has been asked too, so a busy collector need only say when it is ready.
 };
 
 struct ShareReply {
   ReadId id{};
-  std::vector<Answer> answers;
+  std::vector<Answer> answers;  // None if it only says that it is ready.
 };
 
 using ReadMessage = std::variant<Read, ReadReply, AskShare, ShareReply>;

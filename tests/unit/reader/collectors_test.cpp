@@ -62,6 +62,25 @@ TEST_F(Collectors, OneThatFailsCostsNoTime) {
   EXPECT_EQ(cluster.requests_by_reader, 0);
 }
 
+TEST_F(Collectors, ABusyTwinSendsItsCopyOnlyIfTheFirstIsLate) {
+  const auto crowd_reads = [this] {
+    const Instant at = report();
+    std::size_t right = 0;
+    for (int reader = 0; reader < 10; ++reader) {
+      cluster.reader().pictures().read({at}, cluster.within(1s), [&](auto picture) {
+        right += picture && encoded(**picture) == cluster.expected_picture({at}) ? 1 : 0;
+      });
+    }
+    cluster.run(timing::twin_wait_min + 400us);
+    return right;
+  };
+  EXPECT_EQ(crowd_reads(), 10);
+  EXPECT_EQ(cluster.shares_sent, 10 * 3);
+  cluster.collector(1).paused = true;
+  EXPECT_EQ(crowd_reads(), 10);
+  EXPECT_EQ(cluster.requests_by_reader, 0);
+}
+
 TEST_F(Collectors, AreWaitedForOnceAndUsedAgainWhenTheyReturn) {
   for (std::uint32_t number = 0; number < 3; ++number) cluster.collector(number).paused = true;
   EXPECT_LE(expect_right_picture(report()), timing::collectors_overdue + 1ms);

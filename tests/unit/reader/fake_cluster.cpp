@@ -81,6 +81,8 @@ void FakeCluster::add(std::uint32_t group, std::uint32_t sensor, std::uint64_t s
 }
 
 void FakeCluster::CollectorHost::send(Peer to, const Message& message) {
+  const auto* share = std::get_if<ShareReply>(&std::get<ReadMessage>(message.body));
+  cluster.shares_sent += share != nullptr && !share->answers.empty() ? 1 : 0;
   if (!is_node(to)) return cluster.letters_.push_back({peer_of(id), &cluster.reader_, message});
   if (!cut_off_from_nodes) cluster.take_request(&collector, to, message);
 }

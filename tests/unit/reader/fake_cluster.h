@@ -57,6 +57,7 @@ class FakeCluster final : public Network {
   };
   CollectorHost& collector(std::uint32_t number) { return collectors_.at(number); }
   Now now() const { return now_; }
+  std::size_t shares_sent = 0;
   std::size_t requests_by_reader = 0;  // Straight to the replicas.
 
   GroupId add_group();
