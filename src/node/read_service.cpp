@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "base/fail.h"
 #include "query/history.h"
 #include "wire/message.h"
@@ -21,6 +22,14 @@ constexpr Duration subscription_max = 1s;
 constexpr Duration combining_lasts = 10ms;
 
 Duration slack_of(const Read& read) { return std::clamp<Duration>(read.slack, 0ms, 10ms); }
+
+// Many readers want the same live picture. Within a term it is the same, provisional or final.
+Bytes shareable_form(const Query& query) {
+  const auto* picture = std::get_if<PictureQuery>(&query);
+  const bool whole =
+      picture != nullptr && !picture->sensors && !picture->last_only && !picture->revision;
+  return whole ? serialize(*picture) : Bytes();
+}
 
 }  // namespace
 
@@ -191,11 +200,19 @@ bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
 }
 
 void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
+  Bytes shareable = shareable_form(read.query);
+  if (!shareable.empty() && shareable == last_.query && reply.term == last_.term &&
+      now_ < last_.until) {
+    RARE_PATH("read: a picture that was just built for another");
+    reply.answer = last_.answer;
+    reply.answer->labels_version = context_.replica.current()->settings.labels_version;
+    return send(ticket.peer, std::move(reply));
+  }
   const std::pair job(ticket, reply.outcome);
   if (running_.insert(job).second) {
     const std::uint64_t labels = context_.replica.current()->settings.labels_version;
     const Revision first = context_.replica.current()->revisions_from;
-    auto done = [this, job, labels, first,
+    auto done = [this, job, labels, first, shareable = std::move(shareable),
                  reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
       if (!answer) {
@@ -205,6 +222,8 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
       }
       answer->labels_version = labels;
       if (answer->revision) answer->revision = std::max(answer->revision, first);
+      if (!shareable.empty())
+        last_ = {std::move(shareable), reply.term, now_ + combining_lasts, *answer};
       reply.answer = std::move(*answer);
       send(job.first.peer, std::move(reply));
     };

@@ -56,6 +56,13 @@ class ReadService {
 
   Queue& queue_for(const Read& read);
   bool has_revision(const Ticket& ticket, Instant revision);
+  struct LastPicture {
+    Bytes query;
+    Term term;
+    Uptime until;
+    QueryAnswer answer;
+  };
+
   bool answer_if_ready(const Ticket& ticket, Read& read);
   void run_query(const Ticket& ticket, Read& read, ReadReply reply);
   void park(const Ticket& ticket, Read&& read, Now now);
@@ -80,6 +87,7 @@ class ReadService {
   std::vector<Subscriber> subscribers_;
   std::vector<Combiner> combiners_;
   bool was_settling_ = false;
+  LastPicture last_;
   Uptime now_;
   Uptime next_expiry_ = never;
   std::size_t parked_bytes_ = 0;
