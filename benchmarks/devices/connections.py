@@ -66,6 +66,8 @@ def measure(options: argparse.Namespace, folder: Path, devices: int, rate: int) 
         cores = (cpu_seconds(gateway.pid) - before) / (time.time() - began)
         late = subprocess.run([options.program, "late", f"@{int(began * 1e9)}", "now", "--all",
                                "--json"], env=env, capture_output=True).stdout.count(b"\n")
+    if statistics.median(lags) > 500:
+        return f"{devices}x{rate}: the gateway or the senders fell behind"
     return (f"{devices}x{rate}: {cores:.2f} cores, lag p50 {statistics.median(lags):.1f} and p99 "
             f"{statistics.quantiles(lags, n=100)[98]:.1f} ms, {late} late, "
             f"{devices * rate / cores / 1e6:.3f} M records/s for each core")
