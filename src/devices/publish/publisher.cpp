@@ -87,7 +87,7 @@ Result<> check(Reader& reader, const Publication& publication) {
 Result<> publish(Reader& reader, const Address& address, const Publication& publication,
                  const std::function<bool()>& keep_going) {
   TRY(check(reader, publication));
-  const Descriptor listener = TRY(listen_at(TRY(resolve(address))));
+  const Descriptor listener = TRY(listen_at(TRY(address_to_listen_at(address))));
   Clients clients(reader, publication);
   while (keep_going()) {
     pollfd watched{listener.get(), POLLIN};
