@@ -1,7 +1,5 @@
 #include "devices/admission.h"
 
-#include <ranges>
-
 #include "runtime/log.h"
 #include "text/time_text.h"
 
@@ -113,7 +111,8 @@ std::vector<Admission::Request> Admission::decide(const Dataset& dataset,
     if (sensor != nullptr) chooser.reserve(sensor->name, seen.route->pmu.device, seen.current);
   }
   std::vector<Request> requests;
-  for (const Seen& seen : routes | std::views::filter(undecided)) {
+  for (const Seen& seen : routes) {
+    if (!undecided(seen)) continue;
     Request request{seen.route, chooser.choose(seen.route->pmu, seen.regular, seen.current)};
     if (request.choice.retired) {
       shut(seen.route, State::retired, "it is retired; `sensors --restore` undoes that");

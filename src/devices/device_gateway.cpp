@@ -25,6 +25,10 @@ constexpr Duration store_every = 50ms;
 // By then that spool has whatever has left its route and has no verdict.
 constexpr Duration handed_over_after = 1s;
 
+// The metrics of 1,000 devices take 20 ms to write, which would stall the gateway's thread. So they
+// are written ahead, with a hundredth of a core.
+constexpr Duration metrics_age_per_device = 2ms;
+
 constexpr Duration listen_every = 2ms;
 constexpr Duration log_rejections_every = 10s;
 
@@ -58,7 +62,10 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
 
 Result<> DeviceGateway::connect() {
   TRY(admin_->catalog());  // It gives up sooner than the gateway would, and so does a stop.
-  hooks_.metrics = [this](Metrics& page) { add_metrics(page, report_devices(*feed_, settings_)); };
+  hooks_.metrics = [this](Metrics& page) {
+    const std::lock_guard lock(metrics_mutex_);
+    page.include(metrics_);
+  };
   hooks_.alarms = [this] { return alarms_of(report_devices(*feed_, settings_)); };
   gateway_ = TRY(Gateway::open(
       cluster_file_, {.dataset = settings_.dataset,
@@ -131,6 +138,7 @@ std::size_t DeviceGateway::devices_admitted() {
 void DeviceGateway::keep(const std::stop_token& stop) {
   Uptime store_at = long_ago;
   Uptime spent_since = never;
+  Uptime write_metrics_at = settings_.metrics.empty() ? never : long_ago;
   while (!stop.stop_requested()) {
     if (!polled_) feed_->listen();
     if (const Uptime now = steady_now(); now >= store_at) {
@@ -139,6 +147,14 @@ void DeviceGateway::keep(const std::stop_token& stop) {
       store_waiting(store_after);
       spent_since = was_spent && files_->spent() ? std::min(spent_since, now) : never;
       if (spent_since != never && now - spent_since >= handed_over_after) files_->remove();
+    }
+    if (const Uptime now = steady_now(); now >= write_metrics_at) {
+      write_metrics_at =
+          now + std::max(store_every, metrics_age_per_device * std::ssize(settings_.devices));
+      Metrics page;
+      add_metrics(page, report_devices(*feed_, settings_));
+      const std::lock_guard lock(metrics_mutex_);
+      std::swap(page, metrics_);
     }
     std::this_thread::sleep_for(polled_ ? store_every : listen_every);
   }

@@ -55,6 +55,8 @@ class DeviceGateway {
   std::unique_ptr<WaitingFiles> files_;  // The keeper's, while it runs.
   bool storing_fails_ = false;           // Likewise.
   Hooks hooks_;
+  std::mutex metrics_mutex_;
+  Metrics metrics_;  // Of the devices.
 
   Uptime opened_;
   Uptime connected_ = never;
@@ -65,7 +67,7 @@ class DeviceGateway {
   std::unique_ptr<Gateway> gateway_;  // Its thread uses all of the above until it is destroyed.
   std::unique_ptr<Admission> admission_;
   std::atomic<bool> polled_ = false;  // By the gateway.
-  std::jthread keeper_;               // Listens until then, and puts on disk whatever has to wait.
+  std::jthread keeper_;  // Listens until then, stores what has to wait, and writes the metrics.
 };
 
 }  // namespace freezeframe::devices

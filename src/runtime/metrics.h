@@ -23,6 +23,11 @@ class Metrics {
   void counter(std::string_view name, std::string_view help, double value,
                const Labels& labels = {});
 
+  // Takes a copy of each of its metrics that this page lacks.
+  void include(const Metrics& other) {
+    families_.insert(other.families_.begin(), other.families_.end());
+  }
+
   std::string text() const;
 
  private:

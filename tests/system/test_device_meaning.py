@@ -52,7 +52,7 @@ def test_a_second_host_is_refused_even_if_it_is_heard_first(patient: Cluster,
     with checking(patient, own):
         other.unasked = True
         wait_for_frames(other, 2 * RATE)
-        assert metric(patient, "foreign_frames_total", here) > 0
+        eventually(lambda: metric(patient, "foreign_frames_total", here) > 0)
         eventually(lambda: other.address.split(":")[0] in patient("status", expect=None).stdout)
         assert stop(gateway)[0]["foreign_frames"] >= RATE
 

@@ -102,6 +102,9 @@ class PictureFrames::Mapper {
       sources_.push_back({channel.field.type, std::exchange(offset, offset + channel.field.size)});
       if (!is_bytes(channel.field.type)) unplaced_[channel.name] = sources_.size() - 1;
     }
+  }
+
+  void place_all() {
     for (std::size_t index = 0; index < channels_.size(); ++index) {
       if (!place_phasor(index, ".mag", ".angle")) place_phasor(index, ".re", ".im");
     }
@@ -112,7 +115,7 @@ class PictureFrames::Mapper {
       if (nth % 16 == 0) add_word({});
       add_bit(nth % 16, *loose_bits_[nth].first, loose_bits_[nth].second);
     }
-    pmu.polar = mapping.phasors.empty() || std::ranges::any_of(mapping.phasors, &Phasor::polar);
+    pmu_.polar = mapping_.phasors.empty() || std::ranges::any_of(mapping_.phasors, &Phasor::polar);
   }
 
  private:
@@ -213,7 +216,7 @@ Result<PictureFrames> PictureFrames::of(std::span<const Sensor> sensors, std::in
       mapping.age_max =
           std::min(frames.config_.period() - 1ns, std::chrono::round<Duration>(own) + 1ms);
     }
-    Mapper(sensor, pmu, mapping);
+    Mapper(sensor, pmu, mapping).place_all();
     if (size += pmu.data_size(); size <= c37::body_size_max) continue;
     return fail(ErrorCode::usage,
                 "a C37.118 frame holds {} bytes, which is only {} of these {} sensors: select "
