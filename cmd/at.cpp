@@ -11,10 +11,11 @@ Result<> print_picture(Reading& reading) {
   if (reading.raw() || (reading.notation() == Notation::csv && records.empty())) {
     fmt::print(stderr, "at {}: {} sensors\n", format_instant(at), records.size());
   }
-  if (reading.raw()) return emit_raw(records, false);
   std::string text;
-  TRY(TRY(reading.printer_for(picture)).print_picture(text, at, records));
-  return emit(text);
+  if (!reading.raw()) TRY(TRY(reading.printer_for(picture)).print_picture(text, at, records));
+  TRY(reading.raw() ? emit_raw(records, false) : emit(text));
+  print_notice(find_gap_notice(reading.reader(), picture, reading.options()));
+  return {};
 }
 
 Action define(CLI::App& app) {

@@ -1,100 +1,106 @@
 #include <nlohmann/json.hpp>
-#include <set>
 
-#include "formats/comtrade/writer.h"
+#include "export/bundle.h"
 #include "operator.h"
 #include "reading.h"
-#include "runtime/whole_file.h"
+#include "runtime/cluster_file.h"
 #include "text/json_line.h"
+#include "text/time_text.h"
 
 namespace freezeframe {
 namespace {
 
-namespace fs = std::filesystem;
-
-// A record's header describes all its samples, so they are gathered before any is written.
-constexpr std::size_t gathered_bytes_max = std::size_t{1} << 30;
-
 struct Arguments {
   std::string folder;
+  std::string bundle;
+  std::string key;
   double line_frequency = 0;
   bool json = false;
 };
 
-Result<std::map<SensorId, formats::Recording>> gather(Reading& reading) {
-  const std::vector<Instant> span = TRY(reading.open());
-  std::map<SensorId, formats::Recording> recordings;
-  std::size_t bytes = 0;
-  TRY(reading.reader().range(
-      span[0], span[1], reading.options(), [&](const Records& records) -> Result<> {
-        bytes += records.values.size() + records.size() * sizeof(SensorTime);
-        if (bytes > gathered_bytes_max) {
-          return fail(ErrorCode::usage,
-                      "that is more than 1 GiB of records: give a shorter span, or --sensors");
-        }
-        for (std::size_t row = 0; row < records.size(); ++row) {
-          formats::Recording& recording = recordings[records.sensor[row]];
-          recording.times.push_back(records.time[row]);
-          recording.stamps.push_back(records.stamp[row]);
-          recording.flags.push_back(records.flags[row]);
-          std::ranges::copy(records.values_of(row), std::back_inserter(recording.values));
-        }
-        return {};
-      }));
-  if (recordings.empty()) return fail(ErrorCode::not_found, "there is no record in that span");
-  const auto dataset = TRY(reading.reader().catalog_at(span[1], reading.options())).dataset;
-  for (auto& [id, recording] : recordings) {
-    const Sensor& sensor = *dataset->find(id);
-    recording.sensor = {sensor.name,   sensor.schema->channels, sensor.tags,
-                        sensor.timing, sensor.installation,     sensor.recordings};
+using Json = nlohmann::ordered_json;
+
+Json json_of(const std::vector<ExportedSensor>& sensors, const std::filesystem::path& folder) {
+  Json report = Json::array();
+  for (const auto& [part, file, notes] : sensors) {
+    Json gaps = Json::array();
+    for (const Gap& gap : part->gaps) {
+      gaps.push_back({{"from", format_instant(gap.from)},
+                      {"to", format_instant(gap.to)},
+                      {"late_records", gap.late_records}});
+    }
+    report.push_back({{"sensor", part->sensor->name},
+                      {"file", file.empty() ? Json() : Json((folder / file).string())},
+                      {"samples", part->rows.size()},
+                      {"gaps", gaps},
+                      {"notes", notes}});
   }
-  return recordings;
+  return report;
 }
 
-// A sensor's name may hold anything, and must not lead out of the folder.
-std::string stem_for(std::string name, std::set<std::string>& taken) {
-  name.resize(std::min<std::size_t>(name.size(), 100));
-  std::ranges::replace_if(
-      name, [](unsigned char c) { return std::isalnum(c) == 0 && c != '-'; }, '_');
-  std::string stem = name;
-  for (int number = 2; !taken.insert(CLI::detail::to_lower(stem)).second; ++number)
-    stem = fmt::format("{}-{}", name, number);
-  return stem;
+std::string text_of(const std::vector<ExportedSensor>& sensors,
+                    const std::filesystem::path& folder) {
+  std::string text;
+  for (const auto& [part, file, notes] : sensors) {
+    const std::string name = printable(part->sensor->name);
+    text += file.empty() ? fmt::format("no file for {}\n", name)
+                         : fmt::format("{}: {} samples of {}\n", (folder / file).string(),
+                                       part->rows.size(), name);
+    for (const std::string& note : notes) text += fmt::format("  {}\n", printable(note));
+  }
+  return text;
+}
+
+// With many sensors, what is lacking could be overlooked among the files.
+void print_lacks(const Excerpt& excerpt) {
+  const auto count = [&](auto test) { return std::ranges::count_if(excerpt.parts, test); };
+  const auto empty = count([](const Excerpt::Part& part) { return part.rows.empty(); });
+  const auto gapped =
+      count([](const Excerpt::Part& part) { return !part.rows.empty() && !part.gaps.empty(); });
+  if (empty + gapped == 0) return;
+  fmt::print(stderr, "of {} sensors, {} had no record in this span, and {} had gaps\n",
+             excerpt.parts.size(), empty, gapped);
+}
+
+Result<> write_files(const Excerpt& excerpt, const Arguments& arguments) {
+  const auto sensors = TRY(export_comtrade(excerpt, arguments.line_frequency, arguments.folder));
+  return emit(arguments.json ? json_line(json_of(sensors, arguments.folder))
+                             : text_of(sensors, arguments.folder));
+}
+
+Result<> write_bundle(const Excerpt& excerpt, const Reading& reading, const Arguments& arguments,
+                      EVP_PKEY* key) {
+  bundle::Head head{.options = reading.options(), .line_frequency = arguments.line_frequency};
+  head.cluster = TRY(read_cluster_file(reading.cluster_file())).id;
+  const auto sensors = TRY(bundle::write(excerpt, head, key, arguments.bundle));
+  const std::filesystem::path folder = arguments.bundle;
+  const std::string sum = TRY(sha256_of_file(folder / bundle::manifest_file));
+  if (arguments.json) {
+    return emit(json_line(Json{{"bundle", arguments.bundle},
+                               {"records", excerpt.records},
+                               {"gaps", excerpt.gaps.size()},
+                               {"manifest_sha256", sum},
+                               {"signer", key != nullptr ? Json(fingerprint_of(*key)) : Json()},
+                               {"sensors", json_of(sensors, folder)}}));
+  }
+  return emit(text_of(sensors, folder) +
+              fmt::format("{}: a bundle of {} records, {}\nThe SHA-256 of its manifest is {}\n",
+                          arguments.bundle, excerpt.records,
+                          key != nullptr ? "signed by " + fingerprint_of(*key) : "not signed",
+                          sum));
 }
 
 Result<> run(Reading& reading, const Arguments& arguments) {
-  const auto recordings = TRY(gather(reading));
-  std::set<std::string> taken;
-  std::map<SensorId, std::string> paths;
-  for (const auto& [id, recording] : recordings) {
-    const std::string& path = paths[id] =
-        fs::path(arguments.folder) / stem_for(recording.sensor.name, taken);
-    for (const char* extension : {".cfg", ".dat"}) {
-      if (fs::exists(path + extension))
-        return fail(ErrorCode::unsafe, "{}{} exists already: give another --out", path, extension);
-    }
-  }
-  TRY(make_folders(arguments.folder));
-  nlohmann::ordered_json report = nlohmann::ordered_json::array();
-  for (const auto& [id, recording] : recordings) {
-    const auto record = formats::comtrade::write_record(recording, arguments.line_frequency);
-    if (!record) {
-      fmt::print(stderr, "{} is left out: {}\n", printable(recording.sensor.name),
-                 record.error().message);
-      continue;
-    }
-    TRY(replace_whole_file(paths[id] + ".dat", record->dat));
-    TRY(replace_whole_file(paths[id] + ".cfg", record->cfg));
-    report.push_back({{"sensor", recording.sensor.name},
-                      {"file", paths[id] + ".cfg"},
-                      {"samples", recording.size()},
-                      {"notes", record->notes}});
-    if (arguments.json) continue;
-    fmt::print("{}.cfg: {} samples of {}\n", paths[id], recording.size(),
-               printable(recording.sensor.name));
-    for (const std::string& note : record->notes) fmt::print("  {}\n", printable(note));
-  }
-  if (arguments.json) fmt::print("{}", json_line(report));
+  if (arguments.folder.empty() == arguments.bundle.empty())
+    return fail(ErrorCode::usage, "give either --out DIR or --bundle DIR");
+  Owned<EVP_PKEY> key;
+  if (!arguments.key.empty()) key = TRY(read_private_key(arguments.key));
+  if (!arguments.bundle.empty()) TRY(bundle::check_free(arguments.bundle));
+  const std::vector<Instant> span = TRY(reading.open());
+  const Excerpt excerpt = TRY(read_excerpt(reading.reader(), span[0], span[1], reading.options()));
+  TRY(arguments.bundle.empty() ? write_files(excerpt, arguments)
+                               : write_bundle(excerpt, reading, arguments, key.get()));
+  print_lacks(excerpt);
   return {};
 }
 
@@ -105,20 +111,29 @@ Action define(CLI::App& app) {
   reading->add_instant(app, "T0", "The start, which is left out; written as for `at`")->required();
   reading->add_instant(app, "T1", "The end, which is included")->required();
   app.add_option("--out", arguments->folder, "The folder for a .cfg and a .dat of each sensor")
-      ->type_name("DIR")
-      ->required();
+      ->type_name("DIR");
+  CLI::Option* bundle =
+      app.add_option(
+             "--bundle", arguments->bundle,
+             "Or a new folder of evidence: those, CSV, the catalogue, the gaps and their sums")
+          ->type_name("DIR");
+  app.add_option("--sign", arguments->key, "Sign the bundle with this private key, in PEM")
+      ->type_name("KEY")
+      ->needs(bundle);
   app.add_option("--line-frequency", arguments->line_frequency,
-                 "In Hz, for sensors that do not give theirs")
+                 "For sensors that do not give theirs")
       ->type_name("HZ")
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--json", arguments->json, "Print the report as JSON");
   return [reading, arguments] { return run(*reading, *arguments); };
 }
 
-const Command command(Section::read, "export",
-                      "Write the records between two instants as COMTRADE files",
-                      "freezeframe export 14:02:06 14:02:09 --sensors 'north/*' --out event",
-                      define);
+const Command command(
+    Section::read, "export",
+    "Write the records between two instants as COMTRADE, or as a bundle of evidence",
+    "freezeframe export 14:02:06 14:02:09 --sensors 'north/*' --out event\n"
+    "  freezeframe export 14:02:06 14:02:09 --bundle evidence --sign key.pem",
+    define);
 
 }  // namespace
 }  // namespace freezeframe

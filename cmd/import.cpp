@@ -4,9 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/admin.h"
 #include "command.h"
 #include "formats/files.h"
+#include "import/namesakes.h"
 #include "operator.h"
 #include "runtime/clock.h"
 #include "text/json_line.h"
@@ -119,27 +119,6 @@ void print_text(const ImportReport& report, const ImportOptions& options) {
   fmt::print("Imported {} rows into '{}', which is {}.\n", report.rows, options.dataset,
              options.keep_open ? "still open: `freezeframe dataset finish` makes it readable"
                                : "finished");
-}
-
-// The catalogue is fetched only if a file asks. The dataset that the rows are bound for comes
-// first, and then the live ones.
-auto namesakes_in(const std::string& cluster, const std::string& target) {
-  return [cluster, target, catalog = std::make_shared<CatalogPtr>()](const std::string& name) {
-    std::vector<Sensor> sensors;
-    if (!*catalog) {
-      // If the directory cannot be reached, the import itself will say so.
-      const auto admin = Admin::connect(cluster, Role::writer);
-      if (admin) *catalog = (*admin)->catalog(Admin::default_patience).value_or(nullptr);
-      if (!*catalog) return sensors;
-    }
-    for (const int rank : {0, 1, 2}) {
-      for (const auto& [dataset_name, dataset] : (*catalog)->datasets) {
-        if (rank != (dataset_name == target ? 0 : dataset.archive ? 2 : 1)) continue;
-        if (const Sensor* sensor = dataset.find(name)) sensors.push_back(*sensor);
-      }
-    }
-    return sensors;
-  };
 }
 
 Result<ImportReport> import_files(const Arguments& arguments) {

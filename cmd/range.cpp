@@ -15,6 +15,7 @@ Result<> print_range(Reading& reading) {
   TRY(output.finish());
   fmt::print(stderr, "{} records in ({}, {}]\n", count, format_instant(span[0]),
              format_instant(span[1]));
+  print_notice(find_gap_notice(reading.reader(), span[0], span[1], reading.options()));
   return {};
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "runtime/clock.h"
+#include "text/time_text.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe {
@@ -77,18 +78,39 @@ Result<std::unique_ptr<Reader>> Reading::connect() const {
   }
 }
 
-Result<std::vector<Instant>> Reading::open() {
+// A file's own times were read as UTC, so here they would miss its records by hours.
+void Reading::explain_local_time(const std::vector<std::string>& texts) const {
+  const Instant now = wall_now();
+  const Zone local = parse_zone("").value_or(absl::UTCTimeZone());
+  for (const std::string& text : texts) {
+    const Result<Instant> here = parse_instant(text, local, now);
+    if (!here || *here == parse_instant(text, absl::UTCTimeZone(), now).value_or(*here)) continue;
+    return fmt::print(
+        stderr,
+        "'{}' names no zone, and is read in the local one, as {}. By default `import` "
+        "reads such times as UTC: give --tz UTC for the same here\n",
+        text, format_instant(*here));
+  }
+}
+
+Result<> Reading::check() {
   if (json_ && format_ != "table" && format_ != "json") {
     return fail(ErrorCode::usage, "--json and --format {} exclude each other", format_);
   }
   if (json_) format_ = "json";
   options_ = TRY(arguments_.parse());
+  return {};
+}
+
+Result<std::vector<Instant>> Reading::open() {
+  TRY(check());
   std::vector<std::string> texts;
   for (const CLI::Option* option : instants_) {
     if (!option->empty()) texts.push_back(option->as<std::string>());
   }
   const Moments moments = TRY(Moments::parse(texts, zone_));
   reader_ = TRY(connect());
+  if (reader_->dataset()->archive && zone_.empty()) explain_local_time(texts);
   return moments.resolve(*reader_, options_);
 }
 
@@ -111,6 +133,10 @@ Result<> emit(std::string_view text) {
     std::raise(SIGPIPE);
   }
   return fail(ErrorCode::failed, "cannot write the output: {}", std::strerror(errno));
+}
+
+void print_notice(const GapNotice& notice) {
+  if (const std::string text = notice.text(); !text.empty()) fmt::print(stderr, "{}\n", text);
 }
 
 Result<> emit_raw(const Records& records, bool in_stream) {

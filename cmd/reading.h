@@ -1,6 +1,7 @@
 // What the commands that read have in common: their options, and where their output goes.
 #pragma once
 
+#include "client/gap_notice.h"
 #include "command.h"
 #include "text/record_printer.h"
 #include "web/read_arguments.h"
@@ -18,11 +19,15 @@ class Reading {
   // Adds a positional argument for an instant. `open` reads them in the order added.
   CLI::Option* add_instant(CLI::App& app, const std::string& name, const std::string& meaning);
 
+  // Checks the arguments but the instants.
+  Result<> check();
+
   // Checks the arguments, and connects. Gives those instants that were supplied.
   Result<std::vector<Instant>> open();
 
   Reader& reader() { return *reader_; }
   const ReadOptions& options() const { return options_; }
+  const std::string& cluster_file() const { return cluster_; }
   bool raw() const { return format_ == "raw"; }
   Notation notation() const;
 
@@ -30,6 +35,7 @@ class Reading {
 
  private:
   Result<std::unique_ptr<Reader>> connect() const;
+  void explain_local_time(const std::vector<std::string>& texts) const;
 
   std::string cluster_;
   std::string dataset_;
@@ -45,6 +51,9 @@ class Reading {
 
 // Writes to standard output, and fails if that is full or closed.
 Result<> emit(std::string_view text);
+
+// To standard error, if it has anything to say.
+void print_notice(const GapNotice& notice);
 
 // The canonical encoding. In a stream of tables, each follows its length in 64 bits.
 Result<> emit_raw(const Records& records, bool in_stream);

@@ -15,7 +15,9 @@ Result<> print_summary(Reading& reading, std::uint32_t points) {
   };
   TRY(reading.reader().summary(span[0], span[1], points, reading.options(), print));
   fmt::print(stderr, "the summary of ({}, {}]\n", format_instant(span[0]), format_instant(span[1]));
-  return emit(printer.take());
+  TRY(emit(printer.take()));
+  print_notice(find_gap_notice(reading.reader(), span[0], span[1], reading.options()));
+  return {};
 }
 
 Action define(CLI::App& app) {

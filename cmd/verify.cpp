@@ -1,5 +1,6 @@
 #include "reading.h"
 #include "text/digest_printer.h"
+#include "verify_bundle.h"
 
 namespace freezeframe {
 namespace {
@@ -15,18 +16,45 @@ Result<> verify(Reading& reading, const CLI::Option& given) {
   return verdict;
 }
 
-Action define(CLI::App& app) {
-  const auto reading = Reading::define(app, Reading::Scope::every_replica);
-  reading->add_instant(app, "T", "The instant, written as for `at`")->required();
-  const CLI::Option* digest = app.add_option("DIGEST")
-                                  ->description("What `digest` gave for it")
-                                  ->expected(1, 2)
-                                  ->allow_extra_args();
-  return [reading, digest] { return verify(*reading, *digest); };
+Result<> run(Reading& reading, const CLI::App& app, BundleCheck check) {
+  const auto given = [&](const char* name) { return !app.get_option(name)->empty(); };
+  if (given("--bundle") == given("T"))
+    return fail(ErrorCode::usage, "give either T or --bundle DIR");
+  check.cluster_file = reading.cluster_file();
+  if (given("T") && check.cluster_file.empty())
+    return fail(ErrorCode::usage, "--cluster is required");
+  if (given("T")) return verify(reading, *app.get_option("DIGEST"));
+  TRY(reading.check());
+  if (reading.notation() == Notation::csv || given("--dataset"))
+    return fail(ErrorCode::usage, "--bundle takes neither --dataset nor --format csv");
+  check.wait = reading.options().wait;
+  check.json = reading.notation() == Notation::json;
+  return verify_bundle(check);
 }
 
-const Command command(Section::read, "verify", "Check that every replica has the same snapshot",
-                      "freezeframe verify 14:02:07.000350 9f3c51e07a2b48d6c1e5f0a7b3d29e84",
+Action define(CLI::App& app) {
+  const auto reading = Reading::define(app, Reading::Scope::every_replica);
+  app.get_option("--cluster")->required(false);
+  reading->add_instant(app, "T", "The instant, written as for `at`");
+  app.add_option("DIGEST")
+      ->description("What `digest` gave for it")
+      ->expected(1, 2)
+      ->allow_extra_args();
+  const auto check = std::make_shared<BundleCheck>();
+  CLI::Option* bundle =
+      app.add_option("--bundle", check->folder,
+                     "Or check what `export --bundle` made; against the store too, given a cluster")
+          ->type_name("DIR");
+  app.add_option("--key", check->key, "The public key or certificate that must have signed it")
+      ->type_name("FILE")
+      ->needs(bundle);
+  return [reading, &app, check] { return run(*reading, app, *check); };
+}
+
+const Command command(Section::read, "verify",
+                      "Check that every replica has the same snapshot, or that a bundle is whole",
+                      "freezeframe verify 14:02:07.000350 9f3c51e07a2b48d6c1e5f0a7b3d29e84\n"
+                      "  freezeframe verify --bundle evidence --key signer.pem",
                       define);
 
 }  // namespace

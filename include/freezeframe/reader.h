@@ -13,6 +13,7 @@
 #include "freezeframe/catalog.h"
 #include "freezeframe/error.h"
 #include "freezeframe/events.h"
+#include "freezeframe/gaps.h"
 #include "freezeframe/records.h"
 
 namespace freezeframe {
@@ -164,6 +165,10 @@ class Reader {
   Result<> events(Instant from, Instant to, const std::vector<std::string>& conditions,
                   const ReadOptions& options,
                   const std::function<Result<>(std::span<const Event>)>& each);
+
+  // Where sensors with a rate missed reports in (from, to], and where the others had no gateway.
+  Result<Gaps> gaps(Instant from, Instant to, const ReadOptions& options = {},
+                    const GapEffort& effort = {});
 
   // Always of all sensors.
   Result<Digest> digest(Instant at, const ReadOptions& options = {});

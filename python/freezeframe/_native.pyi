@@ -1,4 +1,4 @@
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy.typing as npt
@@ -19,7 +19,7 @@ def read_token(at: int) -> str: ...
 
 def import_records(
     cluster: str, dataset: str,
-    sensors: list[tuple[str, list[_Channel], npt.NDArray[Any], npt.NDArray[Any]]], keep_open: bool
+    sensors: Sequence[tuple[Any, ...]], keep_open: bool
 ) -> None: ...
 
 
@@ -66,6 +66,11 @@ class Reader:
     def events(
         self, start: int, end: int, conditions: list[str], options: ReadOptions
     ) -> tuple[Buffer, list[list[str]]]: ...
+    def gaps(self, start: int, end: int, options: ReadOptions) -> tuple[Buffer, Dataset]: ...
+
+    def sensors_with_gaps(
+        self, start: int, end: int, options: ReadOptions
+    ) -> list[str] | None: ...
     def digest(self, at: int, options: ReadOptions) -> str: ...
     def verify(self, at: int, wait: int, expected: str | None) -> str: ...
     def extent(self, wait: int) -> tuple[int | None, int | None, int]: ...

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import os
+import re
+from collections import Counter
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
-from typing import Any
+from dataclasses import dataclass, replace
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -17,7 +19,18 @@ from .table import Array
 # A table that has these columns is one of our own answers, so they are not channels.
 _OWN_COLUMNS = {"sensor", "stamp", "time", "flags"}
 
-SensorRecords = tuple[str, list[Channel], Array, Array]  # Its name, channels, times and values.
+_MOVED_STAMP = 0b1001011  # The flags corrected, lifted, leap_second and untimed.
+_RECENT_SECONDS = (788_918_400, 4_102_444_800)  # From 1995 to 2100.
+
+
+class SensorRecords(NamedTuple):
+    name: str
+    channels: list[Channel]
+    units: list[str]
+    times: Array
+    values: Array
+    stamps: Array  # These two are empty unless the table is one of our own answers.
+    flags: Array
 
 
 @dataclass(frozen=True)
@@ -25,6 +38,7 @@ class _Column:
     values: Array  # Anything at all where `null` is set.
     null: Array
     zoned: bool = False  # Of times: they are in UTC, rather than on a wall clock somewhere.
+    unit: str = ""
 
 
 def _from_arrow(column: Any) -> _Column:
@@ -54,9 +68,13 @@ def _columns_of(table: Any, time: str) -> dict[str, _Column]:
         import pyarrow.parquet
 
         table = pyarrow.parquet.read_table(table)
+    elif not hasattr(table, "iloc") and hasattr(table, "to_arrow"):  # Our own, or Polars'.
+        table = table.to_arrow()
     if hasattr(table, "column_names"):
         pairs = [(name, _from_arrow(c)) for name, c in zip(table.column_names, table.columns)]
+        units = {f.name: (f.metadata or {}).get(b"unit", b"").decode() for f in table.schema}
     elif hasattr(table, "iloc"):
+        units = table.attrs.get("units", {})
         if time not in table.columns and time in table.index.names:
             table = table.reset_index()
         pairs = [(str(name), _from_pandas(series)) for name, series in table.items()]
@@ -67,7 +85,7 @@ def _columns_of(table: Any, time: str) -> dict[str, _Column]:
         raise Invalid(f"two columns are named {max(names, key=names.count)!r}")
     if time not in names:
         raise Invalid(f"there is no column {time!r} for the time, only {names}")
-    return dict(pairs)
+    return {name: replace(column, unit=units.get(name, "")) for name, column in pairs}
 
 
 def _whole(name: str, column: _Column) -> Array:
@@ -76,11 +94,22 @@ def _whole(name: str, column: _Column) -> Array:
     return column.values
 
 
+def _check_nanoseconds(name: str, numbers: Array) -> None:
+    """As nanoseconds, a recent time in a coarser unit would fall in January 1970."""
+    for unit, per_second in (("s", 1), ("ms", 10**3), ("us", 10**6)):
+        first, last = (int(number) / per_second for number in (numbers.min(), numbers.max()))
+        if _RECENT_SECONDS[0] < first < last < min(_RECENT_SECONDS[1], first + 10**8):
+            raise Invalid(f"column {name!r} seems to count {unit} since 1970, but whole numbers "
+                          f"are nanoseconds: convert it, with pandas.to_datetime(unit={unit!r})")
+
+
 def _times_of(name: str, column: _Column, zone: str) -> Array:
     values = _whole(name, column)
     if values.dtype.kind == "O":
         return np.fromiter((to_nanos(value, zone) for value in values), np.int64, len(values))
     nanos = array_to_nanos(values)
+    if values.dtype.kind in "iu" and len(values) > 0:
+        _check_nanoseconds(name, values)
     if values.dtype.kind != "M" or column.zoned or zone == "UTC":
         return nanos
     # Zones change their offset only on the minute, so each minute is looked up once.
@@ -118,17 +147,22 @@ def _channel_values(name: str, column: _Column, rows: Array | slice) -> Array:
     return np.where(null, values.dtype.type("nan"), values)
 
 
-def _records_of(
-    sensor: str, channels: Mapping[str, _Column], times: Array, rows: Array | slice
-) -> SensorRecords:
-    values = {
-        name: _channel_values(name, column, rows)
-        for name, column in channels.items()
-        if not column.null[rows].all()
-    }
-    typed = [channel_of(name, column.dtype) for name, column in values.items()]
-    own_times = times[rows]
-    return sensor, typed, own_times, pack(values, dtype_of(typed), len(own_times))
+def _is_absent(column: _Column, rows: Array | slice, own: bool) -> bool:
+    """In a frame of several sensors, pandas fills the floats that one of them lacks with NaN."""
+    if own and column.values.dtype.kind == "f" and not column.null.any():
+        return bool(np.isnan(column.values[rows]).all() and not np.isnan(column.values).all())
+    return bool(column.null[rows].all())
+
+
+def _channel_names(channels: Mapping[str, _Column]) -> dict[str, str]:
+    """An answer adds the unit or the type to a name that its sensors use in several ways."""
+    plain = {heading: re.sub(r":(float32|float64|int64|uint16|bool|(bytes|void)\d+)$", "", heading)
+             for heading in channels}
+    stems = {heading: plain[heading].removesuffix(f" [{column.unit}]")
+             for heading, column in channels.items()}
+    uses = Counter(stems.values())
+    return {heading: (stem if uses[stem] > 1 else heading).removeprefix("values.")
+            for heading, stem in stems.items()}
 
 
 def split_by_sensor(
@@ -140,13 +174,29 @@ def split_by_sensor(
         raise Invalid("the table has no rows")
     sensor = sensor or ("sensor" if "sensor" in columns else fallback)
     channels = {name: column for name, column in columns.items() if name not in (time, sensor)}
-    if _OWN_COLUMNS <= columns.keys():
-        channels = {
-            name.removeprefix("values."): column
-            for name, column in channels.items()
-            if name not in _OWN_COLUMNS | {"state"}
-        }
+    names = {name: name for name in channels}
+    own = _OWN_COLUMNS <= columns.keys() and columns["flags"].values.dtype.kind in "iu"
+    stamps, flags = np.empty(0, np.int64), np.empty(0, np.uint32)
+    if own:
+        channels = {name: column for name, column in channels.items()
+                    if name not in _OWN_COLUMNS | {"state", "reason"}}
+        names = _channel_names(channels)
+        flags = _whole("flags", columns["flags"]).astype(np.uint32)
+        # Where no flag parts the two, the column that was named counts, so that it may be edited.
+        moved = (flags & _MOVED_STAMP != 0) & (time in ("time", "stamp"))
+        stamps = np.where(moved, _times_of("stamp", columns["stamp"], zone), times)
+        times = np.where(moved, _times_of("time", columns["time"], zone), times)
+
+    def records_of(name: str, rows: Array | slice) -> SensorRecords:
+        present = [h for h, column in channels.items() if not _is_absent(column, rows, own)]
+        values = {names[h]: _channel_values(h, channels[h], rows) for h in present}
+        if len(values) < len(present):
+            raise Invalid(f"sensor {name!r} has two columns for one channel, among {present}")
+        typed = [channel_of(channel, column.dtype) for channel, column in values.items()]
+        packed = pack(values, dtype_of(typed), len(times[rows]))
+        return SensorRecords(name, typed, [channels[h].unit for h in present], times[rows], packed,
+                             stamps[rows] if own else stamps, flags[rows] if own else flags)
+
     if sensor not in columns or sensor == time:
-        return [_records_of(sensor, channels, times, slice(None))]
-    groups = _rows_by_sensor(_whole(sensor, columns[sensor]))
-    return [_records_of(name, channels, times, rows) for name, rows in groups]
+        return [records_of(sensor, slice(None))]
+    return [records_of(*group) for group in _rows_by_sensor(_whole(sensor, columns[sensor]))]

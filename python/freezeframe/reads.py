@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import sys
 import threading
 from collections.abc import Callable, Mapping
@@ -19,6 +20,10 @@ if TYPE_CHECKING:
     import pyarrow
 
 _PARQUET_GROUP_ROWS = 1 << 20
+
+_GAP_ROW = np.dtype(
+    [("sensor", "i8"), ("from", "M8[ns]"), ("to", "M8[ns]"), ("late_records", "i8")]
+)
 
 _SUMMARY_ROW = np.dtype(
     [("sensor", "u4"), ("channel", "u4"), ("from", "M8[ns]"), ("to", "M8[ns]"), ("count", "i8"),
@@ -142,6 +147,11 @@ class Range:
         # An empty span shows now, not at the first conversion, whether the start has expired.
         source.reader.range(span[0], span[0], self._options, 1, lambda _: None)
 
+    @functools.cached_property
+    def sensors_with_gaps(self) -> list[str] | None:
+        """Those that `gaps` would list. None if that could not be found out within a second."""
+        return self._reader.sensors_with_gaps(*self._span, self._options)
+
     def for_each_chunk(self, each: Callable[[Table], object], rows: int = 1 << 18) -> None:
         """Streams it in bounded memory, about `rows` at a time. The last chunk may be empty."""
 
@@ -189,9 +199,24 @@ class Range:
             self.for_each_chunk(write, _PARQUET_GROUP_ROWS)
 
 
+class Summary(Table):
+    """A row for each sensor, window and channel."""
+
+    def __init__(
+        self, columns: Mapping[str, Column], find_gaps: Callable[[], list[str] | None]
+    ) -> None:
+        super().__init__(columns)
+        self._find_gaps = find_gaps
+
+    @functools.cached_property
+    def sensors_with_gaps(self) -> list[str] | None:
+        """As for a Range."""
+        return self._find_gaps()
+
+
 def read_summary(
     source: Source, span: tuple[int, int], points: int, options: _native.ReadOptions
-) -> Table:
+) -> Summary:
     packed, dataset = source.reader.summary(*span, points, options)
     rows, catalog = as_array(packed, _SUMMARY_ROW), source.adopt(dataset)
     names = [dtype.names or () for dtype in catalog.schemas]
@@ -199,13 +224,22 @@ def read_summary(
     codes = first_of_schema[catalog.schema_of[rows["sensor"]]] + rows["channel"]
     channels = Labels(codes, np.array([name for channels in names for name in channels], object))
     units = np.array([unit for each in catalog.units for unit in each.values()], object)
-    return Table({
+    return Summary({
         "sensor": Labels(rows["sensor"], catalog.names),
         **{name: rows[name] for name in ("from", "to")},
         "channel": channels,
         **{name: rows[name] for name in ("count", "min", "mean", "max")},
         "unit": Labels(codes, units),
         "bad": rows["bad"],
+    }, lambda: source.reader.sensors_with_gaps(*span, options))
+
+
+def read_gaps(source: Source, span: tuple[int, int], options: _native.ReadOptions) -> Table:
+    packed, dataset = source.reader.gaps(*span, options)
+    rows = as_array(packed, _GAP_ROW)
+    return Table({
+        "sensor": Labels(rows["sensor"], source.adopt(dataset).names),
+        **{name: rows[name] for name in ("from", "to", "late_records")},
     })
 
 

@@ -11,7 +11,10 @@ from . import _native
 from .errors import Invalid
 from .importing import split_by_sensor
 from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
-from .reads import Picture, Range, Source, Subscription, read_events, read_rejected, read_summary
+from .reads import (
+    Picture, Range, Source, Subscription, Summary, read_events, read_gaps, read_rejected,
+    read_summary,
+)
 from .sensors import Extent, SensorList
 from .table import Path, Table
 from .writer import Writer
@@ -105,7 +108,7 @@ class Store:
         self, start: Instant, end: Instant, *, points: int = 1, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, channels: Sensors = None, current_names: bool = False
-    ) -> Table:
+    ) -> Summary:
         """The count, min, mean and max of each channel, in `points` equal windows.
 
         Records with bad data are left out, and counted in `bad`. Angles are averaged as angles.
@@ -126,6 +129,16 @@ class Store:
         options = _options(wait, replica, sensors, tags, channels, current_names)
         conditions = [where] if isinstance(where, str) else list(where)
         return read_events(source, self._span(start, end, source, options), conditions, options)
+
+    def gaps(
+        self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
+        tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
+        channels: Sensors = None, current_names: bool = False
+    ) -> Table:
+        """Where sensors missed reports, or their gateway was away."""
+        source = self._source(dataset)
+        options = _options(wait, replica, sensors, tags, channels, current_names)
+        return read_gaps(source, self._span(start, end, source, options), options)
 
     def rejected(
         self, start: Instant | None = None, end: Instant | None = None, *, dataset: str = "live",
@@ -181,7 +194,7 @@ class Store:
         """
         sensors = split_by_sensor(table, time, sensor, dataset, tz or self._zone or "UTC")
         _native.import_records(self._cluster, dataset, sensors, keep_open)
-        return sum(len(times) for _, _, times, _ in sensors)
+        return sum(len(records.times) for records in sensors)
 
     def close(self) -> None:
         """Drops the connections. Answers that were already read stay good."""

@@ -2,6 +2,7 @@
 
 #include "binding.h"
 #include "chunk.h"
+#include "client/gap_notice.h"
 #include "client/report_stream.h"
 #include "freezeframe/extent.h"
 #include "text/channel_columns.h"
@@ -121,6 +122,24 @@ auto read_events(Reader& reader, std::int64_t from, std::int64_t to,
   return std::pair(Buffer::of(std::move(rows)), kinds);
 }
 
+// Each gap's sensor, ends and late records.
+auto read_gaps(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options) {
+  const Gaps found = without_gil([&] { return reader.gaps(instant(from), instant(to), options); });
+  std::vector<std::array<std::int64_t, 4>> rows;
+  rows.reserve(found.gaps.size());
+  for (const Gap& gap : found.gaps) {
+    rows.push_back({raw(gap.sensor), nanos(gap.from), nanos(gap.to),
+                    static_cast<std::int64_t>(gap.late_records)});
+  }
+  return std::pair(Buffer::of(std::move(rows)), expose(found.dataset));
+}
+
+auto sensors_with_gaps(Reader& reader, std::int64_t from, std::int64_t to,
+                       const ReadOptions& options) {
+  const py::gil_scoped_release released;
+  return find_gap_notice(reader, instant(from), instant(to), options).sensors;
+}
+
 auto catalog_at(Reader& reader, std::optional<std::int64_t> at, const ReadOptions& options) {
   CatalogView view = without_gil(
       [&] { return at ? reader.catalog_at(instant(*at), options) : reader.catalog_now(options); });
@@ -206,6 +225,8 @@ void bind_reader(py::module_& module) {
       .def("rejected", read_rejected)
       .def("summary", read_summary)
       .def("events", read_events)
+      .def("gaps", read_gaps)
+      .def("sensors_with_gaps", sensors_with_gaps)
       .def("catalog_at", catalog_at)
       .def("dataset_of", dataset_of)
       .def("digest",

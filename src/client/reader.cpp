@@ -7,6 +7,7 @@
 #include "base/fail.h"
 #include "client/reader_loops.h"
 #include "reader/events.h"
+#include "reader/gaps.h"
 #include "reader/matcher.h"
 #include "reader/pictures.h"
 #include "reader/scan.h"
@@ -250,6 +251,39 @@ class Reader::Impl {
         [wait = options.wait, replica = options.replica] { return terms_of(wait, replica); });
   }
 
+  // For a further page of one group.
+  std::future<Result<Answer>> ask(const Question& question, const ReadOptions& options) {
+    return launch<Answer>([&](auto done) {
+      loops.dispatch({{question, terms_of(options), done}});
+    });
+  }
+
+  Result<Answer> await(std::future<Result<Answer>> asked, Instant at) const {
+    Result<Answer> answer = asked.get();
+    return answer ? std::move(answer) : fail(explain(std::move(answer.error()), at));
+  }
+
+  // Gives the finder every page of its query, from all groups side by side.
+  Result<> find_stretches(GapFinder& finder, const ReadOptions& options, Uptime deadline) {
+    Parts parts = TRY(gather(finder.query(), terms_of(options)).get());
+    while (!parts.empty()) {
+      Parts unfinished;
+      for (Part& part : parts) {
+        auto& after = std::get<RangeQuery>(part.question.query).after;
+        after = TRY(finder.add_page(part.answer));
+        if (after) unfinished.push_back(std::move(part));
+      }
+      parts = std::move(unfinished);
+      if (!parts.empty() && steady_now() > deadline)
+        return fail(ErrorCode::overloaded, "finding them takes too long");
+      std::vector<std::future<Result<Answer>>> asked;
+      for (const Part& part : parts) asked.push_back(ask(part.question, options));
+      for (std::size_t i = 0; i < parts.size(); ++i)
+        parts[i].answer = TRY(await(std::move(asked[i]), finder.query().to));
+    }
+    return {};
+  }
+
   Result<> stream(Scan& scan, Instant at, const std::function<Result<>(const Scan::Page&)>& each) {
     Scan::Page page;
     for (;;) {
@@ -362,12 +396,8 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
                            .points = points,
                            .sensors = choice->sensors,
                            .channels = choice->plan};
-  const auto ask = [&](const Question& question) -> Result<Answer> {
-    const auto start = [&](auto done) {
-      impl_->loops.dispatch({{question, terms_of(options), done}});
-    };
-    Result<Answer> answer = launch<Answer>(start).get();
-    return answer ? std::move(answer) : fail(impl_->explain(std::move(answer.error()), to));
+  const auto ask = [&](const Question& question) {
+    return impl_->await(impl_->ask(question, options), to);
   };
   return merge_summaries(TRY(impl_->gather(query, terms_of(options)).get()), choice->narrowed, ask,
                          each);
@@ -395,6 +425,38 @@ Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>
     const std::span<const Event> events = TRY(finder.take(page.records));
     return events.empty() ? Result<>() : each(events);
   });
+}
+
+Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
+                          const GapEffort& effort) {
+  TRY(check_span(from, to));
+  const Uptime deadline = effort.budget ? steady_now() + *effort.budget : never;
+  const ChoicePtr choice = TRY(impl_->choose(to, options));
+  Gaps found{.dataset = choice->dataset};
+  if (choice->sensors.empty() || from == to) return found;
+  ReadOptions plain{.sensors = choice->sensors, .wait = options.wait, .replica = options.replica};
+  GapFinder finder(*choice->dataset, choice->sensors, from, to);
+  TRY(impl_->find_stretches(finder, plain, deadline));
+  if (from > beginning_of_time) finder.add_start(*TRY(at(from, plain)).records);
+  Instant end = end_of_time;
+  if (choice->dataset->archive) {
+    const Picture last =
+        TRY(at(end_of_time - 1ns, {.wait = options.wait, .replica = options.replica}));
+    end = last.records->empty() ? beginning_of_time : std::ranges::max(last.records->stamp);
+  }
+  found.gaps = finder.finish(end);
+  if (effort.counts_late && !found.gaps.empty()) {
+    plain.sensors->clear();
+    for (const Gap& gap : found.gaps) plain.sensors->push_back(gap.sensor);
+    const Instant first = std::ranges::min(found.gaps, {}, &Gap::from).from;
+    const Instant last = std::ranges::max(found.gaps, {}, &Gap::to).to;
+    TRY(rejected(first, last, plain, [&](const Records& late, auto reasons) -> Result<> {
+      count_late(late, reasons, found.gaps);
+      return {};
+    }));
+  }
+  conclude_gaps(*choice->dataset, found.gaps);
+  return found;
 }
 
 Result<Digest> Reader::digest(Instant at, const ReadOptions& options) {

@@ -16,6 +16,9 @@ enum class DateOrder { dmy, mdy, ymd };
 // `ticks` are 100 ns since year 1, and `serial` is a spreadsheet's days since 1900.
 enum class TimeUnit { s, ms, us, ns, ticks, serial };
 
+// The sensors of this name that the cluster has, the likeliest first.
+using Namesakes = std::function<std::vector<Sensor>(const std::string& name)>;
+
 struct FileOptions {
   std::string sensor;        // In place of the file's stem.
   std::optional<Zone> zone;  // Of times that name none. UTC if empty.
@@ -35,9 +38,7 @@ struct FileOptions {
   std::vector<std::string> text_columns;
   std::vector<std::string> skipped_columns;
 
-  // The sensors of this name that the cluster has, the likeliest first. CSV that a read printed
-  // takes its types from one of them.
-  std::function<std::vector<Sensor>(const std::string& name)> namesakes;
+  Namesakes namesakes;  // CSV that a read printed takes its types from one of them.
 
   // Those that are given, of the flags that not every file has a use for.
   std::vector<std::string_view> flags() const;

@@ -182,10 +182,20 @@ double usual_rate(const Recording& recording) {
   // and 17 ms at 60 a second) even out.
   std::ranges::sort(steps);
   const Duration median = steps[steps.size() / 2];
-  std::erase_if(steps, [&](Duration step) { return std::chrono::abs(step - median) > median / 4; });
+  const std::size_t uneven = std::erase_if(
+      steps, [&](Duration step) { return std::chrono::abs(step - median) > median / 4; });
+  constexpr std::size_t uneven_min = 8;  // Fewer may be gaps in a short table.
+  if (uneven >= std::max(steps.size(), uneven_min)) return 0;  // It reports when something happens.
   const std::chrono::duration<double> span = std::reduce(steps.begin(), steps.end());
   const double rate = static_cast<double>(steps.size()) / span.count();
   return std::abs(rate - std::round(rate)) < rate / 1000 ? std::round(rate) : rate;
+}
+
+void take_facts(SensorSpec& spec, const Sensor& sensor) {
+  spec.tags = sensor.tags;
+  spec.timing.rate = sensor.timing.rate;
+  spec.installation = sensor.installation;
+  spec.recordings = sensor.recordings;
 }
 
 void make_names_distinct(std::vector<Channel>& channels) {

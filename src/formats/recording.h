@@ -55,6 +55,9 @@ void sort_by_time(Recording& recording);
 std::size_t count_shared_times(const Recording& recording);
 double usual_rate(const Recording& recording);
 
+// All that describes the sensor but its name and channels.
+void take_facts(SensorSpec& spec, const Sensor& sensor);
+
 // Names blank channels by their position, and numbers repeats: "Off", "Off (2)".
 void make_names_distinct(std::vector<Channel>& channels);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "group/absences.h"
 #include "group/timing.h"
 #include "stream/opening.h"
 
@@ -68,6 +69,7 @@ bool apply_open(Config& config, const Open& open, const Circumstances& circumsta
       mine != config.streams.end()) {
     if (mine->closed || !extend_claims(config, *mine, open.claims)) return false;
     mine->hears_from = std::max(mine->hears_from, open.hears_from);
+    end_absences(config, *mine);
     return true;
   }
   const Stream* latest = config.latest_in(open.slot);
@@ -88,6 +90,7 @@ bool apply_open(Config& config, const Open& open, const Circumstances& circumsta
   stream.owner = open.owner;
   stream.hears_from = open.hears_from;
   stream.claims = open.claims;
+  end_absences(config, stream);
   open_side_stream(config, open.with_side, open);
   return true;
 }
@@ -215,6 +218,7 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
     const bool silent = config.settings.kind == DatasetKind::live &&
                         circumstances.silent_for(stream.id) >= stream.grace;
     if (silent) RARE_PATH("term: silent stream closed");
+    if (silent && !finishes_.contains(stream.id)) begin_absence(config, stream);
     if (silent || finishes_.contains(stream.id)) {
       close(stream);
       changed = true;

@@ -14,7 +14,8 @@ constexpr double radians_max = 6.3;
 using TotalsBySensor = std::map<SensorId, std::vector<SensorTotals>>;
 
 SensorTotals no_totals(std::uint32_t child, const Layout& layout, Key key) {
-  return {child, key.sensor, layout, key, key, std::vector<Aggregate>(layout.size()), {}, 0};
+  return {child, key.sensor, layout,    key, key, std::vector<Aggregate>(layout.size()),
+          {},    0,          Coverage()};
 }
 
 // Rows [first, last) have the layout of the totals, and no bad data.
@@ -56,6 +57,7 @@ class BandTotals {
     totals.strip->size = end - totals.strip->offset;
     totals.strip->stamps.cover({rows.stamp.front(), rows.stamp.back()});
     for (std::size_t row = 0; row < rows.size(); ++row) {
+      totals.coverage->extend({{rows.stamp[row], rows.stamp[row]}});
       const Key key{totals.sensor, rows.session[row], rows.seq[row]};
       if (key > totals.greatest_key) {
         totals.greatest_key = key;
@@ -130,6 +132,8 @@ Result<> total_index(TreeFile& file, std::uint32_t child, TotalsBySensor& all) {
     totals.least_key = std::min(totals.least_key, part.least_key);
     totals.greatest_key = std::max(totals.greatest_key, part.greatest_key);
     totals.bad = totals.bad && part.bad ? std::optional(*totals.bad + *part.bad) : std::nullopt;
+    if (!part.coverage) totals.coverage.reset();
+    if (totals.coverage) totals.coverage->extend(*part.coverage);
     for (std::size_t i = 0; i < part.channels.size(); ++i) {
       totals.channels[i].merge(part.channels[i]);
     }

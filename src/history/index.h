@@ -14,6 +14,19 @@ struct Strip {
   TimeSpan stamps;  // Of the sensor's records.
 };
 
+// When a sensor's records lie, and how far apart at most.
+struct Coverage {
+  TimeSpan stamps;
+  Duration longest_step{};
+
+  void extend(const Coverage& later) {
+    longest_step = std::max(longest_step, later.longest_step);
+    if (stamps.least <= stamps.greatest)
+      longest_step = std::max(longest_step, later.stamps.least - stamps.greatest);
+    stamps.cover(later.stamps);
+  }
+};
+
 // What one sensor has in one child of an index, or in one strip of it.
 struct SensorTotals {
   std::uint32_t child = 0;
@@ -28,6 +41,7 @@ struct SensorTotals {
   // The records with bad data, which `channels` leave out. Absent in early indexes, and in those
   // built on them: there `channels` may include such records.
   std::optional<std::uint64_t> bad;
+  std::optional<Coverage> coverage;  // Absent in early indexes, and in those built on them.
 };
 
 // Whether so few sensors are selected that looking each up in an index saves time.

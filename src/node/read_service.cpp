@@ -212,7 +212,12 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
   if (running_.insert(job).second) {
     const std::uint64_t labels = context_.replica.current()->settings.labels_version;
     const Revision first = context_.replica.current()->revisions_from;
+    std::vector<Stretch> absences;
+    if (const auto* range = std::get_if<RangeQuery>(&read.query);
+        range != nullptr && !range->steps.empty() && range->sensors && !range->after)
+      absences = absences_in(*context_.replica.current(), *range->sensors);
     auto done = [this, job, labels, first, shareable = std::move(shareable),
+                 absences = std::move(absences),
                  reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
       if (!answer) {
@@ -224,6 +229,8 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
       if (answer->revision) answer->revision = std::max(answer->revision, first);
       if (!shareable.empty())
         last_ = {std::move(shareable), reply.term, now_ + combining_lasts, *answer};
+      if (auto* page = std::get_if<RangeAnswer>(&answer->body))
+        page->absences = std::move(absences);
       reply.answer = std::move(*answer);
       send(job.first.peer, std::move(reply));
     };

@@ -4,6 +4,7 @@
 #include "history/page.h"
 #include "query/changes.h"
 #include "query/late_view.h"
+#include "query/stretches.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
@@ -276,6 +277,7 @@ Result<RangeAnswer> saved_page(Sources& sources, BatchReader& reader, const Rang
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const RangeQuery& query) {
   if (query.revision) return answer_with_late(sources, reader, query);
+  if (!query.steps.empty() && query.sensors) return TRY(stretches_in(sources, reader, query));
   return TRY(saved_page(sources, reader, query, {}));
 }
 

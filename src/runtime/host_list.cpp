@@ -74,6 +74,7 @@ Result<std::vector<NodeEntry>> parse_host_list(std::string_view text, std::strin
   std::set<std::string> addresses;
   NodeId kind{};
   int number = 0;
+  std::optional<bool> heading_indented;
   for (const std::string& whole : lines_of(text)) {
     ++number;
     const std::string_view line =
@@ -84,7 +85,14 @@ Result<std::vector<NodeEntry>> parse_host_list(std::string_view text, std::strin
       continue;
     }
     Result<NodeEntry> node = parse_line(line, default_port, times_listed);
-    if (node && is_heading(*node)) {
+    const bool indented = whole.find_first_of(",;\t") == 0;
+    if (node && node->address.host == "rack") {
+      node = fail(ErrorCode::invalid, "the host must come first, and then the rack");
+    } else if (node && indented && heading_indented == false &&
+               line.find_first_of(" \t,;") == line.npos) {
+      node = fail(ErrorCode::invalid, "the column of hosts is empty");
+    } else if (node && is_heading(*node)) {
+      heading_indented = indented;
       if (nodes.empty()) continue;
       node = fail(ErrorCode::invalid, "the lines above this heading would be taken for hosts");
     }

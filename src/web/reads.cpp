@@ -1,6 +1,8 @@
 // The pages that give the same bytes as the commands of their names.
+#include "client/gap_notice.h"
 #include "text/digest_printer.h"
 #include "text/event_printer.h"
+#include "text/gap_printer.h"
 #include "text/record_printer.h"
 #include "text/summary_printer.h"
 #include "web/read_arguments.h"
@@ -39,6 +41,19 @@ class RowWriter {
   std::string text_;
 };
 
+// A header goes before the answer, so little time is spent on it. A span that is not stable fails
+// here, so that it is not waited for twice.
+Result<> add_gap_header(const Read& read, Response& response) {
+  const GapNotice notice = find_gap_notice(*read.reader, read.instants[0], read.instants[1],
+                                           read.options, std::chrono::milliseconds(200));
+  if (notice.why_not.code == ErrorCode::unstable || notice.why_not.code == ErrorCode::unavailable)
+    return fail(notice.why_not);
+  response.headers.emplace_back(
+      "Freezeframe-Sensors-With-Gaps",
+      notice.sensors ? std::to_string(notice.sensors->size()) : "unknown");
+  return {};
+}
+
 }  // namespace
 
 Result<> serve_at(Call& call) {
@@ -59,6 +74,7 @@ Result<> serve_at(Call& call) {
 
 Result<> serve_range(Call& call) {
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
+  TRY(add_gap_header(read, call.response));
   RowWriter rows(read, RecordPrinter::Kind::range, call.response);
   TRY(read.reader->range(read.instants[0], read.instants[1], read.options,
                          [&](const Records& records) { return rows.add(records); }));
@@ -81,6 +97,7 @@ Result<> serve_late(Call& call) {
 Result<> serve_summary(Call& call) {
   const unsigned points = TRY(call.query.take_number("points")).value_or(1);
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
+  TRY(add_gap_header(read, call.response));
   SummaryPrinter printer(read.notation);
   const auto send = [&](const Summary& summary) -> Result<> {
     printer.add(summary);
@@ -88,6 +105,12 @@ Result<> serve_summary(Call& call) {
   };
   TRY(read.reader->summary(read.instants[0], read.instants[1], points, read.options, send));
   return call.response.write(printer.take());
+}
+
+Result<> serve_gaps(Call& call) {
+  const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
+  const Gaps found = TRY(read.reader->gaps(read.instants[0], read.instants[1], read.options));
+  return call.response.write(print_gaps(*found.dataset, found.gaps, read.notation));
 }
 
 Result<> serve_events(Call& call) {

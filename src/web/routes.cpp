@@ -21,6 +21,7 @@ constexpr std::array read_routes{
     Route{"/v1/range", serve_range},
     Route{"/v1/summary", serve_summary},
     Route{"/v1/events", serve_events},
+    Route{"/v1/gaps", serve_gaps},
     Route{"/v1/watch", serve_watch},
     Route{"/v1/late", serve_late},
     Route{"/v1/digest", serve_digest},

@@ -93,6 +93,14 @@ struct Stream {
   bool holds_frontier() const { return !closed && !side; }
 };
 
+// These sensors had no gateway: from the last seal of a stream that was closed for its silence, to
+// the floor of the next that claimed them.
+struct Absence {
+  std::vector<SensorId> sensors;  // Sorted.
+  Instant from;
+  Instant to = end_of_time;
+};
+
 struct Name {
   NodeId node{};
   Incarnation incarnation{};
@@ -118,6 +126,7 @@ struct Config {
   // L1. Set for good once the whole roster of a live group knows of side streams: the first
   // revision of its late log.
   std::optional<Instant> revisions_from;
+  std::vector<Absence> absences;  // The latest, oldest first. No rule depends on them.
 
   bool has_side_streams() const { return revisions_from.has_value(); }
   Nodes replicas() const;  // Of both rosters.

@@ -8,6 +8,7 @@
 #include "wire/aggregate.h"
 #include "wire/batch.h"
 #include "wire/channel_plan.h"
+#include "wire/stretches.h"
 
 namespace freezeframe {
 
@@ -55,6 +56,7 @@ struct RangeQuery {
   std::uint32_t records_max = 1 << 14;
   Revision revision;
   ChannelPlan channels;
+  StepPlan steps;  // With any, and a selection, the answer may have stretches in place of records.
 };
 
 struct DigestQuery {
@@ -117,6 +119,8 @@ struct RangeAnswer {
   SharedBytes records;
   std::optional<RangePosition> next;  // All up to here has been given. Empty on the last page.
   std::vector<Verdict> reasons;       // In the late log, one for each record.
+  std::vector<Stretch> stretches;     // They may reach outside the page, and overlap.
+  std::vector<Stretch> absences;      // With stretches: when a sensor had no gateway.
 };
 
 // The sum of a 128-bit hash of each record, so that order and grouping do not matter. A dataset's

@@ -56,5 +56,6 @@ def _rows(dat: bytes, kind: str, analogs: int, statuses: int) -> list[list[float
         return [[float(cell) if cell else None for cell in line.split(b",")]
                 for line in dat.splitlines()]
     assert kind == "FLOAT32"
-    return [[*row[:2 + analogs], *(row[2 + analogs + i // 16] >> i % 16 & 1 for i in range(statuses))]
+    first = 2 + analogs
+    return [[*row[:first], *(row[first + i // 16] >> i % 16 & 1 for i in range(statuses))]
             for row in struct.iter_unpack(f"<II{analogs}f{(statuses + 15) // 16}H", dat)]

@@ -170,7 +170,8 @@ SensorSpec sensor_of(const RecordConfig& config, const std::string& name) {
   const auto& [station, device, hertz] = config.installation;
   if (!device.empty()) sensor.tags.push_back({"device", device});
   if (!station.empty()) sensor.tags.push_back({"station", station});
-  if (config.segments.size() == 1) sensor.timing.rate = std::min(config.segments[0].rate, 1e9);
+  // The slowest, or its samples would seem to have gaps between them.
+  sensor.timing.rate = std::min(std::ranges::min(config.segments, {}, &Segment::rate).rate, 1e9);
   return sensor;
 }
 

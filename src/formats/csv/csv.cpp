@@ -1,11 +1,8 @@
 #include "formats/csv/csv.h"
 
-#include <sched.h>
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <atomic>
-#include <future>
 #include <numeric>
 
 #include "base/bytes.h"
@@ -13,28 +10,12 @@
 #include "formats/characters.h"
 #include "formats/csv/piece.h"
 #include "formats/csv/printed.h"
+#include "formats/parallel.h"
 
 namespace freezeframe::formats {
 namespace {
 
 constexpr std::size_t piece_size = 4 << 20;
-constexpr int threads_max = 8;
-
-void for_each_in_parallel(std::size_t count, const std::function<void(std::size_t)>& job) {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
-  std::atomic<std::size_t> next = 0;
-  const auto work = [&] {
-    for (std::size_t i = next++; i < count; i = next++) job(i);
-  };
-  std::vector<std::future<void>> others;
-  while (others.size() + 1 <
-         std::min<std::size_t>(count, std::min(CPU_COUNT(&cores), threads_max))) {
-    others.push_back(std::async(std::launch::async, work));
-  }
-  work();
-  for (auto& other : others) other.get();
-}
 
 // Each piece is cut at a line end, on the guess that this is not inside quotes. Where the piece
 // before it ends elsewhere the guess was wrong, and it is parsed again.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <cmath>
 #include <map>
@@ -66,6 +67,17 @@ bool store_cell(std::string_view cell, Field field, NumberStyle style, std::uint
   return is_float32(value.value);
 }
 
+// The first column of each of these names, as far as there are any.
+std::vector<std::size_t> heads_in(const CsvHeader& header) {
+  std::vector<std::size_t> heads;
+  for (const std::string_view name : {"sensor", "stamp", "time", "flags"}) {
+    const auto found =
+        std::ranges::find_if(header.cells, [&](auto cell) { return boost::iequals(cell, name); });
+    if (found != header.cells.end()) heads.push_back(found - header.cells.begin());
+  }
+  return heads;
+}
+
 class PrintedTable {
  public:
   PrintedTable(std::string_view text, const CsvHeader& header, const FileOptions& options)
@@ -111,20 +123,28 @@ class PrintedTable {
 
   using Sources = std::vector<std::pair<Channel, std::size_t>>;  // With the index of each.
 
-  std::size_t index_of(const std::string& heading) const {
-    return std::ranges::find(header_.headings, heading, &Heading::name) - header_.headings.begin();
-  }
-
   Result<> plan() {
     const std::vector<Heading>& headings = header_.headings;
     const auto skipped = TRY(header_.find_given(options_.skipped_columns));
     const auto times = TRY(header_.find_given(options_.time_columns));
-    sensor_ = index_of("sensor");
-    stamp_ = times.empty() ? index_of("stamp") : times[0];
-    flags_ = index_of("flags");
-    style_.decimal_mark = options_.decimal_mark.value_or('.');
+    const auto heads = heads_in(header_);
+    std::tie(sensor_, stamp_, time_, flags_) = std::tuple(heads[0], heads[1], heads[2], heads[3]);
+    if (!times.empty()) stamp_ = times[0];
+    // The program prints a decimal point, but a spreadsheet may have saved the file since.
+    const bool has_commas = std::ranges::any_of(header_.sample, [](const Cells& row) {
+      return std::ranges::any_of(row, [](std::string_view cell) {
+        return parse_value(cell, {}).kind == CellValue::other &&
+               parse_value(cell, {','}).kind == CellValue::number;
+      });
+    });
+    style_.decimal_mark =
+        options_.decimal_mark.value_or(has_commas && header_.separator != ',' ? ',' : '.');
     std::map<std::string, std::size_t> units;
-    for (std::size_t index = flags_ + 1; index < headings.size(); ++index) {
+    for (std::size_t index = 0; index < headings.size(); ++index) {
+      const std::string& heading = headings[index].name;
+      if (std::ranges::count(heads, index) > 0 || heading == "at" || heading == "state" ||
+          heading == "reason")
+        continue;
       const std::string name = unguarded(headings[index].name);
       if (name.starts_with("units.")) {
         units[name.substr(6)] = index;
@@ -189,7 +209,7 @@ class PrintedTable {
 
   Result<> add_head(Recording& recording) const {
     const Instant stamp = TRY(parse_instant(row_[stamp_]));
-    const std::string_view time = row_[sensor_ + 2];
+    const std::string_view time = row_[time_];
     recording.stamps.push_back(stamp);
     recording.times.emplace_back(
         (time == row_[stamp_] ? stamp : TRY(parse_instant(time))).time_since_epoch());
@@ -237,8 +257,7 @@ class PrintedTable {
          options_.namesakes ? options_.namesakes(spec.name) : std::vector<Sensor>()) {
       const std::optional<Sources> sources = sources_in(sensor, *known.schema);
       if (!sources || !read_values(sensor, *sources)) continue;
-      spec = {spec.name,           spec.channels,      known.tags,
-              {known.timing.rate}, known.installation, known.recordings};
+      take_facts(spec, known);
       return true;
     }
     return false;
@@ -311,6 +330,7 @@ class PrintedTable {
   const FileOptions& options_;
   std::size_t sensor_ = 0;
   std::size_t stamp_ = 0;
+  std::size_t time_ = 0;
   std::size_t flags_ = 0;
   NumberStyle style_;
   std::vector<Column> columns_;
@@ -321,13 +341,10 @@ class PrintedTable {
 }  // namespace
 
 bool is_printed(const CsvHeader& header) {
-  Cells names = header.cells;
-  names.resize(std::min<std::size_t>(names.size(), 6));
-  std::erase_if(names,
-                [](auto name) { return name == "at" || name == "state" || name == "reason"; });
-  names.resize(4);
-  const auto sensor = std::ranges::find(header.cells, "sensor");
-  return names == Cells{"sensor", "stamp", "time", "flags"} && sensor[2] == "time";
+  const std::vector<std::size_t> heads = heads_in(header);
+  return heads.size() == 4 && header.mostly(heads[1], [](std::string_view cell) {
+    return parse_instant(cell).has_value();
+  }) && !header.mostly(heads[3], [](std::string_view cell) { return is_digit(cell[0]); });
 }
 
 Result<Contents> read_printed(std::string_view text, const CsvHeader& header,

@@ -370,6 +370,17 @@ TEST(Recording, ALeapSecondComesAfterItsTwinAndBeforeMidnight) {
   EXPECT_EQ(count_shared_times(recording), 0);
 }
 
+TEST(Recording, ALogOfEventsHasNoRate) {
+  const auto rate_of = [](auto second_of) {
+    Recording recording;
+    for (int row = 0; row < 40; ++row)
+      recording.times.emplace_back(std::chrono::seconds(second_of(row)));
+    return usual_rate(recording);
+  };
+  EXPECT_EQ(rate_of([](int row) { return row + row / 10 * 60; }), 1);
+  EXPECT_EQ(rate_of([](int row) { return row * row; }), 0);
+}
+
 TEST(Recording, FitsASensorsTypesOnlyIfNoValueChanges) {
   const auto fits = [](const char* value, ChannelType type) {
     Recording recording = read(fmt::format("t,v\n1509950000,{}\n", value))->recordings[0];

@@ -134,6 +134,8 @@ TEST(HostLists, ErrorsNameTheLine) {
   EXPECT_THAT(error_of(parse_host_list("a,r,x", "f", 7400)), HasSubstr("f:1: a line has"));
   EXPECT_THAT(error_of(parse_host_list("Our nodes\rhost,rack", "f", 7400)), HasSubstr("f:2: the"));
   EXPECT_THAT(error_of(parse_host_list("a,\"r\nb\"", "f", 7400)), HasSubstr("f:1: a quote"));
+  EXPECT_THAT(error_of(parse_host_list("rack,host\nr,a", "f", 7400)), HasSubstr("f:1: the host"));
+  EXPECT_THAT(error_of(parse_host_list("host,rack\n,r", "f", 7400)), HasSubstr("f:2: the column"));
 }
 
 }  // namespace

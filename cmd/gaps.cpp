@@ -1,0 +1,30 @@
+#include "reading.h"
+#include "text/gap_printer.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+Result<> list_gaps(Reading& reading) {
+  if (reading.raw()) return fail(ErrorCode::usage, "gaps have no raw format; use csv or json");
+  const std::vector<Instant> span = TRY(reading.open());
+  const Gaps found = TRY(reading.reader().gaps(span[0], span[1], reading.options()));
+  TRY(emit(print_gaps(*found.dataset, found.gaps, reading.notation())));
+  fmt::print(stderr, "{} gap{} in ({}, {}]\n", found.gaps.size(), found.gaps.size() == 1 ? "" : "s",
+             format_instant(span[0]), format_instant(span[1]));
+  return {};
+}
+
+Action define(CLI::App& app) {
+  const auto reading = Reading::define(app);
+  reading->add_instant(app, "T0", "The start, which is left out; written as for `at`")->required();
+  reading->add_instant(app, "T1", "The end, which is included")->required();
+  return [reading] { return list_gaps(*reading); };
+}
+
+const Command command(Section::read, "gaps",
+                      "List where sensors missed reports, or their gateway was away",
+                      "freezeframe gaps now-1h now --sensors 'north/*'", define);
+
+}  // namespace
+}  // namespace freezeframe

@@ -1,0 +1,30 @@
+// Where the final view lacks a sensor's records.
+#pragma once
+
+#include "freezeframe/catalog.h"
+
+namespace freezeframe {
+
+// Both ends are cut to the span that was asked for.
+struct Gap {
+  SensorId sensor{};
+  Instant from;                    // The last record before it, or the silent gateway's last seal.
+  Instant to;                      // The first record after it, or the gateway's return.
+  std::uint64_t late_records = 0;  // In the late log, so far.
+  // It follows from the saved records and the sensor's rate alone, so it will always be reported.
+  bool final = true;
+  bool operator==(const Gap&) const = default;
+};
+
+// For a caller that only wants to know, quickly, whether there are any.
+struct GapEffort {
+  bool counts_late = true;         // Otherwise the late log is not read.
+  std::optional<Duration> budget;  // Once it has passed, the search fails as `overloaded`.
+};
+
+struct Gaps {
+  std::vector<Gap> gaps;                   // In order of time.
+  std::shared_ptr<const Dataset> dataset;  // It names their sensors as of the span's end.
+};
+
+}  // namespace freezeframe

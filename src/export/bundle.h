@@ -1,0 +1,30 @@
+// A fault report's evidence: a folder that anyone can check, with or without the cluster.
+#pragma once
+
+#include "export/bundle_format.h"
+#include "export/signature.h"
+
+namespace freezeframe::bundle {
+
+// Fails with `unsafe` unless there is nothing at that path, or an empty folder.
+Result<> check_free(const std::filesystem::path& folder);
+
+// The bundle is made beside `folder`, and takes its name only when it is whole. `head` needs only
+// the cluster, the options and the line frequency. `key` may be null.
+Result<std::vector<ExportedSensor>> write(const Excerpt& excerpt, Head head, EVP_PKEY* key,
+                                          const std::filesystem::path& folder);
+
+struct Verified {
+  Head head;
+  Sums sums;
+};
+
+// Fails with `mismatch`, naming the files, if any is changed, missing or added; or if `signer` is
+// given and did not sign it.
+Result<Verified> verify_files(const std::filesystem::path& folder, const EVP_PKEY* signer);
+
+// Reads it again, and fails with `mismatch` if the store gives anything else.
+Result<> verify_against(Reader& reader, Duration wait, const std::filesystem::path& folder,
+                        const Verified& bundle);
+
+}  // namespace freezeframe::bundle

@@ -1,0 +1,44 @@
+// The files of an evidence bundle. docs/exporting.md describes them.
+#pragma once
+
+#include "export/comtrade_files.h"
+
+namespace freezeframe::bundle {
+
+constexpr const char* head_file = "bundle.json";
+constexpr const char* records_file = "records.csv";
+constexpr const char* catalogue_file = "catalogue.json";
+constexpr const char* gaps_file = "gaps.jsonl";
+constexpr const char* comtrade_folder = "comtrade/";
+constexpr const char* signer_file = "signer.pem";
+constexpr const char* manifest_file = "SHA256SUMS";  // Of all the above.
+constexpr const char* signature_file = "SHA256SUMS.sig";
+
+// What was read, in enough detail to read it again.
+struct Head {
+  std::string cluster;  // Its id.
+  std::string dataset;
+  Instant from;
+  Instant to;
+  ReadOptions options;  // Only those that choose what is read.
+  double line_frequency = 0;
+  std::uint64_t records = 0;
+  std::uint64_t gaps = 0;
+  std::uint64_t files = 0;  // In the manifest.
+  std::string signer;       // The fingerprint of its key. Empty if it is not signed.
+};
+
+std::string print_head(const Head& head);
+Result<Head> parse_head(std::string_view text);
+
+// As `sha256sum` prints it.
+std::string print_manifest(const Sums& sums);
+
+std::string print_catalogue(const Excerpt& excerpt);
+std::string print_gaps(const Excerpt& excerpt, std::span<const Gap> gaps);
+
+// The CSV and the COMTRADE records.
+Result<std::vector<ExportedSensor>> write_records(const Excerpt& excerpt, double line_frequency,
+                                                  Output& output);
+
+}  // namespace freezeframe::bundle

@@ -1,0 +1,127 @@
+// A file in which a sensor's longest step is short enough is never opened: its index gives the
+// first and last stamps, which may lie outside the span.
+#include "query/stretches.h"
+
+#include "history/index.h"
+#include "history/page.h"
+#include "query/answers.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// The sensors are shared out among this many threads, with at least this many for each.
+constexpr std::size_t shares_max = 8;
+constexpr std::size_t share_sensors_min = 8;
+
+// A share ends with the block in which it passes either, so that other queries get their turn and
+// an answer stays small.
+constexpr std::size_t records_read_max = 1 << 22;
+constexpr std::size_t stretches_max = 1 << 14;
+
+struct Share {
+  std::vector<Stretch> stretches;
+  Instant through;  // It has all up to here.
+};
+
+class TreeScan {
+ public:
+  TreeScan(Tree& tree, const RangeQuery& query, Instant through)
+      : tree_(tree), plan_(query.steps), start_(start_of(query)), through_(through) {}
+
+  Result<Share> run(const Selection& sensors) {
+    for (const FileRef& root : tree_.base().roots) TRY(add_file(root, sensors));
+    return Share{found_.take(), through_};
+  }
+
+ private:
+  bool wants(const FileRef& ref) const { return ref.to > start_ && ref.from < through_; }
+
+  Result<> add_file(const FileRef& ref, const Selection& sensors) {
+    if (!wants(ref) || sensors->empty()) return {};
+    return tree_.open(ref, [&](TreeFile& file) -> Result<> {
+      if (ref.level > 0) return add_index(file, sensors);
+      TRY(Block(file).scan(start_, through_, sensors, [&](const Records& records) {
+        records_read_ += records.size();
+        found_.add(records, start_, through_, *sensors);
+        return true;
+      }));
+      if (records_read_ > records_read_max || found_.size() > stretches_max)
+        through_ = std::min(through_, ref.to);
+      return {};
+    });
+  }
+
+  Result<> add_index(TreeFile& index, const Selection& sensors) {
+    const std::vector<FileRef>& children = index.contents().children;
+    const auto by_child = TRY(read_totals_by_child(index, sensors));
+    for (std::size_t i = 0; i < children.size(); ++i) {
+      if (!wants(children[i])) continue;
+      std::vector<SensorId> deeper;
+      for (const SensorTotals& totals : by_child[i]) {
+        const std::optional<Coverage>& known = totals.coverage;
+        if (known && !known->stamps.meets(start_, through_)) continue;
+        if (known && known->longest_step <= step_max_for(plan_, totals.sensor)) {
+          found_.add({totals.sensor, known->stamps.least, known->stamps.greatest});
+        } else if (deeper.empty() || deeper.back() != totals.sensor) {
+          deeper.push_back(totals.sensor);
+        }
+      }
+      TRY(add_file(children[i], std::move(deeper)));
+    }
+    return {};
+  }
+
+  Tree& tree_;
+  const StepPlan& plan_;
+  const Instant start_;
+  Instant through_;
+  Stretches found_{plan_};
+  std::size_t records_read_ = 0;
+};
+
+Result<Share> in_tree(Sources& sources, const RangeQuery& query) {
+  const std::vector<SensorId>& sensors = *query.sensors;
+  const std::size_t count = std::clamp(sensors.size() / share_sensors_min, 1UL, shares_max);
+  const auto first_of = [&](std::size_t share) {
+    return sensors.begin() + static_cast<std::ptrdiff_t>(share * sensors.size() / count);
+  };
+  Share whole{.through = std::min(query.to, sources.tree.base().at())};
+  const auto scan = [&, through = whole.through](std::size_t share, Tree& tree) {
+    return TreeScan(tree, query, through).run(std::vector(first_of(share), first_of(share + 1)));
+  };
+  for (const Share& share : TRY(in_shares<Share>(sources, count, scan))) {
+    whole.stretches.insert(whole.stretches.end(), share.stretches.begin(), share.stretches.end());
+    whole.through = std::min(whole.through, share.through);
+  }
+  return whole;
+}
+
+Result<Share> in_log(Sources& sources, BatchReader& reader, const RangeQuery& query) {
+  const Instant start = start_of(query);
+  Instant through = std::min(query.to, sources.through);
+  std::ranges::stable_sort(sources.batches, {},
+                           [](const BatchRef& one) { return one.stamps.least; });
+  Stretches found(query.steps);
+  for (const BatchRef& batch : sources.batches) {
+    if (!batch.stamps.meets(start, through)) continue;
+    found.add(*TRY(reader.read_saved(batch, query.sensors)), start, through, *query.sensors);
+    if (found.size() > shares_max * stretches_max)
+      through = std::min(through, batch.stamps.greatest);
+  }
+  return Share{found.take(), through};
+}
+
+}  // namespace
+
+Result<RangeAnswer> stretches_in(Sources& sources, BatchReader& reader, const RangeQuery& query) {
+  if (!reader.may_block()) return would_block();
+  Share page = TRY(start_of(query) < sources.tree.base().at() ? in_tree(sources, query)
+                                                              : in_log(sources, reader, query));
+  RangeAnswer answer{.records = SharedBytes(encoded(Records())),
+                     .stretches = std::move(page.stretches)};
+  if (page.through < query.to) answer.next = position_through(page.through);
+  return answer;
+}
+
+}  // namespace freezeframe::storage

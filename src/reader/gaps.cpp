@@ -1,0 +1,110 @@
+#include "reader/gaps.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "reader/gatherer.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::reads {
+namespace {
+
+// A report is missed once it is half a period overdue, which is also when a picture says `stale`.
+Duration step_max_of(const Sensor& sensor) {
+  const double nanos = 1.5e9 / sensor.timing.rate;
+  return nanos < 1e18 ? Duration(static_cast<std::int64_t>(nanos)) : any_step;
+}
+
+auto place_of(const Gap& gap) { return std::pair(gap.sensor, gap.from); }
+
+}  // namespace
+
+GapFinder::GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Instant from,
+                     Instant to)
+    : dataset_(dataset), query_{.from = from, .to = to, .records_max = page_records_max} {
+  for (const SensorId sensor : sensors) {
+    const Duration step_max = step_max_of(*dataset.find(sensor));
+    if (query_.steps.empty() || query_.steps.back().step_max != step_max)
+      query_.steps.push_back({.first = sensor, .step_max = step_max});
+  }
+  query_.sensors = std::move(sensors);
+}
+
+void GapFinder::add_start(const Records& picture) {
+  stretches_.add(picture, beginning_of_time, query_.from, *query_.sensors);
+}
+
+Result<std::optional<RangePosition>> GapFinder::add_page(const Answer& answer) {
+  const auto* page = std::get_if<RangeAnswer>(&answer.content.body);
+  Records records;
+  if (page == nullptr || !decode_records(page->records.span(), records)) return malformed(answer);
+  stretches_.add(records, query_.from, query_.to, *query_.sensors);
+  for (const Stretch& stretch : page->stretches) stretches_.add(stretch);
+  std::ranges::copy(page->absences, std::back_inserter(absences_));
+  std::ranges::copy(answer.content.moves, std::back_inserter(moves_));
+  if (stretches_.size() <= gaps_max + 2 * query_.sensors->size()) return page->next;
+  return fail(ErrorCode::usage,
+              "there are more than {} gaps: give a shorter span, or fewer sensors", gaps_max);
+}
+
+void GapFinder::add_missed(const Sensor& sensor, std::span<const Stretch> stretches, Instant end,
+                           std::vector<Gap>& gaps) const {
+  const Duration step_max = step_max_of(sensor);
+  const Instant from = query_.from;
+  const Instant to = query_.to;
+  const Instant first = stretches.empty() ? to : std::min(stretches.front().first, to);
+  if (first - from > step_max) gaps.push_back({sensor.id, from, first, 0, false});
+  for (auto stretch = stretches.begin(); stretch != stretches.end(); ++stretch) {
+    const bool resumes = stretch + 1 != stretches.end() && stretch[1].first <= to;
+    const Instant stop = resumes ? stretch[1].first : std::min(to, end);
+    // The last report that was missed may have been due before the span.
+    const Instant last_due = resumes ? stop - step_max / 3 * 2 - step_max / 1000 : stop;
+    if (stop - stretch->last <= step_max || last_due <= from || (!resumes && sensor.retired))
+      continue;
+    gaps.push_back({sensor.id, std::max(stretch->last, from), stop});
+  }
+}
+
+std::vector<Gap> GapFinder::finish(Instant end) {
+  std::vector<Gap> gaps;
+  const std::vector<Stretch> all = stretches_.take();
+  for (const SensorId id : *query_.sensors) {
+    const Sensor& sensor = *dataset_.find(id);
+    if (step_max_of(sensor) != any_step)
+      add_missed(sensor, std::ranges::equal_range(all, id, {}, &Stretch::sensor), end, gaps);
+  }
+  std::ranges::sort(moves_);
+  for (auto [id, first, last] : absences_) {
+    const Sensor* sensor = dataset_.find(id);
+    if (sensor == nullptr || sensor->retired || step_max_of(*sensor) != any_step) continue;
+    for (const MovedSensor& move : std::ranges::equal_range(moves_, id, {}, &MovedSensor::sensor)) {
+      if (move.after >= first) last = std::min(last, move.after);
+    }
+    const Gap gap{id, std::max(first, query_.from), std::min(last, query_.to), 0, false};
+    if (gap.from < gap.to) gaps.push_back(gap);
+  }
+  std::ranges::sort(gaps, {}, place_of);
+  return gaps;
+}
+
+void count_late(const Records& late, std::span<const Verdict> reasons, std::span<Gap> gaps) {
+  for (std::size_t row = 0; row < late.size(); ++row) {
+    // A conflict is another version of a record that has its own place.
+    if (reasons[row] == Verdict::conflict) continue;
+    const auto next =
+        std::ranges::lower_bound(gaps, std::pair(late.sensor[row], late.stamp[row]), {}, place_of);
+    if (next == gaps.begin()) continue;
+    Gap& gap = next[-1];
+    gap.late_records += gap.sensor == late.sensor[row] && late.stamp[row] <= gap.to ? 1 : 0;
+  }
+}
+
+void conclude_gaps(const Dataset& dataset, std::vector<Gap>& gaps) {
+  std::erase_if(gaps, [&](const Gap& gap) {
+    return !gap.final && gap.late_records == 0 &&
+           step_max_of(*dataset.find(gap.sensor)) != any_step;
+  });
+  std::ranges::stable_sort(gaps, {}, &Gap::from);
+}
+
+}  // namespace freezeframe::reads

@@ -1,0 +1,51 @@
+// Works out gaps from each group's stretches. docs/reading.md defines a gap.
+#pragma once
+
+#include "freezeframe/catalog.h"
+#include "freezeframe/gaps.h"
+#include "reader/placement.h"
+
+namespace freezeframe::reads {
+
+// A list longer than this is refused: 130 MB.
+constexpr std::size_t gaps_max = 1 << 22;
+
+class GapFinder {
+ public:
+  // `sensors` are sorted, and the dataset has them. It must outlive this.
+  GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Instant from, Instant to);
+
+  const RangeQuery& query() const { return query_; }
+
+  // The picture at the start of the span, which shows who had been reporting.
+  void add_start(const Records& picture);
+
+  // A page of the query. Gives where the next starts. A node that knows nothing of stretches sends
+  // the records themselves, which serves as well.
+  Result<std::optional<RangePosition>> add_page(const Answer& answer);
+
+  // By sensor, then by time. No gap is open past `end`, where an archive's records end.
+  //
+  // The time before a sensor's first record is among them, as not `final`: it is a gap only if it
+  // turns out to have late records.
+  std::vector<Gap> finish(Instant end);
+
+ private:
+  void add_missed(const Sensor& sensor, std::span<const Stretch> stretches, Instant end,
+                  std::vector<Gap>& gaps) const;
+
+  const Dataset& dataset_;
+  RangeQuery query_;
+  Stretches stretches_{query_.steps};
+  std::vector<Stretch> absences_;
+  std::vector<MovedSensor> moves_;
+};
+
+// Counts each of these records of the late log in its gap, if it has one. `gaps` are as `finish`
+// gives them.
+void count_late(const Records& late, std::span<const Verdict> reasons, std::span<Gap> gaps);
+
+// Leaves out what turned out to be no gap, and sorts by time.
+void conclude_gaps(const Dataset& dataset, std::vector<Gap>& gaps);
+
+}  // namespace freezeframe::reads

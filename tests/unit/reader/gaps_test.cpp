@@ -1,0 +1,85 @@
+#include "reader/gaps.h"
+
+#include <gmock/gmock.h>
+
+#include "wire/records_encoding.h"
+
+namespace freezeframe::reads {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Instant at(std::int64_t millis) { return Instant(std::chrono::milliseconds(1'000'000 + millis)); }
+
+Records records_at(const std::vector<std::int64_t>& stamps) {
+  static const Layout layout;
+  Records records;
+  for (const std::int64_t stamp : stamps) records.push_back({{}, {at(stamp)}, {}, 0, &layout, {}});
+  return records;
+}
+
+// The span is from 100 to 200 ms, and the sensor reports every 10.
+struct Case {
+  std::vector<std::int64_t> before;
+  std::vector<std::int64_t> saved;
+  std::vector<std::int64_t> late;
+  Sensor sensor{.timing = {100}};
+  std::vector<Stretch> absences;
+  Instant end = end_of_time;
+
+  std::vector<Gap> gaps() const {
+    Dataset dataset;
+    dataset.sensors.push_back(sensor);
+    GapFinder finder(dataset, {SensorId{}}, at(100), at(200));
+    finder.add_start(records_at(before));
+    const RangeAnswer page{.records = SharedBytes(encoded(records_at(saved))),
+                           .absences = absences};
+    EXPECT_TRUE(finder.add_page({.content = {page}}));
+    std::vector<Gap> found = finder.finish(end);
+    count_late(records_at(late), std::vector(late.size(), Verdict::late), found);
+    conclude_gaps(dataset, found);
+    return found;
+  }
+};
+
+Gap gap(std::int64_t from, std::int64_t to, std::uint64_t late = 0, bool final = true) {
+  return {{}, at(from), at(to), late, final};
+}
+
+const std::vector<std::int64_t> all{110, 120, 130, 140, 150, 160, 170, 180, 190, 200};
+
+TEST(Gaps, AReportThatIsHalfAPeriodOverdueIsMissed) {
+  EXPECT_THAT((Case{{100}, all}.gaps()), IsEmpty());
+  EXPECT_THAT((Case{{100}, {110, 125, 140, 155, 170, 185}}.gaps()), IsEmpty());
+  EXPECT_THAT((Case{{100}, {110, 130, 140, 150, 180}, {120, 160, 170}}.gaps()),
+              ElementsAre(gap(110, 130, 1), gap(150, 180, 2), gap(180, 200)));
+}
+
+TEST(Gaps, AreCutToTheSpan) {
+  EXPECT_THAT((Case{{20}, {}}.gaps()), ElementsAre(gap(100, 200)));
+  EXPECT_THAT((Case{{20}, {190, 200}}.gaps()), ElementsAre(gap(100, 190)));
+  EXPECT_THAT((Case{{20}, all}.gaps()), IsEmpty());
+}
+
+TEST(Gaps, NoneIsBeforeTheFirstRecordUnlessLateOnesShowIt) {
+  EXPECT_THAT((Case{{}, {190, 200}}.gaps()), IsEmpty());
+  EXPECT_THAT((Case{{}, {190, 200}, {170, 180}}.gaps()), ElementsAre(gap(100, 190, 2, false)));
+}
+
+TEST(Gaps, NoneFollowsRetirementOrTheEndOfAnArchive) {
+  EXPECT_THAT((Case{{100}, {110}, {}, {.timing = {100}, .retired = true}}.gaps()), IsEmpty());
+  EXPECT_THAT((Case{.before = {100}, .saved = {110}, .end = at(110)}.gaps()), IsEmpty());
+  EXPECT_THAT((Case{.before = {100}, .saved = {110}, .end = at(150)}.gaps()),
+              ElementsAre(gap(110, 150)));
+}
+
+TEST(Gaps, ASensorWithNoRateHasOneOnlyWhileItsGatewayIsAway) {
+  EXPECT_THAT((Case{{20}, {150}, {}, {}}.gaps()), IsEmpty());
+  EXPECT_THAT(
+      (Case{{20}, {150}, {170}, {}, {{{}, at(30), at(40)}, {{}, at(160), end_of_time}}}.gaps()),
+      ElementsAre(gap(160, 200, 1, false)));
+}
+
+}  // namespace
+}  // namespace freezeframe::reads
