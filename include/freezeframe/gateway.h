@@ -28,7 +28,7 @@ struct GatewayOptions {
 
   // Set it on BOTH gateways of a pair that share a slot and hear the same records, with the same
   // keys. Whichever is not writing takes over once the other has been silent for `takeover_after`.
-  // It drops, with no verdict, the records that the other has dealt with.
+  // It drops, with no verdict, the records that the group is seen to have, and logs the others.
   bool standby = false;
   Duration takeover_after = std::chrono::milliseconds(10);
 
@@ -57,9 +57,20 @@ struct GatewayOptions {
 
   std::string metrics_address;   // If not empty, serves /metrics and /healthz at this HOST:PORT.
   const Hooks* hooks = nullptr;  // For `freezeframe bench`.
+
+  // A folder for the records that have waited 100 ms for a verdict. They then need no memory, and
+  // the next gateway with this folder and slot takes them on, and gives them verdicts with ticket
+  // 0.
+  std::string spool;
+  std::uint64_t spool_bytes = std::uint64_t{8} << 30;
 };
 
 struct GatewayStatus {
+  struct Span {
+    Instant from;
+    Instant to;
+  };
+
   std::size_t groups = 0;          // That its sensors belong to.
   std::size_t groups_writing = 0;  // Where its stream is open, and takes all its sensors.
   std::size_t groups_standing_by = 0;
@@ -72,6 +83,13 @@ struct GatewayStatus {
   std::size_t buffered_bytes = 0;
   std::optional<Error> trouble;  // What is keeping records from their verdicts, if known.
   bool stopped = false;          // Another gateway took the slot, or the archive was finished.
+
+  std::uint64_t late_backlog = 0;  // Of the pending: those that no seal waits for.
+  std::uint64_t lost = 0;          // `overloaded` or `unknown`, or damaged in the spool.
+  std::optional<Span> lost_span;   // The last run was killed, and may have lost what came in this.
+  std::uint64_t spooled_bytes = 0;
+  std::uint64_t spool_failures = 0;    // How often it has become full, or its disk has failed.
+  std::optional<Error> spool_trouble;  // While that lasts.
 };
 
 // Thread-safe. It owns two threads: one stamps and sends, and one talks to the directory. For each
@@ -83,7 +101,7 @@ class Gateway {
   static Result<std::unique_ptr<Gateway>> open(const std::string& cluster_file,
                                                GatewayOptions options = {});
 
-  // Does not wait for verdicts: call `finish` first.
+  // Does not wait for verdicts: call `finish` first. It does wait for the spool.
   ~Gateway();
 
   // Registers those sensors that are new, takes them all on, and gives their ids in order. If
@@ -93,6 +111,10 @@ class Gateway {
 
   // Takes on sensors that are registered already. Records may be appended at once.
   Result<> adopt(std::span<const SensorId> sensors);
+
+  // No more records of these are expected, so the seal no longer waits for them. They stay this
+  // gateway's until it stops, and may be adopted again.
+  void release(std::span<const SensorId> sensors);
 
   // Waits until each group is writing or standing by. Only from then on can an on-time record not
   // be late. Fails with `denied`, naming the other writer, if a sensor has one.
@@ -120,7 +142,8 @@ class Gateway {
   Result<> flush();
 
   // Stops polling sources, flushes and closes the streams, so that the frontier does not wait out
-  // the grace. Nothing may be appended afterwards. It does not finish an archive.
+  // the grace. Nothing may be appended afterwards. It does not finish an archive. With a spool, it
+  // waits only a second for verdicts, and leaves the rest there.
   Result<> finish();
 
   GatewayStatus status() const;

@@ -60,7 +60,7 @@ class Source {
   struct Progress {
     Instant due = end_of_time;  // Poll again by then. A standby may be 3 ms later.
     bool backlog = false;       // Some records that had arrived by `now` are still to be offered.
-    // With a backlog: all that had arrived by this have been offered, so the seal can follow it.
+    // If it is set, or with a backlog: only what had arrived by this has surely been offered.
     Instant offered_through = beginning_of_time;
   };
 

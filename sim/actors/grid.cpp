@@ -103,6 +103,8 @@ void Grid::add_site(std::size_t site) {
     options.slot = fmt::format("site-{}", site);
     options.standby = !dataset().archive && random_.one_in(3);
     options.takeover_after = 10 * options.batch_period;
+    if (random_.one_in(2)) options.spool = "its drive";
+    if (random_.one_in(8)) options.spool_bytes = 16 << 10;
   }
   if (random_.one_in(8)) options.buffer_bytes = 64 << 10;
   published_.reset();

@@ -18,8 +18,14 @@ class Substation::Station final : public Machine, private Source {
   Station(Substation& site, Process& process, Hearers self, const CatalogPtr& catalog)
       : site_(site),
         world_(site.cluster_.world()),
-        core_(process, {site.options_, process.name(), world_.random().next()}, catalog,
-              process.now()) {
+        core_(process,
+              {site.options_,
+               process.name(),
+               world_.random().next(),
+               {},
+               site.options_.spool.empty() ? nullptr : &process.drive(),
+               &process},
+              catalog, process.now()) {
     if (catalog != site.catalog_()) {
       const Duration away = world_.random().any_scale(10ms, 500ms);
       refresh_at_ = process.now().steady + away;

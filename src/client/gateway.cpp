@@ -39,6 +39,9 @@ Result<> check(const GatewayOptions& options) {
   if (options.standby && options.slot.empty()) {
     return fail(ErrorCode::usage, "a standby needs the name of the slot that it shares");
   }
+  if (!options.spool.empty() && options.slot.empty()) {
+    return fail(ErrorCode::usage, "a spool needs a slot, by whose name the next run finds it");
+  }
   if (options.batch_period < 50us || options.batch_period > 1s) {
     return fail(ErrorCode::usage, "the batch period must be from 50us to 1s");
   }
@@ -55,17 +58,18 @@ Result<> check(const GatewayOptions& options) {
 }
 
 void log_gateway_event(const Event& event, const Dataset& dataset) {
-  constexpr std::array names{"stream_opened",   "stream_closed",   "standing_by",
-                             "sensor_moved",    "clock_estimated", "sensor_not_rising",
-                             "own_clock_moved", "catalog_needed"};
-  const bool routine = event.kind == Event::Kind::stream_opened ||
-                       event.kind == Event::Kind::standing_by ||
-                       event.kind == Event::Kind::sensor_moved;
+  constexpr std::array names{
+      "stream_opened",     "stream_closed",   "standing_by",    "sensor_moved", "clock_estimated",
+      "sensor_not_rising", "own_clock_moved", "catalog_needed", "spool_failed", "spool_recovered"};
+  const bool routine =
+      event.kind == Event::Kind::stream_opened || event.kind == Event::Kind::standing_by ||
+      event.kind == Event::Kind::sensor_moved || event.kind == Event::Kind::spool_recovered;
   const Sensor* sensor = event.sensor ? dataset.find(*event.sensor) : nullptr;
   log_event(routine ? Level::info : Level::warning, names.at(raw(event.kind)),
             {{"group", event.group ? std::to_string(raw(*event.group)) : ""},
              {"sensor", sensor != nullptr ? sensor->name : ""},
-             {"by", event.by ? format_duration(*event.by) : ""}});
+             {"by", event.by ? format_duration(*event.by) : ""},
+             {"why", event.why}});
 }
 
 // A catalogue that did not come from the directory's writer, or not all of it in time, does not
@@ -90,7 +94,7 @@ class Gateway::Impl {
       : admin_(std::move(admin)),
         cluster_(std::move(cluster)),
         dataset_(options.dataset),
-        thread_(std::move(loop), setup_of(std::move(options)), admin_->cached()) {}
+        thread_(std::move(loop), setup_of(std::move(options)), admin_->cached(), cluster_.id) {}
 
   ~Impl() { stop_liaison(); }
 
@@ -263,6 +267,10 @@ Result<std::vector<SensorId>> Gateway::declare(const std::vector<SensorSpec>& se
 }
 
 Result<> Gateway::adopt(std::span<const SensorId> sensors) { return impl_->adopt(sensors); }
+
+void Gateway::release(std::span<const SensorId> sensors) {
+  impl_->thread().call([&](Core& core, Now /*now*/) { core.release(sensors); });
+}
 
 Result<> Gateway::wait_until_ready() {
   impl_->thread().call([](Core& core, Now now) { core.wake(now); });

@@ -1,5 +1,6 @@
 #include "client/gateway_thread.h"
 
+#include "runtime/log.h"
 #include "text/time_text.h"
 
 namespace freezeframe::gateway {
@@ -8,17 +9,32 @@ namespace {
 // A wall clock this far from the gateway's own deserves an alarm.
 constexpr Duration wall_error_max = 1ms;
 
+// With a spool, a gateway that stops waits this long for verdicts. A stream that cannot be closed
+// within the second span closes after its grace.
+constexpr Duration spooling_finish_waits = 1s;
+constexpr Duration closing_waits = 2s;
+
+constexpr Duration lost_span_shown_for = 1h;
+
+std::string describe(const GatewayStatus::Span& lost) {
+  return fmt::format("its last run was killed, so what it heard from {} to {} may be lost",
+                     format_instant(lost.from), format_instant(lost.to));
+}
+
 std::unique_ptr<Interposer> network_hook_of(const GatewayOptions& options) {
   return options.hooks != nullptr && options.hooks->network ? options.hooks->network() : nullptr;
 }
 
 }  // namespace
 
-CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr catalog)
-    : loop_(std::move(loop)),
+CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr catalog,
+                       std::string_view cluster)
+    : spool_disk_(setup.options.spool.empty() ? nullptr : open_spool(setup.options, cluster)),
+      loop_(std::move(loop)),
       hook_(network_hook_of(setup.options)),
       hooks_(setup.options.hooks),
       patience_(setup.options.patience),
+      spool_limit_(spool_disk_ ? setup.options.spool_bytes : 0),
       core_(hook_ ? *hook_ : static_cast<Interposer&>(carriers_), observed(std::move(setup)),
             std::move(catalog), loop_->now()) {
   core_.add_source(inbox_);
@@ -28,7 +44,14 @@ CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr 
   hook_->machine = std::exchange(carriers_.machine, hook_.get());
 }
 
+CoreThread::~CoreThread() {
+  if (started_ && core_.has_spool()) std::ignore = spool_the_rest();
+  loop_->stop();
+}
+
 Setup CoreThread::observed(Setup setup) {
+  setup.spool_disk = spool_disk_.get();
+  setup.workers = &loop_->workers();
   setup.options.on_verdicts = [this, listener = setup.options.on_verdicts](const Verdicts& each) {
     rejections_.add(each, core_.clock());
     if (listener) listener(each);
@@ -49,6 +72,7 @@ Result<> CoreThread::start(const std::string& metrics_address) {
     TRY(loop_->listen(TRY(parse_address(metrics_address))));
   }
   loop_->start(carriers_);
+  started_ = true;
   return {};
 }
 
@@ -66,6 +90,18 @@ void CoreThread::add_metrics(Metrics& metrics) const {
   metrics.gauge("gateway_groups_writing", "Groups written", number(status.groups_writing));
   metrics.gauge("gateway_groups_standing_by", "Groups that the other of its pair writes",
                 number(status.groups_standing_by));
+  metrics.gauge("gateway_late_backlog", "Records with no verdict that no seal waits for",
+                number(status.late_backlog));
+  metrics.counter("gateway_lost_total", "Records heard, and neither stored nor in the late log",
+                  number(status.lost));
+  const Duration lost = status.lost_span ? status.lost_span->to - status.lost_span->from : 0ns;
+  metrics.gauge("gateway_lost_span_seconds", "The span that the last run may have lost, if killed",
+                std::chrono::duration<double>(lost).count());
+  metrics.gauge("gateway_spool_bytes", "Size of the spool", number(status.spooled_bytes));
+  metrics.gauge("gateway_spool_limit_bytes", "Its limit, or 0 with no spool", number(spool_limit_));
+  metrics.gauge("gateway_spool_ok", "0 while it is full or failing", status.spool_trouble ? 0 : 1);
+  metrics.counter("gateway_spool_failures_total", "Times that it has become so",
+                  number(status.spool_failures));
   metrics.gauge("gateway_wall_clock_error_seconds", "The wall clock minus the gateway's own",
                 std::chrono::duration<double>(core_.wall_clock_error()).count());
   if (hooks_ != nullptr && hooks_->metrics) hooks_->metrics(metrics);
@@ -113,6 +149,7 @@ Uptime CoreThread::serve_waiters(Now now) {
       waiter.deadline = now.steady + patience_;
     }
     std::optional<Result<>> result = (*waiter.goal)(core_);
+    waiter.deadline = std::min(waiter.deadline, waiter.deadline_max);
     if (!result && now.steady >= waiter.deadline) result = fail(stalled(status));
     if (result) waiter.done.set_value(std::move(*result));
     next = std::min(next, result ? never : waiter.deadline);
@@ -132,9 +169,10 @@ Error CoreThread::stalled(const GatewayStatus& status) const {
 
 // ---- From other threads ----
 
-Result<> CoreThread::wait_for(const Goal& goal) {
+Result<> CoreThread::wait_for(const Goal& goal, Uptime deadline_max) {
   return call([&](Core& /*core*/, Now now) {
-           waiters_.push_back({.goal = &goal, .deadline = now.steady + patience_});
+           waiters_.push_back(
+               {.goal = &goal, .deadline = now.steady + patience_, .deadline_max = deadline_max});
            return waiters_.back().done.get_future();
          })
       .get();
@@ -149,32 +187,63 @@ Result<> CoreThread::append(std::span<const Offer> offers) {
   return {};
 }
 
-Result<> CoreThread::flush() {
+Result<> CoreThread::flush(Uptime deadline_max) {
   const std::uint64_t appended = inbox_.put_count();
   std::optional<Uptime> all_offered_at;
-  return wait_for([&](Core& core) -> std::optional<Result<>> {
-    if (core.fatal()) return fail(*core.fatal());
-    if (inbox_.taken_count() < appended) return std::nullopt;
-    if (!all_offered_at) all_offered_at = loop_->now().steady;
-    return core.oldest_pending() > *all_offered_at ? std::optional(Result<>{}) : std::nullopt;
-  });
+  return wait_for(
+      [&](Core& core) -> std::optional<Result<>> {
+        if (core.fatal()) return fail(*core.fatal());
+        if (inbox_.taken_count() < appended) return std::nullopt;
+        if (!all_offered_at) all_offered_at = loop_->now().steady;
+        return core.oldest_pending() > *all_offered_at ? std::optional(Result<>{}) : std::nullopt;
+      },
+      deadline_max);
 }
 
 Result<> CoreThread::finish() {
   inbox_.close({ErrorCode::usage, "the gateway has finished"});
   loop_->call([&] {
+    on_turn(loop_->now());  // For what has reached the sources since the last.
     while (!sources_.empty()) drop(*sources_.back());
+    if (inbox_.taken_count() == inbox_.put_count()) core_.end_input();
   });
-  Result<> flushed = flush();
-  if (!flushed && flushed.error().code == ErrorCode::unavailable) return flushed;
-  loop_->call([&] { core_.finish(); });
-  // Every verdict is in by now. A stream that cannot be closed closes after its grace.
-  const Uptime give_up_at = loop_->now().steady + std::min<Duration>(patience_, 2s);
-  std::ignore = wait_for([&](Core& core) {
-    const bool done = core.finished() || loop_->now().steady >= give_up_at;
-    return done ? std::optional(Result<>{}) : std::nullopt;
+  const bool spools = core_.has_spool();
+  Result<> flushed = flush(spools ? loop_->now().steady + spooling_finish_waits : never);
+  const bool unanswered = !flushed && !loop_->call([&] { return core_.fatal().has_value(); });
+  if (!unanswered) {
+    loop_->call([&] { core_.finish(); });
+    const auto closed = [](Core& core) {
+      return core.finished() ? std::optional(Result<>{}) : std::nullopt;
+    };
+    std::ignore = wait_for(closed, loop_->now().steady + closing_waits);
+  }
+  if (!spools) return flushed;
+  const Result<> spooled = spool_the_rest();
+  return unanswered ? spooled : flushed;
+}
+
+Result<> CoreThread::spool_the_rest() {
+  inbox_.close({ErrorCode::usage, "the gateway has finished"});
+  loop_->call([&] {
+    while (!sources_.empty()) drop(*sources_.back());
+    core_.spool_all();
+    tell_of_lost_span();
   });
-  return flushed;
+  return wait_for([&](Core& core) -> std::optional<Result<>> {
+    if (inbox_.taken_count() < inbox_.put_count() || !core.spooled_all()) return std::nullopt;
+    const GatewayStatus status = core.status();
+    if (!status.spool_trouble || status.pending == 0) return Result<>{};
+    return fail(status.spool_trouble->code, "up to {} records are lost, since the spool failed: {}",
+                status.pending, status.spool_trouble->message);
+  });
+}
+
+// By the first report, the streams have shown how long the last run lived.
+void CoreThread::tell_of_lost_span() {
+  const std::optional<GatewayStatus::Span> lost = core_.status().lost_span;
+  if (!lost || std::exchange(told_of_lost_span_, true)) return;
+  log_event(Level::warning, "span_may_be_lost",
+            {{"from", format_instant(lost->from)}, {"to", format_instant(lost->to)}});
 }
 
 Result<> CoreThread::add_source(Source& source) {
@@ -195,10 +264,13 @@ GatewayReport CoreThread::report(const Dataset& dataset) {
   GatewayReport report;
   RejectionTally rejections;
   Duration wall_error{};
+  GatewayStatus status;
   loop_->call([&] {
     report = core_.report();
     rejections = rejections_;
     wall_error = core_.wall_clock_error();
+    status = core_.status();
+    tell_of_lost_span();
   });
   for (std::optional next = SensorId{0}; next;) {
     next = loop_->call([&] { return core_.report_clocks(*next, report.clocks); });
@@ -206,6 +278,19 @@ GatewayReport CoreThread::report(const Dataset& dataset) {
   if (hooks_ != nullptr && hooks_->alarms)
     std::ranges::move(hooks_->alarms(), std::back_inserter(report.alarms));
   report.rejections = rejections.report(dataset);
+  if (status.spool_trouble) {
+    report.alarms.push_back(fmt::format(
+        "its spool takes no records, so a kill would lose what waits: {}; make room, or raise "
+        "`spool_bytes`",
+        status.spool_trouble->message));
+  }
+  if (status.lost > 0) {
+    report.alarms.push_back(
+        fmt::format("{} records that it heard are neither stored nor logged", status.lost));
+  }
+  if (status.lost_span && wall_clock() < status.lost_span->to + lost_span_shown_for) {
+    report.alarms.push_back(describe(*status.lost_span));
+  }
   if (std::chrono::abs(wall_error) >= wall_error_max) {
     report.alarms.push_back(fmt::format(
         "its wall clock has stepped or is wrong: it is {} {} the time that the gateway keeps; "

@@ -6,6 +6,7 @@
 #include "client/gateway_carriers.h"
 #include "client/gateway_inbox.h"
 #include "client/gateway_rejections.h"
+#include "client/gateway_spool.h"
 #include "gateway/gateway_core.h"
 #include "runtime/event_loop.h"
 
@@ -16,8 +17,9 @@ class CoreThread final : private Machine {
   // Looked at after each turn, on the gateway's thread. Nothing means "not yet".
   using Goal = std::function<std::optional<Result<>>(Core&)>;
 
-  CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr catalog);
-  ~CoreThread() override { loop_->stop(); }
+  CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr catalog,
+             std::string_view cluster);
+  ~CoreThread() override;
 
   Result<> start(const std::string& metrics_address);
 
@@ -29,11 +31,11 @@ class CoreThread final : private Machine {
   }
 
   // Fails with `unavailable` once no record has got a verdict for the gateway's patience.
-  Result<> wait_for(const Goal& goal);
+  Result<> wait_for(const Goal& goal) { return wait_for(goal, never); }
 
   void add_carrier(std::unique_ptr<EventLoop> loop);
   Result<> append(std::span<const Offer> offers);
-  Result<> flush();
+  Result<> flush() { return flush(never); }
   Result<> finish();
   Result<> add_source(Source& source);
   void remove_source(Source& source);
@@ -46,9 +48,14 @@ class CoreThread final : private Machine {
     std::promise<Result<>> done;
     std::uint64_t answered = 0;
     Uptime deadline;
+    Uptime deadline_max;
   };
 
   Setup observed(Setup setup);
+  Result<> wait_for(const Goal& goal, Uptime deadline_max);
+  Result<> flush(Uptime deadline_max);
+  Result<> spool_the_rest();
+  void tell_of_lost_span();
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer peer, Now now) override { core_.on_disconnect(peer, now); }
   Uptime on_turn(Now now) override;
@@ -58,16 +65,20 @@ class CoreThread final : private Machine {
   void drop(Source& source);
   void add_metrics(Metrics& metrics) const;
 
+  std::unique_ptr<Disk> spool_disk_;  // It outlives the loop, whose jobs use it.
   std::unique_ptr<EventLoop> loop_;
   Carriers carriers_{*loop_};
   std::unique_ptr<Interposer> hook_;  // Above the carriers, so that it sees every message.
   const Hooks* hooks_;
   Duration patience_;
+  std::uint64_t spool_limit_;
   Inbox inbox_;
   RejectionTally rejections_;
   Core core_;
   std::vector<Source*> sources_;
   bool watching_ = true;
+  bool started_ = false;
+  bool told_of_lost_span_ = false;
   std::list<Waiter> waiters_;
 };
 

@@ -36,12 +36,30 @@ std::vector<GroupId> Context::groups_of(SensorId sensor) const {
   return groups;
 }
 
+std::unique_ptr<RunTable> Context::new_table() {
+  if (spare_tables.empty()) return std::make_unique<RunTable>(layouts);
+  std::unique_ptr<RunTable> table = std::move(spare_tables.back());
+  spare_tables.pop_back();
+  return table;
+}
+
+void Context::give_back(std::unique_ptr<RunTable> table) {
+  constexpr std::size_t spare_tables_max = 64;  // About as many as a standby drops at a time.
+  if (!table || spare_tables.size() >= spare_tables_max || table->bytes() > 2 * Parcel::bytes_max)
+    return;
+  table->clear();
+  spare_tables.push_back(std::move(table));
+}
+
 void Context::report(const Verdicts& verdicts) {
   answered += verdicts.size();
   if (verdicts.repeats) {
     counts.rejected += std::ranges::count(verdicts.verdicts, Verdict::conflict);
   } else {
     (verdicts.verdicts[0] == Verdict::saved ? counts.saved : counts.rejected) += verdicts.size();
+  }
+  if (verdicts.verdicts[0] == Verdict::overloaded || verdicts.verdicts[0] == Verdict::unknown) {
+    counts.lost += verdicts.size();
   }
   if (setup.options.on_verdicts) setup.options.on_verdicts(verdicts);
 }
@@ -51,6 +69,15 @@ void Context::refuse(const Offer& offer, Verdict verdict, std::string_view why) 
   Records records;
   records.push_back({offer.key, {clock}, offer.time, offer.flags, &no_channels});
   report({records, {&verdict, 1}, {&offer.ticket, 1}, GroupId{}, beginning_of_time, false, why});
+}
+
+void Context::refuse(RunTable& offers, Verdict verdict, std::string_view why) {
+  const std::vector<Verdict> verdicts(offers.size(), verdict);
+  Records& records = scratch.content.saved;
+  offers.list_tickets(scratch.tickets);
+  offers.lend(records);
+  report({records, verdicts, scratch.tickets, GroupId{}, beginning_of_time, false, why});
+  offers.take_back(records);
 }
 
 }  // namespace freezeframe::gateway

@@ -7,11 +7,12 @@
 #include "base/host.h"
 #include "freezeframe/gateway.h"
 #include "gateway/clock/clock_tracker.h"
-#include "gateway/held.h"
-#include "gateway/layouts.h"
+#include "gateway/records/parcel.h"
 #include "wire/message.h"
 
 namespace freezeframe::gateway {
+
+class Spool;
 
 // Something that an operator may want in the log.
 struct Event {
@@ -24,12 +25,15 @@ struct Event {
     sensor_not_rising,
     own_clock_moved,
     catalog_needed,  // A token names a group that is not known yet.
+    spool_failed,
+    spool_recovered,
   };
 
   Kind kind{};
   std::optional<GroupId> group;
   std::optional<SensorId> sensor;
   std::optional<Duration> by;
+  std::string why;
 };
 
 struct Setup {
@@ -37,6 +41,8 @@ struct Setup {
   std::string owner;       // Names this gateway in others' errors, and in `status`.
   std::uint64_t seed = 0;  // Random, and different at each start.
   std::function<void(const Event&)> on_event;
+  Disk* spool_disk = nullptr;  // With no disk there is no spool.
+  Workers* workers = nullptr;  // For that disk.
 };
 
 // Where a draft is spread out in columns, to be encoded or reported. All share it, so it stays in
@@ -46,6 +52,12 @@ struct Scratch {
   std::vector<std::uint64_t> tickets;
   std::vector<Verdict> all_saved;
 };
+
+// The first multiple of `period` after `time`. What is timed so shares turns and messages.
+inline Uptime next_multiple(Uptime time, Duration period) {
+  const Duration past = time.time_since_epoch() % period;
+  return time - past + (past < 0ns ? 0ns : period);
+}
 
 struct Context {
   Context(Network& host_network, Setup given, CatalogPtr first_catalog);
@@ -61,20 +73,26 @@ struct Context {
   // Every group that may hold records of the sensor, as far as the catalogue shows.
   std::vector<GroupId> groups_of(SensorId sensor) const;
 
-  // The seal has to stay below this while the record waits.
-  Instant hold_for(const Held& held, Instant seal) const {
-    // The other of a pair drops what the frontier has passed, so there every record holds it.
-    if (setup.options.standby) return std::max(held.base, seal + 1ns);
-    return !is_untimed(held.flags) && held.base > seal ? held.base : end_of_time;
-  }
+  // Of a record that is being offered.
+  Arrival arrival() const { return {now.steady, now.steady, now.steady}; }
 
   // What the clock showed then, had it never been moved.
   Instant clock_at(Uptime then) const { return clock - (clock_read_at - then); }
 
+  // Records that were further ahead than this when they came would have been `future`.
+  Instant greatest_base_of(const Parcel& parcel) const {
+    return std::min(parcel.greatest_base, clock_at(parcel.arrival.latest) + dataset->max_skew);
+  }
+
+  // An empty table, perhaps with the memory of one that was given back.
+  std::unique_ptr<RunTable> new_table();
+  void give_back(std::unique_ptr<RunTable> table);
+
   void report(const Verdicts& verdicts);
 
-  // Answers an offer that will be in no batch.
+  // Answer offers that will be in no batch.
   void refuse(const Offer& offer, Verdict verdict, std::string_view why);
+  void refuse(RunTable& offers, Verdict verdict, std::string_view why);
 
   Network& network;
   Setup setup;
@@ -86,14 +104,20 @@ struct Context {
   ClockLimits limits;
   Layouts layouts;
   Scratch scratch;
+  std::vector<std::unique_ptr<RunTable>> spare_tables;
 
   Now now;
   Instant clock;  // The gateway's own, as of the last turn.
   Uptime clock_read_at;
-  Instant drained;  // Every record that had arrived by then has been offered.
+  Instant drained = beginning_of_time;  // Every record that had arrived by then has been offered.
+  bool input_ended = false;
   std::optional<Instant> leap_midnight;
 
-  std::size_t held_bytes = 0;
+  Spool* spool = nullptr;
+
+  // Takes a record that was kept for one group, whose sensor has since gone to another.
+  std::function<void(Held)> reroute;
+
   GatewayStatus counts;
   std::uint64_t answered = 0;  // Offers that got a verdict, or were left to the other of a pair.
 };

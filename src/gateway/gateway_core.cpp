@@ -8,10 +8,18 @@
 namespace freezeframe::gateway {
 namespace {
 
-// A standby asks for the frontier this often. It holds that much more than it must, which costs
-// less than waking the replicas. A guarded seal waits for the answer, so then it asks at once.
-constexpr Duration frontier_every = 10ms;
-constexpr Duration guarded_frontier_every = 1ms;
+// The late lanes may take this many records for each that is offered, and this many a second
+// besides. So a backlog drains several times faster than it grew, in about half the thread's time.
+constexpr double late_per_offered = 4;
+constexpr double late_per_second = 500'000;
+constexpr double late_allowance_max = 1 << 16;
+constexpr std::size_t late_per_turn = 4096;
+
+// Late records, and a standby's, have at least this much memory of their own.
+constexpr std::size_t late_bytes_min = 64 << 20;
+
+// A full buffer takes this much more in a turn while a cause is waited for that it has not read.
+constexpr std::size_t buffer_stretch = 64 << 10;
 
 // Nobody waits for a gateway that writes nothing, and records cost half as much a few at a time.
 constexpr Duration standby_gathers_for = 3ms;
@@ -33,8 +41,8 @@ constexpr Duration full_poll_after = 1ms;
 // Far enough inside the span of instants that no correction or difference can overflow.
 constexpr Duration time_max = end_of_time.time_since_epoch() - std::chrono::days(1);
 
-bool is_standing_by(const std::pair<const GroupId, Outlet>& entry) {
-  return entry.second.standing_by();
+bool is_standing_by(const std::pair<const GroupId, GroupWriter>& entry) {
+  return entry.second.stream().standing_by();
 }
 
 bool is_in_span(SensorTime time) {
@@ -46,9 +54,29 @@ bool is_in_span(SensorTime time) {
 Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
     : context_(network, std::move(setup), std::move(catalog)),
       clock_(now),
-      causes_(context_, [this](const Key& key) { return is_absent(key); }) {
+      causes_(context_),
+      buffer_limit_(context_.setup.options.buffer_bytes),
+      late_paid_at_(now.steady) {
   read_clock(now);
-  context_.drained = context_.clock;
+  context_.reroute = [this](Held held) {
+    const Place* place = place_of(held.key.sensor);
+    if (place == nullptr) return refuse(held.offer());
+    place->writer->take(place->index, std::move(held));
+    rerouted_ = true;
+  };
+  if (context_.setup.spool_disk != nullptr && !context_.dataset->archive) recover();
+}
+
+void Core::recover() {
+  context_.spool = &spool_.emplace(context_, *context_.setup.spool_disk, *context_.setup.workers);
+  Spool::Remains remains = spool_->recover();
+  for (const SensorId id : remains.sensors) {
+    const Sensor* sensor = context_.dataset->find(id);
+    if (sensor == nullptr) continue;
+    place(*sensor);
+    release({&id, 1});
+  }
+  for (auto& [group, parcels] : remains.parcels) writer_of(group).take(std::move(parcels));
 }
 
 void Core::set_catalog(CatalogPtr catalog) {
@@ -58,14 +86,14 @@ void Core::set_catalog(CatalogPtr catalog) {
   context_.dataset->sensors.for_each_change(before, [this](const Sensor& sensor) {
     if (raw(sensor.id) >= places_.size()) return;
     const Place& place = places_[raw(sensor.id)];
-    if (place.outlet == nullptr) return;
-    place.outlet->sensors().retime(place.index, sensor.timing);
+    if (place.writer == nullptr) return;
+    place.writer->sensors().retime(place.index, sensor.timing);
     plan_move(sensor.id);
   });
 }
 
-Outlet& Core::outlet_of(GroupId group) {
-  const auto [entry, is_new] = outlets_.try_emplace(group, context_, causes_, group);
+GroupWriter& Core::writer_of(GroupId group) {
+  const auto [entry, is_new] = writers_.try_emplace(group, context_, causes_, group);
   if (is_new && finishing_) entry->second.finish();
   if (is_new && fatal_) entry->second.stop(fatal_->message);
   return entry->second;
@@ -78,14 +106,31 @@ Result<> Core::adopt(std::span<const SensorId> sensors, Now now) {
     if (sensor == nullptr) {
       return fail(ErrorCode::not_found, "{} has no sensor {}", context_.dataset->name, raw(id));
     }
-    if (raw(id) < places_.size() && places_[raw(id)].outlet != nullptr) continue;
-    if (sensor->retired) return fail(ErrorCode::invalid, "{} is retired", sensor->name);
-    if (raw(id) >= places_.size()) places_.resize(raw(id) + 1);
-    Outlet& outlet = outlet_of(sensor->home());
-    places_[raw(id)] = {&outlet, outlet.add(*sensor, SensorState::Presence::here)};
-    plan_move(id);
+    if (const Place* known = place_of(id)) {
+      Sensors& sensors_there = known->writer->sensors();
+      if (std::exchange(sensors_there[known->index].released, false)) {
+        sensors_there.set_reported(known->index, beginning_of_time);
+      }
+    } else if (sensor->retired) {
+      return fail(ErrorCode::invalid, "{} is retired", sensor->name);
+    } else {
+      place(*sensor);
+    }
   }
   return {};
+}
+
+void Core::place(const Sensor& sensor) {
+  if (raw(sensor.id) >= places_.size()) places_.resize(raw(sensor.id) + 1);
+  GroupWriter& writer = writer_of(sensor.home());
+  places_[raw(sensor.id)] = {&writer, writer.add(sensor, SensorState::Presence::here)};
+  plan_move(sensor.id);
+}
+
+void Core::release(std::span<const SensorId> sensors) {
+  for (const SensorId id : sensors) {
+    if (const Place* known = place_of(id)) known->writer->sensors()[known->index].released = true;
+  }
 }
 
 // ---- Records ----
@@ -104,8 +149,7 @@ void Core::offer(std::span<const Offer> offers, Now now) {
 void Core::offer(std::span<const Offer> offers) {
   if (offers.empty()) return;
   context_.counts.offered += offers.size();
-  const std::size_t limit = context_.setup.options.buffer_bytes;
-  if (buffered_bytes() > limit + limit / 2) [[unlikely]] {
+  if (pressure() > buffer_limit_ + buffer_limit_ / 2) [[unlikely]] {
     RARE_PATH("gateway: overloaded");
     for (const Offer& each : offers) {
       context_.refuse(each, Verdict::overloaded, "the gateway's buffer is full");
@@ -126,12 +170,12 @@ std::span<const Offer> Core::take_some(std::span<const Offer> offers) {
   while (!offers.empty() && frames.size() < frames_at_once) {
     const Frame frame = frame_at(offers);
     const Place* place = place_of(frame.front().key.sensor);
-    if (place != nullptr) place->outlet->sensors().prefetch_lane(place->index);
+    if (place != nullptr) place->writer->sensors().prefetch_hot(place->index);
     frames.push_back({frame, place});
     offers = offers.subspan(frame.size());
   }
   for (const auto& [frame, place] : frames) {
-    if (place != nullptr) place->outlet->sensors().prefetch_clock(place->index, frame.front().time);
+    if (place != nullptr) place->writer->sensors().prefetch_clock(place->index, frame.front().time);
   }
   for (const auto& [frame, place] : frames) {
     if (frame.size() == 1) {
@@ -143,22 +187,22 @@ std::span<const Offer> Core::take_some(std::span<const Offer> offers) {
   return offers;
 }
 
-inline const Core::Place* Core::place_of(SensorId sensor) const {
-  const bool known = raw(sensor) < places_.size() && places_[raw(sensor)].outlet != nullptr;
+const Core::Place* Core::place_of(SensorId sensor) const {
+  const bool known = raw(sensor) < places_.size() && places_[raw(sensor)].writer != nullptr;
   return known ? &places_[raw(sensor)] : nullptr;
 }
 
 [[gnu::always_inline]] inline void Core::take(const Place* place, const Offer& offer) {
   if (place == nullptr || !is_in_span(offer.time)) [[unlikely]]
     return refuse(offer);
-  place->outlet->take(place->index, offer);
+  place->writer->take(place->index, offer);
 }
 
 void Core::take(Frame frame) {
   while (!frame.empty()) {
     const Place* place = place_of(frame.front().key.sensor);
     const bool valid = place != nullptr && is_in_span(frame.front().time);
-    const std::size_t taken = valid ? place->outlet->take(place->index, frame) : 0;
+    const std::size_t taken = valid ? place->writer->take(place->index, frame) : 0;
     if (taken == 0) take(place, frame.front());
     frame = frame.subspan(std::max<std::size_t>(taken, 1));
   }
@@ -167,7 +211,7 @@ void Core::take(Frame frame) {
 // The last record of each span bears witness to the time.
 void Core::hear(const Offer& offer) {
   const Place* place = place_of(offer.key.sensor);
-  if (place != nullptr && place->outlet->sensors().lane(place->index).trusted &&
+  if (place != nullptr && place->writer->sensors().hot(place->index).trusted &&
       is_in_span(offer.time) &&
       (offer.flags & (flag::unlocked | flag::untimed | flag::leap_second)) == 0) {
     clock_.hear_sensor(Instant{offer.time.time_since_epoch()} + offer.waited, context_.now.steady);
@@ -180,38 +224,47 @@ void Core::refuse(const Offer& offer) {
                                          : "its time is not between 1824 and 2115");
 }
 
-bool Core::is_absent(const Key& key) const {
-  const Place* place = place_of(key.sensor);
-  if (place == nullptr || !place->outlet->sensors().holds(place->index) ||
-      place->outlet->standby().keeping()) {
-    return false;
+GroupWriter::Memory Core::memory() const {
+  GroupWriter::Memory memory;
+  for (const auto& [group, writer] : writers_) memory += writer.memory();
+  return memory;
+}
+
+// What has to make room before the sources are polled. P12: a gateway that writes a group must go
+// on reading for it, whatever else it keeps. A script can wait for its late records as for any.
+std::size_t Core::pressure() const {
+  const GroupWriter::Memory used = memory();
+  const bool only_stands_by = used.standby > 0 && std::ranges::all_of(writers_, is_standing_by);
+  return used.live + (only_stands_by ? used.standby : 0) + (context_.is_script() ? used.late : 0);
+}
+
+bool Core::full() const { return pressure() >= buffer_limit_; }
+
+void Core::shed() {
+  const GroupWriter::Memory used = memory();
+  const std::size_t most = 2 * std::max(context_.setup.options.buffer_bytes, late_bytes_min);
+  if (used.late + used.standby <= most) return;
+  for (auto& [group, writer] : writers_) {
+    writer.shed((used.late + used.standby - most) / writers_.size() + 1);
   }
-  const HeldQueue& queue = place->outlet->sensors()[place->index].queue;
-  return std::ranges::count(queue, key, &Held::key) == 0;
 }
-
-std::size_t Core::buffered_bytes() const {
-  std::size_t bytes = context_.held_bytes;
-  for (const auto& [group, outlet] : outlets_) bytes += outlet.buffered_bytes();
-  return bytes;
-}
-
-bool Core::full() const { return buffered_bytes() >= context_.setup.options.buffer_bytes; }
 
 // ---- Events ----
 
-void Core::read_clock(Now now) {
+// True if the clock was moved.
+bool Core::read_clock(Now now) {
   const OwnClock::Reading reading = clock_.read(now);
   context_.now = now;
   context_.clock = reading.instant;
   context_.clock_read_at = now.steady;
   context_.leap_midnight = clock_.leap_midnight();
-  if (reading.moved == Duration::zero()) return;
+  if (reading.moved == Duration::zero()) return false;
   context_.log({.kind = Event::Kind::own_clock_moved, .by = reading.moved});
   context_.drained = std::min(context_.drained, context_.clock);
   for (Polled& polled : sources_) polled.drained = std::min(polled.drained, context_.clock);
-  if (reading.moved < 0ns && reading.moved > -drained_move_max) return;
-  for (auto& [group, outlet] : outlets_) outlet.sensors().shift_clocks(reading.moved);
+  if (reading.moved < 0ns && reading.moved > -drained_move_max) return true;
+  for (auto& [group, writer] : writers_) writer.sensors().shift_clocks(reading.moved);
+  return true;
 }
 
 void Core::on_message(Peer from, Message&& message, Now now) {
@@ -221,123 +274,159 @@ void Core::on_message(Peer from, Message&& message, Now now) {
     on_key_message(node_of(from), message.group, *keys);
   }
   const auto* body = std::get_if<GroupMessage>(&message.body);
-  const auto outlet = outlets_.find(message.group);
-  if (body != nullptr && outlet != outlets_.end()) {
+  const auto writer = writers_.find(message.group);
+  if (body != nullptr && writer != writers_.end()) {
     const auto* update = std::get_if<RowUpdate>(body);
     if (update != nullptr && !context_.dataset->archive) {
-      clock_.hear_node(update->row.from, update->row.clock, outlet->second.made_after(update->row));
+      clock_.hear_node(update->row.from, update->row.clock, writer->second.made_after(update->row));
     }
-    outlet->second.on_message(node_of(from), *body);
+    writer->second.on_message(node_of(from), *body);
   }
-  if (outlet != outlets_.end()) hand_over(outlet->second);
+  if (writer != writers_.end()) hand_over(writer->second);
 }
 
 void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message) {
   if (const auto* news = std::get_if<CauseNews>(&message)) causes_.on_news(from, group, *news);
   if (const auto* news = std::get_if<WriterNews>(&message)) causes_.on_news(from, group, *news);
-  if (const auto* found = std::get_if<FoundVerdicts>(&message)) {
-    // After a move, one outlet asks another's group.
-    for (auto& [each, outlet] : outlets_) outlet.on_found(group, *found);
+  if (std::holds_alternative<FoundVerdicts>(message)) {
+    // After a move, one group's writer asks another group.
+    for (auto& [each, writer] : writers_) writer.on_message(from, group, message);
+  } else if (const auto writer = writers_.find(group); writer != writers_.end()) {
+    writer->second.on_message(from, group, message);
   }
-  const auto outlet = outlets_.find(group);
-  if (outlet == outlets_.end()) return;
-  if (const auto* tails = std::get_if<Tails>(&message)) outlet->second.on_tails(*tails);
-  if (const auto* ask = std::get_if<AskWriter>(&message)) outlet->second.on_ask(from, *ask);
-  if (const auto* at = std::get_if<Frontier>(&message)) outlet->second.on_frontier(*at);
 }
 
 Uptime Core::on_turn(Now now) {
   // Sealing by a clock that was read after the sources would make late what came in between.
-  read_clock(now);
+  const bool clock_moved = read_clock(now);
   // And work done between the two would make arrivals seem earlier than they were.
   Uptime next = poll_sources();
   const bool news = causes_.take_news();
-  for (auto& [group, outlet] : outlets_) {
-    if (outlet.fatal() && !fatal_) fatal_ = outlet.fatal();
+  for (auto& [group, writer] : writers_) {
+    if (writer.stream().fatal() && !fatal_) fatal_ = writer.stream().fatal();
   }
-  for (auto& [group, outlet] : outlets_) {
-    if (fatal_) outlet.stop(fatal_->message);
-    if (news) outlet.on_cause_news();
-    if (outlet.release_queued()) next = now.steady;
+  for (auto& [group, writer] : writers_) {
+    if (fatal_) writer.stop(fatal_->message);
+    if (clock_moved) writer.reconsider();
+    next = std::min(next, writer.judge(news));
   }
   if (!moves_.empty()) advance_moves();
-  if (context_.setup.options.standby) lift_guards();
+  const bool guarded = lift_guards();
   if (causes_.has_outcomes() && now.steady >= forget_at_) {
     forget_at_ = now.steady + forget_every;
-    causes_.forget_before(oldest_pending());
+    Uptime oldest = never;
+    for (const auto& [group, writer] : writers_) oldest = std::min(oldest, writer.oldest_waiting());
+    causes_.forget_before(oldest);
   }
-  next = std::min(next, causes_.on_turn());
-  for (auto& [group, outlet] : outlets_) next = std::min(next, outlet.on_turn());
-  return context_.setup.options.standby ? std::min(next, stand_by()) : next;
+  next = std::min({next, causes_.on_turn(), drain_late()});
+  for (auto& [group, writer] : writers_) next = std::min(next, writer.on_turn(guarded));
+  if (spool_) next = std::min(next, tend_spool());
+  return std::exchange(rerouted_, false) ? now.steady : next;
 }
 
 Uptime Core::poll_sources() {
   const Uptime now = context_.now.steady;
-  const bool idle = context_.setup.options.standby && std::ranges::all_of(outlets_, is_standing_by);
+  const bool idle = context_.setup.options.standby && std::ranges::all_of(writers_, is_standing_by);
   const Duration patience = idle ? standby_gathers_for : 0ms;
+  buffer_limit_ = context_.setup.options.buffer_bytes;
+  if (std::ranges::any_of(writers_, [](const auto& each) { return each.second.wants_input(); })) {
+    buffer_limit_ = std::max(buffer_limit_, pressure() + buffer_stretch);
+  }
+  if (spool_ && spool_->closing()) buffer_limit_ += pressure();
   Uptime next = never;
-  context_.drained = context_.clock;
+  Instant drained = context_.clock;
   for (Polled& polled : sources_) {
     if (full()) {
       RARE_PATH("gateway: a source is pushed back");
       next = std::min(next, now + full_poll_after);
     } else {
       const Source::Progress progress = polled.source->poll(context_.clock, *this);
-      const Instant through = progress.backlog ? progress.offered_through : context_.clock;
-      polled.drained =
-          std::clamp(through, std::min(polled.drained, context_.clock), context_.clock);
+      const bool behind = progress.backlog || progress.offered_through != beginning_of_time;
+      polled.drained = std::clamp(behind ? progress.offered_through : context_.clock,
+                                  std::min(polled.drained, context_.clock), context_.clock);
       const Instant due = std::clamp(progress.due, context_.clock + patience, context_.clock + 1h);
       next = std::min(next, progress.backlog ? now : now + (due - context_.clock));
     }
-    context_.drained = std::min(context_.drained, polled.drained);
+    drained = std::min(drained, polled.drained);
   }
+  context_.drained = drained;
   return next;
 }
 
-Uptime Core::stand_by() {
-  if (std::ranges::none_of(outlets_, is_standing_by)) return never;
-  const auto is_guarded = [](const auto& entry) {
-    return entry.second.sealer().guard().has_value();
-  };
-  const Duration period =
-      std::ranges::any_of(outlets_, is_guarded) ? guarded_frontier_every : frontier_every;
-  if (context_.now.steady < frontier_asked_at_ + period) return frontier_asked_at_ + period;
-  frontier_asked_at_ = context_.now.steady;
-  for (auto& [group, outlet] : outlets_) {
-    if (outlet.standing_by()) outlet.ask_frontier();
+// The groups take turns, a parcel at a time.
+Uptime Core::drain_late() {
+  const Uptime now = context_.now.steady;
+  const std::chrono::duration<double> elapsed = now - std::exchange(late_paid_at_, now);
+  const std::uint64_t offered = context_.counts.offered;
+  const auto fresh = static_cast<double>(offered - std::exchange(late_paid_for_, offered));
+  late_allowance_ = std::min(late_allowance_max, late_allowance_ + late_per_offered * fresh +
+                                                     late_per_second * elapsed.count());
+  if (std::ranges::none_of(writers_, [](const auto& each) { return each.second.has_late(); }))
+    return never;
+  shed();
+  std::size_t done = 0;
+  auto entry = writers_.lower_bound(late_next_);
+  for (std::size_t idle = 0; idle < writers_.size(); ++entry) {
+    if (entry == writers_.end()) entry = writers_.begin();
+    late_next_ = entry->first;
+    if (late_allowance_ <= 0) return now + full_poll_after;
+    if (done >= late_per_turn) return now;
+    const std::size_t work = entry->second.drain_late();
+    idle = work > 0 ? 0 : idle + 1;
+    done += work;
+    late_allowance_ -= static_cast<double>(work);
   }
-  return frontier_asked_at_ + period;
+  return done > 0 ? now : never;
+}
+
+Uptime Core::tend_spool() {
+  const Uptime now = context_.now.steady;
+  if (fatal_) spool_->close();
+  if (now < spool_at_ && !spool_->closing()) return spool_at_;
+  spool_at_ = now + Spool::review_every;
+  for (auto& [group, writer] : writers_)
+    writer.spool(spool_->closing() ? now : now - Spool::patience);
+  spool_->flush(oldest_pending());
+  return spool_at_;
 }
 
 void Core::wake(Now now) {
   read_clock(now);
-  for (auto& [group, outlet] : outlets_) outlet.wake();
+  for (auto& [group, writer] : writers_) writer.wake();
+}
+
+// Its sources are read to the end, however full it is.
+void Core::spool_all() { spool_->close(); }
+
+void Core::end_input() {
+  context_.input_ended = true;
+  for (auto& [group, writer] : writers_) writer.reconsider();
 }
 
 void Core::finish() {
   finishing_ = true;
-  for (auto& [group, outlet] : outlets_) outlet.finish();
+  for (auto& [group, writer] : writers_) writer.finish();
 }
 
 // ---- State ----
 
 bool Core::finished() const {
-  return std::ranges::all_of(outlets_, [](const auto& entry) { return entry.second.closed(); }) &&
-         (oldest_pending() == never || context_.setup.options.standby);
+  return std::ranges::all_of(writers_, [](const auto& entry) { return entry.second.closed(); }) &&
+         oldest_pending() == never;
 }
 
 Uptime Core::oldest_pending() const {
   Uptime oldest = never;
-  for (const auto& [group, outlet] : outlets_) oldest = std::min(oldest, outlet.oldest_pending());
+  for (const auto& [group, writer] : writers_) oldest = std::min(oldest, writer.oldest_pending());
   return oldest;
 }
 
 std::optional<Error> Core::denial() const {
   if (fatal_) return fatal_;
   for (const Place& place : places_) {
-    if (place.outlet == nullptr) continue;
-    const SensorState& sensor = place.outlet->sensors()[place.index];
-    if (sensor.claim != SensorState::Claim::denied) continue;
+    if (place.writer == nullptr) continue;
+    const SensorState& sensor = place.writer->sensors()[place.index];
+    if (sensor.claim != SensorState::Claim::denied || sensor.released) continue;
     return Error{
         ErrorCode::denied,
         fmt::format("cannot write {}: {}", context_.dataset->find(sensor.id)->name, sensor.denial)};
@@ -347,15 +436,20 @@ std::optional<Error> Core::denial() const {
 
 GatewayStatus Core::status() const {
   GatewayStatus status = context_.counts;
-  for (const auto& [group, outlet] : outlets_) {
-    if (!status.trouble) status.trouble = outlet.trouble();
-    if (!outlet.sensors().any_present()) continue;
+  for (const auto& [group, writer] : writers_) {
+    if (!status.trouble) status.trouble = writer.stream().trouble();
+    status.late_backlog += writer.late_count();
+    if (!writer.sensors().any_present()) continue;
     ++status.groups;
-    status.groups_writing += outlet.writing() ? 1 : 0;
-    status.groups_standing_by += outlet.standing_by() ? 1 : 0;
+    status.groups_writing += writer.writing() ? 1 : 0;
+    status.groups_standing_by += writer.stream().standing_by() ? 1 : 0;
   }
   status.pending = status.offered - context_.answered;
-  status.buffered_bytes = buffered_bytes();
+  const GroupWriter::Memory used = memory();
+  status.buffered_bytes = used.live + used.late + used.standby + used.behind_gaps;
+  if (spool_)
+    std::tie(status.spooled_bytes, status.spool_trouble) =
+        std::pair(spool_->bytes(), spool_->trouble());
   status.stopped = fatal_.has_value();
   if (fatal_) status.trouble = fatal_;
   return status;
@@ -363,8 +457,8 @@ GatewayStatus Core::status() const {
 
 GatewayReport Core::report() const {
   GatewayReport report{context_.dataset->name, context_.setup.owner};
-  for (const auto& [group, outlet] : outlets_) {
-    if (auto laggard = outlet.sealer().laggard()) report.laggards.push_back(std::move(*laggard));
+  for (const auto& [group, writer] : writers_) {
+    if (auto laggard = writer.sealer().laggard()) report.laggards.push_back(std::move(*laggard));
   }
   return report;
 }
@@ -373,9 +467,9 @@ std::optional<SensorId> Core::report_clocks(SensorId next, std::vector<ClockRepo
   std::uint32_t id = raw(next);
   for (std::size_t left = clocks_at_once; id < places_.size() && left > 0; ++id) {
     const Place& place = places_[id];
-    if (place.outlet == nullptr || place.outlet->standing_by()) continue;
+    if (place.writer == nullptr || place.writer->stream().standing_by()) continue;
     --left;
-    const ClockTracker& clock = place.outlet->sensors().clock(place.index);
+    const ClockTracker& clock = place.writer->sensors().clock(place.index);
     if (const auto report = clock.report(SensorId{id})) clocks.push_back(*report);
   }
   return id < places_.size() ? std::optional(SensorId{id}) : std::nullopt;

@@ -2,14 +2,16 @@
 // drives it directly.
 #pragma once
 
-#include "gateway/outlet.h"
-#include "gateway/own_clock.h"
+#include "gateway/clock/own_clock.h"
+#include "gateway/group_writer.h"
+#include "gateway/spool/spool.h"
 
 namespace freezeframe::gateway {
 
 class Core final : public Machine, private Intake {
  public:
-  // The catalogue must have the dataset, its groups with their rosters, and the sensors.
+  // The catalogue must have the dataset, its groups with their rosters, and the sensors. With a
+  // spool, this blocks while it finds what an earlier run left there.
   Core(Network& network, Setup setup, CatalogPtr catalog, Now now);
 
   // A sensor whose `group` has changed is moved there.
@@ -24,6 +26,9 @@ class Core final : public Machine, private Intake {
   // Takes on sensors of the catalogue. Harmless if repeated.
   Result<> adopt(std::span<const SensorId> sensors, Now now);
 
+  // No more records are expected of these, so they hold no seal until they are adopted again.
+  void release(std::span<const SensorId> sensors);
+
   // Sources are polled in each turn, after the clock is read. Records may also be pushed.
   void add_source(Source& source);
   void remove_source(Source& source);
@@ -33,15 +38,23 @@ class Core final : public Machine, private Intake {
   // Makes a script open its streams though it has nothing to send.
   void wake(Now now);
 
+  // Nothing more will be offered, so no gap in a count is waited for.
+  void end_input();
+
   // Closes each stream once all its records have verdicts.
   void finish();
   bool finished() const;
+
+  // For a clean stop: writes to the spool all that has no verdict, now and from now on.
+  bool has_spool() const { return spool_.has_value(); }
+  void spool_all();
+  bool spooled_all() const { return spool_->closed(); }
 
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
   Uptime on_turn(Now now) override;
 
-  // Every record offered before this has its verdict, or is another gateway's business.
+  // Every record offered before this has its verdict, or is known to have one.
   Uptime oldest_pending() const;
 
   // The sensor that another writer has, if there is one.
@@ -60,7 +73,7 @@ class Core final : public Machine, private Intake {
 
  private:
   struct Place {
-    Outlet* outlet = nullptr;
+    GroupWriter* writer = nullptr;
     std::uint32_t index = 0;
   };
 
@@ -81,32 +94,43 @@ class Core final : public Machine, private Intake {
   void take(Frame frame);
   void hear(const Offer& offer);
   void refuse(const Offer& offer);
-  bool is_absent(const Key& key) const;
-  void read_clock(Now now);
+  void recover();
+  void place(const Sensor& sensor);
+  bool read_clock(Now now);
   Uptime poll_sources();
-  Uptime stand_by();
+  Uptime drain_late();
+  Uptime tend_spool();
+  void shed();
   void on_key_message(NodeId from, GroupId group, const KeyMessage& message);
-  Outlet& outlet_of(GroupId group);
-  std::size_t buffered_bytes() const;
+  GroupWriter& writer_of(GroupId group);
+  GroupWriter::Memory memory() const;
+  std::size_t pressure() const;
 
   // moves.cpp
   void plan_move(SensorId sensor);
   void advance_moves();
   bool advance(SensorId sensor, Move& move);
-  void lift_guards();
-  void hand_over(Outlet& from);
+  bool lift_guards();
+  void hand_over(GroupWriter& from);
 
   Context context_;
   OwnClock clock_;
+  std::optional<Spool> spool_;
   Causes causes_;
-  std::map<GroupId, Outlet> outlets_;
+  std::map<GroupId, GroupWriter> writers_;
   std::vector<Place> places_;  // By sensor id.
   std::vector<Polled> sources_;
   std::map<SensorId, Move> moves_;
-  Uptime frontier_asked_at_ = long_ago;
+  std::size_t buffer_limit_;
+  double late_allowance_ = 0;  // In records.
+  Uptime late_paid_at_;
+  std::uint64_t late_paid_for_ = 0;  // Records offered.
+  GroupId late_next_{};
+  Uptime spool_at_ = long_ago;
   Uptime forget_at_ = long_ago;
   std::optional<Error> fatal_;
   bool finishing_ = false;
+  bool rerouted_ = false;  // A record has gone to a group whose part of the turn may be over.
 };
 
 }  // namespace freezeframe::gateway

@@ -17,7 +17,7 @@ using Presence = SensorState::Presence;
 constexpr int takeovers_waited = 3;
 
 void Core::plan_move(SensorId sensor) {
-  if (context_.dataset->find(sensor)->group != places_[raw(sensor)].outlet->group()) {
+  if (context_.dataset->find(sensor)->group != places_[raw(sensor)].writer->group()) {
     moves_.try_emplace(sensor);
   }
 }
@@ -26,13 +26,13 @@ void Core::advance_moves() {
   for (auto move = moves_.begin(); move != moves_.end();) {
     move = advance(move->first, move->second) ? moves_.erase(move) : std::next(move);
   }
-  for (auto& [group, outlet] : outlets_) outlet.sealer().unpin();
+  for (auto& [group, writer] : writers_) writer.sealer().unpin();
   for (const auto& [sensor, move] : moves_) {
     if (!move.after) continue;
-    move.to.outlet->sealer().pin(*move.after);
+    move.to.writer->sealer().pin(*move.after);
     const Place from = places_[raw(sensor)];
-    if (from.outlet->sensors()[from.index].presence == Presence::here) {
-      from.outlet->sealer().pin(*move.after);
+    if (from.writer->sensors()[from.index].presence == Presence::here) {
+      from.writer->sealer().pin(*move.after);
     }
   }
 }
@@ -40,67 +40,74 @@ void Core::advance_moves() {
 // True once there is nothing more to do.
 bool Core::advance(SensorId sensor, Move& move) {
   const Place from = places_[raw(sensor)];
-  const SensorState& state = from.outlet->sensors()[from.index];
+  const SensorState& state = from.writer->sensors()[from.index];
   const GatewayOptions& options = context_.setup.options;
   const Duration patience = takeovers_waited * options.takeover_after;
   if (state.presence == Presence::leaving) {
     // Cut off from the old group, this gateway cannot learn whether the note arrived. The other
     // can.
-    if (options.standby && from.outlet->unacked_for(patience)) move.to.outlet->sealer().make_way();
+    if (options.standby && from.writer->drafts().unacked_for(patience))
+      move.to.writer->sealer().make_way();
     return false;
   }
   const std::optional<Instant> chosen = std::exchange(move.after, {});
   const Sensor& listed = *context_.dataset->find(sensor);
-  const bool wanted = listed.group != from.outlet->group() && !finishing_;
+  const bool wanted = listed.group != from.writer->group() && !finishing_;
   // Only the sensor's writer moves it. A standby follows the note.
-  const bool able = wanted && from.outlet->sensors().holds(from.index);
-  if (move.to.outlet != nullptr && (!able || move.to.outlet->group() != listed.group)) {
-    move.to.outlet->give_up(move.to.index);
+  const bool able = wanted && from.writer->sensors().holds(from.index);
+  if (move.to.writer != nullptr && (!able || move.to.writer->group() != listed.group)) {
+    move.to.writer->give_up(move.to.index);
     move.to = {};
   }
   if (!able) return !wanted;
-  if (move.to.outlet == nullptr) {
-    Outlet& outlet = outlet_of(listed.group);
-    move.to = {&outlet, outlet.add(listed, Presence::expected)};
+  if (move.to.writer == nullptr) {
+    GroupWriter& writer = writer_of(listed.group);
+    move.to = {&writer, writer.add(listed, Presence::expected)};
   }
-  Outlet& to = *move.to.outlet;
-  const Instant after = std::max({from.outlet->seal(), to.seal(), state.arrived_after + 1ns});
+  GroupWriter& to = *move.to.writer;
+  const Instant after =
+      std::max({from.writer->drafts().seal(), to.drafts().seal(), state.arrived_after + 1ns});
   // The new seal may have been running ahead of this sensor. Expecting it has slowed that seal.
   const bool archive = context_.dataset->archive;
-  const bool safe = archive || after <= from.outlet->sealer().safe_through(from.index);
+  const bool safe = archive || after <= from.writer->sealer().safe_through(from.index);
   if (!to.sensors().holds(move.to.index) || !safe) return false;
   if (options.standby && !archive && to.acked_seal() < after) {
     // A gateway that is cut off from the new group must not hold the old one up.
-    if (to.unacked_for(patience)) return false;
+    if (to.drafts().unacked_for(patience)) return false;
     move.after = after;
     if (chosen != after) to.expect_after(move.to.index, after);
     return false;
   }
   move.after = after;
-  from.outlet->note_move(from.index, {listed.group, after});
+  from.writer->note_move(from.index, {listed.group, after});
   return false;
 }
 
-void Core::lift_guards() {
-  for (auto& [group, outlet] : outlets_) {
-    const std::optional<Instant> floor = outlet.sealer().guard();
+// True if any is left.
+bool Core::lift_guards() {
+  bool guarded = false;
+  for (auto& [group, writer] : writers_) {
+    const std::optional<Instant> floor = writer.sealer().guard();
     const auto knows = [&](const auto& each) {
       return each.second.standby().knows_moves_through(*floor);
     };
-    if (floor && std::ranges::all_of(outlets_, knows)) outlet.sealer().lift_guard();
+    if (floor) writer.sealer().review_guard(std::ranges::all_of(writers_, knows));
+    guarded = guarded || writer.sealer().guard();
   }
+  return guarded;
 }
 
-void Core::hand_over(Outlet& from) {
-  for (const Outlet::Departure& departure : from.take_departures()) {
+void Core::hand_over(GroupWriter& from) {
+  const std::vector<GroupWriter::Departure> departures = from.take_departures();
+  for (const GroupWriter::Departure& departure : departures) {
     RARE_PATH("gateway: a sensor moved");
     Migrant sensor = from.release(departure);
     const SensorId id = sensor.state.id;
-    Outlet& to = outlet_of(departure.move.group);
+    GroupWriter& to = writer_of(departure.move.group);
     if (const auto move = moves_.find(id); move != moves_.end()) {
       const Place expected = std::exchange(move->second, {}).to;
-      if (expected.outlet != nullptr && expected.outlet != &to) {
-        expected.outlet->give_up(expected.index);
+      if (expected.writer != nullptr && expected.writer != &to) {
+        expected.writer->give_up(expected.index);
       }
     }
     if (context_.roster_of(to.group()).empty()) context_.log({Event::Kind::catalog_needed});
@@ -109,6 +116,7 @@ void Core::hand_over(Outlet& from) {
     context_.log({Event::Kind::sensor_moved, to.group(), id});
     plan_move(id);
   }
+  if (!departures.empty()) from.pass_on_departed();
 }
 
 }  // namespace freezeframe::gateway

@@ -29,10 +29,12 @@ void CauseWatch::pass_on(Peer from, const AskWriter& ask) {
   if (!context_.replica.verified()) return;
   std::map<Peer, AskWriter> asks;
   WriterNews news;
-  for (const Key& key : ask.keys) {
+  for (std::size_t nth = 0; nth < ask.keys.size(); ++nth) {
+    const Key& key = ask.keys[nth];
     const Stream* stream = claimant_of(*context_.replica.current(), key.sensor);
     const auto writer = stream != nullptr ? context_.replica.writer_of(stream->id) : std::nullopt;
     (writer ? asks[*writer].keys : news.unknown).push_back(key);
+    if (writer && nth < ask.details.size()) asks[*writer].details.push_back(ask.details[nth]);
   }
   for (auto& [writer, part] : asks) {
     part.asker = from;
@@ -77,13 +79,16 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
 CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
   const Standing& replica = context_.replica;
   const Config& config = *replica.current();
+  const bool live = config.settings.kind == DatasetKind::live;
+  // An archive's stream stays open after its writer has gone.
+  const Stream* writer = claimant_of(config, key.sensor);
+  if (writer != nullptr && (live || replica.writer_of(writer->id))) {
+    const auto scanned = scanned_.find(writer->id);
+    return {key, scanned != scanned_.end() ? scanned->second : 0,
+            context_.history.held(writer->id).seal, writer->id};
+  }
   // An archive delivers only when it is written to, so there is nothing but time to go by.
-  if (config.settings.kind != DatasetKind::live) {
-    return {key, static_cast<std::uint64_t>(now.steady.time_since_epoch().count())};
-  }
-  if (const Stream* writer = claimant_of(config, key.sensor)) {
-    return {key, replica.delivered(writer->id), context_.history.held(writer->id).seal};
-  }
+  if (!live) return {key, static_cast<std::uint64_t>(now.steady.time_since_epoch().count())};
   // A replica that is cut off may not have heard of the writer. The frontier alone would not show
   // that it keeps up, since the effect may be what holds it.
   auto progress = static_cast<std::uint64_t>(replica.frontier().time_since_epoch().count());

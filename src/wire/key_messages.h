@@ -99,6 +99,7 @@ struct CauseNews {
     Key key;
     std::uint64_t progress = 0;  // It changes while the sensor's writer, or else any, gets acks.
     Instant seal = end_of_time;  // That writer's.
+    StreamId stream{};           // Of which `progress` batches have been searched.
   };
 
   std::vector<Delivered> delivered;
@@ -108,15 +109,43 @@ struct CauseNews {
 // The quick way to learn of a fresh cause: from its writer, who is the first to know that it is
 // delivered. Gateways have no link to each other, so a replica passes each of these on.
 struct AskWriter {
+  struct Detail {
+    Duration age{};         // Since the effect arrived.
+    bool repeated = false;  // Then the writer says so if it holds the cause.
+    bool urgent = false;    // Then it reads on for the cause, even if it has no room.
+    Uptime arrived;         // By the asker's clock. It only comes back with the answer.
+  };
+
   std::vector<Key> keys;
-  Peer asker{};  // As that replica knows it.
+  Peer asker{};                 // As that replica knows it.
+  std::vector<Detail> details;  // One for each key, or none.
 };
 
 struct WriterNews {
+  // The writer has it or may yet get it. `chain` has the effect that it waits behind, then the one
+  // that that one's cause waits behind, and so on.
+  struct Held {
+    Key key;
+    std::vector<Key> chain;
+  };
+
+  // It will never be in this stream, unless within the first `count` batches.
+  struct Released {
+    Key key;
+    std::optional<GroupId> moved_to;
+    Uptime arrived;  // As in the question.
+  };
+
   Peer asker{};
   std::vector<CauseNews::Delivered> acked;
   std::vector<Key> unknown;  // They are to be sought in the log.
-  std::vector<Key> lost;     // Their sensors have gone on without them for longer than `lateness`.
+  std::vector<Key> lost;     // They are new, and were due by now.
+  std::vector<Held> held;
+  std::vector<Released> released;
+  StreamId stream{};  // Zero if a replica answers, for want of a writer.
+  std::uint64_t count = 0;
+  bool stalled = false;          // The writer gets no acks, so its stream may be closed.
+  std::vector<Uptime> lost_for;  // The `arrived` of the question about each that is lost.
 };
 
 // A standby keeps only the records past the frontier.

@@ -25,7 +25,11 @@ TEST(Retry, AtAGatewayThatWasReplacedIsUnknown) {
   rig.add_gateway({sensor});
   ASSERT_TRUE(rig.run_until([&] { return former.core().fatal().has_value(); }));
   EXPECT_EQ(name_of(former.write(first).verdict), "unknown");
-  EXPECT_EQ(name_of(former.write({sensor, 2, rig.now()}).verdict), "invalid");
+  // Its successor may have had a numbered key too, but not one that this gateway made up.
+  EXPECT_EQ(name_of(former.write({sensor, 2, rig.now()}).verdict), "unknown");
+  EXPECT_EQ(
+      name_of(former.write({.sensor = sensor, .seq = automatic_seq_min, .session = 0}).verdict),
+      "invalid");
 }
 
 }  // namespace

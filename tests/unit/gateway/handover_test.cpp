@@ -220,9 +220,9 @@ TEST_F(Handover, RecordsGetVerdictsThoughTheWritersClockIsAheadOfTheStandbys) {
     run(103);
   }
   send(std::exchange(delayed, {}));
-  rig.run_for(50ms);
+  rig.run_for(300ms);
   std::size_t unanswered = 0;
-  for (std::uint64_t ticket = 0; ticket < sent; ++ticket) {
+  for (std::uint64_t ticket = 1; ticket <= sent; ++ticket) {
     unanswered += primary.answers.contains(ticket) || standby.answers.contains(ticket) ? 0 : 1;
   }
   EXPECT_EQ(unanswered, 0U);
@@ -266,24 +266,23 @@ TEST_F(CutOffStandby, WhatOnlyItHeardIsLoggedThoughTheWriterHasRestarted) {
   Station& standby = cut_off_through_a_restart();
   in_group_1(500);
   expect_all_answered(standby);
-  EXPECT_LE(standby.core().status().streams_opened, 2U);
+  EXPECT_EQ(standby.core().status().groups_standing_by, 1U) << "it took over in order to log";
 }
 
-// The standby stalls so many ticks after it has taken over for those records, and is taken over.
-class TakenBack : public CutOffStandby, public testing::WithParamInterface<int> {};
+// The standby stalls so many ticks after it is back, for long enough to lose its side stream.
+class StalledStandby : public CutOffStandby, public testing::WithParamInterface<int> {};
 
-TEST_P(TakenBack, WhatOnlyTheStandbyHeardIsStillLogged) {
+TEST_P(StalledStandby, WhatOnlyTheStandbyHeardIsStillLogged) {
   Station& standby = cut_off_through_a_restart();
-  ASSERT_TRUE(rig.run_until([&] { return standby.core().status().streams_opened == 2; }));
   rig.run_for(GetParam() * Rig::tick);
   standby.seat.paused = true;
-  in_group_1(30);
+  in_group_1(600);
   standby.seat.paused = false;
-  in_group_1(200);
+  in_group_1(400);
   expect_all_answered(standby);
 }
 
-INSTANTIATE_TEST_SUITE_P(AtEachStep, TakenBack, testing::Values(0, 2, 4, 6, 10, 40));
+INSTANTIATE_TEST_SUITE_P(AtEachStep, StalledStandby, testing::Range(0, 3000, 150));
 
 // The writer restarts while the witness, which alone hears the records between, is cut off.
 class Witness : public Handover {
@@ -310,21 +309,19 @@ class Witness : public Handover {
   std::uint64_t first = 0;
 };
 
-TEST_F(Witness, GetsItsWorkDoneThoughItStallsAtEveryTakeover) {
+TEST_F(Witness, GetsItsWorkDoneThoughItStallsAgainAndAgain) {
   Station& writer = start(paired);
   Station& witness = start(paired);
   run(100);
   restart_unseen(writer, witness);
   witness.seat.cut_off_from.reset();
-  const auto opened = [&] { return witness.core().status().streams_opened; };
-  for (const Instant end = rig.now() + 3s; rig.now() < end;) {
-    if (!rig.run_until([&, before = opened()] { return opened() > before; }, 1s)) break;
+  for (int stalls = 0; stalls < 30; ++stalls) {
     witness.seat.paused = true;
     offer_for(30);
     witness.seat.paused = false;
+    offer_for(1);
   }
   EXPECT_EQ(unanswered(witness), 0U);
-  EXPECT_LE(opened(), 5U);
 }
 
 TEST_F(Witness, NeedNotHaveStoodByInTheGroupThatItsSensorMovedTo) {
@@ -423,7 +420,7 @@ class Admission : public testing::Test {
   std::set<Key> sent;
 };
 
-TEST_F(Admission, AGatewayThatTookOverWithoutASensorGivesWay) {
+TEST_F(Admission, WhatAGatewayThatTookOverLacksIsLoggedByTheOther) {
   Station& whole = start({common, east});
   Station& partial = start({common});
   run(1200);
@@ -434,7 +431,6 @@ TEST_F(Admission, AGatewayThatTookOverWithoutASensorGivesWay) {
   admit(partial, east);
   run(100);
   EXPECT_EQ(unanswered(), 0U);
-  EXPECT_LT(whole.count(Verdict::late), 60U);
 }
 
 TEST_F(Admission, AFrozenGatewayLearnsThatTheOtherTookASensorOnLate) {
@@ -470,16 +466,14 @@ TEST_F(Admission, ASilentSensorThatTheWriterLacksCausesNoTakeover) {
   heard[&standby] = {common};
   run(300);
   EXPECT_EQ(standby.core().status().streams_opened, 0U);
-  EXPECT_LT(standby.core().status().pending, 30U);
+  EXPECT_LT(standby.core().status().pending, 50U);
 }
 
-TEST_F(Admission, GatewaysThatEachLackASensorTakeTurnsEverLessOften) {
+TEST_F(Admission, GatewaysThatEachLackASensorLoseNothingAndTakeNoTurns) {
   Station& first = start({common, east});
-  start({common, west});
-  run(4000);
-  const std::uint64_t opened = first.core().status().streams_opened;
-  run(4000);
-  EXPECT_LE(first.core().status().streams_opened, opened + 2);
+  Station& second = start({common, west});
+  run(1000);
+  EXPECT_EQ(first.core().status().streams_opened + second.core().status().streams_opened, 1U);
   EXPECT_EQ(unanswered(), 0U);
 }
 

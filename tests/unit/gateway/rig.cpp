@@ -24,17 +24,25 @@ Station::Station(Rig& rig, Seat& its_seat, GatewayOptions options) : seat(its_se
       const Record record = verdicts.records[row];
       by_key[record.key].emplace_back(verdicts.verdicts[row], record.stamp);
       if (shares_tickets) continue;
+      if (verdicts.tickets[row] == 0) {
+        recovered[record.key] = verdicts.verdicts[row];
+        continue;
+      }
       const Answer answer{verdicts.verdicts[row], record.stamp, record.flags, verdicts.repeats,
                           std::string(verdicts.why)};
       EXPECT_TRUE(answers.emplace(verdicts.tickets[row], answer).second) << "a second verdict";
     }
   };
   if (!rig.on_demand) options.unawaited_period = options.batch_period;
-  Setup setup{options, fmt::format("gateway {}", raw(seat.peer) & 0xFF), raw(seat.peer),
+  Setup setup{options,
+              fmt::format("gateway {}", raw(seat.peer) & 0xFF),
+              raw(seat.peer),
               [this](const Event& event) {
                 events.push_back(event);
                 wants_catalog = wants_catalog || event.kind == Event::Kind::catalog_needed;
-              }};
+              },
+              rig.spool,
+              &seat.workers};
   CatalogPtr catalog = rig.first_catalog ? rig.first_catalog : rig.catalog();
   seat.machine = std::make_unique<Core>(seat, std::move(setup), std::move(catalog), seat.now());
   core().add_source(*this);
@@ -194,6 +202,17 @@ Instant Rig::frontier(std::uint32_t group) {
 Token Rig::token(const Reading& reading) const {
   return Token::of_record({reading.sensor, reading.session, reading.seq},
                           catalog_.find("live")->find(reading.sensor)->group);
+}
+
+std::optional<Verdict> Rig::verdict_in_group(const Key& key, std::uint32_t group) {
+  History& history = *static_cast<Node&>(*node(3 * group).machine).find(GroupId{group})->history();
+  std::optional<Result<FoundKeys>> found;
+  history.find_keys({key}, beginning_of_time, [&](Result<FoundKeys> given) { found = given; });
+  node(3 * group).due = long_ago;
+  run_until([&] { return found.has_value(); });
+  const FoundKeys& keys = found.value().value();
+  if (!keys.saved.empty()) return Verdict::saved;
+  return keys.reasons.empty() ? std::nullopt : std::optional(keys.reasons[0]);
 }
 
 Records Rig::stored(std::uint32_t group) {

@@ -65,7 +65,10 @@ class Station final : public Source {
 
   std::size_t count(Verdict verdict) const;
   Core& core() { return static_cast<Core&>(*seat.machine); }
-  void kill() { seat.machine.reset(); }
+  void kill() {
+    seat.machine.reset();
+    seat.workers.clear();
+  }
   Progress poll(Instant now, Intake& intake) override;
 
   Seat& seat;
@@ -73,6 +76,7 @@ class Station final : public Source {
   std::map<Key, std::vector<std::pair<Verdict, Stamp>>> by_key;
   bool shares_tickets = false;  // Then only `by_key` is filled.
   std::vector<Event> events;
+  std::map<Key, Verdict> recovered;  // From an earlier run's spool.
   bool hears_catalog = true;
   bool wants_catalog = false;
   std::size_t per_poll = SIZE_MAX;  // It offers no more at a time.
@@ -80,7 +84,7 @@ class Station final : public Source {
  private:
   Rig& rig_;
   std::deque<std::pair<Instant, Reading>> arrived_;
-  std::uint64_t sent_ = 0;
+  std::uint64_t sent_ = 1;  // Ticket 0 is of what a spool recovers.
 };
 
 class Rig {
@@ -120,6 +124,7 @@ class Rig {
 
   // What a replica holds, by stamp.
   Records stored(std::uint32_t group = 0);
+  std::optional<Verdict> verdict_in_group(const Key& key, std::uint32_t group = 0);
   std::size_t lookups() const { return carried<AskVerdicts>(); }
 
   // How many of these have been sent.
@@ -134,7 +139,8 @@ class Rig {
   // These apply to gateways added later.
   Duration gateway_clock_error{};
   CatalogPtr first_catalog;  // Otherwise they start with the latest.
-  bool on_demand = false;    // Otherwise batches are cut as if somebody always waited.
+  MemoryDisk* spool = nullptr;
+  bool on_demand = false;  // Otherwise batches are cut as if somebody always waited.
 
  private:
   struct Flight {

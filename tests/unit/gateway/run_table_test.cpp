@@ -1,4 +1,4 @@
-#include "gateway/run_table.h"
+#include "gateway/records/run_table.h"
 
 #include <gtest/gtest.h>
 
@@ -32,7 +32,7 @@ TEST(RunTable, RaggedRunsGiveBackEachRecordAsItCame) {
       const Key key{SensorId{row % 120}, 1, std::uint64_t{5} + off()};
       const Offer offer{key, SensorTime{1h + Duration{off()}}, 0, values};
       const Stamp stamp{Instant{2h + Duration{off()}}};
-      table.add_raggedly(offer, 0, stamp, layout);
+      table.add(offer, 0, stamp, layout);
       given.push_back({key, stamp, offer.time, 0, &layouts.all()[layout], values});
     }
     for (const RunTable::Run& run : table.runs()) {

@@ -141,7 +141,7 @@ TEST(Stream, ASecondWriterIsToldOfTheFirstAndKeepsItsOtherSensors) {
   Station& first = rig.add_gateway({shared});
   Station& second = rig.add_gateway({shared, own}, {}, false);
   const Answer refused = second.write({shared, 1});
-  EXPECT_EQ(refused.verdict, Verdict::invalid);
+  EXPECT_EQ(refused.verdict, Verdict::unknown);
   EXPECT_NE(refused.why.find("gateway 1"), std::string::npos);
   EXPECT_EQ(second.write({own, 1}).verdict, Verdict::saved);
   first.core().finish();

@@ -19,9 +19,9 @@ TEST(Stamp, IsLiftedByTheLeastAmountButNeverToFit) {
 }
 
 TEST(Stamp, AStragglerMustFitBetweenItsNeighbours) {
-  Rig rig({.lateness = 50ms});
+  Rig rig({.lateness = 1s});
   const SensorId sensor = rig.add_sensor(0);
-  Station& gateway = rig.add_gateway({sensor});
+  Station& gateway = rig.add_gateway({sensor}, {});  // A script waits only its grace for a gap.
   const Instant t = rig.now();
   gateway.write({sensor, 1, t});
   gateway.write({sensor, 5, t + 5ms});
@@ -123,7 +123,7 @@ TEST_F(Cause, AnEffectWaitsForItsCauseAndIsStampedAfterIt) {
   const std::uint64_t effect = south.send({breaker, 1, opened, 0, {rig.token(trip)}});
   const std::uint64_t later = south.send({breaker, 2, opened + 1ms});
   EXPECT_EQ(south.write({bystander, 1, opened}).stamp, Stamp{opened});
-  rig.run_for(10ms);
+  rig.run_for(500us);
   EXPECT_FALSE(south.answers.contains(later));
   EXPECT_LT(rig.frontier(1), opened);
   north.send(trip);
@@ -303,10 +303,10 @@ TEST_F(Cause, AReadLiftsToTheNextNanosecond) {
 
 TEST_F(Cause, AChainWithinOneStreamGoesInOneBatch) {
   const Instant start = rig.now();
-  Reading cause{bystander, 0, start};
+  Reading cause{bystander, 1, start};
   std::uint64_t ticket = south.send(cause);
   for (std::uint64_t seq = 1; seq <= 100; ++seq) {
-    cause = {seq % 2 == 0 ? bystander : breaker, seq, start, 0, {rig.token(cause)}};
+    cause = {seq % 2 == 0 ? bystander : breaker, seq / 2 + 1, start, 0, {rig.token(cause)}};
     ticket = south.send(cause);
   }
   EXPECT_EQ(south.answer(ticket).stamp, (Stamp{start, 100}));

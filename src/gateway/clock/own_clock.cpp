@@ -1,0 +1,126 @@
+#include "gateway/clock/own_clock.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using std::chrono::abs;
+
+// The wall clock is followed through changes smaller than this.
+constexpr Duration step_min = 200us;
+
+// An error below this is left alone.
+constexpr Duration disagreement_min = 1ms;
+
+// The nodes alone outvote the gateway only when they would soon refuse its seals.
+constexpr Duration nodes_alone_min = 50ms;
+
+// Hearings are short at first and while in doubt, so that a wrong clock is soon set right.
+constexpr Duration hearing_first = 4ms;
+constexpr Duration hearing_max = 256ms;
+constexpr std::size_t rows_min = 12;
+
+constexpr Duration leap_slack = 50ms;
+
+Duration offset_of(Instant instant, Uptime now) {
+  return instant.time_since_epoch() - now.time_since_epoch();
+}
+
+}  // namespace
+
+OwnClock::OwnClock(Now now)
+    : offset_(offset_of(now.wall, now.steady)),
+      hearing_length_(hearing_first),
+      hearing_end_(now.steady + hearing_first) {}
+
+OwnClock::Reading OwnClock::read(Now now) {
+  for (auto& [node, bounds] : heard_.nodes) {
+    bounds.least = std::max(bounds.least, offset_of(bounds.latest, now.steady));
+  }
+  const Duration wall_offset = offset_of(now.wall, now.steady);
+  const bool differs = abs(wall_offset - offset_) >= step_min;
+  if (!differs) offset_ = wall_offset;
+  Reading reading{Instant{now.steady.time_since_epoch() + offset_}};
+  // One reading proves nothing: the process may have been paused between its two clocks.
+  const bool stepped = std::exchange(differed_, differs) && differs;
+  const Instant midnight = std::chrono::round<std::chrono::days>(reading.instant);
+  if (differs && abs(wall_offset - offset_ + 1s) < leap_slack &&
+      abs(reading.instant - midnight) < leap_slack) {
+    RARE_PATH("gateway: leap second");
+    leap_midnight_ = midnight;
+    reading.moved = wall_offset - offset_;
+    heard_ = {};
+  } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min) {
+    // A pause of the gateway can mislead one hearing, so the next has to bear it out.
+    const Duration wanted = verdict(wall_offset) - offset_;
+    const Duration before = std::exchange(proposed_, wanted);
+    if (abs(wanted - before) <= abs(wanted) / 2) reading.moved = std::exchange(proposed_, 0ns);
+    heard_ = {};
+    hearing_length_ = wanted != 0ns ? hearing_first : std::min(2 * hearing_length_, hearing_max);
+    hearing_end_ = now.steady + hearing_length_;
+  }
+  offset_ += reading.moved;
+  reading.instant += reading.moved;
+  wall_error_ = stepped ? wall_offset - offset_ : Duration::zero();
+  if (leap_midnight_ && reading.instant >= *leap_midnight_) leap_midnight_.reset();
+  return reading;
+}
+
+// The offset to go on with: the middle one of its own, the nodes' and the sensors'.
+Duration OwnClock::verdict(Duration wall_offset) const {
+  // One wild node must not move this clock, or it would then accept the wild seals that follow.
+  const std::size_t count = heard_.nodes.size();
+  if (count < 2) return offset_;
+  std::vector<Duration> least;
+  std::vector<Duration> most;
+  for (const auto& [node, bounds] : heard_.nodes) {
+    least.push_back(bounds.least);
+    most.push_back(bounds.most);
+  }
+  std::ranges::sort(least);
+  std::ranges::sort(most);
+  const Duration nodes = least[(count - 1) / 2];
+  const Duration low = std::min(nodes, heard_.sensors.value_or(nodes));
+  const Duration latest = std::max(nodes, heard_.sensors.value_or(nodes));
+  const Duration high = std::max(latest, most[count / 2]);
+  const auto error_of = [&](Duration offset) {
+    return abs(std::clamp(offset, low, high) - offset);
+  };
+  const bool wall_is_believable = error_of(wall_offset) <= disagreement_min;
+  if (error_of(offset_) <= disagreement_min) {
+    // The nodes may have outvoted it before any sensor had spoken. Two against them undo that.
+    if (heard_.sensors && abs(wall_offset - offset_) >= nodes_alone_min / 2 && wall_is_believable &&
+        4 * abs(wall_offset - *heard_.sensors) < abs(offset_ - *heard_.sensors)) {
+      return wall_offset;
+    }
+    // Once all agree, it follows the wall clock again.
+    const bool all_agree = error_of(wall_offset) == 0ns && high - low <= disagreement_min &&
+                           abs(wall_offset - offset_) <= disagreement_min;
+    return all_agree ? wall_offset : offset_;
+  }
+  // Being a little behind makes no record late.
+  const Duration wanted = offset_ < low ? low : std::max(latest, high - disagreement_min);
+  if (wall_is_believable && abs(wall_offset - wanted) < error_of(offset_)) return wall_offset;
+  if (!heard_.sensors && error_of(offset_) < nodes_alone_min) return offset_;
+  RARE_PATH("gateway: its clock is outvoted");
+  return wanted;
+}
+
+void OwnClock::hear_node(NodeId node, Instant its_clock, Uptime not_before) {
+  if (its_clock <= beginning_of_time || its_clock >= end_of_time) return;
+  Bounds& bounds = heard_.nodes[node];
+  bounds.latest = std::max(bounds.latest, its_clock);
+  bounds.most = std::min(bounds.most, offset_of(its_clock, not_before));
+  ++heard_.rows;
+}
+
+void OwnClock::hear_sensor(Instant its_clock, Uptime now) {
+  const Duration offset = offset_of(its_clock, now);
+  heard_.sensors = std::max(heard_.sensors.value_or(offset), offset);
+}
+
+}  // namespace freezeframe::gateway

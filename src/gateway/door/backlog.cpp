@@ -1,0 +1,82 @@
+#include "gateway/door/backlog.h"
+
+namespace freezeframe::gateway {
+
+void Backlog::keep(std::uint32_t index, const Offer& offer, Instant base) {
+  const Hot& hot = sensors_.hot(index);
+  if (is_untimed(offer.flags) && !hot.apart) {
+    sensors_.set_apart(index);
+    close();  // So that this follows the sensor's earlier records.
+  }
+  Parcel& parcel = open_parcel(hot.apart, context_.arrival());
+  add_to(parcel, offer, base, hot.layout);
+  if (is_untimed(offer.flags)) {
+    parcel.greatest_base = end_of_time;
+  } else if (!hot.trusted && (offer.flags & flag::corrected) == 0) {
+    // It may yet be given a correction that is inherited.
+    parcel.greatest_base = std::max(parcel.greatest_base, context_.clock);
+  }
+}
+
+void Backlog::keep(std::uint32_t index, Frame frame) {
+  extend(open_parcel(0, context_.arrival()), instant_of(frame.front().time),
+         [&](RunTable& table) { table.add(frame, sensors_.hot(index).layout); });
+}
+
+std::vector<Parcel> pack(Context& context, Sensors& sensors,
+                         const std::vector<const Held*>& records) {
+  std::vector<Parcel> parcels;
+  for (const Held* held : records) {
+    if (parcels.empty() || parcels.back().records->bytes() >= Parcel::bytes_max ||
+        parcels.back().arrival.origin != held->arrival.origin) {
+      parcels.push_back(
+          {.records = context.new_table(), .arrival = held->arrival, .greatest_base = end_of_time});
+    }
+    Parcel& parcel = parcels.back();
+    const std::uint32_t layout = sensors.hot(sensors.find(held->key.sensor).value()).layout;
+    parcel.records->add(held->offer(), held->flags, {held->base}, layout);
+    parcel.arrival.include(held->arrival);
+    parcel.has_untimed = parcel.has_untimed || is_untimed(held->flags);
+    ++parcel.count;
+  }
+  return parcels;
+}
+
+void Backlog::put_back(const std::vector<Held>& records) {
+  std::vector<const Held*> each;
+  each.reserve(records.size());
+  for (const Held& held : records) each.push_back(&held);
+  push_front(pack(context_, sensors_, each));
+}
+
+void Backlog::mark_overheard() {
+  take_if([](Parcel& parcel) {
+    parcel.arrival.origin = std::max(parcel.arrival.origin, Origin::overheard);
+    return false;
+  });
+}
+
+std::vector<Parcel> Backlog::take_beneath(Instant floor) {
+  return take_if([&](const Parcel& parcel) {
+    return !parcel.has_untimed && context_.greatest_base_of(parcel) <= floor;
+  });
+}
+
+void Backlog::pass_on_departed() {
+  take_if([&](Parcel& parcel) {
+    if (!parcel.records) return false;
+    std::unique_ptr<RunTable> staying = context_.new_table();
+    parcel.records->for_each([&](const Offer& offer, Instant base, std::uint32_t layout) {
+      if (!sensors_.find_here(offer.key.sensor)) {
+        return context_.reroute(Held(offer, base, parcel.arrival));
+      }
+      staying->add(offer, offer.flags, {base}, layout);
+    });
+    if (staying->size() != parcel.count) parcel.extent.reset();
+    parcel.count = staying->size();
+    context_.give_back(std::exchange(parcel.records, std::move(staying)));
+    return parcel.count == 0;
+  });
+}
+
+}  // namespace freezeframe::gateway

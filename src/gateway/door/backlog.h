@@ -1,0 +1,50 @@
+// What waits outside the door, in order of arrival: while there is no stream, while the other of a
+// pair writes, or while too much is unacked.
+//
+// An untimed record is never late, so its parcel must be judged before the present whatever the
+// floor. Sensors that have such records are kept apart, so that the others' parcels can be left to
+// the late lane unread.
+#pragma once
+
+#include "gateway/door/sensors.h"
+#include "gateway/spool/parcel_queue.h"
+
+namespace freezeframe::gateway {
+
+class Backlog : public ParcelQueue {
+ public:
+  Backlog(Context& context, GroupId group, Sensors& sensors)
+      : ParcelQueue(context, group), sensors_(sensors) {}
+
+  void keep(std::uint32_t index, const Offer& offer, Instant base);
+
+  // Of sensors that are trusted.
+  void keep(std::uint32_t index, Frame frame);
+
+  // These came before all that it has, and hold the seal until they are judged.
+  void put_back(const std::vector<Held>& records);
+
+  // Every record that had reached the gateway by then has been let in.
+  Instant drained() const {
+    return empty() ? context_.drained : std::min(context_.drained, front().drained);
+  }
+
+  // Another gateway has had all that has come so far.
+  void mark_overheard();
+
+  // The parcels of which no record can be saved any more.
+  std::vector<Parcel> take_beneath(Instant floor);
+
+  // Reroutes the records of sensors that have left. Those that are only in the spool follow when
+  // they are read.
+  void pass_on_departed();
+
+ private:
+  Sensors& sensors_;
+};
+
+// Parcels for the records, in order.
+std::vector<Parcel> pack(Context& context, Sensors& sensors,
+                         const std::vector<const Held*>& records);
+
+}  // namespace freezeframe::gateway

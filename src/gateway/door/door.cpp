@@ -1,0 +1,93 @@
+#include "gateway/door/door.h"
+
+#include "base/check.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// A live batch carries this much that it does not save: some hundreds of records, or a few
+// microseconds. A trickle of late records then needs no batch of its own, and no successor can save
+// one of them, whatever its correction.
+constexpr std::size_t unsaved_bytes_max = 32 << 10;
+
+constexpr Duration repeats_remembered = 60s;
+
+}  // namespace
+
+bool Door::check_size(std::uint32_t index, const Offer& offer) {
+  if (has_right_size(index, offer)) return true;
+  context_.refuse(
+      offer, Verdict::invalid,
+      fmt::format("it has {} bytes of values, and its channels take {}", offer.values.size(),
+                  context_.layouts.values_size(group_.sensors.hot(index).layout)));
+  return false;
+}
+
+Instant Door::observe_unusual(std::uint32_t index, Offer& offer) {
+  if (group_.archive && (!is_untimed(offer.flags) || offer.time != SensorTime())) {
+    return instant_of(offer.time) + offer.stamp_offset;
+  }
+  offer.flags &= ~(flag::corrected | flag::lifted);
+  if (is_untimed(offer.flags)) return context_.clock;
+  if ((offer.flags & flag::leap_second) != 0) return end_of_leap_second(instant_of(offer.time));
+  return group_.sensors.observe(index, offer, offer.flags);
+}
+
+bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
+                     const Arrival& arrival) {
+  Sensors& sensors = group_.sensors;
+  if (group_.claims.is_denied(index)) {
+    sensors.refuse(index, offer);
+    return true;
+  }
+  if (!sensors.is_ready(index)) return false;
+  const bool late = group_.is_late(index, offer.flags, base);
+  const bool is_new = sensors.is_new(index, offer.key);
+  if (is_new && !late) return false;
+  if (is_new ? reject_at_once(index, offer, base)
+             : arrival.origin == Origin::own && repeat_at_once(index, offer)) {
+    group_.drafts.open().include(arrival);
+    return true;
+  }
+  // Its key may yet prove to be new. An archive has no seal, and so has room for any key.
+  if (group_.archive || (!late && sensors.fits(index, offer.key, group_.drafts.seal())))
+    return false;
+  RARE_PATH("gateway: a record takes the late lane");
+  group_.late.add(offer, base, sensors.hot(index).layout, arrival);
+  return true;
+}
+
+bool Door::has_room() const {
+  return group_.archive || group_.drafts.open().unsaved_bytes() < unsaved_bytes_max;
+}
+
+// A sensor whose clock or path is slow is late every time, so its window follows that too.
+bool Door::reject_at_once(std::uint32_t index, const Offer& offer, Instant base) {
+  Sensors& sensors = group_.sensors;
+  sensors.check_rising(index, offer.key, base);
+  if (!has_room()) return false;
+  Hot& hot = sensors.hot(index);
+  if (!hot.window.reject(offer.key)) {
+    sensors.pass(index, offer.key);
+    if (!hot.window.is_saving() && group_.waiting.line_of(index) == nullptr) {
+      sensors.open_window(index, group_.drafts.seal());
+    }
+  }
+  group_.drafts.open().reject(offer, base, Verdict::late, hot.layout, hot.latest);
+  group_.waiting.stir(index);  // That may have been the record that it lacked.
+  return true;
+}
+
+bool Door::repeat_at_once(std::uint32_t index, const Offer& offer) {
+  repeated_at_ = context_.now.steady;
+  const Hot& hot = group_.sensors.hot(index);
+  const auto first = has_room() ? group_.drafts.find(hot.latest, offer.key) : std::nullopt;
+  if (first) group_.drafts.open().repeat(offer, *first, hot.layout);
+  return first.has_value();
+}
+
+bool Door::sees_repeats() const {
+  return !group_.archive && context_.now.steady < repeated_at_ + repeats_remembered;
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,46 @@
+// Sorts each record, in constant time and with no message. What could be newly saved is let in to
+// the live lane. The rest can only be rejected, or given an old verdict again, so no seal need wait
+// for it.
+#pragma once
+
+#include "gateway/group_state.h"
+
+namespace freezeframe::gateway {
+
+class Door {
+ public:
+  explicit Door(GroupState& group) : context_(group.context), group_(group) {}
+
+  // Whether the record's flags can stay as they are, and its values are of the right size.
+  bool is_usual(std::uint32_t index, const Offer& offer) {
+    constexpr std::uint32_t unusual =
+        flag::corrected | flag::lifted | flag::untimed | flag::leap_second;
+    return (offer.flags & unusual) == 0 && !group_.archive && has_right_size(index, offer);
+  }
+
+  // Refuses the record if its values are not.
+  bool check_size(std::uint32_t index, const Offer& offer);
+
+  // The base time of a record that is not usual, whose flags it sets right.
+  Instant observe_unusual(std::uint32_t index, Offer& offer);
+
+  // False if the record is for the live lane. Otherwise it has been dealt with.
+  bool turn_away(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
+
+  // Whether a key has lately come twice, so that acked drafts are worth keeping.
+  bool sees_repeats() const;
+
+ private:
+  bool has_right_size(std::uint32_t index, const Offer& offer) {
+    return offer.values.size() == context_.layouts.values_size(group_.sensors.hot(index).layout);
+  }
+  bool has_room() const;
+  bool reject_at_once(std::uint32_t index, const Offer& offer, Instant base);
+  bool repeat_at_once(std::uint32_t index, const Offer& offer);
+
+  Context& context_;
+  GroupState& group_;
+  Uptime repeated_at_ = long_ago;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,67 @@
+// What a gateway knows of one of its sensors, apart from what each record needs.
+#pragma once
+
+#include "gateway/records/held.h"
+#include "wire/query.h"
+
+namespace freezeframe::gateway {
+
+struct SensorState {
+  enum class Claim {
+    wanted,   // The stream does not hold it yet.
+    loading,  // It does, and its tail is being read (G1).
+    held,
+    denied,  // Another writer has it.
+  };
+
+  enum class Presence {
+    here,
+    leaving,   // Its move is noted, and not yet acked.
+    expected,  // It is about to move here.
+    gone,
+  };
+
+  // Another writer's stream has the sensor. That writer may be dead, and its stream about to close.
+  struct Rival {
+    Uptime looked_at;
+    std::uint64_t delivered = 0;
+    Duration seen_writing_for{};
+  };
+
+  SensorId id{};
+  Claim claim = Claim::wanted;
+  Presence presence = Presence::here;
+  std::optional<Rival> rival;
+  bool moved_away = false;  // By the other of a pair. Its tail will say where.
+  Uptime denied_at = long_ago;
+  std::string denial;
+
+  // A look-up that was asked for by then may have missed a verdict that this gateway gave.
+  Uptime unsure_until = long_ago;
+
+  bool released = false;            // No more records are expected, so it holds no seal.
+  bool rising = false;              // Its reports may advance the seal.
+  Uptime distrusted_at = long_ago;  // When its times last failed to rise.
+  Uptime noted_at = long_ago;
+
+  // From the group that it moved here from. Its stamps here are above `arrived_after`.
+  Instant arrived_after = beginning_of_time;
+  std::optional<SensorTail> carried;
+
+  std::optional<GroupId> gone_to;
+
+  // Every group that it has left. This gateway's catalogue may be too old to show them all.
+  std::vector<GroupId> former_groups;
+
+  // Whether its records belong in this group.
+  bool is_here() const { return presence == Presence::here || presence == Presence::leaving; }
+};
+
+// Adds those that are not there already.
+inline void include(std::vector<GroupId>& groups, const std::vector<GroupId>& more) {
+  for (const GroupId group : more) {
+    if (std::ranges::find(groups, group) == groups.end()) groups.push_back(group);
+  }
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,213 @@
+#include "gateway/door/sensors.h"
+
+#include "base/check.h"
+#include "base/vectorised.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using Presence = SensorState::Presence;
+
+constexpr std::size_t search_step = 128;
+
+// A frame fetches its sensors this far ahead.
+constexpr std::size_t sensors_ahead = 32;
+
+VECTORISED Instant least_of(std::span<const Instant> instants) {
+  auto least = end_of_time.time_since_epoch().count();
+  for (const Instant instant : instants) {
+    least = std::min(least, instant.time_since_epoch().count());
+  }
+  return Instant{Duration{least}};
+}
+
+}  // namespace
+
+std::pair<std::uint32_t, bool> Sensors::add(const Sensor& sensor, Presence presence) {
+  const auto [entry, is_new] = indexes_.try_emplace(raw(sensor.id), size());
+  const std::uint32_t index = entry->second;
+  if (!is_new && states_[index].presence != Presence::gone) return {index, false};
+  ClockTracker clock(sensor.timing, raw(sensor.id));
+  if (is_new) {
+    ids_.push_back(sensor.id);
+    clocks_.push_back(std::move(clock));
+    const auto lengthen = [](auto&... columns) { (columns.emplace_back(), ...); };
+    lengthen(hot_, reported_, stampers_, states_);
+  } else {
+    clocks_[index] = std::move(clock);
+  }
+  hot_[index] = {.layout = context_.layouts.intern(sensor.schema->layout)};
+  stampers_[index] = {};
+  states_[index] = {.id = sensor.id, .presence = presence, .rising = sensor.timing.rising};
+  ++present_;
+  return {index, true};
+}
+
+Migrant Sensors::take_out(std::uint32_t index) {
+  SensorState& state = states_[index];
+  return {std::exchange(state, {.id = state.id}), std::exchange(stamper(index), {}),
+          std::exchange(clocks_[index], ClockTracker(clocks_[index].timing(), 0))};
+}
+
+void Sensors::put_in(std::uint32_t index, Migrant migrant) {
+  hot_[index] = {.layout = hot_[index].layout};
+  states_[index] = std::move(migrant.state);
+  stampers_[index] = std::move(migrant.stamper);
+  clocks_[index] = std::move(migrant.clock);
+}
+
+void Sensors::give_up(std::uint32_t index) {
+  states_[index].presence = Presence::gone;
+  hot_[index].trusted = false;  // So a frame stops short of it.
+  close_window(index);
+  set_reported(index, end_of_time);
+  --present_;
+}
+
+void Sensors::retime(std::uint32_t index, const Timing& timing) {
+  if (clocks_[index].timing() == timing) return;
+  clocks_[index] = ClockTracker(timing, raw(states_[index].id));
+  hot_[index].trusted = false;
+  set_rising(index, timing.rising);
+}
+
+void Sensors::shift_clocks(Duration by) {
+  for (ClockTracker& clock : clocks_) clock.shift(by);
+}
+
+// ---- Keys ----
+
+bool Sensors::fits(std::uint32_t index, const Key& key, Instant seal) const {
+  const Window& window = hot_[index].window;
+  const bool behind = window.is_saving() && window.has_passed(key);
+  return (!behind && stampers_[index].is_ahead(key)) || stampers_[index].is_in_gap(key, seal);
+}
+
+void Sensors::pass(std::uint32_t index, const Key& key) {
+  if (!stampers_[index].seen().is_skipped(key)) close_window(index);
+  stampers_[index].pass(key);
+}
+
+// ---- Flow ----
+
+void Sensors::set_writable(bool writable) {
+  writable_ = writable;
+  for (std::uint32_t index = 0; index < size(); ++index) close_window(index);
+}
+
+void Sensors::open_window(std::uint32_t index, Instant seal) {
+  const SensorState& state = states_[index];
+  // A window knows nothing of where the sensor came from, of a clock that may yet jump, or of a gap
+  // that keeps the sensor from reporting.
+  if (context_.dataset->archive || !is_ready(index) || state.arrived_after > seal ||
+      !clocks_[index].steady() || (state.rising && stamper(index).has_gaps())) {
+    return;
+  }
+  hot_[index].window.open(stamper(index));
+  hot_[index].reports = state.rising;
+}
+
+// ---- The usual record ----
+
+Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags) {
+  ClockTracker& clock = clocks_[index];
+  const bool unlocked = (flags & flag::unlocked) != 0;
+  const Instant base = clock.observe(offer.time, offer.key.seq, ClockClaim(flags),
+                                     context_.clock - offer.waited, context_.limits);
+  Hot& hot = hot_[index];
+  const bool trusted = !unlocked && !clock.corrects() && clock.steady() && !hot.apart;
+  // A tracked sensor comes here for every record, and reading these back would stall on the stores.
+  if (trusted || hot.trusted) {
+    hot.spell = spell_of(index, offer.time);
+    hot.trusted = trusted;
+  }
+  if (!clock.steady()) close_window(index);
+  if (clock.corrects()) flags |= flag::corrected;
+  return base;
+}
+
+std::size_t Sensors::observe(std::uint32_t index, Frame frame) {
+  const SensorTime time = frame.front().time;
+  const std::size_t most = std::min<std::size_t>(frame.size(), size() - index);
+  const Hot* hot = &hot_[index];
+  const SensorId* ids = &ids_[index];
+  const std::uint32_t layout = hot->layout;
+  for (std::uint32_t nth = 0; nth < most; ++nth) {
+    __builtin_prefetch(hot + nth + sensors_ahead, 1);
+    const Hot& each = hot[nth];
+    if (ids[nth] != frame[nth].key.sensor || !each.trusted || each.layout != layout) return nth;
+    if (each.spell == spell_of(index + nth, time)) [[likely]]
+      continue;
+    std::uint32_t flags = frame[nth].flags;
+    observe_clock(index + nth, frame[nth], flags);
+  }
+  return most;
+}
+
+Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp) const {
+  if (context_.dataset->archive) return stamp;
+  const bool lifted = (offer.flags & flag::lifted) != 0;
+  offer.flags &= ~flag::lifted;
+  if (is_untimed(offer.flags)) return std::min(stamp, context_.clock);
+  if ((offer.flags & flag::leap_second) != 0) return end_of_leap_second(stamp);
+  const bool corrected = (offer.flags & flag::corrected) != 0;
+  if (corrected && !lifted) return stamp;
+  const ClockTracker& clock = clocks_[index];
+  const bool tracked =
+      clock.timing().clock == ClockKind::tracked || (offer.flags & flag::unlocked) != 0;
+  if (!corrected && !(tracked && clock.corrects())) return instant_of(offer.time);
+  offer.flags |= flag::corrected;
+  return std::clamp(clock.base_of(offer.time), beginning_of_time + 1ns, end_of_time - 1ns);
+}
+
+std::size_t Sensors::save(std::uint32_t index, Frame frame) {
+  const Key key = frame.front().key;
+  const Instant base = instant_of(frame.front().time);
+  Hot* hot = &hot_[index];
+  Instant* reported = &reported_[index];
+  least_reported_.reset();
+  for (std::size_t nth = 0; nth < frame.size(); ++nth) {
+    if (!hot[nth].window.save(key, base)) return nth;
+    if (hot[nth].reports) reported[nth] = base;
+  }
+  return frame.size();
+}
+
+// ---- Reports ----
+
+// One sensor that is no further than `anyway` makes the others irrelevant. The search for one
+// resumes where the last was found, so thousands of slow sensors cost a step or two.
+Instant Sensors::least_reported(Instant anyway) {
+  if (least_reported_) return *least_reported_;
+  Instant least = end_of_time;
+  for (std::size_t seen = 0; seen < reported_.size();) {
+    if (search_from_ >= reported_.size()) search_from_ = 0;
+    const std::size_t count = std::min(search_step, reported_.size() - search_from_);
+    least = std::min(least, least_of(std::span(reported_).subspan(search_from_, count)));
+    if (least <= anyway) return least_reported_.emplace(beginning_of_time);
+    search_from_ += count;
+    seen += count;
+  }
+  return least_reported_.emplace(least);
+}
+
+std::optional<std::uint32_t> Sensors::slowest() const {
+  if (reported_.empty()) return std::nullopt;
+  return std::ranges::min_element(reported_) - reported_.begin();
+}
+
+void Sensors::set_rising(std::uint32_t index, bool rising) {
+  if (std::exchange(states_[index].rising, rising) != rising) close_window(index);
+}
+
+void Sensors::check_rising(std::uint32_t index, const Key& key, Instant base) {
+  SensorState& sensor = states_[index];
+  if (base > reported_[index] || !sensor.rising || !fits(index, key, end_of_time)) return;
+  RARE_PATH("gateway: a rising sensor's times fell");
+  sensor.distrusted_at = context_.now.steady;
+  set_rising(index, false);
+  set_reported(index, beginning_of_time);
+  context_.log({.kind = Event::Kind::sensor_not_rising, .sensor = sensor.id});
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,218 @@
+// What the door remembers of one group's sensors, by index.
+//
+// Between one record of a sensor and its next, thousands of others pass through the processor's
+// cache. So what a record costs is the memory that it touches, and the usual one touches a `Hot`.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "gateway/door/sensor_state.h"
+#include "gateway/door/window.h"
+#include "gateway/records/draft.h"
+
+namespace freezeframe::gateway {
+
+// The clock is read before the sources, so a record may seem this much ahead and not be.
+constexpr Duration ahead_slack = 500us;
+
+struct alignas(32) Hot {
+  Window window;  // Open only while the sensor is ready, and none of its records waits.
+  Link latest;
+  std::uint32_t layout : 21 = 0;
+  std::uint32_t spell : 8 = 0;    // In which its clock was last observed.
+  std::uint32_t trusted : 1 = 0;  // Its times needed no correction then, and it is not `apart`.
+  std::uint32_t reports : 1 = 0;  // It is rising.
+  std::uint32_t apart : 1 = 0;    // It has had an untimed record, or is moving: see `Backlog`.
+};
+
+static_assert(sizeof(Hot) == 32);
+
+// A sensor on its way from one group to another.
+struct Migrant {
+  SensorState state;
+  Stamper stamper;
+  ClockTracker clock;
+  std::vector<Held> waiting;
+};
+
+class Sensors {
+ public:
+  explicit Sensors(Context& context) : context_(context) {}
+
+  // Gives its index, and whether it is new here. One that had gone starts afresh.
+  std::pair<std::uint32_t, bool> add(const Sensor& sensor, SensorState::Presence presence);
+  Migrant take_out(std::uint32_t index);
+  void put_in(std::uint32_t index, Migrant migrant);
+  void give_up(std::uint32_t index);
+  void retime(std::uint32_t index, const Timing& timing);
+  void shift_clocks(Duration by);
+
+  std::uint32_t size() const { return static_cast<std::uint32_t>(states_.size()); }
+  bool any_present() const { return present_ > 0; }
+  std::optional<std::uint32_t> find(SensorId id) const {
+    const auto entry = indexes_.find(raw(id));
+    return entry != indexes_.end() ? std::optional(entry->second) : std::nullopt;
+  }
+
+  // Nothing, unless its records belong in this group.
+  std::optional<std::uint32_t> find_here(SensorId id) const {
+    const std::optional<std::uint32_t> index = find(id);
+    return index && states_[*index].is_here() ? index : std::nullopt;
+  }
+
+  SensorState& operator[](std::uint32_t index) { return states_[index]; }
+  const SensorState& operator[](std::uint32_t index) const { return states_[index]; }
+  Hot& hot(std::uint32_t index) { return hot_[index]; }
+  ClockTracker& clock(std::uint32_t index) { return clocks_[index]; }
+  const ClockTracker& clock(std::uint32_t index) const { return clocks_[index]; }
+
+  // This closes the window, so that the stamper is up to date.
+  Stamper& stamper(std::uint32_t index) {
+    close_window(index);
+    return stampers_[index];
+  }
+
+  // ---- Keys. Those that are behind the count leave the window open ----
+
+  // False if the key may have a verdict already.
+  bool is_new(std::uint32_t index, const Key& key) const {
+    const SeenKeys& seen = stampers_[index].seen();
+    return hot_[index].window.has_passed(key) ? seen.is_skipped(key) : seen.surely_new(key);
+  }
+
+  // Whether another key of its session has been seen. A count may begin at any number.
+  bool has_begun(std::uint32_t index, const Key& key) const {
+    const std::optional<Key> greatest = stampers_[index].seen().greatest(key.sensor);
+    return greatest && greatest->session == key.session;
+  }
+
+  // Whether the key, were it new, could be given a stamp above the seal.
+  bool fits(std::uint32_t index, const Key& key, Instant seal) const;
+
+  // The key is about to be rejected.
+  void pass(std::uint32_t index, const Key& key);
+
+  // A key that cannot be looked up must not be denied, since another writer may have saved it.
+  void refuse(std::uint32_t index, const Offer& offer) const {
+    const bool first_attempt = is_automatic(offer.key) && is_new(index, offer.key);
+    context_.refuse(offer, first_attempt ? Verdict::invalid : Verdict::unknown,
+                    states_[index].denial);
+  }
+
+  // ---- Flow ----
+
+  // Whether the stream is open, and will take more batches.
+  void set_writable(bool writable);
+
+  // Whether the sensor's tail is loaded, in such a stream; and whether its records may be judged.
+  bool holds(std::uint32_t index) const {
+    return writable_ && states_[index].claim == SensorState::Claim::held;
+  }
+  bool is_ready(std::uint32_t index) const {
+    return holds(index) && states_[index].presence == SensorState::Presence::here;
+  }
+
+  void close_window(std::uint32_t index) { hot_[index].window.close(stampers_[index]); }
+  void open_window(std::uint32_t index, Instant seal);
+  void set_apart(std::uint32_t index) {
+    hot_[index].apart = true;
+    hot_[index].trusted = false;
+  }
+
+  // ---- The usual record ----
+
+  // Fetch what a record will need: first its `Hot`, and once that has come, its clock.
+  [[gnu::always_inline]] void prefetch_hot(std::uint32_t index) const {
+    __builtin_prefetch(hot_.data() + index, 1);
+    __builtin_prefetch(reported_.data() + index, 1);
+  }
+  [[gnu::always_inline]] void prefetch_clock(std::uint32_t index, SensorTime time) const {
+    if (is_watched_enough(index, time)) return;
+    for (std::size_t at = 0; at < sizeof(ClockTracker); at += 64) {
+      __builtin_prefetch(reinterpret_cast<const char*>(clocks_.data() + index) + at, 1);
+    }
+  }
+
+  // Notes an arrival and gives its base time. Adds to `flags` if that is corrected.
+  Instant observe(std::uint32_t index, const Offer& offer, std::uint32_t& flags) {
+    if (is_watched_enough(index, offer.time) && (flags & flag::unlocked) == 0) {
+      return instant_of(offer.time);
+    }
+    return observe_clock(index, offer, flags);
+  }
+
+  // Notes the arrival of as many of a frame, which starts with this sensor, as are of the next
+  // sensors here and need no correction. Gives their number.
+  std::size_t observe(std::uint32_t index, Frame frame);
+
+  // The base time of a record that was kept with this stamp: less any lift, and with any correction
+  // that has been inherited since.
+  Instant base_again(std::uint32_t index, Offer& offer, Instant stamp) const {
+    const bool stands = hot_[index].trusted && (offer.flags & flag::lifted) == 0;
+    return stands ? stamp : work_out_base(index, offer, stamp);
+  }
+
+  // True if the key is the next, and `base`, which is above the seal, can be its stamp as it is.
+  [[gnu::always_inline]] bool save(std::uint32_t index, const Key& key, Instant base) {
+    Hot& hot = hot_[index];
+    if (!hot.window.save(key, base)) return false;
+    if (hot.reports) set_reported(index, base);
+    return true;
+  }
+
+  // The same for as many of an observed frame as can be. Gives their number.
+  std::size_t save(std::uint32_t index, Frame frame);
+
+  // ---- Reports ----
+
+  // The base time up to which it has reported without a gap.
+  Instant reported(std::uint32_t index) const { return reported_[index]; }
+  void set_reported(std::uint32_t index, Instant through) {
+    reported_[index] = through;
+    least_reported_.reset();
+  }
+
+  // The least of those, or `beginning_of_time` if that is no further than `anyway`.
+  Instant least_reported(Instant anyway);
+  std::optional<std::uint32_t> slowest() const;
+  void set_rising(std::uint32_t index, bool rising);
+
+  // Takes a rising sensor's word no longer, if this new record goes back on what it has reported.
+  void check_rising(std::uint32_t index, const Key& key, Instant base);
+
+ private:
+  // A trusted clock is only watched, so one record in each spell of 34 ms is enough: it is all that
+  // a slow sensor gives. Spells are staggered, so that a frame's sensors do not all start one.
+  static std::uint8_t spell_of(std::uint32_t index, SensorTime time) {
+    return ((time.time_since_epoch().count() >> 20) + index / 16) >> 5;
+  }
+
+  // A straggler may be of the spell before.
+  bool is_watched_enough(std::uint32_t index, SensorTime time) const {
+    const Hot& hot = hot_[index];
+    return hot.trusted && static_cast<std::uint8_t>(hot.spell - spell_of(index, time)) <= 1;
+  }
+
+  Instant observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags);
+  Instant work_out_base(std::uint32_t index, Offer& offer, Instant stamp) const;
+
+  Context& context_;
+  std::vector<Hot> hot_;
+  std::vector<SensorId> ids_;
+  std::vector<Instant> reported_;
+  std::vector<ClockTracker> clocks_;
+  std::optional<Instant> least_reported_;
+  bool writable_ = false;
+  std::size_t search_from_ = 0;
+  std::size_t present_ = 0;
+  std::vector<Stamper> stampers_;
+  std::vector<SensorState> states_;
+  boost::unordered_flat_map<std::uint32_t, std::uint32_t> indexes_;  // By id.
+};
+
+// No instant names a leap second, so all of it is stamped at the midnight that ends it.
+inline Instant end_of_leap_second(Instant base) {
+  return std::chrono::round<std::chrono::minutes>(base);
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,64 @@
+// A sensor's count while it is plain: one session, in order, with no lifts. It stands in front of
+// the sensor's `Stamper`, which knows every rule but is spread over the heap, and gives the same
+// verdicts. The stamper catches up when the window is closed.
+#pragma once
+
+#include <utility>
+
+#include "gateway/live/stamper.h"
+
+namespace freezeframe::gateway {
+
+class Window {
+ public:
+  // It goes on from the greatest key that has a verdict, if that is of a count.
+  void open(const Stamper& stamper) {
+    const std::optional<Stamper::Tip> tip = stamper.tip();
+    if (!tip) return;
+    mode_ = tip->stamp ? Mode::saving : Mode::rejecting;
+    session_ = tip->key.session;
+    seq_ = tip->key.seq;
+    through_ = tip->stamp.value_or(Stamp{}).instant;
+  }
+
+  void close(Stamper& stamper) {
+    const Mode was = std::exchange(mode_, Mode::closed);
+    if (was == Mode::saving) stamper.save_through({{}, session_, seq_}, through_);
+    if (was == Mode::rejecting) stamper.pass_through({{}, session_, seq_});
+  }
+
+  // True if the key is the next, and `base`, which is above the seal, can be its stamp as it is.
+  bool save(const Key& key, Instant base) {
+    if (mode_ != Mode::saving || !is_next(key) || base <= through_) return false;
+    seq_ = key.seq;
+    through_ = base;
+    return true;
+  }
+
+  // True if the key is the next after one that was rejected too.
+  bool reject(const Key& key) {
+    if (mode_ != Mode::rejecting || !is_next(key)) return false;
+    seq_ = key.seq;
+    return true;
+  }
+
+  // Whether the count has got as far as this key, which the stamper may not know yet.
+  bool has_passed(const Key& key) const {
+    return mode_ != Mode::closed && key.session == session_ && key.seq <= seq_;
+  }
+  bool is_saving() const { return mode_ == Mode::saving; }
+
+ private:
+  enum class Mode : std::uint8_t { closed, saving, rejecting };
+
+  bool is_next(const Key& key) const {
+    return key.seq == seq_ + 1 && key.seq != 0 && key.session == session_;
+  }
+
+  std::uint64_t seq_ = 0;
+  Instant through_;
+  std::uint32_t session_ = 0;
+  Mode mode_ = Mode::closed;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,506 @@
+#include "gateway/group_writer.h"
+
+#include "base/check.h"
+#include "gateway/live/notes.h"
+#include "gateway/spool/spool.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using Claim = SensorState::Claim;
+using Presence = SensorState::Presence;
+
+// A script that has had nothing to write for this long lets go of its sensors.
+constexpr Duration script_idle_max = 1s;
+
+// A duplicate or an effect mostly trails a record by less than `lateness` and this. Acked drafts
+// are kept that long only where such have been seen, since fewer drafts stay in the processor's
+// cache.
+constexpr Duration duplicate_slack = 12ms;
+
+// Records that wait for causes cannot leave memory. Past this, more wait in the backlog, which can.
+constexpr std::size_t blocked_bytes_max = 8 << 20;
+
+// Of the backlog. Judging all of it in one turn would make the gateway seem silent.
+constexpr std::size_t replayed_per_turn = 4096;
+
+}  // namespace
+
+GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
+    : context_(context),
+      group_(context, group),
+      door_(group_),
+      live_(group_, door_, causes),
+      questions_(group_, causes),
+      sealer_(group_, questions_),
+      watch_(group_),
+      late_(group_, watch_),
+      standby_(group_, watch_),
+      active_at_(context.now.steady) {}
+
+// ---- Records ----
+
+std::size_t GroupWriter::take(std::uint32_t index, Frame frame) {
+  const Offer& first = frame.front();
+  if (!door_.is_usual(index, first) || (first.flags & flag::unlocked) != 0) return 0;
+  frame = frame.first(group_.sensors.observe(index, frame));
+  if (frame.empty()) return 0;
+  touched_ = true;
+  if (!flowing_) {
+    group_.backlog.keep(index, frame);
+    return frame.size();
+  }
+  for (std::size_t done = 0; done < frame.size(); ++done) {
+    done += live_.save_plain(index + done, frame.subspan(done));
+    cut_if_full();
+    if (done == frame.size()) break;
+    let_in(index + done, frame[done], instant_of(first.time), context_.arrival());
+  }
+  return frame.size();
+}
+
+void GroupWriter::take_unusual(std::uint32_t index, Offer offer) {
+  if (!door_.check_size(index, offer)) return;
+  const Instant base = door_.observe_unusual(index, offer);
+  take_slowly(index, offer, offer.flags, base);
+}
+
+void GroupWriter::take_slowly(std::uint32_t index, Offer offer, std::uint32_t flags, Instant base) {
+  offer.flags = flags;
+  base = std::clamp(base, beginning_of_time + 1ns, end_of_time - 1ns);
+  // A free-running clock knows nothing of a leap second, and counts straight through it.
+  if (context_.leap_midnight && (flags & flag::corrected) != 0 && base <= group_.drafts.seal()) {
+    offer.flags |= flag::leap_second;
+    base = *context_.leap_midnight;
+  }
+  // The records of a sensor that is leaving must all be at hand when it goes.
+  if (flowing_ ||
+      (group_.sensors.hot(index).apart && group_.sensors[index].presence == Presence::leaving)) {
+    let_in(index, offer, base, context_.arrival());
+  } else {
+    group_.backlog.keep(index, offer, base);
+  }
+}
+
+void GroupWriter::let_in(std::uint32_t index, const Offer& offer, Instant base,
+                         const Arrival& arrival) {
+  if (!door_.turn_away(index, offer, base, arrival)) live_.admit(index, offer, base, arrival);
+  cut_if_full();
+}
+
+void GroupWriter::cut() {
+  sealer_.cut(group_.drafts.seal());
+  flowing_ = flowing_ && !group_.drafts.is_saturated();
+}
+
+// Reading on may be what brings the cause for which everything waits.
+bool GroupWriter::may_judge() const {
+  return group_.stream.is_open() && loaded_ && !group_.drafts.is_saturated() &&
+         (live_.bytes_blocked() < blocked_bytes_max || questions_.want_input());
+}
+
+Uptime GroupWriter::judge(bool cause_news) {
+  if (!group_.stream.is_open() && !group_.claims.stopped()) {
+    put_waiting_back();
+    return live_.on_turn();
+  }
+  if (!loaded_ && group_.stream.is_open() && group_.claims.has_loaded()) on_loaded();
+  bool more = replay();
+  more = live_.release(cause_news) || more;
+  cut_if_full();
+  const Uptime due = live_.on_turn();
+  flowing_ = may_judge() && group_.backlog.empty();
+  return more ? context_.now.steady : due;
+}
+
+// The seal follows, since it goes by the first parcel that is left.
+bool GroupWriter::replay() {
+  Sensors& sensors = group_.sensors;
+  // What a gateway that has stopped has in its spool is left for its next run.
+  const bool refusing = group_.claims.stopped() && context_.spool == nullptr;
+  for (std::size_t done = 0; (may_judge() || refusing) && group_.backlog.fetch();) {
+    if (done >= replayed_per_turn) return true;
+    Parcel parcel = group_.backlog.pop_front();
+    parcel.records->for_each([&](Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
+      const std::optional<std::uint32_t> index = sensors.find_here(offer.key.sensor);
+      if (!index) return context_.reroute(Held(offer, stamp, parcel.arrival));
+      if (!door_.check_size(*index, offer)) return;
+      const Instant base = sensors.base_again(*index, offer, stamp);
+      if ((offer.flags & (flag::untimed | flag::leap_second)) != 0 ||
+          !live_.save_if_plain(*index, offer, offer.flags, base)) {
+        return let_in(*index, offer, base, parcel.arrival);
+      }
+      group_.drafts.open().include(parcel.arrival);
+      cut_if_full();
+    });
+    done += parcel.count + 1;
+    context_.give_back(std::move(parcel.records));
+    if (group_.backlog.empty()) group_.drafts.open().hurry();
+  }
+  return false;
+}
+
+// Only an open stream has a seal for them to hold.
+void GroupWriter::put_waiting_back() {
+  if (!group_.waiting.empty()) group_.backlog.put_back(group_.waiting.take_all());
+}
+
+std::size_t GroupWriter::drain_late() {
+  const bool settled = group_.stream.is_open() ? loaded_ : group_.stream.standing_by();
+  return (group_.claims.stopped() ? context_.spool == nullptr : settled) ? late_.step() : 0;
+}
+
+void GroupWriter::spool(Uptime arrived_by) {
+  group_.drafts.spool(group_.id, arrived_by);
+  std::vector<const Held*> old;
+  for (const Waiting::Line& line : group_.waiting.lines()) {
+    for (const Held& held : line.records()) {
+      if (held.arrival.unspooled <= arrived_by) old.push_back(&held);
+    }
+  }
+  const auto write = [&](const Parcel& parcel) {
+    return context_.spool->write(group_.id, parcel, *parcel.records).has_value();
+  };
+  if (!old.empty() && std::ranges::all_of(pack(context_, group_.sensors, old), write)) {
+    for (Waiting::Line& line : group_.waiting.lines()) {
+      for (Held& held : line.records()) {
+        if (held.arrival.unspooled <= arrived_by) held.arrival.unspooled = never;
+      }
+    }
+  }
+  group_.backlog.spool(arrived_by);
+  group_.side.drafts().spool(group_.id, arrived_by);
+  late_.spool(arrived_by);
+}
+
+void GroupWriter::shed(std::size_t bytes) {
+  late_.shed(bytes);
+  if (group_.stream.standing_by()) group_.backlog.shed(bytes);
+}
+
+// ---- Streams ----
+
+bool GroupWriter::is_quiet() const {
+  return group_.waiting.empty() && group_.backlog.empty() && late_.empty() &&
+         noted_moves_.empty() && group_.drafts.oldest() == never &&
+         group_.side.drafts().oldest() == never;
+}
+
+bool GroupWriter::wants_stream() const {
+  if (group_.claims.stopped() || group_.stream.fatal()) return false;
+  if (context_.spool != nullptr && context_.spool->closed()) return false;
+  if (!is_quiet()) return true;
+  if (finishing_ || !group_.sensors.any_present()) return false;
+  return !context_.is_script() || context_.now.steady < active_at_ + script_idle_max;
+}
+
+void GroupWriter::start_stream() {
+  group_.stream.start(group_.claims.to_open_with(), standby_.patience(), group_.side.nonce());
+  group_.claims.on_news();
+}
+
+// A script's late records are few, or are all that it has, so it needs no side stream.
+void GroupWriter::start_or_end_streams() {
+  MainStream& stream = group_.stream;
+  if (std::exchange(touched_, false) || group_.drafts.open().urgent()) wake();
+  if (wants_stream()) {
+    if (!context_.is_script() && !group_.archive) group_.side.start(stream.replicas());
+    const bool may_start = context_.now.steady >= stream.may_start_at();
+    if (stream.writer() == nullptr ? may_start : stream.asks_the_wrong_nodes()) start_stream();
+    return;
+  }
+  group_.side.finish();
+  if (stream.writer() == nullptr || stream.closing()) return;
+  // An Open may still take effect, and only its stream can be closed cleanly. A standby's cannot.
+  if (stream.opened()) {
+    if (!group_.drafts.open().empty()) cut();
+    stream.finish();
+    group_.sensors.set_writable(false);
+    flowing_ = false;
+  } else if (stream.standing_by() || stream.fatal() || group_.claims.stopped()) {
+    stream.abandon();
+  } else if (stream.asks_the_wrong_nodes()) {
+    start_stream();
+  }
+}
+
+void GroupWriter::on_message(NodeId from, const GroupMessage& message) {
+  using State = StreamWriter::State;
+  if (auto undelivered = group_.side.on_message(from, message)) {
+    late_.restart();
+    live_.restart();
+    group_.late.push_front(std::move(*undelivered));
+  }
+  MainStream& stream = group_.stream;
+  const StreamWriter* writer = stream.writer();
+  if (writer == nullptr) return;
+  const MainStream::News news = stream.on_message(from, message);
+  if (news.config) group_.claims.on_news();
+  if (news.opened) on_opened(*writer);
+  if (stream.opened()) take_acks();
+  if (writer->state() == State::closed) {
+    on_closed();
+  } else if (writer->state() == State::refused) {
+    stream.on_refused(!stream.standing_by() && group_.claims.tend_rivals(*writer));
+  } else if (stream.standing_by() && !stream.fatal() && !group_.claims.stopped() &&
+             standby_.begin()) {
+    context_.log({Event::Kind::standing_by, group_.id});
+  }
+}
+
+void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& message) {
+  live_.on_message(group, message);
+  late_.on_message(group, message);
+  if (group != group_.id) return;
+  if (const auto* tails = std::get_if<Tails>(&message)) on_tails(*tails);
+  if (const auto* ask = std::get_if<AskWriter>(&message)) questions_.add(from, *ask);
+  if (const auto* frontier = std::get_if<Frontier>(&message)) {
+    watch_.on_frontier(*frontier);
+    if (group_.stream.standing_by()) standby_.on_frontier();
+  }
+}
+
+void GroupWriter::on_opened(const StreamWriter& writer) {
+  put_waiting_back();
+  acked_seal_ = writer.sent().seal;
+  group_.drafts.restart(acked_seal_);
+  group_.sensors.set_writable(true);
+  group_.claims.on_opened();
+  sealer_.on_opened();
+  late_.restart();
+  if (context_.spool != nullptr && !context_.setup.options.standby) {
+    for (const Stream& former : writer.config()->streams) {
+      if (former.slot == context_.slot && former.closed && former.cut.count > 0 &&
+          acked_batches_ == 0) {
+        context_.spool->narrow_lost_span(former.cut.seal);
+      }
+    }
+  }
+  ++context_.counts.streams_opened;
+  context_.log({Event::Kind::stream_opened, group_.id});
+}
+
+// The floor decides: what is above it is on time, and the rest drains behind the present.
+void GroupWriter::on_loaded() {
+  loaded_ = true;
+  standby_.end();
+  for (Parcel& parcel : group_.backlog.take_beneath(group_.drafts.seal())) {
+    RARE_PATH("gateway: a backlog is beneath the floor");
+    group_.late.push_back(std::move(parcel));
+  }
+}
+
+// G3. What was acked has been taken by now.
+void GroupWriter::on_closed() {
+  if (!group_.stream.closing()) context_.log({Event::Kind::stream_closed, group_.id});
+  flowing_ = loaded_ = false;
+  put_waiting_back();
+  group_.backlog.push_front(group_.drafts.take_back_unacked());
+  group_.stream.on_closed();
+  group_.sensors.set_writable(false);
+  group_.claims.on_closed();
+  noted_moves_.clear();
+  live_.restart();
+  late_.restart();
+  questions_.on_closed();
+  sealer_.on_closed();
+}
+
+void GroupWriter::take_acks() {
+  while (const std::optional<Batch> batch = group_.stream.writer()->take_acked()) {
+    acked_seal_ = batch->seal;
+    ++acked_batches_;
+    Draft& draft = group_.drafts.ack();
+    draft.report(group_.id);
+    std::erase_if(noted_moves_, [&](const NotedMove& noted) {
+      if (noted.batch == draft.number()) departures_.push_back(noted.departure);
+      return noted.batch == draft.number();
+    });
+    const Duration kept = group_.stream.lateness() + duplicate_slack;
+    const bool keeps = door_.sees_repeats() || questions_.are_frequent();
+    group_.drafts.forget_acked(keeps ? draft.sent_at() - kept : never);
+  }
+}
+
+Uptime GroupWriter::on_turn(bool any_guarded) {
+  Uptime next = questions_.review();
+  if (questions_.want_input() && may_judge() && group_.backlog.fetch()) next = context_.now.steady;
+  start_or_end_streams();
+  next = std::min(next, group_.side.on_turn());
+  MainStream& stream = group_.stream;
+  StreamWriter* writer = stream.writer();
+  if (writer == nullptr) {
+    return context_.now.steady < stream.may_start_at() ? std::min(next, stream.may_start_at())
+                                                       : next;
+  }
+  if (!stream.closing()) next = std::min(next, tend_claims());
+  if (stream.standing_by()) writer->take_over_after(standby_.patience());
+  if (stream.standing_by() || (!late_.empty() && group_.side.is_open())) {
+    next = std::min(next, watch_.ask(any_guarded && stream.standing_by()));
+  }
+  if (stream.is_open() || stream.standing_by()) next = std::min(next, late_.on_turn());
+  if (stream.is_open()) {
+    const bool prompt = finishing_ || !noted_moves_.empty() || live_.looks_up();
+    next = std::min(next, sealer_.cut_if_due(prompt));
+    if (context_.is_script()) {
+      next = std::min(next, std::max(active_at_, context_.now.steady) + script_idle_max);
+    }
+  }
+  return std::min(next, writer->on_turn(context_.now));
+}
+
+void GroupWriter::stop(const std::string& why) {
+  if (group_.claims.stopped()) return;
+  group_.claims.stop(why);
+  live_.restart();
+  late_.restart();
+}
+
+// ---- Taking sensors on ----
+
+std::uint32_t GroupWriter::add(const Sensor& sensor, Presence presence) {
+  const auto [index, is_new] = group_.sensors.add(sensor, presence);
+  if (!is_new) return index;
+  watch_.doubt_after(beginning_of_time);
+  if (presence == Presence::here) standby_.on_adopted();
+  wake();
+  group_.claims.want(index);
+  return index;
+}
+
+Uptime GroupWriter::tend_claims() {
+  MainStream& stream = group_.stream;
+  Claims& claims = group_.claims;
+  if (claims.take_due()) {
+    // The same nonce makes it the same request, less the sensors with a rival.
+    if (!stream.standing_by() && claims.tend_rivals(*stream.writer()) && !stream.opened())
+      start_stream();
+    claims.ask(*stream.writer(), stream.standing_by());
+  }
+  return claims.on_turn(*stream.writer());
+}
+
+void GroupWriter::on_tails(const Tails& tails) {
+  const Claims::Loading* loading = group_.claims.loading();
+  if (loading == nullptr || tails.request != loading->ask.request) return;
+  Sensors& sensors = group_.sensors;
+  for (const std::uint32_t index : loading->indexes) {
+    if (sensors[index].claim == Claim::loading) sensors.stamper(index) = {};
+  }
+  if (!inherit_recent(sensors, tails)) return;
+  for (const std::uint32_t index : loading->indexes) {
+    const SensorId id = sensors[index].id;
+    const auto tail = std::ranges::lower_bound(tails.tails, id, {}, &SensorTail::sensor);
+    load(index, tail != tails.tails.end() && tail->sensor == id ? &*tail : nullptr);
+  }
+  group_.claims.end_loading();
+}
+
+void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
+  SensorState& sensor = group_.sensors[index];
+  // A note from before the sensor last arrived is of a move that it has come back from.
+  if (tail != nullptr && tail->move && tail->move->after > sensor.arrived_after &&
+      sensor.presence == Presence::here) {
+    RARE_PATH("gateway: a move is followed");
+    inherit_move(group_.sensors, index, *tail);
+    sensor.claim = Claim::wanted;
+    departures_.push_back({index, *tail->move});
+  } else if (sensor.claim == Claim::loading) {
+    inherit(group_.sensors, index, tail);
+    group_.claims.settle(index);
+    if (group_.waiting.line_of(index) == nullptr) {
+      group_.sensors.open_window(index, group_.drafts.seal());
+    }
+  }
+}
+
+// ---- Moves ----
+
+void GroupWriter::expect_after(std::uint32_t index, Instant after) {
+  group_.sensors.set_reported(index, after);
+  group_.drafts.open().hurry();
+}
+
+void GroupWriter::note_move(std::uint32_t index, SensorNote::Move move) {
+  Sensors& sensors = group_.sensors;
+  CHECK(sensors.holds(index) && move.after >= group_.drafts.seal(),
+        "a move must be noted above the seal");
+  // Notes from an earlier release list no groups.
+  include(sensors[index].former_groups, context_.groups_of(sensors[index].id));
+  sealer_.write_note(index, move);
+  sensors[index].presence = Presence::leaving;
+  sensors.close_window(index);
+  sensors.set_apart(index);
+  noted_moves_.push_back({{index, move}, group_.drafts.open().number()});
+  group_.drafts.open().hurry();
+}
+
+Migrant GroupWriter::release(const Departure& departure) {
+  const std::uint32_t index = departure.index;
+  live_.restart();
+  Migrant migrant = group_.sensors.take_out(index);
+  migrant.waiting = group_.waiting.take(index);
+  give_up(index);
+  group_.sensors[index].gone_to = departure.move.group;
+  SensorState& sensor = migrant.state;
+  sensor.moved_away = false;
+  sensor.arrived_after = departure.move.after;
+  include(sensor.former_groups, {group_.id});
+  sensor.carried = migrant.stamper.tail(sensor.id);
+  return migrant;
+}
+
+void GroupWriter::give_up(std::uint32_t index) {
+  group_.sensors.give_up(index);
+  group_.claims.withdraw(index);
+}
+
+// The sensor keeps its stamper, gaps and all, only if it came straight from its writer.
+void GroupWriter::receive(std::uint32_t index, Migrant migrant) {
+  Sensors& sensors = group_.sensors;
+  const bool seamless = migrant.state.claim == Claim::held && sensors.holds(index);
+  if (seamless) migrant.stamper.inherit(sensors.stamper(index).tail(migrant.state.id));
+  migrant.state.presence = Presence::here;
+  migrant.state.unsure_until = context_.now.steady;
+  watch_.doubt_after(migrant.state.arrived_after);
+  for (Held& held : migrant.waiting) take(index, std::move(held));
+  sensors.put_in(index, std::move(migrant));
+  if (seamless) return;
+  group_.claims.withdraw(index);
+  group_.claims.want(index);
+}
+
+// ---- State ----
+
+Uptime GroupWriter::made_after(const Row& row) const {
+  if (!stream().opened()) return long_ago;
+  const auto entry =
+      std::ranges::find(row.entries, stream().writer()->stream(), &Row::Entry::stream);
+  if (entry == row.entries.end()) return long_ago;
+  return group_.drafts.sent_at(entry->held).value_or(stream().asked_at());
+}
+
+GroupWriter::Memory& GroupWriter::Memory::operator+=(const Memory& other) {
+  live += other.live;
+  late += other.late;
+  standby += other.standby;
+  behind_gaps += other.behind_gaps;
+  return *this;
+}
+
+GroupWriter::Memory GroupWriter::memory() const {
+  Memory memory{.late = late_.bytes() + group_.side.drafts().unacked_bytes(),
+                .behind_gaps = std::min(live_.bytes_behind_gaps(), group_.waiting.bytes())};
+  memory.live = group_.drafts.unacked_bytes() + group_.waiting.bytes() - memory.behind_gaps +
+                (stream().writer() != nullptr ? stream().writer()->unacked_bytes() : 0);
+  (!group_.backlog.empty() && stream().standing_by() ? memory.standby : memory.live) +=
+      group_.backlog.bytes();
+  return memory;
+}
+
+Uptime GroupWriter::oldest_pending() const {
+  return std::min({group_.drafts.oldest(), group_.waiting.oldest(), group_.backlog.oldest(),
+                   late_.oldest(), group_.side.drafts().oldest()});
+}
+
+}  // namespace freezeframe::gateway

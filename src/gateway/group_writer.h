@@ -1,0 +1,176 @@
+// A gateway's way into one group. It passes each record through the parts, in this order:
+//
+//   door/     Backlog   keeps it while it cannot be judged
+//             Door      lets it in, or turns it away
+//   live/     LiveLane  stamps it, once its causes are delivered
+//             Sealer    sends it, and works out the seal
+//   late/     LateLane  looks up and logs what was turned away
+//   standby/  Standby   turns away what the frontier passes while the other of a pair writes
+//
+// It also opens and closes the streams, and moves sensors in and out.
+#pragma once
+
+#include "gateway/late/late_lane.h"
+#include "gateway/live/live_lane.h"
+#include "gateway/live/sealer.h"
+#include "gateway/standby/standby.h"
+
+namespace freezeframe::gateway {
+
+class GroupWriter {
+ public:
+  // A sensor whose records go on in another group.
+  struct Departure {
+    std::uint32_t index = 0;
+    SensorNote::Move move;
+  };
+
+  // Of records with no verdict, in memory.
+  struct Memory {
+    std::size_t live = 0;  // The sources are held back if this is too much.
+    std::size_t late = 0;
+    std::size_t standby = 0;
+    std::size_t behind_gaps = 0;  // Only more input frees this.
+
+    Memory& operator+=(const Memory& other);
+  };
+
+  GroupWriter(Context& context, Causes& causes, GroupId group);
+
+  // ---- Records ----
+
+  // The hot path. `time` must be within the span of instants.
+  [[gnu::always_inline]] void take(std::uint32_t index, const Offer& offer) {
+    touched_ = true;
+    if (!door_.is_usual(index, offer)) [[unlikely]]
+      return take_unusual(index, offer);
+    std::uint32_t flags = offer.flags;
+    const Instant base = group_.sensors.observe(index, offer, flags);
+    if (!flowing_ || !live_.save_if_plain(index, offer, flags, base)) {
+      return take_slowly(index, offer, flags, base);
+    }
+    cut_if_full();
+  }
+
+  // Takes as many of a frame as it can at once, perhaps none, and gives their number.
+  std::size_t take(std::uint32_t index, Frame frame);
+
+  // Records that were kept elsewhere: for the group that their sensor has left, or in the spool.
+  void take(std::uint32_t index, Held held) { group_.waiting.push(index, std::move(held)); }
+  void take(std::vector<Parcel> parcels) { group_.backlog.push_front(std::move(parcels)); }
+
+  // ---- Events ----
+
+  void on_message(NodeId from, const GroupMessage& message);
+  void on_message(NodeId from, GroupId group, const KeyMessage& message);
+
+  // A turn has these three steps. The first judges what no longer has to wait. The second gives how
+  // much work it did, and may be left out.
+  Uptime judge(bool cause_news);
+  std::size_t drain_late();
+  Uptime on_turn(bool any_guarded);
+
+  // What waits must be judged afresh, as when the clock has been moved.
+  void reconsider() { live_.restart(); }
+
+  // Opens a stream even with nothing to send; or closes it for good once all is acked.
+  void wake() { active_at_ = context_.now.steady; }
+  void finish() { finishing_ = true; }
+
+  // Refuses all that has no verdict, and whatever comes later.
+  void stop(const std::string& why);
+
+  void spool(Uptime arrived_by);
+  void shed(std::size_t bytes);
+
+  // ---- Sensors, and their moves ----
+
+  std::uint32_t add(const Sensor& sensor, SensorState::Presence presence);
+  Sensors& sensors() { return group_.sensors; }
+  const Sensors& sensors() const { return group_.sensors; }
+
+  // Writes the pointer, and keeps the sensor's records from now on. It departs once that is acked.
+  void note_move(std::uint32_t index, SensorNote::Move move);
+  std::vector<Departure> take_departures() { return std::exchange(departures_, {}); }
+  Migrant release(const Departure& departure);
+  void pass_on_departed() { group_.backlog.pass_on_departed(); }
+  void receive(std::uint32_t index, Migrant migrant);
+  void give_up(std::uint32_t index);
+
+  // The sensor, which is expected, will have no record here at or before `after`.
+  void expect_after(std::uint32_t index, Instant after);
+
+  // ---- State ----
+
+  GroupId group() const { return group_.id; }
+  const MainStream& stream() const { return group_.stream; }
+  const Drafts& drafts() const { return group_.drafts; }
+  Sealer& sealer() { return sealer_; }
+  const Sealer& sealer() const { return sealer_; }
+  const Standby& standby() const { return standby_; }
+  Instant acked_seal() const { return acked_seal_; }
+
+  // The row was made no earlier than this.
+  Uptime made_after(const Row& row) const;
+  bool writing() const { return stream().is_open() && group_.claims.unsettled().empty(); }
+  bool closed() const { return stream().writer() == nullptr && group_.side.closed(); }
+  bool wants_input() const { return questions_.want_input() && group_.backlog.empty(); }
+  bool has_late() const { return !late_.empty(); }
+  std::uint64_t late_count() const { return late_.count(); }
+  Memory memory() const;
+  Uptime oldest_pending() const;
+  Uptime oldest_waiting() const { return group_.waiting.oldest(); }
+
+ private:
+  struct NotedMove {
+    Departure departure;
+    std::uint64_t batch = 0;
+  };
+
+  void take_unusual(std::uint32_t index, Offer offer);
+  void take_slowly(std::uint32_t index, Offer offer, std::uint32_t flags, Instant base);
+  void let_in(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
+  void cut_if_full() {
+    if (group_.drafts.open().full()) [[unlikely]]
+      cut();
+  }
+  void cut();
+  bool may_judge() const;
+  bool replay();
+  void put_waiting_back();
+
+  bool is_quiet() const;
+  bool wants_stream() const;
+  void start_stream();
+  void start_or_end_streams();
+  void on_opened(const StreamWriter& writer);
+  void on_loaded();
+  void on_closed();
+  void take_acks();
+  Uptime tend_claims();
+  void on_tails(const Tails& tails);
+  void load(std::uint32_t index, const SensorTail* tail);
+
+  Context& context_;
+  bool touched_ = false;  // A record was offered in this turn.
+  bool flowing_ = false;  // Records are judged as they come, and do not wait in the backlog.
+  bool loaded_ = false;   // The open stream has the tails of the sensors that it began with.
+
+  GroupState group_;
+  Door door_;
+  LiveLane live_;
+  Questions questions_;
+  Sealer sealer_;
+  FrontierWatch watch_;
+  LateLane late_;
+  Standby standby_;
+
+  std::vector<NotedMove> noted_moves_;
+  std::vector<Departure> departures_;
+  Instant acked_seal_ = beginning_of_time;
+  std::uint64_t acked_batches_ = 0;
+  Uptime active_at_;
+  bool finishing_ = false;
+};
+
+}  // namespace freezeframe::gateway

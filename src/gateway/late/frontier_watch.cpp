@@ -1,0 +1,39 @@
+#include "gateway/late/frontier_watch.h"
+
+namespace freezeframe::gateway {
+
+// All of a gateway's groups are asked in one turn.
+Uptime FrontierWatch::ask(bool urgently) {
+  const Duration step = urgently ? period / 10 : period;
+  const StreamWriter* writer = group_.stream.writer();
+  if (writer == nullptr || writer->replicas().empty()) return never;
+  if (context_.now.steady >= next_multiple(asked_at_, step)) {
+    asked_at_ = context_.now.steady;
+    const Nodes& replicas = writer->replicas();
+    context_.network.send(peer_of(replicas[asks_++ % replicas.size()]),
+                          {group_.id, KeyMessage{AskFrontier{frontier_}}});
+  }
+  return next_multiple(asked_at_, step);
+}
+
+void FrontierWatch::on_frontier(const Frontier& answer) {
+  if (answer.since > frontier_) return;
+  Instant frontier = answer.frontier;
+  for (const MovedSensor& move : answer.moves) {
+    const std::optional<std::uint32_t> index = group_.sensors.find(move.sensor);
+    if (!index) continue;
+    SensorState& sensor = group_.sensors[*index];
+    // A sensor's own writer reads its moves with its tail.
+    if (sensor.presence != SensorState::Presence::here || move.after <= sensor.arrived_after ||
+        (group_.stream.opened() && (sensor.rival || group_.sensors.holds(*index)))) {
+      continue;
+    }
+    frontier = std::min(frontier, move.after);
+    sensor.moved_away = true;
+    group_.claims.on_news();
+  }
+  frontier_ = std::max(frontier_, frontier);
+  heard_at_ = context_.now.steady;
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,37 @@
+// How far a group is final. No writer, present or to come, can save a record at or beneath that,
+// which a seal of this gateway's own does not show: a successor's floor may be lower.
+#pragma once
+
+#include "gateway/group_state.h"
+
+namespace freezeframe::gateway {
+
+class FrontierWatch {
+ public:
+  explicit FrontierWatch(GroupState& group) : context_(group.context), group_(group) {}
+
+  // No further than a move that is yet to be followed, since it says nothing of a sensor's records
+  // past its move.
+  Instant frontier() const { return frontier_; }
+  bool is_fresh() const { return context_.now.steady < heard_at_ + 2 * period; }
+
+  // Call it in each turn in which the frontier is wanted; `urgently` if a seal waits for it.
+  Uptime ask(bool urgently);
+  void on_frontier(const Frontier& answer);
+
+  // A sensor has come, whose moves are known only up to here.
+  void doubt_after(Instant instant) { frontier_ = std::min(frontier_, instant); }
+
+ private:
+  // A standby holds this much more than it must, which costs less than waking the replicas.
+  static constexpr Duration period = 10ms;
+
+  Context& context_;
+  GroupState& group_;
+  Instant frontier_ = beginning_of_time;
+  Uptime asked_at_ = long_ago;
+  Uptime heard_at_ = long_ago;
+  std::size_t asks_ = 0;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,282 @@
+#include "gateway/late/late_lane.h"
+
+#include "base/check.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// For one look-up. An answer with verdicts holds the records, and must fit a message.
+constexpr std::size_t verdicts_bytes_max = 4 * Parcel::bytes_max;
+constexpr std::size_t keys_bytes_max = 16 * Parcel::bytes_max;
+
+// One that is not full follows the last by this long, unless a script waits for it.
+constexpr Duration small_lookup_every = 20ms;
+
+// In this time the other of a pair has logged what reached it late.
+constexpr Duration retry_after = 100ms;
+
+// A standby asks about a sensor's keys as one run, across gaps of up to this many.
+constexpr std::uint64_t run_gap_max = 16;
+
+constexpr std::uint32_t own_base = flag::corrected | flag::unlocked | flag::untimed;
+
+KeyRuns joined(KeyRuns runs) {
+  std::ranges::sort(runs, {}, &KeyRun::first);
+  KeyRuns apart;
+  for (const KeyRun& run : runs) {
+    if (apart.empty() || run.first > apart.back().last()) {
+      apart.push_back(run);
+    } else if (run.last() > apart.back().last()) {
+      apart.back().count = run.last().seq - apart.back().first.seq + 1;
+    }
+  }
+  return apart;
+}
+
+// False if the key is too far from the run.
+bool stretch(KeyRun& run, const Key& key) {
+  const std::uint64_t first = std::min(run.first.seq, key.seq);
+  const std::uint64_t width = std::max(run.last().seq, key.seq) - first;
+  if (key.session != run.first.session || width >= run.count + run_gap_max) return false;
+  run.first.seq = first;
+  run.count = width + 1;
+  return true;
+}
+
+}  // namespace
+
+LateLane::LateLane(GroupState& group, const FrontierWatch& watch)
+    : context_(group.context),
+      group_(group),
+      watch_(watch),
+      doubtful_(context_, group.id),
+      deferred_(context_, group.id),
+      lookup_(group) {}
+
+void LateLane::restart() {
+  lookup_.end();
+  group_.late.push_front(doubtful_.take_all());
+  retry_at_ = long_ago;
+}
+
+// ---- Steps ----
+
+// With no side stream, as for a script or on nodes of the last release, the live batches take them.
+bool LateLane::has_room() const {
+  if (group_.side.is_open()) return group_.side.has_room();
+  return !group_.drafts.is_saturated() && group_.drafts.open().unsaved_bytes() < Parcel::bytes_max;
+}
+
+bool LateLane::may_sort() {
+  if (group_.late.empty() || doubtful_.bytes() >= keys_bytes_max) return false;
+  const bool in_doubt = group_.side.is_open() && !watch_.is_fresh() &&
+                        context_.greatest_base_of(group_.late.front()) > watch_.frontier();
+  return (!in_doubt || group_.claims.stopped()) && group_.late.fetch();
+}
+
+std::size_t LateLane::step() {
+  const bool can_log = group_.side.is_open() || !group_.stream.standing_by();
+  if (!deferred_.empty() && context_.now.steady >= retry_at_ && can_log) {
+    for (Parcel& parcel : deferred_.take_all()) group_.late.push_back(std::move(parcel));
+  }
+  if (!has_room() && !group_.claims.stopped()) return 0;
+  if (!lookup_.answered()) return may_sort() ? sort(group_.late.pop_front()) + 1 : 0;
+  const std::size_t count = resolve(doubtful_.pop_front());
+  if (--asked_ == 0) lookup_.end();
+  return count + 1;
+}
+
+template <class Take>
+std::size_t LateLane::unpack(Parcel parcel, Take take) {
+  Sensors& sensors = group_.sensors;
+  parcel.records->for_each([&](Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
+    const std::optional<std::uint32_t> index = sensors.find_here(offer.key.sensor);
+    if (!index) return context_.reroute(Held(offer, stamp, parcel.arrival));
+    take(Item{*index, offer, sensors.base_again(*index, offer, stamp), parcel.arrival});
+  });
+  context_.give_back(std::move(parcel.records));
+  return parcel.count;
+}
+
+// The door's memory is as good as a look-up for a key that it knows to be new.
+std::size_t LateLane::sort(Parcel parcel) {
+  if (group_.stream.standing_by() && !group_.claims.stopped()) {
+    // What has waited this long is a backlog of its own, of which the writer may have had none.
+    const bool old = parcel.arrival.latest + context_.grace() < context_.now.steady;
+    parcel.arrival.origin =
+        std::max(parcel.arrival.origin, old ? Origin::lacking : Origin::overheard);
+    if (parcel.count > 0) doubtful_.push_back(std::move(parcel));
+    return 0;
+  }
+  Sensors& sensors = group_.sensors;
+  return unpack(std::move(parcel), [&](const Item& item) {
+    const bool ready = sensors.is_ready(item.index);
+    const bool denied = !ready && group_.claims.is_denied(item.index);
+    if (denied &&
+        (item.arrival.origin == Origin::own || group_.claims.stopped() || !group_.side.is_open())) {
+      sensors.refuse(item.index, item.offer);
+    } else if (!ready && !denied) {
+      defer(item);
+    } else if (ready && sensors.is_new(item.index, item.offer.key)) {
+      place(item, Held::Search::none, watch_.frontier());
+    } else {
+      doubtful_.add(item.offer, item.base, sensors.hot(item.index).layout, item.arrival);
+    }
+  });
+}
+
+std::size_t LateLane::resolve(Parcel parcel) {
+  const Origin origin = parcel.arrival.origin;
+  if (lookup_.found_all()) {
+    context_.answered += parcel.count;
+    context_.give_back(std::move(parcel.records));
+    return 0;
+  }
+  const std::size_t count = unpack(std::move(parcel), [&](const Item& item) {
+    const Key& key = item.offer.key;
+    if (lookup_.settle(item.offer, group_.sensors.hot(item.index).layout, origin)) return;
+    // A short search proves nothing, and the live lane may be about to judge another copy.
+    if (origin == Origin::overheard || group_.waiting.has(item.index, key) ||
+        group_.sensors[item.index].unsure_until >= lookup_.asked_at() ||
+        (origin == Origin::own && !placed_.insert(key).second)) {
+      return defer(item);
+    }
+    place(item, Held::Search::found_nothing, lookup_.scope().frontier);
+  });
+  lookup_.report();
+  return count;
+}
+
+// The key has no verdict in any batch up to `frontier`.
+void LateLane::place(const Item& item, Held::Search search, Instant frontier) {
+  const bool ready = group_.sensors.is_ready(item.index);
+  if (ready && !group_.is_late(item.index, item.offer.flags, item.base)) {
+    RARE_PATH("gateway: a record rejoins the live lane");
+    Held held(item.offer, item.base, item.arrival);
+    held.search = search;
+    group_.drafts.open().hurry();
+    group_.waiting.push(item.index, std::move(held));
+  } else if (!ready &&
+             item.base > std::max(frontier, context_.clock) + context_.dataset->max_skew) {
+    context_.refuse(item.offer, Verdict::unknown,
+                    "its time is far ahead, and only the sensor's writer can judge that");
+  } else if (!log(item, frontier)) {
+    defer(item);
+  } else if (ready) {
+    group_.sensors.pass(item.index, item.offer.key);
+  }
+}
+
+bool LateLane::log(const Item& item, Instant frontier) {
+  const std::uint32_t layout = group_.sensors.hot(item.index).layout;
+  if (!group_.side.is_open()) {
+    if (!group_.sensors.is_ready(item.index)) return false;
+    Link unused;
+    group_.drafts.open().include(item.arrival);
+    group_.drafts.open().reject(item.offer, item.base, Verdict::late, layout, unused);
+    return true;
+  }
+  // Another gateway may give the record another base time, and must find that one late too.
+  const bool shared = (item.offer.flags & own_base) == 0 &&
+                      group_.sensors.clock(item.index).timing().clock != ClockKind::tracked;
+  if (item.base + (shared ? 0ns : 2 * context_.limits.correction_max) > frontier) return false;
+  if (!group_.sensors.is_ready(item.index)) RARE_PATH("gateway: a standby logs a record");
+  group_.side.log(item.offer, item.base, layout, item.arrival, frontier);
+  return true;
+}
+
+void LateLane::defer(const Item& item) {
+  if (deferred_.empty()) retry_at_ = context_.now.steady + retry_after;
+  Arrival arrival = item.arrival;
+  if (arrival.origin == Origin::overheard) arrival.origin = Origin::lacking;
+  deferred_.add(item.offer, item.base, group_.sensors.hot(item.index).layout, arrival);
+}
+
+// ---- Look-ups ----
+
+Uptime LateLane::on_turn() {
+  Uptime next = deferred_.empty() || retry_at_ <= context_.now.steady ? never : retry_at_;
+  if (lookup_.idle() && !doubtful_.empty()) {
+    const bool due = context_.now.steady >= ask_at_ || context_.is_script() ||
+                     doubtful_.bytes() >= verdicts_bytes_max;
+    if (due) start_lookup();
+    if (!due) next = std::min(next, ask_at_);
+  }
+  return std::min(next, lookup_.on_turn());
+}
+
+void LateLane::start_lookup() {
+  const Origin origin = doubtful_.front().arrival.origin;
+  std::vector<Parcel> others =
+      doubtful_.take_if([&](const Parcel& parcel) { return parcel.arrival.origin != origin; });
+  const auto parcels_within = [&](std::size_t bytes_max) {
+    std::size_t count = 0;
+    for (std::size_t bytes = 0; count < doubtful_.parcels().size() && bytes < bytes_max; ++count) {
+      bytes += doubtful_.parcels()[count].records->bytes();
+    }
+    return count;
+  };
+  Lookup::Scope scope{.frontier = watch_.frontier(), .paced = true};
+  Instant least_base = end_of_time;
+  bool any_moved = false;
+  asked_ = parcels_within(keys_bytes_max);
+  KeyRuns runs = origin == Origin::own ? KeyRuns() : runs_in_first(asked_, least_base, any_moved);
+  if (origin == Origin::overheard && !runs.empty()) {
+    scope.since = std::max(least_base - context_.dataset->max_skew, beginning_of_time);
+  }
+  if (!runs.empty() && group_.stream.writer()->config()->has_side_streams() &&
+      (origin == Origin::overheard || !any_moved)) {
+    lookup_.ask(std::move(runs), scope);
+  } else {
+    asked_ = parcels_within(verdicts_bytes_max);
+    std::vector<Key> keys;
+    for (std::size_t nth = 0; nth < asked_; ++nth) {
+      doubtful_.parcels()[nth].records->for_each(
+          [&](const Offer& offer, Instant, std::uint32_t) { keys.push_back(offer.key); });
+    }
+    lookup_.ask(std::move(keys), scope);
+  }
+  for (Parcel& parcel : others) doubtful_.push_back(std::move(parcel));
+  placed_.clear();
+  ask_at_ = others.empty() ? context_.now.steady + small_lookup_every : long_ago;
+}
+
+KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved) {
+  KeyRuns runs;
+  boost::unordered_flat_map<SensorId, std::size_t> latest;
+  for (std::size_t nth = 0; nth < parcels; ++nth) {
+    doubtful_.parcels()[nth].records->for_each(
+        [&](const Offer& offer, Instant base, std::uint32_t) {
+          least_base = std::min(least_base, base);
+          const auto [entry, is_first] = latest.try_emplace(offer.key.sensor);
+          if (!is_first && stretch(runs[entry->second], offer.key)) return;
+          entry->second = runs.size();
+          runs.push_back({offer.key});
+        });
+  }
+  any_moved = std::ranges::any_of(runs, [&](const KeyRun& run) {
+    const std::optional<std::uint32_t> index = group_.sensors.find(run.first.sensor);
+    return index && !group_.sensors[*index].former_groups.empty();
+  });
+  return joined(std::move(runs));
+}
+
+// ---- Memory ----
+
+void LateLane::spool(Uptime arrived_by) {
+  doubtful_.spool(arrived_by, false);
+  deferred_.spool(arrived_by);
+  group_.late.spool(arrived_by);
+}
+
+void LateLane::shed(std::size_t bytes) {
+  const std::size_t before = group_.late.bytes();
+  group_.late.shed(bytes);
+  deferred_.shed(bytes - std::min(bytes, before - group_.late.bytes()));
+}
+
+Uptime LateLane::oldest() const {
+  return std::min({group_.late.oldest(), doubtful_.oldest(), deferred_.oldest()});
+}
+
+}  // namespace freezeframe::gateway

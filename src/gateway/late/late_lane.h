@@ -1,0 +1,72 @@
+// Deals with the records that the door has turned away, a parcel at a time and behind the present.
+// Each is found to have a verdict already, or is logged as late, or rejoins the live lane, which
+// alone may save a record or reject it for any other reason.
+//
+//   queue -> sort -> doubtful -> look up -> place -> the side stream, or the live lane
+//              `------- surely new ---------'  `---> deferred, until the frontier has passed it
+#pragma once
+
+#include <set>
+
+#include "gateway/late/frontier_watch.h"
+#include "gateway/late/lookup.h"
+
+namespace freezeframe::gateway {
+
+class LateLane {
+ public:
+  LateLane(GroupState& group, const FrontierWatch& watch);
+
+  // Does one parcel's work, if it can. Gives the number of its records.
+  std::size_t step();
+
+  // Starts look-ups and repeats them.
+  Uptime on_turn();
+  void on_message(GroupId from, const KeyMessage& message) { lookup_.on_message(from, message); }
+
+  // A stream has opened or closed, so what was sorted or asked must be again.
+  void restart();
+
+  void spool(Uptime arrived_by);
+  void shed(std::size_t bytes);
+
+  bool empty() const { return group_.late.empty() && doubtful_.empty() && deferred_.empty(); }
+  std::size_t bytes() const { return group_.late.bytes() + doubtful_.bytes() + deferred_.bytes(); }
+  std::uint64_t count() const {
+    return group_.late.count() + doubtful_.count() + deferred_.count();
+  }
+  Uptime oldest() const;
+
+ private:
+  struct Item {
+    std::uint32_t index = 0;
+    Offer& offer;
+    Instant base;
+    const Arrival& arrival;
+  };
+
+  bool has_room() const;
+  bool may_sort();
+  template <class Take>
+  std::size_t unpack(Parcel parcel, Take take);
+  std::size_t sort(Parcel parcel);
+  void start_lookup();
+  KeyRuns runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved);
+  std::size_t resolve(Parcel parcel);
+  void place(const Item& item, Held::Search search, Instant frontier);
+  bool log(const Item& item, Instant frontier);
+  void defer(const Item& item);
+
+  Context& context_;
+  GroupState& group_;
+  const FrontierWatch& watch_;
+  ParcelQueue doubtful_;
+  ParcelQueue deferred_;
+  Lookup lookup_;
+  std::size_t asked_ = 0;  // How many of the doubtful parcels the look-up is for.
+  std::set<Key> placed_;   // Of their keys.
+  Uptime ask_at_ = long_ago;
+  Uptime retry_at_ = long_ago;
+};
+
+}  // namespace freezeframe::gateway

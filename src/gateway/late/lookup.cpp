@@ -1,0 +1,141 @@
+#include "gateway/late/lookup.h"
+
+#include "base/check.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// The next replica is asked after this long, and ever more slowly, since a search may be long. A
+// paced request waits its turn there as well.
+constexpr Duration ask_again_after = 4ms;
+constexpr Duration ask_paced_again_after = 50ms;
+constexpr Duration ask_again_after_max = 400ms;
+
+}  // namespace
+
+template <class Ask>
+Ask& Lookup::start(Ask ask, const Scope& scope) {
+  const StreamWriter* writer = group_.stream.writer();
+  CHECK(idle() && writer != nullptr && writer->config() != nullptr, "a look-up needs a config");
+  round_ = Round{context_.random(), scope, context_.now.steady};
+  ask.request = round_->request;
+  ask.term = writer->config()->term;
+  if (group_.stream.opened()) {
+    ask.stream = writer->stream();
+    ask.count = group_.drafts.count_with_open();
+  }
+  ask.side_stream = group_.side.id();
+  ask.side_count = group_.side.send_all();
+  std::tie(ask.since, ask.until, ask.frontier) = std::tie(scope.since, scope.until, scope.frontier);
+  return std::get<Ask>(round_->unanswered[group_.id] = std::move(ask));
+}
+
+void Lookup::ask(KeyRuns keys, const Scope& scope) {
+  const AskKeys& ask = start(AskKeys{.keys = std::move(keys)}, scope);
+  round_->runs = ask.keys;
+}
+
+void Lookup::ask(std::vector<Key> keys, const Scope& scope) {
+  RARE_PATH("gateway: a key is looked up");
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  const AskVerdicts& here =
+      start(AskVerdicts{.keys = std::move(keys), .paced = scope.paced}, scope);
+  for (const Key& key : here.keys) {
+    const std::optional<std::uint32_t> index = group_.sensors.find(key.sensor);
+    if (!index || group_.sensors[*index].former_groups.empty()) continue;
+    const SensorState& sensor = group_.sensors[*index];
+    std::vector<GroupId> groups = context_.groups_of(key.sensor);
+    include(groups, sensor.former_groups);
+    std::erase(groups, group_.id);
+    for (const GroupId former : groups) {
+      const AskVerdicts blank{.request = here.request,
+                              .since = scope.since,
+                              .until = scope.until,
+                              .paced = scope.paced};
+      auto& ask =
+          std::get<AskVerdicts>(round_->unanswered.try_emplace(former, blank).first->second);
+      // A frontier past the move shows that all the sensor's batches there are delivered.
+      ask.frontier = std::max(ask.frontier, sensor.arrived_after + 1ns);
+      ask.keys.push_back(key);
+    }
+  }
+}
+
+Uptime Lookup::on_turn() {
+  if (idle() || answered()) return never;
+  if (context_.now.steady < round_->ask_at) return round_->ask_at;
+  if (round_->attempts++ > 0) ++replica_;
+  const Duration step = round_->scope.paced ? ask_paced_again_after : ask_again_after;
+  round_->ask_at =
+      context_.now.steady +
+      std::min(step * static_cast<std::int64_t>(round_->attempts), ask_again_after_max);
+  for (const auto& [group, ask] : round_->unanswered) {
+    const StreamWriter* writer = group == group_.id ? group_.stream.writer() : nullptr;
+    const Nodes roster = writer != nullptr ? writer->replicas() : context_.roster_of(group);
+    if (roster.empty()) continue;
+    context_.network.send(peer_of(roster[replica_ % roster.size()]), {group, ask});
+  }
+  return round_->ask_at;
+}
+
+void Lookup::on_message(GroupId from, const KeyMessage& message) {
+  if (idle() || !round_->unanswered.contains(from)) return;
+  const auto* found = std::get_if<FoundVerdicts>(&message);
+  const auto* known = std::get_if<KnownKeys>(&message);
+  if (known != nullptr && known->request == round_->request) {
+    std::tie(round_->known, round_->expired) = std::tie(known->known, known->expired);
+  } else if (found == nullptr || found->request != round_->request || !take(*found)) {
+    return;
+  }
+  round_->unanswered.erase(from);
+  if (answered()) repeats_.start(0, group_.drafts.seal());
+}
+
+bool Lookup::take(const FoundVerdicts& found) {
+  Records saved;
+  Records rejected;
+  if (!decode_records(found.saved.span(), saved) ||
+      !decode_records(found.rejected.span(), rejected) || rejected.size() != found.reasons.size()) {
+    return false;
+  }
+  Round& round = *round_;
+  for (std::size_t row = 0; row < rejected.size(); ++row) {
+    round.verdicts.try_emplace(rejected[row].key, found.reasons[row], round.rejected.size() + row);
+  }
+  for (std::size_t row = 0; row < saved.size(); ++row) {
+    round.verdicts[saved[row].key] = {Verdict::saved, round.saved.size() + row};
+  }
+  round.saved.append(saved, 0, saved.size());
+  round.rejected.append(rejected, 0, rejected.size());
+  round.expired_keys.insert(round.expired_keys.end(), found.expired.begin(), found.expired.end());
+  std::ranges::sort(round.expired_keys);
+  round.expired = runs_of(round.expired_keys);
+  return true;
+}
+
+bool Lookup::settle(const Offer& offer, std::uint32_t layout, Origin origin) {
+  CHECK(answered(), "a look-up is used before its answer");
+  const auto found = round_->verdicts.find(offer.key);
+  if (found != round_->verdicts.end() && origin == Origin::own) {
+    const auto [verdict, row] = found->second;
+    const Records& table = verdict == Verdict::saved ? round_->saved : round_->rejected;
+    repeats_.repeat(offer, {table[row], verdict}, layout);
+  } else if (found != round_->verdicts.end() || contains(round_->known, offer.key)) {
+    CHECK(origin != Origin::own, "a record is dropped that is owed a verdict");
+    ++context_.answered;
+  } else if (contains(round_->expired, offer.key)) {
+    context_.refuse(offer, Verdict::unknown, "its key is older than the dataset's retention");
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Lookup::report() {
+  repeats_.report(group_.id);
+  repeats_.start(0, group_.drafts.seal());
+}
+
+}  // namespace freezeframe::gateway

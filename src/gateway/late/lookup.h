@@ -1,0 +1,75 @@
+// Asks the replicas whether some keys have verdicts: one round at a time. A round covers every
+// verdict that this gateway had given when it began.
+#pragma once
+
+#include <map>
+
+#include "gateway/group_state.h"
+
+namespace freezeframe::gateway {
+
+class Lookup {
+ public:
+  struct Scope {
+    Instant since = beginning_of_time;  // None of the keys was stamped or rejected outside these.
+    Instant until = end_of_time;
+    Instant frontier = beginning_of_time;  // It covers every batch up to a delivered seal here.
+    bool paced = false;                    // No seal waits for it.
+  };
+
+  explicit Lookup(GroupState& group)
+      : context_(group.context), group_(group), repeats_(group.context) {}
+
+  // For their verdicts, in every group that their sensors have been in.
+  void ask(std::vector<Key> keys, const Scope& scope);
+
+  // Only for which have one, in this group. That is far cheaper.
+  void ask(KeyRuns keys, const Scope& scope);
+
+  void end() { round_.reset(); }
+  bool idle() const { return !round_; }
+  bool answered() const { return round_ && round_->unanswered.empty(); }
+
+  void on_message(GroupId from, const KeyMessage& message);
+  Uptime on_turn();
+
+  // ---- Once it is answered ----
+
+  Uptime asked_at() const { return round_->asked_at; }
+  const Scope& scope() const { return round_->scope; }
+  bool found_all() const { return !round_->runs.empty() && round_->known == round_->runs; }
+
+  // False if the key has no verdict. Otherwise the offer is answered, by the next `report`.
+  bool settle(const Offer& offer, std::uint32_t layout, Origin origin);
+  void report();
+
+ private:
+  struct Round {
+    std::uint64_t request = 0;
+    Scope scope;
+    Uptime asked_at;
+    std::map<GroupId, KeyMessage> unanswered;
+    std::size_t attempts = 0;
+    Uptime ask_at = long_ago;
+
+    KeyRuns runs;
+    KeyRuns known;
+    KeyRuns expired;
+    Records saved;
+    Records rejected;
+    std::vector<Key> expired_keys;
+    std::map<Key, std::pair<Verdict, std::size_t>> verdicts;  // With a row of one of those tables.
+  };
+
+  template <class Ask>
+  Ask& start(Ask ask, const Scope& scope);
+  bool take(const FoundVerdicts& found);
+
+  Context& context_;
+  GroupState& group_;
+  std::optional<Round> round_;
+  std::size_t replica_ = 0;  // Whom to ask first: the one that answered last.
+  Draft repeats_;
+};
+
+}  // namespace freezeframe::gateway

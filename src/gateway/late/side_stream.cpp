@@ -1,0 +1,89 @@
+#include "gateway/late/side_stream.h"
+
+#include "base/check.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+constexpr std::size_t unacked_batches_max = 4;
+
+// A batch that is not half full follows the last by this long.
+constexpr Duration small_batch_every = 10ms;
+
+}  // namespace
+
+void SideStream::start(const Nodes& replicas) {
+  const auto is_asked = [this](NodeId node) { return contains(writer_->replicas(), node); };
+  const bool on_course =
+      writer_ && (writer_->config() != nullptr || std::ranges::all_of(replicas, is_asked));
+  if (on_course || context_.now.steady < start_at_) return;
+  if (!writer_) nonce_ = Nonce{context_.random()};
+  finishing_ = false;
+  writer_.emplace(context_.network, StreamWriter::Options{.group = group_,
+                                                          .roster = replicas,
+                                                          .nonce = nonce_,
+                                                          .owner = context_.setup.owner,
+                                                          .grace = context_.grace(),
+                                                          .side = true});
+}
+
+void SideStream::finish() {
+  if (!has_stream()) return writer_.reset();
+  if (finishing_) return;
+  send_all();
+  finishing_ = true;
+  writer_->finish();
+}
+
+std::optional<std::vector<Parcel>> SideStream::on_message(NodeId from,
+                                                          const GroupMessage& message) {
+  if (!writer_) return std::nullopt;
+  writer_->on_message(from, message, context_.now);
+  while (const std::optional<Batch> batch = writer_->take_acked()) {
+    if (batch->body.empty()) continue;
+    drafts_.ack().report(group_);
+    drafts_.forget_acked(never);
+  }
+  const StreamWriter::State state = writer_->state();
+  if (state == StreamWriter::State::opening || state == StreamWriter::State::open) return {};
+  if (state == StreamWriter::State::refused) start_at_ = context_.now.steady + context_.grace();
+  writer_.reset();
+  return drafts_.take_back_unacked();
+}
+
+bool SideStream::has_room() const {
+  return drafts_.unacked_batches() < unacked_batches_max &&
+         drafts_.open().bytes() < Parcel::bytes_max / 2;
+}
+
+void SideStream::log(const Offer& offer, Instant base, std::uint32_t layout, const Arrival& arrival,
+                     Instant frontier) {
+  CHECK(is_open() && base <= frontier, "P7: a record is logged as late ahead of the frontier");
+  Draft& draft = drafts_.open();
+  if (draft.empty()) draft.start(draft.number(), frontier);
+  draft.include(arrival);
+  draft.set_seal_before(frontier);
+  Link unused;
+  draft.reject(offer, base, Verdict::late, layout, unused);
+  if (draft.bytes() >= Parcel::bytes_max) send_all();
+}
+
+std::uint64_t SideStream::send_all() {
+  if (!has_stream()) return 0;
+  if (!drafts_.open().empty()) {
+    RARE_PATH("gateway: a side stream logs records");
+    drafts_.cut(*writer_, std::nullopt);
+    send_at_ = context_.now.steady + small_batch_every;
+  }
+  return writer_->sent().count;
+}
+
+Uptime SideStream::on_turn() {
+  if (!writer_) return never;
+  const bool due =
+      context_.now.steady >= send_at_ || drafts_.open().bytes() >= Parcel::bytes_max / 2;
+  if (due) send_all();
+  return std::min(writer_->on_turn(context_.now), drafts_.open().empty() ? never : send_at_);
+}
+
+}  // namespace freezeframe::gateway

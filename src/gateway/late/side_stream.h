@@ -1,0 +1,56 @@
+// A gateway's way into one group's late log: one side stream after another. It claims no sensor and
+// holds no frontier, so a standby has one too.
+#pragma once
+
+#include "gateway/records/draft.h"
+
+namespace freezeframe::gateway {
+
+class SideStream {
+ public:
+  SideStream(Context& context, GroupId group)
+      : context_(context), group_(group), drafts_(context) {}
+
+  // Asks for a stream of these nodes, unless it has one or was refused lately.
+  void start(const Nodes& replicas);
+  Nonce nonce() const { return writer_ ? nonce_ : Nonce{}; }
+
+  // Closes it once all is acked.
+  void finish();
+
+  // If the stream has closed, gives the records that it did not deliver.
+  std::optional<std::vector<Parcel>> on_message(NodeId from, const GroupMessage& message);
+  Uptime on_turn();
+
+  bool is_open() const { return has_stream() && !finishing_; }
+  bool closed() const { return !writer_; }
+
+  // Whether it can take a parcel more without delaying the replicas' live syncs.
+  bool has_room() const;
+
+  // `frontier` has passed the record.
+  void log(const Offer& offer, Instant base, std::uint32_t layout, const Arrival& arrival,
+           Instant frontier);
+
+  StreamId id() const { return has_stream() ? writer_->stream() : StreamId{}; }
+
+  // How many of its batches hold every record logged so far.
+  std::uint64_t send_all();
+
+  Drafts& drafts() { return drafts_; }
+  const Drafts& drafts() const { return drafts_; }
+
+ private:
+  bool has_stream() const { return writer_ && writer_->state() == StreamWriter::State::open; }
+
+  Context& context_;
+  const GroupId group_;
+  std::optional<StreamWriter> writer_;
+  Nonce nonce_{};
+  Drafts drafts_;  // Not of the batches that the writer cuts by itself, which are empty.
+  bool finishing_ = false;
+  Uptime start_at_ = long_ago;
+  Uptime send_at_ = long_ago;
+};
+
+}  // namespace freezeframe::gateway

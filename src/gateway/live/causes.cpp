@@ -1,0 +1,276 @@
+#include "gateway/live/causes.h"
+
+#include "base/check.h"
+#include "gateway/live/stamper.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using State = Causes::Outcome::State;
+
+// One replica is asked alone for this long, in case it is paused. Questions are repeated on its
+// multiples, so that they share messages: at each while the log is searched, and at every other
+// while the writer holds the cause.
+constexpr Duration step = 4ms;
+
+// The greatest effect of a cycle gives way. Only invented causes can make one.
+bool closes_a_cycle(const Key& effect, std::span<const Key> chain) {
+  const auto again = std::ranges::find(chain, effect);
+  return again != chain.end() &&
+         std::all_of(chain.begin(), again, [&](const Key& key) { return key < effect; });
+}
+
+}  // namespace
+
+Causes::Outcome Causes::Outcome::of(Verdict verdict, Stamp stamp) {
+  return {verdict == Verdict::saved ? State::delivered : State::failed, successor_of(stamp)};
+}
+
+// ---- For effects ----
+
+Causes::Outcome Causes::outcome_of(const Token& token, const Effect& effect) {
+  if (!token.key) {
+    // No instant beyond this can have been read yet. An archive has no clock to judge by.
+    const Instant latest =
+        context_.dataset->archive ? end_of_time - 2ns : context_.clock + context_.dataset->max_skew;
+    if (token.instant <= latest) return {State::delivered, {token.instant + 1ns}};
+    news_ = effect.arrived >= context_.clock_read_at || news_;  // The clock may be stale.
+    return {effect.arrived >= context_.clock_read_at ? State::waiting : State::failed};
+  }
+  const auto settled = settled_.find(*token.key);
+  if (settled != settled_.end() && effect.arrived <= settled->second.for_arrivals_by) {
+    return settled->second.outcome;
+  }
+  const auto found = waiting_.find(*token.key);
+  Inquiry& inquiry = found != waiting_.end() ? found->second : start(token, effect);
+  inquiry.effect.holds_seal = inquiry.effect.holds_seal || effect.holds_seal;
+  if (!effect.first_in_line) return {State::waiting};
+  if (!std::exchange(inquiry.effect.first_in_line, true)) ask_by(*token.key, inquiry, long_ago);
+  if (!closes_a_cycle(effect.key, inquiry.chain)) return {State::waiting};
+  RARE_PATH("gateway: a cycle of causes is broken");
+  return {State::failed};
+}
+
+Causes::Inquiry& Causes::start(const Token& token, const Effect& effect) {
+  Inquiry& inquiry = waiting_[*token.key];
+  inquiry = {.not_before = token.instant, .effect = effect, .ask_at = never};
+  inquiry.catalog_sure_at = context_.catalog_fetches + 2;  // One may be under way already.
+  include(inquiry, token.group);
+  for (const GroupId group : context_.groups_of(token.key->sensor)) include(inquiry, group);
+  ask_by(*token.key, inquiry, long_ago);
+  return inquiry;
+}
+
+// A token with a stamp comes from an ack, after which the writer forgets the record.
+void Causes::include(Inquiry& inquiry, GroupId group) const {
+  inquiry.groups.try_emplace(group, Evidence{.in_log = inquiry.not_before != beginning_of_time,
+                                             .answered = true,
+                                             .heard_at = context_.now.steady});
+}
+
+void Causes::insist(std::span<const Token> causes) {
+  for (const Token& token : causes) {
+    const auto found = token.key ? waiting_.find(*token.key) : waiting_.end();
+    if (found != waiting_.end()) found->second.urgent_until = context_.now.steady + ask_every_max;
+  }
+}
+
+std::span<const Key> Causes::chain_of(std::span<const Token> causes) const {
+  for (const Token& token : causes) {
+    const auto found = token.key ? waiting_.find(*token.key) : waiting_.end();
+    if (found != waiting_.end()) return found->second.chain;
+  }
+  return {};
+}
+
+// ---- Outcomes ----
+
+void Causes::settle(Key key, Outcome outcome, Uptime for_arrivals_by) {
+  to_ask_.erase({waiting_.at(key).ask_at, key});
+  waiting_.erase(key);
+  settled_[key] = {outcome, for_arrivals_by};
+  settled_order_.emplace_back(context_.now.steady, key);
+  news_ = true;
+}
+
+// A record may pass from one of its sensor's groups to another between their answers. So of a
+// sensor that has moved, they must all say so twice.
+bool Causes::settle_if_ruled_out(const Key& key, Inquiry& inquiry) {
+  if (!std::ranges::all_of(inquiry.groups, [](const auto& each) { return each.second.ruled_out; }))
+    return false;
+  if (inquiry.groups.size() > 1 && !std::exchange(inquiry.ruled_out_once, true)) {
+    for (auto& [group, evidence] : inquiry.groups) {
+      evidence.ruled_out = false;
+      evidence.released.reset();
+    }
+    return false;
+  }
+  RARE_PATH("gateway: a cause is in no log");
+  settle(key, {State::failed}, inquiry.effect.arrived);
+  return true;
+}
+
+void Causes::forget_before(Uptime oldest_waiting) {
+  const Uptime before = std::min(oldest_waiting, context_.now.steady) - ask_every_max;
+  for (; !settled_order_.empty() && settled_order_.front().first < before;
+       settled_order_.pop_front()) {
+    settled_.erase(settled_order_.front().second);
+  }
+}
+
+// ---- News ----
+
+template <class Use>
+void Causes::with_evidence(const Key& key, GroupId group, Use use) {
+  const auto inquiry = waiting_.find(key);
+  if (inquiry == waiting_.end()) return;
+  const auto evidence = inquiry->second.groups.find(group);
+  if (evidence != inquiry->second.groups.end()) use(inquiry->second, evidence->second);
+}
+
+void Causes::on_delivered(NodeId from, GroupId group,
+                          std::span<const CauseNews::Delivered> causes) {
+  for (const CauseNews::Delivered& cause : causes) {
+    with_evidence(cause.key, group, [&](const Inquiry&, const Evidence&) {
+      if (cause.verdict != Verdict::saved) RARE_PATH("gateway: a cause was rejected");
+      settle(cause.key, Outcome::of(cause.verdict, cause.stamp), never);
+      quickest_[group] = from;
+    });
+  }
+}
+
+void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
+  on_delivered(from, group, news.acked);
+  // An answer may be to the question of an earlier effect, for which the cause was due sooner.
+  for (std::size_t nth = 0; nth < news.lost.size(); ++nth) {
+    const Uptime answered_for = nth < news.lost_for.size() ? news.lost_for[nth] : never;
+    with_evidence(news.lost[nth], group, [&](const Inquiry& inquiry, const Evidence&) {
+      if (answered_for < inquiry.effect.arrived) return;
+      settle(news.lost[nth], {State::failed}, inquiry.effect.arrived);
+    });
+  }
+  for (const WriterNews::Held& held : news.held) {
+    with_evidence(held.key, group, [&](Inquiry& inquiry, Evidence& evidence) {
+      news_ = news_ || (held.chain != inquiry.chain && !held.chain.empty());
+      inquiry.chain = held.chain;
+      inquiry.ruled_out_once = false;
+      evidence.with_a_mute_writer = {};
+      if (news.stalled) return;
+      if (!evidence.answered) quickest_[group] = from;
+      evidence = {.answered = true, .heard_at = context_.now.steady};
+    });
+  }
+  for (const WriterNews::Released& released : news.released) {
+    with_evidence(released.key, group, [&](Inquiry& inquiry, Evidence& evidence) {
+      if (released.arrived < inquiry.effect.arrived) return;
+      if (!evidence.released) evidence.released = {news.stream, news.count};
+      if (released.moved_to) include(inquiry, *released.moved_to);
+    });
+  }
+  for (const Key& key : news.unknown) {
+    with_evidence(key, group, [&](Inquiry& inquiry, Evidence& evidence) {
+      if (news.stream != StreamId{}) evidence.with_a_mute_writer = {};
+      if (std::exchange(evidence.in_log, true)) return;
+      RARE_PATH("gateway: a cause's writer no longer has it");
+      ask_by(key, inquiry, long_ago);
+    });
+  }
+}
+
+void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
+  on_delivered(from, group, news.delivered);
+  for (const CauseNews::Missing& cause : news.missing) {
+    with_evidence(cause.key, group, [&](Inquiry& inquiry, Evidence& evidence) {
+      on_missing(from, cause, inquiry, evidence);
+      settle_if_ruled_out(cause.key, inquiry);
+    });
+  }
+}
+
+// A replica that is cut off may not have heard of the writer. So its word counts only while it is
+// seen to keep up, and an outage is no part of any wait.
+void Causes::on_missing(NodeId from, const CauseNews::Missing& cause, const Inquiry& inquiry,
+                        Evidence& evidence) const {
+  const Uptime now = context_.now.steady;
+  const bool has_writer = cause.seal != end_of_time;
+  if (has_writer && evidence.released && cause.stream == evidence.released->first &&
+      cause.progress >= evidence.released->second) {
+    evidence.ruled_out = true;
+  }
+  const auto [entry, is_first] = evidence.witnesses.try_emplace(from, Witness{cause, now});
+  const Witness before = std::exchange(entry->second, {cause, now});
+  if (before.said.progress == cause.progress || before.said.stream != cause.stream) return;
+  Duration& span = has_writer ? evidence.with_a_mute_writer : evidence.with_no_writer;
+  span += std::min(now - std::max(before.at, evidence.counted_to), 2 * step);
+  evidence.counted_to = now;
+  // A script's token may outrun the opening of its stream. That is waited for if it delays nobody.
+  const bool patient = has_writer || !inquiry.effect.holds_seal;
+  if (span >= context_.limits.lateness + (patient ? context_.grace() : 0ns)) {
+    evidence.ruled_out = true;
+  }
+}
+
+// ---- Asking ----
+
+void Causes::ask_by(const Key& key, Inquiry& inquiry, Uptime at) {
+  if (at >= inquiry.ask_at) return;
+  to_ask_.erase({std::exchange(inquiry.ask_at, at), key});
+  to_ask_.emplace(at, key);
+}
+
+Nodes Causes::replicas_to_ask(GroupId group, bool all) const {
+  Nodes roster = context_.roster_of(group);
+  if (all || roster.empty()) return roster;
+  const auto quickest = quickest_.find(group);
+  if (quickest != quickest_.end() && contains(roster, quickest->second)) return {quickest->second};
+  return {roster[raw(context_.slot) / 2 % roster.size()]};  // Gateways spread over the three.
+}
+
+void Causes::ask(const Key& key, Inquiry& inquiry, Post& post) {
+  const Uptime now = context_.now.steady;
+  const AskWriter::Detail detail{now - inquiry.effect.arrived, inquiry.asks > 0,
+                                 now < inquiry.urgent_until, inquiry.effect.arrived};
+  bool all_answered = inquiry.asks++ > 0;
+  for (auto& [group, evidence] : inquiry.groups) {
+    if (evidence.ruled_out) continue;
+    const bool answered = std::exchange(evidence.answered, false);
+    all_answered = all_answered && answered;
+    evidence.in_log = evidence.in_log || (!answered && now >= evidence.heard_at + doubt_after);
+    const Nodes replicas = replicas_to_ask(group, !answered);
+    if (replicas.empty()) {
+      evidence.ruled_out = context_.catalog_fetches >= inquiry.catalog_sure_at;
+      if (!evidence.ruled_out) context_.log({Event::Kind::catalog_needed});  // It may be new.
+    }
+    for (const NodeId node : replicas) {
+      Requests& requests = post[{group, node}];
+      if (evidence.in_log) requests.of_log.causes.push_back({key, inquiry.not_before});
+      requests.of_writer.keys.push_back(key);
+      requests.of_writer.details.push_back(detail);
+    }
+  }
+  Duration period = all_answered ? 2 * step : step;
+  if (!inquiry.effect.first_in_line && inquiry.asks > 2) period = ask_every_max;
+  if (inquiry.asks == 1) return ask_by(key, inquiry, now + step);
+  ask_by(key, inquiry, next_multiple(now + step / 2, period));
+}
+
+Uptime Causes::on_turn() {
+  Post post;
+  while (!to_ask_.empty() && to_ask_.begin()->first <= context_.now.steady) {
+    const Key key = to_ask_.extract(to_ask_.begin()).value().second;
+    Inquiry& inquiry = waiting_.at(key);
+    inquiry.ask_at = never;
+    if (!settle_if_ruled_out(key, inquiry)) ask(key, inquiry, post);
+  }
+  for (auto& [place, requests] : post) {
+    const auto send = [this, &to = place](KeyMessage message) {
+      context_.network.send(peer_of(to.second), {to.first, std::move(message)});
+    };
+    send(std::move(requests.of_writer));
+    if (!requests.of_log.causes.empty()) send(std::move(requests.of_log));
+  }
+  if (news_) return context_.now.steady + 1ns;
+  return to_ask_.empty() ? never : to_ask_.begin()->first;
+}
+
+}  // namespace freezeframe::gateway

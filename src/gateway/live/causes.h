@@ -1,0 +1,131 @@
+// Finds out what has become of the causes of waiting records, by evidence and never by a timeout.
+// docs/writing.md has the rules.
+//
+// The cause's writer is asked, through a replica. It tells of the cause at its ack; or says that it
+// holds it, or that it has read its sources past when it was due. The replicas look in their logs
+// for a cause that the writer no longer has, and while the writer does not answer.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "gateway/context.h"
+
+namespace freezeframe::gateway {
+
+class Causes {
+ public:
+  struct Outcome {
+    enum class State { waiting, delivered, failed };
+    State state = State::waiting;
+    Stamp least{beginning_of_time};  // That an effect may have.
+
+    static Outcome of(Verdict verdict, Stamp stamp);
+  };
+
+  struct Effect {
+    Key key;
+    Uptime arrived;  // No later than this.
+    bool holds_seal = false;
+    bool first_in_line = false;
+  };
+
+  // An asker repeats a question within this, and a writer keeps one for twice as long.
+  static constexpr Duration ask_every_max = 64ms;
+
+  // A writer that has no ack for this long, or gives no answer, may have lost its stream.
+  static constexpr Duration doubt_after = 20ms;
+
+  explicit Causes(Context& context) : context_(context) {}
+
+  // The first call about a record starts the inquiry.
+  Outcome outcome_of(const Token& token, const Effect& effect);
+
+  // These keep a whole line waiting that must not wait for room at their writers.
+  void insist(std::span<const Token> causes);
+
+  // What a record that waits for these has last been told that it waits behind, nearest first.
+  std::span<const Key> chain_of(std::span<const Token> causes) const;
+
+  // Whether any outcome may have changed since the last call.
+  bool take_news() { return std::exchange(news_, false); }
+
+  void on_news(NodeId from, GroupId group, const CauseNews& news);
+  void on_news(NodeId from, GroupId group, const WriterNews& news);
+  Uptime on_turn();
+
+  // An outcome is kept for every record that was offered before it, or soon after.
+  bool has_outcomes() const { return !settled_.empty(); }
+  void forget_before(Uptime oldest_waiting);
+
+ private:
+  struct Witness {
+    CauseNews::Missing said;
+    Uptime at;
+  };
+
+  // What is known of one group that the cause may be in.
+  struct Evidence {
+    bool in_log = false;    // It is sought there.
+    bool answered = false;  // By a writer that gets its acks, since it was last asked.
+    Uptime heard_at;
+    // The writer does not hold it. If it ever did, it is within so many batches of this stream.
+    std::optional<std::pair<StreamId, std::uint64_t>> released;
+    // For how long the group has been seen to deliver without it: with no writer of its sensor, and
+    // with one that does not answer such questions.
+    Duration with_no_writer{};
+    Duration with_a_mute_writer{};
+    Uptime counted_to;
+    std::map<NodeId, Witness> witnesses;
+    bool ruled_out = false;
+  };
+
+  struct Inquiry {
+    Instant not_before;
+    Effect effect;                      // The first that named it.
+    std::uint64_t catalog_sure_at = 0;  // After this many fetches, a group that it lacks is none.
+    std::map<GroupId, Evidence> groups;
+    std::vector<Key> chain;
+    std::size_t asks = 0;
+    Uptime ask_at;
+    Uptime urgent_until = long_ago;
+    bool ruled_out_once = false;
+  };
+
+  struct Settled {
+    Outcome outcome;
+    Uptime for_arrivals_by;  // A cause that was absent for one effect may have come for the next.
+  };
+
+  // What goes to one replica in this turn.
+  struct Requests {
+    AskWriter of_writer;
+    AwaitCauses of_log;
+  };
+  using Post = std::map<std::pair<GroupId, NodeId>, Requests>;
+
+  Inquiry& start(const Token& token, const Effect& effect);
+  void include(Inquiry& inquiry, GroupId group) const;
+  void ask_by(const Key& key, Inquiry& inquiry, Uptime at);
+  void ask(const Key& key, Inquiry& inquiry, Post& post);
+  Nodes replicas_to_ask(GroupId group, bool all) const;
+  template <class Use>
+  void with_evidence(const Key& key, GroupId group, Use use);
+  void on_delivered(NodeId from, GroupId group, std::span<const CauseNews::Delivered> causes);
+  void on_missing(NodeId from, const CauseNews::Missing& cause, const Inquiry& inquiry,
+                  Evidence& evidence) const;
+  void settle(Key key, Outcome outcome, Uptime for_arrivals_by);
+  bool settle_if_ruled_out(const Key& key, Inquiry& inquiry);
+
+  Context& context_;
+  std::map<Key, Inquiry> waiting_;
+  std::set<std::pair<Uptime, Key>> to_ask_;
+  std::map<GroupId, NodeId> quickest_;  // The replica that last brought news first.
+  std::map<Key, Settled> settled_;
+  std::deque<std::pair<Uptime, Key>> settled_order_;
+  bool news_ = false;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,209 @@
+#include "gateway/live/claims.h"
+
+#include "base/check.h"
+#include "stream/opening.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using Claim = SensorState::Claim;
+using Presence = SensorState::Presence;
+
+constexpr Duration ask_every = 20ms;
+
+// A standby's request to open waits at the replicas, so its claims are in no hurry.
+constexpr Duration standby_asks_every = 100ms;
+
+// A rival may be a writer that has just died. Its stream closes within its grace and this.
+constexpr Duration rival_slack = 200ms;
+
+// For this long, more records of a sensor that another writer has are refused without asking.
+constexpr Duration denial_lasts = 1s;
+
+// Bounds the size of an answer.
+constexpr std::size_t loading_sensors_max = 1 << 14;
+
+}  // namespace
+
+void Claims::want(std::uint32_t index) {
+  if (stopped_) return deny(index, *stopped_);
+  SensorState& sensor = sensors_[index];
+  sensor.claim = Claim::wanted;
+  sensor.rival.reset();
+  sensors_.close_window(index);
+  sensors_.hot(index).latest = {};
+  sensors_.set_reported(index, beginning_of_time);
+  unsettled_.push_back(index);
+  changed_ = true;
+  claim_at_ = long_ago;
+}
+
+void Claims::withdraw(std::uint32_t index) {
+  sensors_[index].claim = Claim::wanted;
+  std::erase(unsettled_, index);
+  if (loading_ && std::ranges::count(loading_->indexes, index) > 0) loading_.reset();
+  changed_ = true;
+}
+
+void Claims::deny(std::uint32_t index, std::string why) {
+  SensorState& sensor = sensors_[index];
+  sensor.claim = Claim::denied;
+  sensor.denied_at = context_.now.steady;
+  sensor.denial = std::move(why);
+  sensors_.close_window(index);
+  sensors_.set_reported(index, end_of_time);
+  std::erase(unsettled_, index);
+  waiting_.stir(index);
+}
+
+bool Claims::try_again(std::uint32_t index) {
+  if (stopped_ || context_.now.steady < sensors_[index].denied_at + denial_lasts) return false;
+  want(index);
+  return true;
+}
+
+bool Claims::has_loaded() const {
+  const auto has_rival = [&](std::uint32_t index) { return sensors_[index].rival.has_value(); };
+  return std::ranges::all_of(unsettled_, has_rival);
+}
+
+void Claims::on_opened() {
+  open_ = changed_ = true;
+  loading_.reset();
+}
+
+void Claims::on_closed() {
+  open_ = false;
+  loading_.reset();
+  unsettled_.clear();
+  for (std::uint32_t index = 0; index < sensors_.size(); ++index) {
+    SensorState& sensor = sensors_[index];
+    if (sensor.presence == Presence::leaving) sensor.presence = Presence::here;
+    if (sensor.presence != Presence::gone) want(index);
+  }
+}
+
+void Claims::stop(const std::string& why) {
+  stopped_ = why;
+  for (std::uint32_t index = 0; index < sensors_.size(); ++index) {
+    if (sensors_[index].presence != Presence::gone) deny(index, why);
+  }
+}
+
+// ---- Rivals ----
+
+// P10. A dead writer's stream stays open for as long as its group is down, so only the time in
+// which it is seen to write counts. An archive's stream is never closed for silence.
+bool Claims::is_alive(const StreamWriter& writer, const Stream& stream,
+                      SensorState::Rival& rival) const {
+  const Uptime now = context_.now.steady;
+  const Duration elapsed = now - std::exchange(rival.looked_at, now);
+  const std::uint64_t delivered = writer.delivered(stream.id);
+  if (std::exchange(rival.delivered, delivered) != delivered || context_.dataset->archive) {
+    rival.seen_writing_for += std::min(elapsed, 2 * ask_every);
+  }
+  return rival.seen_writing_for >= stream.grace + rival_slack;
+}
+
+bool Claims::tend_rivals(const StreamWriter& writer) {
+  const Config* config = writer.config();
+  if (config == nullptr) return false;
+  std::vector<std::pair<std::uint32_t, std::string>> lost;
+  bool found = false;
+  for (const std::uint32_t index : unsettled_) {
+    SensorState& sensor = sensors_[index];
+    const Stream* rival = claimant_of(*config, sensor.id);
+    if (rival == nullptr || rival->slot == context_.slot) {
+      sensor.rival.reset();
+      continue;
+    }
+    found = found || !sensor.rival;
+    if (!sensor.rival) sensor.rival = SensorState::Rival{context_.now.steady};
+    if (is_alive(writer, *rival, *sensor.rival)) {
+      lost.emplace_back(index, fmt::format("it is being written by {}", rival->owner));
+    }
+  }
+  for (auto& [index, why] : lost) {
+    RARE_PATH("gateway: a sensor has another writer");
+    deny(index, std::move(why));
+  }
+  return found;
+}
+
+// ---- Asking ----
+
+std::vector<SensorId> Claims::to_open_with() const {
+  std::vector<SensorId> wanted;
+  for (const std::uint32_t index : unsettled_) {
+    if (!sensors_[index].rival) wanted.push_back(sensors_[index].id);
+  }
+  return wanted;
+}
+
+std::vector<SensorId> Claims::to_claim(const StreamWriter& writer) const {
+  if (!open_) return to_open_with();
+  std::vector<SensorId> wanted;
+  for (const std::uint32_t index : unsettled_) {
+    if (!writer.holds(sensors_[index].id)) wanted.push_back(sensors_[index].id);
+  }
+  return wanted;
+}
+
+bool Claims::take_due() {
+  if (unsettled_.empty()) return false;
+  return std::exchange(changed_, false) || context_.now.steady >= claim_at_;
+}
+
+void Claims::ask(StreamWriter& writer, bool standing_by) {
+  if (context_.now.steady >= claim_at_) {
+    claim_at_ = context_.now.steady + (standing_by ? standby_asks_every : ask_every);
+    const std::vector<SensorId> wanted = to_claim(writer);
+    if (!wanted.empty()) writer.claim(wanted);
+  }
+  if (!loading_ && (open_ || standing_by)) start_loading(writer);
+}
+
+void Claims::start_loading(const StreamWriter& writer) {
+  Loading loading{.authoritative = open_};
+  for (const std::uint32_t index : unsettled_) {
+    const SensorState& sensor = sensors_[index];
+    if (open_ ? writer.holds(sensor.id) : sensor.moved_away) loading.indexes.push_back(index);
+    if (loading.indexes.size() == loading_sensors_max) break;
+  }
+  if (loading.indexes.empty()) return;
+  std::ranges::sort(loading.indexes, {}, [&](std::uint32_t index) { return sensors_[index].id; });
+  loading.ask.request = context_.random();
+  for (const std::uint32_t index : loading.indexes) {
+    loading.ask.sensors.push_back(sensors_[index].id);
+    if (open_) sensors_[index].claim = Claim::loading;
+  }
+  if (open_) loading.ask.term = writer.config()->term;
+  if (open_ && !context_.dataset->archive) loading.ask.recent_after = writer.sent().seal;
+  loading_ = std::move(loading);
+}
+
+Uptime Claims::on_turn(const StreamWriter& writer) {
+  if (unsettled_.empty()) return never;
+  if (!loading_) return claim_at_;
+  if (context_.now.steady >= loading_->ask_at) {
+    loading_->ask_at = context_.now.steady + ask_every;
+    const Message message{group_, KeyMessage{loading_->ask}};
+    for (const NodeId node : writer.replicas()) context_.network.send(peer_of(node), message);
+  }
+  return std::min(claim_at_, loading_->ask_at);
+}
+
+void Claims::settle(std::uint32_t index) {
+  sensors_[index].claim = Claim::held;
+  sensors_[index].rival.reset();
+  sensors_[index].unsure_until = context_.now.steady - 1ns;
+  waiting_.stir(index);
+}
+
+void Claims::end_loading() {
+  std::erase_if(unsettled_,
+                [&](std::uint32_t index) { return sensors_[index].claim == Claim::held; });
+  changed_ = std::exchange(loading_, std::nullopt)->authoritative;
+}
+
+}  // namespace freezeframe::gateway

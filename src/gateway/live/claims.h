@@ -1,0 +1,85 @@
+// Takes sensors on (G1): claims them in the stream, waits out their rivals, and asks for the tails
+// that their earlier writers left.
+#pragma once
+
+#include "gateway/live/waiting.h"
+
+namespace freezeframe::gateway {
+
+class Claims {
+ public:
+  // The sensors whose tails were asked for, by id.
+  struct Loading {
+    AskTails ask;
+    std::vector<std::uint32_t> indexes;
+    bool authoritative = false;  // Else it only looks for moves, while standing by.
+    Uptime ask_at = long_ago;
+  };
+
+  Claims(Context& context, GroupId group, Sensors& sensors, Waiting& waiting)
+      : context_(context), group_(group), sensors_(sensors), waiting_(waiting) {}
+
+  void want(std::uint32_t index);
+  void withdraw(std::uint32_t index);
+
+  // The stream has opened; or has closed, and every sensor is wanted again.
+  void on_opened();
+  void on_closed();
+
+  // The config has changed, or a sensor is heard to have moved away.
+  void on_news() { changed_ = true; }
+
+  // Denies every sensor, for good.
+  void stop(const std::string& why);
+  bool stopped() const { return stopped_.has_value(); }
+
+  // Whether the sensor's records are to be refused. A denial that has run out is withdrawn.
+  bool is_denied(std::uint32_t index) {
+    return sensors_[index].claim == SensorState::Claim::denied && !try_again(index);
+  }
+
+  // What to ask for. Before the stream is open, one with a rival would keep it from opening.
+  std::vector<SensorId> to_open_with() const;
+
+  // Whether there is anything to do in this turn: first `tend_rivals`, and then `ask`.
+  bool take_due();
+
+  // Denies the sensors whose rivals are alive. True if it has found a new rival.
+  bool tend_rivals(const StreamWriter& writer);
+
+  // While standing by, only the tails of sensors that have moved away are of use.
+  void ask(StreamWriter& writer, bool standing_by);
+
+  Uptime on_turn(const StreamWriter& writer);
+
+  // Once the tails come, each sensor that takes its own is settled, and then the loading ends.
+  const Loading* loading() const { return loading_ ? &*loading_ : nullptr; }
+  void settle(std::uint32_t index);
+  void end_loading();
+
+  // Whether every sensor is held or denied, but for those that wait for a rival to go.
+  bool has_loaded() const;
+
+  // Their claims are wanted or loading.
+  std::span<const std::uint32_t> unsettled() const { return unsettled_; }
+
+ private:
+  bool try_again(std::uint32_t index);
+  void deny(std::uint32_t index, std::string why);
+  bool is_alive(const StreamWriter& writer, const Stream& stream, SensorState::Rival& rival) const;
+  std::vector<SensorId> to_claim(const StreamWriter& writer) const;
+  void start_loading(const StreamWriter& writer);
+
+  Context& context_;
+  const GroupId group_;
+  Sensors& sensors_;
+  Waiting& waiting_;
+  std::vector<std::uint32_t> unsettled_;
+  std::optional<Loading> loading_;
+  bool open_ = false;
+  bool changed_ = false;
+  Uptime claim_at_ = never;
+  std::optional<std::string> stopped_;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,278 @@
+#include "gateway/live/live_lane.h"
+
+#include "base/check.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using CauseState = Causes::Outcome::State;
+using Search = Held::Search;
+
+// The answer holds the records, and must fit a message.
+constexpr std::size_t lookup_bytes_max = 2 << 20;
+
+}  // namespace
+
+// ---- Ways in ----
+
+std::size_t LiveLane::save_plain(std::uint32_t index, Frame frame) {
+  const Instant base = instant_of(frame.front().time);
+  if (base <= group_.drafts.seal() || base > context_.clock + ahead_slack) return 0;
+  frame = frame.first(group_.sensors.save(index, frame));
+  if (frame.empty()) return 0;
+  Hot* hot = &group_.sensors.hot(index);
+  group_.drafts.open().save(frame, hot->layout,
+                            [hot](std::size_t nth) -> Link& { return hot[nth].latest; });
+  return frame.size();
+}
+
+void LiveLane::admit(std::uint32_t index, const Offer& offer, Instant base,
+                     const Arrival& arrival) {
+  Waiting::Line* line = group_.waiting.line_of(index);
+  const bool first = line == nullptr || (line->front().key.session == offer.key.session &&
+                                         line->front().key.seq > offer.key.seq);
+  Wait wait = Wait::sensor;
+  if (first && group_.sensors.is_ready(index)) {
+    wait = judge(index, offer, base, arrival, Search::none);
+  } else if (!offer.causes.empty()) {
+    outcome_of(offer, arrival, false);  // Causes that never come must run out together.
+  }
+  if (wait != Wait::nothing) {
+    line = &group_.waiting.push(index, Held(offer, base, arrival));
+    if (first && line->front().key == offer.key) set_wait(*line, wait);
+  } else if (line != nullptr) {
+    release(*line);
+  } else {
+    group_.sensors.open_window(index, group_.drafts.seal());
+  }
+}
+
+bool LiveLane::release(bool cause_news) {
+  const Instant drained = group_.backlog.drained();
+  const bool for_causes = std::exchange(effect_judged_, false) || cause_news;
+  for (Waiting::Line& line : group_.waiting.lines()) {
+    if (line.wait == Wait::nothing || line.wait == Wait::clock ||
+        (line.wait == Wait::gap && line.gap_until <= drained) ||
+        (line.wait == Wait::cause && for_causes)) {
+      release(line);
+    }
+  }
+  group_.waiting.tidy();
+  return effect_judged_ || group_.drafts.open().full();
+}
+
+void LiveLane::release(Waiting::Line& line) {
+  const std::uint32_t index = line.index;
+  line.wait = Wait::nothing;
+  while (!line.empty() && !group_.drafts.open().full()) {
+    Held& held = line.front();
+    Offer offer = held.offer();
+    held.base = group_.sensors.base_again(index, offer, held.base);
+    held.flags = offer.flags;
+    const bool ready = group_.sensors.is_ready(index);
+    const bool gone = (held.search == Search::none || !ready) &&
+                      door_.turn_away(index, offer, held.base, held.arrival);
+    if (!gone) {
+      const Wait wait =
+          ready ? judge(index, offer, held.base, held.arrival, held.search) : Wait::sensor;
+      if (wait != Wait::nothing) return set_wait(line, wait);
+    }
+    group_.waiting.pop_front(line);
+    if (line.empty()) group_.sensors.open_window(index, group_.drafts.seal());
+  }
+}
+
+void LiveLane::set_wait(Waiting::Line& line, Wait wait) const {
+  line.wait = wait;
+  if (wait == Wait::gap) line.gap_until = gap_end(line.front().base, line.front().arrival);
+}
+
+// ---- Verdicts ----
+
+Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival,
+                     Search search) {
+  if (search != Search::found_nothing && !group_.sensors.is_new(index, offer.key)) {
+    return Wait::look_up;
+  }
+  if (group_.is_late(index, offer.flags, base)) {
+    reject(index, offer, base, Verdict::late);
+  } else if (is_future(offer.flags, base) && !is_untimed(offer.flags)) {
+    // The process may have been paused between reading its clock and taking the record.
+    if (arrival.latest >= context_.clock_read_at) return Wait::clock;
+    reject(index, offer, base, Verdict::future);
+  } else {
+    const Causes::Outcome causes = outcome_of(offer, arrival, true);
+    if (follows_gap(index, offer.key) && gap_end(base, arrival) > group_.backlog.drained()) {
+      return Wait::gap;
+    }
+    if (causes.state == CauseState::waiting) return Wait::cause;
+    if (causes.state == CauseState::failed) {
+      reject(index, offer, base, Verdict::cause_rejected);
+    } else {
+      stamp(index, offer, base, causes.least);
+    }
+    effect_judged_ = effect_judged_ || !offer.causes.empty();
+  }
+  group_.drafts.open().include(arrival);
+  if (search == Search::found_nothing) group_.sensors[index].unsure_until = context_.now.steady;
+  return Wait::nothing;
+}
+
+// The missing record may have a cause that is stamped later than this one would be. Then it could
+// not be put before this one, so this one is not stamped until it has come or is late.
+bool LiveLane::follows_gap(std::uint32_t index, const Key& key) const {
+  const Key before{key.sensor, key.session, key.seq - 1};
+  const Sensors& sensors = group_.sensors;
+  return key.seq > 1 && !is_automatic(key) && !group_.archive && sensors.is_new(index, before) &&
+         sensors.fits(index, before, group_.drafts.seal()) && sensors.has_begun(index, key) &&
+         !context_.input_ended;
+}
+
+// A script may set a long `lateness` and wait for each answer, so its gaps get only its grace.
+Instant LiveLane::gap_end(Instant base, const Arrival& arrival) const {
+  const Instant arrived = context_.clock_at(arrival.latest);
+  const Instant late_at =
+      std::min(base, arrived + context_.dataset->max_skew) + group_.stream.lateness();
+  return context_.is_script() ? std::min(late_at, arrived + context_.grace()) : late_at;
+}
+
+// A cause earlier in this stream needs no wait: a stream is delivered in order, or not at all.
+Causes::Outcome LiveLane::outcome_of(const Offer& offer, const Arrival& arrival,
+                                     bool first_in_line) {
+  Causes::Outcome all{CauseState::delivered};
+  const bool holds_seal =
+      !group_.archive && (!is_untimed(offer.flags) || context_.setup.options.standby);
+  for (const Token& token : offer.causes) {
+    const auto neighbour = token.key ? group_.sensors.find(token.key->sensor) : std::nullopt;
+    const std::optional<Judged> near =
+        neighbour && !group_.sensors.is_new(*neighbour, *token.key)
+            ? group_.drafts.find(group_.sensors.hot(*neighbour).latest, *token.key)
+            : std::nullopt;
+    const Causes::Outcome outcome =
+        near ? Causes::Outcome::of(near->verdict, near->record.stamp)
+             : causes_.outcome_of(token, {offer.key, arrival.latest, holds_seal, first_in_line});
+    if (outcome.state == CauseState::failed) return outcome;
+    if (outcome.state == CauseState::waiting) all.state = CauseState::waiting;
+    all.least = std::max(all.least, outcome.least);
+  }
+  return all;
+}
+
+void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least) {
+  Sensors& sensors = group_.sensors;
+  const Instant seal = group_.drafts.seal();
+  if (is_untimed(offer.flags) && (!group_.archive || offer.time == SensorTime())) {
+    base = std::max({context_.clock, seal + 1ns, sensors[index].arrived_after + 1ns});
+    offer.time = SensorTime{context_.clock.time_since_epoch()};
+  } else {
+    sensors.check_rising(index, offer.key, base);
+  }
+  Stamper& stamper = sensors.stamper(index);
+  std::optional<Stamp> stamp = std::max(Stamp{base}, least);
+  // In an archive the times are the truth, in whatever order the rows come.
+  if (group_.archive) {
+    stamper.pass(offer.key);
+  } else {
+    stamp = stamper.place(offer.key, base, *stamp);
+  }
+  if (!stamp) return reject(index, offer, base, Verdict::out_of_order);
+  Hot& hot = sensors.hot(index);
+  const std::uint32_t lifted = *stamp > Stamp{base} ? flag::lifted : 0;
+  group_.drafts.open().save(offer, offer.flags | lifted, *stamp, hot.layout, hot.latest);
+  stamper.forget_gaps(seal);
+  if (sensors[index].rising && sensors.clock(index).steady() &&
+      stamper.reported() <= context_.clock + ahead_slack &&
+      (offer.flags & (flag::untimed | flag::leap_second)) == 0) {
+    sensors.set_reported(index, std::max(sensors.reported(index), stamper.reported()));
+  }
+}
+
+void LiveLane::reject(std::uint32_t index, const Offer& offer, Instant base, Verdict verdict) {
+  group_.sensors.pass(index, offer.key);
+  Hot& hot = group_.sensors.hot(index);
+  group_.drafts.open().reject(offer, base, verdict, hot.layout, hot.latest);
+}
+
+// ---- What they wait for ----
+
+Uptime LiveLane::on_turn() {
+  const Uptime now = context_.now.steady;
+  Uptime next = never;
+  Instant gap_ends = end_of_time;
+  const Held* oldest_effect = nullptr;
+  bool in_doubt = false;
+  bytes_behind_gaps_ = bytes_blocked_ = 0;
+  for (const Waiting::Line& line : group_.waiting.lines()) {
+    if (line.empty()) continue;
+    if (line.wait == Wait::gap) {
+      bytes_behind_gaps_ += line.bytes();
+      if (line.gap_until > context_.clock) gap_ends = std::min(gap_ends, line.gap_until);
+    } else if (line.wait == Wait::look_up) {
+      bytes_blocked_ += line.bytes();
+      in_doubt = true;
+    } else if (line.wait == Wait::cause) {
+      bytes_blocked_ += line.bytes();
+      if (oldest_effect == nullptr || line.front().arrival.latest < oldest_effect->arrival.latest)
+        oldest_effect = &line.front();
+    } else if (line.wait != Wait::sensor) {
+      next = now + 1ns;
+    }
+  }
+  if (oldest_effect != nullptr) causes_.insist(oldest_effect->causes);
+  if (in_doubt && lookup_.idle() && group_.stream.is_open()) start_lookup();
+  if (gap_ends != end_of_time) next = std::min(next, now + (gap_ends - context_.clock));
+  return std::min(next, lookup_.on_turn());
+}
+
+// Of two copies of a key only the first is asked about, since its verdict will be the other's.
+void LiveLane::start_lookup() {
+  const bool times_are_fixed = group_.archive && context_.setup.options.keys_fix_times;
+  Lookup::Scope scope;
+  if (times_are_fixed) std::swap(scope.since, scope.until);
+  std::set<Key> seen;
+  std::vector<Key> keys;
+  std::size_t bytes = 0;
+  for (Waiting::Line& line : group_.waiting.lines()) {
+    if (line.wait != Wait::look_up) continue;
+    for (Held& held : line.records()) {
+      if (held.search == Search::found_nothing) seen.insert(held.key);
+    }
+    for (Held& held : line.records()) {
+      if (bytes >= lookup_bytes_max) break;
+      if (group_.sensors.is_new(line.index, held.key) || !seen.insert(held.key).second) continue;
+      held.search = Search::under_way;
+      keys.push_back(held.key);
+      bytes += held.bytes();
+      scope.since = std::min(scope.since, held.base);
+      scope.until = std::max(scope.until, held.base);
+    }
+  }
+  if (!keys.empty()) lookup_.ask(std::move(keys), scope);
+}
+
+void LiveLane::on_message(GroupId from, const KeyMessage& message) {
+  lookup_.on_message(from, message);
+  if (!lookup_.answered()) return;
+  for (Waiting::Line& line : group_.waiting.lines()) {
+    if (std::ranges::count(line.records(), Search::under_way, &Held::search) == 0) continue;
+    const std::uint32_t layout = group_.sensors.hot(line.index).layout;
+    group_.waiting.erase_if(line, [&](Held& held) {
+      if (held.search != Search::under_way) return false;
+      held.search = Search::found_nothing;
+      return lookup_.settle(held.offer(), layout, held.arrival.origin);
+    });
+  }
+  lookup_.report();
+  lookup_.end();
+  group_.drafts.open().hurry();
+}
+
+void LiveLane::restart() {
+  lookup_.end();
+  for (Waiting::Line& line : group_.waiting.lines()) {
+    for (Held& held : line.records()) held.search = Search::none;
+    line.wait = Wait::nothing;
+  }
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,81 @@
+// Stamps the records that the door lets in and puts them in the open draft, each sensor's in order.
+// One that cannot be stamped yet waits, and holds the seal if it has a time of its own.
+#pragma once
+
+#include "gateway/door/door.h"
+#include "gateway/late/lookup.h"
+#include "gateway/live/causes.h"
+
+namespace freezeframe::gateway {
+
+// The caller cuts the open draft whenever it is full.
+class LiveLane {
+ public:
+  LiveLane(GroupState& group, Door& door, Causes& causes)
+      : context_(group.context), group_(group), door_(door), causes_(causes), lookup_(group) {}
+
+  // The usual record: it has no cause, is neither late nor future, and is its sensor's next.
+  // `flags` replaces the offer's own. False if it is any other, and then nothing has changed.
+  [[gnu::always_inline]] bool save_if_plain(std::uint32_t index, const Offer& offer,
+                                            std::uint32_t flags, Instant base) {
+    Draft& draft = group_.drafts.open();
+    if (!offer.causes.empty() || base <= draft.seal_before()) return false;
+    Hot& hot = group_.sensors.hot(index);
+    // A clock that is ahead may be set right at any moment, so it does not count as a report.
+    const bool fits = base <= context_.clock + ahead_slack
+                          ? group_.sensors.save(index, offer.key, base)
+                          : !is_future(flags, base) && hot.window.save(offer.key, base);
+    if (fits) draft.save(offer, flags, {base}, hot.layout, hot.latest);
+    return fits;
+  }
+
+  // The same for as many of an observed frame as can be. Gives their number.
+  std::size_t save_plain(std::uint32_t index, Frame frame);
+
+  // Any record that the door has let in.
+  void admit(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
+
+  // Judges what no longer has to wait, until the draft is full. True if it has left some.
+  bool release(bool cause_news);
+
+  // Asks for what the waiting records need.
+  Uptime on_turn();
+  void on_message(GroupId from, const KeyMessage& message);
+
+  // A stream has closed, or a sensor has left, so what was asked must be again.
+  void restart();
+
+  bool looks_up() const { return !lookup_.idle(); }
+
+  // As of the last turn: what waits for another record of its own sensor, and so only for more
+  // input; and what waits for a cause or a look-up.
+  std::size_t bytes_behind_gaps() const { return bytes_behind_gaps_; }
+  std::size_t bytes_blocked() const { return bytes_blocked_; }
+
+ private:
+  bool is_future(std::uint32_t flags, Instant base) const {
+    const Duration leap = (flags & flag::leap_second) != 0 ? 1s : 0s;
+    return base > context_.clock + context_.dataset->max_skew + leap && !group_.archive;
+  }
+  void release(Waiting::Line& line);
+  void set_wait(Waiting::Line& line, Wait wait) const;
+  Wait judge(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival,
+             Held::Search search);
+  bool follows_gap(std::uint32_t index, const Key& key) const;
+  Instant gap_end(Instant base, const Arrival& arrival) const;
+  Causes::Outcome outcome_of(const Offer& offer, const Arrival& arrival, bool first_in_line);
+  void stamp(std::uint32_t index, Offer offer, Instant base, Stamp least);
+  void reject(std::uint32_t index, const Offer& offer, Instant base, Verdict verdict);
+  void start_lookup();
+
+  Context& context_;
+  GroupState& group_;
+  Door& door_;
+  Causes& causes_;
+  Lookup lookup_;
+  bool effect_judged_ = false;  // It may be the cause of another.
+  std::size_t bytes_behind_gaps_ = 0;
+  std::size_t bytes_blocked_ = 0;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,110 @@
+#include "gateway/live/main_stream.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// After a refusal, such as for too many writers.
+constexpr Duration reopen_after = 20ms;
+
+}  // namespace
+
+Nodes MainStream::replicas() const {
+  Nodes nodes = context_.roster_of(group_);
+  for (const NodeId node : replicas_) {
+    if (!contains(nodes, node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void MainStream::start(std::vector<SensorId> claims, Duration patience, Nonce side) {
+  if (nonce_ == Nonce{}) nonce_ = Nonce{context_.random()};
+  StreamWriter::Options stream{.group = group_,
+                               .roster = replicas(),
+                               .slot = context_.slot,
+                               .nonce = nonce_,
+                               .owner = context_.setup.owner,
+                               .grace = context_.grace(),
+                               .claims = std::move(claims),
+                               .with_side = side};
+  if (context_.setup.options.standby) {
+    stream.after_silence = patience;
+  } else if (last_stream_ != StreamId{} && !context_.is_script()) {
+    // Only a gateway's first stream may push another aside (G3).
+    stream.after_silence = context_.grace();
+  }
+  if (!writer_) asked_at_ = context_.now.steady;
+  writer_.emplace(context_.network, std::move(stream));
+}
+
+bool MainStream::asks_the_wrong_nodes() const {
+  const auto is_asked = [this](NodeId node) { return contains(writer_->replicas(), node); };
+  return writer_ && writer_->config() == nullptr &&
+         !std::ranges::all_of(context_.roster_of(group_), is_asked);
+}
+
+MainStream::News MainStream::on_message(NodeId from, const GroupMessage& message) {
+  writer_->on_message(from, message, context_.now);
+  heard_at_ = context_.now.steady;
+  News news;
+  const Config* config = writer_->config();
+  news.config = config != nullptr && std::exchange(term_seen_, config->term) != config->term;
+  if (news.config) replicas_ = writer_->replicas();
+  if (writer_->state() != StreamWriter::State::open) {
+    note_fatal();
+  } else if (!std::exchange(opened_, true)) {
+    news.opened = true;
+    trouble_.reset();
+    last_stream_ = writer_->stream();
+  }
+  return news;
+}
+
+void MainStream::note_fatal() {
+  const Config* config = writer_->config();
+  if (config != nullptr && config->finished()) {
+    fatal_ = Error{ErrorCode::unsafe, "the archive is finished, and so final"};
+  } else if (writer_->state() == StreamWriter::State::opening && standing_by() &&
+             !context_.setup.options.standby) {
+    fatal_ =
+        Error{ErrorCode::denied, fmt::format("{} has taken this gateway's place in group {}",
+                                             config->latest_in(context_.slot)->owner, raw(group_))};
+  }
+}
+
+void MainStream::finish() {
+  closing_ = true;
+  writer_->finish();
+}
+
+void MainStream::on_closed() {
+  last_stream_ = writer_->stream();
+  writer_.reset();
+  nonce_ = {};
+  opened_ = closing_ = false;
+}
+
+void MainStream::on_refused(bool try_again_at_once) {
+  trouble_ = writer_->trouble();
+  start_at_ = context_.now.steady + (try_again_at_once ? 0ms : reopen_after);
+  writer_.reset();
+}
+
+bool MainStream::standing_by() const {
+  if (!writer_ || opened_ || !writer_->taken_over()) return false;
+  // A replica that is behind may still show this gateway's own last stream as open.
+  return writer_->config()->latest_in(context_.slot)->id > last_stream_ &&
+         (context_.setup.options.standby || last_stream_ != StreamId{});
+}
+
+Duration MainStream::lateness() const {
+  // A change reaches the catalogue and the group at different times, and the longer is safe.
+  const Config* config = writer_ ? writer_->config() : nullptr;
+  return std::max(context_.limits.lateness, config != nullptr ? config->settings.lateness : 0ns);
+}
+
+std::optional<Error> MainStream::trouble() const {
+  if (fatal_) return fatal_;
+  return writer_ && writer_->trouble() ? writer_->trouble() : trouble_;
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,75 @@
+// A gateway's hold on its slot in one group: one stream after another, or none while it is idle.
+#pragma once
+
+#include "gateway/context.h"
+#include "stream/stream_writer.h"
+
+namespace freezeframe::gateway {
+
+class MainStream {
+ public:
+  // What a message has changed. The writer's state says whether the stream has ended as well.
+  struct News {
+    bool config = false;
+    bool opened = false;
+  };
+
+  MainStream(Context& context, GroupId group) : context_(context), group_(group) {}
+
+  // Asks for a stream, or changes the request under way. `patience` is a standby's, and `side`
+  // names the side stream that is to open in the same term.
+  void start(std::vector<SensorId> claims, Duration patience, Nonce side);
+  Uptime may_start_at() const { return start_at_; }
+
+  // No replica has answered, and the catalogue has since named one that is not being asked.
+  bool asks_the_wrong_nodes() const;
+
+  News on_message(NodeId from, const GroupMessage& message);
+
+  // Closes the open stream once all is acked.
+  void finish();
+
+  // Each of these leaves no writer.
+  void on_closed();
+  void on_refused(bool try_again_at_once);
+  void abandon() { writer_.reset(); }
+
+  // Null unless a stream is open, or has been asked for.
+  StreamWriter* writer() { return writer_ ? &*writer_ : nullptr; }
+  const StreamWriter* writer() const { return writer_ ? &*writer_ : nullptr; }
+
+  bool opened() const { return opened_; }
+  bool closing() const { return closing_; }
+  bool is_open() const { return opened_ && !closing_; }
+
+  // Whether another gateway writes in this slot.
+  bool standing_by() const;
+
+  // As last heard of, with those that the catalogue names.
+  Nodes replicas() const;
+  Uptime heard_at() const { return heard_at_; }  // From any replica.
+  Uptime asked_at() const { return asked_at_; }
+  Duration lateness() const;
+  std::optional<Error> trouble() const;
+  const std::optional<Error>& fatal() const { return fatal_; }
+
+ private:
+  void note_fatal();
+
+  Context& context_;
+  const GroupId group_;
+  std::optional<StreamWriter> writer_;
+  bool opened_ = false;
+  bool closing_ = false;
+  Nodes replicas_;
+  Nonce nonce_{};
+  StreamId last_stream_{};
+  Term term_seen_;
+  Uptime asked_at_;  // For the latest stream.
+  Uptime heard_at_;
+  Uptime start_at_ = long_ago;
+  std::optional<Error> trouble_;
+  std::optional<Error> fatal_;
+};
+
+}  // namespace freezeframe::gateway

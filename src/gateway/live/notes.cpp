@@ -1,0 +1,71 @@
+#include "gateway/live/notes.h"
+
+#include "base/codec.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::gateway {
+
+// The `clock` of a SensorNote.
+struct Inheritance {
+  std::optional<ClockTracker::Memory> correction;
+  std::optional<SensorTail> tail;      // With a move: the next writer may not visit every group.
+  std::vector<GroupId> former_groups;  // Likewise.
+};
+
+namespace {
+
+Inheritance inheritance_in(const SensorTail& tail) {
+  return tail.clock ? deserialize<Inheritance>(*tail.clock).value_or(Inheritance{}) : Inheritance{};
+}
+
+void inherit_correction(Sensors& sensors, std::uint32_t index, const Inheritance& left) {
+  if (!left.correction) return;
+  sensors.clock(index).inherit(*left.correction);
+  sensors.hot(index).trusted = false;
+}
+
+}  // namespace
+
+SensorNote note_of(Sensors& sensors, std::uint32_t index, std::optional<SensorNote::Move> move) {
+  const SensorId id = sensors[index].id;
+  Inheritance left;
+  if (sensors.clock(index).corrects()) left.correction = sensors.clock(index).memory();
+  if (move) {
+    left.tail = sensors.stamper(index).tail(id);
+    left.former_groups = sensors[index].former_groups;
+  }
+  return {id, move, serialize(left)};
+}
+
+bool inherit_recent(Sensors& sensors, const Tails& tails) {
+  Records page;
+  for (const SharedBytes& bytes : tails.recent) {
+    if (!decode_records(bytes.span(), page)) return false;
+    for (std::size_t row = 0; row < page.size(); ++row) {
+      const std::optional<std::uint32_t> index = sensors.find(page.sensor[row]);
+      if (!index || sensors[*index].claim != SensorState::Claim::loading) continue;
+      const Record record = page[row];
+      sensors.stamper(*index).inherit(record.key, record.stamp);
+    }
+  }
+  return true;
+}
+
+void inherit(Sensors& sensors, std::uint32_t index, const SensorTail* tail) {
+  if (sensors[index].carried) sensors.stamper(index).inherit(*sensors[index].carried);
+  if (tail == nullptr) return;
+  sensors.stamper(index).inherit(*tail);
+  inherit_correction(sensors, index, inheritance_in(*tail));
+}
+
+void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail) {
+  const Inheritance left = inheritance_in(tail);
+  Stamper& stamper = sensors.stamper(index) = {};
+  for (const auto& each : {sensors[index].carried, left.tail, std::optional(tail)}) {
+    if (each) stamper.inherit(*each);
+  }
+  include(sensors[index].former_groups, left.former_groups);
+  inherit_correction(sensors, index, left);
+}
+
+}  // namespace freezeframe::gateway

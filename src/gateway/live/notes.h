@@ -1,0 +1,22 @@
+// What passes from one writer of a sensor to the next, by way of the group: its last keys and
+// stamps, its clock's correction, and where it has moved.
+#pragma once
+
+#include "gateway/door/sensors.h"
+
+namespace freezeframe::gateway {
+
+// The note to leave in the stream.
+SensorNote note_of(Sensors& sensors, std::uint32_t index, std::optional<SensorNote::Move> move);
+
+// Gives the stampers of the sensors that are loading the saved records that a new one may have to
+// fit between. False if the records are malformed.
+bool inherit_recent(Sensors& sensors, const Tails& tails);
+
+// Then takes over from the sensor's earlier writers. `tail` is null if this group has had none.
+void inherit(Sensors& sensors, std::uint32_t index, const SensorTail* tail);
+
+// The same from a tail that says that the sensor has moved on.
+void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail);
+
+}  // namespace freezeframe::gateway

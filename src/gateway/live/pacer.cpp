@@ -1,0 +1,105 @@
+#include "gateway/live/pacer.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// These are in batch periods.
+
+// Sensors that report once a period are not quite a period apart, and must still get their batch.
+constexpr double target_slack = 1.0 / 16;
+
+// An urgent draft waits this long after the last, so that effects let go together share a batch.
+constexpr double urgent_wait = 1.0 / 8;
+
+// An awaited batch follows the last by at least this. Readers must not drive an overloaded group
+// harder, so each unacked batch adds as much again.
+constexpr double awaited_wait = 2.0 / 5;
+
+// A batch cut just before an awaited one would hold it up. So it is cut this much sooner, or not at
+// all if the awaited one comes soon enough.
+constexpr double awaited_clearance = 1.5;
+
+// A group that is this far behind gains nothing from small batches, and gets these longer ones.
+constexpr std::size_t unacked_batches_many = 64;
+constexpr double slow_period = 8;
+
+// Whatever its periods, a stream must not seem silent.
+constexpr int batches_per_grace_min = 3;
+
+// While nobody waits, each period is drawn from these steps of the unawaited one, 9/16 to 16/16, so
+// that groups whose sensors all report at one instant do not all send at one instant.
+constexpr int unawaited_steps = 16;
+constexpr int unawaited_choices = 8;
+
+Duration times(Duration span, double factor) { return std::chrono::round<Duration>(span * factor); }
+
+}  // namespace
+
+Duration Pacer::period(const State& state) const {
+  const GatewayOptions& options = context_.setup.options;
+  if (state.unacked_batches >= unacked_batches_many)
+    return times(options.batch_period, slow_period);
+  if (state.prompt) return options.batch_period;
+  const Duration longest = std::max(options.batch_period, options.unawaited_period);
+  const Duration drawn = times(longest, unawaited_share_);
+  if (state.awaited <= state.seal + longest) return longest;
+  const Instant latest = state.awaited - times(options.batch_period, awaited_clearance);
+  return std::max(options.batch_period, std::min(state.seal + drawn, latest) - state.seal);
+}
+
+Instant Pacer::regular_target(const State& state) const {
+  return state.seal + period(state) - times(context_.setup.options.batch_period, target_slack);
+}
+
+Uptime Pacer::overdue_at(const State& state) const {
+  const Duration shortest = context_.setup.options.batch_period;
+  const Duration wait = state.urgent ? times(shortest, urgent_wait) : period(state) + shortest;
+  const Duration longest = context_.grace() / batches_per_grace_min;
+  return cut_at_ + (state.stalled ? longest : std::min(wait, longest));
+}
+
+// From then on a batch may be cut for whoever waits.
+Uptime Pacer::free_at(const State& state) const {
+  const auto unacked = static_cast<double>(std::min(state.unacked_batches, unacked_batches_many));
+  return cut_at_ + times(context_.setup.options.batch_period, awaited_wait * (1 + unacked));
+}
+
+// As far as the clock goes. A record that waits may hold the seal for longer.
+Uptime Pacer::reachable_at(const State& state, Instant target) const {
+  const Instant by_clock = target + (state.reported >= target ? 0ns : state.lateness);
+  return context_.now.steady + (std::max(by_clock, context_.clock) - context_.clock);
+}
+
+bool Pacer::is_due(const State& state, Instant reachable_seal) const {
+  const Uptime now = context_.now.steady;
+  if (state.stalled) return now >= overdue_at(state);
+  return reachable_seal >= regular_target(state) || now >= overdue_at(state) ||
+         ((state.wanted || reachable_seal >= state.awaited) && now >= free_at(state));
+}
+
+Uptime Pacer::next(const State& state) const {
+  Uptime due = std::min(overdue_at(state), state.wanted ? free_at(state) : never);
+  if (context_.dataset->archive || state.stalled) return due;
+  const auto consider = [&](Uptime at) {
+    due = at > context_.now.steady ? std::min(due, at) : due;
+  };
+  consider(reachable_at(state, regular_target(state)));
+  if (state.awaited < regular_target(state)) {
+    consider(std::max(reachable_at(state, state.awaited), free_at(state)));
+  }
+  return due;
+}
+
+void Pacer::on_cut() {
+  cut_at_ = context_.now.steady;
+  const auto shorter_by = static_cast<double>(context_.random() % unawaited_choices);
+  unawaited_share_ = 1 - shorter_by / unawaited_steps;
+}
+
+void Pacer::fall_silent(Duration silence) {
+  if (context_.now.steady >= silent_until_ + context_.grace()) {
+    silent_until_ = context_.now.steady + silence;
+  }
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,54 @@
+// When a stream's next batch is cut.
+//
+// One is cut when the seal can gain about a period, or can reach an instant that someone waits
+// for. So aligned sensors get their batch as soon as the last has reported. Failing that, records
+// wait a little over a period.
+#pragma once
+
+#include "gateway/context.h"
+
+namespace freezeframe::gateway {
+
+class Pacer {
+ public:
+  // How the stream stands.
+  struct State {
+    Instant seal;      // Of the last batch.
+    Instant awaited;   // By a reader or an effect.
+    Instant reported;  // By every sensor. The seal reaches further only as `lateness` runs out.
+    Duration lateness{};
+    std::size_t unacked_batches = 0;
+    bool prompt = false;   // Something here waits for the acks.
+    bool urgent = false;   // The open draft has something that has held the seal already.
+    bool wanted = false;   // It has a cause, whose effect waits. Any seal will do for that.
+    bool stalled = false;  // Nothing more is judged until there are acks.
+  };
+
+  explicit Pacer(Context& context) : context_(context) {}
+
+  bool is_due(const State& state, Instant reachable_seal) const;
+
+  // When it may next be, unless a record or a message comes first.
+  Uptime next(const State& state) const;
+
+  void on_cut();
+  void on_opened() { cut_at_ = long_ago; }
+
+  // Cuts nothing for a while, but not more often than once in a grace.
+  void fall_silent(Duration silence);
+  Uptime silent_until() const { return silent_until_; }
+
+ private:
+  Duration period(const State& state) const;
+  Instant regular_target(const State& state) const;
+  Uptime overdue_at(const State& state) const;
+  Uptime free_at(const State& state) const;
+  Uptime reachable_at(const State& state, Instant target) const;
+
+  Context& context_;
+  Uptime cut_at_ = long_ago;
+  Uptime silent_until_ = long_ago;
+  double unawaited_share_ = 1;  // Of the unawaited period, until the next batch.
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,117 @@
+#include "gateway/live/questions.h"
+
+#include "base/check.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// The askers of any more repeat them.
+constexpr std::size_t questions_max = 1 << 14;
+
+}  // namespace
+
+// The effect's age is by its own gateway's steady clock, so no two clocks need agree.
+void Questions::add(NodeId via, const AskWriter& ask) {
+  const Uptime now = asked_at_ = context_.now.steady;
+  for (std::size_t nth = 0; nth < ask.keys.size(); ++nth) {
+    const std::pair id(Route{via, ask.asker}, ask.keys[nth]);
+    if (questions_.size() >= questions_max && !questions_.contains(id)) continue;
+    const auto [entry, is_new] = questions_.try_emplace(id);
+    Question& question = entry->second;
+    const bool detailed = nth < ask.details.size();
+    const AskWriter::Detail detail =
+        detailed ? ask.details[nth] : AskWriter::Detail{0ns, true, true, never};
+    if (is_new || detailed) {
+      question.due_by = now - std::clamp<Duration>(detail.age, 0ns, 24h) + group_.stream.lateness();
+    }
+    question.expires_at = now + 2 * Causes::ask_every_max;
+    question.arrived = detail.arrived;
+    question.repeated = detail.repeated;
+    question.urgent = detail.urgent;
+  }
+}
+
+Uptime Questions::review() {
+  wanted_batch_ = 0;
+  want_input_ = false;
+  Uptime next = never;
+  std::map<Route, WriterNews> news;
+  for (auto entry = questions_.begin(); entry != questions_.end();) {
+    const auto& [id, question] = *entry;
+    const auto its_news = [&, &route = id.first]() -> WriterNews& { return news[route]; };
+    const bool done = context_.now.steady >= question.expires_at ||
+                      (group_.stream.opened() && answer(id.second, entry->second, its_news));
+    if (!done && question.due_by > context_.clock_read_at) next = std::min(next, question.due_by);
+    entry = done ? questions_.erase(entry) : std::next(entry);
+  }
+  for (auto& [route, each] : news) {
+    each.asker = route.second;
+    each.stream = group_.stream.writer()->stream();
+    each.count = group_.drafts.count_with_open();
+    each.stalled = group_.drafts.unacked_for(Causes::doubt_after);
+    context_.network.send(peer_of(route.first), {group_.id, KeyMessage{std::move(each)}});
+  }
+  return next;
+}
+
+// True if there is no more to say.
+bool Questions::answer(const Key& key, Question& question,
+                       const std::function<WriterNews&()>& news) {
+  Sensors& sensors = group_.sensors;
+  const bool repeated = std::exchange(question.repeated, false);
+  const std::optional<std::uint32_t> index = sensors.find(key.sensor);
+  const bool gone = !index || !sensors[*index].is_here();
+  const bool is_new = !gone && sensors.is_new(*index, key);
+  if (!question.judged && !gone && !is_new) {
+    question.judged = group_.drafts.find(sensors.hot(*index).latest, key);
+  }
+  if (const std::optional<Judged>& judged = question.judged) {
+    const bool acked = group_.drafts.is_acked(judged->batch);
+    if (acked) news().acked.push_back({key, judged->verdict, judged->record.stamp});
+    if (!acked && repeated) news().held.push_back({key});
+    wanted_batch_ = std::max(wanted_batch_, judged->batch);
+    return acked;
+  }
+  if (gone || sensors[*index].claim == SensorState::Claim::denied) {
+    news().unknown.push_back(key);
+    news().released.push_back({key, index && gone ? sensors[*index].gone_to : std::nullopt, never});
+    return true;
+  }
+
+  const Waiting::Line* line = group_.waiting.line_of(*index);
+  const bool overdue = group_.backlog.drained() >= context_.clock_at(question.due_by);
+  const bool passed = is_new && !group_.archive && !sensors.fits(*index, key, group_.drafts.seal());
+  if (line == nullptr || repeated || !is_new || ((overdue || passed) && !question.in_line)) {
+    question.in_line = line != nullptr && line->has(key);
+  }
+  if (question.urgent) {
+    if (question.in_line) causes_.insist(line->front().causes);
+    want_input_ = want_input_ || (question.in_line ? line->wait == Wait::gap : !overdue);
+  }
+  if (question.in_line || !sensors.is_ready(*index) || (is_new && !overdue && !passed)) {
+    if (repeated) news().held.push_back(held(key, question.in_line ? line : nullptr));
+    return false;
+  }
+  if (is_new) {
+    RARE_PATH("gateway: a cause is given up for lost");
+    news().lost.push_back(key);
+    news().lost_for.push_back(passed ? never : question.arrived);
+    return true;
+  }
+  news().unknown.push_back(key);
+  if (overdue) news().released.push_back({key, std::nullopt, question.arrived});
+  return true;
+}
+
+WriterNews::Held Questions::held(const Key& key, const Waiting::Line* line) const {
+  if (line == nullptr || line->wait != Wait::cause) return {key};
+  const Held& first = line->front();
+  const std::span<const Key> further = causes_.chain_of(first.causes);
+  WriterNews::Held held{key, {first.key}};
+  held.chain.insert(held.chain.end(), further.begin(), std::ranges::find(further, first.key));
+  return held;
+}
+
+void Questions::on_closed() { questions_.clear(); }
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,56 @@
+// Answers the gateways whose effects wait for records of this group. They are told at the ack,
+// which is sooner than any replica knows of the delivery, and costs no search of its log.
+#pragma once
+
+#include "gateway/group_state.h"
+#include "gateway/live/causes.h"
+
+namespace freezeframe::gateway {
+
+class Questions {
+ public:
+  Questions(GroupState& group, Causes& causes)
+      : context_(group.context), group_(group), causes_(causes) {}
+
+  void add(NodeId via, const AskWriter& ask);
+
+  // Call it in each turn, after the records have been judged.
+  Uptime review();
+
+  // As of that: whether one of them waits for the open draft; and whether a whole line somewhere
+  // waits for this group to read further, so that it must do so even if it has no room.
+  bool want_a_batch() const { return wanted_batch_ == group_.drafts.open().number(); }
+  bool want_input() const { return want_input_; }
+
+  // Whether acked drafts are worth keeping, so that a recent cause need not be sought in the log.
+  bool are_frequent() const { return context_.now.steady < asked_at_ + 1s; }
+
+  // What the stream had not acked will be judged again, perhaps otherwise.
+  void on_closed();
+
+ private:
+  using Route = std::pair<NodeId, Peer>;
+
+  struct Question {
+    Uptime due_by;   // An on-time cause has reached this gateway by then.
+    Uptime arrived;  // Its effect, by the asker's clock.
+    Uptime expires_at;
+    bool repeated = false;  // The asker wants a sign of life.
+    bool urgent = false;
+    bool in_line = false;  // The record is known to wait here.
+    std::optional<Judged> judged;
+  };
+
+  bool answer(const Key& key, Question& question, const std::function<WriterNews&()>& news);
+  WriterNews::Held held(const Key& key, const Waiting::Line* line) const;
+
+  Context& context_;
+  GroupState& group_;
+  Causes& causes_;
+  std::map<std::pair<Route, Key>, Question> questions_;
+  std::uint64_t wanted_batch_ = 0;
+  bool want_input_ = false;
+  Uptime asked_at_ = long_ago;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,142 @@
+#include "gateway/live/sealer.h"
+
+#include "gateway/live/notes.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// Each batch looks after a few sensors, so that all have had their turn in this many: a second.
+constexpr std::size_t batches_to_tend_all = 250;
+
+// A correction in the stream need not be fresh, since it includes the drift.
+constexpr Duration note_every = 5s;
+
+// Replicas skim a batch with no note, and decode any other in full. So notes go together.
+constexpr std::uint32_t notes_at_once = 256;
+
+// A sensor whose times fell is taken for rising again after this long.
+constexpr Duration distrust_for = 10s;
+
+}  // namespace
+
+void Sealer::on_opened() {
+  if (!group_.archive) guard_ = seal();
+  guard_ends_at_ = context_.now.steady + context_.grace();
+  pacer_.on_opened();
+}
+
+Instant Sealer::safe_through(std::uint32_t index) const {
+  if (!group_.backlog.empty()) return seal();
+  const Instant reached = std::max(group_.sensors.reported(index), waited_out());
+  const Instant hold = Waiting::hold_of(group_.waiting.line_of(index));
+  return std::max(seal(), std::min(reached, hold - 1ns));
+}
+
+Instant Sealer::least_reported() {
+  return group_.sensors.least_reported(std::max(seal(), waited_out()));
+}
+
+Instant Sealer::furthest_seal() {
+  if (group_.archive) return seal();
+  const Instant reached = std::max(least_reported(), waited_out());
+  const Instant hold = group_.waiting.hold();
+  // Just past the floor, so that two groups with one floor do not wait for each other.
+  const Instant guarded = guard_ ? *guard_ + 1ns : end_of_time;
+  return std::max(seal(), std::min({reached, context_.clock, hold - 1ns, pin_, guarded}));
+}
+
+Pacer::State Sealer::pace(bool prompt) {
+  return {seal(),
+          group_.stream.writer()->awaited(),
+          group_.archive ? beginning_of_time : least_reported(),
+          group_.stream.lateness(),
+          group_.drafts.unacked_batches(),
+          prompt || context_.is_script() || group_.archive,
+          group_.drafts.open().urgent(),
+          questions_.want_a_batch(),
+          group_.drafts.is_saturated() && group_.drafts.open().empty()};
+}
+
+Uptime Sealer::cut_if_due(bool prompt) {
+  if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
+  if (group_.archive && group_.drafts.open().empty()) return never;
+  // A gateway that can send and not hear learns of no cause, and would hold the frontier for good.
+  // So it falls silent, until a replica answers its writer's polls.
+  if (group_.drafts.unacked_for(Causes::doubt_after) &&
+      context_.now.steady >= group_.stream.heard_at() + Causes::doubt_after) {
+    return never;
+  }
+  const Pacer::State state = pace(prompt);
+  const Instant reachable = furthest_seal();
+  if (!pacer_.is_due(state, reachable)) return pacer_.next(state);
+  cut(reachable);
+  return pacer_.next(pace(prompt));
+}
+
+void Sealer::cut(Instant seal) {
+  if (!group_.archive) tend_some_sensors();
+  group_.drafts.cut(*group_.stream.writer(), seal);
+  pacer_.on_cut();
+  ++context_.counts.batches;
+}
+
+void Sealer::tend_some_sensors() {
+  const Uptime now = context_.now.steady;
+  for (std::size_t done = 0; done * batches_to_tend_all < group_.sensors.size(); ++done) {
+    const std::uint32_t index = tend_next_ = (tend_next_ + 1) % group_.sensors.size();
+    if (!group_.sensors.is_ready(index)) continue;
+    const SensorState& sensor = group_.sensors[index];
+    ClockTracker& clock = group_.sensors.clock(index);
+    group_.sensors.set_rising(index, clock.timing().rising && !sensor.released &&
+                                         now >= sensor.distrusted_at + distrust_for);
+    if (sensor.released && group_.backlog.empty()) group_.sensors.set_reported(index, end_of_time);
+    const std::optional<Duration> jump = clock.take_jump();
+    if (jump) context_.log({Event::Kind::sensor_clock_estimated, group_.id, sensor.id, jump});
+    if (!clock.corrects()) continue;
+    if (jump) write_note(index, std::nullopt);
+    if (now >= sensor.noted_at + note_every) note_corrections_from(index);
+  }
+}
+
+void Sealer::note_corrections_from(std::uint32_t first) {
+  const std::uint32_t end = std::min(first + notes_at_once, group_.sensors.size());
+  for (std::uint32_t index = first; index < end; ++index) {
+    if (group_.sensors.is_ready(index) && group_.sensors.clock(index).corrects())
+      write_note(index, {});
+  }
+}
+
+void Sealer::write_note(std::uint32_t index, std::optional<SensorNote::Move> move) {
+  group_.drafts.open().add_note(note_of(group_.sensors, index, move));
+  group_.sensors[index].noted_at = context_.now.steady;
+}
+
+void Sealer::review_guard(bool moves_are_known) {
+  if (moves_are_known || context_.now.steady >= guard_ends_at_) guard_.reset();
+}
+
+void Sealer::make_way() {
+  // The other is the more patient, the further the frontier is behind.
+  const Duration wanted = 2 * context_.setup.options.takeover_after + (context_.clock - seal()) / 2;
+  pacer_.fall_silent(std::min(wanted, context_.grace() / 2));
+}
+
+std::optional<LaggardReport> Sealer::laggard() const {
+  if (!group_.stream.is_open() || group_.archive) return std::nullopt;
+  const Instant anyway = waited_out();
+  for (const Waiting::Line& line : std::as_const(group_.waiting).lines()) {
+    if (Waiting::hold_of(&line) > anyway) continue;
+    return LaggardReport{
+        group_.id, group_.sensors[line.index].id,
+        group_.sensors.holds(line.index) ? "waits for a cause" : "waits to be taken on"};
+  }
+  const std::optional<std::uint32_t> slowest = group_.sensors.slowest();
+  if (!slowest || group_.sensors.reported(*slowest) > anyway) return std::nullopt;
+  const SensorState& sensor = group_.sensors[*slowest];
+  return LaggardReport{group_.id, sensor.id,
+                       sensor.rising
+                           ? "has not reported, so the seal waits out the lateness"
+                           : "may report out of order, so the seal waits out the lateness"};
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,63 @@
+// Works out how far a stream may be sealed, and cuts its batches. docs/time.md has the rules.
+#pragma once
+
+#include "gateway/live/pacer.h"
+#include "gateway/live/questions.h"
+
+namespace freezeframe::gateway {
+
+class Sealer {
+ public:
+  Sealer(GroupState& group, const Questions& questions)
+      : context_(group.context), group_(group), questions_(questions), pacer_(group.context) {}
+
+  void on_opened();
+  void on_closed() { guard_.reset(); }
+
+  // `prompt` if the writer has reasons of its own to want acks soon.
+  Uptime cut_if_due(bool prompt);
+  void cut(Instant seal);
+
+  // Leaves in the open draft what the sensor's next writer needs.
+  void write_note(std::uint32_t index, std::optional<SensorNote::Move> move);
+
+  // No on-time record of the sensor is still to come, or to be judged, with a base time at or
+  // before this.
+  Instant safe_through(std::uint32_t index) const;
+
+  // The sensor that is keeping the seal furthest back, and why.
+  std::optional<LaggardReport> laggard() const;
+
+  // The seal goes no further while a move into or out of this group is under way.
+  void pin(Instant pin) { pin_ = std::min(pin_, pin); }
+  void unpin() { pin_ = end_of_time; }
+
+  // An earlier writer may have moved a sensor here, at or before the floor, that is still
+  // thought to be elsewhere. Until that is ruled out, the seal stays by this floor, for
+  // a grace at most.
+  std::optional<Instant> guard() const { return guard_; }
+  void review_guard(bool moves_are_known);
+
+  // Falls silent now and then, for long enough that the other of the pair takes over if it can.
+  void make_way();
+
+ private:
+  Instant seal() const { return group_.drafts.seal(); }
+  Instant waited_out() const { return group_.backlog.drained() - group_.stream.lateness(); }
+  Instant least_reported();
+  Instant furthest_seal();
+  Pacer::State pace(bool prompt);
+  void tend_some_sensors();
+  void note_corrections_from(std::uint32_t first);
+
+  Context& context_;
+  GroupState& group_;
+  const Questions& questions_;
+  Pacer pacer_;
+  Instant pin_ = end_of_time;
+  std::optional<Instant> guard_;
+  Uptime guard_ends_at_;
+  std::uint32_t tend_next_ = 0;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,87 @@
+// The hybrid logical clock of one sensor: it keeps stamps in the order of sequence numbers.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "gateway/door/seen_keys.h"
+#include "wire/query.h"
+
+namespace freezeframe::gateway {
+
+// The least stamp above `stamp` that leaves room for `between` others.
+Stamp successor_of(Stamp stamp, std::uint64_t between = 0);
+
+class Stamper {
+ public:
+  // The greatest key that has a verdict, with its stamp if it is the latest saved.
+  struct Tip {
+    Key key;
+    std::optional<Stamp> stamp;
+  };
+
+  const SeenKeys& seen() const { return seen_; }
+
+  // Whether it lies between two saved records, with room for a stamp above the seal.
+  bool is_in_gap(const Key& key, Instant seal) const;
+
+  // Whether it comes after every saved record of the same count.
+  bool is_ahead(const Key& key) const { return !continues(key) || key.seq > seq_; }
+
+  // Gives the key its verdict: the least stamp from `least` on that is above the sensor's records
+  // of lower number, or nothing if that is not below those of higher number.
+  std::optional<Stamp> place(const Key& key, Instant base, Stamp least);
+
+  // The key got its verdict without being placed.
+  void pass(const Key& key) { seen_.add(key); }
+
+  // Forgets the gaps that the seal has passed.
+  void forget_gaps(Instant seal);
+
+  // The base time up to which the sensor has reported without a gap.
+  Instant reported() const { return gaps_.empty() ? base_ : gaps_.front().base_below; }
+
+  bool has_gaps() const { return !gaps_.empty(); }
+
+  // Nothing if it is an automatic key, since those have no next.
+  std::optional<Tip> tip() const;
+
+  // Every key after the tip, up to this one, was saved unlifted; or every one was rejected.
+  void save_through(const Key& key, Instant stamp);
+  void pass_through(const Key& key);
+
+  // Takes in what earlier writers left. Give the saved records by rank, and then the tail.
+  void inherit(const Key& key, Stamp stamp);
+  void inherit(const SensorTail& tail);
+
+  // What a later writer needs to know.
+  SensorTail tail(SensorId sensor) const;
+
+ private:
+  // Sequence numbers that were skipped, between two saved records.
+  struct Gap {
+    std::uint64_t first = 0;
+    std::uint64_t last = 0;
+    Stamp below;
+    Stamp above;
+    Instant base_below;
+  };
+
+  Key latest(SensorId sensor) const { return {sensor, session_, seq_}; }
+  std::vector<Gap>::const_iterator gap_of(const Key& key) const;
+  bool continues(const Key& key) const;
+  std::optional<Stamp> fill_gap(const Key& key, Instant base, Stamp least);
+  void advance(const Key& key, Instant base, Stamp stamp);
+
+  // Of the latest saved record.
+  std::uint64_t seq_ = 0;
+  Stamp stamp_{beginning_of_time};
+  Instant base_ = beginning_of_time;
+  std::uint32_t session_ = 0;
+  bool any_saved_ = false;
+
+  std::vector<Gap> gaps_;  // In the latest session, rising.
+  SeenKeys seen_;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,120 @@
+#include "gateway/live/waiting.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// A record passes no more than this many of higher number: a second at 1,000 a second.
+constexpr std::size_t overtakes_max = 1024;
+
+// An empty line keeps room for this many.
+constexpr std::size_t room_kept = 64;
+
+}  // namespace
+
+// The other of a pair lets go of what the frontier has passed, so there an untimed record holds it.
+Instant Waiting::own_hold(const Held& held) const {
+  if (!is_untimed(held.flags)) return held.base > drafts_.seal() ? held.base : end_of_time;
+  return context_.setup.options.standby ? std::max(held.base, drafts_.seal() + 1ns) : end_of_time;
+}
+
+Waiting::Line& Waiting::line_for(std::uint32_t index) {
+  if (index >= places_.size()) places_.resize(sensors_.size());
+  if (places_[index] == 0) {
+    if (count_ == lines_.size()) lines_.emplace_back();
+    lines_[count_].index = index;
+    places_[index] = static_cast<std::uint32_t>(++count_);
+  }
+  return lines_[places_[index] - 1];
+}
+
+// A record that was overtaken must not wait behind one of higher number, whose cause it may be.
+Waiting::Line& Waiting::push(std::uint32_t index, Held held) {
+  sensors_.close_window(index);
+  Line& line = line_for(index);
+  std::vector<Held>& all = line.held_;
+  std::size_t place = all.size();
+  while (place > line.first_ && all.size() - place < overtakes_max &&
+         all[place - 1].key.session == held.key.session && all[place - 1].key.seq > held.key.seq) {
+    --place;
+  }
+  held.hold = std::min(own_hold(held), place < all.size() ? all[place].hold : end_of_time);
+  for (std::size_t at = place; at > line.first_ && all[at - 1].hold > held.hold; --at) {
+    all[at - 1].hold = held.hold;
+  }
+  line.bytes_ += held.bytes();
+  bytes_ += held.bytes();
+  if (place == line.first_) line.wait = Wait::nothing;
+  if (place == line.first_ && place > 0) {
+    all[--line.first_] = std::move(held);
+  } else {
+    all.insert(all.begin() + static_cast<std::ptrdiff_t>(place), std::move(held));
+  }
+  line.hold_ = line.front().hold;
+  return line;
+}
+
+void Waiting::pop_front(Line& line) {
+  line.bytes_ -= line.front().bytes();
+  bytes_ -= line.front().bytes();
+  line.wait = Wait::nothing;
+  std::vector<Held>& all = line.held_;
+  if (++line.first_ == all.size() || (line.first_ > room_kept && 2 * line.first_ > all.size())) {
+    all.erase(all.begin(), all.begin() + static_cast<std::ptrdiff_t>(line.first_));
+    line.first_ = 0;
+    if (all.capacity() > 4 * all.size() + room_kept) all.shrink_to_fit();
+  }
+  line.hold_ = line.empty() ? end_of_time : line.front().hold;
+}
+
+void Waiting::erase_if(Line& line, const std::function<bool(Held&)>& erase) {
+  for (Held& held : take(line.index)) {
+    if (!erase(held)) push(line.index, std::move(held));
+  }
+}
+
+std::vector<Held> Waiting::take(std::uint32_t index) {
+  std::vector<Held> taken;
+  while (Line* line = line_of(index)) {
+    taken.push_back(line->front());
+    pop_front(*line);
+  }
+  return taken;
+}
+
+std::vector<Held> Waiting::take_all() {
+  std::vector<Held> taken;
+  for (const Line& line : lines()) std::ranges::move(take(line.index), std::back_inserter(taken));
+  tidy();
+  return taken;
+}
+
+void Waiting::tidy() {
+  for (std::size_t place = 0; place < count_;) {
+    if (!lines_[place].empty()) {
+      ++place;
+      continue;
+    }
+    std::swap(lines_[place], lines_[--count_]);
+    places_[lines_[place].index] = static_cast<std::uint32_t>(place + 1);
+    places_[lines_[count_].index] = 0;
+  }
+}
+
+// A sensor that another writer has is in that writer's seal.
+Instant Waiting::hold() const {
+  Instant hold = end_of_time;
+  for (const Line& line : lines()) {
+    if (line.hold_ < hold && !sensors_[line.index].rival) hold = line.hold_;
+  }
+  return hold;
+}
+
+Uptime Waiting::oldest() const {
+  Uptime oldest = never;
+  for (const Line& line : lines()) {
+    for (const Held& held : line.records()) oldest = std::min(oldest, held.arrival.earliest);
+  }
+  return oldest;
+}
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,94 @@
+// The records that are let in but not yet stamped, in a line for each sensor.
+#pragma once
+
+#include "gateway/door/sensors.h"
+
+namespace freezeframe::gateway {
+
+// What the first of a line waits for.
+enum class Wait : std::uint8_t {
+  nothing,
+  sensor,   // To be taken on, or to move.
+  look_up,  // Of its key, which may have a verdict.
+  clock,    // To be read again, since it seems `future`.
+  gap,      // For a record of lower number.
+  cause,
+};
+
+class Waiting {
+ public:
+  // In order of arrival or, within a session, of number.
+  class Line {
+   public:
+    std::uint32_t index = 0;
+    Wait wait = Wait::nothing;
+    Instant gap_until;  // With `Wait::gap`: it ends once the sources are read through this.
+
+    bool empty() const { return first_ == held_.size(); }
+    std::span<Held> records() { return std::span(held_).subspan(first_); }
+    std::span<const Held> records() const { return std::span(held_).subspan(first_); }
+    Held& front() { return held_[first_]; }
+    const Held& front() const { return held_[first_]; }
+    bool has(const Key& key) const { return std::ranges::count(records(), key, &Held::key) > 0; }
+    std::size_t bytes() const { return bytes_; }
+
+   private:
+    friend Waiting;
+    Instant hold_ = end_of_time;
+    std::size_t bytes_ = 0;
+    std::size_t first_ = 0;
+    std::vector<Held> held_;
+  };
+
+  Waiting(Context& context, Sensors& sensors, const Drafts& drafts)
+      : context_(context), sensors_(sensors), drafts_(drafts) {}
+
+  // A line's `wait` is `nothing` whenever it has a new first record.
+  Line& push(std::uint32_t index, Held held);
+  void pop_front(Line& line);
+  void erase_if(Line& line, const std::function<bool(Held&)>& erase);
+  std::vector<Held> take(std::uint32_t index);
+  std::vector<Held> take_all();
+
+  // Null if the sensor has no record here. A line stays where it is until `push` or `tidy`.
+  Line* line_of(std::uint32_t index) {
+    Line* line =
+        index < places_.size() && places_[index] > 0 ? &lines_[places_[index] - 1] : nullptr;
+    return line != nullptr && !line->empty() ? line : nullptr;
+  }
+  bool has(std::uint32_t index, const Key& key) {
+    return line_of(index) != nullptr && line_of(index)->has(key);
+  }
+
+  // Until `tidy`, some may be empty.
+  std::span<Line> lines() { return std::span(lines_).first(count_); }
+  std::span<const Line> lines() const { return std::span(lines_).first(count_); }
+  void tidy();
+
+  // Something has happened that may let the sensor's first record go.
+  void stir(std::uint32_t index) {
+    if (Line* line = line_of(index)) line->wait = Wait::nothing;
+  }
+
+  // The seal has to stay below this.
+  Instant hold() const;
+  static Instant hold_of(const Line* line) { return line != nullptr ? line->hold_ : end_of_time; }
+
+  bool empty() const { return bytes_ == 0; }
+  std::size_t bytes() const { return bytes_; }
+  Uptime oldest() const;
+
+ private:
+  Instant own_hold(const Held& held) const;
+  Line& line_for(std::uint32_t index);
+
+  Context& context_;
+  Sensors& sensors_;
+  const Drafts& drafts_;
+  std::vector<Line> lines_;  // Those past `count_` are kept for their memory.
+  std::size_t count_ = 0;
+  std::vector<std::uint32_t> places_;  // By sensor: one more than its place in `lines_`, or zero.
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,233 @@
+#include "gateway/records/draft.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "gateway/spool/spool.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// Further back than this, a replica finds a key sooner.
+constexpr int search_steps_max = 64;
+
+// A fifth of a second of a group at full load, or four seconds of its slowest batches. What comes
+// after them waits in the backlog, which need not stay in memory.
+constexpr std::size_t unacked_bytes_max = 8 << 20;
+constexpr std::size_t unacked_batches_max = 512;
+
+constexpr std::size_t acked_kept_max = 48;
+constexpr std::size_t spare_drafts_max = 4;
+
+}  // namespace
+
+Draft::Draft(Context& context)
+    : context_(context),
+      saved_{RunTable(context.layouts)},
+      rejected_{RunTable(context.layouts)},
+      repeats_{RunTable(context.layouts)} {}
+
+void Draft::start(std::uint64_t number, Instant seal_before) {
+  for (Part* part : {&saved_, &rejected_, &repeats_}) {
+    part->table.clear();
+    part->earlier.clear();
+    part->spooled = 0;
+    part->verdicts.clear();
+  }
+  notes_.clear();
+  number_ = number;
+  other_bytes_ = 0;
+  seal_before_ = seal_before;
+  urgent_ = false;
+  arrival_ = context_.arrival();
+  sent_at_ = never;
+}
+
+void Draft::add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict,
+                      std::uint32_t layout) {
+  part.table.add(offer, offer.flags, stamp, layout);
+  part.verdicts.push_back(verdict);
+  other_bytes_ = rejected_.table.bytes() + repeats_.table.bytes();
+}
+
+void Draft::reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout,
+                   Link& latest) {
+  add_other(rejected_, offer, {base}, reason, layout);
+  rejected_.earlier.push_back(std::exchange(latest, link_to_last(rejected_)));
+}
+
+void Draft::repeat(const Offer& offer, const Judged& first, std::uint32_t layout) {
+  const Record& record = first.record;
+  const bool timed = !is_untimed(offer.flags) && !is_untimed(record.flags);
+  const bool same =
+      std::ranges::equal(offer.values, record.values) && (!timed || offer.time == record.time);
+  Offer shown = offer;
+  if (same) std::tie(shown.time, shown.flags) = std::tie(record.time, record.flags);
+  add_other(repeats_, shown, record.stamp, same ? first.verdict : Verdict::conflict, layout);
+}
+
+std::size_t Draft::offers() const {
+  return saved_.table.size() + rejected_.table.size() + repeats_.table.size();
+}
+
+void Draft::send(StreamWriter& writer, std::optional<Instant> seal) {
+  sent_at_ = context_.now.steady;
+  BatchContent& content = context_.scratch.content;
+  saved_.table.lend(content.saved);
+  rejected_.table.lend(content.rejected);
+  content.reasons = rejected_.verdicts;
+  content.notes = notes_;
+  seal ? writer.send(*seal, content, context_.now) : writer.log(content, context_.now);
+  saved_.table.take_back(content.saved);
+  rejected_.table.take_back(content.rejected);
+}
+
+void Draft::report(GroupId group) {
+  Scratch& scratch = context_.scratch;
+  Records& records = scratch.content.saved;
+  for (Part* part : {&saved_, &rejected_, &repeats_}) {
+    if (part->table.size() == 0) continue;
+    if (part == &saved_) scratch.all_saved.resize(part->table.size(), Verdict::saved);
+    part->table.list_tickets(scratch.tickets);
+    part->table.lend(records);
+    context_.report({records, part == &saved_ ? scratch.all_saved : part->verdicts, scratch.tickets,
+                     group, seal_before_, part == &repeats_});
+    part->table.take_back(records);
+  }
+}
+
+std::optional<Judged> Draft::match(Link& link, const Key& key) const {
+  const Part& part = link.rejected ? rejected_ : saved_;
+  const std::size_t at = std::exchange(link, {}).run;
+  if (at >= part.table.runs().size()) return std::nullopt;
+  const RunTable::Run& run = part.table.runs()[at];
+  const std::uint32_t nth = raw(key.sensor) - raw(run.key.sensor);
+  if (nth >= run.count) return std::nullopt;
+  const std::size_t row = run.first_row + nth;
+  if (part.table.key(run, nth) == key) {
+    return Judged{part.table.record(run, nth),
+                  &part == &saved_ ? Verdict::saved : part.verdicts[row], number_};
+  }
+  link = part.earlier[row];
+  return std::nullopt;
+}
+
+// A lifted stamp is above its base time, so this may overstate the greatest.
+Parcel Draft::label_of(const RunTable& table) const {
+  Parcel parcel{.count = table.size(), .arrival = arrival_, .greatest_base = end_of_time};
+  parcel.arrival.latest = std::min(sent_at_, context_.now.steady);
+  parcel.has_untimed = std::ranges::any_of(
+      table.runs(), [](const RunTable::Run& run) { return is_untimed(run.flags); });
+  return parcel;
+}
+
+void Draft::take_back(std::vector<Parcel>& parcels) {
+  for (Part* part : {&saved_, &rejected_, &repeats_}) {
+    if (part->table.size() == 0) continue;
+    Parcel& parcel = parcels.emplace_back(label_of(part->table));
+    parcel.records = context_.new_table();
+    std::swap(*parcel.records, part->table);
+  }
+}
+
+void Draft::spool(GroupId group, Uptime arrived_by) {
+  if (arrival_.unspooled > arrived_by) return;
+  for (Part* part : {&saved_, &rejected_, &repeats_}) {
+    RunTable& table = part->table;
+    if (table.size() > part->spooled && !context_.spool->write(group, label_of(table), table))
+      return;
+    part->spooled = table.size();
+  }
+  arrival_.unspooled = sent_at_ == never ? context_.now.steady : never;
+}
+
+Drafts::Drafts(Context& context) : context_(context), open_(std::make_unique<Draft>(context)) {}
+
+void Drafts::restart(Instant floor) {
+  sent_.clear();
+  acked_ = unacked_bytes_ = 0;
+  open_->start(1, floor);
+}
+
+void Drafts::cut(StreamWriter& writer, std::optional<Instant> seal) {
+  open_->send(writer, seal);
+  unacked_bytes_ += open_->bytes();
+  sent_.push_back(std::move(open_));
+  if (spare_.empty()) spare_.push_back(std::make_unique<Draft>(context_));
+  open_ = std::move(spare_.back());
+  spare_.pop_back();
+  open_->start(sent_.back()->number() + 1, seal.value_or(sent_.back()->seal_before()));
+}
+
+Draft& Drafts::ack() {
+  CHECK(acked_ < sent_.size(), "an ack for a batch that was not sent");
+  Draft& draft = *sent_[acked_++];
+  unacked_bytes_ -= draft.bytes();
+  return draft;
+}
+
+void Drafts::forget_acked(Uptime sent_before) {
+  for (; acked_ > 0 && (sent_.front()->sent_at() < sent_before || acked_ > acked_kept_max);
+       --acked_) {
+    if (spare_.size() < spare_drafts_max) spare_.push_back(std::move(sent_.front()));
+    sent_.pop_front();
+  }
+}
+
+const Draft* Drafts::draft_of(Link link) const {
+  const auto back = static_cast<std::uint16_t>(open_->number() - link.batch);
+  if (link.run == Link::nowhere || back > sent_.size()) return nullptr;
+  return back == 0 ? open_.get() : sent_[sent_.size() - back].get();
+}
+
+std::optional<Uptime> Drafts::sent_at(std::uint64_t number) const {
+  const std::uint64_t back = open_->number() - number;
+  if (back == 0 || back > sent_.size()) return std::nullopt;
+  return sent_[sent_.size() - back]->sent_at();
+}
+
+std::optional<Judged> Drafts::find(Link latest, const Key& key) const {
+  Link link = latest;
+  for (int step = 0; step < search_steps_max; ++step) {
+    const Draft* draft = draft_of(link);
+    if (draft == nullptr) break;
+    if (std::optional<Judged> found = draft->match(link, key)) return found;
+  }
+  return std::nullopt;
+}
+
+Draft& Drafts::unacked(std::size_t nth) const {
+  return nth < unacked_batches() ? *sent_[acked_ + nth] : *open_;
+}
+
+std::vector<Parcel> Drafts::take_back_unacked() {
+  std::vector<Parcel> parcels;
+  for (std::size_t nth = 0; nth <= unacked_batches(); ++nth) unacked(nth).take_back(parcels);
+  if (!parcels.empty()) RARE_PATH("gateway: records are judged again");
+  restart(seal());
+  return parcels;
+}
+
+void Drafts::spool(GroupId group, Uptime arrived_by) {
+  for (std::size_t nth = 0; nth <= unacked_batches(); ++nth) unacked(nth).spool(group, arrived_by);
+}
+
+bool Drafts::is_saturated() const {
+  const std::size_t most =
+      context_.dataset->archive ? context_.setup.options.buffer_bytes : unacked_bytes_max;
+  return unacked_bytes_ >= most || unacked_batches() >= unacked_batches_max;
+}
+
+bool Drafts::unacked_for(Duration span) const {
+  return unacked_batches() > 0 && context_.now.steady >= unacked(0).sent_at() + span;
+}
+
+Uptime Drafts::oldest() const {
+  Uptime oldest = never;
+  for (std::size_t nth = 0; nth <= unacked_batches(); ++nth) {
+    if (unacked(nth).offers() > 0) oldest = std::min(oldest, unacked(nth).arrival().earliest);
+  }
+  return oldest;
+}
+
+}  // namespace freezeframe::gateway

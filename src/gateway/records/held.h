@@ -1,0 +1,64 @@
+// When records came, and an offer that owns its contents because it has to wait.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "base/host.h"
+#include "freezeframe/offer.h"
+
+namespace freezeframe::gateway {
+
+constexpr bool is_untimed(std::uint32_t flags) { return (flags & flag::untimed) != 0; }
+constexpr Instant instant_of(SensorTime time) { return Instant{time.time_since_epoch()}; }
+
+enum class Origin : std::uint8_t {
+  own,
+  // Another gateway, or an earlier run, had it too. If its key has a verdict, nobody is owed that.
+  overheard,
+  lacking,  // The same, but the group may well lack it, so it is worth a whole search.
+};
+
+// Of one record, or of several that are kept together.
+struct Arrival {
+  Uptime earliest = never;
+  Uptime latest = long_ago;
+  Uptime unspooled = never;  // The earliest of those that the spool lacks.
+  Origin origin = Origin::own;
+
+  void include(const Arrival& other) {
+    earliest = std::min(earliest, other.earliest);
+    latest = std::max(latest, other.latest);
+    unspooled = std::min(unspooled, other.unspooled);
+  }
+};
+
+struct Held {
+  // What a look-up has shown of a key that may have a verdict already.
+  enum class Search : std::uint8_t { none, under_way, found_nothing };
+
+  Key key;
+  SensorTime time;
+  Instant base;  // For a record with no time, its arrival.
+  Instant hold;  // The seal must stay below this, for it and those queued behind it.
+  std::uint64_t ticket = 0;
+  Arrival arrival;
+  std::uint32_t flags = 0;
+  Search search = Search::none;
+  boost::container::small_vector<std::uint8_t, 32> values;
+  std::vector<Token> causes;
+
+  Held(const Offer& offer, Instant base_time, const Arrival& arrived)
+      : key(offer.key),
+        time(offer.time),
+        base(base_time),
+        ticket(offer.ticket),
+        arrival(arrived),
+        flags(offer.flags),
+        values(offer.values.begin(), offer.values.end()),
+        causes(offer.causes.begin(), offer.causes.end()) {}
+
+  Offer offer() const { return {key, time, flags, {values.data(), values.size()}, causes, ticket}; }
+  std::size_t bytes() const { return sizeof *this + values.size() + causes.size() * sizeof(Token); }
+};
+
+}  // namespace freezeframe::gateway

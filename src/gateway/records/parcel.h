@@ -1,0 +1,38 @@
+// Records that are not judged yet, in the order of their arrival. Many wait together, and most are
+// moved, spooled or dropped unread.
+#pragma once
+
+#include <memory>
+
+#include "gateway/records/held.h"
+#include "gateway/records/run_table.h"
+
+namespace freezeframe::gateway {
+
+struct SpoolFile;
+struct SpoolRead;
+
+// Some entries that follow each other in a file of the spool.
+struct SpoolExtent {
+  std::shared_ptr<const SpoolFile> file;
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
+
+struct Parcel {
+  // About a tenth of a millisecond of work, and as much as a side stream's batch should hold.
+  static constexpr std::size_t bytes_max = 256 << 10;
+
+  std::unique_ptr<RunTable> records;  // Stamped with their base times. Null if only in the spool.
+  std::size_t count = 0;
+  Arrival arrival;
+  // Every record that had reached the gateway by then was offered before these.
+  Instant drained = beginning_of_time;
+  Instant greatest_base = beginning_of_time;  // Or more.
+  bool has_untimed = false;
+
+  std::optional<SpoolExtent> extent;
+  std::shared_ptr<SpoolRead> read;  // While the records are being brought back.
+};
+
+}  // namespace freezeframe::gateway

@@ -1,0 +1,208 @@
+// Records as a gateway keeps them. Sensors that report in step differ only in their values, so a
+// whole frame of them is one run, and keeping a record costs little more than copying its values.
+// Those with clocks or counts of their own make a **ragged** run, which keeps their differences
+// too.
+#pragma once
+
+#include <cstring>
+#include <tuple>
+
+#include "gateway/records/frame.h"
+#include "gateway/records/layouts.h"
+
+namespace freezeframe::gateway {
+
+class RunTable {
+ public:
+  // Records of consecutive sensors that are otherwise alike.
+  struct Run {
+    Key key;  // Of the first.
+    Instant stamp;
+    SensorTime time;
+    std::uint64_t ticket = 0;
+    std::uint32_t logical = 0;
+    std::uint32_t flags = 0;
+    std::uint32_t layout = 0;
+    std::uint16_t ragged = 0;  // If so, the number, stamp and time above are only the first's.
+    std::uint16_t count = 0;
+    std::uint32_t first_row = 0;
+    std::uint32_t first_byte = 0;
+
+    SensorId sensor(std::uint32_t nth) const { return SensorId{raw(key.sensor) + nth}; }
+  };
+
+  // Of a row of a ragged run, from the first.
+  struct Difference {
+    std::int32_t seq = 0;
+    std::int32_t stamp_ns = 0;
+    std::int32_t time_ns = 0;
+  };
+
+  explicit RunTable(const Layouts& layouts) : layouts_(&layouts) {}
+
+  // Keeps the memory.
+  void clear();
+
+  // `flags` replaces the offer's own.
+  [[gnu::always_inline]] void add(const Offer& offer, std::uint32_t flags, Stamp stamp,
+                                  std::uint32_t layout) {
+    if (!lengthen_raggedly(offer, flags, stamp, layout)) add_rows(offer, flags, stamp, layout, 1);
+    if (!offer.causes.empty()) [[unlikely]]
+      keep_causes(offer.causes);
+    copy(offer.values, room_for(offer.values.size()));
+  }
+
+  // Each is stamped with its own time.
+  void add(Frame frame, std::uint32_t layout);
+
+  std::size_t size() const { return rows_; }
+  std::span<const Run> runs() const { return {runs_.data(), run_count_}; }
+
+  // No less than it takes in memory, or encoded.
+  std::size_t bytes() const { return bytes_ + rows_ * row_bytes + causes_.size() * sizeof(Token); }
+
+  Key key(const Run& run, std::uint32_t nth) const;
+
+  // It is valid until the table changes.
+  Record record(const Run& run, std::uint32_t nth) const;
+
+  // Calls `visit(offer, stamp, layout)` for each row, in order. It may change the offer.
+  template <class Visit>
+  void for_each(Visit visit) const {
+    std::size_t cause = 0;
+    for (const Run& run : runs()) {
+      const std::size_t size = layouts_->values_size(run.layout);
+      for (std::uint32_t nth = 0, row = run.first_row; nth < run.count; ++nth, ++row) {
+        const Difference difference = run.ragged ? differences_[row] : Difference{};
+        const std::size_t first_cause = cause;
+        while (cause < effects_.size() && effects_[cause] == row) ++cause;
+        Offer offer{{run.sensor(nth), run.key.session, run.key.seq + difference.seq},
+                    run.time + Duration{difference.time_ns},
+                    run.flags,
+                    {values_.data() + run.first_byte + nth * size, size},
+                    {causes_.data() + first_cause, cause - first_cause},
+                    run.ticket};
+        visit(offer, run.stamp + Duration{difference.stamp_ns}, run.layout);
+      }
+    }
+  }
+
+  // Every row's causes, and for each of them the row.
+  const std::vector<Token>& causes() const { return causes_; }
+  const std::vector<std::uint32_t>& effects() const { return effects_; }
+
+  // Replaces the contents of `records`. The values are not copied but lent, and nothing else may be
+  // done with this table until it has taken them back.
+  void lend(Records& records);
+  void take_back(Records& records) { values_.swap(records.values); }
+  void list_tickets(std::vector<std::uint64_t>& tickets) const;
+
+ private:
+  static constexpr std::uint32_t run_rows_max = 0xFFFF;
+  static constexpr std::size_t row_bytes = sizeof(Run) + sizeof(std::uint32_t);
+
+  // The last run, if these records could follow on from it but for their numbers, stamps and times.
+  [[gnu::always_inline]] Run* run_before(const Offer& first, std::uint32_t flags, Stamp stamp,
+                                         std::uint32_t layout, std::uint32_t count) {
+    if (first.key.sensor != next_sensor_ || run_count_ == 0) return nullptr;
+    Run& run = runs_[run_count_ - 1];
+    const bool akin = first.key.session == run.key.session && stamp.logical == run.logical &&
+                      flags == run.flags && layout == run.layout && first.ticket == run.ticket;
+    return akin && run.count + count <= run_rows_max ? &run : nullptr;
+  }
+
+  static bool is_like(const Run& run, const Offer& offer, Stamp stamp) {
+    return !run.ragged && offer.time == run.time && offer.key.seq == run.key.seq &&
+           stamp.instant == run.stamp;
+  }
+
+  [[gnu::always_inline]] bool lengthen_raggedly(const Offer& offer, std::uint32_t flags,
+                                                Stamp stamp, std::uint32_t layout) {
+    Run* run = run_before(offer, flags, stamp, layout, 1);
+    Difference difference;
+    if (run == nullptr || is_like(*run, offer, stamp) ||
+        __builtin_sub_overflow(offer.key.seq, run->key.seq, &difference.seq) ||
+        __builtin_sub_overflow(ns_of(stamp.instant), ns_of(run->stamp), &difference.stamp_ns) ||
+        __builtin_sub_overflow(ns_of(offer.time), ns_of(run->time), &difference.time_ns)) {
+      return false;
+    }
+    if (!run->ragged || rows_ >= differences_.size()) [[unlikely]]
+      make_ragged(*run);
+    Difference& kept = differences_[rows_++];
+    prefetch_beyond(&kept);
+    std::tie(kept.seq, kept.stamp_ns, kept.time_ns) =
+        std::tie(difference.seq, difference.stamp_ns, difference.time_ns);
+    ++run->count;
+    next_sensor_ = SensorId{raw(next_sensor_) + 1};
+    return true;
+  }
+
+  static std::int64_t ns_of(auto time) { return time.time_since_epoch().count(); }
+
+  // The memory was last used some batches ago, and has left the cache.
+  static void prefetch_beyond(const void* end) {
+    __builtin_prefetch(static_cast<const char*>(end) + 768, 1);
+  }
+
+  [[gnu::always_inline]] void add_rows(const Offer& first, std::uint32_t flags, Stamp stamp,
+                                       std::uint32_t layout, std::uint32_t count) {
+    Run* last = run_before(first, flags, stamp, layout, count);
+    if (last == nullptr || !is_like(*last, first, stamp)) {
+      if (run_count_ == runs_.size()) [[unlikely]]
+        runs_.resize(run_count_ + run_count_ / 4 + 8);
+      Run& run = runs_[run_count_++];
+      prefetch_beyond(&run);
+      run = {first.key,
+             stamp.instant,
+             first.time,
+             first.ticket,
+             stamp.logical,
+             flags,
+             layout,
+             0,
+             static_cast<std::uint16_t>(count),
+             static_cast<std::uint32_t>(rows_),
+             static_cast<std::uint32_t>(bytes_)};
+    } else {
+      last->count += count;
+    }
+    rows_ += count;
+    next_sensor_ = SensorId{raw(first.key.sensor) + count};
+  }
+
+  std::uint8_t* room_for(std::size_t size) {
+    bytes_ += size;
+    if (bytes_ > values_.size()) [[unlikely]]
+      grow();
+    return values_.data() + bytes_ - size;
+  }
+
+  // Two overlapping moves take the usual few channels with no call.
+  [[gnu::always_inline]] static void copy(ByteSpan from, std::uint8_t* to) {
+    const std::size_t size = from.size();
+    prefetch_beyond(to);
+    if (size >= 16 && size <= 32) {
+      std::memcpy(to, from.data(), 16);
+      std::memcpy(to + size - 16, from.data() + size - 16, 16);
+    } else if (size > 0) {
+      std::memcpy(to, from.data(), size);
+    }
+  }
+
+  void grow();
+  void make_ragged(Run& run);
+  void keep_causes(std::span<const Token> causes);
+
+  const Layouts* layouts_;
+  std::size_t run_count_ = 0;
+  SensorId next_sensor_{};  // That could extend the last run.
+  std::size_t rows_ = 0;
+  std::size_t bytes_ = 0;
+  std::vector<Run> runs_;                // These three keep their length from one use to the next.
+  std::vector<Difference> differences_;  // By row.
+  Bytes values_;
+  std::vector<Token> causes_;
+  std::vector<std::uint32_t> effects_;
+};
+
+}  // namespace freezeframe::gateway

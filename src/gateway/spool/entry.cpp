@@ -1,0 +1,100 @@
+#include "gateway/spool/entry.h"
+
+#include <numeric>
+
+#include "base/codec.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+constexpr std::size_t head_size = sizeof(std::uint32_t) + sizeof(std::uint64_t);
+
+// Several times the largest that is written.
+constexpr std::size_t part_size_max = 16 << 20;
+
+struct StoredBody {
+  Bytes records;
+  std::vector<std::uint64_t> tickets;  // One for each run of rows,
+  std::vector<std::uint32_t> counts;   // which has this many.
+  std::vector<Token> causes;
+  std::vector<std::uint32_t> effects;
+};
+
+Result<Bytes> read_exactly(File& file, std::uint64_t& offset, std::size_t size,
+                           std::optional<std::uint64_t> sum) {
+  Bytes bytes(std::min(size, part_size_max));
+  if (TRY(file.read(offset, bytes)) != size || (sum && checksum(bytes) != *sum)) {
+    return fail(ErrorCode::damaged, "the entry at byte {} is cut short or damaged", offset);
+  }
+  offset += size;
+  return bytes;
+}
+
+}  // namespace
+
+void encode_entry(SpoolLabel label, RunTable& records, Records& scratch, Bytes& out) {
+  StoredBody stored{.causes = records.causes(), .effects = records.effects()};
+  for (const RunTable::Run& run : records.runs()) {
+    if (stored.tickets.empty() || stored.tickets.back() != run.ticket) {
+      stored.tickets.push_back(run.ticket);
+      stored.counts.push_back(0);
+    }
+    stored.counts.back() += run.count;
+  }
+  records.lend(scratch);
+  encode_records(scratch, stored.records);
+  records.take_back(scratch);
+  const Bytes body = serialize(stored);
+  label.count = static_cast<std::uint32_t>(records.size());
+  label.body_size = static_cast<std::uint32_t>(body.size());
+  label.body_checksum = checksum(body);
+  const Bytes encoded_label = serialize(label);
+  codec::Writer writer(out);
+  writer.put(static_cast<std::uint32_t>(encoded_label.size()));
+  writer.put(checksum(encoded_label));
+  for (const Bytes* part : {&encoded_label, &body})
+    out.insert(out.end(), part->begin(), part->end());
+}
+
+Result<SpoolLabel> read_label(File& file, std::uint64_t& offset) {
+  const Bytes head = TRY(read_exactly(file, offset, head_size, std::nullopt));
+  const auto sum = load<std::uint64_t>(&head[sizeof(std::uint32_t)]);
+  return deserialize<SpoolLabel>(
+      TRY(read_exactly(file, offset, load<std::uint32_t>(head.data()), sum)));
+}
+
+Result<SpoolBody> read_entry(File& file, std::uint64_t& offset) {
+  const SpoolLabel label = TRY(read_label(file, offset));
+  const Bytes bytes = TRY(read_exactly(file, offset, label.body_size, label.body_checksum));
+  StoredBody stored = TRY(deserialize<StoredBody>(bytes));
+  SpoolBody body{.causes = std::move(stored.causes), .effects = std::move(stored.effects)};
+  TRY(decode_records(stored.records, body.records));
+  if (body.records.size() != label.count || stored.tickets.size() != stored.counts.size() ||
+      std::reduce(stored.counts.begin(), stored.counts.end(), std::uint64_t{0}) != label.count ||
+      body.causes.size() != body.effects.size()) {
+    return fail(ErrorCode::damaged, "the entry before byte {} is malformed", offset);
+  }
+  for (std::size_t run = 0; run < stored.tickets.size(); ++run) {
+    body.tickets.insert(body.tickets.end(), stored.counts[run], stored.tickets[run]);
+  }
+  return body;
+}
+
+void SpoolBody::add_to(RunTable& table, Layouts& layouts, bool with_tickets) const {
+  std::vector<std::uint32_t> numbers;
+  numbers.reserve(records.layouts.size());
+  for (const Layout& layout : records.layouts) numbers.push_back(layouts.intern(layout));
+  std::size_t cause = 0;
+  for (std::size_t row = 0; row < records.size(); ++row) {
+    const std::size_t first_cause = cause;
+    while (cause < effects.size() && effects[cause] == row) ++cause;
+    const Record record = records[row];
+    table.add({record.key, record.time, record.flags, record.values,
+               std::span(causes).subspan(first_cause, cause - first_cause),
+               with_tickets ? tickets[row] : 0},
+              record.flags, {record.stamp.instant}, numbers[records.layout[row]]);
+  }
+}
+
+}  // namespace freezeframe::gateway

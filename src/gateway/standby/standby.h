@@ -1,0 +1,42 @@
+// One group of a pair, while the other gateway writes it.
+//
+// What the standby hears waits in its backlog, where a takeover finds it. Once the frontier has
+// passed a parcel, none of it can be saved any more, and it goes down the late lane. That drops a
+// record only on evidence that the group has its key, and logs any other. So a standby takes over
+// only from silence.
+#pragma once
+
+#include "gateway/late/frontier_watch.h"
+
+namespace freezeframe::gateway {
+
+class Standby {
+ public:
+  Standby(GroupState& group, const FrontierWatch& watch)
+      : context_(group.context), group_(group), watch_(watch) {}
+
+  // Call it on each message while standing by. False if that was so already.
+  bool begin();
+  void on_frontier();
+
+  // The stream is this gateway's own, and its sensors are loaded.
+  void end();
+
+  // It has taken a sensor on, and may lack its first records.
+  void on_adopted();
+
+  // For how long the other has to be silent.
+  Duration patience() const;
+
+  // Whether none of the sensors here can have been moved away, unnoticed, at or before `instant`.
+  bool knows_moves_through(Instant instant) const;
+
+ private:
+  Context& context_;
+  GroupState& group_;
+  const FrontierWatch& watch_;
+  bool stood_by_ = false;
+  std::optional<Uptime> hearing_since_;
+};
+
+}  // namespace freezeframe::gateway

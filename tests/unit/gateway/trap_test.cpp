@@ -1,0 +1,252 @@
+// The ways in which two lanes, two gateways and causes could together give a wrong verdict.
+#include <gtest/gtest.h>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+constexpr Timing rising{.rate = 1000, .rising = true};
+const GatewayOptions paired{.slot = "north", .standby = true};
+
+class Pair : public testing::Test {
+ protected:
+  void run(int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      for (Station* gateway : {&writer, &standby}) gateway->send({steady, seq, rig.now()});
+    });
+  }
+
+  Rig rig{{}};
+  SensorId steady = rig.add_sensor(0, rising);
+  SensorId other = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({steady, other}, paired);
+  Station& standby = rig.add_gateway({steady, other}, paired);
+};
+
+TEST_F(Pair, AFutureThatWasNeverDeliveredIsNoVerdict) {
+  run(100);
+  const Reading ahead{other, 1, rig.now() + 105ms};
+  writer.seat.mute = true;
+  writer.send(ahead);
+  run(8);
+  standby.send(ahead);
+  run(30);
+  writer.seat.mute = false;
+  run(400);
+  EXPECT_EQ(rig.verdict_in_group({other, 1, 1}), Verdict::saved);
+  EXPECT_EQ(writer.count(Verdict::future), 0U);
+}
+
+TEST_F(Pair, AStandbyDoesNotLogWhatTheWriterMayStillSave) {
+  run(100);
+  // The writer's seal stays behind a source that is slow to deliver.
+  const Reading reading{other, 1, rig.now()};
+  writer.per_poll = 0;
+  writer.send(reading);
+  standby.send(reading);
+  run(300);
+  EXPECT_EQ(rig.verdict_in_group({other, 1, 1}), std::nullopt);
+  writer.per_poll = SIZE_MAX;
+  run(300);
+  EXPECT_EQ(rig.verdict_in_group({other, 1, 1}), Verdict::saved);
+  EXPECT_TRUE(standby.answers.empty());
+}
+
+TEST_F(Pair, WhatOnlyTheStandbyHearsIsLoggedWithNoTakeover) {
+  run(100);
+  const std::uint64_t timed = standby.send({other, 1, rig.now()});
+  const std::uint64_t untimed = standby.send({other, 2});
+  run(600);
+  EXPECT_EQ(standby.answers.at(timed).verdict, Verdict::late);
+  EXPECT_EQ(standby.answers.at(untimed).verdict, Verdict::late);
+  EXPECT_EQ(standby.answers.size(), 2U);
+  EXPECT_EQ(standby.core().status().streams_opened, 0U);
+  EXPECT_EQ(rig.verdict_in_group({other, 1, 1}), Verdict::late);
+}
+
+TEST(Trap, ASideStreamLogsNothingThatASuccessorWithALowerFloorCouldSave) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  const SensorId slow = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  Station& laggard = rig.add_gateway({slow}, {.slot = "south"});
+  rig.run_for(20ms);
+  laggard.per_poll = 0;
+  laggard.send({slow, 1, rig.now()});
+  rig.run_for(50ms);
+  // More than a live batch takes: all beneath this gateway's seal, and above the frontier.
+  for (std::uint64_t seq = 1; seq <= 2000; ++seq) gateway.send({sensor, seq, rig.now() - 20ms});
+  rig.run_for(300ms);
+  EXPECT_EQ(rig.verdict_in_group({sensor, 1, 2000}), std::nullopt);
+  laggard.per_poll = SIZE_MAX;
+  rig.run_for(300ms);
+  EXPECT_EQ(gateway.count(Verdict::late), 2000U);
+}
+
+TEST(Trap, AnUntimedRetryIsLookedUpWithoutHoldingTheSealAndRejoinsIfNew) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  const Reading first{.sensor = sensor, .seq = 1, .session = 5};
+  const Stamp stamp = gateway.write(first).stamp;
+  rig.run_for(200ms);
+  rig.loses = [](const KeyMessage& each) { return std::holds_alternative<AskVerdicts>(each); };
+  const std::uint64_t retry = gateway.send(first);
+  const std::uint64_t unseen = gateway.send({.sensor = sensor, .seq = 1, .session = 3});
+  rig.run_for(200ms);
+  EXPECT_EQ(gateway.answers.size(), 1U);
+  EXPECT_GT(rig.frontier(), rig.now() - 10ms);
+  rig.loses = {};
+  EXPECT_EQ(gateway.answer(retry).stamp, stamp);
+  EXPECT_EQ(gateway.answer(unseen).verdict, Verdict::saved);
+  EXPECT_EQ(rig.stored().size(), 2U);
+}
+
+class TwoGateways : public testing::Test {
+ protected:
+  Rig rig{{.groups = 2, .lateness = 20ms}};
+  SensorId a = rig.add_sensor(0);
+  SensorId b = rig.add_sensor(1);
+  Station& north = rig.add_gateway({a}, {.slot = "north"});
+  Station& south = rig.add_gateway({b}, {.slot = "south"});
+};
+
+TEST_F(TwoGateways, ACycleOfCausesCostsOnlyItsGreatestEffect) {
+  const Instant now = rig.now();
+  const std::uint64_t a1 = north.send({a, 1, now, 0, {rig.token({b, 2})}});
+  const std::uint64_t a2 = north.send({a, 2, now + 1us});
+  const std::uint64_t b1 = south.send({b, 1, now, 0, {rig.token({a, 2})}});
+  const std::uint64_t b2 = south.send({b, 2, now + 1us});
+  EXPECT_EQ(south.answer(b1).verdict, Verdict::cause_rejected);
+  EXPECT_EQ(south.answer(b2).verdict, Verdict::saved);
+  EXPECT_EQ(north.answer(a1).verdict, Verdict::saved);
+  EXPECT_EQ(north.answer(a2).verdict, Verdict::saved);
+  EXPECT_LT(rig.now() - now, 50ms);
+}
+
+TEST_F(TwoGateways, AChainThatWaitsForAnOutageIsNoCycleHoweverLongItWaits) {
+  rig.pause_group(0, true);
+  const Instant now = rig.now();
+  north.send({a, 1, now});
+  const std::uint64_t b1 = south.send({b, 1, now - 5ms, 0, {rig.token({a, 1})}});
+  const std::uint64_t a2 = north.send({a, 2, now + 1us, 0, {rig.token({b, 1})}});
+  const std::uint64_t b2 = south.send({b, 2, now - 4ms, 0, {rig.token({a, 2})}});
+  rig.run_for(3s);
+  rig.pause_group(0, false);
+  EXPECT_EQ(south.answer(b1).verdict, Verdict::saved);
+  EXPECT_EQ(north.answer(a2).verdict, Verdict::saved);
+  EXPECT_EQ(south.answer(b2).verdict, Verdict::saved);
+}
+
+TEST_F(TwoGateways, ARecordAfterAGapLeavesRoomForTheCauseOfTheMissingOne) {
+  const Instant now = rig.now();
+  const Reading cause{a, 1, now + 50ms};
+  north.write(cause);
+  south.send({b, 1, now});
+  const std::uint64_t third = south.send({b, 3, now + 2ms});
+  rig.run_for(10ms);
+  EXPECT_FALSE(south.answers.contains(third));
+  EXPECT_EQ(south.write({b, 2, now + 1ms, 0, {rig.token(cause)}}).stamp, (Stamp{*cause.time, 1}));
+  EXPECT_EQ(south.answer(third).stamp, (Stamp{*cause.time, 2}));
+}
+
+TEST_F(TwoGateways, ALateEffectDoesNotWaitForItsCause) {
+  rig.pause_group(0, true);
+  EXPECT_EQ(south.write({b, 1, rig.now() - 1s, 0, {rig.token({a, 1})}}).verdict, Verdict::late);
+}
+
+TEST_F(TwoGateways, AMissingCauseCostsTheLatenessAndLittleMore) {
+  const Instant began = rig.now();
+  EXPECT_EQ(south.write({b, 1, began, 0, {rig.token({a, 1})}}).verdict, Verdict::cause_rejected);
+  EXPECT_GE(rig.now() - began, 20ms);
+  EXPECT_LT(rig.now() - began, 24ms);
+}
+
+TEST_F(TwoGateways, ACauseThatWasAbsentForOneEffectMayComeInTimeForTheNext) {
+  const std::uint64_t first = south.send({b, 1, rig.now(), 0, {rig.token({a, 1})}});
+  rig.run_for(10ms);
+  const std::uint64_t second = south.send({b, 2, rig.now(), 0, {rig.token({a, 1})}});
+  rig.run_for(15ms);
+  north.send({a, 1, rig.now()});
+  EXPECT_EQ(south.answer(first).verdict, Verdict::cause_rejected);
+  EXPECT_EQ(south.answer(second).verdict, Verdict::saved);
+}
+
+TEST(Trap, ALiftLeavesRoomForTheRecordsThatItSkips) {
+  Rig rig({.lateness = 5s});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& script = rig.add_gateway({sensor}, {});
+  const Instant now = rig.now();
+  script.write({sensor, 1, now, 0, {Token::of_read(now + 50ms)}});
+  script.write({sensor, 3, now + 2ms});
+  EXPECT_EQ(script.write({sensor, 2, now + 1ms}).verdict, Verdict::saved);
+  EXPECT_EQ(rig.stored().seq, (std::vector<std::uint64_t>{1, 2, 3}));
+}
+
+TEST(Trap, ASideStreamAloneNeitherHoldsTheFrontierNorCountsAsAWriter) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor}, paired);
+  Station& standby = rig.add_gateway({sensor}, paired);
+  rig.run_for(50ms);
+  standby.kill();
+  rig.run_for(100ms);
+  EXPECT_GT(rig.frontier(), rig.now() - 10ms);
+  writer.core().finish();
+  rig.run_for(1s);
+  EXPECT_GT(rig.frontier(), rig.now() - 300ms);
+}
+
+TEST(Trap, AFullBufferIsReadOnForTheCauseThatWouldEmptyIt) {
+  Rig rig({});
+  const SensorId blocked = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({blocked, relay}, {.slot = "north", .buffer_bytes = 4 << 10});
+  const Instant now = rig.now();
+  gateway.send({blocked, 1, now, 0, {rig.token({relay, 1})}});
+  for (std::uint64_t seq = 2; seq <= 200; ++seq) gateway.send({blocked, seq, now + 1ns * seq});
+  gateway.send({relay, 1, now});
+  EXPECT_TRUE(rig.run_until([&] { return gateway.count(Verdict::saved) == 201; }));
+}
+
+TEST(Trap, APauseBetweenTheClockAndThePollMakesNoRecordFuture) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  const Now before = gateway.seat.now();
+  gateway.seat.paused = true;
+  rig.run_for(200ms);
+  const std::uint64_t ticket = gateway.send({sensor, 1, rig.now()});
+  gateway.core().on_turn(before);
+  gateway.seat.paused = false;
+  EXPECT_EQ(gateway.answer(ticket).verdict, Verdict::saved);
+}
+
+TEST(Trap, WhatAStandbyKeepsNeverStopsTheGroupThatItWrites) {
+  Rig rig({.groups = 2});
+  const std::vector sensors{rig.add_sensor(0), rig.add_sensor(1)};
+  GatewayOptions small = paired;
+  small.buffer_bytes = 8 << 10;
+  Station& first = rig.add_gateway(sensors, small);
+  Station& second = rig.add_gateway(sensors, small);
+  const auto run = [&](int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      for (Station* gateway : {&first, &second}) {
+        for (const SensorId sensor : sensors) gateway->send({sensor, seq, rig.now()});
+      }
+    });
+  };
+  run(100);
+  first.seat.cut_off_from = GroupId{1};
+  run(30);
+  first.seat.cut_off_from.reset();
+  run(50);
+  ASSERT_EQ(second.core().status().groups_writing, 1U);
+  second.seat.cut_off_from = GroupId{0};
+  run(1000);
+  EXPECT_GT(std::min(rig.frontier(0), rig.frontier(1)), rig.now() - 10ms);
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
