@@ -69,6 +69,13 @@ bool Intake::is_past_end(const Batch& batch) const {
 
 bool Intake::has_room() const { return state_.store.unsynced_bytes() < unsynced_bytes_max; }
 
+std::optional<Lacking> Intake::gap_before(const Poll& poll) const {
+  if (!state_.committed || state_.committed->find(poll.stream) == nullptr) return std::nullopt;
+  const std::uint64_t taken = state_.store.appended(poll.stream).count;
+  if (taken >= poll.sent || !has_room() || early_.contains({poll.stream, taken + 1})) return {};
+  return Lacking{poll.stream, taken, poll.serial};
+}
+
 Result<> Intake::append(const Batch& batch) {
   Instant sealed = state_.store.appended(batch.stream).seal;
   if (const Stream* stream = state_.committed ? state_.committed->find(batch.stream) : nullptr) {

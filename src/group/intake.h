@@ -23,6 +23,9 @@ class Intake {
 
   bool has_room() const;
 
+  // Nothing, unless a batch that the writer has sent is missing and could be stored.
+  std::optional<Lacking> gap_before(const Poll& poll) const;
+
   // Such a batch waits until this replica's clock has come near its seal.
   bool is_sealed_too_far(const Batch& batch, Now now) const;
 

@@ -36,6 +36,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                    publisher_.follow(from, poll.stream, poll.side, now);
                    if (poll.side) silence_.on_batch(poll.stream, false);
                    publisher_.on_poll(from, poll);
+                   if (const auto gap = intake_.gap_before(poll)) state_.send(from, *gap);
                  },
                  [&](Finish& finish) {
                    publisher_.follow(from, now);
@@ -126,7 +127,7 @@ void Replica::advance(Now now) {
   terms_.advance(now);
   advice_ = delivery_.advance();
   state_.store.set_clock(roll_.middle_clock(now));
-  silence_.count(state_.verified && roll_.hears_majority(now), roll_.in_touch(now));
+  silence_.count(state_.verified && roll_.hears_majority(now), roll_.out_of_touch_for(now));
   state_.heard_in_vain = silence_.heard_in_vain();
 }
 
@@ -144,7 +145,7 @@ Uptime Replica::on_turn(Now now) {
       fetcher_.on_turn(delivery_.patience(), now),
       raise_clock_stream(state_, roll_, awaited.held, now),
       terms_.on_turn(now),
-      roll_.on_turn(now),
+      roll_.on_turn(silence_.witness_needed_in(), now),
       now.steady + advice_.review_in,
   });
   next_turn_ = std::max(next, now.steady);

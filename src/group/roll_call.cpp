@@ -24,15 +24,18 @@ void RollCall::on_clock(NodeId from, Instant clock, Now now) {
 
 void RollCall::on_any_message(NodeId from, Now now) { peers_[from].heard_at = now.steady; }
 
-Uptime RollCall::on_turn(Now now) {
+Uptime RollCall::on_turn(Duration answers_wanted_in, Now now) {
   if (!state_.in_roster()) return never;
-  const bool urgent = !state_.working();
+  const bool wanted = answers_wanted_in <= 0ns;
+  if (wanted && !answers_wanted_) greet_all_now();
+  answers_wanted_ = wanted;
+  const bool urgent = !state_.working() || wanted;
   const Duration period = urgent ? timing::urgent_heartbeat : timing::heartbeat;
   if (now.steady >= greeted_at_ + period) {
     greeted_at_ = now.steady;
     greet_all(urgent);
   }
-  return greeted_at_ + period;
+  return std::min(greeted_at_ + period, wanted ? never : now.steady + answers_wanted_in);
 }
 
 void RollCall::greet(NodeId node, bool answer_wanted) const {
@@ -75,11 +78,12 @@ bool RollCall::hears_majority(Now now) const {
   return state_.latest() != nullptr && state_.latest()->is_majority(heard);
 }
 
-bool RollCall::in_touch(Now now) const {
-  const Uptime lately = now.steady - timing::touch_lasts;
-  return client_heard_at_ > lately || std::ranges::all_of(replicas(), [&](NodeId node) {
-           return node == state_.self || heard_at(node) > lately;
-         });
+Duration RollCall::out_of_touch_for(Now now) const {
+  Uptime all_heard_at = now.steady;
+  for (const NodeId node : replicas()) {
+    if (node != state_.self) all_heard_at = std::min(all_heard_at, heard_at(node));
+  }
+  return now.steady - std::max(all_heard_at, client_heard_at_);
 }
 
 Names RollCall::names() const {

@@ -16,7 +16,9 @@ class RollCall {
   void on_clock(NodeId from, Instant clock, Now now);
   void on_any_message(NodeId from, Now now);
   void on_client_heard(Now now) { client_heard_at_ = now.steady; }
-  Uptime on_turn(Now now);
+
+  // `answers_wanted_in` is how soon it must hear from every peer.
+  Uptime on_turn(Duration answers_wanted_in, Now now);
 
   void greet(NodeId node, bool answer_wanted = false) const;
   void greet_all(bool answer_wanted) const;
@@ -31,8 +33,8 @@ class RollCall {
   Voters present(Now now) const;
   bool hears_majority(Now now) const;
 
-  // Whether it has lately heard a client, or else every peer.
-  bool in_touch(Now now) const;
+  // How long ago it last heard a client, or else every peer.
+  Duration out_of_touch_for(Now now) const;
 
   // T1: the latest incarnation known of each replica.
   Names names() const;
@@ -69,6 +71,7 @@ class RollCall {
   Nodes rumoured_;
   Uptime greeted_at_ = long_ago;
   Uptime client_heard_at_ = long_ago;
+  bool answers_wanted_ = false;
 };
 
 }  // namespace freezeframe::protocol

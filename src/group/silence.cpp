@@ -1,11 +1,19 @@
 #include "group/silence.h"
 
 #include "base/check.h"
-#include "group/timing.h"
 
 namespace freezeframe::protocol {
+namespace {
 
-void Silence::count(bool reachable, bool in_touch) {
+// A writer sends at least three times in its grace. So if the replica is still in touch this far
+// into a silence, that began with the writer. A fifth of the grace is then left for showing it.
+Duration witness_from(Duration grace) { return grace * 2 / 5; }
+Duration witness_by(Duration grace) { return grace * 3 / 5; }
+
+}  // namespace
+
+void Silence::count(bool reachable, Duration out_of_touch_for) {
+  witness_needed_in_ = timing::heartbeat;
   const Duration elapsed = state_.running - std::exchange(counted_to_, state_.running);
   if (!state_.current) return;
   const bool working = reachable && state_.working() && state_.rows.in_force(state_.current->term);
@@ -32,7 +40,12 @@ void Silence::count(bool reachable, bool in_touch) {
       // The group is behind, not the writer, whose buffer may be full because of it.
       entry.spell = {};
     } else if (working) {
-      entry.spell.lengthen(elapsed, in_touch);
+      entry.spell.lengthen(elapsed, out_of_touch_for, stream.grace);
+    }
+    if (working && !entry.spell.witnessed && stream.slot != clock_slot &&
+        state_.current->settings.kind == DatasetKind::live) {
+      witness_needed_in_ =
+          std::min(witness_needed_in_, witness_from(stream.grace) - entry.spell.length);
     }
   }
 }
@@ -73,14 +86,12 @@ void Silence::on_heard_by_peer(StreamId stream) {
 
 // Two replicas that are cut off from everyone else are a working majority, and to them every writer
 // is silent. But they have nobody to answer, so they lose nothing by waiting.
-void Silence::Spell::lengthen(Duration elapsed, bool in_touch) {
+void Silence::Spell::lengthen(Duration elapsed, Duration out_of_touch_for, Duration grace) {
   length += elapsed;
-  if (witnessed || length < timing::isolation_check) return;
-  witnessed = in_touch;
-  if (!witnessed) {
-    RARE_PATH("silence: the group may be cut off");
-    excused = length;
-  }
+  witnessed = witnessed || length - out_of_touch_for >= witness_from(grace);
+  if (witnessed || length < witness_by(grace)) return;
+  RARE_PATH("silence: the group may be cut off");
+  excused = length;
 }
 
 Silence::Spell Silence::spell_of(StreamId stream) const {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "group/state.h"
+#include "group/timing.h"
 
 namespace freezeframe::protocol {
 
@@ -12,8 +13,11 @@ class Silence {
   explicit Silence(const ReplicaState& state) : state_(state) {}
 
   // Call on each turn. `reachable` says whether a majority of the group is up, and
-  // `in_touch` whether all of it, or any client, has been heard lately.
-  void count(bool reachable, bool in_touch);
+  // `out_of_touch_for` how long ago all of it, or any client, was last heard.
+  void count(bool reachable, Duration out_of_touch_for);
+
+  // How soon the peers must be asked for a Hello, to show that a silence is the writer's own.
+  Duration witness_needed_in() const { return witness_needed_in_; }
 
   // A batch has come, so its writer is there. That holds even if the disk is full, or if all that
   // comes for a while is what an overloaded link had queued: repeats, and batches beyond a gap.
@@ -35,7 +39,7 @@ class Silence {
     Duration excused{};
     bool witnessed = false;  // The replica has been in touch since well after the spell began.
 
-    void lengthen(Duration elapsed, bool in_touch);
+    void lengthen(Duration elapsed, Duration out_of_touch_for, Duration grace);
   };
 
   struct Entry {
@@ -54,6 +58,7 @@ class Silence {
   std::map<StreamId, Entry> streams_;
   Duration counted_to_{};
   Duration worked_at_{};
+  Duration witness_needed_in_ = timing::heartbeat;
 };
 
 }  // namespace freezeframe::protocol

@@ -57,11 +57,6 @@ constexpr Duration trust_lifetime = 3s;
 // After a spell this long with no working epoch, gateways get their whole grace again.
 constexpr Duration outage = 20ms;
 
-// A silence goes on counting past `isolation_check`, which is below the default grace, only once
-// the replica has been in touch. What it heard within `touch_lasts` came after the silence began.
-constexpr Duration isolation_check = 400ms;
-constexpr Duration touch_lasts = 300ms;
-
 // The clock stream's step, and how far it moves at once while nobody reads.
 constexpr Duration clock_step = 1ms;
 constexpr Duration idle_clock_step = 100ms;

@@ -52,6 +52,8 @@ void StreamWriter::on_message(NodeId from, const GroupMessage& message, Now now)
     on_row(from, *update, now);
   } else if (const auto* committed = std::get_if<Committed>(&message)) {
     on_committed(from, committed->config);
+  } else if (const auto* gap = std::get_if<Lacking>(&message)) {
+    on_gap(from, *gap, now);
   } else if (const auto* refused = std::get_if<Refused>(&message)) {
     if (refused->stream == stream_) trouble_ = refused->error;
   }
@@ -151,7 +153,10 @@ void StreamWriter::resend_to(Follower& follower, Now now) {
   follower.resend_at = now.steady + resend_after;
   // A replica that has not answered the last poll is down or paused, and needs no more bytes.
   if (std::exchange(follower.answered, false)) send_missing(follower, now);
-  network_.send(peer_of(follower.node), {group_, poll()});
+  Poll numbered = poll();
+  numbered.sent = sent_.count;
+  numbered.serial = ++polls_;
+  network_.send(peer_of(follower.node), {group_, numbered});
 }
 
 // Behind a queue, a replica answers old polls while it drops duplicates, and so seems to be stuck.
@@ -161,7 +166,23 @@ void StreamWriter::send_missing(Follower& follower, Now now) {
   const bool on_their_way = follower.resent > held;
   if (on_their_way && now.steady < follower.resent_at + follower.patience) return;
   follower.patience = on_their_way ? std::min(2 * follower.patience, patience_max) : patience_min;
+  send_after(held, follower, now);
+}
+
+// What was sent before the poll has been lost, so there is nothing to be patient for.
+void StreamWriter::on_gap(NodeId from, const Lacking& gap, Now now) {
+  const auto follower = std::ranges::find(followers_, from, &Follower::node);
+  if (state_ != State::open || gap.stream != stream_ || follower == followers_.end() ||
+      gap.serial <= follower->polls_before || gap.taken < acked_ || trouble_) {
+    return;
+  }
+  follower->patience = std::max(follower->patience, patience_min);
+  send_after(gap.taken, *follower, now);
+}
+
+void StreamWriter::send_after(std::uint64_t held, Follower& follower, Now now) {
   follower.resent_at = now.steady;
+  follower.polls_before = polls_;
   std::size_t bytes = 0;
   for (const Batch& batch : unacked_) {
     if (batch.number <= held) continue;

@@ -56,7 +56,6 @@ class StreamWriter {
 
   // Changes `after_silence`, from the next request on.
   void take_over_after(Duration silence);
-  void set_hears_from(Instant from) { open_.hears_from = from; }
 
   // ---- While open ----
 
@@ -109,7 +108,8 @@ class StreamWriter {
     Uptime resend_at = never;  // Put off whenever `held` rises.
     std::uint64_t resent = 0;  // The last batch that was sent again.
     Uptime resent_at;
-    Duration patience{};  // Before those are sent yet again.
+    Duration patience{};  // Before those are sent yet again, unless they are known to be lost.
+    std::uint64_t polls_before = 0;  // Them.
     std::optional<Row> row_to_relay;
     Instant awaited = end_of_time;
     Duration slowest_ack{};  // Since the last batch.
@@ -127,6 +127,8 @@ class StreamWriter {
   bool idles() const;
   Poll poll() const;
   void send_missing(Follower& follower, Now now);
+  void on_gap(NodeId from, const Lacking& gap, Now now);
+  void send_after(std::uint64_t held, Follower& follower, Now now);
   Open opening() const;
   void broadcast(GroupMessage message);
 
@@ -145,6 +147,7 @@ class StreamWriter {
   Prefix sent_;
   Instant seal_wanted_ = beginning_of_time;  // Of a side stream, by the replicas.
   std::uint64_t acked_ = 0;
+  std::uint64_t polls_ = 0;
   std::deque<Batch> unacked_;
   std::size_t unacked_bytes_ = 0;
   Uptime asked_at_ = long_ago;

@@ -46,7 +46,9 @@ struct Poll {
   StreamId stream{};
   Term term;
   bool side = false;
-  bool idle = false;  // It only shows that a side stream's writer is alive, and wants no row.
+  bool idle = false;       // It only shows that a side stream's writer is alive, and wants no row.
+  std::uint64_t sent = 0;  // Batches, before this. A replica that lacks one answers with a Lacking.
+  std::uint64_t serial = 0;
 };
 
 // Closes a stream whose batches are all acked.
@@ -59,6 +61,13 @@ struct Finish {
 struct Refused {
   StreamId stream{};
   Error error;
+};
+
+// The batch after `taken` had not come when that Poll did, and the replica has room for it.
+struct Lacking {
+  StreamId stream{};
+  std::uint64_t taken = 0;
+  std::uint64_t serial = 0;
 };
 
 // ---- Between replicas ----
@@ -204,8 +213,8 @@ struct ReplicaStatus {
   std::vector<std::string> warnings;  // Of the whole process, when asked about the directory.
 };
 
-using GroupMessage =
-    std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch, Fetched, Wedge, Nack,
-                 Report, Install, Committed, Create, Amend, AskStatus, ReplicaStatus, Drop>;
+using GroupMessage = std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch,
+                                  Fetched, Wedge, Nack, Report, Install, Committed, Create, Amend,
+                                  AskStatus, ReplicaStatus, Drop, Lacking>;
 
 }  // namespace freezeframe
