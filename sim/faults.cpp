@@ -26,7 +26,7 @@ Faults::Faults(Cluster& cluster, Reach reach)
       &Faults::maroon_two,      &Faults::block_one_kind,   &Faults::reset_connections,
       &Faults::slow_disk,       &Faults::fill_disk,        &Faults::fail_disk,
       &Faults::wipe_disk,       &Faults::restore_old_disk, &Faults::damage_disk,
-      &Faults::replace_replica, &Faults::change_settings};
+      &Faults::replace_replica, &Faults::change_settings,  &Faults::stop};
   strikes_ = {&Faults::block_one_kind};
   for (const Strike strike : all) {
     strikes_.insert(strikes_.end(), random_.pick({0, 0, 0, 1, 1, 3}), strike);
@@ -39,7 +39,8 @@ Faults::Faults(Cluster& cluster, Reach reach)
   if (reach == Reach::gateways_only) {
     strikes_ = {&Faults::reset_connections};
     for (const Strike strike :
-         {&Faults::pause, &Faults::kill, &Faults::lose_power, &Faults::isolate}) {
+         {&Faults::pause, &Faults::stop, &Faults::kill, &Faults::lose_power, &Faults::isolate,
+          &Faults::isolate, &Faults::fill_disk, &Faults::fail_disk}) {
       strikes_.insert(strikes_.end(), random_.pick({0, 0, 3}), strike);
     }
     mean_gap_ = random_.any_scale(30ms, 500ms);
@@ -155,6 +156,10 @@ void Faults::overload(Process& victim) {
     each->time_per_batch = time_per_batch;
     world_.after(duration, [each] { each->time_per_batch = {}; });
   }
+}
+
+void Faults::stop(Process& victim) {
+  if (victim.on_stop) victim.post(victim.on_stop);
 }
 
 void Faults::kill(Process& victim) {

@@ -49,6 +49,7 @@ class Faults {
   // Of processes.
   void pause(Process& victim);
   void overload(Process& victim);
+  void stop(Process& victim);
   void kill(Process& victim);
   void lose_power(Process& victim);
   void lose_all_power(Process& victim);

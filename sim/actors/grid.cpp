@@ -103,12 +103,18 @@ void Grid::add_site(std::size_t site) {
     options.slot = fmt::format("site-{}", site);
     options.standby = !dataset().archive && random_.one_in(3);
     options.takeover_after = 10 * options.batch_period;
-    if (random_.one_in(2)) options.spool = "its drive";
-    if (random_.one_in(8)) options.spool_bytes = 16 << 10;
   }
   if (random_.one_in(8)) options.buffer_bytes = 64 << 10;
+  if (!options.slot.empty() && !dataset().archive && !random_.one_in(3)) {
+    options.spool = "spool";
+    if (random_.one_in(8)) options.spool_bytes = 16 << 10;
+  }
+  // A span that is lost is reported by the gateway's clock, which must then be right.
+  const bool replays =
+      options.spool.empty() || reach_ >= Faults::Reach::within_model || random_.one_in(3);
   published_.reset();
-  sites_.emplace_back(cluster_, samples_, sensors, options, [this] { return catalog(); });
+  sites_.emplace_back(cluster_, samples_,
+                      Substation::Setup{sensors, options, replays, [this] { return catalog(); }});
 }
 
 CatalogPtr Grid::catalog() {
@@ -128,10 +134,7 @@ void Grid::report(Device& device) {
   world_.after(device.period, [this, &device] { report(device); });
   std::vector<Token> causes = random_.one_in(cause_odds_) ? draw_causes() : std::vector<Token>();
   ++device.count;
-  if (random_.one_in(mishap_odds_)) {  // One is lost on its way.
-    if (device.in_step) return;
-    ++device.count;
-  }
+  if (random_.one_in(mishap_odds_)) return;  // It is lost on its way.
   device.last.seq = device.count;
   const Instant now = world_.now();
   const auto drift =
@@ -140,11 +143,16 @@ void Grid::report(Device& device) {
       {device.last, SensorTime(now.time_since_epoch() + device.clock_offset + drift), device.flags,
        Bytes(size_of(dataset().find(device.last.sensor)->schema->layout))});
   for (std::uint8_t& byte : sample.values) byte = static_cast<std::uint8_t>(random_.next());
+  // Now and then a trusted clock is about `max_skew` ahead for one record.
+  const bool wild = device.flags == 0 && device.timing.clock != ClockKind::tracked &&
+                    !device.timing.rising && random_.one_in(10 * mishap_odds_);
+  if (wild) sample.time += random_.between(80ms, 140ms);
   sample.stamped_by_own_time = device.flags != flag::untimed;
   sample.may_be_late = device.flags != flag::untimed || sites_[device.site].is_pair();
   sample.causes = std::move(causes);
   sample.taken = now;
   send(device, sample);
+  sample.on_time &= !wild;
 }
 
 void Grid::send(Device& device, Sample& sample) {
@@ -176,12 +184,18 @@ void Grid::send(Device& device, Sample& sample) {
   deliver(delay, Substation::everyone);
 
   if (reach_ >= Faults::Reach::within_model || !site.ready()) return;
+  // Until a correction is in the stream, a gateway that restarts must measure it again.
+  if (device.spell <= first_spell && site.outages().last_out() >= device.spell_from) {
+    device.spell = 0;
+    device.spell_from = now;
+  }
+  ++device.spell;
   const bool corrected =
       device.timing.clock == ClockKind::tracked || device.flags == flag::unlocked;
   sample.outages = &site.outages();
   sample.arrival = now + delay;
   sample.on_time = !may_be_overtaken && delay < lateness_ - (corrected ? tracking_error : 0ns) &&
-                   (!corrected || sample.key.seq > first_spell);
+                   (!corrected || device.spell > first_spell);
 }
 
 // P12, and the bound on stalls: no traffic and no gateway that comes back holds the frontier.

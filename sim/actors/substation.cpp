@@ -10,32 +10,55 @@ namespace {
 constexpr Duration catalog_refresh = 30ms;
 constexpr std::size_t offers_at_once = 8;
 
+// A gateway that is killed may lose what it was offered for so long before.
+constexpr Duration unspooled = 200ms;
+
+// A longer gap between two turns of a gateway is a pause.
+constexpr Duration turn_gap_max = catalog_refresh + 1ms;
+
+gateway::Setup setup_of(const GatewayOptions& options, Process& process, std::uint64_t seed) {
+  const bool spools = !options.spool.empty();
+  return {options,
+          process.name(),
+          seed,
+          {},
+          spools ? &process.drive() : nullptr,
+          spools ? &process : nullptr};
+}
+
 }  // namespace
 
 // One run of a gateway's process.
 class Substation::Station final : public Machine, private Source {
  public:
-  Station(Substation& site, Process& process, Hearers self, const CatalogPtr& catalog)
+  Station(Substation& site, Process& process, std::size_t index, const CatalogPtr& catalog)
       : site_(site),
         world_(site.cluster_.world()),
-        core_(process,
-              {site.options_,
-               process.name(),
-               world_.random().next(),
-               {},
-               site.options_.spool.empty() ? nullptr : &process.drive(),
-               &process},
-              catalog, process.now()) {
+        process_(process),
+        index_(index),
+        core_(process, setup_of(site.options_, process, world_.random().next()), catalog,
+              process.now()) {
     if (catalog != site.catalog_()) {
       const Duration away = world_.random().any_scale(10ms, 500ms);
       refresh_at_ = process.now().steady + away;
-      site.old_catalog_until_ = std::max(site.old_catalog_until_, world_.now() + away);
+      site.outages_.on_directory_away(index, world_.now(), world_.now() + away);
     }
     REQUIRE(core_.adopt(site.sensors_, process.now()), "a gateway refuses its sensors");
     core_.add_source(*this);
-    for (const auto& [key, heard] : site.unanswered_) {
-      if ((heard.by & self) != 0) arrive(key, heard.at);
+    if (!site.replays_) {
+      site.forgive_losses(index, core_.status());
+      return;
     }
+    for (const auto& [key, heard] : site.unanswered_) {
+      if ((heard.by >> index & 1) != 0) arrive(key, heard.at);
+    }
+  }
+
+  void stop() {
+    world_.note("{} is told to stop", process_.name());
+    core_.remove_source(*this);
+    core_.spool_all();
+    stopping_ = true;
   }
 
   void arrive(const Key& key, Instant at) { arrived_.emplace_back(key, at); }
@@ -50,7 +73,11 @@ class Substation::Station final : public Machine, private Source {
       refresh_at_ = now.steady + catalog_refresh;
       core_.on_catalog_fetched(site_.catalog_());
     }
+    site_.runs_[index_].running +=
+        std::min(world_.now() - std::exchange(last_turn_, world_.now()), turn_gap_max);
     const Uptime due = core_.on_turn(now);
+    if (stopping_) site_.outages_.on_out(index_, world_.now(), Outages::Kind::stopping);
+    if (stopping_ && core_.spooled_all()) exit();
     if (!site_.ready_) {
       const GatewayStatus status = core_.status();
       site_.ready_ = status.groups > 0 && status.groups_writing == status.groups;
@@ -59,12 +86,25 @@ class Substation::Station final : public Machine, private Source {
   }
 
  private:
+  void exit() {
+    stopping_ = false;
+    site_.runs_[index_].stopped_cleanly = true;
+    world_.after(0ns, [&world = world_, &process = process_] {
+      process.kill();
+      world.after(world.random().any_scale(1ms, 300ms), [&process] { process.start(); });
+    });
+  }
+
   Progress poll(Instant /*now*/, Intake& intake) override {
     std::vector<Offer> offers;
     while (!arrived_.empty() && !intake.full()) {
       for (; !arrived_.empty() && offers.size() < offers_at_once; arrived_.pop_front()) {
         const auto& [key, at] = arrived_.front();
         const Sample& sample = site_.samples_.at(key);
+        if (const auto heard = site_.unanswered_.find(key);
+            heard != site_.unanswered_.end() && !heard->second.offered_at[index_]) {
+          heard->second.offered_at[index_] = site_.runs_[index_].running;
+        }
         offers.push_back(
             {key, sample.time, sample.flags, sample.values, sample.causes, 0, world_.now() - at});
       }
@@ -75,31 +115,39 @@ class Substation::Station final : public Machine, private Source {
 
   Substation& site_;
   World& world_;
+  Process& process_;
+  std::size_t index_;
   gateway::Core core_;
   std::deque<std::pair<Key, Instant>> arrived_;
   Uptime refresh_at_ = long_ago;
+  Instant last_turn_ = world_.now();
+  bool stopping_ = false;
 };
 
-Substation::Substation(Cluster& cluster, const Samples& samples, std::vector<SensorId> sensors,
-                       GatewayOptions options, std::function<CatalogPtr()> catalog)
+Substation::Substation(Cluster& cluster, Samples& samples, Setup setup)
     : cluster_(cluster),
       samples_(samples),
-      sensors_(std::move(sensors)),
-      options_(std::move(options)),
-      catalog_(std::move(catalog)),
+      sensors_(std::move(setup.sensors)),
+      options_(std::move(setup.options)),
+      replays_(setup.replays),
+      catalog_(std::move(setup.catalog)),
       outages_({options_.standby ? 2U : 1U, options_.slot.empty(), *options_.grace,
                 options_.unawaited_period}) {
   cluster.world().note(
-      "a site: slot '{}'{}, grace {}, periods {} and {}, buffer {}, sensors from {}", options_.slot,
-      is_pair() ? ", a pair" : "", show(start_of_run + *options_.grace),
+      "a site: slot '{}'{}{}{}, grace {}, periods {} and {}, buffer {}, sensors from {}",
+      options_.slot, is_pair() ? ", a pair" : "", options_.spool.empty() ? "" : ", a spool",
+      replays_ ? ", replays" : "", show(start_of_run + *options_.grace),
       show(start_of_run + options_.batch_period), show(start_of_run + options_.unawaited_period),
       options_.buffer_bytes, raw(sensors_.front()));
   options_.on_verdicts = [this](const Verdicts& verdicts) { on_verdicts(verdicts); };
-  for (Hearers bit = 1; bit <= (is_pair() ? 2 : 1); bit *= 2) {
+  for (std::size_t index = 0; index < (is_pair() ? 2 : 1); ++index) {
     Process& process = cluster.add_client(
-        fmt::format("g{}", cluster.clients().size()), [this, bit](Process& self) {
-          return std::make_unique<Station>(*this, self, bit, catalog_to_start_with());
+        fmt::format("g{}", cluster.clients().size()), [this, index](Process& self) {
+          return std::make_unique<Station>(*this, self, index, catalog_to_start_with());
         });
+    if (!options_.spool.empty()) {
+      process.on_stop = [&process] { static_cast<Station*>(process.machine())->stop(); };
+    }
     gateways_.push_back(&process);
     process.start();
   }
@@ -130,7 +178,7 @@ void Substation::arrive(const Key& key, Hearers hearers) {
                           : (hearers & 1) != 0 ? " at the first"
                                                : " at the second");
   }
-  unanswered_.try_emplace(key, Heard{now}).first->second.by |= hearers;
+  unanswered_.try_emplace(key, Heard{now}).first->second.by |= hearers & (is_pair() ? everyone : 1);
   for (std::size_t index = 0; index < gateways_.size(); ++index) {
     if ((hearers >> index & 1) == 0) continue;
     Process* gateway = gateways_[index];
@@ -143,10 +191,29 @@ Instant Substation::watch() {
   for (std::size_t index = 0; index < gateways_.size(); ++index) {
     const Process& gateway = *gateways_[index];
     if (!gateway.up() || gateway.paused() || cluster_.fabric().blocks(gateway)) {
-      outages_.on_out(index, now, !gateway.up());
+      outages_.on_out(index, now, gateway.up() ? Outages::Kind::silent : Outages::Kind::dead);
     }
   }
-  return std::max(outages_.held_until(), old_catalog_until_);
+  return outages_.held_until();
+}
+
+// P11. A new run owes all that its predecessor was offered, but for the span that it reports as
+// lost.
+void Substation::forgive_losses(std::size_t gateway, const GatewayStatus& successor) {
+  Run& run = runs_.at(gateway);
+  const bool clean = std::exchange(run.stopped_cleanly, false);
+  const bool spool_sufficed = !gateways_.at(gateway)->drive().troubled() &&
+                              options_.spool_bytes == GatewayOptions().spool_bytes;
+  for (auto& [key, heard] : unanswered_) {
+    const std::optional<Duration> offered = heard.offered_at.at(gateway);
+    const bool reported = successor.lost_span && successor.lost_span->from <= heard.at;
+    if (offered && (!reported || (spool_sufficed && (clean || *offered < run.running - unspooled))))
+      continue;
+    heard.by &= ~(1U << gateway);
+    heard.offered_at.at(gateway).reset();
+    if ((heard.by & everyone) == 0) samples_.on_lost(key);
+  }
+  std::erase_if(unanswered_, [](const auto& entry) { return (entry.second.by & everyone) == 0; });
 }
 
 void Substation::on_verdicts(const Verdicts& verdicts) {
@@ -167,10 +234,11 @@ void Substation::on_verdicts(const Verdicts& verdicts) {
   }
 }
 
-// A standby gives no verdict for what the group has.
+// A standby gives no verdict for what the group has, and nor need a run that was not offered it.
 std::optional<Key> Substation::unanswered_before(Instant instant) const {
   for (const auto& [key, heard] : unanswered_) {
-    if (heard.at < instant && (!is_pair() || cluster_.truth().find(key) == nullptr)) return key;
+    if (heard.at < instant && ((replays_ && !is_pair()) || cluster_.truth().find(key) == nullptr))
+      return key;
   }
   return std::nullopt;
 }

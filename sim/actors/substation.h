@@ -12,11 +12,17 @@ class Substation {
   using Hearers = unsigned;  // A bit for each of the site's gateways.
   static constexpr Hearers everyone = 3;
 
-  // `catalog` gives the latest catalogue, in place of the directory.
-  Substation(Cluster& cluster, const Samples& samples, std::vector<SensorId> sensors,
-             GatewayOptions options, std::function<CatalogPtr()> catalog);
+  struct Setup {
+    std::vector<SensorId> sensors;
+    GatewayOptions options;
+    // A gateway that restarts is offered again what had no verdict, and what came while it was
+    // down. If not, it has only its spool.
+    bool replays = true;
+    std::function<CatalogPtr()> catalog;  // Gives the latest, in place of the directory.
+  };
 
-  // A gateway that restarts is offered the record again, unless it has had its verdict by then.
+  Substation(Cluster& cluster, Samples& samples, Setup setup);
+
   void arrive(const Key& key, Hearers hearers);
 
   // Notes which gateways are out now. Gives the time up to which the site has had a reason to hold
@@ -38,21 +44,31 @@ class Substation {
   struct Heard {
     Instant at;
     Hearers by = 0;
+    std::array<std::optional<Duration>, 2> offered_at;  // By each gateway's `Run::running`.
+  };
+
+  // Of a gateway's latest run.
+  struct Run {
+    Duration running{};  // With all earlier ones, and without pauses.
+    bool stopped_cleanly = false;
   };
 
   CatalogPtr catalog_to_start_with();
+  void forgive_losses(std::size_t gateway, const GatewayStatus& successor);
   void on_verdicts(const Verdicts& verdicts);
 
   Cluster& cluster_;
-  const Samples& samples_;
+  Samples& samples_;
   std::vector<SensorId> sensors_;
   GatewayOptions options_;
+  bool replays_;
   std::function<CatalogPtr()> catalog_;
   CatalogPtr first_catalog_ = catalog_();
   std::vector<Process*> gateways_;
+  std::array<Run, 2> runs_;
   std::map<Key, Heard> unanswered_;
   Outages outages_;
-  Instant old_catalog_until_ = start_of_run;  // The directory is away until then.
+
   std::uint64_t saved_ = 0;
   bool ready_ = false;
 };

@@ -16,17 +16,24 @@ constexpr Duration margin = 5ms;
 }  // namespace
 
 // A gateway that is back for less than a period may have sent nothing, so the silence goes on.
-void Outages::on_out(std::size_t gateway, Instant now, bool dead) {
+void Outages::on_out(std::size_t gateway, Instant now, Kind kind) {
   std::vector<Span>& spans = spans_.at(gateway);
   if (spans.empty() || now > spans.back().until + site_.batch_period + margin) {
     spans.push_back({now, now});
   }
-  spans.back().until = now;
-  spans.back().dead |= dead;
+  last_out_ = now;
+  spans.back().until = std::max(spans.back().until, now);
+  spans.back().dead |= kind == Kind::dead;
+  spans.back().stopped |= kind == Kind::stopping;
+}
+
+void Outages::on_directory_away(std::size_t gateway, Instant now, Instant until) {
+  on_out(gateway, now, Kind::stopping);
+  spans_.at(gateway).back().until = directory_back_ = std::max(directory_back_, until);
 }
 
 bool Outages::may_close_streams(const Span& span) const {
-  return (span.dead && site_.script) ||
+  return span.stopped || (span.dead && site_.script) ||
          span.until - span.from + site_.batch_period + margin >= site_.grace;
 }
 
@@ -46,13 +53,13 @@ bool Outages::excuse(Instant arrival, Duration unacked) const {
 }
 
 Instant Outages::held_until() const {
-  Instant latest = beginning_of_time;
+  Instant latest = directory_back_;
   for (const std::vector<Span>& spans : spans_) {
-    if (spans.empty()) continue;
-    const Span& last = spans.back();
-    const bool awaits_grace = last.dead && (site_.script || site_.gateways > 1);
-    latest = std::max(latest, awaits_grace ? last.until + site_.grace
-                                           : std::min(last.until, last.from + site_.grace));
+    for (const Span& span : spans) {
+      const bool awaits_grace = span.dead && (site_.script || site_.gateways > 1);
+      latest = std::max(latest, awaits_grace ? span.until + site_.grace
+                                             : std::min(span.until, span.from + site_.grace));
+    }
   }
   return latest;
 }

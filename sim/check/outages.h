@@ -19,12 +19,20 @@ class Outages {
 
   explicit Outages(const Site& site) : site_(site), spans_(site.gateways) {}
 
+  // A gateway that stops cleanly closes its streams.
+  enum class Kind : std::uint8_t { silent, dead, stopping };
+
   // Told often, for as long as it lasts.
-  void on_out(std::size_t gateway, Instant now, bool dead);
+  void on_out(std::size_t gateway, Instant now, Kind kind);
 
   // Whether the site's streams may have been closed with this record still to be saved. A record
   // waits up to `unacked` for its ack.
   bool excuse(Instant arrival, Duration unacked) const;
+
+  // It has started with an old catalogue, and may lack a sensor's group until then.
+  void on_directory_away(std::size_t gateway, Instant now, Instant until);
+
+  Instant last_out() const { return last_out_; }
 
   // Up to when the frontier has had a reason to wait for this site.
   Instant held_until() const;
@@ -34,11 +42,14 @@ class Outages {
     Instant from;
     Instant until;
     bool dead = false;
+    bool stopped = false;
   };
 
   bool may_close_streams(const Span& span) const;
 
   Site site_;
+  Instant last_out_ = beginning_of_time;
+  Instant directory_back_ = beginning_of_time;
   std::vector<std::vector<Span>> spans_;  // For each gateway.
 };
 

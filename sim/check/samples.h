@@ -44,6 +44,9 @@ class Samples {
   // What a gateway tells its caller.
   void on_verdict(const Record& record, Verdict verdict) const;
 
+  // It died with its gateway, so a copy that comes later is not on time.
+  void on_lost(const Key& key) { samples_.at(key).outages = nullptr; }
+
   // Some effect names a record that has yet to be taken, so effects may wait for each other.
   void allow_cycles() { cycles_ = true; }
 

@@ -202,6 +202,7 @@ Result<std::vector<std::string>> Drive::list(const std::string& folder) {
 Result<std::uint64_t> Drive::free_bytes() { return full_ ? 0 : std::uint64_t{1} << 40; }
 
 void Drive::lose_power() {
+  troubled_ = true;
   for (const auto& [folder, changes] : std::exchange(unsynced_, {})) {
     const std::size_t kept = world_.random().below(changes.size() + 1);
     for (const NameChange& change : std::span(changes).first(kept)) change.apply(durable_);

@@ -43,12 +43,24 @@ class Drive final : public Disk {
   bool damaged() const;
 
   // The process dies just before its `count`-th change from now: none reaches the disk any more.
-  void halt_after(std::uint64_t count) { changes_left_ = count; }
+  void halt_after(std::uint64_t count) {
+    changes_left_ = count;
+    troubled_ = true;
+  }
   bool halted() const { return changes_left_ == 0; }
   void cancel_halt() { changes_left_.reset(); }
 
-  void fail_one_in(std::uint64_t odds) { failure_odds_ = odds; }
-  void set_full(bool full) { full_ = full; }
+  void fail_one_in(std::uint64_t odds) {
+    failure_odds_ = odds;
+    troubled_ |= odds > 0;
+  }
+  void set_full(bool full) {
+    full_ = full;
+    troubled_ |= full;
+  }
+
+  // Whether it has ever been full, given errors, lost power or been halted.
+  bool troubled() const { return troubled_; }
 
  private:
   struct Inode;
@@ -76,6 +88,7 @@ class Drive final : public Disk {
   std::uint64_t failure_odds_ = 0;
   std::uint64_t syncs_ = 0;
   bool full_ = false;
+  bool troubled_ = false;
   bool ever_flipped_ = false;
 };
 

@@ -46,6 +46,7 @@ class Process final : public Network, public Workers {
   Duration time_per_batch{};  // If it is overloaded: how long it takes to read each from a link.
   Action on_start;            // After the machine is built.
   Action after_turn;          // After each of its turns.
+  Action on_stop;             // If it can stop cleanly. It must then end itself.
   Action on_halt;             // After it has died in the middle of a change to its disk.
 
  private:

@@ -45,6 +45,12 @@ Hooks link_and_clock_hooks(const FaultSwitches& board, ProcessIndex process,
   return hooks;
 }
 
+// Beside the cluster file, which a run keeps in its own folder. The two of a pair may share that.
+std::string spool_folder(const GatewayPart& part) {
+  const std::filesystem::path folder = std::filesystem::path(part.cluster_file).parent_path();
+  return folder / (part.standby ? "standby-spool" : "spool");
+}
+
 // Reports a gateway's verdicts as they come.
 class Reporter {
  public:
@@ -155,7 +161,8 @@ Result<> run_bench_gateway(const GatewayPart& part) {
   const GatewayOptions options{.dataset = welcome.dataset,
                                .standby = fleet.scenario().cluster.standby,
                                .patience = 24h,
-                               .hooks = &hooks};
+                               .hooks = &hooks,
+                               .spool = spool_folder(part)};
   std::optional<FleetIds> ids;
   // A gateway that restarts while the directory is down keeps trying, as its supervisor would.
   Result<std::unique_ptr<SimulatedGateway>> opened;
