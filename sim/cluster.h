@@ -33,6 +33,7 @@ class Cluster {
   std::vector<Process*>& clients() { return clients_; }  // With the collectors.
   const Nodes& collectors() const { return collectors_; }
   std::vector<Process*> processes() const;  // Nodes and clients.
+  Process& operator_process() { return *operator_; }
   Process& node(NodeId id) { return *nodes_.at(raw(id)); }
   Process& add_client(const std::string& name, Process::Program program);
 

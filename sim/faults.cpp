@@ -210,7 +210,9 @@ void Faults::maroon_two(Process& victim) {
   Process* const mate = random_.pick(cluster_.nodes());
   const Duration duration = random_.any_scale(20ms, 800ms);
   if (!victim.node()) return;
-  for (Process* other : cluster_.processes()) {
+  std::vector<Process*> others = cluster_.processes();
+  others.push_back(&cluster_.operator_process());
+  for (Process* other : others) {
     if (other == &victim || other == mate) continue;
     for (const Fabric::Block& block :
          {Fabric::Block{other, &victim}, {&victim, other}, {other, mate}, {mate, other}}) {

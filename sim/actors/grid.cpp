@@ -11,6 +11,9 @@ constexpr Duration jitter_max = 300us;
 // A tracked clock is given this many records to be measured before they must all be on time.
 constexpr std::uint64_t first_spell = 40;
 
+// Effects that wait for each other are on time, and hold the seal until their cycle is found.
+constexpr Duration cycle_time_max = 200ms;
+
 // What a tracked clock's correction may be off by.
 constexpr Duration tracking_error = 1ms;
 
@@ -209,7 +212,7 @@ void Grid::watch_gateways() {
     // The clock stream steps seldom while nobody reads, so a first writer's floor may be old.
     if (checker.sealed() == end_of_time) no_writer_at_[group] = world_.now();
     const Instant since = std::max({checker.sealed(), held_until, no_writer_at_[group]});
-    REQUIRE(since >= world_.now() - stall_max_,
+    REQUIRE(since >= world_.now() - stall_max_ - (names_later_records_ ? cycle_time_max : 0ns),
             "P12: at {}, group {} is sealed only to {}, and outages account for it up to {}\n{}",
             show(world_.now()), raw(group), show(checker.sealed()), show(held_until),
             cluster_.survey());

@@ -28,8 +28,10 @@ void Samples::on_delivered(const BatchContent& content) {
   }
 }
 
-bool Samples::is_excused(const Sample& sample) const {
-  return sample.outages == nullptr || sample.outages->excuse(sample.arrival, rules_.stall_max);
+// Until it is in a log, any outage that has begun may have kept it from there. That it had not
+// waited for too long by then is P12's concern.
+bool Samples::must_be_saved(const Sample& sample) const {
+  return sample.on_time && sample.outages != nullptr && !sample.outages->excuse(sample.arrival, 1h);
 }
 
 void Samples::check_rejected(const Record& record, Verdict reason) {
@@ -58,7 +60,8 @@ bool Samples::came_in_time(const Token& cause, const Sample& effect) const {
   const Truth::Entry* entry = truth_.find(*cause.key);
   if (entry == nullptr || entry->verdict != Verdict::saved) return false;
   const Sample& sample = at(*cause.key);
-  return sample.arrival < effect.arrival + rules_.lateness && !is_excused(sample);
+  return sample.arrival < effect.arrival + rules_.lateness && sample.outages != nullptr &&
+         !sample.outages->excuse(sample.arrival, rules_.stall_max);
 }
 
 void Samples::check_rejected_effects() const {

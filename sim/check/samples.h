@@ -54,8 +54,7 @@ class Samples {
   void check_rejected_effects() const;
 
  private:
-  bool is_excused(const Sample& sample) const;
-  bool must_be_saved(const Sample& sample) const { return sample.on_time && !is_excused(sample); }
+  bool must_be_saved(const Sample& sample) const;
   bool came_in_time(const Token& cause, const Sample& effect) const;
   void check_saved(const Record& record) const;
   void check_rejected(const Record& record, Verdict reason);

@@ -61,17 +61,6 @@ void forget_old_streams(Config& config, const Reports& reports) {
   });
 }
 
-// The proposer's own count, unless another reporter has heard from the stream much more lately.
-Duration agreed_silence(const Reports& reports, NodeId proposer, StreamId stream) {
-  Duration silence = Duration::max();
-  for (const auto& [node, report] : reports) {
-    const Report::Entry* entry = entry_for(report, stream);
-    const Duration reported = entry != nullptr ? entry->silent_for : Duration{};
-    silence = std::min(silence, node == proposer ? reported : 2 * reported);
-  }
-  return silence;
-}
-
 // R2. A replica that has left is empty, but not as a lost disk is: it knows that the group moved
 // on. One verified reporter proves nothing, as it may have been cut off since it was replaced. A
 // verified majority is at work, on a base that an operator chose to trust.
@@ -116,6 +105,16 @@ Nodes first_members(const Config& config, const Reports& reports) {
 }
 
 }  // namespace
+
+Duration agreed_silence(const Reports& reports, NodeId proposer, StreamId stream) {
+  Duration silence = Duration::max();
+  for (const auto& [node, report] : reports) {
+    const Report::Entry* entry = entry_for(report, stream);
+    const Duration reported = entry != nullptr ? entry->silent_for : Duration{};
+    silence = std::min(silence, node == proposer ? reported : 2 * reported);
+  }
+  return silence;
+}
 
 const Config* base_of(const Reports& reports) {
   const Config* base = nullptr;

@@ -18,4 +18,7 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& reports,
                                   const Requests& requests, Circumstances circumstances,
                                   bool trust_disks);
 
+// The proposer's own count, unless another reporter has heard from the stream much more lately.
+Duration agreed_silence(const Reports& reports, NodeId proposer, StreamId stream);
+
 }  // namespace freezeframe::protocol

@@ -55,8 +55,21 @@ std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
         return reports_.contains(voter.node) || !contains(roll_.replicas(), voter.node);
       });
   std::optional<Config> config = next_config(*proposal_, reports_, requests_, known, trust);
-  if (config) proposal_.reset();  // T4: never a second config for a term.
+  if (!config) return config;
+  proposal_.reset();  // T4: never a second config for a term.
+  note_overruled_silences(*config, now);
   return config;
+}
+
+// The others count a silence only while the group works, so term after term would keep them from
+// ever agreeing.
+void Proposer::note_overruled_silences(const Config& config, Now now) {
+  for (const Stream& stream : config.streams) {
+    const Duration patience = requests_.patience_with(stream);
+    if (stream.closed || silence_.of(stream.id) < patience) continue;
+    const Duration agreed = agreed_silence(reports_, state_.self, stream.id);
+    if (agreed < patience) overruled_until_[stream.id] = now.steady + (patience - agreed) / 2;
+  }
 }
 
 std::optional<Wedge> Proposer::on_turn(Now now) {
@@ -74,6 +87,7 @@ std::optional<Wedge> Proposer::on_turn(Now now) {
 void Proposer::review(Now now) {
   requests_.expire(now);
   review_at_ = now.steady + timing::heartbeat;
+  std::erase_if(overruled_until_, [&](const auto& entry) { return entry.second <= now.steady; });
   if (now.steady < barred_until_ || !may_try(now) || !needs_a_term(now)) {
     propose_at_ = never;
   } else if (propose_at_ == never) {
@@ -84,6 +98,7 @@ void Proposer::review(Now now) {
   }
   if (!state_.committed) return;
   if (!state_.committed->next_roster.empty()) review_at_ = now.steady + timing::urgent_heartbeat;
+  for (const auto& [stream, until] : overruled_until_) review_at_ = std::min(review_at_, until);
   for (const Stream& stream : state_.committed->streams) {
     if (stream.closed || stream.slot == clock_slot || !is_in_the_way(stream)) continue;
     const Duration left = requests_.patience_with(stream) - silence_.of(stream.id);
@@ -126,7 +141,10 @@ bool Proposer::needs_a_term(Now now) const {
   Circumstances known = circumstances(now);
   known.know_side_streams = roll_.know_side_streams();
   known.silent_for = [&](StreamId stream) {
-    return is_in_the_way(*state_.committed->find(stream)) ? vouched_silence(stream, now) : 0ns;
+    const Stream* open = state_.committed->find(stream);  // Unless this very term would open it.
+    const bool counts =
+        open != nullptr && is_in_the_way(*open) && !overruled_until_.contains(stream);
+    return counts ? vouched_silence(stream, now) : 0ns;
   };
   return requests_.apply(changed, known);
 }

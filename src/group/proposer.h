@@ -43,6 +43,7 @@ class Proposer {
   void review(Now now);
   bool may_try(Now now) const;
   bool needs_a_term(Now now) const;
+  void note_overruled_silences(const Config& config, Now now);
   bool is_in_the_way(const Stream& stream) const;
   Duration vouched_silence(StreamId stream, Now now) const;
   Circumstances circumstances(Now now) const;
@@ -56,7 +57,8 @@ class Proposer {
   Requests requests_;
 
   std::optional<Wedge> proposal_;
-  Nodes know_side_streams_;  // Of those that it names.
+  std::map<StreamId, Uptime> overruled_until_;  // A reporter had heard these more lately.
+  Nodes know_side_streams_;                     // Of those that it names.
   Reports reports_;
   std::uint64_t counter_seen_ = 0;
   unsigned promises_since_commit_ = 0;
