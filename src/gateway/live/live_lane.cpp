@@ -40,6 +40,7 @@ void LiveLane::admit(std::uint32_t index, const Offer& offer, Instant base,
   if (wait != Wait::nothing) {
     line = &group_.waiting.push(index, Held(offer, base, arrival));
     if (first && line->front().key == offer.key) set_wait(*line, wait);
+    if (line->wait == Wait::gap) set_wait(*line, Wait::gap);
   } else if (line != nullptr) {
     release(*line);
   } else {
@@ -84,7 +85,8 @@ void LiveLane::release(Waiting::Line& line) {
 
 void LiveLane::set_wait(Waiting::Line& line, Wait wait) const {
   line.wait = wait;
-  if (wait == Wait::gap) line.gap_until = gap_end(line.front().base, line.front().arrival);
+  if (wait == Wait::gap)
+    line.gap_until = gap_end(line.index, line.front().base, line.front().arrival);
 }
 
 // ---- Verdicts ----
@@ -102,7 +104,7 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
     reject(index, offer, base, Verdict::future);
   } else {
     const Causes::Outcome causes = outcome_of(offer, arrival, true);
-    if (follows_gap(index, offer.key) && gap_end(base, arrival) > group_.backlog.drained()) {
+    if (follows_gap(index, offer.key) && gap_end(index, base, arrival) > group_.backlog.drained()) {
       return Wait::gap;
     }
     if (causes.state == CauseState::waiting) return Wait::cause;
@@ -129,7 +131,9 @@ bool LiveLane::follows_gap(std::uint32_t index, const Key& key) const {
 }
 
 // A script may set a long `lateness` and wait for each answer, so its gaps get only its grace.
-Instant LiveLane::gap_end(Instant base, const Arrival& arrival) const {
+// If its time is wild, those behind it show how old the gap is.
+Instant LiveLane::gap_end(std::uint32_t index, Instant base, const Arrival& arrival) const {
+  base = std::min(base, Waiting::hold_of(group_.waiting.line_of(index)));
   const Instant arrived = context_.clock_at(arrival.latest);
   const Instant late_at =
       std::min(base, arrived + context_.dataset->max_skew) + group_.stream.lateness();

@@ -62,7 +62,7 @@ class LiveLane {
   Wait judge(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival,
              Held::Search search);
   bool follows_gap(std::uint32_t index, const Key& key) const;
-  Instant gap_end(Instant base, const Arrival& arrival) const;
+  Instant gap_end(std::uint32_t index, Instant base, const Arrival& arrival) const;
   Causes::Outcome outcome_of(const Offer& offer, const Arrival& arrival, bool first_in_line);
   void stamp(std::uint32_t index, Offer offer, Instant base, Stamp least);
   void reject(std::uint32_t index, const Offer& offer, Instant base, Verdict verdict);
