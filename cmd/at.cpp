@@ -12,9 +12,11 @@ Result<> print_picture(Reading& reading) {
     fmt::print(stderr, "at {}: {} sensors\n", format_instant(at), records.size());
   }
   std::string text;
-  if (!reading.raw()) TRY(TRY(reading.printer_for(picture)).print_picture(text, at, records));
+  if (!reading.raw())
+    TRY(TRY(reading.printer_for(picture)).print_picture(text, at, records, picture.revision));
   TRY(reading.raw() ? emit_raw(records, false) : emit(text));
   print_notice(find_gap_notice(reading.reader(), picture, reading.options()));
+  reading.print_late_notice({&at, 1});
   return {};
 }
 

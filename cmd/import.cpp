@@ -6,6 +6,7 @@
 
 #include "command.h"
 #include "formats/files.h"
+#include "import/amend.h"
 #include "import/namesakes.h"
 #include "operator.h"
 #include "runtime/clock.h"
@@ -34,6 +35,7 @@ struct Arguments {
   std::string separator;
   std::string date_order;
   std::string time_unit;
+  bool amend = false;
   bool json = false;
 };
 
@@ -81,7 +83,8 @@ Result<formats::FileOptions> file_options(const Arguments& arguments) {
   return options;
 }
 
-void print_json(const ImportReport& report, const ImportOptions& options) {
+void print_json(const ImportReport& report, const Arguments& arguments) {
+  const ImportOptions& options = arguments.import;
   nlohmann::ordered_json sensors = nlohmann::ordered_json::array();
   for (const ImportReport::Part& part : report.parts) {
     sensors.push_back({{"sensor", part.sensor},
@@ -92,14 +95,27 @@ void print_json(const ImportReport& report, const ImportOptions& options) {
                        {"first", format_instant(part.first)},
                        {"last", format_instant(part.last)}});
   }
-  const nlohmann::ordered_json all{
-      {"dataset", options.dataset}, {"finished", !options.keep_open},
-      {"rows", report.rows},        {"already_saved", report.already_saved},
-      {"sensors", sensors},         {"notes", report.notes}};
+  nlohmann::ordered_json all{{"dataset", options.dataset}, {"finished", !options.keep_open},
+                             {"rows", report.rows},        {"already_saved", report.already_saved},
+                             {"sensors", sensors},         {"notes", report.notes}};
+  if (arguments.amend) all.erase("finished");
+  if (report.revision) all["revision"] = format_instant(*report.revision);
   fmt::print("{}", json_line(all));
 }
 
-void print_text(const ImportReport& report, const ImportOptions& options) {
+void print_amended(const ImportReport& report, const std::string& dataset) {
+  if (report.already_saved > 0) {
+    fmt::print("{} rows are in the dataset already, and are left out.\n", report.already_saved);
+  }
+  fmt::print("Added {} rows to the late log of '{}'.", report.rows - report.already_saved, dataset);
+  if (report.revision) {
+    fmt::print(" `--with-late` shows them from revision {} on.", format_instant(*report.revision));
+  }
+  fmt::print("\n");
+}
+
+void print_text(const ImportReport& report, const Arguments& arguments) {
+  const ImportOptions& options = arguments.import;
   Table table({"SENSOR", "ROWS", "CHANNELS", "FIRST", "LAST"});
   for (const ImportReport::Part& part : report.parts) {
     table.add({printable(part.sensor), std::to_string(part.rows), std::to_string(part.channels),
@@ -112,6 +128,7 @@ void print_text(const ImportReport& report, const ImportOptions& options) {
     fmt::print("{}: {} rows share a time with an earlier row; all are kept, in file order\n",
                printable(part.origin), part.shared_times);
   }
+  if (arguments.amend) return print_amended(report, options.dataset);
   if (report.already_saved > 0) {
     fmt::print("{} rows were saved by an earlier run, and are not stored twice.\n",
                report.already_saved);
@@ -140,7 +157,8 @@ Result<ImportReport> import_files(const Arguments& arguments) {
   with_progress.on_progress = [&](std::uint64_t saved, std::uint64_t total) {
     progress.show("saving row", saved, total);
   };
-  return import_sources(arguments.cluster, sources, with_progress);
+  return (arguments.amend ? amend_dataset : import_sources)(arguments.cluster, sources,
+                                                            with_progress);
 }
 
 void add_csv_options(CLI::App& app, Arguments& arguments) {
@@ -170,9 +188,15 @@ Action define(CLI::App& app) {
   app.add_option("FILE", arguments->files, "CSV, COMTRADE (.cfg or .cff) or a C37.118 capture")
       ->required();
   add_cluster_option(app, arguments->cluster);
-  app.add_option("--dataset", arguments->import.dataset, "The archive, which is created if need be")
-      ->type_name("NAME")
-      ->required();
+  std::string& dataset = arguments->import.dataset;
+  CLI::Option* archive =
+      app.add_option("--dataset", dataset, "The archive, which is created if need be")
+          ->type_name("NAME");
+  CLI::Option* amend =
+      app.add_option("--amend", dataset,
+                     "Or a live dataset, to whose late log the rows go. No final answer changes")
+          ->type_name("DATASET")
+          ->excludes(archive);
   app.add_option("--sensor", arguments->file.sensor,
                  "The sensor's name, in place of the file's stem")
       ->type_name("NAME");
@@ -181,20 +205,25 @@ Action define(CLI::App& app) {
   app.add_option("--date-order", arguments->date_order, "Of dates such as 05/11/2017")
       ->type_name("ORDER")
       ->check(CLI::IsMember(date_orders));
-  app.add_flag("--keep-open", arguments->import.keep_open, "Leave the archive open for more files");
+  app.add_flag("--keep-open", arguments->import.keep_open, "Leave the archive open for more files")
+      ->excludes(amend);
   app.add_option("--encoding", arguments->file.encoding, "Of the files' text (default: UTF-8)")
       ->type_name("NAME");
   app.add_flag("--json", arguments->json, "Print the report as JSON");
   add_csv_options(app, *arguments);
-  return [arguments]() -> Result<> {
+  return [arguments, archive, amend]() -> Result<> {
+    arguments->amend = !amend->empty();
+    if (archive->empty() && amend->empty()) {
+      return fail(ErrorCode::usage, "--dataset is required, or else --amend");
+    }
     const ImportReport report = TRY(import_files(*arguments));
-    (arguments->json ? print_json : print_text)(report, arguments->import);
+    (arguments->json ? print_json : print_text)(report, *arguments);
     return {};
   };
 }
 
 const Command command(Section::write, "import",
-                      "Load CSV, COMTRADE or C37.118 captures into an archive",
+                      "Load CSV, COMTRADE or C37.118 captures into an archive or a late log",
                       "freezeframe import sag/*.csv --dataset sag", define);
 
 }  // namespace

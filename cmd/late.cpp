@@ -16,7 +16,7 @@ Result<> print_rejected(Reading& reading, bool every_reason) {
 }
 
 Action define(CLI::App& app) {
-  const auto reading = Reading::define(app);
+  const auto reading = Reading::define(app, Reading::Scope::final_records);
   CLI::Option* from = reading->add_instant(app, "T0", "The start, which is left out [all time]");
   from->needs(reading->add_instant(app, "T1", "The end, which is included"));
   const CLI::Option* all =

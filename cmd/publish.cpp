@@ -53,7 +53,8 @@ struct Publish {
 };
 
 Action define(CLI::App& app) {
-  const auto publish = std::make_shared<Publish>(Publish{Reading::define(app)});
+  const auto publish =
+      std::make_shared<Publish>(Publish{Reading::define(app, Reading::Scope::final_records)});
   // The frames have a format of their own, and a stall is waited out.
   app.remove_option(app.get_option("--format"));
   app.remove_option(app.get_option("--wait"));

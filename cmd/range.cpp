@@ -16,6 +16,7 @@ Result<> print_range(Reading& reading) {
   fmt::print(stderr, "{} records in ({}, {}]\n", count, format_instant(span[0]),
              format_instant(span[1]));
   print_notice(find_gap_notice(reading.reader(), span[0], span[1], reading.options()));
+  reading.print_late_notice(span);
   return {};
 }
 

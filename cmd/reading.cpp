@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "client/late_notice.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
 #include "wire/records_encoding.h"
@@ -24,6 +25,14 @@ std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
   add_dataset_option(app, reading->dataset_);
   std::vector<std::string> formats{"table", "csv", "json"};
   if (scope == Scope::records) {
+    app.add_flag("--with-late", reading->arguments_.with_late,
+                 "Add the records that came too late for the final answer, flagged `late`");
+    app.add_option(
+           "--revision", reading->arguments_.revision,
+           "Only those logged by this instant, so that the answer never changes [all so far]")
+        ->type_name("INSTANT");
+  }
+  if (scope == Scope::records || scope == Scope::final_records) {
     formats.emplace_back("raw");
     app.add_option("--sensors", reading->arguments_.globs,
                    "Only sensors whose name matches; may be repeated")
@@ -98,7 +107,7 @@ Result<> Reading::check() {
     return fail(ErrorCode::usage, "--json and --format {} exclude each other", format_);
   }
   if (json_) format_ = "json";
-  options_ = TRY(arguments_.parse());
+  options_ = TRY(arguments_.parse(zone_));
   return {};
 }
 
@@ -111,12 +120,21 @@ Result<std::vector<Instant>> Reading::open() {
   const Moments moments = TRY(Moments::parse(texts, zone_));
   reader_ = TRY(connect());
   if (reader_->dataset()->archive && zone_.empty()) explain_local_time(texts);
-  return moments.resolve(*reader_, options_);
+  const std::vector<Instant> instants = TRY(moments.resolve(*reader_, options_));
+  if (!instants.empty()) options_ = TRY(reader_->with_revision(instants.back(), options_));
+  return instants;
 }
 
 Notation Reading::notation() const {
   if (format_ == "json") return Notation::json;
   return format_ == "csv" ? Notation::csv : Notation::table;
+}
+
+void Reading::print_late_notice(std::span<const Instant> instants) {
+  const std::string text =
+      options_.revision ? "with late records, at revision " + format_instant(*options_.revision)
+                        : find_late_notice(*reader_, instants, options_).text();
+  if (!text.empty()) fmt::print(stderr, "{}\n", text);
 }
 
 Result<RecordPrinter> Reading::printer_for(const Picture& picture) {

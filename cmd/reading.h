@@ -10,8 +10,9 @@ namespace freezeframe {
 
 class Reading {
  public:
-  // A digest is of all sensors, and `verify` asks every replica.
-  enum class Scope { records, snapshot, every_replica };
+  // Only `records` may be with late ones. A digest is of all sensors, and `verify` asks every
+  // replica.
+  enum class Scope { records, final_records, snapshot, every_replica };
 
   // Adds the options. An action keeps the result alive.
   static std::shared_ptr<Reading> define(CLI::App& app, Scope scope = Scope::records);
@@ -30,6 +31,10 @@ class Reading {
   const std::string& cluster_file() const { return cluster_; }
   bool raw() const { return format_ == "raw"; }
   Notation notation() const;
+
+  // On standard error: the revision of the answer at these instants, or else that late records
+  // exist.
+  void print_late_notice(std::span<const Instant> instants);
 
   Result<RecordPrinter> printer_for(const Picture& picture);
 

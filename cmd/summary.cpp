@@ -17,6 +17,7 @@ Result<> print_summary(Reading& reading, std::uint32_t points) {
   fmt::print(stderr, "the summary of ({}, {}]\n", format_instant(span[0]), format_instant(span[1]));
   TRY(emit(printer.take()));
   print_notice(find_gap_notice(reading.reader(), span[0], span[1], reading.options()));
+  reading.print_late_notice(span);
   return {};
 }
 

@@ -70,7 +70,8 @@ struct Watch {
 };
 
 Action define(CLI::App& app) {
-  const auto watch = std::make_shared<Watch>(Watch{Reading::define(app)});
+  const auto watch =
+      std::make_shared<Watch>(Watch{Reading::define(app, Reading::Scope::final_records)});
   CLI::Option* rate =
       app.add_option("--rate", watch->rate,
                      "One picture for each report of devices that report this often a second")

@@ -37,6 +37,14 @@ struct ReadOptions {
   // Names, tags and rates are those of the read's instant, or of its span's end, so that it gives
   // the same for ever. This takes the present ones instead.
   bool current_names = false;
+
+  // The view with late records, for pictures, ranges, summaries and events. It adds the late log,
+  // each record at its own base time and with `flag::late`, as it had been logged by `revision`.
+  // One revision gives the same for ever. With none, the read takes one that has all so far.
+  bool with_late = false;
+  std::optional<Instant> revision;
+
+  bool is_with_late() const { return with_late || revision; }
 };
 
 // The latest record of each sensor that has one stamped at or before `at`.
@@ -44,6 +52,7 @@ struct Picture {
   Instant at;
   std::shared_ptr<const Records> records;  // By sensor. Once dropped, its memory serves another.
   Instant gathered;                        // When the last group's part came, by this clock.
+  std::optional<Instant> revision;         // If it is with late records.
 };
 
 // The catalogue that goes with a read. Its sensors have only the channels that were asked for, so
@@ -170,7 +179,17 @@ class Reader {
   Result<Gaps> gaps(Instant from, Instant to, const ReadOptions& options = {},
                     const GapEffort& effort = {});
 
-  // Always of all sensors.
+  // The options that a read with late records would use, so that several reads up to `to` can share
+  // a revision. If it chooses one, `wait` grows by the time that the newest takes to be final.
+  Result<ReadOptions> with_revision(Instant to, const ReadOptions& options);
+
+  // The sensors for which the view with late records has, by now, another picture than the final
+  // one; or more records in (from, to]. By id.
+  Result<std::vector<SensorId>> late_sensors(Instant at, const ReadOptions& options = {});
+  Result<std::vector<SensorId>> late_sensors(Instant from, Instant to,
+                                             const ReadOptions& options = {});
+
+  // Always of all sensors, and of the final view.
   Result<Digest> digest(Instant at, const ReadOptions& options = {});
 
   // The digest from each roster position.

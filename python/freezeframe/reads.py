@@ -6,7 +6,7 @@ import contextlib
 import functools
 import sys
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -63,7 +63,28 @@ def _with_column(columns: Mapping[str, Column], name: str, extra: Column) -> dic
     return dict(items)
 
 
-class Picture(Table):
+class Answer:
+    """What a read knows of late records."""
+
+    def _answers(
+        self, source: Source, instants: Sequence[int], options: _native.ReadOptions
+    ) -> None:
+        self._read = (source.reader, list(instants), options)
+
+    @property
+    def revision(self) -> np.datetime64 | None:
+        """If it was read with late records. Give it to a later read, for the same answer."""
+        revision = self._read[2].revision
+        return None if revision is None else np.datetime64(revision, "ns")
+
+    @functools.cached_property
+    def sensors_with_late_records(self) -> list[str] | None:
+        """Those for which `with_late` would show more. None if that could not be found out."""
+        reader, instants, options = self._read
+        return reader.sensors_with_late_records(instants, options)
+
+
+class Picture(Table, Answer):
     """The latest record of each sensor that has one stamped at or before `at`.
 
     Its columns are sensor, stamp, time, state and flags, and then the channels.
@@ -82,6 +103,7 @@ class Picture(Table):
             columns["sensor"] = catalog.names
         super().__init__(columns, units)
         self._at = at
+        self._answers(source, [at], options)
 
     @property
     def at(self) -> np.datetime64:
@@ -130,7 +152,7 @@ class Subscription:
             return report
 
 
-class Range:
+class Range(Answer):
     """Every record in a span that is stable, by stamp. It is read each time it is converted.
 
     Its columns are sensor, stamp, time and flags, and then the channels.
@@ -141,6 +163,7 @@ class Range:
     ) -> None:
         self._reader = source.reader
         self._span = span
+        self._answers(source, span, options)
         self._catalog, selected = source.catalog_at(span[1], options)
         self._schemas = self._catalog.schemas_among(selected)
         self._options = options.with_sensors(selected) if selects else options
@@ -199,19 +222,29 @@ class Range:
             self.for_each_chunk(write, _PARQUET_GROUP_ROWS)
 
 
-class Summary(Table):
-    """A row for each sensor, window and channel."""
+class SpanTable(Table, Answer):
+    """Rows that were worked out from the records of a span."""
 
     def __init__(
-        self, columns: Mapping[str, Column], find_gaps: Callable[[], list[str] | None]
+        self, columns: Mapping[str, Column], source: Source, span: tuple[int, int],
+        options: _native.ReadOptions
     ) -> None:
         super().__init__(columns)
-        self._find_gaps = find_gaps
+        self._answers(source, span, options)
 
     @functools.cached_property
     def sensors_with_gaps(self) -> list[str] | None:
         """As for a Range."""
-        return self._find_gaps()
+        reader, (start, end), options = self._read
+        return reader.sensors_with_gaps(start, end, options)
+
+
+class Summary(SpanTable):
+    """A row for each sensor, window and channel."""
+
+
+class Events(SpanTable):
+    """A row for each event, in order."""
 
 
 def read_summary(
@@ -231,7 +264,7 @@ def read_summary(
         **{name: rows[name] for name in ("count", "min", "mean", "max")},
         "unit": Labels(codes, units),
         "bad": rows["bad"],
-    }, lambda: source.reader.sensors_with_gaps(*span, options))
+    }, source, span, options)
 
 
 def read_gaps(source: Source, span: tuple[int, int], options: _native.ReadOptions) -> Table:
@@ -245,12 +278,12 @@ def read_gaps(source: Source, span: tuple[int, int], options: _native.ReadOption
 
 def read_events(
     source: Source, span: tuple[int, int], conditions: list[str], options: _native.ReadOptions
-) -> Table:
+) -> Events:
     packed, kinds = source.reader.events(*span, conditions, options)
     rows = as_array(packed, _EVENT_ROW)
     sensor, channel, unit, condition = (
         Labels(rows["kind"], texts) for texts in np.array(kinds, object).reshape(-1, 4).T)
-    return Table({
+    return Events({
         "sensor": sensor,
         "channel": channel,
         **{name: rows[name] for name in ("stamp", "time", "value")},
@@ -258,7 +291,7 @@ def read_events(
         "unit": unit,
         "condition": condition,
         "flags": rows["flags"],
-    })
+    }, source, span, options)
 
 
 def read_rejected(source: Source, span: tuple[int, int], options: _native.ReadOptions) -> Table:

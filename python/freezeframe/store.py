@@ -12,7 +12,7 @@ from .errors import Invalid
 from .importing import split_by_sensor
 from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
 from .reads import (
-    Picture, Range, Source, Subscription, Summary, read_events, read_gaps, read_rejected,
+    Events, Picture, Range, Source, Subscription, Summary, read_events, read_gaps, read_rejected,
     read_summary,
 )
 from .sensors import Extent, SensorList
@@ -55,7 +55,8 @@ class Store:
     Reads take `sensors` (a glob, or a list of them) and `tags` to choose sensors, `wait` for how
     long the instant may take to become stable, and `replica` to ask one roster position only.
     `channels` takes globs too. Names, tags and rates are those of the instant, or of a span's end,
-    unless `current_names`.
+    unless `current_names`. `with_late` adds the records that came too late, and `revision` only
+    those that had been logged by then.
     They raise Unstable, Expired, Lost or Unavailable, and never give part of an answer.
     """
 
@@ -68,12 +69,14 @@ class Store:
     def at(
         self, instant: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
-        channels: Sensors = None, current_names: bool = False
+        channels: Sensors = None, current_names: bool = False,
+        with_late: bool = False, revision: Instant | None = None
     ) -> Picture:
         """What each sensor showed at an instant."""
         source = self._source(dataset)
         options = _options(wait, replica, sensors, tags, channels, current_names)
         at = self._nanos(instant, source, options)
+        options = self._view(source, at, options, with_late, revision)
         return Picture(source, options, at, source.reader.at(at, options))
 
     def subscribe(
@@ -96,18 +99,21 @@ class Store:
     def range(
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
-        channels: Sensors = None, current_names: bool = False
+        channels: Sensors = None, current_names: bool = False,
+        with_late: bool = False, revision: Instant | None = None
     ) -> Range:
         """Every record stamped after `start`, up to and including `end`."""
         source = self._source(dataset)
         options = _options(wait, replica, sensors, tags, channels, current_names)
         span = self._span(start, end, source, options)
+        options = self._view(source, span[1], options, with_late, revision)
         return Range(source, span, options, bool(_globs(sensors) or tags or _globs(channels)))
 
     def summary(
         self, start: Instant, end: Instant, *, points: int = 1, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
-        replica: int | None = None, channels: Sensors = None, current_names: bool = False
+        replica: int | None = None, channels: Sensors = None, current_names: bool = False,
+        with_late: bool = False, revision: Instant | None = None
     ) -> Summary:
         """The count, min, mean and max of each channel, in `points` equal windows.
 
@@ -117,18 +123,23 @@ class Store:
             raise Invalid(f"a summary cannot have {points} points")
         source = self._source(dataset)
         options = _options(wait, replica, sensors, tags, channels, current_names)
-        return read_summary(source, self._span(start, end, source, options), points, options)
+        span = self._span(start, end, source, options)
+        options = self._view(source, span[1], options, with_late, revision)
+        return read_summary(source, span, points, options)
 
     def events(
         self, start: Instant, end: Instant, *, where: str | Sequence[str] = (),
         dataset: str = "live", sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
-        replica: int | None = None, channels: Sensors = None, current_names: bool = False
-    ) -> Table:
+        replica: int | None = None, channels: Sensors = None, current_names: bool = False,
+        with_late: bool = False, revision: Instant | None = None
+    ) -> Events:
         """Each change of a boolean or, with `where="v? < 200"`, when conditions began and ended."""
         source = self._source(dataset)
         options = _options(wait, replica, sensors, tags, channels, current_names)
         conditions = [where] if isinstance(where, str) else list(where)
-        return read_events(source, self._span(start, end, source, options), conditions, options)
+        span = self._span(start, end, source, options)
+        options = self._view(source, span[1], options, with_late, revision)
+        return read_events(source, span, conditions, options)
 
     def gaps(
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
@@ -206,6 +217,14 @@ class Store:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _view(
+        self, source: Source, end: int, options: _native.ReadOptions, with_late: bool,
+        revision: Instant | None
+    ) -> _native.ReadOptions:
+        if revision is not None:
+            return source.reader.with_revision(end, options, self._nanos(revision, source, options))
+        return source.reader.with_revision(end, options, None) if with_late else options
 
     def _source(self, dataset: str) -> Source:
         with self._lock:

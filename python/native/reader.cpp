@@ -3,6 +3,7 @@
 #include "binding.h"
 #include "chunk.h"
 #include "client/gap_notice.h"
+#include "client/late_notice.h"
 #include "client/report_stream.h"
 #include "freezeframe/extent.h"
 #include "text/channel_columns.h"
@@ -140,6 +141,21 @@ auto sensors_with_gaps(Reader& reader, std::int64_t from, std::int64_t to,
   return find_gap_notice(reader, instant(from), instant(to), options).sensors;
 }
 
+auto sensors_with_late_records(Reader& reader, const std::vector<std::int64_t>& nanos,
+                               const ReadOptions& options) {
+  const py::gil_scoped_release released;
+  std::vector<Instant> instants;
+  std::ranges::transform(nanos, std::back_inserter(instants), instant);
+  return find_late_notice(reader, instants, options).sensors;
+}
+
+ReadOptions with_revision(Reader& reader, std::int64_t to, ReadOptions options,
+                          std::optional<std::int64_t> revision) {
+  options.with_late = true;
+  if (revision) options.revision = instant(*revision);
+  return without_gil([&] { return reader.with_revision(instant(to), options); });
+}
+
 auto catalog_at(Reader& reader, std::optional<std::int64_t> at, const ReadOptions& options) {
   CatalogView view = without_gil(
       [&] { return at ? reader.catalog_at(instant(*at), options) : reader.catalog_now(options); });
@@ -204,6 +220,11 @@ void bind_reader(py::module_& module) {
                            .channels = std::move(channels),
                            .current_names = current_names};
       }))
+      .def_property_readonly("revision",
+                             [](const ReadOptions& options) {
+                               return options.revision ? std::optional(nanos(*options.revision))
+                                                       : std::nullopt;
+                             })
       .def("with_sensors", [](ReadOptions options, const py::buffer& sensors) {
         const Items<SensorId> ids(sensors);
         options.sensors.emplace(ids.span().begin(), ids.span().end());
@@ -227,6 +248,8 @@ void bind_reader(py::module_& module) {
       .def("events", read_events)
       .def("gaps", read_gaps)
       .def("sensors_with_gaps", sensors_with_gaps)
+      .def("sensors_with_late_records", sensors_with_late_records)
+      .def("with_revision", with_revision)
       .def("catalog_at", catalog_at)
       .def("dataset_of", dataset_of)
       .def("digest",

@@ -8,16 +8,19 @@
 
 namespace freezeframe {
 
-std::string GapNotice::text() const {
+std::string sentence_naming(const std::vector<std::string>& sensors, std::string_view what) {
   constexpr std::size_t named_max = 3;
-  if (!sensors) return "it was not checked for gaps, which `gaps` lists: " + why_not.message;
-  if (sensors->empty()) return "";
+  if (sensors.empty()) return "";
   std::string names;
-  for (std::size_t i = 0; i < std::min(sensors->size(), named_max); ++i)
-    append_text(names += i == 0 ? "" : ", ", (*sensors)[i], Notation::table);
-  return fmt::format("{} sensor{} had gaps, which `gaps` lists: {}{}", sensors->size(),
-                     sensors->size() == 1 ? "" : "s", names,
-                     sensors->size() > named_max ? ", ..." : "");
+  for (std::size_t i = 0; i < std::min(sensors.size(), named_max); ++i)
+    append_text(names += i == 0 ? "" : ", ", sensors[i], Notation::table);
+  return fmt::format("{} sensor{} {}: {}{}", sensors.size(), sensors.size() == 1 ? "" : "s", what,
+                     names, sensors.size() > named_max ? ", ..." : "");
+}
+
+std::string GapNotice::text() const {
+  if (!sensors) return "it was not checked for gaps, which `gaps` lists: " + why_not.message;
+  return sentence_naming(*sensors, "had gaps, which `gaps` lists");
 }
 
 GapNotice find_gap_notice(Reader& reader, Instant from, Instant to, const ReadOptions& options,

@@ -5,6 +5,9 @@
 
 namespace freezeframe {
 
+// Such as "4 sensors had gaps: a, b, c, ...". Empty if there are none.
+std::string sentence_naming(const std::vector<std::string>& sensors, std::string_view what);
+
 struct GapNotice {
   std::optional<std::vector<std::string>> sensors;  // Empty if they could not be found out.
   Error why_not;

@@ -8,6 +8,7 @@
 #include "client/reader_loops.h"
 #include "reader/events.h"
 #include "reader/gaps.h"
+#include "reader/late.h"
 #include "reader/matcher.h"
 #include "reader/pictures.h"
 #include "reader/scan.h"
@@ -32,6 +33,11 @@ constexpr Duration catalog_wait = 200ms;
 constexpr Duration fixing_wait = 5 * catalog_wait;
 constexpr Duration fixing_pause = 2ms;
 
+constexpr Duration for_ever = 24h * 365 * 100;
+
+// The newest revision is final once the frontier has passed it and the side streams have sealed it.
+constexpr Duration revision_slack = 250ms;
+
 constexpr std::size_t groups_per_thread = 16;
 constexpr std::size_t threads_max = 8;
 
@@ -45,7 +51,6 @@ std::future<Result<T>> launch(Start start) {
 }
 
 ReadTerms terms_of(Duration wait, std::optional<unsigned> replica) {
-  constexpr Duration for_ever = 24h * 365 * 100;
   return {steady_now() + std::clamp(wait, Duration{}, for_ever), replica};
 }
 
@@ -69,21 +74,35 @@ Wanted wanted_by(const ReadOptions& options) {
 struct Covered {
   Selection sensors;
   ChannelPlan channels;
+  Revision revision;
 
-  static Covered by(const Choice& choice, bool picks_channels) {
-    return {choice.sensors, picks_channels ? choice.plan : ChannelPlan()};
+  static Covered by(const Choice& choice, bool picks_channels, Revision revision = {}) {
+    return {choice.sensors, picks_channels ? choice.plan : ChannelPlan(), revision};
   }
 
   PictureQuery picture(Instant at) && {
-    return {.at = at, .sensors = std::move(sensors), .channels = std::move(channels)};
+    return {.at = at,
+            .sensors = std::move(sensors),
+            .revision = revision,
+            .channels = std::move(channels)};
   }
   RangeQuery range(Instant from, Instant to) && {
-    return {.from = from, .to = to, .sensors = std::move(sensors), .channels = std::move(channels)};
+    return {.from = from,
+            .to = to,
+            .sensors = std::move(sensors),
+            .revision = revision,
+            .channels = std::move(channels)};
   }
 };
 
 bool needs_catalog(const ReadOptions& options) {
   return is_filtered(options) || !options.channels.empty();
+}
+
+ReadOptions of_final_view(ReadOptions options) {
+  options.with_late = false;
+  options.revision.reset();
+  return options;
 }
 
 Result<> check_instant(Instant at) {
@@ -133,10 +152,47 @@ class Reader::Impl {
     return dataset_;
   }
 
+  // An archive has no late records to show.
+  Revision revision_for(const ReadOptions& options) const {
+    return options.revision && !dataset()->archive ? options.revision : std::nullopt;
+  }
+
+  void pin(Instant to, ReadOptions options, Done<ReadOptions> done) {
+    if (options.revision) {
+      const Result<> valid = check_instant(*options.revision);
+      return done(valid ? Result<ReadOptions>(std::move(options)) : fail(valid.error()));
+    }
+    const DatasetPtr known = dataset();
+    if (options.with_late && known->archive) options.revision = to;
+    if (!options.with_late || known->archive) return done(std::move(options));
+    done = admit(to, std::move(done));
+    if (!done) return;
+    Selection asked = wanted_by(options).ids;
+    if (!asked && known->has_names(options.filter)) asked = known->select({options.filter.globs});
+    const ReadTerms terms = terms_of(options);
+    options.wait = std::min<Duration>(options.wait, for_ever) + known->lateness + revision_slack;
+    find_revision(gatherer, to, std::move(asked), terms,
+                  [options, done = std::move(done)](Result<Instant> revision) mutable {
+                    if (!revision) return done(fail(std::move(revision.error())));
+                    options.revision = *revision;
+                    done(std::move(options));
+                  });
+  }
+
+  Result<std::vector<SensorId>> late_sensors(LateQuery::Want want, Instant from, Instant to,
+                                             const ReadOptions& options) {
+    if (dataset()->archive) return {};
+    const Selection sensors = TRY(cover(to, of_final_view(options))).sensors;
+    const LateQuery query{{.from = from, .to = to, .sensors = sensors, .records_max = 1}, want};
+    return late_sensors_in(TRY(gather(query, terms_of(options)).get()));
+  }
+
+  // From here on, options that ask for late records have their revision.
+
   void choose(Instant at, const ReadOptions& options, const ReadTerms& terms,
               Done<ChoicePtr> done) {
     done = admit(at, std::move(done));
-    if (done) matcher_.match(wanted_by(options), at, terms, std::move(done));
+    if (done) matcher_.match(wanted_by(options), at, terms, std::move(done), revision_for(options));
   }
 
   Result<ChoicePtr> choose(Instant at, const ReadOptions& options) {
@@ -154,11 +210,13 @@ class Reader::Impl {
 
   // Only names, tags and channels have to wait for the catalogue.
   void cover(Instant at, const ReadOptions& options, const ReadTerms& terms, Done<Covered> done) {
-    if (!needs_catalog(options)) return done(Covered{wanted_by(options).ids});
+    const Revision revision = revision_for(options);
+    if (!needs_catalog(options)) return done(Covered{wanted_by(options).ids, {}, revision});
     choose(at, options, terms,
-           [picks = !options.channels.empty(), done = std::move(done)](Result<ChoicePtr> choice) {
+           [picks = !options.channels.empty(), revision,
+            done = std::move(done)](Result<ChoicePtr> choice) {
              if (!choice) return done(fail(std::move(choice.error())));
-             done(Covered::by(**choice, picks));
+             done(Covered::by(**choice, picks, revision));
            });
   }
 
@@ -192,16 +250,37 @@ class Reader::Impl {
     return gatherer.update([](Placement& known) { return known.labels_version(); });
   }
 
-  void read_picture(PictureQuery query, const ReadTerms& terms, Done<Picture> done) {
+  void read_picture(PictureQuery query, const ReadTerms& terms, Revision shown,
+                    Done<Picture> done) {
     done = admit(query.at, std::move(done));
     if (!done) return;
     const auto gathered = std::make_shared<Instant>();
-    auto finish = [at = query.at, gathered, done = std::move(done)](auto records) {
+    auto finish = [at = query.at, shown, gathered, done = std::move(done)](auto records) {
       if (!records) return done(fail(std::move(records.error())));
-      done(Picture{at, std::move(*records), *gathered});
+      done(Picture{at, std::move(*records), *gathered, shown});
     };
     pictures.read(std::move(query), terms, std::move(finish),
                   [gathered] { *gathered = wall_now(); });
+  }
+
+  void read_at(Instant at, const ReadOptions& options, Done<Picture> done) {
+    const ReadTerms terms = terms_of(options);
+    cover(at, options, terms,
+          [this, at, terms, shown = options.revision,
+           done = std::move(done)](Result<Covered> covered) mutable {
+            if (!covered) return done(fail(std::move(covered.error())));
+            read_picture(std::move(*covered).picture(at), terms, shown, std::move(done));
+          });
+  }
+
+  void collect_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done) {
+    const ReadOptions pace{.wait = options.wait, .replica = options.replica};
+    cover(to, options, terms_of(options),
+          [this, from, to, pace, done = std::move(done)](Result<Covered> covered) mutable {
+            if (!covered) return done(fail(std::move(covered.error())));
+            done = admit(to, std::move(done));
+            if (done) scan(std::move(*covered).range(from, to), pace)->collect(std::move(done));
+          });
   }
 
   // Says which instant failed, and what the caller can do about it.
@@ -335,26 +414,19 @@ Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
 
 void Reader::async_at(Instant at, const ReadOptions& options, Done<Picture> done) {
   if (const Result<> valid = check_instant(at); !valid) return done(fail(valid.error()));
-  const ReadTerms terms = terms_of(options);
-  impl_->cover(
-      at, options, terms,
-      [impl = impl_.get(), at, terms, done = std::move(done)](Result<Covered> covered) mutable {
-        if (!covered) return done(fail(std::move(covered.error())));
-        impl->read_picture(std::move(*covered).picture(at), terms, std::move(done));
-      });
+  if (!options.is_with_late()) return impl_->read_at(at, options, std::move(done));
+  impl_->pin(at, options,
+             [impl = impl_.get(), at, done = std::move(done)](Result<ReadOptions> pinned) {
+               pinned ? impl->read_at(at, *pinned, done) : done(fail(pinned.error()));
+             });
 }
 
 void Reader::async_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done) {
   if (const Result<> valid = check_span(from, to); !valid) return done(fail(valid.error()));
-  const ReadOptions pace{.wait = options.wait, .replica = options.replica};
-  impl_->cover(to, options, terms_of(options),
-               [impl = impl_.get(), from, to, pace,
-                done = std::move(done)](Result<Covered> covered) mutable {
-                 if (!covered) return done(fail(std::move(covered.error())));
-                 done = impl->admit(to, std::move(done));
-                 if (done)
-                   impl->scan(std::move(*covered).range(from, to), pace)->collect(std::move(done));
-               });
+  impl_->pin(to, options,
+             [impl = impl_.get(), from, to, done = std::move(done)](Result<ReadOptions> pinned) {
+               pinned ? impl->collect_range(from, to, *pinned, done) : done(fail(pinned.error()));
+             });
 }
 
 void Reader::async_digest(Instant at, const ReadOptions& options, Done<Digest> done) {
@@ -362,6 +434,7 @@ void Reader::async_digest(Instant at, const ReadOptions& options, Done<Digest> d
   if (options.sensors || needs_catalog(options)) {
     return done(fail(ErrorCode::usage, "a digest covers every sensor, so it takes no selection"));
   }
+  if (options.is_with_late()) return done(fail(ErrorCode::usage, "a digest is of the final view"));
   impl_->gather(DigestQuery{at}, terms_of(options), [done = std::move(done)](Result<Parts> parts) {
     done([&]() -> Result<Digest> { return TRY(add_digests(TRY(std::move(parts)))).digest; }());
   });
@@ -374,7 +447,25 @@ Result<Picture> Reader::at(Instant at, const ReadOptions& options) {
 Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
                        const std::function<Result<>(const Records&)>& each) {
   TRY(check_span(from, to));
-  return impl_->read_range(TRY(impl_->cover(to, options)).range(from, to), options, each);
+  const ReadOptions pinned = TRY(with_revision(to, options));
+  return impl_->read_range(TRY(impl_->cover(to, pinned)).range(from, to), pinned, each);
+}
+
+Result<ReadOptions> Reader::with_revision(Instant to, const ReadOptions& options) {
+  if (!options.is_with_late()) return options;
+  TRY(check_instant(to));
+  return launch<ReadOptions>([&](auto done) { impl_->pin(to, options, done); }).get();
+}
+
+Result<std::vector<SensorId>> Reader::late_sensors(Instant at, const ReadOptions& options) {
+  TRY(check_instant(at));
+  return impl_->late_sensors(LateQuery::Want::sensors_in_picture, at, at, options);
+}
+
+Result<std::vector<SensorId>> Reader::late_sensors(Instant from, Instant to,
+                                                   const ReadOptions& options) {
+  TRY(check_span(from, to));
+  return impl_->late_sensors(LateQuery::Want::sensors_in_span, from, to, options);
 }
 
 Result<> Reader::rejected(
@@ -386,15 +477,17 @@ Result<> Reader::rejected(
                        [&](const Scan::Page& page) { return each(page.records, page.reasons); });
 }
 
-Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const ReadOptions& options,
+Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const ReadOptions& given,
                          const std::function<Result<>(const Summary&)>& each) {
   TRY(check_span(from, to));
   if (points == 0) return fail(ErrorCode::usage, "a summary needs at least one point");
+  const ReadOptions options = TRY(with_revision(to, given));
   const ChoicePtr choice = TRY(impl_->choose(to, options));
   const SummaryQuery query{.from = from,
                            .to = to,
                            .points = points,
                            .sensors = choice->sensors,
+                           .revision = impl_->revision_for(options),
                            .channels = choice->plan};
   const auto ask = [&](const Question& question) {
     return impl_->await(impl_->ask(question, options), to);
@@ -404,21 +497,26 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
 }
 
 Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>& conditions,
-                        const ReadOptions& options,
+                        const ReadOptions& given,
                         const std::function<Result<>(std::span<const Event>)>& each) {
   TRY(check_span(from, to));
   std::vector<Condition> parsed;
   parsed.reserve(conditions.size());
   for (const std::string& text : conditions) parsed.push_back(TRY(parse_condition(text)));
+  const ReadOptions options = TRY(with_revision(to, given));
+  const auto in_view = [revision = impl_->revision_for(options)](RangeQuery query) {
+    query.revision = revision;
+    return query;
+  };
   const ChoicePtr choice = TRY(impl_->choose(to, options));
   EventFinder finder = TRY(EventFinder::of(*choice, std::move(parsed), options.channels));
-  const auto scan = impl_->scan(finder.query(from, to), options);
+  const auto scan = impl_->scan(in_view(finder.query(from, to)), options);
   if (from > beginning_of_time) {
     ReadOptions whole = options;
     whole.sensors = finder.sensors();
     whole.channels.clear();
     TRY(finder.start(*TRY(at(from, whole)).records, from, [&](RangeQuery query, const auto& take) {
-      return impl_->read_range(std::move(query), options, take);
+      return impl_->read_range(in_view(std::move(query)), options, take);
     }));
   }
   return impl_->stream(*scan, to, [&](const Scan::Page& page) -> Result<> {
@@ -431,7 +529,7 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
                           const GapEffort& effort) {
   TRY(check_span(from, to));
   const Uptime deadline = effort.budget ? steady_now() + *effort.budget : never;
-  const ChoicePtr choice = TRY(impl_->choose(to, options));
+  const ChoicePtr choice = TRY(impl_->choose(to, of_final_view(options)));
   Gaps found{.dataset = choice->dataset};
   if (choice->sensors.empty() || from == to) return found;
   ReadOptions plain{.sensors = choice->sensors, .wait = options.wait, .replica = options.replica};

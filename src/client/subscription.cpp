@@ -83,6 +83,7 @@ Result<TimedPicture> Subscription::next(Duration wait) { return impl_->next(wait
 
 Result<std::unique_ptr<Subscription>> Reader::subscribe(double rate, std::optional<Instant> from,
                                                         const ReadOptions& options) {
+  if (options.is_with_late()) return fail(ErrorCode::usage, "a subscription is of the final view");
   const reads::ReportSchedule schedule = TRY(reads::ReportSchedule::of(rate));
   if (from && (*from <= beginning_of_time || *from >= end_of_time)) {
     return fail(ErrorCode::usage, "a subscription must start between the years 1823 and 2116");

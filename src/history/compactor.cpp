@@ -26,7 +26,7 @@ struct Lapses {
   void note(const Records& rejected, Instant reach, Base& base) const {
     for (std::size_t row = 0; row < rejected.size(); ++row) {
       const Key key = position_of(rejected, row).key;
-      if (base.has_lapsed(key)) continue;
+      if (is_amendment(key) || base.has_lapsed(key)) continue;
       const auto latest = ledger->tail(key.sensor).value_or(SensorTail()).latest;
       if (latest && latest->key < key && latest->stamp.instant - stamps_ahead_max > reach) continue;
       base.add_lapsed(key);

@@ -355,6 +355,16 @@ Result<> LateLog::offer_section(const Section& section, const Selection& sensors
   }
 }
 
+Result<std::vector<SensorId>> LateLog::last_sensor() {
+  std::vector<SensorId> last;
+  const auto note = [&](const std::vector<Outline::Times>& times) {
+    if (!times.empty()) last = std::max(last, {times.back().sensor});
+  };
+  note(tree_.base().late.times);
+  for (const auto& section : sections_) note(TRY(section->outline(reader_))->times);
+  return last;
+}
+
 Result<std::vector<SensorId>> LateLog::sensors_in(Instant after, Instant through,
                                                   const Selection& sensors) {
   std::set<SensorId> found;

@@ -44,6 +44,9 @@ class LateLog {
   Result<std::vector<SensorId>> sensors_in(Instant after, Instant through,
                                            const Selection& sensors);
 
+  // The greatest id that the view may show, if there is any.
+  Result<std::vector<SensorId>> last_sensor();
+
  private:
   // A file or a section.
   struct Part {

@@ -3,6 +3,7 @@
 #include "base/vectorised.h"
 #include "history/in_step.h"
 #include "history/latest.h"
+#include "wire/key_runs.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -33,9 +34,10 @@ VECTORISED void add_keys(std::vector<SensorTails::Keys>& all, const Records& rec
       const std::size_t likely = raw(records.sensor[row + prefetch_ahead]) - raw(all[0].sensor);
       if (likely < all.size()) __builtin_prefetch(&all[likely], 1);
     }
-    SensorTails::Keys& keys = find_or_add(all, records.sensor[row], guess);
     const std::uint32_t session = records.session[row];
     const std::uint64_t seq = records.seq[row];
+    if (!saved && is_amendment({records.sensor[row], session, seq})) continue;
+    SensorTails::Keys& keys = find_or_add(all, records.sensor[row], guess);
     if (std::tie(session, seq) > std::tie(keys.last_session, keys.last_seq)) {
       keys.last_session = session;
       keys.last_seq = seq;

@@ -61,15 +61,6 @@ Result<> check(const Recording& recording) {
   return {};
 }
 
-Result<formats::Contents> load(const ImportSource& source) {
-  formats::Contents contents = TRY(source());
-  for (Recording& recording : contents.recordings) {
-    if (recording.origin.empty()) recording.origin = "the table";
-    TRY(check(recording));
-  }
-  return contents;
-}
-
 Result<> check_open(Admin& admin, const Dataset& dataset) {
   if (!dataset.archive) {
     return fail(ErrorCode::unsafe,
@@ -107,7 +98,7 @@ class Import {
   Result<> survey(const Dataset* existing) {
     std::size_t kept_bytes = 0;
     for (const ImportSource& source : sources_) {
-      formats::Contents contents = TRY(load(source));
+      formats::Contents contents = TRY(load_checked(source));
       std::ranges::move(contents.notes, std::back_inserter(report_.notes));
       Input& input = inputs_.emplace_back();
       for (Recording& recording : contents.recordings) {
@@ -296,7 +287,7 @@ class Import {
     const auto changed = [&] {
       return fail(ErrorCode::failed, "input {} changed while it was being imported", index + 1);
     };
-    formats::Contents contents = TRY(load(sources_[index]));
+    formats::Contents contents = TRY(load_checked(sources_[index]));
     std::vector<Recording> recordings;
     for (Recording& recording : contents.recordings) {
       const auto sensor = sensor_by_name_.find(recording.sensor.name);
@@ -365,6 +356,15 @@ class Import {
 };
 
 }  // namespace
+
+Result<formats::Contents> load_checked(const ImportSource& source) {
+  formats::Contents contents = TRY(source());
+  for (Recording& recording : contents.recordings) {
+    if (recording.origin.empty()) recording.origin = "the table";
+    TRY(check(recording));
+  }
+  return contents;
+}
 
 Result<ImportReport> import_sources(const std::string& cluster_file,
                                     const std::vector<ImportSource>& sources,

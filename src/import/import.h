@@ -32,10 +32,14 @@ struct ImportReport {
   std::vector<std::string> notes;
   std::uint64_t rows = 0;
   std::uint64_t already_saved = 0;  // Of those, by an earlier run. They are not stored twice.
+  std::optional<Instant> revision;  // Of an amendment that added rows: the first to have them all.
 };
 
 // Reads one input. If the inputs do not fit in memory together, it is called a second time.
 using ImportSource = std::function<Result<formats::Contents>()>;
+
+// Reads it, and checks each recording by itself.
+Result<formats::Contents> load_checked(const ImportSource& source);
 
 // Blocks. Every input is read and checked before the cluster is changed, so a bad one leaves the
 // archive as it was. After any other failure, the same call again completes the import. Fails with

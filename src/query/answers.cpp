@@ -51,7 +51,7 @@ Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQ
 }
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const PictureQuery& query) {
-  if (query.revision) return answer_with_late(sources, reader, query);
+  if (query.revision && !query.last_only) return answer_with_late(sources, reader, query);
   if (auto round =
           query.sensors || query.last_only ? std::nullopt : picture_in_step(sources, query.at)) {
     return PictureAnswer{SharedBytes(std::move(*round))};

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "history/late_log.h"
 #include "history/page.h"
 #include "query/key_search.h"
 #include "query/late_view.h"
@@ -217,7 +218,7 @@ Result<> Queries::add_late_log(const Query& query, Sources& sources) {
     return fail(ErrorCode::overloaded, "it is indexing its late log after an upgrade");
   }
   // Of the entries from before a span, only those that its own revisions can show are kept.
-  if (const auto* picture = std::get_if<PictureQuery>(&query)) {
+  if (const auto* picture = std::get_if<PictureQuery>(&query); picture && !picture->last_only) {
     const Hold& span = *std::ranges::lower_bound(base.kept, picture->at, {}, &Hold::to);
     if (*revision < span.from) {
       return fail(ErrorCode::expired, "revision @{} is past the retention; they start at @{}",
@@ -281,6 +282,10 @@ void Queries::query(Query query, Done<QueryAnswer> done) {
                           .moves = moves,
                           .revision = revision_of(*shared),
                           .follows_plan = true};
+        if (const auto* picture = std::get_if<PictureQuery>(&*shared);
+            picture != nullptr && picture->last_only && picture->revision) {
+          whole.late_sensors = TRY(LateLog(sources, sources.tree, reader).last_sensor());
+        }
         TRY(keep_picked_channels(whole.body, channels_of(*shared)));
         return whole;
       },

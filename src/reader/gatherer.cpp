@@ -57,7 +57,7 @@ void Gatherer::attempt(Request request) {
     const std::string why = parts.error().message + ", and the directory has not said where it is";
     return refresh_and_retry(std::move(request), {ErrorCode::unavailable, why});
   }
-  request.terms.wide = parts->size() > direct_groups_max;
+  request.terms.wide = parts->size() > direct_groups_max && !revision_of(request.query);
   request.receiver->begin(*parts);
   if (parts->empty()) return request.receiver->finish(std::move(parts));
 

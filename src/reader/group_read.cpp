@@ -30,6 +30,17 @@ bool lacks_data(ErrorCode code) {
   return code == ErrorCode::damaged || code == ErrorCode::not_found;
 }
 
+// Rows say nothing of the late log, so no other read can take the fast path.
+bool is_of_final_view(const Query& query) {
+  return !revision_of(query) && !std::holds_alternative<LateQuery>(query);
+}
+
+// A replica ignores the fields that it does not know.
+bool is_understood(const Query& query, const QueryAnswer& answer) {
+  return (answer.follows_plan || channels_of(query).empty()) &&
+         (answer.revision || !revision_of(query));
+}
+
 bool is_permanent(ErrorCode code) { return code == ErrorCode::expired || code == ErrorCode::lost; }
 
 }  // namespace
@@ -42,8 +53,8 @@ GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, Group
       at_(terms.frontier_only ? beginning_of_time : instant_needed(question_.query)),
       link_(link),
       network_(network),
-      fast_(!terms.replica && terms.deadline > now.steady && at_ > link.frontier() &&
-            (terms.live || at_ > now.wall - timing::live_age_max)),
+      fast_(!terms.replica && is_of_final_view(question_.query) && terms.deadline > now.steady &&
+            at_ > link.frontier() && (terms.live || at_ > now.wall - timing::live_age_max)),
       thrift_(thrift),
       straggle_(straggle),
       last_progress_(now.steady) {}
@@ -57,7 +68,7 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   }
   leg.silent_since = never;
   leg.refusal.reset();
-  if (reply.answer && !reply.answer->follows_plan && !channels_of(question_.query).empty()) {
+  if (reply.answer && !is_understood(question_.query, *reply.answer)) {
     reply = {.error = Error{ErrorCode::unavailable, "its release is too old for this read"}};
   }
 
@@ -406,6 +417,15 @@ Error GroupRead::unstable() const {
   const std::chrono::duration<double, std::milli> gap = at_ - frontier;
   if (frontier == beginning_of_time) {
     return {ErrorCode::unstable, fmt::format("nothing is stable in group {}", group)};
+  }
+  if (const Revision revision = revision_of(question_.query); revision && frontier >= at_) {
+    const std::chrono::duration<double, std::milli> ahead = *revision - frontier;
+    return {ErrorCode::unstable,
+            *revision >= frontier
+                ? fmt::format("the frontier of group {} is {:.3f} ms short of the revision", group,
+                              ahead.count())
+                : fmt::format("a writer of late records in group {} has yet to seal the revision",
+                              group)};
   }
   if (frontier >= at_) {
     return {ErrorCode::unstable, fmt::format("the replica asked in group {} is behind", group)};

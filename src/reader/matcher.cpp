@@ -22,6 +22,9 @@ Result<Needs> needs_in(const Parts& parts) {
       return malformed(answer);
     }
     if (!last.empty()) needs.sensors = std::max(needs.sensors, raw(last.sensor.back()) + 1UL);
+    for (const SensorId late : answer.content.late_sensors) {
+      needs.sensors = std::max(needs.sensors, raw(late) + 1UL);
+    }
     needs.labels_version = std::max(needs.labels_version, answer.content.labels_version);
   }
   return needs;
@@ -38,6 +41,7 @@ bool lacks_a_name(const Dataset& dataset, const SensorFilter& filter) {
 struct Matcher::Match {
   Wanted wanted;
   Instant at;
+  Revision revision;
   ReadTerms terms;
   Done done;
 
@@ -54,8 +58,10 @@ struct Matcher::Match {
   }
 };
 
-void Matcher::match(Wanted wanted, Instant at, const ReadTerms& terms, Done done) {
-  const MatchPtr match(new Match{std::move(wanted), at, terms, std::move(done), latest_()});
+void Matcher::match(Wanted wanted, Instant at, const ReadTerms& terms, Done done,
+                    Revision revision) {
+  const MatchPtr match(
+      new Match{std::move(wanted), at, revision, terms, std::move(done), latest_()});
   const Result<ChoicePtr> choice = chooser_.choose(match->dataset, at, match->wanted);
   if (choice && !lacks_a_name(*(*choice)->dataset, match->wanted.filter)) return ask_groups(match);
   // No group knows of a sensor that has no record yet.
@@ -74,7 +80,8 @@ void Matcher::ask_groups(const MatchPtr& match) {
   if (!wanted.ids && view->has_names(wanted.filter)) {
     match->asked = view->select({wanted.filter.globs});
   }
-  const PictureQuery query{.at = match->at, .sensors = match->asked, .last_only = true};
+  const PictureQuery query{
+      .at = match->at, .sensors = match->asked, .last_only = true, .revision = match->revision};
   gatherer_.gather(query, match->terms, [this, match](const Result<Parts>& parts) {
     const Result<Needs> needs = parts ? needs_in(*parts) : fail(parts.error());
     if (!needs) return match->done(fail(needs.error()));

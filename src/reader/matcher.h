@@ -19,7 +19,8 @@ class Matcher {
   Matcher(Gatherer& gatherer, std::function<DatasetPtr()> latest)
       : gatherer_(gatherer), latest_(std::move(latest)) {}
 
-  void match(Wanted wanted, Instant at, const ReadTerms& terms, Done done);
+  // With a revision, the sensors that have only late records count too.
+  void match(Wanted wanted, Instant at, const ReadTerms& terms, Done done, Revision revision = {});
 
   Chooser& chooser() { return chooser_; }
 

@@ -37,7 +37,8 @@ Role role_for(GroupId /*group*/, const DirectoryMessage& message) {
 
 Role role_for(GroupId /*group*/, const CopyMessage& /*message*/) { return Role::node; }
 Role role_for(GroupId /*group*/, const KeyMessage& message) {
-  return is_one_of<AskTails, AskVerdicts, AwaitCauses, AskFrontier, AskWriter, WriterNews>(message)
+  return is_one_of<AskTails, AskVerdicts, AskKeys, AwaitCauses, AskFrontier, AskWriter, WriterNews>(
+             message)
              ? Role::writer
              : Role::node;
 }

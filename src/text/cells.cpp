@@ -103,7 +103,7 @@ void append_text(std::string& out, std::string_view text, Notation notation) {
 }
 
 std::vector<std::string> flag_names(std::uint32_t flags) {
-  static constexpr std::array<std::pair<std::uint32_t, const char*>, 7> known{{
+  static constexpr std::array<std::pair<std::uint32_t, const char*>, 8> known{{
       {flag::corrected, "corrected"},
       {flag::lifted, "lifted"},
       {flag::unlocked, "unlocked"},
@@ -111,6 +111,7 @@ std::vector<std::string> flag_names(std::uint32_t flags) {
       {flag::bad_data, "bad_data"},
       {flag::trigger, "trigger"},
       {flag::untimed, "untimed"},
+      {flag::late, "late"},
   }};
   std::vector<std::string> names;
   for (const auto& [bit, name] : known) {

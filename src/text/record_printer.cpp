@@ -86,12 +86,14 @@ std::vector<std::string> RecordPrinter::headings() const {
   return names;
 }
 
-Result<> RecordPrinter::print_picture(std::string& out, Instant at, const Records& records) {
+Result<> RecordPrinter::print_picture(std::string& out, Instant at, const Records& records,
+                                      std::optional<Instant> revision) {
   at_ = at;
   at_text_ = format_instant(at);
   if (notation_ == Notation::json) {
-    out += fmt::format(R"({{"at":"{}","token":"{}","records":[)", at_text_,
-                       format_token(Token::of_read(at)));
+    out += fmt::format(R"({{"at":"{}","token":"{}",)", at_text_, format_token(Token::of_read(at)));
+    if (revision) out += fmt::format(R"("revision":"{}",)", format_instant(*revision));
+    out += R"("records":[)";
   } else if (notation_ == Notation::table) {
     out += fmt::format("at {}: {} sensor{}\n", at_text_, records.size(),
                        records.size() == 1 ? "" : "s");

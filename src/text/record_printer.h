@@ -27,7 +27,8 @@ class RecordPrinter {
 
   // Each of these appends to `out`, with the headings first if they are not printed yet. They fail
   // if the records are not covered, or do not have the catalogue's channels.
-  Result<> print_picture(std::string& out, Instant at, const Records& records);
+  Result<> print_picture(std::string& out, Instant at, const Records& records,
+                         std::optional<Instant> revision = {});
   Result<> print_rows(std::string& out, const Records& records,
                       std::span<const Verdict> reasons = {});
 

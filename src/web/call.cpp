@@ -1,5 +1,6 @@
 #include "web/call.h"
 
+#include "text/time_text.h"
 #include "web/read_arguments.h"
 
 namespace freezeframe::web {
@@ -25,13 +26,16 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
   std::vector<std::string> texts;
   texts.reserve(instants.size());
   for (const std::string& name : instants) texts.push_back(TRY(query.require(name)));
-  const Moments moments = TRY(Moments::parse(texts, query.take("tz").value_or("UTC")));
+  const std::string zone = query.take("tz").value_or("UTC");
+  const Moments moments = TRY(Moments::parse(texts, zone));
 
   ReadArguments arguments;
   arguments.globs = query.take_all("sensors");
   arguments.tags = query.take_all("tag");
   arguments.channels = query.take_all("channels");
   arguments.current_names = TRY(query.take_flag("current_names"));
+  arguments.with_late = TRY(query.take_flag("with_late"));
+  arguments.revision = query.take("revision").value_or("");
   arguments.wait = query.take("wait").value_or(arguments.wait);
   arguments.replica = TRY(query.take_number("replica"));
 
@@ -41,10 +45,15 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
   response.type = TRY(type_of(format, shape));
 
   Read read{.notation = format == "csv" ? Notation::csv : Notation::json, .raw = format == "raw"};
-  read.options = TRY(arguments.parse());
+  read.options = TRY(arguments.parse(zone));
   if (read.options.wait > wait_max) return fail(ErrorCode::usage, "the wait may be at most 60s");
   read.reader = TRY(site.reader_of(dataset));
   read.instants = TRY(moments.resolve(*read.reader, read.options));
+  if (!instants.empty())
+    read.options = TRY(read.reader->with_revision(read.instants.back(), read.options));
+  if (const std::optional<Instant> revision = read.options.revision) {
+    response.headers.emplace_back("Freezeframe-Revision", format_instant(*revision));
+  }
   return read;
 }
 

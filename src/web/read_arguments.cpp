@@ -28,11 +28,18 @@ Result<std::vector<Tag>> parse_tags(const std::vector<std::string>& texts) {
   return tags;
 }
 
-Result<ReadOptions> ReadArguments::parse() const {
+Result<ReadOptions> ReadArguments::parse(const std::string& zone) const {
   ReadOptions options{.filter{.globs = globs},
                       .replica = replica,
                       .channels = channels,
-                      .current_names = current_names};
+                      .current_names = current_names,
+                      .with_late = with_late};
+  if (!revision.empty()) {
+    const Zone in_zone = TRY(as_usage(parse_zone(zone)));
+    const Result<Instant> parsed = parse_instant(revision, in_zone, wall_now());
+    if (!parsed) return fail(ErrorCode::usage, "the revision: {}", parsed.error().message);
+    options.revision = *parsed;
+  }
   options.filter.tags = TRY(parse_tags(tags));
   options.wait = TRY(as_usage(parse_duration(wait)));
   if (options.wait < Duration{}) return fail(ErrorCode::usage, "the wait cannot be negative");

@@ -16,8 +16,11 @@ struct ReadArguments {
   std::optional<unsigned> replica;
   std::vector<std::string> channels;
   bool current_names = false;
+  bool with_late = false;
+  std::string revision;
 
-  Result<ReadOptions> parse() const;
+  // `zone` is as for Moments.
+  Result<ReadOptions> parse(const std::string& zone = {}) const;
 };
 
 // Instants, of which any may be "stable". All are taken against one reading of the clock.

@@ -1,5 +1,6 @@
 // The pages that give the same bytes as the commands of their names.
 #include "client/gap_notice.h"
+#include "client/late_notice.h"
 #include "text/digest_printer.h"
 #include "text/event_printer.h"
 #include "text/gap_printer.h"
@@ -54,11 +55,19 @@ Result<> add_gap_header(const Read& read, Response& response) {
   return {};
 }
 
+void add_late_header(const Read& read, Response& response) {
+  const LateNotice notice = find_late_notice(*read.reader, read.instants, read.options);
+  response.headers.emplace_back(
+      "Freezeframe-Sensors-With-Late-Records",
+      notice.sensors ? std::to_string(notice.sensors->size()) : "unknown");
+}
+
 }  // namespace
 
 Result<> serve_at(Call& call) {
   const Read read = TRY(call.take_read(Shape::picture, {"t"}));
   const Picture picture = TRY(read.reader->at(read.instants[0], read.options));
+  add_late_header(read, call.response);
   const Records& records = *picture.records;
   if (read.raw) {
     Bytes bytes;
@@ -68,13 +77,14 @@ Result<> serve_at(Call& call) {
   const auto dataset = TRY(read.reader->dataset_of(picture, read.options));
   RecordPrinter printer(RecordPrinter::Kind::picture, read.notation, dataset, records.sensor);
   std::string text;
-  TRY(printer.print_picture(text, picture.at, records));
+  TRY(printer.print_picture(text, picture.at, records, picture.revision));
   return call.response.write(text);
 }
 
 Result<> serve_range(Call& call) {
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_gap_header(read, call.response));
+  add_late_header(read, call.response);
   RowWriter rows(read, RecordPrinter::Kind::range, call.response);
   TRY(read.reader->range(read.instants[0], read.instants[1], read.options,
                          [&](const Records& records) { return rows.add(records); }));
@@ -98,6 +108,7 @@ Result<> serve_summary(Call& call) {
   const unsigned points = TRY(call.query.take_number("points")).value_or(1);
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_gap_header(read, call.response));
+  add_late_header(read, call.response);
   SummaryPrinter printer(read.notation);
   const auto send = [&](const Summary& summary) -> Result<> {
     printer.add(summary);
@@ -116,6 +127,8 @@ Result<> serve_gaps(Call& call) {
 Result<> serve_events(Call& call) {
   const std::vector<std::string> conditions = call.query.take_all("where");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
+  TRY(add_gap_header(read, call.response));
+  add_late_header(read, call.response);
   EventPrinter printer(read.notation);
   const auto send = [&](std::span<const Event> events) {
     printer.add(events);
@@ -135,8 +148,9 @@ Result<> serve_verify(Call& call) {
   const std::optional<std::string> given = call.query.take("digest");
   const std::string expected = given ? TRY(parse_hash(*given)) : "";
   const Read read = TRY(call.take_read(Shape::object, {"t"}));
-  if (!read.options.filter.takes_all() || !read.options.channels.empty() || read.options.replica) {
-    return fail(ErrorCode::usage, "this compares every sensor on every replica");
+  if (!read.options.filter.takes_all() || !read.options.channels.empty() || read.options.replica ||
+      read.options.is_with_late()) {
+    return fail(ErrorCode::usage, "this compares the final view of every sensor on every replica");
   }
   const Digests digests = read.reader->verify(read.instants[0], read.options.wait);
   TRY(compare_digests(digests, expected));

@@ -37,6 +37,13 @@ class Site:
         assert response.chunked == (version == "1.1") and response.length is None
         return response
 
+    def headers(self, page: str, **query: object) -> http.client.HTTPMessage:
+        connection = http.client.HTTPConnection(self.cluster.host, PORT, timeout=PATIENCE_S)
+        connection.request("GET", f"/v1/{page}?{urlencode(query, doseq=True)}")
+        with connection.getresponse() as response:
+            assert response.status == 200, response.read()
+            return response.headers
+
     def get(self, page: str, expect: int = 200, **query: object) -> bytes:
         code, body = self.request(f"/v1/{page}?{urlencode(query, doseq=True)}")
         assert code == expect, body

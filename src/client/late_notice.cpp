@@ -1,0 +1,36 @@
+#include "client/late_notice.h"
+
+#include "base/fail.h"
+#include "client/gap_notice.h"
+
+namespace freezeframe {
+namespace {
+
+Result<std::vector<std::string>> names_with_late(Reader& reader, std::span<const Instant> instants,
+                                                 const ReadOptions& options) {
+  if (options.is_with_late()) return {};
+  const auto sensors = std::make_shared<Records>();
+  sensors->sensor =
+      TRY(instants.size() == 1 ? reader.late_sensors(instants[0], options)
+                               : reader.late_sensors(instants[0], instants[1], options));
+  if (sensors->empty()) return {};
+  const auto dataset = TRY(reader.dataset_of({instants.back(), sensors}, options));
+  std::vector<std::string> names;
+  for (const SensorId id : sensors->sensor) names.push_back(dataset->find(id)->name);
+  return names;
+}
+
+}  // namespace
+
+std::string LateNotice::text() const {
+  if (!sensors) return "it was not checked for late records: " + why_not.message;
+  return sentence_naming(*sensors, "had late records, which --with-late shows");
+}
+
+LateNotice find_late_notice(Reader& reader, std::span<const Instant> instants,
+                            const ReadOptions& options) {
+  Result<std::vector<std::string>> names = names_with_late(reader, instants, options);
+  return names ? LateNotice{std::move(*names)} : LateNotice{.why_not = names.error()};
+}
+
+}  // namespace freezeframe

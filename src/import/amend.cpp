@@ -1,0 +1,267 @@
+#include "import/amend.h"
+
+#include <numeric>
+#include <queue>
+
+#include "admin/admin.h"
+#include "base/fail.h"
+#include "freezeframe/reader.h"
+#include "import/side_writers.h"
+#include "runtime/clock.h"
+#include "text/time_text.h"
+#include "wire/key_runs.h"
+
+namespace freezeframe {
+namespace {
+
+using formats::Recording;
+
+// Inputs beyond this are checked, dropped, and read again when their turn comes.
+constexpr std::size_t kept_bytes_max = std::size_t{4} << 30;
+
+// Files round a device's times, commonly to this.
+constexpr Duration same_time = 1us;
+
+// Sensors take turns of this many rows.
+constexpr std::size_t rows_per_turn = 16;
+
+// Of a record in a batch, besides its values.
+constexpr std::size_t row_overhead = 16;
+
+std::size_t bytes_of(const std::vector<Recording>& recordings) {
+  std::size_t bytes = 0;
+  for (const Recording& each : recordings) bytes += each.values.size() + each.size() * row_overhead;
+  return bytes;
+}
+
+// One recording on its way to the late log.
+struct Cursor {
+  const Recording* recording = nullptr;
+  const Sensor* sensor = nullptr;
+  std::vector<bool> stored;  // For each row, whether the dataset has it already.
+  std::size_t row = 0;
+  std::size_t shared_times = 0;  // Rows just before `row` that have its time.
+
+  bool at_end() const { return row == recording->size(); }
+  Instant stamp() const { return recording->stamp_of(row); }
+
+  // A leap second repeats the times of the second before it.
+  Key key() const {
+    const bool leap = (recording->flags_of(row) & flag::leap_second) != 0;
+    const Duration apart = Duration(shared_times) + (leap ? same_time / 2 : 0ns);
+    return amendment_key(sensor->id, Instant(recording->times[row].time_since_epoch()) + apart);
+  }
+
+  void take_turn(BatchContent& content) {
+    const std::size_t size = recording->row_size();
+    for (std::size_t left = rows_per_turn; left > 0 && !at_end(); ++row) {
+      shared_times =
+          row > 0 && recording->times[row - 1] == recording->times[row] ? shared_times + 1 : 0;
+      if (stored[row]) continue;
+      content.rejected.push_back({key(),
+                                  {stamp()},
+                                  recording->times[row],
+                                  recording->flags_of(row) & ~flag::late,
+                                  &sensor->schema->layout,
+                                  ByteSpan(recording->values).subspan(row * size, size)});
+      content.reasons.push_back(Verdict::late);
+      left = content.rejected.values.size() < SideWriters::batch_bytes ? left - 1 : 0;
+    }
+  }
+};
+
+class Amendment {
+ public:
+  Amendment(const std::vector<ImportSource>& sources, const ImportOptions& options, Admin& admin,
+            Reader& reader)
+      : sources_(sources), options_(options), admin_(admin), reader_(reader) {}
+
+  Result<ImportReport> run() {
+    TRY(survey());
+    TRY(register_new_sensors());
+    writers_ = TRY(SideWriters::open(admin_.cluster(), "import --amend", Admin::default_patience));
+    TRY(write(std::move(kept_)));
+    for (std::size_t next = sources_kept_; next < sources_.size();) {
+      std::vector<Recording> wave;
+      while (next < sources_.size() && bytes_of(wave) < kept_bytes_max) {
+        std::ranges::move(TRY(load_checked(sources_[next++])).recordings, std::back_inserter(wave));
+      }
+      TRY(write(std::move(wave)));
+    }
+    const Instant logged = TRY(writers_->finish());
+    if (logged != beginning_of_time) report_.revision = logged;
+    return report_;
+  }
+
+ private:
+  const Dataset& dataset() const { return *catalog_->find(options_.dataset); }
+
+  Result<> survey() {
+    for (const ImportSource& source : sources_) {
+      formats::Contents contents = TRY(load_checked(source));
+      std::ranges::move(contents.notes, std::back_inserter(report_.notes));
+      for (Recording& recording : contents.recordings) TRY(survey(recording));
+      if (bytes_of(kept_) >= kept_bytes_max) continue;
+      std::ranges::move(contents.recordings, std::back_inserter(kept_));
+      ++sources_kept_;
+    }
+    if (report_.parts.empty()) return fail(ErrorCode::invalid, "there is nothing to import");
+    return {};
+  }
+
+  Result<> survey(Recording& recording) {
+    formats::sort_by_time(recording);
+    const std::string name = recording.sensor.name;
+    const auto mismatch = [&](const Error& error) {
+      return fail(ErrorCode::invalid, "{} does not match sensor '{}' of '{}': {}", recording.origin,
+                  name, options_.dataset, error.message);
+    };
+    if (const Sensor* sensor = dataset().find(name)) {
+      const Result<> fitted = formats::fit(recording, sensor->schema->channels);
+      if (!fitted) return mismatch(fitted.error());
+    } else {
+      SensorSpec& spec = new_sensors_.try_emplace(name, recording.sensor).first->second;
+      auto channels = formats::common_channels(spec.channels, recording.sensor.channels);
+      if (!channels) return mismatch(channels.error());
+      spec.channels = std::move(*channels);
+    }
+    const Instant first = recording.stamp_of(0);
+    const Instant last = recording.stamp_of(recording.size() - 1);
+    if (last > wall_now()) {
+      return fail(ErrorCode::invalid, "{} has rows up to {}, which is still to come; see --tz",
+                  recording.origin, format_instant(last));
+    }
+    // This fails if the rows are past the retention, where no read could show them.
+    const Result<Digest> kept = reader_.digest(first, patient());
+    if (!kept) return fail(kept.error().code, "{}: {}", recording.origin, kept.error().message);
+    report_.parts.push_back({name, recording.origin, recording.sensor.channels.size(),
+                             recording.size(), formats::count_shared_times(recording), first,
+                             last});
+    report_.rows += recording.size();
+    return {};
+  }
+
+  // They get no rate, since nothing is expected of them from now on.
+  Result<> register_new_sensors() {
+    std::vector<SensorSpec> specs;
+    for (auto& [name, spec] : new_sensors_) {
+      spec.timing.rate = 0;
+      specs.push_back(spec);
+      report_.notes.push_back(fmt::format(
+          "'{}' was no sensor of '{}', and now has only late records", name, options_.dataset));
+    }
+    if (!specs.empty()) TRY(admin_.register_sensors(options_.dataset, specs));
+    catalog_ = admin_.cached();
+    return {};
+  }
+
+  ReadOptions patient() const { return {.wait = Admin::default_patience + dataset().lateness}; }
+
+  // A record's stamp may differ from its time by a correction of the sensor's clock.
+  Result<> mark_stored(Cursor& cursor) {
+    const Recording& recording = *cursor.recording;
+    const std::size_t size = recording.row_size();
+    std::uint64_t differing = 0;
+    const auto mark = [&](const Records& records) -> Result<> {
+      for (std::size_t row = 0; row < records.size(); ++row) {
+        auto time = std::ranges::upper_bound(recording.times, records.time[row] - same_time);
+        for (; time != recording.times.end() && *time < records.time[row] + same_time; ++time) {
+          const std::size_t own = time - recording.times.begin();
+          if (cursor.stored[own]) continue;
+          cursor.stored[own] = true;
+          ++report_.already_saved;
+          const ByteSpan values = ByteSpan(recording.values).subspan(own * size, size);
+          differing += std::ranges::equal(values, records.values_of(row)) ? 0 : 1;
+          break;
+        }
+      }
+      return {};
+    };
+    ReadOptions options = patient();
+    options.sensors = {cursor.sensor->id};
+    options.with_late = true;
+    const Instant first = recording.stamp_of(0);
+    const Instant last = recording.stamp_of(recording.size() - 1);
+    const Duration margin = dataset().max_skew;
+    Result<> read = reader_.range(first - margin, last + margin, options, mark);
+    if (!read && read.error().code == ErrorCode::expired) {
+      read = reader_.range(first, last, options, mark);
+    }
+    if (differing > 0) {
+      report_.notes.push_back(
+          fmt::format("{}: {} rows have other values than the records of '{}' at their times, "
+                      "which stand",
+                      recording.origin, differing, cursor.sensor->name));
+    }
+    return read;
+  }
+
+  // In order of time, as a gateway would have logged them, so that one file of the late log has a
+  // whole picture. A sensor's first group is one that every reader asks.
+  Result<> write(std::vector<Recording> recordings) {
+    std::vector<Cursor> cursors;
+    for (Recording& recording : recordings) {
+      const Sensor* sensor = dataset().find(recording.sensor.name);
+      if (sensor == nullptr) return fail(ErrorCode::failed, "{} has changed", recording.origin);
+      formats::sort_by_time(recording);
+      TRY(formats::fit(recording, sensor->schema->channels));
+      TRY(mark_stored(
+          cursors.emplace_back(Cursor{&recording, sensor, std::vector<bool>(recording.size())})));
+    }
+    using Turn = std::pair<Instant, Cursor*>;
+    std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns;
+    for (Cursor& cursor : cursors) turns.emplace(cursor.stamp(), &cursor);
+    std::map<GroupId, BatchContent> contents;
+    while (!turns.empty()) {
+      Cursor& cursor = *turns.top().second;
+      turns.pop();
+      BatchContent& content = contents[cursor.sensor->home()];
+      done_ -= cursor.row;
+      cursor.take_turn(content);
+      done_ += cursor.row;
+      if (!cursor.at_end()) turns.emplace(cursor.stamp(), &cursor);
+      const Records& rows = content.rejected;
+      if (rows.values.size() + rows.size() * row_overhead >= SideWriters::batch_bytes) {
+        TRY(send(cursor.sensor->home(), content));
+      }
+    }
+    for (auto& [group, content] : contents) TRY(send(group, content));
+    return {};
+  }
+
+  Result<> send(GroupId group, BatchContent& content) {
+    if (!content.empty()) TRY(writers_->log(*catalog_->find(group), std::exchange(content, {})));
+    if (options_.on_progress) options_.on_progress(done_, report_.rows);
+    return {};
+  }
+
+  const std::vector<ImportSource>& sources_;
+  const ImportOptions& options_;
+  Admin& admin_;
+  Reader& reader_;
+  CatalogPtr catalog_ = admin_.cached();
+  std::map<std::string, SensorSpec> new_sensors_;
+  std::vector<Recording> kept_;
+  std::size_t sources_kept_ = 0;
+  std::unique_ptr<SideWriters> writers_;
+  std::uint64_t done_ = 0;  // Rows.
+  ImportReport report_;
+};
+
+}  // namespace
+
+Result<ImportReport> amend_dataset(const std::string& cluster_file,
+                                   const std::vector<ImportSource>& sources,
+                                   const ImportOptions& options) {
+  const auto admin = TRY(Admin::connect(cluster_file, Role::writer, options.dataset));
+  const CatalogPtr catalog = TRY(admin->catalog(Admin::default_patience));
+  if (TRY(catalog->dataset(options.dataset))->archive) {
+    return fail(ErrorCode::unsafe,
+                "'{}' is an archive, and only a live dataset can be amended: use --dataset",
+                options.dataset);
+  }
+  const auto reader = TRY(Reader::connect(cluster_file, options.dataset));
+  return Amendment(sources, options, *admin, *reader).run();
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,119 @@
+#include "import/side_writers.h"
+
+#include "base/fail.h"
+#include "wire/message.h"
+
+namespace freezeframe {
+namespace {
+
+// A live batch is synced together with whatever else is waiting, so few are under way at once.
+constexpr std::size_t sent_max = 3;
+constexpr std::size_t queued_max = 8;
+
+// Reads with late records wait this long for an import that has died.
+constexpr Duration grace = 500ms;
+
+}  // namespace
+
+SideWriters::SideWriters(std::unique_ptr<EventLoop> loop, std::string owner, Duration patience)
+    : loop_(std::move(loop)), owner_(std::move(owner)), patience_(patience) {
+  loop_->start(*this);
+}
+
+SideWriters::~SideWriters() { loop_->stop(); }
+
+Result<std::unique_ptr<SideWriters>> SideWriters::open(const ClusterFile& cluster,
+                                                       std::string owner, Duration patience) {
+  auto loop = TRY(EventLoop::create(cluster, {.role = Role::writer}));
+  return std::unique_ptr<SideWriters>(new SideWriters(std::move(loop), std::move(owner), patience));
+}
+
+template <class Done>
+Result<> SideWriters::await(std::unique_lock<std::mutex>& lock, Done done) {
+  while (!done()) {
+    const auto changed = [&, before = acked_] { return acked_ > before || done(); };
+    if (progressed_.wait_for(lock, patience_, changed)) continue;
+    for (const auto& [group, outlet] : outlets_) {
+      if (outlet.contents.empty() || !outlet.writer) continue;
+      const Config* config = outlet.writer->config();
+      std::string why = outlet.writer->trouble().value_or(Error{{}, "see `status`"}).message;
+      if (config != nullptr && !config->has_side_streams()) why = "upgrade all its nodes first";
+      return fail(loop_->explain(
+          {ErrorCode::unavailable, fmt::format("group {} takes no records: {}", raw(group), why)}));
+    }
+    break;  // All is acked, and the group closes a silent stream by itself.
+  }
+  return {};
+}
+
+Result<> SideWriters::log(const Group& group, BatchContent content) {
+  std::unique_lock lock(mutex_);
+  Outlet& outlet = outlets_[group.id];
+  if (outlet.roster.empty()) outlet.roster.assign(group.roster.begin(), group.roster.end());
+  TRY(await(lock, [&] { return outlet.contents.size() < queued_max; }));
+  outlet.contents.push_back(std::move(content));
+  loop_->wake();
+  return {};
+}
+
+Result<Instant> SideWriters::finish() {
+  std::unique_lock lock(mutex_);
+  finishing_ = true;
+  loop_->wake();
+  TRY(await(lock, [this] {
+    return std::ranges::all_of(outlets_, [](const auto& each) {
+      return each.second.contents.empty() && !each.second.writer;
+    });
+  }));
+  return revision_;
+}
+
+void SideWriters::on_message(Peer from, Message&& message, Now now) {
+  const std::lock_guard lock(mutex_);
+  const auto outlet = outlets_.find(message.group);
+  const auto* body = std::get_if<GroupMessage>(&message.body);
+  if (outlet == outlets_.end() || !outlet->second.writer || body == nullptr) return;
+  outlet->second.writer->on_message(node_of(from), *body, now);
+}
+
+Uptime SideWriters::on_turn(Now now) {
+  const std::lock_guard lock(mutex_);
+  Uptime next = never;
+  for (auto& [group, outlet] : outlets_) next = std::min(next, advance(group, outlet, now));
+  progressed_.notify_one();
+  return next;
+}
+
+Uptime SideWriters::advance(GroupId group, Outlet& outlet, Now now) {
+  std::optional<StreamWriter>& writer = outlet.writer;
+  while (const std::optional<Batch> batch = writer ? writer->take_acked() : std::nullopt) {
+    if (batch->body.empty()) continue;
+    outlet.contents.pop_front();
+    --outlet.sent;
+    ++acked_;
+    revision_ = std::max(revision_, batch->seal);
+  }
+  if (writer && writer->state() == StreamWriter::State::closed) {
+    outlet.roster = writer->replicas();
+    outlet.sent = 0;
+    writer.reset();
+  }
+  if (!writer && outlet.contents.empty()) return never;
+  if (!writer) {
+    writer.emplace(loop_->network(), StreamWriter::Options{.group = group,
+                                                           .roster = outlet.roster,
+                                                           .nonce = Nonce{random_() | 1},
+                                                           .owner = owner_,
+                                                           .grace = grace,
+                                                           .side = true});
+  }
+  if (writer->state() == StreamWriter::State::open) {
+    for (; outlet.sent < std::min(outlet.contents.size(), sent_max); ++outlet.sent) {
+      writer->log(outlet.contents[outlet.sent], now);
+    }
+    if (finishing_ && outlet.contents.empty()) writer->finish();
+  }
+  return writer->on_turn(now);
+}
+
+}  // namespace freezeframe

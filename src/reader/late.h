@@ -1,0 +1,16 @@
+// What a reader asks about the late log before, or beside, a read of records.
+#pragma once
+
+#include "reader/gatherer.h"
+
+namespace freezeframe::reads {
+
+// A revision that has every entry which the sensors' groups hold for instants up to `to`. It is
+// never before `to`, so retention keeps it for as long as it keeps that instant.
+void find_revision(Gatherer& gatherer, Instant to, Selection sensors, const ReadTerms& terms,
+                   std::function<void(Result<Instant>)> done);
+
+// From the answers to a LateQuery that wants sensors. By id.
+std::vector<SensorId> late_sensors_in(const Parts& parts);
+
+}  // namespace freezeframe::reads
