@@ -211,7 +211,7 @@ void GroupWriter::start_or_end_streams() {
   }
   group_.side.finish();
   if (stream.writer() == nullptr || stream.closing()) return;
-  // An Open may still take effect, and only its stream can be closed cleanly. A standby's cannot.
+  // An Open is best closed once it has taken effect. A standby's may never.
   if (stream.opened()) {
     if (!group_.drafts.open().empty()) cut();
     stream.finish();

@@ -179,8 +179,9 @@ void Requests::add(Open open, Now now) {
 }
 
 void Requests::add(Finish finish, Now now) {
+  opens_.erase(finish.withdrawn);
   if (finishes_.size() < opens_max) {
-    finishes_[finish.stream] = {finish, now.steady + timing::request_lifetime};
+    finishes_[{finish.stream, finish.withdrawn}] = {finish, now.steady + timing::request_lifetime};
   }
 }
 
@@ -218,8 +219,9 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
     const bool silent = config.settings.kind == DatasetKind::live &&
                         circumstances.silent_for(stream.id) >= stream.grace;
     if (silent) RARE_PATH("term: silent stream closed");
-    if (silent && !finishes_.contains(stream.id)) begin_absence(config, stream);
-    if (silent || finishes_.contains(stream.id)) {
+    const bool finished = finishes_.contains({stream.id, {}}) || finishes_.contains({{}, stream.nonce});
+    if (silent && !finished) begin_absence(config, stream);
+    if (silent || finished) {
       close(stream);
       changed = true;
     }

@@ -47,7 +47,7 @@ class Requests {
   bool close_streams(Config& config, const Circumstances& circumstances) const;
 
   std::map<Nonce, Pending<Open>> opens_;
-  std::map<StreamId, Pending<Finish>> finishes_;
+  std::map<std::pair<StreamId, Nonce>, Pending<Finish>> finishes_;
   std::vector<Pending<Amend>> amends_;
   Uptime trust_until_ = long_ago;
 };

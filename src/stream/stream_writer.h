@@ -57,6 +57,10 @@ class StreamWriter {
   // Changes `after_silence`, from the next request on.
   void take_over_after(Duration silence);
 
+  // Takes back the request to open, which would otherwise wait at the replicas and could open a
+  // stream that nobody writes. The writer is of no more use.
+  void withdraw() { broadcast(Finish{.withdrawn = open_.nonce}); }
+
   // ---- While open ----
 
   StreamId stream() const { return stream_; }

@@ -54,6 +54,7 @@ struct Poll {
 // Closes a stream whose batches are all acked.
 struct Finish {
   StreamId stream{};
+  Nonce withdrawn{};  // Or takes back an Open, and closes its stream if that has just opened.
 };
 
 // ---- To a writer ----

@@ -89,6 +89,12 @@ void MainStream::on_refused(bool try_again_at_once) {
   writer_.reset();
 }
 
+void MainStream::abandon() {
+  writer_->withdraw();
+  writer_.reset();
+  nonce_ = {};
+}
+
 bool MainStream::standing_by() const {
   if (!writer_ || opened_ || !writer_->taken_over()) return false;
   // A replica that is behind may still show this gateway's own last stream as open.

@@ -32,7 +32,7 @@ class MainStream {
   // Each of these leaves no writer.
   void on_closed();
   void on_refused(bool try_again_at_once);
-  void abandon() { writer_.reset(); }
+  void abandon();
 
   // Null unless a stream is open, or has been asked for.
   StreamWriter* writer() { return writer_ ? &*writer_ : nullptr; }
