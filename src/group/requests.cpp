@@ -219,7 +219,8 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
     const bool silent = config.settings.kind == DatasetKind::live &&
                         circumstances.silent_for(stream.id) >= stream.grace;
     if (silent) RARE_PATH("term: silent stream closed");
-    const bool finished = finishes_.contains({stream.id, {}}) || finishes_.contains({{}, stream.nonce});
+    const bool finished =
+        finishes_.contains({stream.id, {}}) || finishes_.contains({{}, stream.nonce});
     if (silent && !finished) begin_absence(config, stream);
     if (silent || finished) {
       close(stream);

@@ -93,7 +93,11 @@ CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
   // that it keeps up, since the effect may be what holds it.
   auto progress = static_cast<std::uint64_t>(replica.frontier().time_since_epoch().count());
   for (const Stream& stream : config.streams) progress += replica.delivered(stream.id);
-  return {key, progress};
+  CauseNews::Missing missing{key, progress};
+  for (const MovedSensor& move : context_.history.moves(beginning_of_time, end_of_time)) {
+    if (move.sensor == key.sensor) missing.moved_to.push_back(move.group);
+  }
+  return missing;
 }
 
 void CauseWatch::on_turn(Now now) {

@@ -97,9 +97,10 @@ struct CauseNews {
   // Sent only in answer to a repeated request.
   struct Missing {
     Key key;
-    std::uint64_t progress = 0;  // It changes while the sensor's writer, or else any, gets acks.
-    Instant seal = end_of_time;  // That writer's.
-    StreamId stream{};           // Of which `progress` batches have been searched.
+    std::uint64_t progress = 0;     // It changes while the sensor's writer, or else any, gets acks.
+    Instant seal = end_of_time;     // That writer's.
+    StreamId stream{};              // Of which `progress` batches have been searched.
+    std::vector<GroupId> moved_to;  // If it has no writer: where it has ever gone from here.
   };
 
   std::vector<Delivered> delivered;

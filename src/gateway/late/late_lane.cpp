@@ -10,7 +10,9 @@ constexpr std::size_t verdicts_bytes_max = 4 * Parcel::bytes_max;
 constexpr std::size_t keys_bytes_max = 16 * Parcel::bytes_max;
 
 // One that is not full follows the last by this long, unless a script waits for it.
-constexpr Duration small_lookup_every = 20ms;
+// A standby's are sooner, so that a quiet run does not touch its spool.
+constexpr Duration small_lookup_every = 50ms;
+constexpr Duration standby_lookup_every = 20ms;
 
 // In this time the other of a pair has logged what reached it late.
 constexpr Duration retry_after = 100ms;
@@ -180,7 +182,13 @@ bool LateLane::log(const Item& item, Instant frontier) {
   const bool shared = (item.offer.flags & own_base) == 0 &&
                       group_.sensors.clock(item.index).timing().clock != ClockKind::tracked;
   if (item.base + (shared ? 0ns : 2 * context_.limits.correction_max) > frontier) return false;
-  if (!group_.sensors.is_ready(item.index)) RARE_PATH("gateway: a standby logs a record");
+  if (!group_.sensors.is_ready(item.index)) {
+    // A writer saves an untimed record however old, but it has done so by the time that it seals.
+    const Stream* writer = group_.stream.writer()->config()->latest_in(context_.slot);
+    if (is_untimed(item.offer.flags) && writer != nullptr && frontier <= writer->floor + 1ns)
+      return false;
+    RARE_PATH("gateway: a standby logs a record");
+  }
   group_.side.log(item.offer, item.base, layout, item.arrival, frontier);
   return true;
 }
@@ -238,7 +246,8 @@ void LateLane::start_lookup() {
   }
   for (Parcel& parcel : others) doubtful_.push_back(std::move(parcel));
   placed_.clear();
-  ask_at_ = others.empty() ? context_.now.steady + small_lookup_every : long_ago;
+  const Duration rest = origin == Origin::own ? small_lookup_every : standby_lookup_every;
+  ask_at_ = others.empty() ? context_.now.steady + rest : long_ago;
 }
 
 KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved) {

@@ -96,8 +96,10 @@ void Causes::settle(Key key, Outcome outcome, Uptime for_arrivals_by) {
 // A record may pass from one of its sensor's groups to another between their answers. So of a
 // sensor that has moved, they must all say so twice.
 bool Causes::settle_if_ruled_out(const Key& key, Inquiry& inquiry) {
-  if (!std::ranges::all_of(inquiry.groups, [](const auto& each) { return each.second.ruled_out; }))
-    return false;
+  const auto is_ruled_out = [](const auto& each) { return each.second.ruled_out; };
+  if (!std::ranges::all_of(inquiry.groups, is_ruled_out)) return false;
+  for (const GroupId group : context_.groups_of(key.sensor)) include(inquiry, group);
+  if (!std::ranges::all_of(inquiry.groups, is_ruled_out)) return false;
   if (inquiry.groups.size() > 1 && !std::exchange(inquiry.ruled_out_once, true)) {
     for (auto& [group, evidence] : inquiry.groups) {
       evidence.ruled_out = false;
@@ -155,7 +157,8 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
       inquiry.chain = held.chain;
       inquiry.ruled_out_once = false;
       evidence.with_a_mute_writer = {};
-      if (news.stalled) return;
+      // No stream of an archive is closed for its silence.
+      if (news.stalled && !context_.dataset->archive) return;
       if (!evidence.answered) quickest_[group] = from;
       evidence = {.answered = true, .heard_at = context_.now.steady};
     });
@@ -163,7 +166,9 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
   for (const WriterNews::Released& released : news.released) {
     with_evidence(released.key, group, [&](Inquiry& inquiry, Evidence& evidence) {
       if (released.arrived < inquiry.effect.arrived) return;
-      if (!evidence.released) evidence.released = {news.stream, news.count};
+      if (!evidence.released || evidence.released->first < news.stream) {
+        evidence.released = {news.stream, news.count};
+      }
       if (released.moved_to) include(inquiry, *released.moved_to);
     });
   }
@@ -182,6 +187,7 @@ void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
   for (const CauseNews::Missing& cause : news.missing) {
     with_evidence(cause.key, group, [&](Inquiry& inquiry, Evidence& evidence) {
       on_missing(from, cause, inquiry, evidence);
+      for (const GroupId next : cause.moved_to) include(inquiry, next);
       settle_if_ruled_out(cause.key, inquiry);
     });
   }
