@@ -334,7 +334,9 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
                                                        : next;
   }
   if (!stream.closing()) next = std::min(next, tend_claims());
-  if (stream.standing_by()) writer->take_over_after(standby_.patience());
+  if (context_.setup.options.standby && !stream.opened()) {
+    writer->take_over_after(standby_.patience(), standby_.hears_from());
+  }
   if (stream.standing_by() || (!late_.empty() && group_.side.is_open())) {
     next = std::min(next, watch_.ask(any_guarded && stream.standing_by()));
   }

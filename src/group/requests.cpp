@@ -200,8 +200,12 @@ void Requests::expire(Now now) {
 bool Requests::apply(Config& config, const Circumstances& circumstances) const {
   bool changed = allow_side_streams(config, circumstances);
   changed |= close_streams(config, circumstances);
-  for (const auto& [nonce, open] : opens_)
-    changed |= apply_open(config, open.request, circumstances);
+  // Of a pair, the one that has been hearing its sensors for longer has the first turn.
+  std::vector<const Open*> opens;
+  opens.reserve(opens_.size());
+  for (const auto& [nonce, open] : opens_) opens.push_back(&open.request);
+  std::ranges::stable_sort(opens, {}, &Open::hears_from);
+  for (const Open* open : opens) changed |= apply_open(config, *open, circumstances);
   // One step of a replacement at a time: each must be built on a majority of the last.
   bool roster_changed = advance_replacement(config, circumstances);
   for (const auto& amend : amends_) {

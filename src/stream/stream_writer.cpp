@@ -109,7 +109,8 @@ GroupMessage StreamWriter::request() const {
   return poll();
 }
 
-void StreamWriter::take_over_after(Duration silence) {
+void StreamWriter::take_over_after(Duration silence, Instant hears_from) {
+  open_.hears_from = hears_from;
   if (std::exchange(open_.after_silence, silence) != silence) {
     ask_at_ = std::min(ask_at_, asked_at_ + ask_every);
   }

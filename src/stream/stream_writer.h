@@ -54,8 +54,8 @@ class StreamWriter {
   // Whether another writer has an open stream in this slot.
   bool taken_over() const;
 
-  // Changes `after_silence`, from the next request on.
-  void take_over_after(Duration silence);
+  // Changes `after_silence` and `hears_from`, from the next request on.
+  void take_over_after(Duration silence, Instant hears_from);
 
   // Takes back the request to open, which would otherwise wait at the replicas and could open a
   // stream that nobody writes. The writer is of no more use.

@@ -17,6 +17,9 @@ constexpr Duration standby_lookup_every = 20ms;
 // In this time the other of a pair has logged what reached it late.
 constexpr Duration retry_after = 100ms;
 
+// A standby keeps a record from the far future this long, in case its own clock is wrong.
+constexpr Duration far_ahead_kept = 1min;
+
 // A standby asks about a sensor's keys as one run, across gaps of up to this many.
 constexpr std::uint64_t run_gap_max = 16;
 
@@ -158,7 +161,7 @@ void LateLane::place(const Item& item, Held::Search search, Instant frontier) {
     held.search = search;
     group_.drafts.open().hurry();
     group_.waiting.push(item.index, std::move(held));
-  } else if (!ready &&
+  } else if (!ready && item.arrival.latest + far_ahead_kept < context_.now.steady &&
              item.base > std::max(frontier, context_.clock) + context_.dataset->max_skew) {
     context_.refuse(item.offer, Verdict::unknown,
                     "its time is far ahead, and only the sensor's writer can judge that");

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration start_slack = 30ms;
 
 // Taking over before it hears everything would make the other's records late. So until then a
-// standby waits this many times the `lateness`, which is about how much it may lack.
+// standby lets the other go first, and waits this many times the `lateness` more.
 constexpr int deaf_patience = 4;
 
 }  // namespace
@@ -39,17 +39,20 @@ void Standby::end() {
   group_.backlog.mark_overheard();
 }
 
+Instant Standby::hears_from() const {
+  const Uptime since = hearing_since_.value_or(context_.now.steady);
+  return context_.clock_at(since) + group_.stream.lateness() + start_slack;
+}
+
 // After an outage the writer has to reconnect and get through a backlog. Taking over then would
 // only make two backlogs.
 Duration Standby::patience() const {
+  const Duration least = context_.setup.options.takeover_after;
   const Duration lateness = group_.stream.lateness();
   const Instant frontier = std::max(watch_.frontier(), context_.clock - 1h);
-  const Instant hears_from =
-      context_.clock_at(hearing_since_.value_or(context_.now.steady)) + lateness + start_slack;
-  const Duration wanted = std::max((context_.clock - lateness - frontier) / 4,
-                                   frontier < hears_from ? deaf_patience * lateness : 0ms);
-  return std::max(context_.setup.options.takeover_after,
-                  std::min(wanted, context_.grace() * 3 / 4));
+  Duration wanted = std::max(least, (context_.clock - lateness - frontier) / 4);
+  if (frontier < hears_from()) wanted += least + deaf_patience * lateness;
+  return std::max(least, std::min(wanted, context_.grace() * 3 / 4));
 }
 
 // A move to this group is of no concern, and a sensor with a rival is not this pair's to move.

@@ -25,6 +25,9 @@ class Standby {
   // It has taken a sensor on, and may lack its first records.
   void on_adopted();
 
+  // It may lack records with base times up to this.
+  Instant hears_from() const;
+
   // For how long the other has to be silent.
   Duration patience() const;
 
