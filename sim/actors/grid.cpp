@@ -204,7 +204,7 @@ void Grid::send(Device& device, Sample& sample) {
 // P12, and the bound on stalls: no traffic and no gateway that comes back holds the frontier.
 void Grid::watch_gateways() {
   if (!checks_stalls_) return;
-  world_.after(250us, [this] { watch_gateways(); });
+  world_.after(Outages::watch_period, [this] { watch_gateways(); });
   Instant held_until = start_of_run;
   for (Substation& site : sites_) held_until = std::max(held_until, site.watch());
   if (dataset().archive) return;

@@ -51,6 +51,7 @@ class Substation {
   struct Run {
     Duration running{};  // With all earlier ones, and without pauses.
     bool stopped_cleanly = false;
+    std::vector<Fabric::BlockId> blocks;
   };
 
   CatalogPtr catalog_to_start_with();

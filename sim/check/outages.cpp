@@ -25,11 +25,23 @@ void Outages::on_out(std::size_t gateway, Instant now, Kind kind) {
   spans.back().until = std::max(spans.back().until, now);
   spans.back().dead |= kind == Kind::dead;
   spans.back().stopped |= kind == Kind::stopping;
+
+  // In the shortest break it may open a stream, which has a grace of its own. So may a successor.
+  Span& unbroken = unbroken_.at(gateway);
+  const bool dead = kind == Kind::dead;
+  if (now > unbroken.until + watch_period || (unbroken.dead && !dead)) unbroken.from = now;
+  unbroken.until = now;
+  unbroken.dead = dead;
+  const bool awaits_grace = dead && (site_.script || site_.gateways > 1);
+  held_until_ = std::max(
+      held_until_, awaits_grace ? now + site_.grace : std::min(now, unbroken.from + site_.grace));
 }
 
 void Outages::on_directory_away(std::size_t gateway, Instant now, Instant until) {
   on_out(gateway, now, Kind::stopping);
-  spans_.at(gateway).back().until = directory_back_ = std::max(directory_back_, until);
+  Instant& out_until = spans_.at(gateway).back().until;
+  out_until = std::max(out_until, until);
+  held_until_ = std::max(held_until_, until);
 }
 
 bool Outages::may_close_streams(const Span& span) const {
@@ -50,18 +62,6 @@ bool Outages::excuse(Instant arrival, Duration unacked) const {
     return false;
   };
   return std::ranges::all_of(spans_, excuses);
-}
-
-Instant Outages::held_until() const {
-  Instant latest = directory_back_;
-  for (const std::vector<Span>& spans : spans_) {
-    for (const Span& span : spans) {
-      const bool awaits_grace = span.dead && (site_.script || site_.gateways > 1);
-      latest = std::max(latest, awaits_grace ? span.until + site_.grace
-                                             : std::min(span.until, span.from + site_.grace));
-    }
-  }
-  return latest;
 }
 
 }  // namespace freezeframe::sim

@@ -17,17 +17,23 @@ class Outages {
     Duration batch_period{};  // The longest.
   };
 
-  explicit Outages(const Site& site) : site_(site), spans_(site.gateways) {}
+  explicit Outages(const Site& site)
+      : site_(site), spans_(site.gateways), unbroken_(site.gateways) {}
 
   // A gateway that stops cleanly closes its streams.
   enum class Kind : std::uint8_t { silent, dead, stopping };
 
-  // Told often, for as long as it lasts.
+  static constexpr Duration watch_period = std::chrono::microseconds(250);
+
+  // Told at least once a `watch_period`, for as long as it lasts.
   void on_out(std::size_t gateway, Instant now, Kind kind);
 
   // Whether the site's streams may have been closed with this record still to be saved. A record
   // waits up to `unacked` for its ack.
   bool excuse(Instant arrival, Duration unacked) const;
+
+  // One of its cuts has begun or ended, so it may be heard again, and have a new grace.
+  void on_break(std::size_t gateway) { unbroken_.at(gateway) = {}; }
 
   // It has started with an old catalogue, and may lack a sensor's group until then.
   void on_directory_away(std::size_t gateway, Instant now, Instant until);
@@ -35,7 +41,7 @@ class Outages {
   Instant last_out() const { return last_out_; }
 
   // Up to when the frontier has had a reason to wait for this site.
-  Instant held_until() const;
+  Instant held_until() const { return held_until_; }
 
  private:
   struct Span {
@@ -49,8 +55,9 @@ class Outages {
 
   Site site_;
   Instant last_out_ = beginning_of_time;
-  Instant directory_back_ = beginning_of_time;
+  Instant held_until_ = beginning_of_time;
   std::vector<std::vector<Span>> spans_;  // For each gateway.
+  std::vector<Span> unbroken_;            // Its latest time out without a break.
 };
 
 }  // namespace freezeframe::sim

@@ -131,10 +131,12 @@ void Fabric::lift(BlockId id) {
   for (const Packet& packet : lifted.mapped().held) launch(packet);
 }
 
-bool Fabric::blocks(const Process& process) const {
-  return std::ranges::any_of(blocks_, [&](const auto& entry) {
-    return entry.second.block.from == &process || entry.second.block.to == &process;
-  });
+std::vector<Fabric::BlockId> Fabric::blocks_of(const Process& process) const {
+  std::vector<BlockId> ids;
+  for (const auto& [id, active] : blocks_) {
+    if (active.block.from == &process || active.block.to == &process) ids.push_back(id);
+  }
+  return ids;
 }
 
 void Fabric::lift_all() {

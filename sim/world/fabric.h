@@ -41,7 +41,7 @@ class Fabric {
   BlockId block(Block block);
   void lift(BlockId id);
   void lift_all();
-  bool blocks(const Process& process) const;  // By name, either way.
+  std::vector<BlockId> blocks_of(const Process& process) const;  // Those that name it.
 
   Weather weather;
 

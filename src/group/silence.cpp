@@ -17,7 +17,8 @@ void Silence::count(bool reachable, Duration out_of_touch_for) {
   const Duration elapsed = state_.running - std::exchange(counted_to_, state_.running);
   if (!state_.current) return;
   const bool working = reachable && state_.working() && state_.rows.in_force(state_.current->term);
-  if (working) worked_at_ = state_.running;
+  // An idle replica has few turns, and was working up to this one.
+  if (std::exchange(was_working_, working) || working) worked_at_ = state_.running;
   if (state_.running - worked_at_ > timing::outage) streams_.clear();
 
   std::erase_if(streams_, [this](const auto& entry) {

@@ -58,6 +58,7 @@ class Silence {
   std::map<StreamId, Entry> streams_;
   Duration counted_to_{};
   Duration worked_at_{};
+  bool was_working_ = false;
   Duration witness_needed_in_ = timing::heartbeat;
 };
 
