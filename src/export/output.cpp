@@ -6,9 +6,11 @@
 #include <unistd.h>
 
 #include <array>
+#include <set>
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "formats/parallel.h"
 #include "runtime/descriptor.h"
 
 namespace freezeframe {
@@ -75,14 +77,24 @@ Result<> Output::add(const std::string& name, const std::function<Result<>(const
     }
     return {};
   });
+  if (file) ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);  // It does not wait.
   const std::lock_guard lock(mutex_);
   sums_[name] = sum.finish();
   return written;
 }
 
+// One sync of the whole file system would also wait for all that other programs have written.
 Result<> Output::sync() const {
-  const Descriptor folder(::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || ::syncfs(folder.get()) != 0) return fail_errno("sync", folder_.string());
+  std::set<std::filesystem::path> distinct;
+  for (const auto& [name, sum] : sums_)
+    distinct.insert({folder_ / name, (folder_ / name).parent_path()});
+  const std::vector paths(distinct.begin(), distinct.end());
+  std::vector<Result<>> outcomes(paths.size());
+  formats::for_each_in_parallel(paths.size(), [&](std::size_t i) {
+    const Descriptor file(::open(paths[i].c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file || ::fsync(file.get()) != 0) outcomes[i] = fail_errno("sync", paths[i].string());
+  });
+  for (Result<>& outcome : outcomes) TRY(std::move(outcome));
   return {};
 }
 

@@ -28,7 +28,7 @@ class Output {
 
   const Sums& sums() const { return sums_; }
 
-  // Makes the files durable, all in one go.
+  // Makes the files durable.
   Result<> sync() const;
 
   // Removes the files that were added, whole or not.
