@@ -38,6 +38,8 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [A thousand connections](a-thousand-connections.md) | What does a frame cost, and what avoids that? | Its read and acknowledgement. Fast devices are read seldom, while the slowest is awaited. |
 | [Publishing](publishing.md) | How does a client with no memory get every frame once? | It has a subscription of its own, and the store is its buffer. |
 | [Reading field files](reading-field-files.md) | What does an import do with a doubtful file? | It refuses and names the flag. Keys come from the contents, so a rerun is safe. |
+| [Meaning in files](meaning-in-files.md) | Why were odd files misread, and exports false? | Parsers ignored what they did not want. Every field is now used, refused or named. |
+| [Finding gaps](finding-gaps.md) | How does an answer say cheaply what it lacks? | Indexes keep each sensor's longest step, and nodes answer with stretches. |
 
 ## Storage
 

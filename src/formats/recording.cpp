@@ -121,11 +121,14 @@ auto place_of(const Recording& recording, std::size_t row) {
 
 }  // namespace
 
+Instant stamp_for(SensorTime time, std::uint32_t flags) {
+  const Instant instant(time.time_since_epoch());
+  if ((flags & flag::leap_second) == 0) return instant;
+  return std::chrono::round<std::chrono::minutes>(instant);
+}
+
 Instant Recording::stamp_of(std::size_t row) const {
-  if (!stamps.empty()) return stamps[row];
-  const Instant time(times[row].time_since_epoch());
-  if ((flags_of(row) & flag::leap_second) == 0) return time;
-  return std::chrono::round<std::chrono::minutes>(time);
+  return stamps.empty() ? stamp_for(times[row], flags_of(row)) : stamps[row];
 }
 
 Recording Recording::select(std::span<const std::uint32_t> rows) const {

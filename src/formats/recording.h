@@ -9,6 +9,10 @@
 
 namespace freezeframe::formats {
 
+// A leap second's records have the times of the second before it, and are stamped at the midnight
+// that ends it.
+Instant stamp_for(SensorTime time, std::uint32_t flags);
+
 struct Recording {
   SensorSpec sensor;   // An import works out the rate if it is left at zero.
   std::string origin;  // Such as the file's name, for messages.
@@ -21,9 +25,6 @@ struct Recording {
   std::size_t size() const { return times.size(); }
   std::size_t row_size() const { return size_of(layout_of(sensor.channels)); }
   std::uint32_t flags_of(std::size_t row) const { return flags.empty() ? 0 : flags[row]; }
-
-  // A leap second's rows have the times of the second before it. They are stamped at the midnight
-  // that ends it.
   Instant stamp_of(std::size_t row) const;
 
   // Those rows alone, in that order.

@@ -77,6 +77,22 @@ Result<> check_open(Admin& admin, const Dataset& dataset) {
   return {};
 }
 
+// A table may span any time, so rows that lie years from most of it are kept, but not unseen.
+void note_strays(const Recording& sorted, std::vector<std::string>& notes) {
+  const std::size_t middle = (sorted.size() - 1) / 2;
+  const auto follows = [&](std::size_t row) {
+    return sorted.stamp_of(row) - sorted.stamp_of(row - 1) <= std::chrono::years(1);
+  };
+  std::size_t first = middle;
+  std::size_t last = middle + 1;
+  while (first > 0 && follows(first)) --first;
+  while (last < sorted.size() && follows(last)) ++last;
+  if (last - first == sorted.size() || last - first == 1) return;
+  notes.push_back(fmt::format("{}: rows of '{}' that are over a year from the rest, such as {}: {}; all are kept",
+                              sorted.origin, sorted.sensor.name,
+                              format_instant(sorted.stamp_of(first > 0 ? 0 : last)), sorted.size() - (last - first)));
+}
+
 // Fills in what `known` lacks. Fails if they are two sources.
 Result<> merge_installation(Installation& known, const Installation& given) {
   const auto merge = []<class Fact>(const char* what, Fact& fact, const Fact& other) -> Result<> {
@@ -175,6 +191,7 @@ class Import {
             fmt::format("{}: {} rows of '{}' are those of an earlier file, and are stored once",
                         shown.origin, piece.rows.count, shown.sensor));
       } else {
+        note_strays(piece.recording, report_.notes);
         shown.rows += piece.rows.count;
         shown.shared_times += count_shared_times(piece.recording);
         shown.first = std::min(shown.first, as_instant(piece.rows.first));

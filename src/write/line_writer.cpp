@@ -8,6 +8,8 @@
 #include <unordered_set>
 
 #include "base/fail.h"
+#include "formats/recording.h"
+#include "text/time_text.h"
 #include "base/host.h"
 #include "write/answer_printer.h"
 #include "write/json_record.h"
@@ -205,6 +207,7 @@ Result<> LineWriter::append_lines() {
   for (Offer& offer : offers) {
     offer.values = ByteSpan(values_).subspan(start, offer.values.size());
     start += offer.values.size();
+    offer.stamp_offset = formats::stamp_for(offer.time, offer.flags) - as_instant(offer.time);
   }
   Result<> appended = offers.empty() ? Result<>{} : gateway_.append(offers);
   lines_.clear();

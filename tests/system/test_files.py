@@ -147,6 +147,22 @@ def test_a_flag_that_a_file_has_no_use_for_is_named(cluster: Cluster, tmp_path: 
     assert records(cluster, "a")[0]["stamp"].startswith("2021-03-04")
 
 
+def test_rows_that_lie_years_from_the_rest_are_counted(cluster: Cluster, tmp_path: Path) -> None:
+    path = tmp_path / "north.csv"
+    path.write_text("t,v\n" + "".join(f"{year}-04-03T08:30:1{second}Z,1\n"
+                                      for second, year in enumerate((2021, 1970, 2036, 2021))))
+    report = cluster("import", path, "--dataset", "a").stdout
+    assert re.search("'north' that are over a year from the rest, such as 1970.*: 2", report)
+
+
+def test_write_stamps_an_archives_leap_second_at_midnight(cluster: Cluster) -> None:
+    cluster("dataset", "create", "a", "--archive")
+    line = {"sensor": "north", "time": "2016-12-31T23:59:59.5Z", "flags": ["leap_second"],
+            "values": {"n": 1}}
+    answer = cluster.json("write", "--dataset", "a", input=json.dumps(line))
+    assert answer["stamp"] == "2017-01-01T00:00:00.000000000Z"
+
+
 def pcap_of(frames: list[bytes]) -> bytes:
     """Each frame as a UDP datagram from the usual port, in bare IP."""
     packets = [struct.pack(">BxH4xxB2x4B4BHHH2x", 0x45, 28 + len(each), 17, 127, 0, 0, 1, 127, 0,

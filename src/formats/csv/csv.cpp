@@ -204,15 +204,17 @@ std::vector<std::string_view> flags_used(const CsvHeader& header, const CsvColum
   return flags;
 }
 
-std::vector<std::string> notes_on(const CsvHeader& header, const CsvColumns& columns) {
+std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header, const CsvColumns& columns) {
   std::vector<std::string> notes;
   if (header.cells.empty()) notes.emplace_back("it has no header, so its columns are numbered");
   if (header.title_rows > 0) {
     notes.push_back(fmt::format("{} {} above the header left out", header.title_rows,
                                 header.title_rows == 1 ? "line" : "lines"));
   }
-  for (const auto [column, text] : columns.values) {
-    if (text)
+  for (const char* row : header.unused_rows)
+    notes.push_back(fmt::format("line {} is neither units nor data, and is left out", line_at(text, row)));
+  for (const auto [column, words] : columns.values) {
+    if (words)
       notes.push_back(describe_column(header, column) + " holds words, and is kept as text");
   }
   return notes;
@@ -239,7 +241,7 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
                 values_size_max);
   }
 
-  Contents contents{.notes = notes_on(header, columns)};
+  Contents contents{.notes = notes_on(text, header, columns)};
   TimeReader::Needs needs;
   for (const CsvPiece& piece : pieces) {
     needs = {needs.zone || piece.needs.zone, needs.date_order || piece.needs.date_order,

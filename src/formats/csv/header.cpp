@@ -108,8 +108,10 @@ std::string_view bracketed_end(std::string_view text) {
 
 bool holds_units(const Row& row) {
   static const std::set<std::string> units{
-      "v",  "kv", "a",   "ka",  "hz",   "hz/s", "deg", "degrees", "°",    "rad",   "w",   "kw",
-      "mw", "va", "mva", "var", "mvar", "pu",   "%",   "vrms",    "arms", "volts", "amps"};
+      "v",   "mv",  "kv",   "vrms", "volts", "a",    "ma",  "ka",      "arms", "amps", "hz",
+      "mhz", "hz/s", "deg", "degrees", "°",  "rad",  "w",   "kw",      "mw",   "va",   "kva",
+      "mva", "var", "kvar", "mvar", "wh",    "kwh",  "mwh", "ohm",     "pu",   "p.u.", "%",
+      "s",   "ms",  "°c",   "degc", "°f",    "bar",  "pa",  "kpa",     "rpm",  "m/s"};
   const auto count = std::ranges::count_if(row.cells, [](std::string_view cell) {
     return cell.starts_with('[') || cell.starts_with('(') ||
            units.contains(boost::to_lower_copy(std::string(cell)));
@@ -124,10 +126,12 @@ bool are_distinct(const std::vector<Heading>& headings) {
   });
 }
 
-// A further row gives units, or tells apart names that repeat, or fills in blank ones.
-void add_header_row(std::vector<Heading>& headings, const Row& row) {
+// A further row gives units, or tells apart names that repeat, or fills in blank ones. Gives
+// whether all of it was used.
+bool add_header_row(std::vector<Heading>& headings, const Row& row) {
   const bool units = holds_units(row);
   const bool distinct = are_distinct(headings);
+  bool used = true;
   for (std::size_t column = 0; column < headings.size(); ++column) {
     const std::string_view cell = row.at(column);
     Heading& heading = headings[column];
@@ -136,8 +140,11 @@ void add_header_row(std::vector<Heading>& headings, const Row& row) {
       heading.unit = text_of_cell(bracketed_end(cell).empty() ? cell : bracketed_end(cell));
     } else if (!distinct || heading.name.empty()) {
       heading.name += (heading.name.empty() ? "" : " ") + text_of_cell(cell);
+    } else {
+      used = false;
     }
   }
+  return used;
 }
 
 std::vector<Heading> headings_of(Cells cells) {
@@ -185,7 +192,7 @@ Result<CsvHeader> find_header(std::string_view text, const FileOptions& options)
     for (next = *named + 1; anchor && next < rows.size(); ++next) {
       if (std::ranges::any_of(rows[next].cells, is_datum)) break;
       if (std::ranges::any_of(rows[next].at(*anchor), is_digit)) break;
-      add_header_row(header.headings, rows[next]);
+      if (!add_header_row(header.headings, rows[next])) header.unused_rows.push_back(rows[next].start);
     }
   } else {
     header.headings.resize(rows[0].cells.size());

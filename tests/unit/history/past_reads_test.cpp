@@ -180,6 +180,12 @@ TEST_P(OldFiles, AreReadWholeAndBuiltUpon) {
   check_reads(rig, start + 150ms);
   plain::feed(rig, 400);
   check_reads(rig, start + 400ms);
+  // They know no longest step, and nor does an index that is built upon them.
+  const RangeQuery breaks{.from = start,
+                          .to = start + 300ms,
+                          .sensors = std::vector{plain::quiet},
+                          .steps = {{plain::quiet, 36ms}}};
+  EXPECT_EQ(std::get<RangeAnswer>(rig.ask(breaks).value().body).stretches.size(), 9);
 
   Rig fresh;
   plain::feed(fresh, 400);
