@@ -19,6 +19,19 @@ Result<std::vector<T>> in_shares(Sources& sources, std::size_t count, Work work)
   return all;
 }
 
+// The same, with `work(sensors, tree)` for up to 8 shares of at least 8 sensors.
+template <class T, class Work>
+Result<std::vector<T>> in_sensor_shares(Sources& sources, std::span<const SensorId> sensors,
+                                        Work work) {
+  const std::size_t count = std::clamp<std::size_t>(sensors.size() / 8, 1, 8);
+  const auto first_of = [&](std::size_t share) {
+    return sensors.begin() + static_cast<std::ptrdiff_t>(share * sensors.size() / count);
+  };
+  return in_shares<T>(sources, count, [&](std::size_t share, Tree& tree) {
+    return work(std::vector(first_of(share), first_of(share + 1)), tree);
+  });
+}
+
 // If the reader must stay in memory and cannot, these fail as `overloaded`.
 Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQuery& query);
 

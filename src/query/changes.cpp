@@ -15,10 +15,6 @@
 namespace freezeframe::storage {
 namespace {
 
-// The sensors are shared out among this many threads, with at least this many for each.
-constexpr std::size_t shares_max = 8;
-constexpr std::size_t share_sensors_min = 8;
-
 // A page ends once it has read this many records for each sensor, or this many in all if that is
 // more, so that other queries get their turn.
 constexpr std::size_t records_per_sensor_max = 1 << 15;
@@ -206,15 +202,10 @@ class ChangeScan {
 
 Result<SharePage> tree_page(Sources& sources, RangeQuery query,
                             const Interruptions& interruptions) {
-  const std::vector<SensorId>& sensors = *query.sensors;
-  const std::size_t count = std::clamp(sensors.size() / share_sensors_min, 1UL, shares_max);
-  const auto first_of = [&](std::size_t share) {
-    return sensors.begin() + static_cast<std::ptrdiff_t>(share * sensors.size() / count);
-  };
   const std::vector<SharePage> shares =
-      TRY(in_shares<SharePage>(sources, count, [&](std::size_t share, Tree& tree) {
+      TRY(in_sensor_shares<SharePage>(sources, *query.sensors, [&](Selection sensors, Tree& tree) {
         RangeQuery part = query;
-        part.sensors.emplace(first_of(share), first_of(share + 1));
+        part.sensors = std::move(sensors);
         return ChangeScan(tree, part, interruptions).in_tree();
       }));
   for (const SharePage& share : shares) query.to = std::min(query.to, share.through);

@@ -10,10 +10,6 @@
 namespace freezeframe::storage {
 namespace {
 
-// The sensors are shared out among this many threads, with at least this many for each.
-constexpr std::size_t shares_max = 8;
-constexpr std::size_t share_sensors_min = 8;
-
 // A share ends with the block in which it passes either, so that other queries get their turn and
 // an answer stays small.
 constexpr std::size_t records_read_max = 1 << 22;
@@ -81,16 +77,11 @@ class TreeScan {
 };
 
 Result<Share> in_tree(Sources& sources, const RangeQuery& query) {
-  const std::vector<SensorId>& sensors = *query.sensors;
-  const std::size_t count = std::clamp(sensors.size() / share_sensors_min, 1UL, shares_max);
-  const auto first_of = [&](std::size_t share) {
-    return sensors.begin() + static_cast<std::ptrdiff_t>(share * sensors.size() / count);
-  };
   Share whole{.through = std::min(query.to, sources.tree.base().at())};
-  const auto scan = [&, through = whole.through](std::size_t share, Tree& tree) {
-    return TreeScan(tree, query, through).run(std::vector(first_of(share), first_of(share + 1)));
+  const auto scan = [&, through = whole.through](const Selection& sensors, Tree& tree) {
+    return TreeScan(tree, query, through).run(sensors);
   };
-  for (const Share& share : TRY(in_shares<Share>(sources, count, scan))) {
+  for (const Share& share : TRY(in_sensor_shares<Share>(sources, *query.sensors, scan))) {
     whole.stretches.insert(whole.stretches.end(), share.stretches.begin(), share.stretches.end());
     whole.through = std::min(whole.through, share.through);
   }
@@ -106,8 +97,7 @@ Result<Share> in_log(Sources& sources, BatchReader& reader, const RangeQuery& qu
   for (const BatchRef& batch : sources.batches) {
     if (!batch.stamps.meets(start, through)) continue;
     found.add(*TRY(reader.read_saved(batch, query.sensors)), start, through, *query.sensors);
-    if (found.size() > shares_max * stretches_max)
-      through = std::min(through, batch.stamps.greatest);
+    if (found.size() > stretches_max) through = std::min(through, batch.stamps.greatest);
   }
   return Share{found.take(), through};
 }

@@ -15,6 +15,13 @@ Duration step_max_of(const Sensor& sensor) {
   return nanos < 1e18 ? Duration(static_cast<std::int64_t>(nanos)) : any_step;
 }
 
+// `items` are by sensor.
+template <class Item>
+std::span<const Item> those_of(SensorId sensor, const std::vector<Item>& items) {
+  return {std::ranges::lower_bound(items, sensor, {}, &Item::sensor),
+          std::ranges::upper_bound(items, sensor, {}, &Item::sensor)};
+}
+
 auto place_of(const Gap& gap) { return std::pair(gap.sensor, gap.from); }
 
 }  // namespace
@@ -70,14 +77,13 @@ std::vector<Gap> GapFinder::finish(Instant end) {
   const std::vector<Stretch> all = stretches_.take();
   for (const SensorId id : *query_.sensors) {
     const Sensor& sensor = *dataset_.find(id);
-    if (step_max_of(sensor) != any_step)
-      add_missed(sensor, std::ranges::equal_range(all, id, {}, &Stretch::sensor), end, gaps);
+    if (step_max_of(sensor) != any_step) add_missed(sensor, those_of(id, all), end, gaps);
   }
   std::ranges::sort(moves_);
   for (auto [id, first, last] : absences_) {
     const Sensor* sensor = dataset_.find(id);
     if (sensor == nullptr || sensor->retired || step_max_of(*sensor) != any_step) continue;
-    for (const MovedSensor& move : std::ranges::equal_range(moves_, id, {}, &MovedSensor::sensor)) {
+    for (const MovedSensor& move : those_of(id, moves_)) {
       if (move.after >= first) last = std::min(last, move.after);
     }
     const Gap gap{id, std::max(first, query_.from), std::min(last, query_.to), 0, false};
