@@ -36,11 +36,12 @@ def measure(folder: Path) -> None:
             span = [f"@{now - ago * 10**9}" for ago in (back, back - 2)]
             history = [f"@{now - HISTORY_S * 10**9}", f"@{now}"]
             out = folder / "out"
-            for name, command in {
-                    "a bundle of 2 s": ["export", *span, "--bundle", out / "bundle"],
-                    "its check, against the store too": ["verify", "--bundle", out / "bundle"],
-                    "COMTRADE of 2 s": ["export", *span, "--out", out / "comtrade"],
-                    f"gaps of {HISTORY_S} s": ["gaps", *history]}.items():
+            commands: dict[str, list[object]] = {
+                "a bundle of 2 s": ["export", *span, "--bundle", out / "bundle"],
+                "its check, against the store too": ["verify", "--bundle", out / "bundle"],
+                "COMTRADE of 2 s": ["export", *span, "--out", out / "comtrade"],
+                f"gaps of {HISTORY_S} s": ["gaps", *history]}
+            for name, command in commands.items():
                 seconds.setdefault(name, []).append(run(*command, "--wait", "10s"))
             shutil.rmtree(out)
         for name, times in seconds.items():

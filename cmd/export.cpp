@@ -101,6 +101,7 @@ Result<> run(Reading& reading, const Arguments& arguments) {
   TRY(arguments.bundle.empty() ? write_files(excerpt, arguments)
                                : write_bundle(excerpt, reading, arguments, key.get()));
   print_lacks(excerpt);
+  reading.print_late_notice(span);
   return {};
 }
 

@@ -46,6 +46,7 @@ Result<> verify_bundle(const BundleCheck& check) {
 
   const bundle::Head& head = verified->head;
   const std::string sum = sha256_of(bundle::print_manifest(verified->sums));
+  const std::string revision = head.options.revision ? format_instant(*head.options.revision) : "";
   if (check.json) {
     using Json = nlohmann::ordered_json;
     return emit(json_line(Json{{"bundle", check.folder},
@@ -53,6 +54,7 @@ Result<> verify_bundle(const BundleCheck& check) {
                                {"dataset", head.dataset},
                                {"from", format_instant(head.from)},
                                {"to", format_instant(head.to)},
+                               {"revision", revision.empty() ? Json() : Json(revision)},
                                {"records", head.records},
                                {"files", head.files},
                                {"manifest_sha256", sum},
@@ -61,10 +63,11 @@ Result<> verify_bundle(const BundleCheck& check) {
                                {"store_checked", stored.has_value()}}));
   }
   return emit(
-      fmt::format("{} is whole: {} files, with {} records of '{}' in ({}, {}]\n"
+      fmt::format("{} is whole: {} files, with {} records of '{}' in ({}, {}]{}\n"
                   "The SHA-256 of its manifest is {}\n{}\n{}\n",
                   check.folder, head.files, head.records, printable(head.dataset),
-                  format_instant(head.from), format_instant(head.to), sum,
+                  format_instant(head.from), format_instant(head.to),
+                  revision.empty() ? "" : ", with late records at revision " + revision, sum,
                   head.signer.empty()
                       ? "It is not signed."
                       : fmt::format("It is signed by {}{}", head.signer,

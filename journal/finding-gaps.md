@@ -30,7 +30,7 @@ why a bundle's check against the store demands only those.
 To make them durable we first called `syncfs` once (dc3f927), taking 1,200 syncs for the slow way. It waits for everything that anyone has
 written to that disk. Seconds on a busy machine, alternately:
 
-| | Alone | After 1 GB of other writes | Worst seen |
+| | Alone | After 1 GB of other writes | Worst seen, cause not traced |
 |---|---|---|---|
 | `syncfs` | 1.30, 0.59, 0.48 | 0.85, 0.63, 0.58 | 2.75 |
 | Start each file's write-back when it ends, then sync them side by side | 0.58, 0.67, 0.57 | 0.49, 0.44, 0.42 | 0.67 |

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/split.hpp>
 #include <set>
 
+#include "base/check.h"
 #include "formats/parallel.h"
 #include "runtime/whole_file.h"
 
@@ -27,6 +28,7 @@ Result<std::vector<ExportedSensor>> write_files(const Excerpt& excerpt, Head hea
     TRY(output.add(signer_file, public_pem_of(*key)));
     head.signer = fingerprint_of(*key);
   }
+  CHECK(head.options.revision || !head.options.with_late, "a bundle can be read again");
   head.dataset = excerpt.dataset->name;
   head.from = excerpt.from;
   head.to = excerpt.to;

@@ -86,6 +86,7 @@ std::string print_head(const Head& head) {
                  {"tags", tags},
                  {"channels", options.channels},
                  {"current_names", options.current_names},
+                 {"revision", options.revision ? Json(format_instant(*options.revision)) : Json()},
                  {"line_frequency", head.line_frequency},
                  {"records", head.records},
                  {"gaps", head.gaps},
@@ -108,6 +109,8 @@ Result<Head> parse_head(std::string_view text) {
       head.options.filter.tags.push_back({tag.at(0), tag.at(1)});
     json.at("channels").get_to(head.options.channels);
     head.options.current_names = json.at("current_names");
+    if (!json.at("revision").is_null())
+      head.options.revision = TRY(parse_instant(json.at("revision").get<std::string>()));
     head.line_frequency = json.at("line_frequency");
     head.records = json.at("records");
     head.gaps = json.at("gaps");

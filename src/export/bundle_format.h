@@ -20,7 +20,7 @@ struct Head {
   std::string dataset;
   Instant from;
   Instant to;
-  ReadOptions options;  // Only those that choose what is read.
+  ReadOptions options;  // Only those that choose what is read. With late records, a revision.
   double line_frequency = 0;
   std::uint64_t records = 0;
   std::uint64_t gaps = 0;

@@ -88,9 +88,10 @@ void note_strays(const Recording& sorted, std::vector<std::string>& notes) {
   while (first > 0 && follows(first)) --first;
   while (last < sorted.size() && follows(last)) ++last;
   if (last - first == sorted.size() || last - first == 1) return;
-  notes.push_back(fmt::format("{}: rows of '{}' that are over a year from the rest, such as {}: {}; all are kept",
-                              sorted.origin, sorted.sensor.name,
-                              format_instant(sorted.stamp_of(first > 0 ? 0 : last)), sorted.size() - (last - first)));
+  notes.push_back(fmt::format(
+      "{}: rows of '{}' that are over a year from the rest, such as {}: {}; all are kept",
+      sorted.origin, sorted.sensor.name, format_instant(sorted.stamp_of(first > 0 ? 0 : last)),
+      sorted.size() - (last - first)));
 }
 
 // Fills in what `known` lacks. Fails if they are two sources.

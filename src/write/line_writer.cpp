@@ -8,9 +8,9 @@
 #include <unordered_set>
 
 #include "base/fail.h"
+#include "base/host.h"
 #include "formats/recording.h"
 #include "text/time_text.h"
-#include "base/host.h"
 #include "write/answer_printer.h"
 #include "write/json_record.h"
 

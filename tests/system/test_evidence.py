@@ -137,6 +137,14 @@ def test_anyone_can_check_a_bundle(event: Cluster, freezeframe: Program, tmp_pat
     freezeframe("verify", "--bundle", bundle, "--cluster", event.file, expect=5)
 
 
+def test_a_bundle_of_format_1_verifies_for_ever(freezeframe: Program, tmp_path: Path) -> None:
+    """Never remake it: when the format changes, add another."""
+    shutil.unpack_archive(Path(__file__).parent / "old_data" / "bundle-1.tar.xz", tmp_path)
+    report = freezeframe.json("verify", "--bundle", tmp_path / "evidence", "--json", "--key",
+                              tmp_path / "public.pem")
+    assert (report["records"], report["files"]) == (600, 14) and report["revision"]
+
+
 def test_any_change_to_a_bundle_is_found(event: Cluster, freezeframe: Program,
                                          tmp_path: Path) -> None:
     bundle, key = tmp_path / "bundle", tmp_path / "key.pem"
@@ -173,6 +181,19 @@ def test_the_store_finds_a_change_whose_sums_were_mended(
                                                      hashlib.sha256(after).hexdigest()))
     freezeframe("verify", "--bundle", bundle)
     assert name in event("verify", "--bundle", bundle, expect=7).stderr
+
+
+def test_a_bundle_still_matches_the_store_after_more_late_records(cluster: Cluster,
+                                                                  tmp_path: Path) -> None:
+    def write_late(second: int) -> None:
+        line = {"sensor": "north", "time": f"2021-04-03T08:30:{second}Z", "values": {"v": second}}
+        cluster("write", input=json.dumps(line), expect=9)
+
+    write_late(20)
+    cluster("export", *SPAN, "--with-late", "--bundle", tmp_path / "bundle", "--wait", "60s")
+    write_late(21)
+    report = cluster.json("verify", "--bundle", tmp_path / "bundle", "--json", "--wait", "60s")
+    assert report["store_checked"] and report["records"] == 1
 
 
 def test_an_interrupted_bundle_is_never_taken_for_a_whole_one(

@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 from harness import Cluster
 from python_package import freezeframe
@@ -62,3 +63,42 @@ def test_gaps_are_a_table_and_a_field_beside_an_answer(cluster: Cluster, tmp_pat
     assert list(gaps["sensor"]) == ["north"] and list(gaps["late_records"]) == [0]
     assert store.range(*SPAN, dataset="a").sensors_with_gaps == ["north"]
     assert store.summary(SPAN[0], "2021-04-03T08:30:13Z", dataset="a").sensors_with_gaps == []
+
+
+def test_gaps_and_bundles_are_right_while_replicas_die(cluster: Cluster, tmp_path: Path) -> None:
+    """Enough records to be rewritten into blocks, with holes at random."""
+    cluster("dataset", "create", "a", "--archive")
+    store = freezeframe.connect(cluster.file)
+    names = [f"pmu-{number:02}" for number in range(40)]
+    start = 1_617_438_600 * 10**9
+    present = np.random.default_rng(1).random((40_000, len(names))) > 2e-5
+    present[[0, -1]] = True
+    present[10_000:25_000, 7] = False
+    with store.writer(dataset="a") as writer:
+        writer.declare(names, {"v": "float64"}, rate=1000)
+        for first in range(0, len(present), 2000):
+            if first == 20_000:
+                cluster.kill(0)
+                cluster.kill(4)
+            rows, sensors = np.nonzero(present[first:first + 2000])
+            writer.append_many(np.array(names)[sensors].tolist(), {"v": np.sin(rows + sensors)},
+                               time=start + (first + rows) * 10**6)
+    cluster("dataset", "finish", "a")
+    expected = sorted((int(rows[i]), name, int(rows[i + 1]))
+                      for name, rows in zip(names, map(np.flatnonzero, present.T))
+                      for i in np.flatnonzero(np.diff(rows) > 1))
+
+    def gaps(replica: int | None) -> list[tuple[int, str, int]]:
+        table = store.gaps(start, start + 39_999 * 10**6, dataset="a", replica=replica, wait="60s")
+        ends = [((table[end].view("i8") - start) // 10**6).tolist() for end in ("from", "to")]
+        return list(zip(ends[0], table["sensor"], ends[1]))
+
+    assert gaps(None) == expected
+    span = [f"@{start + second * 10**9}" for second in (9, 11)]
+    cluster("export", *span, "--bundle", tmp_path / "bundle", "--dataset", "a", "--wait", "60s")
+    cluster.up()
+    for replica in range(3):
+        assert gaps(replica) == expected
+    cluster.kill(1)
+    assert cluster.json("verify", "--bundle", tmp_path / "bundle", "--json", "--wait",
+                        "60s")["store_checked"]

@@ -204,7 +204,8 @@ std::vector<std::string_view> flags_used(const CsvHeader& header, const CsvColum
   return flags;
 }
 
-std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header, const CsvColumns& columns) {
+std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header,
+                                  const CsvColumns& columns) {
   std::vector<std::string> notes;
   if (header.cells.empty()) notes.emplace_back("it has no header, so its columns are numbered");
   if (header.title_rows > 0) {
@@ -212,7 +213,8 @@ std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header
                                 header.title_rows == 1 ? "line" : "lines"));
   }
   for (const char* row : header.unused_rows)
-    notes.push_back(fmt::format("line {} is neither units nor data, and is left out", line_at(text, row)));
+    notes.push_back(
+        fmt::format("line {} is neither units nor data, and is left out", line_at(text, row)));
   for (const auto [column, words] : columns.values) {
     if (words)
       notes.push_back(describe_column(header, column) + " holds words, and is kept as text");

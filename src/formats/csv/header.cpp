@@ -108,10 +108,10 @@ std::string_view bracketed_end(std::string_view text) {
 
 bool holds_units(const Row& row) {
   static const std::set<std::string> units{
-      "v",   "mv",  "kv",   "vrms", "volts", "a",    "ma",  "ka",      "arms", "amps", "hz",
-      "mhz", "hz/s", "deg", "degrees", "°",  "rad",  "w",   "kw",      "mw",   "va",   "kva",
-      "mva", "var", "kvar", "mvar", "wh",    "kwh",  "mwh", "ohm",     "pu",   "p.u.", "%",
-      "s",   "ms",  "°c",   "degc", "°f",    "bar",  "pa",  "kpa",     "rpm",  "m/s"};
+      "v",   "mv",   "kv",   "vrms",    "volts", "a",   "ma",  "ka",  "arms", "amps", "hz",
+      "mhz", "hz/s", "deg",  "degrees", "°",     "rad", "w",   "kw",  "mw",   "va",   "kva",
+      "mva", "var",  "kvar", "mvar",    "wh",    "kwh", "mwh", "ohm", "pu",   "p.u.", "%",
+      "s",   "ms",   "°c",   "degc",    "°f",    "bar", "pa",  "kpa", "rpm",  "m/s"};
   const auto count = std::ranges::count_if(row.cells, [](std::string_view cell) {
     return cell.starts_with('[') || cell.starts_with('(') ||
            units.contains(boost::to_lower_copy(std::string(cell)));
@@ -192,7 +192,8 @@ Result<CsvHeader> find_header(std::string_view text, const FileOptions& options)
     for (next = *named + 1; anchor && next < rows.size(); ++next) {
       if (std::ranges::any_of(rows[next].cells, is_datum)) break;
       if (std::ranges::any_of(rows[next].at(*anchor), is_digit)) break;
-      if (!add_header_row(header.headings, rows[next])) header.unused_rows.push_back(rows[next].start);
+      if (!add_header_row(header.headings, rows[next]))
+        header.unused_rows.push_back(rows[next].start);
     }
   } else {
     header.headings.resize(rows[0].cells.size());

@@ -45,8 +45,10 @@ TEST(Csv, ReadsEveryWayOfSavingOneTable) {
 }
 
 TEST(Csv, ARowBeneathTheHeaderGivesUnitsOrIsNamed) {
-  EXPECT_EQ(read("t,v,heat\n,mV,°C\n1509950000,1,2\n")->recordings[0].sensor.channels[1].unit, "°C");
-  EXPECT_THAT(read("t,v,heat\n,tenths,tenths\n1509950000,1,2\n")->notes, ElementsAre(says("line 2")));
+  EXPECT_EQ(read("t,v,heat\n,mV,°C\n1509950000,1,2\n")->recordings[0].sensor.channels[1].unit,
+            "°C");
+  EXPECT_THAT(read("t,v,heat\n,tenths,tenths\n1509950000,1,2\n")->notes,
+              ElementsAre(says("line 2")));
 }
 
 TEST(Csv, ReadsUtf16AndNamedEncodings) {
