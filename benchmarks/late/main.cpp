@@ -1,6 +1,6 @@
 // How fast a running cluster takes in late records, and what pictures with them then cost.
 //
-//   freezeframe simulate --sensors 400 --duration 20s
+//   freezeframe simulate scenarios/tidewater.toml --groups 1 --seconds 20
 //   late-bench "$FREEZEFRAME_CLUSTER" SENSORS SECONDS
 //
 // The first SENSORS each get 1,000 late records a second, for the SECONDS up to their last saved
@@ -97,7 +97,7 @@ Result<> run(const std::string& cluster, std::size_t sensors, std::size_t second
   const auto logged = static_cast<double>(report.rows - report.already_saved);
   fmt::print("logged {:.1f} M records at {:.1f} M a second\n", logged / 1e6,
              logged / took.count() / 1e6);
-  std::this_thread::sleep_for(took);  // For the nodes to rewrite their logs.
+  std::this_thread::sleep_for(took / 2);  // For the nodes to rewrite their logs.
   return time_pictures(*reader, last, std::min<Duration>(1s * seconds, 15s), sensors);
 }
 

@@ -12,6 +12,9 @@ namespace {
 
 constexpr TimeSpan all_time{Instant::min() + 1ns, Instant::max()};
 
+// More outlines than this are too much work for the machine's thread.
+constexpr std::size_t parts_at_a_glance = 16;
+
 bool is_wanted(const LateEntries& entries, std::size_t row, const LateLog::Scan& scan) {
   const Instant time = entries.records.stamp[row];
   return time > scan.after && time <= scan.through &&
@@ -59,8 +62,11 @@ struct LateLog::Firsts {
 // The latest entries found so far, and the sensors for which a later one may yet be found.
 class LateLog::Contest {
  public:
-  Contest(const Records& picture, Instant at, Instant revision)
-      : at(at), revision(revision), picture_(picture) {}
+  Contest(const Records& picture, const Selection& selection, Instant at, Instant revision)
+      : at(at), revision(revision), picture_(picture), selection_(selection) {
+    known_ = selection ? *selection : picture.sensor;
+    open_ = known_;
+  }
 
   const Instant at;
   const Instant revision;
@@ -76,27 +82,31 @@ class LateLog::Contest {
     return floor;
   }
 
-  void enter(const std::vector<Outline::Times>& all, const Selection& sensors) {
+  // Takes in any sensors that have only late records. Ids mostly have no gaps, so that is quick.
+  void enter(const std::vector<Outline::Times>& all) {
+    if (selection_ || all.empty()) return;
+    const auto first = std::ranges::lower_bound(known_, all.front().sensor);
+    const auto end = std::ranges::upper_bound(known_, all.back().sensor);
+    if (end - first > std::ptrdiff_t{raw(all.back().sensor) - raw(all.front().sensor)}) return;
     for (const Outline::Times& times : all) {
-      if (times.span.meets(floor_of(times.sensor), at) && selects(sensors, times.sensor)) {
-        cover(open_, times);
-      }
+      const std::size_t place = place_of(known_, times.sensor, 0);
+      if (place < known_.size() && known_[place] == times.sensor) continue;
+      known_.insert(known_.begin() + static_cast<std::ptrdiff_t>(place), times.sensor);
+      open_.insert(std::ranges::lower_bound(open_, times.sensor), times.sensor);
     }
   }
 
   // Parts come latest first, so a sensor that this one cannot help is settled.
   bool is_settled_by(Instant greatest) {
-    std::erase_if(open_, [&](const auto& each) { return floor_of(each.sensor) >= greatest; });
+    std::erase_if(open_, [&](SensorId sensor) { return floor_of(sensor) >= greatest; });
     return open_.empty();
   }
 
   std::vector<SensorId> contenders_in(const Outline& outline) const {
     std::vector<SensorId> sensors;
-    for (const Outline::Times& each : open_) {
-      if (outline.times_of(each.sensor).meets(floor_of(each.sensor), at)) {
-        sensors.push_back(each.sensor);
-      }
-    }
+    std::ranges::copy_if(open_, std::back_inserter(sensors), [&](SensorId sensor) {
+      return outline.times_of(sensor).meets(floor_of(sensor), at);
+    });
     return sensors;
   }
 
@@ -123,8 +133,10 @@ class LateLog::Contest {
 
  private:
   const Records& picture_;
+  const Selection& selection_;
   Latest best_;
-  std::vector<Outline::Times> open_;
+  std::vector<SensorId> known_;  // Rising, as are the others.
+  std::vector<SensorId> open_;
 };
 
 std::vector<LateLog::Part> LateLog::parts_in(Instant after, Instant through,
@@ -185,7 +197,9 @@ Result<> LateLog::find_with_origin(const KeySet& keys, TimeSpan span, const Take
   const auto take_stored = [&](const LateEntries& entries) { return take_from(nullptr, entries); };
 
   std::vector<std::pair<const Section*, const Section::Member*>> batches;
-  for (const Part& part : parts_in(after, span.greatest, {})) {
+  const std::vector<Part> parts = parts_in(after, span.greatest, {});
+  if (!reader_.may_block() && parts.size() > parts_at_a_glance) return would_block();
+  for (const Part& part : parts) {
     const Selection sensors = TRY(outline_of(part))->sensors_with(keys);
     if (sensors->empty()) continue;
     if (!reader_.may_block()) return would_block();
@@ -287,12 +301,13 @@ Result<> LateLog::scan_section(const Section& section, const Scan& scan, const T
 
 Result<Records> LateLog::latest(const Records& picture, Instant at, const Selection& sensors,
                                 Instant revision) {
-  Contest contest(picture, at, revision);
   std::vector<Part> parts = parts_in(beginning_of_time, at, revision);
   if (parts.empty()) return Records();
-  contest.enter(tree_.base().late.times, sensors);
+  if (!reader_.may_block() && parts.size() > parts_at_a_glance) return would_block();
+  Contest contest(picture, sensors, at, revision);
+  contest.enter(tree_.base().late.times);
   for (const Part& part : parts) {
-    if (part.section != nullptr) contest.enter(TRY(outline_of(part))->times, sensors);
+    if (part.section != nullptr && !sensors) contest.enter(TRY(outline_of(part))->times);
   }
   std::ranges::stable_sort(parts, std::greater(), [](const Part& p) { return p.times.greatest; });
   for (const Part& part : parts) {
@@ -367,12 +382,14 @@ Result<std::vector<SensorId>> LateLog::last_sensor() {
 
 Result<std::vector<SensorId>> LateLog::sensors_in(Instant after, Instant through,
                                                   const Selection& sensors) {
+  const std::vector<Part> parts = parts_in(after, through, end_of_time);
+  if (!reader_.may_block() && parts.size() > parts_at_a_glance) return would_block();
   std::set<SensorId> found;
   const auto note = [&](const LateEntries& entries, std::span<const std::uint32_t> rows) {
     for (const std::uint32_t row : rows) found.insert(entries.records.sensor[row]);
     return Result<>();
   };
-  for (const Part& part : parts_in(after, through, end_of_time)) {
+  for (const Part& part : parts) {
     Selection unsure{std::in_place};
     const auto outline = TRY(outline_of(part));
     for (const auto& [sensor, span] : outline->times) {

@@ -10,6 +10,9 @@ namespace {
 constexpr std::size_t sent_max = 3;
 constexpr std::size_t queued_max = 8;
 
+// 100 MB/s: about as fast as a replica rewrites its log, and a fifth of its network thread.
+constexpr Duration time_per_byte = 10ns;
+
 // Reads with late records wait this long for an import that has died.
 constexpr Duration grace = 500ms;
 
@@ -107,13 +110,15 @@ Uptime SideWriters::advance(GroupId group, Outlet& outlet, Now now) {
                                                            .grace = grace,
                                                            .side = true});
   }
-  if (writer->state() == StreamWriter::State::open) {
-    for (; outlet.sent < std::min(outlet.contents.size(), sent_max); ++outlet.sent) {
-      writer->log(outlet.contents[outlet.sent], now);
-    }
-    if (finishing_ && outlet.contents.empty()) writer->finish();
+  if (writer->state() != StreamWriter::State::open) return writer->on_turn(now);
+  const auto has_more = [&] { return outlet.sent < std::min(outlet.contents.size(), sent_max); };
+  if (has_more() && now.steady >= outlet.send_at) {
+    writer->log(outlet.contents[outlet.sent++], now);
+    const auto bytes = static_cast<std::int64_t>(writer->unacked().back().body.size());
+    outlet.send_at = now.steady + bytes * time_per_byte;
   }
-  return writer->on_turn(now);
+  if (finishing_ && outlet.contents.empty()) writer->finish();
+  return std::min(writer->on_turn(now), has_more() ? outlet.send_at : never);
 }
 
 }  // namespace freezeframe

@@ -35,6 +35,7 @@ class SideWriters final : private Machine {
     Nodes roster;
     std::deque<BatchContent> contents;  // Not yet acked. The first `sent` are with the writer.
     std::size_t sent = 0;
+    Uptime send_at = long_ago;
   };
 
   SideWriters(std::unique_ptr<EventLoop> loop, std::string owner, Duration patience);

@@ -108,7 +108,8 @@ def test_http_and_python_give_the_same_view(cluster: Cluster, fault: int) -> Non
 
 
 def csv_file(path: Path, start: int, values: list[object]) -> Path:
-    path.write_text("time,amps\n" + "".join(f"{start + i * MS},{v}\n" for i, v in enumerate(values)))
+    rows = (f"{start + i * MS},{value}\n" for i, value in enumerate(values))
+    path.write_text("time,amps\n" + "".join(rows))
     return path
 
 
