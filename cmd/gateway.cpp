@@ -47,7 +47,7 @@ void print_totals(const DeviceGateway::Totals& totals, bool json) {
   };
   const std::array counts{
       Count{"kept", totals.kept, "records are in the spool, for the next run"},
-      Count{"lost", totals.unoffered.lost, "records were lost"},
+      Count{"lost", totals.unoffered.lost + totals.records.lost, "records were lost"},
       Count{"retired", totals.unoffered.retired, "records were those of retired sensors"},
       Count{"missing_frames", totals.missing_frames, "reports never came"},
       Count{"damaged_frames", totals.frames.damaged, "frames were damaged"},

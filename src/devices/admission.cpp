@@ -301,6 +301,7 @@ void Admission::release_unused() {
   std::vector<SensorId> unused;
   std::ranges::set_difference(adopted_, used, std::back_inserter(unused));
   for (const SensorId sensor : unused) adopted_.erase(sensor);
+  if (!unused.empty()) gateway_.release(unused);
 }
 
 void Admission::try_again(const Error& error) {

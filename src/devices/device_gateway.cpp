@@ -67,14 +67,17 @@ Result<> DeviceGateway::connect() {
     page.include(metrics_);
   };
   hooks_.alarms = [this] { return alarms_of(report_devices(*feed_, settings_)); };
-  gateway_ = TRY(Gateway::open(
-      cluster_file_, {.dataset = settings_.dataset,
-                      .slot = settings_.slot,
-                      .standby = settings_.standby,
-                      .correction_max = settings_.correction_max,
-                      .on_verdicts = [this](const Verdicts& verdicts) { log_rejections(verdicts); },
-                      .metrics_address = settings_.metrics,
-                      .hooks = &hooks_}));
+  gateway_ = TRY(
+      Gateway::open(cluster_file_,
+                    {.dataset = settings_.dataset,
+                     .slot = settings_.slot,
+                     .standby = settings_.standby,
+                     .correction_max = settings_.correction_max,
+                     .on_verdicts = [this](const Verdicts& verdicts) { log_rejections(verdicts); },
+                     .metrics_address = settings_.metrics,
+                     .hooks = &hooks_,
+                     .spool = settings_.spool,
+                     .spool_bytes = settings_.spool_bytes.value_or(GatewayOptions().spool_bytes)}));
   explainer_ = gateway_.get();
   const CatalogPtr catalog = gateway_->catalog();
   if (TRY(catalog->dataset(settings_.dataset))->archive) {
@@ -194,6 +197,7 @@ DeviceGateway::Totals DeviceGateway::finish() {
       std::this_thread::sleep_for(listen_every);
     totals.finished = gateway_->finish();
     totals.records = gateway_->status();
+    if (!totals.records.spool_trouble) totals.kept = totals.records.pending;
   }
   stop_keeper();
   if (totals.finished && files_->spent()) files_->remove();

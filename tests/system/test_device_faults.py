@@ -1,5 +1,6 @@
 """One bad device stops only itself, and whatever `gateway` hears is kept or counted."""
 
+import json
 import os
 import signal
 import socket
@@ -8,8 +9,8 @@ from datetime import datetime
 from pathlib import Path
 
 import pytest
-from gateways import (MakeDevice, assert_all_kept, checking, kept, listing, metric, sensors,
-                      settings, start, stop, stored, wait_for_frames, with_metrics)
+from gateways import (MakeDevice, assert_all_kept, checking, kept, listing, metric, number_of,
+                      sensors, settings, start, stop, stored, wait_for_frames, with_metrics)
 from harness import Cluster, eventually, private_host
 from pmu import RATE, Layout
 
@@ -107,6 +108,59 @@ def test_a_whole_run_with_the_cluster_down_loses_nothing(cluster: Cluster, make_
     assert_all_kept(cluster, device, until)
     stop(gateway)
     assert not list(cluster.dir.rglob("*.waiting"))
+
+
+def test_a_change_of_channels_with_the_directory_down_stalls_nobody(
+        cluster: Cluster, make_device: MakeDevice) -> None:
+    # On nodes 3 to 5. A read that had to wait out this lateness would fail.
+    cluster("dataset", "create", "grid", "--lateness", "10m")
+    changing, other = make_device(), make_device(station="South")
+    gateway = start(cluster, 'dataset = "grid"\n' + listing(changing, other))
+    with cluster.paused(0), cluster.paused(1), checking(cluster, other, dataset="grid"):
+        for analogs in (1, 2):
+            changing.state = (Layout(analogs=analogs), 0)
+            wait_for_frames(changing)
+    eventually(lambda: "North~3" in cluster("sensors", "--dataset", "grid").stdout)
+    until = len(changing.sent) - 1
+    totals, end = stop(gateway)[0], f"@{changing.sent[until] * 10**9 // RATE}"
+    spans = [cluster(read, "now-5m", end, "--sensors", "North*", "--dataset", "grid", "--json",
+                     *more).stdout for read, *more in (["range"], ["late", "--all"])]
+    numbers = sorted(number_of(json.loads(line)) for line in "".join(spans).splitlines())
+    assert numbers[:until] == changing.sent[:until] and totals["lost"] == 0
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_a_stop_during_an_outage_loses_nothing(cluster: Cluster, make_device: MakeDevice,
+                                               how: signal.Signals) -> None:
+    device, spool = make_device(), cluster.dir / "elsewhere"
+    text = f'spool = "{spool.name}"\nspool_bytes = "64 MB"\n' + listing(device)
+    gateway = start(cluster, text)
+    for node in cluster.nodes:
+        cluster.kill(node)
+    wait_for_frames(device, RATE)
+    until = len(device.sent) - 1
+    if how == signal.SIGTERM:
+        totals = stop(gateway)[0]
+        assert totals["kept"] >= RATE - 1 and totals["lost"] == 0
+    else:
+        wait_for_frames(device, 2 * RATE)
+        gateway.kill()
+        gateway.wait()
+    assert any(path.is_file() for path in spool.rglob("*"))
+    cluster.up()
+    gateway = start(cluster, text)
+    assert_all_kept(cluster, device, until)
+    assert stop(gateway)[0]["kept"] == 0
+
+
+def test_a_spool_that_cannot_be_written_stops_no_record(patient: Cluster,
+                                                        make_device: MakeDevice) -> None:
+    device = make_device()
+    gateway = start(patient, 'spool = "gateway.toml/spool"\n' + listing(device))
+    with checking(patient, device):
+        wait_for_frames(device)
+        eventually(lambda: "spool" in patient("status", expect=None).stdout)
+        assert stop(gateway)[0]["lost"] == 0
 
 
 def test_pauses_reject_nothing_as_future(patient: Cluster, make_device: MakeDevice) -> None:
