@@ -63,6 +63,10 @@ struct GatewayOptions {
   // 0.
   std::string spool;
   std::uint64_t spool_bytes = std::uint64_t{8} << 30;
+
+  // A promise that a rising sensor's records are over half its period apart. The seal then goes
+  // that far past its latest, so a subscription's picture need not wait for its next.
+  bool evenly_spaced = false;
 };
 
 struct GatewayStatus {

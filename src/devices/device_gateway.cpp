@@ -2,6 +2,7 @@
 
 #include "formats/characters.h"
 #include "runtime/log.h"
+#include "runtime/whole_file.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -37,6 +38,15 @@ std::filesystem::path waiting_folder(const GatewaySettings& settings, const Clus
   return settings.spool / fmt::format("waiting-{:016x}", checksum(formats::as_bytes(owner)));
 }
 
+// A quiet run never writes there, so otherwise only an outage would show this.
+Result<> check_spool(const std::filesystem::path& folder) {
+  if (make_folders(folder) && ::access(folder.c_str(), W_OK) == 0) return {};
+  return fail(
+      ErrorCode::failed,
+      "its spool {} cannot be written, so a stop during an outage would lose records: set `spool`",
+      folder.string());
+}
+
 void add(LinkLosses& sum, const LinkLosses& more) {
   sum = {sum.damaged + more.damaged, sum.undescribed + more.undescribed, sum.foreign + more.foreign,
          sum.kernel + more.kernel};
@@ -49,6 +59,8 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
   auto self = std::make_unique<DeviceGateway>();
   self->admin_ = TRY(Admin::connect(cluster_file, Role::writer));
   self->admin_->set_patience(directory_patience);
+  if (const Result<> usable = check_spool(settings.spool); !usable)
+    log_event(Level::error, "spool_failed", {{"why", usable.error().message}});
   self->feed_ = TRY(Feed::open(settings.devices, {measuring_time, queued_bytes_max}));
   self->files_ = std::make_unique<WaitingFiles>(waiting_folder(settings, self->admin_->cluster()),
                                                 *self->feed_);
@@ -66,18 +78,23 @@ Result<> DeviceGateway::connect() {
     const std::lock_guard lock(metrics_mutex_);
     page.include(metrics_);
   };
-  hooks_.alarms = [this] { return alarms_of(report_devices(*feed_, settings_)); };
-  gateway_ = TRY(
-      Gateway::open(cluster_file_,
-                    {.dataset = settings_.dataset,
-                     .slot = settings_.slot,
-                     .standby = settings_.standby,
-                     .correction_max = settings_.correction_max,
-                     .on_verdicts = [this](const Verdicts& verdicts) { log_rejections(verdicts); },
-                     .metrics_address = settings_.metrics,
-                     .hooks = &hooks_,
-                     .spool = settings_.spool,
-                     .spool_bytes = settings_.spool_bytes.value_or(GatewayOptions().spool_bytes)}));
+  hooks_.alarms = [this] {
+    std::vector<std::string> alarms = alarms_of(report_devices(*feed_, settings_));
+    if (const Result<> usable = check_spool(settings_.spool); !usable)
+      alarms.push_back(usable.error().message);
+    return alarms;
+  };
+  gateway_ = TRY(Gateway::open(
+      cluster_file_, {.dataset = settings_.dataset,
+                      .slot = settings_.slot,
+                      .standby = settings_.standby,
+                      .correction_max = settings_.correction_max,
+                      .on_verdicts = [this](const Verdicts& verdicts) { log_rejections(verdicts); },
+                      .metrics_address = settings_.metrics,
+                      .hooks = &hooks_,
+                      .spool = settings_.spool,
+                      .spool_bytes = settings_.spool_bytes.value_or(GatewayOptions().spool_bytes),
+                      .evenly_spaced = true}));
   explainer_ = gateway_.get();
   const CatalogPtr catalog = gateway_->catalog();
   if (TRY(catalog->dataset(settings_.dataset))->archive) {

@@ -112,14 +112,17 @@ def test_a_whole_run_with_the_cluster_down_loses_nothing(cluster: Cluster, make_
 
 def test_a_change_of_channels_with_the_directory_down_stalls_nobody(
         cluster: Cluster, make_device: MakeDevice) -> None:
-    # On nodes 3 to 5. A read that had to wait out this lateness would fail.
-    cluster("dataset", "create", "grid", "--lateness", "10m")
+    for name in ("beside", "grid"):  # The second gets nodes 3 to 5, apart from the directory.
+        cluster("dataset", "create", name, "--lateness", "2s")
     changing, other = make_device(), make_device(station="South")
     gateway = start(cluster, 'dataset = "grid"\n' + listing(changing, other))
+    cluster("at", "now", "--dataset", "grid", "--wait", "60s")
+    cluster("dataset", "set", "grid", "--lateness", "10m")  # A read that waits it out will fail.
     with cluster.paused(0), cluster.paused(1), checking(cluster, other, dataset="grid"):
         for analogs in (1, 2):
             changing.state = (Layout(analogs=analogs), 0)
             wait_for_frames(changing)
+    cluster("dataset", "set", "grid", "--lateness", "2s")
     eventually(lambda: "North~3" in cluster("sensors", "--dataset", "grid").stdout)
     until = len(changing.sent) - 1
     totals, end = stop(gateway)[0], f"@{changing.sent[until] * 10**9 // RATE}"

@@ -1,5 +1,6 @@
 #include "gateway/clock/clock_tracker.h"
 
+#include <bit>
 #include <utility>
 
 #include "base/check.h"
@@ -51,8 +52,10 @@ Duration ClockTracker::correction_at(SensorTime time) const {
   return corrects_ ? line_.at(time) + excess_at(time) : 0ns;
 }
 
-Instant ClockTracker::base_of(SensorTime time) const {
-  return Instant{time.time_since_epoch() + within_bound(correction_at(time))};
+Instant ClockTracker::base_of(SensorTime time, ClockClaim claim) const {
+  const Duration stated = claim.bound().value_or(Duration::max());
+  const Duration bound = stated <= measurable_min ? 0ns : std::min(stated, bound_);
+  return Instant{time.time_since_epoch() + std::clamp(correction_at(time), -bound, bound)};
 }
 
 Duration ClockTracker::path_delay() const {
@@ -71,7 +74,8 @@ void ClockTracker::consider_step(SensorTime time, std::uint64_t seq, Instant arr
   const Duration likely_max = std::max(usual, limits.lateness);
   const bool fits_as_it_is = delay >= -rhythm_slack && delay <= usual;
   const bool fits_as_step = delay + step >= -rhythm_slack && delay + step <= likely_max;
-  if (!had_rhythm || fits_as_it_is || !fits_as_step) {
+  const bool only_number_jumped = std::chrono::abs(off_rhythm(time, last_seq_ + 1)) <= rhythm_slack;
+  if (!had_rhythm || only_number_jumped || fits_as_it_is || !fits_as_step) {
     past_->in_doubt = true;
     return;
   }
@@ -151,7 +155,15 @@ bool ClockTracker::end_window(const ClockLimits& limits) {
   const bool whole = count_ >= window_records_min && length >= window_length_min;
   if (acquiring_) {
     const bool spell = whole || (count_ >= spell_records && length >= spell_length_min);
-    return (spell && arrivals_are_steady() && estimate_afresh(limits)) || whole;
+    // The first record may be a straggler or a repeat, so a later one is tried as the start too.
+    const Arrival later = past_->later_start;
+    const bool steady =
+        arrivals_are_steady({past_->first_time, past_->first_arrival}) ||
+        (count_ >= spell_records && last_arrival_ - later.arrival >= spell_length_min &&
+         arrivals_are_steady(later));
+    if (count_ <= 2 || (count_ >= spell_records && std::has_single_bit(count_)))
+      past_->later_start = {last_time_, last_arrival_};
+    return (spell && steady && estimate_afresh(limits)) || whole;
   }
   if (count_ < window_records_min) return false;
   past_->spread = highest_ - lowest_;
@@ -178,15 +190,17 @@ Envelope::Point ClockTracker::least_sample() const {
 }
 
 // A backlog arrives far faster than it was taken.
-bool ClockTracker::arrivals_are_steady() const {
-  const Duration taken = last_time_ - past_->first_time;
-  const Duration arrived = last_arrival_ - past_->first_arrival;
+bool ClockTracker::arrivals_are_steady(Arrival start) const {
+  const Duration taken = last_time_ - start.time;
+  const Duration arrived = last_arrival_ - start.arrival;
   return std::chrono::abs(taken - arrived) <= arrived / 4;
 }
 
 void ClockTracker::follow(const ClockLimits& limits) {
   const bool late = lowest_ - path_delay() > limits.lateness / 2;
-  past_->late_windows = late && arrivals_are_steady() ? past_->late_windows + 1 : 0;
+  past_->late_windows = late && arrivals_are_steady({past_->first_time, past_->first_arrival})
+                            ? past_->late_windows + 1
+                            : 0;
   past_->in_doubt = past_->in_doubt && late;
   // While the sensor's times keep their rhythm its clock has not stepped: the path is slow.
   if (past_->late_windows >= late_windows_max && past_->in_doubt && estimate_afresh(limits)) {

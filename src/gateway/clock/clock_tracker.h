@@ -57,8 +57,8 @@ class ClockTracker {
     return Instant{time.time_since_epoch() + within_bound(line + rest)};
   }
 
-  // The base time that `time` would get now.
-  Instant base_of(SensorTime time) const;
+  // The base time that such a record would get now.
+  Instant base_of(SensorTime time, ClockClaim claim) const;
 
   const Timing& timing() const { return past_->timing; }
   bool corrects() const { return corrects_; }
@@ -80,12 +80,18 @@ class ClockTracker {
   std::optional<ClockReport> report(SensorId sensor) const;
 
  private:
+  struct Arrival {
+    SensorTime time;
+    Instant arrival;
+  };
+
   // What only the end of a window needs.
   struct Past {
     Timing timing;
     Duration window_length{};
     SensorTime first_time;
     Instant first_arrival;
+    Arrival later_start;
     Envelope envelope;  // Of arrival minus sensor time.
     std::optional<Duration> locked_delay;
     Duration path_error{};  // The most that `locked_delay` may be off.
@@ -120,7 +126,7 @@ class ClockTracker {
   Duration noise(const ClockLine& envelope) const;
   bool knows_path() const;
   Duration path_delay() const;
-  bool arrivals_are_steady() const;
+  bool arrivals_are_steady(Arrival start) const;
   void consider_step(SensorTime time, std::uint64_t seq, Instant arrival,
                      const ClockLimits& limits);
   void turn_window(SensorTime time, ClockClaim claim, Instant arrival, const ClockLimits& limits);

@@ -27,6 +27,7 @@ std::pair<std::uint32_t, bool> Sensors::add(const Sensor& sensor, Presence prese
   const auto [entry, is_new] = indexes_.try_emplace(raw(sensor.id), size());
   const std::uint32_t index = entry->second;
   if (!is_new && states_[index].presence != Presence::gone) return {index, false};
+  note_rate(sensor.timing.rate);
   ClockTracker clock(sensor.timing, raw(sensor.id));
   if (is_new) {
     ids_.push_back(sensor.id);
@@ -66,6 +67,7 @@ void Sensors::give_up(std::uint32_t index) {
 
 void Sensors::retime(std::uint32_t index, const Timing& timing) {
   if (clocks_[index].timing() == timing) return;
+  note_rate(timing.rate);
   clocks_[index] = ClockTracker(timing, raw(states_[index].id));
   hot_[index].trusted = false;
   set_rising(index, timing.rising);
@@ -157,7 +159,8 @@ Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp)
       clock.timing().clock == ClockKind::tracked || (offer.flags & flag::unlocked) != 0;
   if (!corrected && !(tracked && clock.corrects())) return instant_of(offer.time);
   offer.flags |= flag::corrected;
-  return std::clamp(clock.base_of(offer.time), beginning_of_time + 1ns, end_of_time - 1ns);
+  return std::clamp(clock.base_of(offer.time, ClockClaim(offer.flags)), beginning_of_time + 1ns,
+                    end_of_time - 1ns);
 }
 
 std::size_t Sensors::save(std::uint32_t index, Frame frame) {
@@ -165,15 +168,22 @@ std::size_t Sensors::save(std::uint32_t index, Frame frame) {
   const Instant base = instant_of(frame.front().time);
   Hot* hot = &hot_[index];
   Instant* reported = &reported_[index];
+  const Instant through = reported_by(base);
   least_reported_.reset();
   for (std::size_t nth = 0; nth < frame.size(); ++nth) {
     if (!hot[nth].window.save(key, base)) return nth;
-    if (hot[nth].reports) reported[nth] = base;
+    if (hot[nth].reports) reported[nth] = through;
   }
   return frame.size();
 }
 
 // ---- Reports ----
+
+void Sensors::note_rate(double rate) {
+  const bool spaced = context_.setup.options.evenly_spaced && rate > 0;
+  const std::chrono::duration<double> half_period(spaced ? 0.5 / std::max(rate, 0.5) : 0);
+  spacing_ = std::min(spacing_, std::chrono::floor<Duration>(half_period));
+}
 
 // One sensor that is no further than `anyway` makes the others irrelevant. The search for one
 // resumes where the last was found, so thousands of slow sensors cost a step or two.

@@ -156,7 +156,7 @@ class Sensors {
   [[gnu::always_inline]] bool save(std::uint32_t index, const Key& key, Instant base) {
     Hot& hot = hot_[index];
     if (!hot.window.save(key, base)) return false;
-    if (hot.reports) set_reported(index, base);
+    if (hot.reports) set_reported(index, reported_by(base));
     return true;
   }
 
@@ -170,6 +170,11 @@ class Sensors {
   void set_reported(std::uint32_t index, Instant through) {
     reported_[index] = through;
     least_reported_.reset();
+  }
+
+  // The same after a record with this base time, given any spacing that the caller has promised.
+  Instant reported_by(Instant base) const {
+    return base == beginning_of_time ? base : base + spacing_;
   }
 
   // The least of those, or `beginning_of_time` if that is no further than `anyway`.
@@ -193,6 +198,7 @@ class Sensors {
     return hot.trusted && static_cast<std::uint8_t>(hot.spell - spell_of(index, time)) <= 1;
   }
 
+  void note_rate(double rate);
   Instant observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags);
   Instant work_out_base(std::uint32_t index, Offer& offer, Instant stamp) const;
 
@@ -202,6 +208,7 @@ class Sensors {
   std::vector<Instant> reported_;
   std::vector<ClockTracker> clocks_;
   std::optional<Instant> least_reported_;
+  Duration spacing_ = std::chrono::seconds(1);  // Half the least period of any sensor, at most.
   bool writable_ = false;
   std::size_t search_from_ = 0;
   std::size_t present_ = 0;

@@ -187,7 +187,8 @@ void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least
   if (sensors[index].rising && sensors.clock(index).steady() &&
       stamper.reported() <= context_.clock + ahead_slack &&
       (offer.flags & (flag::untimed | flag::leap_second)) == 0) {
-    sensors.set_reported(index, std::max(sensors.reported(index), stamper.reported()));
+    sensors.set_reported(
+        index, std::max(sensors.reported(index), sensors.reported_by(stamper.reported())));
   }
 }
 

@@ -90,6 +90,26 @@ TEST_F(Tracked, AStepEitherWayIsTakenOutAtOnce) {
   }
 }
 
+TEST_F(Tracked, ASkippedNumberIsNoStepIfTheTimesKeepTheirRhythm) {
+  run(1s);
+  ++seq;
+  delay = 1ms;
+  EXPECT_LT(run(1ms), 20us);
+  delay = 0ms;
+  EXPECT_LT(run(1s), 20us);
+}
+
+TEST_F(Tracked, AStragglerAtTheStartDoesNotDelayTheFirstEstimate) {
+  for (const int stragglers : {1, 3}) {
+    tracker = ClockTracker({.rate = 1000}, 0);
+    offset = -45ms;
+    run(1ms * stragglers);
+    offset = -5ms;
+    run(20ms);
+    EXPECT_LT(run(100ms), 300us) << stragglers;
+  }
+}
+
 TEST_F(Tracked, APauseBetweenTheClockAndThePollMovesNothing) {
   run(2s);
   delay = -7ms;

@@ -36,6 +36,22 @@ TEST(Seal, RisingSensorsGetOneBatchARoundWithNoWaitForLateness) {
   EXPECT_GE(rig.frontier(), rig.now() - 2ms);
 }
 
+TEST(Seal, OnlyEvenlySpacedSensorsAreSealedPastTheirLatestRecord) {
+  for (const bool spaced : {false, true}) {
+    Rig rig({.lateness = 200ms});
+    const SensorId sensor = rig.add_sensor(0, {.rate = 50, .rising = true});
+    Station& gateway = rig.add_gateway({sensor}, {.slot = "north", .evenly_spaced = spaced});
+    rig.run_for(300ms);
+    Instant time;
+    for (std::uint64_t seq = 1; seq <= 30; ++seq) {
+      gateway.send({sensor, seq, time = rig.now() - 80ms});
+      rig.run_for(20ms);
+    }
+    EXPECT_EQ(gateway.count(Verdict::saved), 30U);
+    EXPECT_EQ(rig.frontier(), time + (spaced ? 10ms : 0ms));
+  }
+}
+
 TEST(Seal, BatchesAreFewerWhileNobodyWaits) {
   Rig rig({});
   rig.on_demand = true;
