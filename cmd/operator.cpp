@@ -74,6 +74,14 @@ Result<std::optional<Duration>> parse_limit(std::string_view option, const std::
   return std::optional(*duration);
 }
 
+std::string describe_bytes(std::uint64_t bytes) {
+  constexpr std::array units{"B", "kB", "MB", "GB", "TB", "PB", "EB"};
+  auto amount = static_cast<double>(bytes);
+  std::size_t unit = 0;
+  for (; amount >= 999.5; ++unit) amount /= 1000;
+  return fmt::format("{:.3g} {}", amount, units.at(unit));
+}
+
 std::string printable(std::string_view text) {
   std::string out;
   append_text(out, text, Notation::table);

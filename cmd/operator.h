@@ -56,6 +56,9 @@ Result<CatalogPtr> fetch_catalog(Admin& admin);
 Result<std::optional<Duration>> parse_limit(std::string_view option, const std::string& text,
                                             std::string_view endless = {});
 
+// Such as "1.5 GB".
+std::string describe_bytes(std::uint64_t bytes);
+
 // A user's text, safe to print on a terminal.
 std::string printable(std::string_view text);
 

@@ -21,14 +21,6 @@ std::string list_of(const Nodes& nodes) {
   return text.empty() ? "-" : text;
 }
 
-std::string describe_bytes(std::uint64_t bytes) {
-  constexpr std::array units{"B", "kB", "MB", "GB", "TB", "PB", "EB"};
-  auto amount = static_cast<double>(bytes);
-  std::size_t unit = 0;
-  for (; amount >= 999.5; ++unit) amount /= 1000;
-  return fmt::format("{:.3g} {}", amount, units.at(unit));
-}
-
 std::string describe_frontier(const Diagnosis& diagnosis) {
   const std::string name = printable(diagnosis.dataset);
   std::string text = fmt::format("No instant of '{}' is known to be stable.\n", name);

@@ -283,6 +283,9 @@ struct Catalog {
   std::map<GroupId, Group> groups;  // The directory's own is among them.
   std::map<std::string, Dataset> datasets;
   std::map<GroupId, std::vector<NodeId>> dropped_groups;  // With the nodes that had their files.
+  std::uint64_t restoring = 0;  // Names a restore that has not ended. Nothing is whole meanwhile.
+
+  Result<> check_not_restoring() const;
 
   // Null if there is none.
   const Group* find(GroupId id) const;

@@ -38,6 +38,10 @@ class Auditor {
     for (Edit& edit : entry.edits) {
       if (const auto* put = std::get_if<PutDataset>(&edit)) note(put->head);
       if (const auto* put = std::get_if<PutSensor>(&edit)) note(*put);
+      if (const auto* set = std::get_if<SetRestoring>(&edit)) {
+        made_.dataset = made_.subject = "";
+        add("restore", "", set->restore != 0 ? "begun" : "ended");
+      }
       TRY(apply_entry({.edits{std::move(edit)}}, catalog_));
     }
     std::erase_if(unfixed_, [this](const Unfixed& each) {

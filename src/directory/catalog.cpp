@@ -161,7 +161,14 @@ const Dataset* Catalog::find(const std::string& dataset) const {
   return found == datasets.end() ? nullptr : &found->second;
 }
 
+Result<> Catalog::check_not_restoring() const {
+  if (restoring == 0) return {};
+  return fail(ErrorCode::unavailable,
+              "a restore is under way, or was interrupted; run `freezeframe restore` to its end");
+}
+
 Result<const Dataset*> Catalog::dataset(const std::string& name) const {
+  TRY(check_not_restoring());
   if (const Dataset* found = find(name)) return found;
   std::vector<std::string_view> names;
   for (const auto& [known, dataset] : datasets) names.push_back(known);

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "base/fail.h"
+#include "base/codec.h"
 #include "base/overloaded.h"
 #include "directory/labels.h"
 #include "directory/names.h"
@@ -292,9 +292,29 @@ Result<Edits> edits_for(const Catalog& /*catalog*/, const NoteRecovery& /*change
   return Edits();
 }
 
+Result<Edits> edits_for(const Catalog& catalog, const RestoreEntry& change) {
+  if (change.restore == 0 || (change.begins_at ? catalog.version != *change.begins_at
+                                               : catalog.restoring != change.restore)) {
+    return fail(ErrorCode::unsafe, "someone else is changing the cluster, or restoring it");
+  }
+  Entry entry = TRY(deserialize<Entry>(change.entry.span()));
+  Catalog after = catalog;
+  TRY(apply_entry(entry, after));
+  for (const auto& [name, dataset] : after.datasets) {
+    const auto exists = [&](GroupId group) { return after.find(group) != nullptr; };
+    if (dataset.groups.empty() || !std::ranges::all_of(dataset.groups, exists)) {
+      return fail(ErrorCode::invalid, "the entry leaves '{}' without its groups", name);
+    }
+  }
+  return std::move(entry.edits);
+}
+
 }  // namespace
 
 Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now) {
+  if (const auto* restore = std::get_if<RestoreEntry>(&change)) return edits_for(catalog, *restore);
+  if (!is_one_of<PutNodes, ReplaceReplica, NoteRecovery>(change))
+    TRY(catalog.check_not_restoring());
   const Overloaded decide_it{
       [&](const RetireSensors& retire) { return edits_for(catalog, retire, now); },
       [&](const auto& other) { return edits_for(catalog, other); }};

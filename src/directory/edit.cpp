@@ -39,6 +39,11 @@ Result<> apply_edit(const SetReplaceAfter& edit, Catalog& catalog) {
   return {};
 }
 
+Result<> apply_edit(const SetRestoring& edit, Catalog& catalog) {
+  catalog.restoring = edit.restore;
+  return {};
+}
+
 void drop_dataset(const std::string& name, Catalog& catalog) {
   catalog.datasets.erase(name);
   for (const auto& [id, group] : catalog.groups) {

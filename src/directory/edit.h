@@ -59,9 +59,13 @@ struct PutSensor {
   std::optional<LabelTiming> timing;  // Without it, new labels apply to all of its history.
 };
 
+struct SetRestoring {
+  std::uint64_t restore = 0;  // Zero once it is whole.
+};
+
 // These are stored, so new edits go at the end.
 using Edit = std::variant<PutNodes, SetReplaceAfter, PutDataset, PutGroup, AddSensors, PutSensor,
-                          NoteImports>;
+                          NoteImports, SetRestoring>;
 using Edits = std::vector<Edit>;
 
 // One batch of the directory's group. Its edits take effect together.

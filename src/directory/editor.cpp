@@ -117,6 +117,10 @@ Result<> Editor::make_change(const Request& request, Now now) {
   if (!author.user.empty()) TRY(check_text("the user's name", author.user));
   Entry entry{request.id, TRY(decide(catalog_, change, now.wall)), now.wall, author};
   if (const auto* note = std::get_if<NoteRecovery>(&change)) entry.recovered = note->groups;
+  if (const auto* restored = std::get_if<RestoreEntry>(&change); restored && restored->is_history) {
+    entry = TRY(deserialize<Entry>(restored->entry.span()));
+    entry.request = request.id;
+  }
   return entry.edits.empty() && entry.recovered.empty() ? Result<>() : write(entry, now);
 }
 

@@ -118,6 +118,7 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
 
 void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
   for (const Edit& edit : entry.edits) {
+    if (std::holds_alternative<SetRestoring>(edit)) due_ = long_ago;
     if (const auto* put = std::get_if<PutGroup>(&edit)) hasten(put->group.id);
     if (const auto* put = std::get_if<PutDataset>(&edit)) {
       if (put->head.state == Dataset::State::dropped) {
@@ -153,6 +154,7 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
   due_ = drop_at_;
   std::size_t archives_replaced = 0;
   for (const auto& [id, group] : catalog.groups) {
+    if (catalog.restoring != 0 && id != directory_group) continue;
     if (group.replacement && is_finished(catalog, group) &&
         ++archives_replaced > archives_replaced_at_once) {
       continue;

@@ -12,14 +12,14 @@ constexpr std::size_t fetch_bytes = 256 << 10;
 
 }  // namespace
 
-void Fetcher::on_fetch(NodeId from, Fetch fetch) {
+void Fetcher::on_fetch(Peer from, Fetch fetch) {
   state_.store.read_batches(fetch.stream, fetch.first, fetch_bytes,
                             [&state = state_, from, fetch](Result<std::vector<Batch>> batches) {
                               Fetched fetched{fetch.stream, fetch.first};
                               if (batches) fetched.batches = std::move(*batches);
                               fetched.beneath_base =
                                   !batches && batches.error().code == ErrorCode::expired;
-                              state.send(peer_of(from), std::move(fetched));
+                              state.send(from, std::move(fetched));
                             });
 }
 

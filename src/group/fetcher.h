@@ -13,7 +13,7 @@ class Fetcher {
   Fetcher(const ReplicaState& state, const RollCall& roll, Intake& intake)
       : state_(state), roll_(roll), intake_(intake) {}
 
-  void on_fetch(NodeId from, Fetch fetch);
+  void on_fetch(Peer from, Fetch fetch);  // From a peer, or a backup.
   void on_fetched(NodeId from, const Fetched& fetched, Now now);
   Uptime on_turn(Duration patience, Now now);
 

@@ -43,6 +43,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                    publisher_.tell_config(from);
                    proposer_.on_request(finish, now);
                  },
+                 [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
                  [&](Create& create) { terms_.on_create(create.config); },
                  [&](Amend& amend) { proposer_.on_request(amend, now); },
                  [](auto& /*other*/) {},
@@ -94,7 +95,6 @@ void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
                    for (const StreamId stream : hello.heard) silence_.on_heard_by_peer(stream);
                    proposer_.review_soon();
                  },
-                 [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
                  [&](Fetched& fetched) { fetcher_.on_fetched(from, fetched, now); },
                  [&](Wedge& wedge) { terms_.on_wedge(wedge, now); },
                  [&](Nack& nack) { proposer_.on_nack(nack); },
@@ -110,8 +110,7 @@ void Replica::on_message_while_stopped(Peer from, const GroupMessage& message) {
   if (const auto* poll = std::get_if<Poll>(&message))
     state_.send(from, Refused{poll->stream, *stopped_});
   if (std::holds_alternative<Open>(message)) state_.send(from, Refused{StreamId{}, *stopped_});
-  const auto* fetch = std::get_if<Fetch>(&message);
-  if (fetch != nullptr && is_node(from)) fetcher_.on_fetch(node_of(from), *fetch);
+  if (const auto* fetch = std::get_if<Fetch>(&message)) fetcher_.on_fetch(from, *fetch);
 }
 
 void Replica::on_disconnect(Peer peer) { publisher_.forget(peer); }

@@ -14,15 +14,6 @@ constexpr std::size_t least_step_bytes = 256 << 10;
 // A group of 6,000 sensors or more then keeps 8 MB of final batches in memory.
 constexpr std::size_t scale_max = 8;
 
-BatchEntry entry_for(const Batch& batch, const BatchContent& content) {
-  BatchEntry entry{batch, static_cast<std::uint32_t>(content.saved.size())};
-  for (const Instant stamp : content.rejected.stamp) entry.rejected.cover({stamp, stamp});
-  for (const SensorNote& note : content.notes) {
-    if (note.move) entry.moves.push_back({note.sensor, note.move->group, note.move->after});
-  }
-  return entry;
-}
-
 std::size_t weight_of(const std::vector<BatchRef>& batches) {
   std::size_t weight = 0;
   for (const BatchRef& batch : batches) weight += batch.weight();

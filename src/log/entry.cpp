@@ -56,6 +56,15 @@ Result<LogEntry> read_unnamed(const EntryPlace& place) {
 
 }  // namespace
 
+BatchEntry entry_for(const Batch& batch, const BatchContent& content) {
+  BatchEntry entry{batch, static_cast<std::uint32_t>(content.saved.size())};
+  for (const Instant stamp : content.rejected.stamp) entry.rejected.cover({stamp, stamp});
+  for (const SensorNote& note : content.notes) {
+    if (note.move) entry.moves.push_back({note.sensor, note.move->group, note.move->after});
+  }
+  return entry;
+}
+
 SharedBytes frame_entry(LogEntry entry, std::uint64_t ordinal, std::uint64_t synced,
                         std::uint64_t offset, Bytes& out) {
   auto* held = std::get_if<BatchEntry>(&entry);

@@ -30,6 +30,8 @@ struct BatchEntry {
   std::vector<MovedSensor> moves;
 };
 
+BatchEntry entry_for(const Batch& batch, const BatchContent& content);
+
 // A clock stream has reached this prefix.
 struct SkipEntry {
   StreamId stream{};

@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "base/version.h"
 #include "node/hosted_group.h"
+#include "node/seeding.h"
 
 namespace freezeframe {
 namespace {
@@ -54,6 +55,8 @@ HostedGroup* Node::find(GroupId group) {
 void Node::on_message(Peer from, Message&& message, Now now) {
   if (auto* body = std::get_if<GroupMessage>(&message.body)) {
     on_group_message(from, message.group, std::move(*body), now);
+  } else if (auto* seed = std::get_if<Seed>(std::get_if<CopyMessage>(&message.body))) {
+    take_seed(host_, from, message.group, std::move(*seed), find(message.group) != nullptr);
   } else if (HostedGroup* group = find(message.group)) {
     schedule_.notify(message.group);
     group->on_message(from, std::move(message), now);

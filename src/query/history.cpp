@@ -171,7 +171,7 @@ class StoredHistory final : public History {
   }
 
   void on_message(Peer from, CopyMessage&& message, Now now) override {
-    if (failed_ || !is_node(from)) return;
+    if (failed_) return;
     if (const auto* ask = std::get_if<AskChunk>(&message)) source_.on_ask(from, *ask, now);
     if (const auto* chunk = std::get_if<FileChunk>(&message)) copier_.on_chunk(from, *chunk, now);
   }

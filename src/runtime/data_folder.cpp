@@ -106,7 +106,8 @@ class RealFile final : public File {
 
 class RealDisk final : public Disk {
  public:
-  explicit RealDisk(fs::path top) : top_(std::move(top)), in_memory_(is_memory_backed(top_)) {}
+  RealDisk(fs::path top, int access)
+      : top_(std::move(top)), access_(access), in_memory_(is_memory_backed(top_)) {}
 
   Result<std::shared_ptr<File>> open(const std::string& path) override {
     return open_file(top_ / path, 0);
@@ -168,12 +169,13 @@ class RealDisk final : public Disk {
   }
 
   Result<std::shared_ptr<File>> open_file(const fs::path& path, int flags) const {
-    Descriptor file(::open(path.c_str(), flags | O_RDWR | O_CLOEXEC, 0640));
+    Descriptor file(::open(path.c_str(), flags | access_ | O_CLOEXEC, 0640));
     if (!file) return fail_errno("open", path.native());
     return std::make_shared<RealFile>(std::move(file), path, in_memory_);
   }
 
   fs::path top_;
+  int access_;
   bool in_memory_;
 };
 
@@ -216,7 +218,11 @@ Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder) {
   const fs::path top = fs::absolute(folder);
   TRY(make_folders(top));
   TRY(sync_path_to(top));
-  return std::make_unique<RealDisk>(top);
+  return std::make_unique<RealDisk>(top, O_RDWR);
+}
+
+std::unique_ptr<Disk> read_only_disk(const fs::path& folder) {
+  return std::make_unique<RealDisk>(fs::absolute(folder), O_RDONLY);
 }
 
 bool is_memory_backed(const fs::path& folder) {

@@ -12,6 +12,9 @@ namespace freezeframe {
 // Creates the folder if need be. Names that start with a dot are not listed.
 Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& folder);
 
+// Its files are opened only for reading.
+std::unique_ptr<Disk> read_only_disk(const std::filesystem::path& folder);
+
 // Whether the folder is in memory (tmpfs), where a sync costs nothing and survives no power loss.
 bool is_memory_backed(const std::filesystem::path& folder);
 

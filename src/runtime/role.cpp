@@ -14,7 +14,7 @@ constexpr std::array<std::string_view, 4> role_names{"reader", "writer", "admin"
 // Whatever is not listed needs the highest role, so a new message is closed until it is opened.
 Role role_for(GroupId group, const GroupMessage& message) {
   if (is_one_of<AskStatus>(message)) return Role::reader;
-  if (is_one_of<Create, Amend>(message)) return Role::admin;
+  if (is_one_of<Create, Amend, Fetch>(message)) return Role::admin;
   // A stream of the directory's group holds the catalogue, which only nodes may write.
   const bool writes = is_one_of<Open, Append, Poll, Finish>(message);
   return writes && group != directory_group ? Role::writer : Role::node;
@@ -35,7 +35,9 @@ Role role_for(GroupId /*group*/, const DirectoryMessage& message) {
   return is_one_of<PutReport>(message.body) ? Role::writer : Role::node;
 }
 
-Role role_for(GroupId /*group*/, const CopyMessage& /*message*/) { return Role::node; }
+Role role_for(GroupId /*group*/, const CopyMessage& message) {
+  return is_one_of<AskChunk, Seed>(message) ? Role::admin : Role::node;
+}
 Role role_for(GroupId /*group*/, const KeyMessage& message) {
   return is_one_of<AskTails, AskVerdicts, AskKeys, AwaitCauses, AskFrontier, AskWriter, WriterNews>(
              message)

@@ -1,9 +1,11 @@
-// How a replica copies a peer's base, or one file of history to repair its own.
+// How a replica or a backup copies a base and its files, and how a restore gives them back.
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "base/bytes.h"
+#include "freezeframe/error.h"
 
 namespace freezeframe {
 
@@ -27,6 +29,27 @@ struct FileChunk {
   SharedBytes bytes;  // Empty if the peer has no such file.
 };
 
-using CopyMessage = std::variant<AskChunk, FileChunk>;
+struct SeedFile {
+  enum class Kind : std::uint8_t { base, log, history };
+
+  Kind kind = Kind::base;
+  std::uint64_t number = 0;  // Of a segment; or a FileName.
+};
+
+// Part of a file for a replica that does not exist yet. A Create then starts it from those files.
+struct Seed {
+  std::uint64_t serial = 0;
+  SeedFile file;
+  std::uint64_t offset = 0;
+  std::uint64_t file_size = 0;
+  SharedBytes bytes;
+};
+
+struct Seeded {
+  std::uint64_t serial = 0;
+  std::optional<Error> error;
+};
+
+using CopyMessage = std::variant<AskChunk, FileChunk, Seed, Seeded>;
 
 }  // namespace freezeframe

@@ -128,10 +128,19 @@ struct NoteRecovery {
   std::vector<GroupId> groups;
 };
 
+// An entry for the directory's log, as a restore has made it.
+struct RestoreEntry {
+  std::uint64_t restore =
+      0;  // Drawn at random. It must be the one under way, unless this begins it.
+  SharedBytes entry;
+  std::optional<std::uint64_t> begins_at;  // The version that the catalogue must still have.
+  bool is_history = false;                 // It keeps the time and the author that it had.
+};
+
 using Change =
     std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset, RegisterSensors,
                  RenameSensor, RetireSensors, MoveSensors, AddGroup, ReplaceReplica, AddHold,
-                 DropHold, SetReplaceAfter, NoteImports, DropDataset, NoteRecovery>;
+                 DropHold, SetReplaceAfter, NoteImports, DropDataset, NoteRecovery, RestoreEntry>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 

@@ -83,7 +83,8 @@ TEST_F(SecurityTest, EachRoleMaySendExactlyItsOwnKindsOfMessage) {
   const Kinds admin =
       writer + Kinds{"Create",     "Amend",          "PutNodes",      "CreateDataset",
                      "SetDataset", "RenameSensor",   "RetireSensors", "MoveSensors",
-                     "AddGroup",   "ReplaceReplica", "AddHold",       "DropDataset",
+                     "AddGroup",   "ReplaceReplica", "AddHold",       "AskChunk",
+                     "Fetch",      "RestoreEntry",   "Seed",          "DropDataset",
                      "DropHold",   "SetReplaceAfter"};
   EXPECT_EQ(accepted_from(Role::reader), reader);
   EXPECT_EQ(accepted_from(Role::writer), writer);

@@ -1,0 +1,140 @@
+#include "admin/backup/backup_folder.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "node/hosted_group.h"
+#include "runtime/data_folder.h"
+#include "runtime/whole_file.h"
+
+namespace freezeframe::backup {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view manifest_name = "manifest";
+
+// It is the lock, and tells a backup from a folder of someone else's files.
+constexpr std::string_view mark_name = "freezeframe-backup";
+
+bool has_other_files(const fs::path& path) {
+  std::error_code ignored;
+  return std::ranges::any_of(fs::directory_iterator(path, ignored), [](const auto& entry) {
+    return entry.path().filename() != "lost+found";
+  });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<BackupFolder>> BackupFolder::open(const fs::path& path, Use use) {
+  const fs::path mark = path / mark_name;
+  if (std::error_code ignored; !fs::exists(mark, ignored)) {
+    if (use == Use::read) return fail(ErrorCode::not_found, "{} holds no backup", path.native());
+    if (has_other_files(path)) {
+      return fail(ErrorCode::unsafe, "{} is neither empty nor a backup", path.native());
+    }
+    TRY(make_folders(path));
+  }
+  const int mode = use == Use::write ? O_RDWR | O_CREAT : O_RDONLY;
+  Descriptor lock(::open(mark.c_str(), mode | O_CLOEXEC, 0644));
+  if (!lock) return fail_errno("open", mark.native());
+  if (::flock(lock.get(), (use == Use::write ? LOCK_EX : LOCK_SH) | LOCK_NB) != 0) {
+    return fail(ErrorCode::unsafe, "{} is in use by another backup or restore", path.native());
+  }
+  std::unique_ptr<Disk> disk = use == Use::write ? TRY(open_disk(path)) : read_only_disk(path);
+  return std::unique_ptr<BackupFolder>(new BackupFolder(path, std::move(lock), std::move(disk)));
+}
+
+Result<std::optional<Manifest>> BackupFolder::manifest() const {
+  Result<Manifest> loaded = storage::Folder{disk_.get(), "."}.load<Manifest>(manifest_name);
+  if (!loaded && loaded.error().code == ErrorCode::not_found) return std::nullopt;
+  if (!loaded) {
+    const ErrorCode code = loaded.error().code;
+    return fail(code == ErrorCode::damaged ? ErrorCode::mismatch : code, "in {}, {}",
+                path_.native(), loaded.error().message);
+  }
+  if (loaded->version != Manifest().version) {
+    return fail(ErrorCode::invalid, "{} has format {}, and this program reads format {}",
+                path_.native(), loaded->version, Manifest().version);
+  }
+  return std::move(*loaded);
+}
+
+Result<> BackupFolder::commit(const Manifest& manifest) {
+  TRY(storage::Folder{disk_.get(), "."}.save(manifest_name, manifest));
+  std::set<std::string> wanted;
+  for (const GroupCopy& group : manifest.groups) wanted.insert(folder_of(group.id));
+  const std::vector<std::string> names = TRY(disk_->list(""));
+  for (const std::string& name : names) {
+    std::error_code ignored;
+    if (name.starts_with("group-") && !wanted.contains(name)) fs::remove_all(path_ / name, ignored);
+  }
+  return {};
+}
+
+storage::Folder BackupFolder::of(GroupId group) const { return {disk_.get(), folder_of(group)}; }
+
+Result<std::set<std::string>> BackupFolder::names_in(GroupId group) const {
+  const std::vector<std::string> names = TRY(disk_->list(folder_of(group)));
+  return std::set(names.begin(), names.end());
+}
+
+Result<> BackupFolder::keep_only(GroupId group, const std::set<std::string>& names) const {
+  const std::set<std::string> present = TRY(names_in(group));
+  for (const std::string& name : present) {
+    if (!names.contains(name)) TRY(disk_->remove(of(group).path_of(name)));
+  }
+  return {};
+}
+
+Result<> BackupFolder::write(GroupId group, FileName name, ByteSpan bytes) {
+  TRY(of(group).replace(storage::file_name(name), bytes));
+  bytes_written_ += bytes.size();
+  return {};
+}
+
+Result<Piece> BackupFolder::put(GroupId group, ByteSpan bytes) {
+  const Piece piece{FileName{checksum(bytes)}, bytes.size()};
+  if (!get(group, piece)) TRY(write(group, piece.name, bytes));
+  return piece;
+}
+
+tl::unexpected<Error> BackupFolder::blame(GroupId group, FileName name,
+                                          std::string_view why) const {
+  return fail(ErrorCode::mismatch, "{} is damaged or missing: {}",
+              (path_ / of(group).path_of(storage::file_name(name))).native(), why);
+}
+
+Result<Bytes> BackupFolder::get(GroupId group, const Piece& piece) const {
+  Result<Bytes> bytes = of(group).read(storage::file_name(piece.name));
+  if (!bytes) return blame(group, piece.name, bytes.error().message);
+  if (FileName{checksum(*bytes)} == piece.name) return bytes;
+  return blame(group, piece.name, "its checksum does not match");
+}
+
+Result<Bytes> BackupFolder::get(GroupId group, const storage::FileRef& file) const {
+  Result<Bytes> bytes = of(group).read(storage::file_name(file.name));
+  const Result<> checked = bytes ? storage::TreeFile::check(file, *bytes) : fail(bytes.error());
+  if (!checked) return blame(group, file.name, checked.error().message);
+  return bytes;
+}
+
+Result<> BackupFolder::walk(GroupId group, const storage::Base& base,
+                            const Prepare& prepare) const {
+  // The oldest go last, since they are the likeliest to expire and be needed no more.
+  std::vector<storage::FileRef> left = base.roots;
+  std::ranges::copy(base.late.refs(), std::back_inserter(left));
+  while (!left.empty()) {
+    const storage::FileRef file = left.back();
+    left.pop_back();
+    if (!base.keeps(file)) continue;
+    TRY(prepare(file));
+    if (file.level == 0 || file.is_late()) continue;
+    const Result<storage::TreeFile> index = storage::TreeFile::open(of(group), file);
+    if (!index) return blame(group, file.name, index.error().message);
+    std::ranges::copy(index->contents().children, std::back_inserter(left));
+  }
+  return {};
+}
+
+}  // namespace freezeframe::backup

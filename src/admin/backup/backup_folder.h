@@ -1,0 +1,63 @@
+// A backup's files. Each is written once and whole, and counts only when the manifest lists it. So
+// an interrupted backup leaves the last one as it was, and its files save the next one work.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <set>
+
+#include "admin/backup/manifest.h"
+#include "runtime/descriptor.h"
+
+namespace freezeframe::backup {
+
+// Calls block. Threads may use different groups at once.
+class BackupFolder {
+ public:
+  enum class Use { read, write };
+
+  // `unsafe` if a backup is being written there, or if it is to be written and holds other things.
+  static Result<std::unique_ptr<BackupFolder>> open(const std::filesystem::path& path, Use use);
+
+  Result<std::optional<Manifest>> manifest() const;  // Empty if no backup has been completed.
+
+  // Makes this the backup, and deletes the folders of other groups.
+  Result<> commit(const Manifest& manifest);
+
+  // The directory's log is kept under `directory_group`.
+  storage::Folder of(GroupId group) const;
+  Result<std::set<std::string>> names_in(GroupId group) const;
+  Result<> keep_only(GroupId group, const std::set<std::string>& names) const;
+
+  Result<> write(GroupId group, FileName name, ByteSpan bytes);
+  Result<Piece> put(GroupId group, ByteSpan bytes);
+
+  // These fail with `mismatch`, and name the file, unless every byte is right.
+  Result<Bytes> get(GroupId group, const Piece& piece) const;
+  Result<Bytes> get(GroupId group, const storage::FileRef& file) const;
+
+  template <class T>
+  Result<T> load(GroupId group, const Piece& piece) const {
+    return deserialize<T>(TRY(get(group, piece)));
+  }
+
+  // The blocks, indexes and files of the late log beneath the base, parents first. `prepare` is
+  // called for each before it is looked into.
+  using Prepare = std::function<Result<>(const storage::FileRef&)>;
+  Result<> walk(GroupId group, const storage::Base& base, const Prepare& prepare) const;
+
+  std::uint64_t bytes_written() const { return bytes_written_; }
+
+ private:
+  BackupFolder(std::filesystem::path path, Descriptor lock, std::unique_ptr<Disk> disk)
+      : path_(std::move(path)), lock_(std::move(lock)), disk_(std::move(disk)) {}
+
+  tl::unexpected<Error> blame(GroupId group, FileName name, std::string_view why) const;
+
+  std::filesystem::path path_;
+  Descriptor lock_;
+  std::unique_ptr<Disk> disk_;
+  std::atomic<std::uint64_t> bytes_written_ = 0;
+};
+
+}  // namespace freezeframe::backup

@@ -1,0 +1,218 @@
+#include "admin/backup/group_copier.h"
+
+#include <thread>
+
+#include "directory/health.h"
+#include "runtime/clock.h"
+
+namespace freezeframe::backup {
+namespace {
+
+// A node's disk may be busy, but another replica can be asked instead.
+constexpr Duration chunk_patience = 10s;
+
+// For a group to get a replica that answers.
+constexpr Duration patience = 20s;
+constexpr Duration retry_after = 50ms;
+
+// A replica keeps its base still for a second after giving it.
+constexpr Duration base_stays_fresh = 300ms;
+constexpr std::size_t log_piece_bytes = 2 << 20;
+
+// The replica has rewritten or expired what was wanted, so its present base is needed.
+tl::unexpected<Error> moved_on(NodeId node) {
+  return fail(ErrorCode::expired, "{} moves on faster than it can be copied, or lacks a file",
+              name_of(node));
+}
+
+}  // namespace
+
+GroupCopier::GroupCopier(NodeCalls& calls, BackupFolder& folder, const Group& group,
+                         const GroupCopy* last)
+    : calls_(calls),
+      folder_(folder),
+      roster_(group.roster.begin(), group.roster.end()),
+      copy_(last != nullptr ? *last : GroupCopy{group.id, group.roster.back()}) {
+  copy_.digest.reset();
+}
+
+Result<> GroupCopier::catch_up(bool new_base) {
+  const auto position = std::ranges::find(roster_, copy_.source) - roster_.begin();
+  Uptime deadline = steady_now() + patience;
+  for (std::size_t failures = 0;; ++failures) {
+    // Each replica gets two tries in a row, since its base may just have moved.
+    const NodeId node = roster_[(position + failures / 2) % roster_.size()];
+    const Uptime began = steady_now();
+    const Result<> done = catch_up_with(node, new_base || !base_ || failures > 0);
+    if (done) return {};
+    const ErrorCode code = done.error().code;
+    // A first copy may take hours, and end with a file that has expired meanwhile.
+    if (code == ErrorCode::expired && steady_now() - began > patience && failures < 10)
+      deadline = steady_now() + patience;
+    const bool may_pass = code == ErrorCode::unavailable || code == ErrorCode::expired;
+    if (!may_pass || (steady_now() > deadline && failures >= 2 * roster_.size())) {
+      return fail(may_pass ? ErrorCode::unavailable : code, "{} cannot be copied: {}",
+                  describe_group(copy_.id), done.error().message);
+    }
+    std::this_thread::sleep_for(retry_after);
+  }
+}
+
+Result<ReplicaStatus> GroupCopier::status_of(NodeId node) {
+  ReplicaStatus status = TRY(calls_.status(node, copy_.id));
+  if (is_verified(status)) return status;
+  return fail(ErrorCode::unavailable, "{} has not caught up{}{}", name_of(node),
+              status.trouble.empty() ? "" : ": ", status.trouble);
+}
+
+Result<> GroupCopier::catch_up_with(NodeId node, bool new_base) {
+  if (new_base) {
+    TRY(status_of(node));
+    for (Uptime began = long_ago; steady_now() - began > base_stays_fresh;) {
+      const std::optional<Instant> before = base_ ? std::optional(base_->at()) : std::nullopt;
+      began = steady_now();
+      TRY(copy_base(node));
+      if (before == base_->at()) break;
+    }
+  }
+  const ReplicaStatus status = TRY(status_of(node));
+  if (base_->at() < status.config->forgotten) return moved_on(node);
+  if (status.config->term < copy_.config.term) {
+    return fail(ErrorCode::unavailable, "{} is behind the last backup", name_of(node));
+  }
+  copy_.source = node;
+  return copy_log(node, status);
+}
+
+Result<Bytes> GroupCopier::download(NodeId node, FileName file) {
+  Bytes bytes;
+  while (true) {
+    const AskChunk ask{calls_.next_serial(), file, bytes.size()};
+    const FileChunk chunk = TRY(calls_.call<CopyMessage, FileChunk>(
+        node, {copy_.id, ask}, chunk_patience,
+        [&](const FileChunk& each) { return each.serial == ask.serial; }));
+    if (chunk.bytes.empty()) return moved_on(node);
+    bytes.insert(bytes.end(), chunk.bytes.span().begin(), chunk.bytes.span().end());
+    if (bytes.size() >= chunk.file_size) return bytes;
+    file = chunk.file;
+  }
+}
+
+Result<> GroupCopier::copy_base(NodeId node) {
+  const Bytes wrapped = TRY(download(node, current_base));
+  const Result<ByteSpan> encoded = storage::unwrap(wrapped);
+  if (!encoded) return moved_on(node);
+  storage::Base base = TRY(deserialize<storage::Base>(*encoded));
+  const std::set<std::string> present = TRY(folder_.names_in(copy_.id));
+  std::set<std::string> names;
+  std::uint64_t size = 0;
+  TRY(folder_.walk(copy_.id, base, [&](const storage::FileRef& file) -> Result<> {
+    size += file.size;
+    if (present.contains(*names.insert(storage::file_name(file.name)).first)) return {};
+    const Bytes bytes = TRY(download(node, file.name));
+    if (!storage::TreeFile::check(file, bytes)) return moved_on(node);
+    return folder_.write(copy_.id, file.name, bytes);
+  }));
+  copy_.base = TRY(folder_.put(copy_.id, *encoded));
+  copy_.base_at = base.at();
+  base_ = std::move(base);
+  tree_names_ = std::move(names);
+  tree_bytes_ = size;
+
+  // What is left of each stream must follow on from this base, which may be another replica's.
+  std::vector<LogPiece> pieces = std::exchange(copy_.log, {});
+  for (const LogPiece& piece : pieces) {
+    const std::uint64_t next = held(piece.stream).count + 1;
+    if (piece.first <= next && next <= piece.last.count &&
+        present.contains(storage::file_name(piece.file.name))) {
+      copy_.log.push_back(piece);
+    }
+  }
+  return {};
+}
+
+Prefix GroupCopier::held(StreamId stream) const {
+  const auto piece =
+      std::ranges::find(copy_.log.rbegin(), copy_.log.rend(), stream, &LogPiece::stream);
+  if (piece != copy_.log.rend()) return piece->last;
+  const auto beneath = std::ranges::find(base_->streams, stream, &storage::StreamPrefix::stream);
+  return beneath != base_->streams.end() ? beneath->prefix : Prefix{};
+}
+
+Result<> GroupCopier::copy_log(NodeId node, const ReplicaStatus& status) {
+  Config config = *status.config;
+  std::erase_if(config.streams, [](const Stream& stream) { return stream.slot == clock_slot; });
+  std::erase_if(copy_.log,
+                [&](const LogPiece& piece) { return config.find(piece.stream) == nullptr; });
+  std::map<StreamId, std::uint64_t> goals;
+  for (const Stream& stream : config.streams) goals[stream.id] = stream.cut.count;
+  for (const ReplicaStatus::Progress& progress : status.streams) {
+    const auto goal = goals.find(progress.stream);
+    if (goal != goals.end()) goal->second = std::max(goal->second, progress.delivered);
+  }
+  // The oldest first, since the base is on its way there.
+  while (true) {
+    std::erase_if(goals, [&](const auto& goal) { return held(goal.first).count >= goal.second; });
+    if (goals.empty()) break;
+    const auto [stream, goal] = *std::ranges::min_element(
+        goals, {}, [&](const auto& each) { return held(each.first).seal; });
+    TRY(fetch(node, stream, goal));
+  }
+
+  copy_.whole_to = status.frontier;
+  for (Stream& stream : config.streams) {
+    if (stream.closed) continue;
+    stream.cut = std::max(stream.cut, held(stream.id));
+    if (!stream.side)
+      copy_.whole_to = std::min(copy_.whole_to, std::max(config.bound, stream.cut.seal));
+    stream.closed = true;
+    stream.claims.clear();
+  }
+  copy_.config = std::move(config);
+  copy_.bytes = tree_bytes_ + copy_.base.size;
+  for (const LogPiece& piece : copy_.log) copy_.bytes += piece.file.size;
+  return {};
+}
+
+Result<> GroupCopier::fetch(NodeId node, StreamId stream, std::uint64_t goal) {
+  const std::uint64_t first = held(stream).count + 1;
+  std::vector<Batch> batches;
+  for (std::size_t bytes = 0; first + batches.size() <= goal && bytes < log_piece_bytes;) {
+    const Fetch wanted{stream, first + batches.size()};
+    Fetched fetched = TRY(calls_.call<GroupMessage, Fetched>(
+        node, {copy_.id, wanted}, chunk_patience, [&](const Fetched& each) {
+          return Fetch{each.stream, each.first} == wanted;
+        }));
+    if (fetched.batches.empty()) return moved_on(node);
+    for (Batch& batch : fetched.batches) {
+      if (batch.number > goal) break;
+      if (!checksum_matches(batch) || batch.number != first + batches.size()) return moved_on(node);
+      bytes += batch.body.size() + sizeof batch;
+      batches.push_back(std::move(batch));
+    }
+  }
+  copy_.log.push_back(
+      {stream, first, batches.back().prefix(), TRY(folder_.put(copy_.id, serialize(batches)))});
+  return {};
+}
+
+// It is only a check, so a backup goes without one that has expired already.
+Result<> GroupCopier::take_digest(Instant at) {
+  Result<DigestSum> digest = calls_.digest(copy_.source, copy_.id, at);
+  for (const auto* node = roster_.data(); !digest && node != roster_.data() + roster_.size();
+       ++node) {
+    if (digest.error().code == ErrorCode::expired) return {};
+    digest = calls_.digest(*node, copy_.id, at);
+  }
+  copy_.digest = TRY(digest);
+  return {};
+}
+
+Result<> GroupCopier::tidy() const {
+  std::set<std::string> names = tree_names_;
+  names.insert(storage::file_name(copy_.base.name));
+  for (const LogPiece& piece : copy_.log) names.insert(storage::file_name(piece.file.name));
+  return folder_.keep_only(copy_.id, names);
+}
+
+}  // namespace freezeframe::backup

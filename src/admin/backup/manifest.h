@@ -1,0 +1,57 @@
+// What a backup holds. docs/backup.md has the format.
+#pragma once
+
+#include "history/base.h"
+#include "wire/query.h"
+
+namespace freezeframe::backup {
+
+// A file that is named by the checksum of its bytes.
+struct Piece {
+  FileName name{};
+  std::uint64_t size = 0;
+};
+
+// Delivered batches of one stream, from `first` to `last`.
+struct LogPiece {
+  StreamId stream{};
+  std::uint64_t first = 0;
+  Prefix last;
+  Piece file;
+};
+
+struct GroupCopy {
+  GroupId id{};
+  NodeId source{};  // The next backup prefers it, since another may have cut its blocks elsewhere.
+  Config config;    // Every stream is closed, where the copy of it ends.
+  Piece base;
+  Instant base_at = beginning_of_time;
+  std::vector<LogPiece> log;  // Each stream's in order. The first may begin beneath the base.
+  Instant whole_to = beginning_of_time;  // It has every record up to here, and some later ones.
+  std::optional<DigestSum> digest;       // At its dataset's instant.
+  std::uint64_t bytes = 0;               // Of all its files.
+};
+
+struct DatasetCut {
+  std::string name;
+  // A restore leaves out later records, which some groups have and others lack. It is the end of
+  // time for an archive.
+  Instant at;
+};
+
+struct Manifest {
+  std::uint16_t version = 1;
+  std::string cluster;
+  Instant taken_at;
+  std::vector<Piece> entries;  // The directory's log, which is the catalogue and its history.
+  std::uint64_t entry_count = 0;
+  std::vector<DatasetCut> datasets;
+  std::vector<GroupCopy> groups;
+
+  const GroupCopy* find(GroupId id) const {
+    const auto found = std::ranges::find(groups, id, &GroupCopy::id);
+    return found != groups.end() ? &*found : nullptr;
+  }
+};
+
+}  // namespace freezeframe::backup

@@ -1,0 +1,108 @@
+#include "admin/backup/node_calls.h"
+
+#include <thread>
+
+#include "runtime/clock.h"
+
+namespace freezeframe::backup {
+namespace {
+
+constexpr Duration repeat_after = 250ms;
+constexpr Duration status_patience = 2s;
+constexpr Duration digest_patience = 60s;
+
+// The first may be of an old connection to a node that has since restarted.
+constexpr int disconnects_max = 2;
+
+}  // namespace
+
+Result<std::unique_ptr<NodeCalls>> NodeCalls::connect(const ClusterFile& cluster) {
+  std::unique_ptr<NodeCalls> calls(
+      new NodeCalls(TRY(EventLoop::create(cluster, {.role = Role::admin}))));
+  calls->loop_->start(*calls);
+  return calls;
+}
+
+NodeCalls::~NodeCalls() { loop_->stop(); }
+
+Result<Message> NodeCalls::exchange(NodeId node, Message request, Duration patience,
+                                    std::function<bool(Message&)> fits) {
+  const std::pair replica(node, request.group);
+  auto call =
+      std::make_shared<Call>(Call{std::move(request), std::move(fits), steady_now() + patience});
+  std::future<std::optional<Message>> answer = call->answer.get_future();
+  loop_->post([this, replica, call] { calls_.emplace(replica, std::move(*call)); });
+  if (std::optional<Message> message = answer.get()) return std::move(*message);
+  return fail(loop_->explain({ErrorCode::unavailable, name_of(node) + " does not answer"}));
+}
+
+Result<ReplicaStatus> NodeCalls::status(NodeId node, GroupId group, const GroupMessage& request) {
+  ReplicaStatus status = TRY(call<GroupMessage, ReplicaStatus>(
+      node, {group, request}, status_patience, [](const ReplicaStatus&) { return true; }));
+  if (!status.version.empty()) return status;
+  return fail(ErrorCode::unavailable, "{} runs 0.1.0; upgrade it first", name_of(node));
+}
+
+Result<DigestSum> NodeCalls::digest(NodeId node, GroupId group, Instant at) {
+  using enum ReadReply::Outcome;
+  const Read read{ReadId{random_seed()}, DigestQuery{at}, digest_patience};
+  const ReadReply reply = TRY(call<ReadMessage, ReadReply>(
+      node, {group, read}, digest_patience, [&](const ReadReply& each) {
+        return each.id == read.id && (each.outcome == final || each.outcome == refused);
+      }));
+  if (const auto* sum = reply.answer ? std::get_if<DigestSum>(&reply.answer->body) : nullptr) {
+    return *sum;
+  }
+  return fail(reply.error.value_or(Error{ErrorCode::invalid, "a digest came in the wrong form"}));
+}
+
+void NodeCalls::on_message(Peer from, Message&& message, Now /*now*/) {
+  const auto call = calls_.find({node_of(from), message.group});
+  if (call == calls_.end() || !call->second.fits(message)) return;
+  calls_.extract(call).mapped().answer.set_value(std::move(message));
+}
+
+void NodeCalls::on_disconnect(Peer peer, Now /*now*/) {
+  for (auto& [replica, call] : calls_) {
+    if (peer_of(replica.first) == peer && ++call.disconnects == disconnects_max)
+      call.give_up_at = long_ago;
+  }
+}
+
+Uptime NodeCalls::on_turn(Now now) {
+  Uptime next = never;
+  for (auto each = calls_.begin(); each != calls_.end();) {
+    auto& [replica, call] = *each;
+    if (now.steady >= call.give_up_at) {
+      calls_.extract(each++).mapped().answer.set_value(std::nullopt);
+      continue;
+    }
+    if (now.steady >= call.send_at) {
+      loop_->network().send(peer_of(replica.first), call.request);
+      call.send_at = now.steady + repeat_after;
+    }
+    next = std::min({next, call.send_at, call.give_up_at});
+    ++each;
+  }
+  return next;
+}
+
+Result<> in_parallel(std::size_t count, std::size_t threads,
+                     const std::function<Result<>(std::size_t)>& work) {
+  std::atomic<std::size_t> next = 0;
+  const auto take_part = [&]() -> Result<> {
+    for (std::size_t number = next++; number < count; number = next++) {
+      if (Result<> done = work(number); !done) {
+        next = count;
+        return done;
+      }
+    }
+    return {};
+  };
+  std::vector<std::future<Result<>>> outcomes(std::min(count, threads));
+  for (auto& outcome : outcomes) outcome = std::async(std::launch::async, take_part);
+  for (auto& outcome : outcomes) TRY(outcome.get());
+  return {};
+}
+
+}  // namespace freezeframe::backup

@@ -1,0 +1,72 @@
+#include "admin/backup/replica_files.h"
+
+#include "history/shape.h"
+
+namespace freezeframe::backup {
+namespace {
+
+Result<storage::BatchEntry> restored(Batch batch, Cut cut, Renumbering renumber) {
+  BatchContent content;
+  TRY(decode_batch(batch, content));
+  std::vector<std::uint32_t> kept;
+  for (std::uint32_t row = 0; row < content.saved.size(); ++row) {
+    if (content.saved.stamp[row] <= cut.at && raw(content.saved.sensor[row]) < cut.sensors)
+      kept.push_back(row);
+  }
+  bool changed = kept.size() < content.saved.size();
+  if (changed) {
+    const Records all = std::exchange(content.saved, {});
+    content.saved.append(all, kept);
+  }
+  for (SensorNote& note : content.notes) {
+    if (!note.move) continue;
+    note.move->group = renumber(note.move->group);
+    changed = true;
+  }
+  if (changed) batch = encode_batch(batch.stream, batch.number, batch.seal, content, batch.side);
+  return storage::entry_for(batch, content);
+}
+
+Result<> make_log(const BackupFolder& folder, const GroupCopy& group, const storage::Base& base,
+                  Cut cut, Renumbering renumber, const FileSink& sink) {
+  std::map<StreamId, std::uint64_t> beneath;
+  for (const storage::StreamPrefix& each : base.streams) beneath[each.stream] = each.prefix.count;
+  Bytes segment;
+  std::uint64_t segments = 0;
+  std::uint64_t ordinal = 0;
+  const auto end_segment = [&] {
+    return sink({SeedFile::Kind::log, segments++}, std::exchange(segment, {}));
+  };
+  for (const LogPiece& piece : group.log) {
+    std::vector<Batch> batches = TRY(folder.load<std::vector<Batch>>(group.id, piece.file));
+    for (Batch& batch : batches) {
+      if (batch.number <= beneath[batch.stream]) continue;
+      const SharedBytes body = storage::frame_entry(TRY(restored(std::move(batch), cut, renumber)),
+                                                    ordinal, ordinal, segment.size(), segment);
+      segment.insert(segment.end(), body.span().begin(), body.span().end());
+      ++ordinal;
+      if (segment.size() >= HistoryShape().segment_bytes) TRY(end_segment());
+    }
+  }
+  return segment.empty() ? Result<>() : end_segment();
+}
+
+}  // namespace
+
+Result<> make_replica_files(const BackupFolder& folder, const GroupCopy& group, Cut cut,
+                            Renumbering renumber, const FileSink& sink) {
+  storage::Base base = TRY(folder.load<storage::Base>(group.id, group.base));
+  TRY(folder.walk(group.id, base, [&](const storage::FileRef& file) -> Result<> {
+    return sink({SeedFile::Kind::history, raw(file.name)}, TRY(folder.get(group.id, file)));
+  }));
+  TRY(make_log(folder, group, base, cut, renumber, sink));
+  base.first_ordinal = 0;
+  base.clocks.clear();
+  for (MovedSensor& move : base.moves) move.group = renumber(move.group);
+  for (storage::SensorTails::Notes& notes : base.ledger.notes) {
+    if (notes.move) notes.move->group = renumber(notes.move->group);
+  }
+  return sink({SeedFile::Kind::base}, storage::wrap(serialize(base)));
+}
+
+}  // namespace freezeframe::backup

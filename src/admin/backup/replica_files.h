@@ -1,0 +1,30 @@
+// Makes a replica's folder from the backup of a group.
+#pragma once
+
+#include "admin/backup/backup_folder.h"
+#include "wire/copy_messages.h"
+
+namespace freezeframe::backup {
+
+// A restored group takes an id that its new cluster has never used.
+struct Renumbering {
+  std::uint32_t offset = 0;
+
+  GroupId operator()(GroupId group) const {
+    return group == directory_group ? group : GroupId{raw(group) + offset};
+  }
+};
+
+// What is left out of the log.
+struct Cut {
+  Instant at;               // Later records.
+  std::size_t sensors = 0;  // Those of sensors that the catalogue lacks.
+};
+
+using FileSink = std::function<Result<>(SeedFile, ByteSpan)>;
+
+// The base comes last.
+Result<> make_replica_files(const BackupFolder& folder, const GroupCopy& group, Cut cut,
+                            Renumbering renumber, const FileSink& sink);
+
+}  // namespace freezeframe::backup

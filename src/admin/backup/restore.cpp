@@ -1,0 +1,226 @@
+// The catalogue is replayed behind a mark that keeps everyone out. Then each replica gets its
+// files, and starts from them as from its own disk. The mark goes once every digest is the
+// backup's.
+#include <thread>
+
+#include "admin/admin.h"
+#include "admin/backup/contents.h"
+#include "admin/backup/node_calls.h"
+#include "admin/backup/replica_files.h"
+#include "base/overloaded.h"
+#include "directory/decide.h"
+#include "directory/placement.h"
+#include "runtime/clock.h"
+
+namespace freezeframe::backup {
+namespace {
+
+using directory::Edit;
+using directory::Entry;
+
+constexpr std::size_t threads_max = 48;
+constexpr std::size_t chunk_bytes = 1 << 20;
+constexpr Duration patience = 60s;
+constexpr Duration poll_pause = 10ms;
+
+class Restore {
+ public:
+  Restore(Admin& admin, NodeCalls& calls, Contents backup)
+      : admin_(admin), calls_(calls), backup_(std::move(backup)) {}
+
+  Result<Outcome> run() {
+    Outcome outcome = outcome_of(backup_.manifest, backup_.catalog);
+    TRY(begin());
+    for (Entry& entry : backup_.entries) TRY(replay(std::move(entry)));
+    catalog_ = *admin_.cached();
+    Entry last = hold_history(outcome);
+    TRY(directory::apply_entry(last, catalog_));
+
+    const std::vector<GroupCopy>& groups = backup_.manifest.groups;
+    constexpr std::size_t copies = directory::roster_size;
+    TRY(in_parallel(groups.size() * copies, threads_max, [&](std::size_t i) {
+      return seed(groups[i / copies], rosters_.at(groups[i / copies].id)[i % copies]);
+    }));
+    TRY(in_parallel(groups.size(), threads_max / copies,
+                    [&](std::size_t i) { return start(groups[i]); }));
+
+    last.edits.emplace_back(directory::SetRestoring{});
+    TRY(admin_.change(RestoreEntry{id_, SharedBytes(serialize(last))}));
+    return outcome;
+  }
+
+ private:
+  Result<> begin() {
+    const CatalogPtr present = TRY(admin_.catalog(Admin::default_patience));
+    Entry entry{.edits{directory::SetRestoring{id_}}};
+    for (const auto& [name, dataset] : present->datasets) {
+      if (present->restoring == 0 && !dataset.sensors.empty()) {
+        return fail(ErrorCode::unsafe,
+                    "a restore needs a new cluster, and '{}' has sensors here. Drop it first, if "
+                    "it is of no use",
+                    name);
+      }
+      DatasetHead head = dataset;
+      head.state = Dataset::State::dropped;
+      entry.edits.emplace_back(directory::PutDataset{std::move(head)});
+    }
+    TRY(choose_rosters(*present));
+    renumber_.offset = present->groups.size() - 1 + present->dropped_groups.size();
+    return admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present->version});
+  }
+
+  // Spares stay spare, and live groups choose first.
+  Result<> choose_rosters(const Catalog& present) {
+    std::set<NodeId> nodes;
+    for (const auto& [node, rack] : present.racks) nodes.insert(node);
+    for (const auto& [id, group] : present.groups) {
+      for (const NodeId node : group.roster) TRY(calls_.status(node, id));
+    }
+    const std::set<NodeId> spares = directory::spares_of(present);
+    if (present.restoring == 0 && nodes.size() - spares.size() >= directory::roster_size) {
+      for (const NodeId spare : spares) nodes.erase(spare);
+    }
+    nodes = admin_.running(nodes);
+    if (nodes.size() < directory::roster_size) {
+      return fail(ErrorCode::unavailable, "a restore needs three running nodes");
+    }
+    std::vector<GroupId> groups;
+    for (const auto& [id, group] : backup_.catalog.groups) {
+      if (id != directory_group) groups.push_back(id);
+    }
+    std::ranges::stable_partition(groups, [&](GroupId id) { return !dataset_of(id).archive; });
+    const std::vector<Nodes> rosters =
+        directory::choose_rosters({.racks = present.racks}, nodes, groups.size());
+    for (std::size_t i = 0; i < groups.size(); ++i) rosters_[groups[i]] = rosters[i];
+    return {};
+  }
+
+  const Dataset& dataset_of(GroupId old) const {
+    return *backup_.catalog.find(backup_.catalog.find(old)->dataset);
+  }
+
+  Instant instant_of(const std::string& dataset) const {
+    return std::ranges::find(backup_.manifest.datasets, dataset, &DatasetCut::name)->at;
+  }
+
+  // Returns false for what concerned only the old cluster's machines.
+  bool translate(Edit& edit) {
+    if (auto* put = std::get_if<directory::PutGroup>(&edit)) {
+      Group& group = put->group;
+      if (group.id == directory_group) return false;
+      const Nodes& roster = rosters_[group.id];  // Empty for one that a later entry drops.
+      group = {renumber_(group.id), group.dataset, group.state, {roster.begin(), roster.end()}};
+    } else if (auto* dataset = std::get_if<directory::PutDataset>(&edit)) {
+      for (GroupId& group : dataset->head.groups) group = renumber_(group);
+      if (auto& known = dataset->labels_known) known->group = renumber_(known->group);
+    } else if (auto* added = std::get_if<directory::AddSensors>(&edit)) {
+      for (directory::SensorFacts& facts : added->sensors) facts.group = renumber_(facts.group);
+    } else if (auto* sensor = std::get_if<directory::PutSensor>(&edit)) {
+      sensor->facts.group = renumber_(sensor->facts.group);
+    }
+    return !is_one_of<PutNodes, directory::SetRestoring>(edit);
+  }
+
+  Result<> replay(Entry entry) {
+    for (Edit& edit : std::exchange(entry.edits, {})) {
+      if (translate(edit)) entry.edits.push_back(std::move(edit));
+    }
+    for (GroupId& group : entry.recovered) group = renumber_(group);
+    if (entry.edits.empty() && entry.recovered.empty()) return {};
+    return admin_.change(
+        RestoreEntry{.restore = id_, .entry = SharedBytes(serialize(entry)), .is_history = true});
+  }
+
+  // An old backup would otherwise expire as soon as it was restored.
+  Entry hold_history(Outcome& outcome) const {
+    Entry entry;
+    for (Outcome::Dataset& restored : outcome.datasets) {
+      DatasetHead head = *catalog_.find(restored.name);
+      if (!head.retention || restored.at == beginning_of_time) continue;
+      restored.hold = ++head.holds_made;
+      const Instant from =
+          std::max(restored.at, beginning_of_time + *head.retention) - *head.retention;
+      head.holds.push_back({*restored.hold, from, restored.at, "restored from a backup"});
+      ++head.settings_version;
+      entry.edits.emplace_back(directory::PutDataset{std::move(head)});
+    }
+    return entry;
+  }
+
+  Result<> seed(const GroupCopy& group, NodeId node) {
+    const Dataset& dataset = dataset_of(group.id);
+    const auto send = [&](SeedFile file, ByteSpan bytes) -> Result<> {
+      for (std::size_t offset = 0; offset < bytes.size(); offset += chunk_bytes) {
+        const ByteSpan part = bytes.subspan(offset, std::min(chunk_bytes, bytes.size() - offset));
+        const Seed chunk{calls_.next_serial(), file, offset, bytes.size(), SharedBytes(part)};
+        const Seeded seeded = TRY(calls_.call<CopyMessage, Seeded>(
+            node, {renumber_(group.id), chunk}, patience,
+            [&](const Seeded& each) { return each.serial == chunk.serial; }));
+        if (seeded.error)
+          return fail(seeded.error->code, "{}: {}", name_of(node), seeded.error->message);
+      }
+      return {};
+    };
+    return make_replica_files(*backup_.folder, group,
+                              {instant_of(dataset.name), dataset.sensors.size()}, renumber_, send);
+  }
+
+  Config first_config_of(const GroupCopy& group) const {
+    const Dataset& dataset = *catalog_.find(dataset_of(group.id).name);
+    Config config =
+        first_config(rosters_.at(group.id), directory::settings_for(dataset, renumber_(group.id)),
+                     dataset.archive ? group.config.bound : instant_of(dataset.name));
+    config.streams = group.config.streams;
+    config.streams_opened = group.config.streams_opened;
+    config.forgotten = group.config.forgotten;
+    config.revisions_from = group.config.revisions_from;
+    return config;
+  }
+
+  Result<> start(const GroupCopy& group) {
+    const GroupId id = renumber_(group.id);
+    const Create create{first_config_of(group)};
+    const Uptime deadline = steady_now() + patience;
+    for (Nodes waiting = create.config.roster; !waiting.empty();
+         std::this_thread::sleep_for(poll_pause)) {
+      for (const NodeId node : std::exchange(waiting, {})) {
+        const Result<ReplicaStatus> status = calls_.status(node, id, create);
+        if (status && is_verified(*status)) continue;
+        waiting.push_back(node);
+        if (steady_now() < deadline) continue;
+        return fail(ErrorCode::unavailable, "{} does not start on {}: {}", describe_group(id),
+                    name_of(node), status ? status->trouble : status.error().message);
+      }
+    }
+    if (!group.digest) return {};
+    const std::string& name = dataset_of(group.id).name;
+    for (const NodeId node : create.config.roster) {
+      const DigestSum digest = TRY(calls_.digest(node, id, instant_of(name)));
+      if (digest == *group.digest) continue;
+      return fail(
+          ErrorCode::mismatch,
+          "{} of '{}' has another digest on {} than when it was backed up: {} records, for {}",
+          describe_group(id), name, name_of(node), digest.records, group.digest->records);
+    }
+    return {};
+  }
+
+  Admin& admin_;
+  NodeCalls& calls_;
+  Contents backup_;
+  const std::uint64_t id_ = random_seed() | 1U;
+  Renumbering renumber_;
+  std::map<GroupId, Nodes> rosters_;  // By each group's old id.
+  Catalog catalog_;                   // As it will be.
+};
+
+}  // namespace
+
+Result<Outcome> restore(const std::string& cluster_file, const std::filesystem::path& from) {
+  Contents backup = TRY(Contents::open(from));
+  const std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::admin));
+  const std::unique_ptr<NodeCalls> calls = TRY(NodeCalls::connect(admin->cluster()));
+  return Restore(*admin, *calls, std::move(backup)).run();
+}
+
+}  // namespace freezeframe::backup
