@@ -2,6 +2,23 @@
 groups:
   - name: freezeframe
     rules:
+      # A process that is down has no series, so these two remember what it had, as zeros.
+      - record: freezeframe:replica_working
+        expr: |
+          sum without (state) (freezeframe_replica_state{state=~"member|learner"})
+            unless ignoring (state) freezeframe_replica_state{state="retired"} == 1
+          or 0 * freezeframe:replica_working and on (job, instance) up == 0
+
+      - record: freezeframe:device_up
+        expr: freezeframe_device_up or 0 * freezeframe:device_up and on (job, instance) up == 0
+
+      - alert: FreezeframeClusterDown
+        expr: absent(freezeframe_replica_state)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No node reports a replica.
+
       - alert: FreezeframeFrontierStalled
         expr: min by (group) (freezeframe_frontier_lag_seconds) > 1
         for: 30s
@@ -10,7 +27,7 @@ groups:
           summary: No replica of group {{ $labels.group }} can answer for the last second.
 
       - alert: FreezeframeGroupDown
-        expr: sum by (group) (freezeframe_replica_state{state=~"member|learner"}) < 2
+        expr: sum by (group) (freezeframe:replica_working) < 2
         for: 1m
         labels: {severity: page}
         annotations:
@@ -22,6 +39,65 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The disk of {{ $labels.instance }} fails for group {{ $labels.group }}.
+
+      - alert: FreezeframeDiskFull
+        expr: max by (instance) (freezeframe_disk_full) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The disk of {{ $labels.instance }} takes no more records.
+
+      - alert: FreezeframeDeviceDown
+        expr: max by (device) (freezeframe:device_up) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No gateway records device {{ $labels.device }}.
+
+      - alert: FreezeframeSpoolFailing
+        expr: freezeframe_gateway_spool_ok == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The spool of {{ $labels.instance }} is full or cannot be written.
+
+      - alert: FreezeframeRecordsLost
+        expr: |
+          sum by (instance) (increase(freezeframe_gateway_lost_total[10m])) > 0
+          or sum by (instance) (increase(freezeframe_device_lost_records_total[10m])) > 0
+          or sum by (instance) (increase(freezeframe_device_kernel_dropped_total[10m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} heard records that it could not keep."
+
+      - alert: FreezeframeGatewayKilled
+        expr: freezeframe_gateway_lost_span_seconds > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} was killed, and may have lost its last records."
+
+      - alert: FreezeframeFramesMissing
+        expr: |
+          sum by (device) (increase(freezeframe_device_missing_frames_total[10m])) > 0
+          or sum by (device) (increase(freezeframe_device_damaged_frames_total[10m])) > 0
+          or sum by (device) (increase(freezeframe_device_dropped_frames_total[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Frames of device {{ $labels.device }} are missing, damaged or dropped.
+
+      - alert: FreezeframeDeviceRefused
+        expr: max by (device) (freezeframe_device_refused) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Some PMU of device {{ $labels.device }} is not being recorded.
+
+      - alert: FreezeframeSpoolFilling
+        expr: freezeframe_gateway_spool_bytes / freezeframe_gateway_spool_limit_bytes > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The spool of {{ $labels.instance }} is over half full.
 
       - alert: FreezeframeRecordsRejected
         expr: rate(freezeframe_gateway_rejected_total[5m]) > 0

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import os
 import re
 import shutil
 import signal
@@ -104,6 +105,22 @@ def test_promtool_accepts_every_page_and_the_alerts(every_page: list[str]) -> No
     for page in every_page:
         subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
     subprocess.run(["promtool", "check", "rules", ALERTS], check=True)
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")
+def test_the_alerts_page_for_outages_and_losses() -> None:
+    subprocess.run(["promtool", "test", "rules", ROOT / "tests/system/alerts_test.yml"], check=True)
+
+
+def test_status_shows_versions_and_collectors(cluster: Cluster) -> None:
+    cluster.run("local", "up", "--dir", cluster.dir, "--collectors", 2)
+    version = cluster.run("--version").stdout.strip()
+    status = cluster.json("status", "--json")
+    assert {each["version"] for each in status["nodes"] + status["collectors"]} == {version}
+    os.kill(status["collectors"][1]["pid"], signal.SIGKILL)
+    eventually(lambda: "no answer from collector 1" in cluster.run("status").stdout)
+    assert [each["state"] for each in cluster.json("status", "--json")["collectors"]] == [
+        "up", "down"]
 
 
 @pytest.mark.parametrize("tls", [False, True])

@@ -1,0 +1,148 @@
+# Run by `promtool test rules`. A check with no exp_alerts demands silence.
+rule_files: [../../packaging/prometheus/alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: all three replicas of a group stop, for as long as it lasts
+    interval: 15s
+    input_series:
+      - {series: 'up{job="freezeframe",instance="a"}', values: 1x7 0x500}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="a",group="1",state="member"}', values: 1x7 stale}
+      - {series: 'up{job="freezeframe",instance="b"}', values: 1x7 0x500}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="b",group="1",state="member"}', values: 1x7 stale}
+      - {series: 'up{job="freezeframe",instance="c"}', values: 1x7 0x500}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="c",group="1",state="member"}', values: 1x7 stale}
+      - {series: 'up{job="freezeframe",instance="d"}', values: 1x500}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="d",group="0",state="member"}', values: 1x500}
+      - {series: 'up{job="freezeframe",instance="e"}', values: 1x500}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="e",group="0",state="member"}', values: 1x500}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: FreezeframeGroupDown
+      - eval_time: 4m
+        alertname: FreezeframeGroupDown
+        exp_alerts:
+          - exp_labels: {severity: page, group: 1}
+            exp_annotations: {summary: "Group 1 has fewer than two working replicas."}
+      - eval_time: 2h
+        alertname: FreezeframeGroupDown
+        exp_alerts:
+          - exp_labels: {severity: page, group: 1}
+            exp_annotations: {summary: "Group 1 has fewer than two working replicas."}
+      - eval_time: 4m
+        alertname: FreezeframeClusterDown
+
+  - name: one replica stops, and an archive is finished or dropped
+    interval: 15s
+    input_series:
+      - {series: 'up{job="freezeframe",instance="a"}', values: 1x7 0x500}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="a",group="0",state="member"}', values: 1x7 stale}
+      - {series: 'up{job="freezeframe",instance="b"}', values: 1x500}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="b",group="0",state="member"}', values: 1x500}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="b",group="5",state="member"}', values: 1x7 stale}
+      - {series: 'up{job="freezeframe",instance="c"}', values: 1x500}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="c",group="0",state="member"}', values: 1x500}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="c",group="5",state="member"}', values: 1x7 stale}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="b",group="6",state="member"}', values: 0x500}
+      - {series: 'freezeframe_replica_state{job="freezeframe",instance="b",group="6",state="retired"}', values: 1x500}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: FreezeframeGroupDown
+      - eval_time: 10m
+        alertname: FreezeframeProcessDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: freezeframe, instance: a}
+            exp_annotations: {summary: "a does not answer."}
+
+  - name: no node was ever seen
+    interval: 15s
+    input_series:
+      - {series: 'up{job="freezeframe",instance="a"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: FreezeframeClusterDown
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No node reports a replica."}
+
+  - name: devices fall silent, or their only gateway stops
+    interval: 15s
+    input_series:
+      - {series: 'up{job="freezeframe",instance="gw"}', values: 1x500}
+      - {series: 'up{job="freezeframe",instance="twin"}', values: 1x7 0x500}
+      - {series: 'freezeframe_device_up{job="freezeframe",instance="gw",device="north"}', values: 1x7 0x500}
+      - {series: 'freezeframe_device_up{job="freezeframe",instance="gw",device="south"}', values: 1x500}
+      - {series: 'freezeframe_device_up{job="freezeframe",instance="twin",device="south"}', values: 1x7 stale}
+      - {series: 'freezeframe_device_up{job="freezeframe",instance="twin",device="west"}', values: 1x7 stale}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: FreezeframeDeviceDown
+      - eval_time: 1h
+        alertname: FreezeframeDeviceDown
+        exp_alerts:
+          - exp_labels: {severity: page, device: north}
+            exp_annotations: {summary: "No gateway records device north."}
+          - exp_labels: {severity: page, device: west}
+            exp_annotations: {summary: "No gateway records device west."}
+
+  - name: a spool fills, and then fails
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_gateway_spool_bytes{job="freezeframe",instance="gw"}', values: 0+5x40}
+      - {series: 'freezeframe_gateway_spool_limit_bytes{job="freezeframe",instance="gw"}', values: 100x40}
+      - {series: 'freezeframe_gateway_spool_ok{job="freezeframe",instance="gw"}', values: 1x20 0x20}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: FreezeframeSpoolFilling
+      - eval_time: 4m
+        alertname: FreezeframeSpoolFilling
+        exp_alerts:
+          - exp_labels: {severity: page, job: freezeframe, instance: gw}
+            exp_annotations: {summary: "The spool of gw is over half full."}
+      - eval_time: 4m
+        alertname: FreezeframeSpoolFailing
+      - eval_time: 7m
+        alertname: FreezeframeSpoolFailing
+        exp_alerts:
+          - exp_labels: {severity: page, job: freezeframe, instance: gw}
+            exp_annotations: {summary: "The spool of gw is full or cannot be written."}
+
+  - name: frames are lost
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_device_kernel_dropped_total{job="freezeframe",instance="gw",device="north"}', values: 0x7 1380x80}
+      - {series: 'freezeframe_device_lost_records_total{job="freezeframe",instance="east",device="east"}', values: 0x7 2x80}
+      - {series: 'freezeframe_gateway_lost_total{job="freezeframe",instance="twin"}', values: 0x7 1x80}
+      - {series: 'freezeframe_device_missing_frames_total{job="freezeframe",instance="gw",device="south"}', values: 5x7 6x80}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: FreezeframeRecordsLost
+      - eval_time: 3m
+        alertname: FreezeframeRecordsLost
+        exp_alerts:
+          - exp_labels: {severity: page, instance: gw}
+            exp_annotations: {summary: "gw heard records that it could not keep."}
+          - exp_labels: {severity: page, instance: east}
+            exp_annotations: {summary: "east heard records that it could not keep."}
+          - exp_labels: {severity: page, instance: twin}
+            exp_annotations: {summary: "twin heard records that it could not keep."}
+      - eval_time: 3m
+        alertname: FreezeframeFramesMissing
+        exp_alerts:
+          - exp_labels: {severity: ticket, device: south}
+            exp_annotations: {summary: "Frames of device south are missing, damaged or dropped."}
+      - eval_time: 20m
+        alertname: FreezeframeRecordsLost
+
+  - name: a disk is full
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_disk_full{job="freezeframe",instance="a"}', values: 0x7 1x20}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: FreezeframeDiskFull
+      - eval_time: 3m
+        alertname: FreezeframeDiskFull
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "The disk of a takes no more records."}
