@@ -106,13 +106,14 @@ Result<CatalogPtr> Admin::catalog(Duration wait) {
 
 Result<> Admin::change(Change change) {
   if (may_delete_history(change)) return change_for_certain(std::move(change));
-  return ask_change(std::move(change), patience_);
+  Result<> outcome = ask_change(std::move(change));
+  link_->publish();
+  return outcome;
 }
 
-Result<> Admin::ask_change(Change change, Duration wait) {
+Result<> Admin::ask_change(Change change) {
   TRY(link_->check_not_dropped());
-  const Result<DirectoryMessage::Body> answer = link_->ask(as_asked(std::move(change)), wait);
-  link_->publish();
+  const Result<DirectoryMessage::Body> answer = link_->ask(as_asked(std::move(change)), patience_);
   if (answer) return outcome_of(*answer);
   if (answer.error().code != ErrorCode::unavailable) return fail(answer.error());
   const Error why = explain_silence(answer.error());
@@ -155,13 +156,12 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
   const std::scoped_lock lock(registering_);
   if (cached()->find(dataset) == nullptr) TRY(catalog());
   if (cached()->find(dataset) == nullptr && stale()) TRY(catalog(patience_));
-  TRY(link_->check_not_dropped());
   const CatalogPtr before = cached();
   std::vector<GroupId>& used = groups_used_[dataset];
   for (auto& specs : requests_for(*TRY(before->dataset(dataset)), sensors)) {
     const std::string last = specs.back().name;
     RegisterSensors request{dataset, std::move(specs), dataset_rate, used};
-    TRY(outcome_of(TRY(link_->ask(as_asked(std::move(request)), patience_))));
+    TRY(ask_change(std::move(request)));
     // Only the group that was filled last can have room left.
     if (const std::optional<GroupId> group = link_->group_of(dataset, last)) used = {*group};
   }

@@ -132,7 +132,7 @@ class Admin {
   explicit Admin(std::unique_ptr<DirectoryLink> link);
 
   Result<> change_for_certain(Change change);
-  Result<> ask_change(Change change, Duration wait);
+  Result<> ask_change(Change change);
   Error explain_silence(Error error);
   Result<> make_directory();
   Error explain_no_catalog(Error error);

@@ -1,5 +1,7 @@
 #include "runtime/dialler.h"
 
+#include <thread>
+
 #include "runtime/log.h"
 #include "runtime/socket.h"
 
@@ -8,6 +10,7 @@ namespace {
 
 constexpr Duration patience = 1s;
 constexpr Duration look_up_every = 1s;
+constexpr Duration first_look_after = 250us;
 
 }  // namespace
 
@@ -79,20 +82,29 @@ void Dialler::find_addresses() {
   if (const auto numeric = resolve_numeric(entry->address)) return addresses_.assign(1, *numeric);
   if (endpoint_.now < next_look_up_) return;
   next_look_up_ = never;
-  auto found = std::make_shared<Result<std::vector<SocketAddress>>>();
-  endpoint_.workers.run(
-      Lane::query, [found, address = entry->address] { *found = resolve_all(address); },
-      [this, found] {
-        next_look_up_ = endpoint_.now + look_up_every;
-        if (!*found) {
-          endpoint_.refusals.note(node_, found->error());
-          return log_event(Level::warning, "look_up_failed", {{"cause", found->error().message}});
-        }
-        addresses_ = std::move(**found);
-        if (!under_way_ || first_) return;
-        ++round_;
-        attempt();
-      });
+  // A name server may take half a minute, which no other work should wait for.
+  std::packaged_task task([address = entry->address] { return resolve_all(address); });
+  look_up_ = task.get_future();
+  std::thread(std::move(task)).detach();
+  await_look_up(first_look_after);
+}
+
+void Dialler::await_look_up(Duration pause) {
+  endpoint_.poller.at(endpoint_.now + pause, [this, pause] {
+    if (look_up_.wait_for(0s) != std::future_status::ready) {
+      return await_look_up(std::min(2 * pause, redial_every));
+    }
+    Result<std::vector<SocketAddress>> found = look_up_.get();
+    next_look_up_ = endpoint_.now + look_up_every;
+    if (!found) {
+      endpoint_.refusals.note(node_, found.error());
+      return log_event(Level::warning, "look_up_failed", {{"cause", found.error().message}});
+    }
+    addresses_ = std::move(*found);
+    if (!under_way_ || first_) return;
+    ++round_;
+    attempt();
+  });
 }
 
 void Dialler::finish(Result<Descriptor> result) {

@@ -1,6 +1,8 @@
 // Makes a TCP connection to one node, as soon as it can be reached.
 #pragma once
 
+#include <future>
+
 #include "runtime/endpoint.h"
 
 namespace freezeframe::runtime {
@@ -15,7 +17,7 @@ class Dialler {
  public:
   using Done = std::function<void(Result<Descriptor>)>;
 
-  // It must last as long as the endpoint's poller and workers are in use.
+  // It must last as long as the endpoint's poller is in use.
   Dialler(Endpoint& endpoint, NodeId node, Done done)
       : endpoint_(endpoint), node_(node), done_(std::move(done)) {}
 
@@ -32,6 +34,7 @@ class Dialler {
   void connect_to_next(Descriptor& socket);
   void on_refused(Descriptor& socket, const Error& why);
   void find_addresses();
+  void await_look_up(Duration pause);
   void finish(Result<Descriptor> result);
 
   Endpoint& endpoint_;
@@ -47,6 +50,7 @@ class Dialler {
   std::size_t preferred_ = 0;
   std::size_t tried_ = 0;    // In this round.
   std::size_t refused_ = 0;  // Of those.
+  std::future<Result<std::vector<SocketAddress>>> look_up_;
   Uptime next_look_up_ = long_ago;
 };
 

@@ -73,11 +73,14 @@ def test_a_restored_cluster_answers_as_the_old_one_did(
     assert "\nbus" in same(old, new, "at", first, "--format", "csv").replace(f"{first},", "")
     same(old, new, "range", first, at, "--sensors", "north/bus", "--format", "json")
     assert "2021-01-01" in new.run("late", "--sensors", "north/bus", "--format", "csv").stdout
+    assert "2021-01-01" in same(old, new, "at", "2021-01-02T00:00:00Z", "--with-late",
+                                "--revision", moved, "--format", "csv")
     same(old, new, "range", "@0", "2021-01-01T00:00:00Z", "--dataset", "event", "--format", "csv")
     assert new.run("audit").stdout.count("north/bus") == old.run("audit").stdout.count("north/bus")
 
     # Nothing is left of what only some groups had, and the cluster goes on, also after a restart.
     assert records(new, "now") == records(old, at)
+    assert "pmu-00399" in new.run("gaps", at, "now").stdout
     assert write(new, "north/bus", 4)["status"] == "saved"
     new.down()
     new.up()

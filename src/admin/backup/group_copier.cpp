@@ -166,7 +166,6 @@ Result<> GroupCopier::copy_log(NodeId node, const ReplicaStatus& status) {
     if (!stream.side)
       copy_.whole_to = std::min(copy_.whole_to, std::max(config.bound, stream.cut.seal));
     stream.closed = true;
-    stream.claims.clear();
   }
   copy_.config = std::move(config);
   copy_.bytes = tree_bytes_ + copy_.base.size;

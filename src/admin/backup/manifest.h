@@ -23,7 +23,7 @@ struct LogPiece {
 struct GroupCopy {
   GroupId id{};
   NodeId source{};  // The next backup prefers it, since another may have cut its blocks elsewhere.
-  Config config;    // Every stream is closed, where the copy of it ends.
+  Config config;    // Every stream is closed, where the copy of it ends, but keeps its claims.
   Piece base;
   Instant base_at = beginning_of_time;
   std::vector<LogPiece> log;  // Each stream's in order. The first may begin beneath the base.

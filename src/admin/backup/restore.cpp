@@ -23,6 +23,21 @@ constexpr std::size_t chunk_bytes = 1 << 20;
 constexpr Duration patience = 60s;
 constexpr Duration poll_pause = 10ms;
 
+// From the cut on, every sensor that had a gateway is without one.
+std::vector<Absence> absences_in(const Config& config, Instant cut) {
+  std::vector<Absence> absences;
+  std::set<SensorId> cut_off;
+  for (const Stream& stream : config.streams)
+    cut_off.insert(stream.claims.begin(), stream.claims.end());
+  for (const Absence& absence : config.absences) {
+    if (absence.to > cut) cut_off.insert(absence.sensors.begin(), absence.sensors.end());
+    if (absence.from < cut)
+      absences.push_back({absence.sensors, absence.from, std::min(absence.to, cut)});
+  }
+  if (!cut_off.empty()) absences.push_back({{cut_off.begin(), cut_off.end()}, cut});
+  return absences;
+}
+
 class Restore {
  public:
   Restore(Admin& admin, NodeCalls& calls, Contents backup)
@@ -174,6 +189,8 @@ class Restore {
     config.streams_opened = group.config.streams_opened;
     config.forgotten = group.config.forgotten;
     config.revisions_from = group.config.revisions_from;
+    if (!dataset.archive) config.absences = absences_in(group.config, config.bound);
+    for (Stream& stream : config.streams) stream.claims.clear();
     return config;
   }
 
