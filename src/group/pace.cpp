@@ -88,7 +88,8 @@ void Pace::on_ack_times(const AckTimes& times) {
   const Duration majority = second_least(runners_, &Runner::ack_time);
   follow(usual_ack_time_, majority, 10, 64, timing::patience_min / 2, timing::patience_max / 2);
 
-  const Duration tolerance = second_least(runners_, &Runner::rare_delay);
+  // A replica that trails by less than an eviction takes is better waited for.
+  const Duration tolerance = std::max(second_least(runners_, &Runner::rare_delay), usual_ack_time_);
   for (auto& [node, runner] : runners_) {
     if (std::ranges::find(times, node, &AckTime::node) == times.end()) continue;
     const Duration delay = runner.ack_time - majority;
