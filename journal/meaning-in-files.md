@@ -18,7 +18,7 @@ whole TCP segments missing from a capture, and a `write` in kV to a channel in V
 | A leap second's rows | Move their times to midnight; or keep the time and choose the stamp | The second. An archive's writer now takes a stamp, which also lets a printed answer come back the same. Export needs the times to lay the second out again. |
 | Sample numbers against rates | Trust either | Real files get the time column wrong and the numbers right, or give every sample one number. The numbers place a sample, and the column only says whether a jump is real. |
 | Too few samples | Accept with a note, like too many | Refused. A half-copied file would finish an archive, which is final. |
-| `1.234` | Always a point; or always in doubt | In doubt between semicolons, and between tabs if `987` is there too. Frequencies such as `49.995` would otherwise make most tab files need a flag. The whole file is searched for a number that tells. |
+| `1.234` | Always a point; or always in doubt | In doubt between semicolons, and between tabs if its column also has such as `987`. Frequencies such as `49.995` would otherwise make most tab files need a flag. The whole file is searched for a number that tells. |
 | Types of our own CSV | Add them to the format; or infer | Neither. A float32 0.1 prints like a float64's, and a new row would break readers. The cluster's sensor of that name gives them. |
 | Wild times in a capture | The packets' own times; the longest rising run; the median | Real captures' packet times are days off. With frames of 2021, 1970, 2036 and 2021, three rising runs tie. So: a floor, jumps that come back, then the median. |
 | States during bad data | Zeros, as sent; or the last good ones | A status channel has no missing value, and zeros would show a breaker opening. The last good state is held, and a channel says so. |

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/fail.h"
 #include "text/cells.h"
+#include "text/channel_columns.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -66,7 +67,9 @@ Result<std::vector<std::size_t>> match(const std::vector<Channel>& wanted,
     }
     Channel other = given[found->second];
     other.field = channel.field;
-    if (!other.agrees_with(channel)) {
+    // A channel that states no ratio is taken for primary by all who read it.
+    const bool loses_its_side = !channel.transformer && unit_label(other) != other.unit;
+    if (!other.agrees_with(channel) || loses_its_side) {
       return fail(ErrorCode::invalid, "its channel '{}' is {}, not {}", channel.name,
                   describe(other), describe(channel));
     }

@@ -1,6 +1,7 @@
 #include "formats/csv/columns.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/fail.h"
@@ -107,24 +108,56 @@ struct Marks {
   std::size_t points = 0;
   std::size_t commas = 0;
   std::string_view doubtful;
-  bool has_small_whole = false;  // As "987" is, which beside "12.500" suggests thousands.
+  // By column. Whatever prints "987" and "12.500" side by side is likely to be grouping thousands.
+  std::map<std::size_t, std::size_t> whole_digits;
+  std::map<std::size_t, bool> ends_in_zero;
+
+  bool suggests_thousands() const {
+    return std::ranges::any_of(ends_in_zero, [&](const auto& each) {
+      const auto whole = whole_digits.find(each.first);
+      return whole != whole_digits.end() && (each.second || whole->second == 3);
+    });
+  }
 
   void add(const Cells& row, const CsvColumns& columns) {
     for (const auto [column, text] : columns.values) {
       if (text || column >= row.size()) continue;
       const std::string_view cell = row[column];
       if (cell.find_first_of(".,") == cell.npos) {
-        has_small_whole |= cell.size() == 3 && std::ranges::all_of(cell, is_digit);
+        if (!cell.empty() && cell.size() <= 3 && cell != "0" && std::ranges::all_of(cell, is_digit))
+          whole_digits[column] = std::max(whole_digits[column], cell.size());
         continue;
       }
       const bool as_point = parse_value(cell, {'.', true}).kind != CellValue::other;
       const bool as_comma = parse_value(cell, {',', true}).kind != CellValue::other;
       points += as_point && !as_comma ? 1 : 0;
       commas += as_comma && !as_point ? 1 : 0;
-      if (as_point && as_comma && doubtful.find(',') == cell.npos) doubtful = cell;
+      if (!as_point || !as_comma) continue;
+      if (doubtful.find(',') == cell.npos) doubtful = cell;
+      ends_in_zero[column] |= cell.ends_with('0');
     }
   }
 };
+
+// A comma at the end of each row would hide the cell that a decimal comma adds, but not its zeros.
+Result<> check_no_number_is_cut(const CsvHeader& header) {
+  const auto is_whole = [](std::string_view cell) {
+    return !cell.empty() && std::ranges::all_of(cell, is_digit);
+  };
+  for (const Cells& row : header.sample) {
+    for (std::size_t i = 2; i < row.size() && row.size() > header.headings.size(); ++i) {
+      if (!is_whole(row[i - 1]) || row[i - 1].starts_with("00") || !is_whole(row[i]) ||
+          row[i].size() < 2 || row[i][0] != '0' || !row.back().empty() ||
+          header.headings.back().name.empty())
+        continue;
+      return fail(ErrorCode::invalid,
+                  "{} may be one number that a decimal comma has cut, since its row has a cell too "
+                  "many: put it in quotes, or give --decimal . if they are two",
+                  quote({row[i - 1].begin(), row[i].end()}));
+    }
+  }
+  return {};
+}
 
 // Where commas part the cells, a lone point is a decimal point. Semicolons come from the lands of
 // the decimal comma, so there it may not be, and the whole file is searched for a number that
@@ -133,6 +166,7 @@ Result<NumberStyle> find_style(const CsvHeader& header, const CsvColumns& column
   Marks marks;
   for (const Cells& row : header.sample) marks.add(row, columns);
   const auto has_comma = [&] { return marks.doubtful.find(',') != std::string_view::npos; };
+  if (header.separator == ',' && marks.points == 0) TRY(check_no_number_is_cut(header));
   if (header.separator != ',' || has_comma()) {
     RowReader body(header.body, header.separator);
     for (Cells row; marks.points + marks.commas == 0 && !body.done();) {
@@ -143,7 +177,7 @@ Result<NumberStyle> find_style(const CsvHeader& header, const CsvColumns& column
     return NumberStyle{marks.points >= marks.commas ? '.' : ',',
                        marks.points == 0 || marks.commas == 0};
   const bool point_in_doubt =
-      header.separator == ';' || (header.separator != ',' && marks.has_small_whole);
+      header.separator == ';' || (header.separator != ',' && marks.suggests_thousands());
   if (marks.doubtful.empty() || (!has_comma() && !point_in_doubt)) return NumberStyle{};
   return fail(ErrorCode::invalid,
               "the {} in {} could mark decimals or thousands: give --decimal , or --decimal . for "

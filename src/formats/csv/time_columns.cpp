@@ -62,13 +62,16 @@ Result<Indexes> find_date_and_clock(const CsvHeader& header, const FileOptions& 
   const Cells cells = header.sample_of(named[0]);
   if (cells.empty()) return Indexes();
   if (const auto whole = scan_time(cells[0]); whole && whole->date) return Indexes();
-  if (options.time_unit == TimeUnit::serial ||
-      (cells[0].size() == 8 && std::ranges::all_of(cells[0], is_digit)))
+  const std::size_t digits = std::ranges::all_of(cells[0], is_digit) ? cells[0].size() : 0;
+  const bool may_be_serial = digits == 5;
+  if (digits == 8 || (may_be_serial && options.time_unit == TimeUnit::serial))
     return Indexes{named[0], clocks[0]};
-  return fail(ErrorCode::invalid,
-              "{} has {}, which is not a date: if it counts a spreadsheet's days, give --time-unit "
-              "serial",
-              describe_column(header, named[0]), quote(cells[0]));
+  return fail(ErrorCode::invalid, "{} has {}, which is not a date: {}",
+              describe_column(header, named[0]), quote(cells[0]),
+              may_be_serial ? "if it counts a spreadsheet's days, give --time-unit serial"
+                            : fmt::format("put whole dates in one column, or give --time {} and "
+                                          "--start if all rows are of one day",
+                                          clocks[0] + 1));
 }
 
 // A date alone would put a whole day's rows at its midnight.
@@ -109,6 +112,12 @@ void find_fraction(const CsvHeader& header, CsvColumns& columns) {
   }
 }
 
+// Such as EST or CEST.
+bool is_zone_abbreviation(std::string_view text) {
+  return text.size() >= 3 && text.size() <= 4 && text.ends_with('T') &&
+         boost::all(text, boost::is_upper());
+}
+
 // "Time (UTC)", "timestamp_utc", "Date Time, GMT-07:00" or "Time [Europe/Oslo]".
 Result<std::optional<Zone>> zone_in(const Heading& heading, const FileOptions& options) {
   const std::string text = boost::to_lower_copy(heading.name + " " + heading.unit);
@@ -123,14 +132,35 @@ Result<std::optional<Zone>> zone_in(const Heading& heading, const FileOptions& o
   if (heading.unit.find('/') != std::string::npos) {
     if (const Result<Zone> zone = parse_zone(heading.unit)) return *zone;
   }
-  const bool abbreviation = heading.unit.size() >= 3 && heading.unit.size() <= 4 &&
-                            heading.unit.ends_with('T') &&
-                            boost::all(heading.unit, boost::is_upper());
-  if (!abbreviation || options.zone) return std::nullopt;
+  if (!is_zone_abbreviation(heading.unit) || options.zone) return std::nullopt;
   return fail(ErrorCode::invalid,
               "its times are in {}, which more than one zone may be called: give --tz, with a name "
               "such as America/New_York or an offset",
               heading.unit);
+}
+
+// Rows that say their zone in a column of its own would otherwise be read as UTC.
+Result<> check_no_zone_is_missed(const CsvHeader& header) {
+  const auto is_utc = [](std::string_view cell) {
+    const auto time = scan_time("00:00" + std::string(cell));
+    return cell == "0" || (time && time->offset == Duration());
+  };
+  for (const std::size_t column :
+       header.find_named({"zone", "timezone", "tz", "utcoffset", "gmtoffset"})) {
+    const Cells cells = header.sample_of(column);
+    const auto other = std::ranges::find_if_not(cells, is_utc);
+    // "Zone" may also be that of a distance relay.
+    const bool may_be_a_reading = plain_name(header.headings[column].name) == "zone";
+    if (other == cells.end() ||
+        (may_be_a_reading && !is_zone_abbreviation(*other) && !other->starts_with('+') &&
+         other->find_first_of("/:") == other->npos))
+      continue;
+    return fail(ErrorCode::invalid,
+                "{} has {}, but a zone is read only as part of the time: join them, as in "
+                "08:30:15+02:00, or give --tz",
+                describe_column(header, column), quote(*other));
+  }
+  return {};
 }
 
 Result<> choose_columns(const CsvHeader& header, const FileOptions& options, CsvColumns& columns) {
@@ -144,7 +174,9 @@ Result<> choose_columns(const CsvHeader& header, const FileOptions& options, Csv
                 "no column is named as a time or holds times: give --time COLUMN");
   }
   if (columns.time.size() > 1) {
-    return fail(ErrorCode::invalid, "{} and {} could each be the time: give --time COLUMN",
+    return fail(ErrorCode::invalid,
+                "{} and {} could each be the time: give --time COLUMN, twice if they are its date "
+                "and its time of day",
                 describe_column(header, columns.time[0]), describe_column(header, columns.time[1]));
   }
   TRY(check_no_clock_is_missed(header, columns.time[0]));
@@ -161,9 +193,12 @@ Result<> find_time(const CsvHeader& header, const FileOptions& options, CsvColum
       const auto time = scan_time(cell);
       return time && !time->offset;
     };
-    if (!columns.zone &&
-        (options.time_unit == TimeUnit::serial || header.mostly(column, needs_zone)))
-      columns.zone = TRY(zone_in(header.headings[column], options));
+    if (columns.zone ||
+        (options.time_unit != TimeUnit::serial && !header.mostly(column, needs_zone)))
+      continue;
+    columns.zone = TRY(zone_in(header.headings[column], options));
+    if (column == columns.time.back() && !columns.zone && !options.zone)
+      TRY(check_no_zone_is_missed(header));
   }
   return {};
 }

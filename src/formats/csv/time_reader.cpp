@@ -76,6 +76,17 @@ Result<TimeReader> TimeReader::plan(const CsvHeader& header, const CsvColumns& c
 
 Result<> TimeReader::plan_numbers(const Cells& row, const Decimal& number) {
   unit_ = options_->time_unit;
+  // Counted from 1970, 2021040308 would be in 2034.
+  const std::string_view cell = row[columns_[0]];
+  const auto date = scan_numbered_date(cell.substr(0, 8), false);
+  if (!unit_ && cell.size() % 2 == 0 && std::ranges::all_of(cell, is_digit) && date && date->date &&
+      date->date->parts[0] >= 1995 && date->date->parts[0] < 2100 &&
+      date->date->read_as(DateOrder::ymd)) {
+    return fail(ErrorCode::invalid,
+                "the time {} may be a date with its marks left out: write it as "
+                "2021-04-03T08:30:15, or give --time-unit if it counts from 1970",
+                quote(cell));
+  }
   if (!unit_ && !options_->start) unit_ = unit_by_size(number);
   if (unit_) return {};
   return fail(ErrorCode::invalid,

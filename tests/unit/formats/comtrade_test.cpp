@@ -211,6 +211,13 @@ TEST(Comtrade, InAndOutGivesTheSameFacts) {
   EXPECT_THAT(record.notes, testing::IsEmpty());
 }
 
+TEST(Comtrade, SecondaryValuesDoNotFitAChannelThatStatesNoSide) {
+  Recording recording = read({.analog = "1,IA,,,A,1,0,0,-9,9,1000,1,S"})->recordings[0];
+  std::vector<Channel> channels = recording.sensor.channels;
+  channels[0].transformer.reset();
+  EXPECT_THAT(fit(recording, channels).error().message, says("secondary side of 1000:1"));
+}
+
 TEST(Comtrade, BadDataIsExportedAsMissingAndMakesNoFalseEdge) {
   Recording recording =
       read({.rates = "1\n1000,3"}, "1,,4,1,0\n2,,0,0,0\n3,,4,1,0\n")->recordings[0];

@@ -203,6 +203,11 @@ TEST(Csv, NoPartOfATimeIsPassedOver) {
                          {.time_columns = {"1", "2"}, .time_unit = TimeUnit::serial})),
             expected);
   EXPECT_THAT(error_of(read("Date,Time,n\n2021-04-03,83015,1\n")), says("'Time'", "'83015'"));
+  EXPECT_THAT(error_of(read("Month,Day,Time,n\n4,3,08:30:15,1\n", serial)),
+              says("'Day'", "whole dates"));
+  EXPECT_THAT(time_of("2021040308"), says("marks left out"));
+  EXPECT_THAT(error_of(read("t,Zone,n\n2021-04-03 08:30:15,CEST,1\n")), says("'CEST'", "--tz"));
+  EXPECT_TRUE(read("t,Zone,tz\n2021-04-03 08:30:15,2,UTC\n"));
   for (const char* cut : {"12:07.8", "45:07.8"}) {
     EXPECT_THAT(error_of(read(fmt::format("Date,Time,n\n2021-04-03,{},1\n", cut))),
                 says("line 2", cut, "lost its hour"));
@@ -222,6 +227,9 @@ TEST(Csv, ANumberThatACommaHasCutIsRefused) {
   for (const char* text : {"t,f,\n1509950000,49,995,\n", "t,f,\n1509950000,49,995\n",
                            "t,f,remark\n1509950000,49,995,\n1509950001,50,\n"})
     EXPECT_THAT(error_of(read(text)), says("line 2")) << text;
+  const std::string hidden = "t,f,v\n1509950000,49,995,\n1509950001,50,001,\n";
+  EXPECT_THAT(error_of(read(hidden)), says("'50,001'", "--decimal"));
+  EXPECT_TRUE(read(hidden, {.decimal_mark = '.'}));
 }
 
 TEST(Csv, APointThatMayGroupThousandsIsNotGuessedAt) {
@@ -235,6 +243,8 @@ TEST(Csv, APointThatMayGroupThousandsIsNotGuessedAt) {
   for (const char separator : {';', '\t'})
     EXPECT_THAT(error_of(read(table(separator, "12.500"))),
                 says("point", "thousands", "--decimal"));
+  EXPECT_THAT(error_of(read("t\tv\n1509950000\t87\n1509950001\t12.500\n")), says("thousands"));
+  EXPECT_TRUE(read("t\tf\tn\n1509950000\t49.990\t100\n1509950001\t50.001\t101\n"));
   const auto ends = [](const char* value) { return Contains(testing::EndsWith(value)); };
   EXPECT_THAT(rows_in(read(table(';', "12.500"), {.decimal_mark = ','})), ends(" 12500"));
   EXPECT_THAT(rows_in(read(table(';', "12,5"))), ends(" 1234"));
