@@ -213,7 +213,7 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   store(first_base.data(), static_cast<std::uint32_t>(first_base.size() - sizeof(std::uint32_t)));
   std::uint64_t sum = checksum(wrap(first_base));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
-  EXPECT_EQ(sum, 7060304107499931663U);
+  EXPECT_EQ(sum, 14963117853901156987U);
   const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
   EXPECT_EQ(digest.low, 7957433480148055075U);
 }

@@ -180,7 +180,7 @@ TEST_P(OldFiles, AreReadWholeAndBuiltUpon) {
   check_reads(rig, start + 150ms);
   plain::feed(rig, 400);
   check_reads(rig, start + 400ms);
-  // They know no longest step, and nor does an index that is built upon them.
+  // The early ones know no longest step, and nor does an index that is built upon them.
   const RangeQuery breaks{.from = start,
                           .to = start + 300ms,
                           .sensors = std::vector{plain::quiet},
@@ -196,7 +196,8 @@ TEST_P(OldFiles, AreReadWholeAndBuiltUpon) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Storage1, OldFiles, testing::Values("without-strips", "with-strips"));
+INSTANTIATE_TEST_SUITE_P(Storage1, OldFiles,
+                         testing::Values("without-strips", "with-strips", "with-coverage"));
 
 }  // namespace
 }  // namespace freezeframe::storage
