@@ -67,7 +67,13 @@ void OutlineBuilder::add_keys(const Records& records) {
 Outline OutlineBuilder::finish() {
   Outline outline{.times = std::move(times_)};
   for (const Sensor& sensor : sensors_) {
-    outline.keys.insert(outline.keys.end(), sensor.spans.begin(), sensor.spans.end());
+    if (sensor.spans.size() < spans_per_sensor_max) {
+      outline.keys.insert(outline.keys.end(), sensor.spans.begin(), sensor.spans.end());
+      continue;
+    }
+    // Its keys are no count, so its gaps say nothing.
+    outline.keys.push_back({std::ranges::min(sensor.spans, {}, &Outline::Keys::least).least,
+                            std::ranges::max(sensor.spans, {}, &Outline::Keys::greatest).greatest});
   }
   return outline;
 }
