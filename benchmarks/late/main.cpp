@@ -18,7 +18,7 @@
 namespace freezeframe {
 namespace {
 
-constexpr int pictures = 500;
+constexpr int pictures = 2000;
 constexpr Duration period = 1ms;
 
 // The rows' times lie between those of the saved records.
@@ -97,7 +97,7 @@ Result<> run(const std::string& cluster, std::size_t sensors, std::size_t second
   const auto logged = static_cast<double>(report.rows - report.already_saved);
   fmt::print("logged {:.1f} M records at {:.1f} M a second\n", logged / 1e6,
              logged / took.count() / 1e6);
-  std::this_thread::sleep_for(took / 2);  // For the nodes to rewrite their logs.
+  if (began) std::this_thread::sleep_for(took / 2);  // For the nodes to rewrite their logs.
   return time_pictures(*reader, last, std::min<Duration>(1s * seconds, 15s), sensors);
 }
 

@@ -2,7 +2,7 @@
 // sensor by an instant costs one slice, as a picture does.
 #pragma once
 
-#include "history/late_entries.h"
+#include "history/first_entries.h"
 #include "history/shape.h"
 #include "history/tree.h"
 
@@ -26,6 +26,7 @@ struct LateDetails {
 struct Caches {
   FileCache<Outline> tree;
   FileCache<LateDetails> late;
+  RecentFirstEntries sections;
 };
 
 // Blocks. The entries are in the order of a range, and the view shows all of them or none.

@@ -12,8 +12,10 @@ namespace {
 
 constexpr TimeSpan all_time{Instant::min() + 1ns, Instant::max()};
 
-// More outlines than this are too much work for the machine's thread.
+// More than this is too much work for the machine's thread: to search the outlines of, and just to
+// sort by their spans.
 constexpr std::size_t parts_at_a_glance = 16;
+constexpr std::size_t spans_at_a_glance = 128;
 
 bool is_wanted(const LateEntries& entries, std::size_t row, const LateLog::Scan& scan) {
   const Instant time = entries.records.stamp[row];
@@ -29,35 +31,7 @@ Result<> take_wanted(const LateEntries& entries, const LateLog::Scan& scan,
   return rows.empty() ? Result<>() : take(entries, rows);
 }
 
-// The latest by `at` of each of these sensors that the view would show, but for known repeats.
-Records latest_in(const BatchContent& content, Instant at, const std::vector<SensorId>& sensors,
-                  const std::set<RangePosition>& repeats) {
-  constexpr std::uint32_t none = UINT32_MAX;
-  const Records& rejected = content.rejected;
-  std::vector<std::uint32_t> rows(sensors.size(), none);
-  for (auto row = static_cast<std::uint32_t>(rejected.size()); row-- > 0;) {
-    const Instant time = rejected.stamp[row];
-    if (time > at) continue;
-    const std::size_t place = place_of(sensors, rejected.sensor[row], 0);
-    if (place == sensors.size() || sensors[place] != rejected.sensor[row]) continue;
-    std::uint32_t& best = rows[place];
-    if (best != none && (time < rejected.stamp[best] || rejected.rank(row) < rejected.rank(best)))
-      continue;
-    if (is_shown(content.reasons[row], time) && !repeats.contains(position_of(rejected, row)))
-      best = row;
-  }
-  std::erase(rows, none);
-  Records latest;
-  latest.append(rejected, rows);
-  return latest;
-}
-
 }  // namespace
-
-struct LateLog::Firsts {
-  LateEntries entries;
-  std::vector<const Section*> origins;  // Null for a file.
-};
 
 // The latest entries found so far, and the sensors for which a later one may yet be found.
 class LateLog::Contest {
@@ -157,7 +131,7 @@ std::vector<LateLog::Part> LateLog::parts_in(Instant after, Instant through,
 
 Result<std::shared_ptr<const Outline>> LateLog::outline_of(const Part& part) {
   if (part.section != nullptr) return part.section->outline(reader_);
-  const auto details = TRY(LateFile(tree_, *part.file, cache_).details(reader_.may_block()));
+  const auto details = TRY(LateFile(tree_, *part.file, caches_.late).details(reader_.may_block()));
   return std::shared_ptr<const Outline>(details, &details->outline);
 }
 
@@ -204,7 +178,8 @@ Result<> LateLog::find_with_origin(const KeySet& keys, TimeSpan span, const Take
     if (sensors->empty()) continue;
     if (!reader_.may_block()) return would_block();
     if (part.file != nullptr) {
-      TRY(LateFile(tree_, *part.file, cache_).scan(after, span.greatest, sensors, take_stored));
+      TRY(LateFile(tree_, *part.file, caches_.late)
+              .scan(after, span.greatest, sensors, take_stored));
       continue;
     }
     for (const Section::Member& member : part.section->members()) {
@@ -226,25 +201,39 @@ Result<> LateLog::find_with_origin(const KeySet& keys, TimeSpan span, const Take
   return {};
 }
 
-Result<LateLog::Firsts> LateLog::first_entries(const Records& records) {
-  const KeySet keys = KeySet::of(records);
+// They can change only while an earlier entry may yet be delivered.
+Result<std::shared_ptr<const FirstEntries>> LateLog::first_entries(const Section& section) {
+  if (auto known = section.first_entries()) return known;
+  if (!reader_.may_block()) return would_block();
+  Records own;
+  for (const Section::Member& member : section.members()) {
+    const Records& rejected = TRY(section.read(member, reader_))->rejected;
+    own.append(rejected, 0, rejected.size());
+  }
+  const KeySet keys = KeySet::of(own);
   std::vector<bool> found(keys.size());
-  Firsts firsts;
+  LateEntries firsts;
   const auto take = [&](const Section* origin, const LateEntries& entries,
                         std::span<const std::uint32_t> rows) -> Result<> {
     std::vector<std::uint32_t> fresh;
     for (const std::uint32_t row : rows) {
-      const std::size_t place = *keys.place_of(position_of(entries.records, row).key);
-      if (entries.reasons[row] == Verdict::conflict || found[place]) continue;
-      found[place] = true;
+      if (entries.reasons[row] != Verdict::conflict) {
+        const std::size_t place = *keys.place_of(position_of(entries.records, row).key);
+        if (found[place]) continue;
+        found[place] = true;
+      }
       fresh.push_back(row);
     }
-    firsts.entries.append(entries, fresh);
-    firsts.origins.resize(firsts.entries.size(), origin);
+    if (origin == &section) firsts.append(entries, fresh);
     return {};
   };
   TRY(find_with_origin(keys, all_time, take));
-  return firsts;
+  const auto made = std::make_shared<const FirstEntries>(firsts);
+  if (section.members().back().logged < late_frontier_) {
+    section.note_first_entries(made);
+    caches_.sections.keep(made);
+  }
+  return made;
 }
 
 Result<> LateLog::scan(const Scan& scan, const Take& take) {
@@ -266,15 +255,14 @@ Result<> LateLog::scan(const Scan& scan, const Take& take) {
       };
       if (std::ranges::none_of(*scan.sensors, is_there)) continue;
     }
-    TRY(part.file != nullptr ? scan_file(*part.file, scan, take)
-                             : scan_section(*part.section, scan, take));
+    TRY(scan_part(part, scan, take));
   }
   return {};
 }
 
 // Later slices have no earlier base times.
 Result<> LateLog::scan_file(const LateRef& file, const Scan& scan, const Take& take) {
-  return LateFile(tree_, file, cache_)
+  return LateFile(tree_, file, caches_.late)
       .scan(scan.after, scan.through, scan.sensors,
             [&](const LateEntries& entries) -> Result<bool> {
               TRY(take_wanted(entries, scan, take));
@@ -282,28 +270,16 @@ Result<> LateLog::scan_file(const LateRef& file, const Scan& scan, const Take& t
             });
 }
 
-Result<> LateLog::scan_section(const Section& section, const Scan& scan, const Take& take) {
-  LateEntries entries;
-  for (const Section::Member& member : section.members()) {
-    if (!member.times.meets(scan.after, scan.through)) continue;
-    const BatchContent& content = *TRY(section.read(member, reader_));
-    entries.append(content.rejected, content.reasons, member.logged);
-  }
-  entries.keep_where([&](std::size_t row) { return is_wanted(entries, row, scan); });
-  if (entries.empty()) return {};
-  Firsts firsts = TRY(first_entries(entries.records));
-  firsts.entries.keep_where([&](std::size_t row) { return firsts.origins[row] == &section; });
-  firsts.entries.append(entries, entries.rows_where([&](std::size_t row) {
-    return entries.reasons[row] == Verdict::conflict;
-  }));
-  return take_wanted(firsts.entries, scan, take);
+Result<> LateLog::scan_part(const Part& part, const Scan& scan, const Take& take) {
+  if (part.file != nullptr) return scan_file(*part.file, scan, take);
+  return take_wanted(TRY(first_entries(*part.section))->all(), scan, take);
 }
 
 Result<Records> LateLog::latest(const Records& picture, Instant at, const Selection& sensors,
                                 Instant revision) {
   std::vector<Part> parts = parts_in(beginning_of_time, at, revision);
   if (parts.empty()) return Records();
-  if (!reader_.may_block() && parts.size() > parts_at_a_glance) return would_block();
+  if (!reader_.may_block() && parts.size() > spans_at_a_glance) return would_block();
   Contest contest(picture, sensors, at, revision);
   contest.enter(tree_.base().late.times);
   for (const Part& part : parts) {
@@ -314,16 +290,20 @@ Result<Records> LateLog::latest(const Records& picture, Instant at, const Select
     if (contest.is_settled_by(std::min(part.times.greatest, at))) break;
     const Selection contenders = contest.contenders_in(*TRY(outline_of(part)));
     if (contenders->empty()) continue;
-    if (!reader_.may_block()) return would_block();
-    TRY(part.file != nullptr ? offer_file(*part.file, contenders, contest)
-                             : offer_section(*part.section, contenders, contest));
+    if (part.section != nullptr) {
+      contest.offer(TRY(first_entries(*part.section))->latest(at, *contenders, revision));
+    } else if (reader_.may_block()) {
+      TRY(offer_file(*part.file, contenders, contest));
+    } else {
+      return would_block();
+    }
   }
   return contest.winners();
 }
 
 Result<> LateLog::offer_file(const LateRef& file, const Selection& sensors, Contest& contest) {
   if (file.logged.greatest <= contest.revision) {
-    contest.offer(TRY(LateFile(tree_, file, cache_).latest(contest.at, sensors)).records);
+    contest.offer(TRY(LateFile(tree_, file, caches_.late).latest(contest.at, sensors)).records);
     return {};
   }
   RARE_PATH("late: a revision cuts through a file");
@@ -332,42 +312,6 @@ Result<> LateLog::offer_file(const LateRef& file, const Selection& sensors, Cont
     contest.offer(entries.only(rows).records);
     return {};
   });
-}
-
-// Only the latest of each sensor is checked for being a repeat, and it hardly ever is one.
-Result<> LateLog::offer_section(const Section& section, const Selection& sensors,
-                                Contest& contest) {
-  const Instant after = contest.least_floor(*sensors);
-  for (std::set<RangePosition> repeats;;) {
-    Latest best;
-    for (const Section::Member& member : boost::adaptors::reverse(section.members())) {
-      if (member.logged > contest.revision || !member.times.meets(after, contest.at)) continue;
-      if (best.rows().size() == sensors->size() &&
-          std::ranges::min(best.rows().stamp) > member.times.greatest) {
-        continue;
-      }
-      const BatchContent& content = *TRY(section.read(member, reader_));
-      best.offer(latest_in(content, contest.at, *sensors, repeats), contest.at);
-    }
-
-    // A first entry may differ from its repeat in its values too, so it is what gets offered.
-    LateEntries firsts = TRY(first_entries(best.rows())).entries;
-    firsts.keep_where([&](std::size_t row) { return firsts.shows(row); });
-    std::set<RangePosition> sound;
-    for (std::size_t row = 0; row < firsts.size(); ++row) {
-      sound.insert(position_of(firsts.records, row));
-    }
-    const std::size_t known = repeats.size();
-    for (std::size_t row = 0; row < best.rows().size(); ++row) {
-      const RangePosition position = position_of(best.rows(), row);
-      if (!sound.contains(position)) repeats.insert(position);
-    }
-    if (repeats.size() == known) {
-      contest.offer(firsts.records);
-      return {};
-    }
-    RARE_PATH("late: a repeat is kept out of a picture");
-  }
 }
 
 Result<std::vector<SensorId>> LateLog::last_sensor() {
@@ -404,8 +348,7 @@ Result<std::vector<SensorId>> LateLog::sensors_in(Instant after, Instant through
     if (unsure->empty()) continue;
     if (!reader_.may_block()) return would_block();
     const Scan scan{after, through, unsure, end_of_time};
-    TRY(part.file != nullptr ? scan_file(*part.file, scan, note)
-                             : scan_section(*part.section, scan, note));
+    TRY(scan_part(part, scan, note));
   }
   return std::vector(found.begin(), found.end());
 }

@@ -18,7 +18,11 @@ class LateLog {
 
   // `tree` may be a copy of that of the sources, for a thread of its own.
   LateLog(const Sources& sources, Tree& tree, BatchReader& reader)
-      : sections_(sources.rejected), cache_(sources.caches->late), tree_(tree), reader_(reader) {}
+      : sections_(sources.rejected),
+        caches_(*sources.caches),
+        late_frontier_(sources.late_frontier),
+        tree_(tree),
+        reader_(reader) {}
 
   // Every entry of these keys with a base time in the span, conflicts and repeats too. Those of
   // each key come in the order in which they were logged, but for conflicts.
@@ -54,7 +58,6 @@ class LateLog {
     const LateRef* file = nullptr;
     const Section* section = nullptr;
   };
-  struct Firsts;
   class Contest;
 
   std::vector<Part> parts_in(Instant after, Instant through, Revision revision) const;
@@ -63,14 +66,14 @@ class LateLog {
       std::function<Result<>(const Section*, const LateEntries&, std::span<const std::uint32_t>)>;
   Result<> find_with_origin(const KeySet& keys, TimeSpan span, const TakeFrom& take);
   Result<> walk_blocks(Instant after, Instant through, const LateFile::Take& take);
-  Result<Firsts> first_entries(const Records& records);
+  Result<std::shared_ptr<const FirstEntries>> first_entries(const Section& section);
   Result<> scan_file(const LateRef& file, const Scan& scan, const Take& take);
-  Result<> scan_section(const Section& section, const Scan& scan, const Take& take);
+  Result<> scan_part(const Part& part, const Scan& scan, const Take& take);
   Result<> offer_file(const LateRef& file, const Selection& sensors, Contest& contest);
-  Result<> offer_section(const Section& section, const Selection& sensors, Contest& contest);
 
   const SectionList& sections_;
-  FileCache<LateDetails>& cache_;
+  Caches& caches_;
+  const Instant late_frontier_;
   Tree& tree_;
   BatchReader& reader_;
 };

@@ -2,8 +2,6 @@
 
 #include <boost/range/iterator_range.hpp>
 
-#include "history/late_entries.h"
-
 namespace freezeframe::storage {
 namespace {
 
@@ -59,6 +57,16 @@ Result<std::shared_ptr<const Outline>> Section::outline(BatchReader& reader) con
   const auto made = std::make_shared<const Outline>(builder.finish());
   const std::lock_guard lock(mutex_);
   return outline_ = made;
+}
+
+std::shared_ptr<const FirstEntries> Section::first_entries() const {
+  const std::lock_guard lock(mutex_);
+  return first_entries_.lock();
+}
+
+void Section::note_first_entries(const std::shared_ptr<const FirstEntries>& entries) const {
+  const std::lock_guard lock(mutex_);
+  first_entries_ = entries;
 }
 
 void Sections::follow(const BatchIndex& index, std::size_t bytes) {

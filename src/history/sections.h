@@ -3,6 +3,7 @@
 // so costs the live path nothing.
 #pragma once
 
+#include "history/first_entries.h"
 #include "history/outline.h"
 #include "log/batch_reader.h"
 
@@ -29,6 +30,10 @@ class Section {
   Result<const BatchContent*> read(const Member& member, BatchReader& reader) const;
   Result<std::shared_ptr<const Outline>> outline(BatchReader& reader) const;
 
+  // Null unless someone has worked them out, and keeps them alive.
+  std::shared_ptr<const FirstEntries> first_entries() const;
+  void note_first_entries(const std::shared_ptr<const FirstEntries>& entries) const;
+
  private:
   StreamId stream_;
   bool rejected_;
@@ -36,6 +41,7 @@ class Section {
   TimeSpan times_;
   mutable std::mutex mutex_;
   mutable std::shared_ptr<const Outline> outline_;
+  mutable std::weak_ptr<const FirstEntries> first_entries_;
 };
 
 using SectionList = std::vector<std::shared_ptr<const Section>>;

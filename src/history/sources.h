@@ -19,6 +19,7 @@ struct Sources {
   SectionList saved;               // For a search of keys: in place of all but the newest batches.
   SectionList rejected;            // For whatever reads the late log.
   std::shared_ptr<Caches> caches;
+  Instant late_frontier = beginning_of_time;  // As it was when those were listed.
 };
 
 // If the reader must stay in memory and cannot, this fails as `overloaded`.

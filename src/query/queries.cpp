@@ -226,6 +226,7 @@ Result<> Queries::add_late_log(const Query& query, Sources& sources) {
     }
   }
   sources.rejected = holdings_.rejections();
+  sources.late_frontier = holdings_.late_frontier;
   return {};
 }
 
