@@ -73,12 +73,8 @@ def test_a_sensor_with_no_rate_has_a_gap_while_its_gateway_is_away(cluster: Clus
     def gaps() -> list[Any]:
         return lines(cluster("gaps", first, "now", "--json", "--wait", "60s").stdout)
 
-    # A writer that has nothing to say finishes its stream, so it is stopped while it still has.
-    while not gaps():
-        writer.send_signal(signal.SIGCONT)
-        print(line, file=writer.stdin, flush=True)
-        writer.stdout.readline()
-        writer.send_signal(signal.SIGSTOP)
+    writer.send_signal(signal.SIGSTOP)
+    assert eventually(gaps)[0]["sensor"] == "breaker"
     assert "breaker" in cluster("at", "now", "--wait", "60s").stderr
     writer.kill()
     back = json.loads(cluster("write", input=line).stdout)["stamp"]
