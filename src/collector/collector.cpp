@@ -23,7 +23,6 @@ Bytes identity_of(const std::vector<Question>& questions) {
   return bytes;
 }
 
-const std::size_t eager = reads::timing::knob("K_EAGER", 4);
 bool is_sound(const Question& question) {
   return raw(question.group) < groups_max && !question.roster.empty() &&
          std::ranges::none_of(question.roster, is_collector) &&
@@ -129,7 +128,7 @@ void Collector::conclude(Shares::iterator share) {
 void Collector::reply(const Share& share, std::span<const Request> requests) {
   Message message{GroupId{}, ReadMessage(ShareReply{.answers = share.answers})};
   for (const Request& request : requests) {
-    if (request.spare && share.readers > eager) {
+    if (request.spare && share.readers > eager_readers_max) {
       network_.send(request.reader, {GroupId{}, ReadMessage(ShareReply{request.id})});
       continue;
     }

@@ -270,13 +270,8 @@ void GroupRead::advance_fast(Now now) {
     }
   }
   ask(leg_of(data_source_), Request::data_when_held, now);
-  if (timing::copies > 1 && legs_.size() == 1)
-    for (const NodeId node : link_.replicas())
-      if (node != data_source_ && link_.is_member(node) && legs_.size() == 1)
-        ask(leg_of(node), Request::data_when_held, now);
   for (const NodeId node : link_.replicas()) {
-    if (node != data_source_ && link_.row_counts(node) &&
-        leg_of(node).request != Request::data_when_held) {
+    if (node != data_source_ && link_.row_counts(node)) {
       ask(leg_of(node), Request::notice_when_held, now);
     }
   }

@@ -20,7 +20,7 @@ Router::Router(Network& network, Nodes collectors, std::uint64_t seed, Thrift le
     : network_(network), asker_(network, seed, least), shares_(collectors.size()), next_id_(seed) {
   for (std::size_t share = 0; share < shares_.size(); ++share) {
     shares_[share].collectors.push_back(collectors[share]);
-    if (collectors.size() > 1 && timing::twins) {
+    if (collectors.size() > 1) {
       shares_[share].collectors.push_back(collectors[(share + 1) % collectors.size()]);
     }
   }

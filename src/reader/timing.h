@@ -13,15 +13,9 @@ constexpr Duration live_lasts = 10s;
 
 // How long a member may trail the other two before it is evicted. It rises from the least while
 // more than one read in `eviction_rarity` evicts, since the delay is then the reader's own.
-inline long knob(const char* n, long d) {
-  const char* v = std::getenv(n);
-  return v ? atol(v) : d;
-}
-inline const Duration straggle_min = 1us * knob("K_STRAGGLE", 600);
+constexpr Duration straggle_min = 600us;
 constexpr Duration straggle_max = 25ms;
-inline const int eviction_rarity = knob("K_RARITY", 50);
-inline const int copies = knob("K_COPIES", 1);
-inline const int twins = knob("K_TWINS", 1);
+constexpr int eviction_rarity = 50;
 
 // A live read that one replica has answered gives the others this long, and then takes the plain
 // path. It is more than an eviction takes, since that path is slower.
