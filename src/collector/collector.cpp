@@ -9,7 +9,8 @@
 namespace freezeframe {
 namespace {
 
-constexpr std::size_t groups_max = 4096;
+// Groups come and go with datasets, and a roster that is forgotten is soon given again.
+constexpr std::size_t rosters_max = 4096;
 
 // Readers whose catalogues differ only in rosters still get one answer.
 Bytes identity_of(const std::vector<Question>& questions) {
@@ -24,8 +25,7 @@ Bytes identity_of(const std::vector<Question>& questions) {
 }
 
 bool is_sound(const Question& question) {
-  return raw(question.group) < groups_max && !question.roster.empty() &&
-         std::ranges::none_of(question.roster, is_collector) &&
+  return !question.roster.empty() && std::ranges::none_of(question.roster, is_collector) &&
          std::holds_alternative<PictureQuery>(question.query);
 }
 
@@ -75,6 +75,7 @@ void Collector::on_request(Peer from, AskShare&& ask, Now now) {
 }
 
 void Collector::gather(Shares::iterator share, AskShare&& ask, Now now) {
+  if (rosters_.size() > rosters_max) rosters_.clear();
   request_bytes_ += share->first.size();
   share->second.missing = ask.questions.size();
   share->second.answers.resize(ask.questions.size());

@@ -31,7 +31,8 @@ class Collector final : public Machine {
   };
 
   // `seed` must differ between runs.
-  Collector(Network& network, std::uint64_t seed) : network_(network), asker_(network, seed) {}
+  Collector(Network& network, std::uint64_t seed)
+      : network_(network), asker_(network, seed, {}, reads::timing::collector_evicts_one_in) {}
 
   Counts counts() const;
 

@@ -191,7 +191,7 @@ void Asker::note_straggle(Group& group, const std::optional<Epoch>& eviction) {
   const bool evicted = eviction && std::exchange(group.last_eviction, *eviction) != *eviction;
   constexpr int steps = 8;
   evictions_ += evicted ? 1 : 0;
-  straggle_ += evicted ? straggle_ / steps : -straggle_ / (steps * timing::eviction_rarity);
+  straggle_ += evicted ? straggle_ / steps : -straggle_ / (steps * evicts_one_in_);
   straggle_ = std::clamp(straggle_, timing::straggle_min, timing::straggle_max);
 }
 

@@ -12,10 +12,12 @@ constexpr Duration live_age_max = 50ms;
 constexpr Duration live_lasts = 10s;
 
 // How long a member may trail the other two before it is evicted. It rises from the least while
-// more than one read in `eviction_rarity` evicts, since the delay is then the reader's own.
+// evictions are commoner than below. A reader that hears 300 replicas itself has a queue, which
+// makes sound members seem late, so it is the more patient.
 constexpr Duration straggle_min = 600us;
 constexpr Duration straggle_max = 25ms;
-constexpr int eviction_rarity = 50;
+constexpr int collector_evicts_one_in = 50;
+constexpr int reader_evicts_one_in = 500;
 
 // A live read that one replica has answered gives the others this long, and then takes the plain
 // path. It is more than an eviction takes, since that path is slower.
