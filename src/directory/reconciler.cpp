@@ -22,7 +22,7 @@ constexpr Duration quiet_interval_max = 2s;
 constexpr Duration status_life = 500ms;
 
 // Finished archives that are well are asked in turn, so that their number does not matter.
-constexpr Duration between_archives = 100ms;
+constexpr Duration between_archives = 250ms;
 
 // So that the death of a node with a thousand archives does not crowd out the live groups.
 constexpr std::size_t archives_replaced_at_once = 8;

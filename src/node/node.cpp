@@ -113,6 +113,7 @@ void Node::look_for_congestion(HostedGroup& hosted, const Batch& batch, Now now)
 }
 
 void Node::on_disconnect(Peer peer, Now now) {
+  if (is_node(peer)) schedule_.on_node_lost();
   for (const auto& [id, group] : schedule_.active()) group->on_disconnect(peer, now);
 }
 

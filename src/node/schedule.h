@@ -20,6 +20,7 @@ class Schedule {
   // The group is new, or has had a message or finished a job.
   void notify(GroupId group);
 
+  void on_node_lost() { quick_visits_ = alarm_of_.size() + 1; }
   Uptime on_turn(Now now);
 
   // Those that get the next turn.
@@ -40,6 +41,7 @@ class Schedule {
 
   GroupId visited_{};
   Uptime visit_at_ = long_ago;
+  std::size_t quick_visits_ = 0;  // Still to come.
 
   std::set<GroupId> unwell_;
   std::set<GroupId> recovering_;  // Those of them that are awake.
