@@ -181,6 +181,9 @@ def draw_traffic(seed: int) -> Scenario:
         *(("[[sensors]]", kind) for kind in sensors),
         ("[[chains]]", {"rate": dice.choice([0.0, 20.0, 200.0]), "hops": dice.randint(2, 4),
                         "gap": dice.choice(["200us", "2ms"])}),
+        ("[[readers]]", {}),
+        ("[[readers]]", {"with_late": True, "rate": 10.0, "age": ["0ms", "2s"], "recheck": 0.3,
+                         "kind": dice.choice(["picture", "range"])}),
         *(("[[events]]", event | {key: f"{event[key]}ms" for key in ("at", "for")})
           for event in events),
     ]

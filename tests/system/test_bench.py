@@ -131,6 +131,21 @@ def test_held_records_are_rejected_as_late_and_no_others(freezeframe: Program,
     assert report["offered"] == RECORDS
 
 
+READERS_WITH_LATE = """
+    [[readers]]
+    [[readers]]
+    with_late = true
+    rate = 20.0
+    age = ["0ms", "1s"]
+    recheck = 0.5
+    [[readers]]
+    with_late = true
+    rate = 20.0
+    kind = "range"
+    window = "100ms"
+    age = ["0ms", "1s"]
+    recheck = 0.5
+"""
 CHAINS = '[[chains]]\nrate = 100.0\ngap = "2ms"\n'
 
 
@@ -147,8 +162,9 @@ def test_late_records_cost_no_others(freezeframe: Program, tmp_path: Path, dupli
         jitter = ["0ms", "100ms"]
         duplicates = {duplicates}
     """
-    report = bench(freezeframe, tmp_path, cluster='lateness = "25ms"', rest=cellular + chains)
-    assert report["rejected"]["late"] > 0
+    report = bench(freezeframe, tmp_path, cluster='lateness = "25ms"',
+                   rest=cellular + chains + READERS_WITH_LATE)
+    assert report["rejected"]["late"] > 0 and report["late_records_checked"] > 0
     assert report["saved"] >= RECORDS
     assert report["missed"] == report["on_time_rejected"] == 0
 
@@ -161,7 +177,8 @@ def test_late_records_cost_no_others(freezeframe: Program, tmp_path: Path, dupli
 ], ids=["held-causes", "dead-gateway", "returning-gateway", "returning-gateway-with-chains"])
 def test_an_outage_past_the_grace_costs_only_its_own_records(
         freezeframe: Program, tmp_path: Path, do: str, target: str, chains: str) -> None:
-    report = bench(freezeframe, tmp_path, rest=chains + event(do, f'target = "{target}"', "1s"))
+    outage = event(do, f'target = "{target}"', "1s")
+    report = bench(freezeframe, tmp_path, rest=chains + outage + READERS_WITH_LATE)
     assert report["on_time_rejected"] == report["without_verdict"] == 0
     assert RECORDS / 2 < report["saved"] < RECORDS
 

@@ -33,6 +33,11 @@ bool same_values(ByteSpan shown, ByteSpan expected) {
   return std::ranges::equal(shown.subspan(at), expected.subspan(at));
 }
 
+bool is_shown_as_late(Outcome outcome) {
+  return outcome == outcome_of(Verdict::late) || outcome == outcome_of(Verdict::out_of_order) ||
+         outcome == outcome_of(Verdict::cause_rejected);
+}
+
 // Facts mostly come for one sensor after another, and memory takes about this many.
 constexpr SensorIndex sensors_ahead = 8;
 
@@ -90,8 +95,8 @@ AnswerChecker::Entry* AnswerChecker::entry_of(SensorIndex sensor) {
 
 void AnswerChecker::on_outage(const Outage& outage) { outages_[outage.gateway].add(outage); }
 
-void AnswerChecker::on_verdicts(const VerdictRuns& runs) {
-  runs.for_each([this](SensorIndex sensor, Number number, Outcome outcome, Lift lift) {
+void AnswerChecker::on_verdicts(const VerdictRuns& runs, Elapsed told_at) {
+  runs.for_each([this, told_at](SensorIndex sensor, Number number, Outcome outcome, Lift lift) {
     Entry* entry = entry_of(sensor);
     if (entry == nullptr) return;
     if (const Entry* soon = entry_of(sensor + sensors_ahead)) soon->facts.prefetch();
@@ -99,6 +104,7 @@ void AnswerChecker::on_verdicts(const VerdictRuns& runs) {
       on_saved(*entry, number, lift);
     } else {
       on_not_stored(*entry, number, outcome);
+      if (reads_late_ && is_shown_as_late(outcome)) entry->logged.emplace(number, told_at);
     }
   });
 }
@@ -242,14 +248,16 @@ void AnswerChecker::find_share(const Answer& answer, Share& share) {
   share.one_row_each = std::ranges::equal(share.asked, share.rows, {}, {}, &Share::Row::second);
 }
 
+void AnswerChecker::open(Entry& entry) const {
+  entry.asked_in = answers_;
+  entry.shown_end = 0;
+}
+
 bool AnswerChecker::check(const Answer& answer, bool like_last_picture) {
   ++answers_;
+  if (answer.revision) return check_with_late(answer);
   Share& share = answer.from ? range_share_ : picture_share_;
   if (!like_last_picture) find_share(answer, share);
-  const auto open = [this](Entry& entry) {
-    entry.asked_in = answers_;
-    entry.shown_end = 0;
-  };
   const auto close = [&](Entry& entry) { return check_gap(answer, entry, Gap::open_end); };
 
   // With one row each, a sensor is dealt with while it is in cache.
@@ -312,14 +320,15 @@ bool AnswerChecker::check_row(const Answer& answer, std::size_t row, Entry& entr
 }
 
 // How the row differs from the record that was sent, or null.
-const char* AnswerChecker::flaw_in(const Records& records, std::size_t row, const Entry& entry) {
+const char* AnswerChecker::flaw_in(const Records& records, std::size_t row, const Entry& entry,
+                                   std::uint32_t added_flags) {
   const SimulatedSensor& sensor = fleet_[entry.sensor];
   const auto number = static_cast<Number>(records.seq[row]);
   const Elapsed taken = entry.facts.taken(number);
   if (records.time[row] != ids_.sensor_time(sensor.clock_at(taken))) return "has a changed time";
 
   const Lift lift(records, row);
-  if (records.flags[row] != (sensor.flags_at(taken) | lift.flags()) ||
+  if (records.flags[row] != (sensor.flags_at(taken) | lift.flags() | added_flags) ||
       (lift.span() != 0ns && lift.flags() == 0)) {
     return "has wrong flags";
   }
@@ -364,6 +373,10 @@ void AnswerChecker::retire_hops(Entry& entry, Elapsed time) {
 void AnswerChecker::retire_before(Elapsed time) {
   for (Entry& entry : entries_) {
     retire_hops(entry, time);
+    if (!entry.logged.empty()) {
+      entry.logged.erase(entry.logged.begin(),
+                         entry.logged.lower_bound(fleet_[entry.sensor].count_before(time)));
+    }
     entry.facts.forget_before(time - ExpectedDigests::Slot{1});  // A digest looks back so far.
   }
   if (digests_) digests_->merge_before(time);

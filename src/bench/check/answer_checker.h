@@ -2,6 +2,7 @@
 // store's read path: only the fleet's pure functions and a SensorFacts for each sensor.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <memory>
@@ -30,6 +31,8 @@ struct Answer {
   std::shared_ptr<const Records> records;
   std::optional<Digest> digest;  // In place of the records.
   ReadPurpose purpose = ReadPurpose::measured;
+  std::optional<Instant> revision;  // If it is with late records.
+  Elapsed asked{};                  // Before that was chosen.
 };
 
 // Counts of records are of those taken after the warm-up, each once. Faults count at any time.
@@ -49,6 +52,7 @@ struct Findings {
   std::uint64_t without_verdict = 0;  // Nor shown by an answer, and no death accounts for it.
 
   std::uint64_t records_checked = 0;
+  std::uint64_t late_records_checked = 0;
   std::uint64_t records_read_back = 0;
   std::uint64_t lost_saved = 0;
   std::uint64_t wrong_verdicts = 0;  // Those that contradict an answer or each other.
@@ -98,7 +102,7 @@ class AnswerChecker {
   // The gateway's own clock may be off by so much more, and so may its idea of what is on time.
   void on_wrong_clock(std::uint32_t gateway, Duration by) { clock_errors_[gateway] += by; }
 
-  void on_verdicts(const VerdictRuns& runs);
+  void on_verdicts(const VerdictRuns& runs, Elapsed told_at = {});
 
   // Whether the answer is right, as far as this checker's sensors go. `like_last_picture` says that
   // it is a picture, and asks for and shows the very same sensors as the last.
@@ -121,6 +125,8 @@ class AnswerChecker {
     Number measured_end;
     std::uint32_t hops_retired = 0;
     NumberSet cause_rejected;
+    std::map<Number, Elapsed>
+        logged;          // When it was told of each that a view with late records shows.
     NumberSet declined;  // As `overloaded` or `unknown`, which are verdicts but settle nothing.
     // Valid while `asked_in` is the serial number of the answer being checked.
     std::uint64_t asked_in = 0;
@@ -152,7 +158,14 @@ class AnswerChecker {
   void check_timeliness(const Entry& entry, Number number, Verdict verdict);
   void blame_verdict(const Entry& entry, Number number, std::string_view why);
   bool check_row(const Answer& answer, std::size_t row, Entry& entry);
-  const char* flaw_in(const Records& records, std::size_t row, const Entry& entry);
+  const char* flaw_in(const Records& records, std::size_t row, const Entry& entry,
+                      std::uint32_t added_flags = 0);
+  void open(Entry& entry) const;
+
+  // late_answers.cpp
+  bool check_with_late(const Answer& answer);
+  const char* flaw_in_late(const Answer& answer, std::size_t row, const Entry& entry);
+
   bool check_gap(const Answer& answer, Entry& entry, Number end);
   bool blame(const Answer& answer, SensorIndex sensor, std::uint64_t number, std::string_view why);
 
@@ -163,6 +176,7 @@ class AnswerChecker {
   const FleetIds& ids_;
   Links& links_;
   bool checks_strangers_;
+  bool reads_late_ = std::ranges::any_of(fleet_.scenario().readers, &ReaderClass::with_late);
   std::vector<Entry> entries_;
   std::vector<std::uint32_t> entry_index_;  // By sensor.
   std::vector<Outages> outages_;            // By gateway.

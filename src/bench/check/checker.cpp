@@ -110,8 +110,10 @@ void Checker::post(std::uint32_t gateway, const std::function<void(AnswerChecker
 }
 
 void Checker::on_verdicts(std::uint32_t gateway, VerdictRuns runs) {
-  post(gateway, [shared = std::make_shared<const VerdictRuns>(std::move(runs))](
-                    AnswerChecker& checker) { checker.on_verdicts(*shared); });
+  post(gateway, [shared = std::make_shared<const VerdictRuns>(std::move(runs)),
+                 now = wall_now() - ids_.origin()](AnswerChecker& checker) {
+    checker.on_verdicts(*shared, now);
+  });
 }
 
 void Checker::on_outage(const Outage& outage) {
@@ -220,7 +222,7 @@ void Checker::dispatch_due(Uptime now) {
 
 void Checker::dispatch(std::unique_ptr<Pending> next) {
   Pending& due = *open_.emplace_back(std::move(next));
-  if (const Answer& answer = *due.answer; !answer.digest && !answer.from) {
+  if (const Answer& answer = *due.answer; !answer.digest && !answer.from && !answer.revision) {
     const std::vector<SensorId>& shown = answer.records->sensor;
     due.like_last_picture = answer.sensors == last_asked_ && same_ids(shown, last_shown_);
     last_asked_ = answer.sensors;

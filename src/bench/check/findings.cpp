@@ -14,9 +14,10 @@ void Findings::merge(const Findings& other) {
        {&Findings::taken, &Findings::lost_on_the_way, &Findings::stored_unacked,
         &Findings::saved_bytes, &Findings::on_time_rejected,
         &Findings::on_time_rejected_with_reason, &Findings::rejected_in_outage,
-        &Findings::records_checked, &Findings::records_read_back, &Findings::lost_saved,
-        &Findings::wrong_verdicts, &Findings::links_checked, &Findings::effects_without_cause,
-        &Findings::effects_wrongly_rejected, &Findings::without_verdict}) {
+        &Findings::records_checked, &Findings::late_records_checked, &Findings::records_read_back,
+        &Findings::lost_saved, &Findings::wrong_verdicts, &Findings::links_checked,
+        &Findings::effects_without_cause, &Findings::effects_wrongly_rejected,
+        &Findings::without_verdict}) {
     this->*count += other.*count;
   }
   for (std::size_t verdict = 0; verdict < verdict_count; ++verdict) {

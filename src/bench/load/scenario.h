@@ -87,9 +87,10 @@ struct ReaderClass {
   double recheck = 0.05;
   Duration ahead = 3ms;  // How long before T a live read is sent.
 
+  bool with_late = false;
   bool subscribe = false;  // At its rate, in place of asking for instants of its own.
 
-  bool live() const { return age.most == 0ns; }
+  bool live() const { return age.most == 0ns && !with_late; }
   bool watches_all() const { return kind == ReadKind::picture && subset == 0 && sensors == "*"; }
 };
 

@@ -218,9 +218,12 @@ void read_readers(Keys& keys, ReaderClass& kind) {
   keys.get("wait", kind.wait, not_negative);
   keys.get("recheck", kind.recheck, share);
   keys.get("ahead", kind.ahead, {0ns, 1s});
+  keys.get("with_late", kind.with_late);
+  if (kind.with_late && kind.kind == ReadKind::digest)
+    keys.refuse("with_late", "a digest is of the final view");
   keys.get("subscribe", kind.subscribe);
   if (kind.subscribe && (kind.kind != ReadKind::picture || !kind.live() || kind.subset > 0)) {
-    keys.refuse("subscribe", "it is for live pictures, with no `age` or `subset`");
+    keys.refuse("subscribe", "it is for live pictures, with no `age`, `subset` or `with_late`");
   }
   if (kind.subscribe && kind.rate > 1000) keys.refuse("rate", "a subscription's is at most 1000");
 }

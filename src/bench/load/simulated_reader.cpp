@@ -178,6 +178,16 @@ void SimulatedReader::send(Read read) {
   if (read.replica) options.wait = recheck_wait;
   const Instant at = context_.ids.origin() + read.wanted.through;
 
+  options.with_late = kind_.with_late;
+  options.revision = read.wanted.revision;
+  if (kind_.with_late && !read.wanted.revision) {  // Its second reads need the revision too.
+    read.wanted.asked = context_.now();
+    Result<ReadOptions> pinned = reader_->with_revision(at, options);
+    if (!pinned) return on_result(read, fail(pinned.error()), {});
+    options = std::move(*pinned);
+    read.wanted.revision = options.revision;
+  }
+
   switch (kind_.kind) {
     case ReadKind::picture:
       return reader_->async_at(at, options,

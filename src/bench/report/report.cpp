@@ -340,6 +340,7 @@ std::string as_json(const Report& report) {
                   {"checked", report.checks.checked[raw(ReadPurpose::measured)]},
                   {"rechecked", report.checks.checked[raw(ReadPurpose::recheck)]},
                   {"records_checked", findings.records_checked},
+                  {"late_records_checked", findings.late_records_checked},
                   {"causal_links_checked", findings.links_checked},
                   {"effects_without_cause", findings.effects_without_cause},
                   {"effects_wrongly_rejected", findings.effects_wrongly_rejected},

@@ -253,6 +253,41 @@ TEST_F(AnswerCheckerTest, MissesEachRecordWithNoVerdictUnlessItsGatewayDied) {
   EXPECT_EQ(checker_.finish().without_verdict, sensor_count);  // Record 10 of each.
 }
 
+class LateViewTest : public AnswerCheckerTest {
+ protected:
+  LateViewTest() : AnswerCheckerTest("[[readers]]\nwith_late = true") {
+    ack(0, 0);
+    tell(0, 1, Verdict::late);
+  }
+
+  // The last of the rows is flagged as late.
+  bool accepts_late(std::optional<Elapsed> from, const std::vector<Shown>& rows,
+                    bool flagged = true) {
+    const auto records = std::make_shared<Records>(records_of(rows));
+    if (flagged) records->flags.back() |= flag::late;
+    return checker_.check({.sensors = std::make_shared<std::vector<SensorIndex>>(1, 0),
+                           .from = from,
+                           .through = 1500us,
+                           .received = 1s,
+                           .records = records,
+                           .revision = origin + 1s,
+                           .asked = 1s});
+  }
+};
+
+TEST_F(LateViewTest, PassesTheSavedRecordsWithTheLateOnes) {
+  EXPECT_TRUE(accepts_late({}, {{0, 1}}));
+  EXPECT_TRUE(accepts_late(-1ms, {{0, 0}, {0, 1}}));
+}
+
+TEST_F(LateViewTest, CatchesARecordOfEitherKindThatIsLeftOutOrMisflagged) {
+  EXPECT_FALSE(accepts_late({}, {{0, 0}}, false));
+  EXPECT_FALSE(accepts_late(-1ms, {{0, 0}}, false));
+  EXPECT_FALSE(accepts_late(-1ms, {{0, 1}}));
+  EXPECT_FALSE(accepts_late({}, {{0, 0}}));
+  EXPECT_FALSE(accepts_late({}, {{0, 1}}, false));
+}
+
 TEST_F(AnswerCheckerTest, StillKnowsAQuietSensorsLastRecordAfterForgetting) {
   for (const Number number : {0, 2, 4}) ack(0, number);
   checker_.retire_before(500ms);
