@@ -59,7 +59,8 @@ void LoneReplica::run_other_lanes() {
 QueryAnswer LoneReplica::ask(const Query& query) {
   std::optional<QueryAnswer> answer;
   history_->query(query, [&](Result<QueryAnswer> given) { answer = must(std::move(given)); });
-  while (workers_.step(Lane::lookup) || workers_.step(Lane::query)) continue;
+  while (workers_.step(Lane::lookup) || workers_.step(Lane::query) || workers_.step(Lane::scan))
+    continue;
   CHECK(answer, "a query was not answered");
   return std::move(*answer);
 }

@@ -102,6 +102,43 @@ Duration time_summary(LoneReplica& replica, const Readings& readings, const Summ
   return time;
 }
 
+Duration time_events(LoneReplica& replica, const Readings& readings, Instant end) {
+  const std::vector<Threshold> low{
+      {1, sizeof(float), ChannelType::float32, Threshold::Comparison::below, 100}};
+  RangeQuery query{.from = Readings::start,
+                   .to = end,
+                   .sensors = std::vector<SensorId>(),
+                   .records_max = page_records_max,
+                   .channels = {{.thresholds = low}}};
+  for (std::uint32_t id = 0; id < readings.sensors(); ++id) query.sensors->push_back(SensorId{id});
+  std::vector states(readings.sensors(), ThresholdStates(low));
+  std::int64_t expected = 0;
+  for (std::uint32_t id = 7; id < readings.sensors(); id += 100) {
+    for (std::uint64_t number = 2; number <= readings.count_by(id, end); ++number) {
+      expected += Readings::sags(id, number) != Readings::sags(id, number - 1) ? 1 : 0;
+    }
+  }
+  Duration time{};
+  Records page;
+  for (bool more = true; more; more = query.after.has_value()) {
+    QueryAnswer answer;
+    time += timed([&] { answer = replica.ask(query); });
+    CHECK(decode_records(std::get<RangeAnswer>(answer.body).records.span(), page), "no table");
+    readings.check(page);
+    for (std::size_t row = 0; row < page.size(); ++row) {
+      const std::uint32_t id = raw(page.sensor[row]);
+      states[id].take(page, row, [&](std::size_t, std::optional<bool> before, double) {
+        if (!before) return;
+        CHECK(Readings::sags(id, page.seq[row] - 1) == *before, "an event is given late");
+        --expected;
+      });
+    }
+    query.after = std::get<RangeAnswer>(answer.body).next;
+  }
+  CHECK(expected == 0, "there are too many events, or too few");
+  return time;
+}
+
 // Replicas take turns, as they do on a crowded core, so each finds the caches cold.
 void live(const Options& options) {
   Settings settings;
@@ -201,6 +238,7 @@ void time_reads(LoneReplica& replica, const Readings& readings, const Options& o
   measure("one sensor over all", 5, [&] {
     return time_range(replica, readings, {Readings::start, end, any_sensor(), {}, options.page});
   });
+  measure("events of all sensors", 5, [&] { return time_events(replica, readings, end); });
   measure("summary of all", 5, [&] {
     return time_summary(replica, readings, {Readings::start, end, 1000, any_sensor()});
   });

@@ -42,7 +42,14 @@ class Readings {
       state = (state ^ state >> 29) * 0xBF58476D1CE4E5B9;
       values.at(i) = 130.0F + static_cast<float>(i * 10) + static_cast<float>(state >> 48) / 65536;
     }
+    if (sags(sensor, number)) values[1] -= 100;
     return values;
+  }
+
+  // The second channel of one sensor in a hundred drops by 100 for 50 ms in each quarter of an
+  // hour.
+  static bool sags(std::uint32_t sensor, std::uint64_t number) {
+    return sensor % 100 == 7 && (number + 10 * sensor) % 900'000 - 4000 < 50;
   }
 
   // Each batch has `period` milliseconds.
