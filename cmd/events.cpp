@@ -13,7 +13,7 @@ Result<> print_events(Reading& reading, const std::vector<std::string>& conditio
   const auto print = [&](std::span<const Event> events) {
     count += events.size();
     printer.add(events);
-    return emit(printer.take());
+    return emit(printer.take_ready());
   };
   TRY(reading.reader().events(span[0], span[1], conditions, reading.options(), print));
   TRY(emit(printer.take()));
@@ -21,6 +21,8 @@ Result<> print_events(Reading& reading, const std::vector<std::string>& conditio
       stderr, "{} event{} in ({}, {}]{}\n", count, count == 1 ? "" : "s", format_instant(span[0]),
       format_instant(span[1]),
       count == 0 && conditions.empty() ? "; without --where, only booleans are watched" : "");
+  print_notice(find_gap_notice(reading.reader(), span[0], span[1], reading.options()));
+  reading.print_late_notice(span);
   return {};
 }
 

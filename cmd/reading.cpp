@@ -188,7 +188,12 @@ Result<> StreamOutput::add(const Records& records, std::span<const Verdict> reas
 }
 
 Result<> StreamOutput::finish() {
-  if (!reading_.raw()) return printer_ ? Result<>() : add({});
+  if (!reading_.raw()) {
+    if (!printer_) TRY(add({}));
+    text_.clear();
+    printer_->finish(text_);
+    return emit(text_);
+  }
   if (!table_.empty()) TRY(emit_raw(table_, true));
   table_.clear();
   return {};

@@ -12,7 +12,8 @@ class EventPrinter {
 
   void add(std::span<const Event> events);
 
-  // The text since the last call. The first call's starts with the headings.
+  // As in a RowPrinter.
+  std::string take_ready() { return rows_.take_ready(); }
   std::string take() { return rows_.take(); }
 
  private:

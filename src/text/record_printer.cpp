@@ -101,6 +101,7 @@ Result<> RecordPrinter::print_picture(std::string& out, Instant at, const Record
     table_.reset();
   }
   TRY(print_rows(out, records));
+  finish(out);
   if (notation_ == Notation::json) out += "]}\n";
   return {};
 }
@@ -128,6 +129,7 @@ Result<> RecordPrinter::print_rows(std::string& out, const Records& records,
     const Row row{*sensor, record, kind_ == Kind::rejected ? name_of(reasons[i]) : state};
     if (notation_ == Notation::table) {
       add_to_table(row);
+      if (kind_ != Kind::picture) out += table_->take_if_full();
     } else if (notation_ == Notation::csv) {
       print_csv(out, row);
     } else {
@@ -136,8 +138,11 @@ Result<> RecordPrinter::print_rows(std::string& out, const Records& records,
       if (kind_ != Kind::picture) out += '\n';
     }
   }
-  if (table_) out += table_->take();
   return {};
+}
+
+void RecordPrinter::finish(std::string& out) {
+  if (table_) out += table_->take();
 }
 
 // Most records have the same stamp and time as the one before.

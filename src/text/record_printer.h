@@ -32,6 +32,9 @@ class RecordPrinter {
   Result<> print_rows(std::string& out, const Records& records,
                       std::span<const Verdict> reasons = {});
 
+  // Appends the last rows of a table, which `print_rows` holds back.
+  void finish(std::string& out);
+
  private:
   struct Row {
     const Sensor& sensor;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <utility>
-
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -30,7 +28,11 @@ std::string RowPrinter::words(const std::vector<std::string>& words) const {
 }
 
 void RowPrinter::add(std::vector<std::string> cells) {
-  if (notation_ == Notation::table) return table_.add(std::move(cells));
+  if (notation_ == Notation::table) {
+    table_.add(std::move(cells));
+    text_ += table_.take_if_full();
+    return;
+  }
   const bool json = notation_ == Notation::json;
   for (std::size_t i = 0; i < cells.size(); ++i) {
     if (json) text_.append(i == 0 ? "{\"" : "\"").append(headings_.at(i)).append("\":");
@@ -41,7 +43,8 @@ void RowPrinter::add(std::vector<std::string> cells) {
 }
 
 std::string RowPrinter::take() {
-  return notation_ == Notation::table ? table_.take() : std::exchange(text_, {});
+  if (notation_ == Notation::table) text_ += table_.take();
+  return take_ready();
 }
 
 }  // namespace freezeframe

@@ -1,6 +1,8 @@
 // Prints rows that all have the same columns: as a table, as CSV, or as one JSON object a line.
 #pragma once
 
+#include <utility>
+
 #include "text/cells.h"
 #include "text/table.h"
 
@@ -21,6 +23,9 @@ class RowPrinter {
 
   // The text since the last call. The first call's starts with the headings.
   std::string take();
+
+  // The same in the midst of a stream, where a table's last rows wait for those that follow.
+  std::string take_ready() { return std::exchange(text_, {}); }
 
  private:
   Notation notation_;

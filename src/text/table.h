@@ -17,7 +17,13 @@ class Table {
   // pieces.
   std::string take();
 
+  // For a stream, after each row. It takes them at fixed counts, since widths that followed the
+  // pages of a read would differ between replicas.
+  std::string take_if_full() { return size() >= rows_in_piece ? take() : std::string(); }
+
  private:
+  static constexpr std::size_t rows_in_piece = 1024;
+
   std::vector<std::vector<std::string>> rows_;
   std::vector<std::size_t> widths_;
 };
