@@ -1,5 +1,7 @@
 #include "admin/diagnosis.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "admin/sensor_listing.h"
@@ -229,6 +231,34 @@ void take_clocks(const Survey& survey, const Dataset& dataset, Diagnosis& diagno
   }
 }
 
+// A sensor with no rate is never stale, so nothing else would show that nobody hears it.
+void warn_of_absences(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
+  constexpr std::size_t names_shown = 3;
+  std::vector<std::string> names;
+  std::size_t count = 0;
+  Instant since = end_of_time;
+  for (const GroupId id : dataset.groups) {
+    const ReplicaStatus* best = best_informed(survey.status.at(id));
+    if (best == nullptr) continue;
+    for (const Absence& absence : best->config->absences) {
+      for (const SensorId each : absence.sensors) {
+        const Sensor* sensor = dataset.find(each);
+        if (absence.to != end_of_time || sensor == nullptr || sensor->retired ||
+            sensor->group != id)
+          continue;
+        since = std::min(since, absence.from);
+        if (++count <= names_shown) names.push_back("'" + sensor->name + "'");
+      }
+    }
+  }
+  if (count == 0) return;
+  diagnosis.warnings.push_back(fmt::format(
+      "the gateway of {}{} is away: it fell silent at {}, so pictures show old values; see `gaps`",
+      fmt::join(names, ", "),
+      count > names.size() ? fmt::format(" and {} more", count - names.size()) : "",
+      format_instant(since)));
+}
+
 // It counts only if every group that has sensors is well within the lateness.
 std::optional<Holdup> held_by_empty_group(const Diagnosis& diagnosis, const GroupDiagnosis& last) {
   std::optional<Duration> lag;
@@ -262,6 +292,7 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
     diagnosis.held_by = group.holdup;
   }
   if (!diagnosis.held_by) diagnosis.held_by = held_by_empty_group(diagnosis, last);
+  warn_of_absences(survey, dataset, diagnosis);
   take_reports(survey, dataset, diagnosis);
   take_clocks(survey, dataset, diagnosis);
 }

@@ -61,6 +61,18 @@ TEST_F(Diagnose, OneWrongClockOrOneDeadReplicaHoldsNothing) {
   EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("no answer from node 2")));
 }
 
+TEST_F(Diagnose, NamesASensorWhoseGatewayIsAwayUntilItIsBack) {
+  const auto set_absence = [&](Instant to) {
+    for (auto& [node, each] : survey.status[group]) {
+      each.config->absences = {{{SensorId{0}}, now - 1500ms, to}};
+    }
+  };
+  set_absence(end_of_time);
+  EXPECT_THAT(diagnosis().warnings, ElementsAre(HasSubstr("the gateway of 'pmu-7' is away")));
+  set_absence(now - 1s);
+  EXPECT_THAT(diagnosis().warnings, ElementsAre());
+}
+
 TEST_F(Diagnose, CallsNoNodeSpareWithoutACatalogue) {
   survey.nodes[NodeId{3}] = {.running = true};
   EXPECT_EQ(diagnosis().nodes[3].state, "spare");
