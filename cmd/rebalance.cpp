@@ -52,6 +52,7 @@ Result<std::map<SensorId, double>> measure_rates(const Options& options, const D
   TRY(reader->summary(end - span, end, 1, {}, [&](const Summary& summary) -> Result<> {
     std::uint64_t count = 0;
     for (const Summary::Cell& cell : summary.cells) count = std::max(count, cell.count);
+    count += summary.bad.front();
     rates[summary.sensor] =
         static_cast<double>(count) / std::chrono::duration<double>(span).count();
     return {};

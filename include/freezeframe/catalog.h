@@ -120,7 +120,7 @@ struct Sensor {
   Installation installation;
   std::vector<RecordingFacts> recordings;  // In the order in which they were added.
   // Set when it is retired, to a retention later. Pictures of instants past this leave it out,
-  // unless it is asked for by name or has reported since.
+  // unless they select sensors, or it has reported since it was retired.
   std::optional<Instant> pictured_until;
 
   GroupId home() const { return former_groups.empty() ? group : former_groups.front(); }
@@ -203,6 +203,8 @@ struct DatasetHead {
   std::vector<std::uint64_t> labels_versions;
   // An instant is stable once any two replicas hold it. An ack still needs every member.
   bool majority_frontier = false;
+  // The `settings_version` at which a sensor's `pictured_until` last changed.
+  std::uint64_t omissions_version = 0;
 
   std::uint64_t labels_version(GroupId group) const;
 };

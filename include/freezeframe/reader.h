@@ -47,7 +47,8 @@ struct ReadOptions {
   bool is_with_late() const { return with_late || revision; }
 };
 
-// The latest record of each sensor that has one stamped at or before `at`.
+// The latest record of each sensor that has one stamped at or before `at`, but for those whose
+// `pictured_until` has passed.
 struct Picture {
   Instant at;
   std::shared_ptr<const Records> records;  // By sensor. Once dropped, its memory serves another.

@@ -10,6 +10,7 @@
 #include "reader/gaps.h"
 #include "reader/late.h"
 #include "reader/matcher.h"
+#include "reader/omissions.h"
 #include "reader/pictures.h"
 #include "reader/scan.h"
 #include "reader/summaries.h"
@@ -263,13 +264,29 @@ class Reader::Impl {
                   [gathered] { *gathered = wall_now(); });
   }
 
-  void read_at(Instant at, const ReadOptions& options, Done<Picture> done) {
+  // Only once the groups have answered is it known whether the catalogue had every retirement.
+  void read_without_retired(PictureQuery query, const ReadTerms& terms, Revision shown,
+                            Done<Picture> done, unsigned fetches = 0) {
+    const DatasetPtr known = dataset();
+    query.omissions = omissions_.at(known, query.at);
+    read_picture(query, terms, shown, [=, this, done = std::move(done)](Result<Picture> picture) {
+      const auto heard = gatherer.update([](Placement& map) { return map.omissions_version(); });
+      if (!picture || known->knows_labels(heard)) return done(std::move(picture));
+      if (fetches == fetches_max) return done(catalog_too_old());
+      loops.refresh([=, this] { read_without_retired(query, terms, shown, done, fetches + 1); });
+    });
+  }
+
+  void read_at(Instant at, const ReadOptions& options, bool with_retired, Done<Picture> done) {
     const ReadTerms terms = terms_of(options);
+    with_retired = with_retired || options.sensors || !options.filter.takes_all();
     cover(at, options, terms,
-          [this, at, terms, shown = options.revision,
+          [this, at, terms, shown = options.revision, with_retired,
            done = std::move(done)](Result<Covered> covered) mutable {
             if (!covered) return done(fail(std::move(covered.error())));
-            read_picture(std::move(*covered).picture(at), terms, shown, std::move(done));
+            PictureQuery query = std::move(*covered).picture(at);
+            if (with_retired) return read_picture(std::move(query), terms, shown, std::move(done));
+            read_without_retired(std::move(query), terms, shown, std::move(done));
           });
   }
 
@@ -388,6 +405,7 @@ class Reader::Impl {
 
  private:
   Matcher matcher_{gatherer, [this] { return dataset(); }};
+  Omissions omissions_;
   std::unique_ptr<Admin> admin_;
   std::string name_;
   std::atomic<std::size_t> in_flight_ = 0;
@@ -414,10 +432,10 @@ Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
 
 void Reader::async_at(Instant at, const ReadOptions& options, Done<Picture> done) {
   if (const Result<> valid = check_instant(at); !valid) return done(fail(valid.error()));
-  if (!options.is_with_late()) return impl_->read_at(at, options, std::move(done));
+  if (!options.is_with_late()) return impl_->read_at(at, options, false, std::move(done));
   impl_->pin(at, options,
              [impl = impl_.get(), at, done = std::move(done)](Result<ReadOptions> pinned) {
-               pinned ? impl->read_at(at, *pinned, done) : done(fail(pinned.error()));
+               pinned ? impl->read_at(at, *pinned, false, done) : done(fail(pinned.error()));
              });
 }
 
@@ -605,7 +623,11 @@ Result<std::shared_ptr<const Dataset>> Reader::dataset_with(SensorId sensor) {
 }
 
 Result<CatalogView> Reader::catalog_at(Instant at, const ReadOptions& options) {
-  const Picture picture = TRY(this->at(at, options));
+  TRY(check_instant(at));
+  const ReadOptions pinned = TRY(with_revision(at, options));
+  // A span may have records of sensors that have since left the pictures.
+  const Picture picture =
+      TRY(launch<Picture>([&](auto done) { impl_->read_at(at, pinned, true, done); }).get());
   return CatalogView{TRY(dataset_of(picture, options)), picture.records->sensor};
 }
 

@@ -336,7 +336,8 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
                     .max_skew = dataset.max_skew,
                     .retention = dataset.retention,
                     .labels_version = dataset.labels_version(group),
-                    .majority_frontier = dataset.majority_frontier};
+                    .majority_frontier = dataset.majority_frontier,
+                    .omissions_version = dataset.omissions_version};
   for (const EventHold& hold : dataset.holds) settings.holds.push_back({hold.from, hold.to});
   if (group == dataset.groups.front()) settings.groups = dataset.groups;
   return settings;

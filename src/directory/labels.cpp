@@ -52,6 +52,9 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
     head->labels_versions.resize(head->groups.size());
     const auto home = std::ranges::find(head->groups, sensor.home()) - head->groups.begin();
     head->labels_versions[home] = head->settings_version;
+    if (sensor.pictured_until != put->facts.pictured_until) {
+      head->omissions_version = head->settings_version;
+    }
     // Nothing of an open archive has been read, so there a change applies from the start.
     if (dataset.archive && dataset.state == Dataset::State::open) continue;
     put->timing = {head->settings_version, now};

@@ -138,6 +138,18 @@ Latest Latest::only(const Selection& selection) const {
   return Latest(pick(places));
 }
 
+Latest Latest::without(std::span<const Omission> omissions) const {
+  std::vector<std::uint32_t> places;
+  std::uint32_t place = 0;
+  for (const auto& [first, last, through] : omissions) {
+    for (; place < rows_.size() && rows_.sensor[place] <= last; ++place) {
+      if (rows_.sensor[place] < first || rows_.stamp[place] > through) places.push_back(place);
+    }
+  }
+  for (; place < rows_.size(); ++place) places.push_back(place);
+  return Latest(pick(places));
+}
+
 std::vector<SensorId> Latest::blank_after(Instant at) {
   std::vector<SensorId> blanked;
   for (std::size_t place = 0; place < rows_.size(); ++place) {

@@ -46,6 +46,7 @@ class Latest {
                           const Selection& selection = {});
 
   Latest only(const Selection& selection) const;
+  Latest without(std::span<const Omission> omissions) const;
 
   // To go back in time: makes a blank of each row stamped after `at`, which any record beats.
   // Returns their sensors.

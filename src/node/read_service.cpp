@@ -205,18 +205,21 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
       now_ < last_.until) {
     RARE_PATH("read: a picture that was just built for another");
     reply.answer = last_.answer;
-    reply.answer->labels_version = context_.replica.current()->settings.labels_version;
+    const Settings& settings = context_.replica.current()->settings;
+    reply.answer->labels_version = settings.labels_version;
+    reply.answer->omissions_version = settings.omissions_version;
     return send(ticket.peer, std::move(reply));
   }
   const std::pair job(ticket, reply.outcome);
   if (running_.insert(job).second) {
     const std::uint64_t labels = context_.replica.current()->settings.labels_version;
+    const std::uint64_t omissions = context_.replica.current()->settings.omissions_version;
     const Revision first = context_.replica.current()->revisions_from;
     std::vector<Stretch> absences;
     if (const auto* range = std::get_if<RangeQuery>(&read.query);
         range != nullptr && !range->steps.empty() && range->sensors && !range->after)
       absences = absences_in(*context_.replica.current(), *range->sensors);
-    auto done = [this, job, labels, first, shareable = std::move(shareable),
+    auto done = [this, job, labels, omissions, first, shareable = std::move(shareable),
                  absences = std::move(absences),
                  reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
@@ -226,6 +229,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
                       std::move(answer.error().message));
       }
       answer->labels_version = labels;
+      answer->omissions_version = omissions;
       if (answer->revision) answer->revision = std::max(answer->revision, first);
       if (!shareable.empty())
         last_ = {std::move(shareable), reply.term, now_ + combining_lasts, *answer};

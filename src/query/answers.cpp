@@ -7,10 +7,20 @@
 namespace freezeframe::storage {
 namespace {
 
+// Leaves out at once what is sure to be left out, so that a crowd of idle sensors is never copied.
+Latest start_from(const Checkpoint& checkpoint, const PictureQuery& query) {
+  const Latest& latest = checkpoint.latest;
+  if (query.sensors || query.revision) return latest.only(query.sensors);
+  if (query.last_only && checkpoint.at <= query.at && !latest.rows().empty()) {
+    return latest.only(std::vector{latest.rows().sensor.back()});
+  }
+  return query.omissions.empty() ? latest : latest.without(query.omissions);
+}
+
 // Works back from the checkpoint after the instant. That names the sensors to look for, so the
 // search ends with the batch that has the last of them: usually the first or second.
 Result<Records> picture_between(Sources& sources, BatchReader& reader, const PictureQuery& query) {
-  Latest latest = TRY(sources.after->load(reader.may_block()))->latest.only(query.sensors);
+  Latest latest = start_from(*TRY(sources.after->load(reader.may_block())), query);
   const std::vector<SensorId> sought = latest.blank_after(query.at);
   for (const BatchRef& batch : sources.batches) {
     if (latest.least_stamp(sought) > batch.stamps.greatest) break;
@@ -42,7 +52,7 @@ Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQ
   std::ranges::sort(sources.batches, std::greater(),
                     [](const BatchRef& batch) { return batch.stamps.greatest; });
   if (sources.after) return picture_between(sources, reader, query);
-  Latest latest = TRY(sources.before.load(reader.may_block()))->latest.only(query.sensors);
+  Latest latest = start_from(*TRY(sources.before.load(reader.may_block())), query);
   for (const BatchRef& batch : sources.batches) {
     latest.offer(TRY(reader.read(batch))->saved, query.at, query.sensors);
   }
@@ -52,15 +62,20 @@ Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQ
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const PictureQuery& query) {
   if (query.revision && !query.last_only) return answer_with_late(sources, reader, query);
-  if (auto round =
-          query.sensors || query.last_only ? std::nullopt : picture_in_step(sources, query.at)) {
+  const bool whole = !query.sensors && !query.last_only &&
+                     std::ranges::all_of(query.omissions, [&](const Omission& omission) {
+                       return omission.through <= sources.before.at;
+                     });
+  if (auto round = whole ? picture_in_step(sources, query.at) : std::nullopt) {
     return PictureAnswer{SharedBytes(std::move(*round))};
   }
   Records picture = TRY(picture_at(sources, reader, query));
   if (query.last_only && !picture.empty()) {
-    const Records whole = std::exchange(picture, {});
-    picture.append(whole, whole.size() - 1, whole.size());
+    const Records all = std::exchange(picture, {});
+    picture.append(all, all.size() - 1, all.size());
   }
+  if (!query.omissions.empty())
+    picture = Latest(std::move(picture)).without(query.omissions).rows();
   return PictureAnswer{SharedBytes(encoded(picture))};
 }
 

@@ -44,6 +44,7 @@ Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader,
   flag_as_late(late);
   Latest latest(std::move(picture));
   latest.offer(late, query.at);
+  if (!query.omissions.empty()) latest = latest.without(query.omissions);
   return PictureAnswer{SharedBytes(encoded(latest.rows()))};
 }
 

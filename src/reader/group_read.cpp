@@ -35,10 +35,17 @@ bool is_of_final_view(const Query& query) {
   return !revision_of(query) && !std::holds_alternative<LateQuery>(query);
 }
 
+// Thresholds alone do not: without them a range only has more records.
+bool needs_plan(const Query& query) {
+  const auto* picture = std::get_if<PictureQuery>(&query);
+  const auto picks = [](const ChannelRun& run) { return !run.picks.empty(); };
+  return std::ranges::any_of(channels_of(query), picks) ||
+         (picture != nullptr && !picture->omissions.empty());
+}
+
 // A replica ignores the fields that it does not know.
 bool is_understood(const Query& query, const QueryAnswer& answer) {
-  return (answer.follows_plan || channels_of(query).empty()) &&
-         (answer.revision || !revision_of(query));
+  return (answer.follows_plan || !needs_plan(query)) && (answer.revision || !revision_of(query));
 }
 
 bool is_permanent(ErrorCode code) { return code == ErrorCode::expired || code == ErrorCode::lost; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/fail.h"
 #include "base/overloaded.h"
 
@@ -78,11 +79,20 @@ Result<Parts> Placement::plan(Query query) const {
     }
   }
 
+  auto* picture = std::get_if<PictureQuery>(&query);
+  std::map<GroupId, std::vector<Omission>> omissions;
+  for (const Omission& each : picture != nullptr ? picture->omissions : std::vector<Omission>()) {
+    const Groups* groups = groups_of(each.first);
+    CHECK(groups != nullptr, "a sensor is omitted that was never placed");
+    for (const GroupId group : *groups) omissions[group].push_back(each);
+  }
+
   Parts parts;
   parts.reserve(wanted ? shares.size() : rosters_.size());
   for (const auto& [group, roster] : rosters_) {
     if (wanted && !shares.contains(group)) continue;
     if (roster.empty()) return fail(ErrorCode::not_found, "group {} is new", raw(group));
+    if (!omissions.empty()) picture->omissions = omissions[group];
     if (plan != nullptr) *plan = plan_for(whole_plan, shares[group]);
     if (wanted) *selection = std::move(shares[group]);
     parts.push_back({{group, roster, query, everywhere ? listed_by_anchor_ : UINT32_MAX}});
@@ -99,6 +109,7 @@ bool Placement::confirm(const Parts& parts) {
     }
     listed_by_anchor_ = std::max<std::uint32_t>(listed_by_anchor_, part.answer.groups.size());
     labels_version_ = std::max(labels_version_, part.answer.content.labels_version);
+    omissions_version_ = std::max(omissions_version_, part.answer.content.omissions_version);
     for (const MovedSensor& move : part.answer.content.moves) {
       if (asks_for(find_part(parts, move.group), move.sensor)) continue;
       whole = false;

@@ -30,8 +30,9 @@ class Placement {
   // Rises whenever a roster changes.
   std::uint64_t version() const { return version_; }
 
-  // The newest change of names or tags that any answer has told of.
+  // The newest change of labels that any answer has told of, and of those that omit a sensor.
   std::uint64_t labels_version() const { return labels_version_; }
+  std::uint64_t omissions_version() const { return omissions_version_; }
 
   // The query's selection is sorted. Fails with `not_found` if a group's roster is not known.
   Result<Parts> plan(Query query) const;
@@ -47,6 +48,7 @@ class Placement {
   std::map<GroupId, Nodes> rosters_;  // Empty for a group that is known only by hearsay.
   std::uint64_t version_ = 0;
   std::uint64_t labels_version_ = 0;
+  std::uint64_t omissions_version_ = 0;
   std::uint32_t listed_by_anchor_ = 0;
   std::vector<Groups> groups_by_sensor_;
   SharedVector<Sensor> absorbed_;

@@ -71,9 +71,11 @@ struct Settings {
   std::optional<Duration> retention;  // For ever if empty.
   std::vector<Hold> holds;
   std::vector<GroupId> groups;  // In the anchor: all the dataset's groups. It only grows.
-  // The `version` at which a sensor that began in this group last got a new name or new tags.
+  // The `version` at which a sensor that began in this group last got new labels.
   std::uint64_t labels_version = 0;
   bool majority_frontier = false;  // D8
+  // The `version` of the last such change that bears on which sensors a picture leaves out.
+  std::uint64_t omissions_version = 0;
 };
 
 struct Stream {

@@ -37,6 +37,15 @@ constexpr std::size_t page_values_max = 4 << 20;
 // With one, a query is of the view with late records, as they had been logged by that instant.
 using Revision = std::optional<Instant>;
 
+// The sensors from `first` to `last` have no row in a picture, unless it is stamped after
+// `through`.
+struct Omission {
+  SensorId first{};
+  SensorId last{};
+  Instant through;
+  bool operator==(const Omission&) const = default;
+};
+
 struct PictureQuery {
   Instant at;
   Selection sensors;
@@ -45,6 +54,7 @@ struct PictureQuery {
   bool last_only = false;
   Revision revision;
   ChannelPlan channels;
+  std::vector<Omission> omissions;  // By sensor.
 };
 
 // One page of the saved records stamped in (from, to].
@@ -168,10 +178,11 @@ struct QueryAnswer {
   // never took effect: asking one group too many changes no answer.
   std::vector<MovedSensor> moves;
 
-  std::uint64_t labels_version = 0;    // From the group's settings.
-  Revision revision;                   // As asked. A replica that knows of none leaves it out.
-  bool follows_plan = false;           // A replica that knows of no ChannelPlan leaves it out.
-  std::vector<SensorId> late_sensors;  // For a LateQuery that wants them. Rising.
+  std::uint64_t labels_version = 0;     // From the group's settings.
+  Revision revision;                    // As asked. A replica that knows of none leaves it out.
+  bool follows_plan = false;            // A replica that knows of no ChannelPlan leaves it out.
+  std::vector<SensorId> late_sensors;   // For a LateQuery that wants them. Rising.
+  std::uint64_t omissions_version = 0;  // From the group's settings.
 };
 
 // ---- For a sensor's next writer. These cover every delivered batch, stable or not ----

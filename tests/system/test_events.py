@@ -5,6 +5,7 @@ import io
 import json
 import math
 import random
+from operator import itemgetter
 from typing import Any
 
 import pytest
@@ -53,7 +54,8 @@ def test_a_summary_leaves_out_bad_data_and_averages_angles_as_angles(cluster: Cl
     assert [cells["hz"][key] for key in ("count", "bad", "min", "mean", "unit")] == [
         90, 10, 60, 60, "Hz"]
     assert cells["angle"]["mean"] == pytest.approx(math.atan2(5 * math.sin(3.1), 9 * math.cos(3.1)))
-    assert cells["phase"]["mean"] == pytest.approx(math.degrees(math.atan(math.tan(math.pi / 36) / 9)))
+    tilt = math.atan(math.tan(math.radians(5)) / 9)
+    assert cells["phase"]["mean"] == pytest.approx(math.degrees(tilt))
     only_bad = rows(cluster, "summary", at(9), at(10), "--channels", "hz")
     assert [(each["count"], each["bad"], each["mean"]) for each in only_bad] == [(0, 1, "NaN")]
     table = ff.connect(cluster.file).summary(START, START + 10**8, dataset="fault", channels="a*")
@@ -63,7 +65,8 @@ def test_a_summary_leaves_out_bad_data_and_averages_angles_as_angles(cluster: Cl
 
 def test_every_read_gives_only_the_channels_asked_for(cluster: Cluster) -> None:
     def record(sensor: str, unit: str, **values: Any) -> str:
-        return json.dumps({"sensor": sensor, "values": values, "units": {"va": unit} if unit else {}})
+        units = {"va": unit} if unit else {}
+        return json.dumps({"sensor": sensor, "values": values, "units": units})
 
     lines = [record("Süd", "kV", ia=1, va=230, open=True), record("west", "V", va=230, vb=2),
              record("gate", "", open=True)]
@@ -75,7 +78,8 @@ def test_every_read_gives_only_the_channels_asked_for(cluster: Cluster) -> None:
     text = cluster.run("range", "now-1h", end, "--channels", "va", "--format", "csv").stdout
     assert [(row["va [kV]"], row["va [V]"]) for row in csv.DictReader(io.StringIO(text))] == [
         ("230", ""), ("", "230")]
-    assert Site(cluster).get("range", t0="now-1h", t1=end, channels="va", format="csv") == text.encode()
+    served = Site(cluster).get("range", t0="now-1h", t1=end, channels="va", format="csv")
+    assert served.decode() == text
     watched = cluster.json("watch", "--count", 1, "--every", "1ms", "--sensors", "S?d",
                            "--channels", "open", "--channels", "ia", "--json")
     assert watched["records"][0]["values"] == {"ia": 1, "open": True}
@@ -83,7 +87,7 @@ def test_every_read_gives_only_the_channels_asked_for(cluster: Cluster) -> None:
     for table in (store.at(end, channels="vb"), store.range("now-1h", end, channels="vb")):
         frame = table.to_pandas()
         assert list(frame.vb) == [2] and "va" not in frame
-    late = json.dumps({"sensor": "west", "time": "2020-01-01T00:00:00Z", "values": {"va": 3, "vb": 4}})
+    late = json.dumps({"sensor": "west", "time": at(0), "values": {"va": 3, "vb": 4}})
     cluster.run("write", input=late, expect=9)
     assert cluster.json("late", "--channels", "vb", "--json")["values"] == {"vb": 4}
     assert "'vc'" in cluster.run("at", end, "--channels", "va", "--channels", "vc", expect=1).stderr
@@ -104,7 +108,8 @@ def test_events_are_the_changes_whatever_span_is_asked_for(cluster: Cluster) -> 
             truth[name] += [("pmu", name, n, now[name])] * (now[name] != state[name])
             state[name] = now[name]
     archive(cluster, records, rate=1000)
-    for first, last in [(0, 2000), (899, 2000), *(sorted(draw.sample(range(2000), 2)) for _ in "12345")]:
+    spans = [[0, 2000], [899, 2000], *(sorted(draw.sample(range(2000), 2)) for _ in range(5))]
+    for first, last in spans:
         for name, options in (("open", ()), ("hz", ("--where", "h?<59.9"))):
             assert brief(rows(cluster, "events", at(first), at(last), *options)) == [
                 each for each in truth[name] if first < each[2] <= last]
@@ -113,15 +118,17 @@ def test_events_are_the_changes_whatever_span_is_asked_for(cluster: Cluster) -> 
 
 def test_events_of_several_sensors_come_in_order_in_every_interface(cluster: Cluster) -> None:
     archive(cluster, [
-        {"sensor": sensor, "time": at(n), "values": {"trip": trip, "amps": amps}, "units": {"amps": "A"}}
+        {"sensor": sensor, "time": at(n), "values": {"trip": trip, "amps": amps},
+         "units": {"amps": "A"}}
         for sensor, n, trip, amps in [("north", 1, False, 90), ("south", 3, True, 900),
                                       ("north", 4, True, 500), ("south", 6, False, 10)]])
     assert brief(rows(cluster, "events", at(0), at(9))) == [
         ("south", "trip", 3, True), ("north", "trip", 4, True), ("south", "trip", 6, False)]
     where = ["amps >= 500", "amps > 500"]
     listed = rows(cluster, "events", at(0), at(9), "--where", where[0], "--where", where[1])
-    assert [(each["sensor"], each["condition"], each["value"], each["begins"]) for each in listed] == [
-        ("south", where[0], 900, True), ("south", where[1], 900, True), ("north", where[0], 500, True),
+    assert list(map(itemgetter("sensor", "condition", "value", "begins"), listed)) == [
+        ("south", where[0], 900, True), ("south", where[1], 900, True),
+        ("north", where[0], 500, True),
         ("south", where[0], 10, False), ("south", where[1], 10, False)]
     served = Site(cluster).get("events", t0=at(0), t1=at(9), dataset="fault", where=where)
     assert [json.loads(line) for line in served.splitlines()] == listed
@@ -142,6 +149,7 @@ def test_events_follow_a_sensor_that_moves_away_and_back(cluster: Cluster) -> No
     for group, state in zip((0, 1, 0, 1, 1), states):
         if "relay" in cluster.run("sensors").stdout:
             cluster.run("sensors", "relay", "--move-to", group)
-        end = cluster.json("write", input=json.dumps({"sensor": "relay", "values": {"trip": state}}))
+        line = json.dumps({"sensor": "relay", "values": {"trip": state}})
+        end = cluster.json("write", input=line)
     output = cluster.run("events", "now-1h", end["stamp"], "--json", *LONG).stdout
     assert [json.loads(line)["value"] for line in output.splitlines()] == [True, False, True, False]

@@ -1,4 +1,4 @@
-"""A past answer keeps its bytes whatever becomes of the catalogue, and `audit` shows each change."""
+"""A past answer keeps its bytes whatever becomes of the catalogue, and `audit` says who did it."""
 
 import json
 import threading
@@ -39,9 +39,10 @@ def test_every_read_keeps_its_bytes_when_names_tags_and_rates_change(cluster: Cl
     site, store = Site(cluster), ff.connect(cluster.file)
 
     def answers() -> list[object]:
+        spans = [(name, start, end) for name in ("range", "summary", "events")]
         given: list[object] = [
             cluster.run(*read, *selection, "--format", form, *LONG).stdout
-            for read in (("at", end), *((name, start, end) for name in ("range", "summary", "events")))
+            for read in (("at", end), *spans)
             for selection in ((), ("--sensors", "north"), ("--tag", "bay=7"))
             for form in ("table", "csv", "json")]
         given += [site.get(page, t0=start, t1=end, format="csv", wait="60s")
@@ -100,6 +101,44 @@ def test_pictures_taken_during_renames_and_a_failover_never_change(
         for side, name in zip("ab", names):
             done = sum(new[0] == side and after < picture["at"] for new, after in instants.items())
             assert name == f"{side}-{done}"
+
+
+def test_a_retired_sensor_leaves_pictures_a_retention_later_and_no_earlier_one_changes(
+        cluster: Cluster) -> None:
+    cluster.run("dataset", "set", "live", "--retention", "1s", "--yes")
+    cluster.run("hold", "add", "now", "now+1h", "--why", "so that the test can look back")
+    for name in ("relay", "typo-1", "typo-2"):
+        first = save(cluster, name)
+    cluster.run("sensors", "typo-2", "--move-to", 1)
+    save(cluster, "typo-2")
+    store = ff.connect(cluster.file)  # Its catalogue will be old.
+
+    def names(at: str) -> list[str]:
+        assert list(store.at(at, wait="60s").to_pandas().sensor) == list(shown(cluster, at))
+        return list(shown(cluster, at))
+
+    cluster.run("sensors", "typo-*", "--retire")
+    retired = changes(cluster, "service")[0]["when"]
+    eventually(lambda: list(shown(cluster, "now")) == ["relay"])
+    gone = save(cluster, "relay")
+    assert names(gone) == ["relay"]
+    assert list(shown(cluster, gone, "--sensors", "typo-1")) == ["typo-1"]
+    assert list(shown(cluster, gone, "--channels", "tripped")) == ["relay"]
+    assert "typo-2" in cluster.run("range", first, gone, "--format", "csv").stdout
+    cluster.run("sensors", "typo-1", "--restore")
+    assert names(save(cluster, "relay")) == ["relay", "typo-1"]
+    assert names(gone) == ["relay"] and names(retired) == ["relay", "typo-1", "typo-2"]
+
+
+def test_a_long_table_widens_at_the_same_rows_however_it_was_paged(cluster: Cluster) -> None:
+    """Pages end elsewhere on each replica, so columns may widen only at fixed rows."""
+    lines = [json.dumps({"sensor": "relay", "values": {"n": 10.0 ** (n // 1500)}})
+             for n in range(9000)]
+    end = json.loads(cluster.run("write", input="\n".join(lines)).stdout.splitlines()[-1])["stamp"]
+    rows = cluster.run("range", "now-1h", end, *LONG).stdout.splitlines()
+    widths = [row.replace("lifted", "untimed").index("untimed") for row in rows[1:]]
+    changed = [n + 1 for n in range(1, len(widths)) if widths[n] != widths[n - 1]]
+    assert changed and all(line % 1024 == 0 for line in changed)
 
 
 def test_audit_says_who_changed_what_and_when(make_cluster: Callable[..., Cluster]) -> None:

@@ -1,0 +1,92 @@
+// When changes of names take effect, with the groups' part played by hand.
+#include "directory/labels.h"
+
+#include <gmock/gmock.h>
+
+#include "catalog_rig.h"
+
+namespace freezeframe::directory {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using namespace std::chrono_literals;
+
+constexpr SensorId north{0};
+constexpr SensorId south{1};
+
+struct LabelChanges : testing::Test, CatalogRig {
+  LabelChanges() : CatalogRig(2, 0) {
+    EXPECT_TRUE(change(RegisterSensors{"live", {{"north"}}}));
+    EXPECT_TRUE(change(RegisterSensors{"live", {{"south"}}}));
+  }
+
+  Result<> rename(SensorId sensor, const std::string& name, Duration now) {
+    const Edits edits = TRY(decide(catalog, RenameSensor{"live", sensor, name}, Instant(now)));
+    return apply_entry(TRY(deserialize<Entry>(serialize(Entry{.edits = edits}))), catalog);
+  }
+
+  // The sensor's home group shows a config with the present settings.
+  void hear(SensorId sensor, Duration bound, Duration clock) {
+    const GroupId home = live().find(sensor)->home();
+    const Config config{.bound = Instant(bound), .settings = settings_for(live(), home)};
+    const auto fixed = fix_labels(live(), home, {.config = config, .clock = Instant(clock)});
+    ASSERT_TRUE(fixed && apply_entry({.edits{*fixed}}, catalog));
+  }
+
+  std::vector<std::string> names_at(Duration at) const {
+    std::vector<std::string> names;
+    const Dataset past = live().as_of(Instant(at));
+    for (const Sensor& sensor : past.sensors) names.push_back(sensor.name);
+    return names;
+  }
+};
+
+TEST_F(LabelChanges, ApplyOnlyPastWhatTheGroupMayHaveAnswered) {
+  ASSERT_TRUE(rename(north, "new", 10s));
+  const std::uint64_t version = live().settings_version;
+  EXPECT_THAT(names_at(1h), ElementsAre("north", "south"));
+  EXPECT_FALSE(live().knows_labels(version));
+  EXPECT_TRUE(live().knows_labels(version, std::array{south}));
+  EXPECT_TRUE(live().knows_labels(version - 1));
+  EXPECT_FALSE(fix_labels(live(), live().find(north)->home(), {.config = Config()}));
+  hear(north, 12s, 12s);
+  EXPECT_TRUE(live().knows_labels(version));
+  EXPECT_THAT(names_at(12s), ElementsAre("north", "south"));
+  EXPECT_THAT(names_at(12s + 1ns), ElementsAre("new", "south"));
+}
+
+TEST_F(LabelChanges, ReachNeitherBackToAStalledBoundNorAheadToAWildClock) {
+  ASSERT_TRUE(rename(north, "a", 10s));
+  hear(north, 2s, 11s);
+  ASSERT_TRUE(rename(south, "b", 1000h));
+  hear(south, 19s, 20s);
+  EXPECT_EQ(live().label_changes[0].after, Instant(10s));
+  EXPECT_EQ(live().label_changes[1].after, Instant(20s));
+}
+
+TEST_F(LabelChanges, NeverGiveOneNameToTwoSensorsHoweverFarAGroupIsBehind) {
+  ASSERT_TRUE(rename(north, "spare", 10s));
+  EXPECT_THAT(rename(south, "north", 10s).error().message, HasSubstr("gives up the name"));
+  hear(north, 30s, 30s);
+  ASSERT_TRUE(rename(south, "north", 11s));
+  hear(south, 5s, 12s);
+  EXPECT_THAT(names_at(30s), ElementsAre("north", "south"));
+  EXPECT_THAT(names_at(31s), ElementsAre("spare", "north"));
+}
+
+TEST_F(LabelChanges, LeaveAFreedNameWithItsFormerSensorInThePast) {
+  ASSERT_TRUE(rename(north, "old", 10s));
+  hear(north, 10s, 10s);
+  ASSERT_TRUE(change(RegisterSensors{"live", {{"north"}}}));
+  EXPECT_EQ(live().as_of(Instant(10s)).find("north")->id, north);
+  EXPECT_EQ(live().as_of(Instant(11s)).find("north")->id, SensorId{2});
+}
+
+TEST_F(LabelChanges, ThatAnEarlierReleaseLoggedApplyToAllOfHistory) {
+  ASSERT_TRUE(apply_entry({.edits{PutSensor{"live", north, {"new"}}}}, catalog));
+  EXPECT_THAT(names_at(-1h), ElementsAre("new", "south"));
+}
+
+}  // namespace
+}  // namespace freezeframe::directory
