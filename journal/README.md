@@ -20,6 +20,8 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [The directory](directory.md) | Who gives out ids and mends groups? | One more group, whose single writer logs outcomes and steers the rest. |
 | [Many sensors](many-sensors.md) | What grows with the number of sensors? | Copies of the catalogue, and batches that no single one supersedes. |
 | [Matching a filter](matching-a-filter.md) | How does a read by glob know that its catalogue is new enough? | The groups say so, and the directory stays off the path. |
+| [The names of the instant](names-of-the-instant.md) | When does a new name take effect? | After the bound of a config in which the sensor's group has heard of it. |
+| [Stray names](stray-names.md) | How do names written by mistake stop slowing pictures? | Once retired and past retention they are left out, at the nodes. |
 | [Placing sensors](placement.md) | Which group gets a sensor? | A gateway fills one group before the next, so streams stay few. |
 
 ## Gateways
@@ -60,6 +62,8 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [Building a live picture](building-a-picture.md) | Is a picture kept ready or built on request? | One checkpoint trails the frontier, and most batches are only skimmed. |
 | [Assembling answers](assembling-answers.md) | How do 100 parts become one picture in time? | Each part is copied, as it arrives, to where it went in the last picture. |
 | [A thousand pictures a second](many-pictures.md) | How does a busy reader send fewer messages? | It allows some slack, so that one batch serves several instants, and subscribes to the rows. |
+| [The sequence of events](sequence-of-events.md) | Who works out an event? | The reader, from a range that the nodes thin by their indexes. |
+| [Bad data and angles](bad-data-and-angles.md) | How does an index average angles, knowing no units? | It sums the unit vectors of whatever could be radians. |
 | [Overload](overload.md) | Why did a system that fell behind stay behind? | It made more work for itself. Now late reads wait in the reader, and the oldest are shed. |
 
 ## The machine and the network

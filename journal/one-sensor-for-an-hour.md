@@ -66,6 +66,9 @@ the same size for the real recordings. History written before this keeps its old
 The earlier figure of 15 ms for a warm picture at 20 GB was a fault of the benchmark. This machine drops pages that nobody has read for a
 while, so those reads were cold. A warm read is now made twice, and the second is timed.
 
+We later tried announcing the next page before this one is read, and two pages ahead. On 20 minutes of history, three runs each in turn on a busy machine, the
+medians were 63, 55 and 70 ms as it is; 64, 53 and 77 earlier; 59, 54 and 72 further; and 63, 57 and 69 with both. So the disk is not what a page waits for, and neither was kept.
+
 The 100 ms are still missed, and that is at the replica. A reader must also receive and decode 130 MB, a page at a time.
 Asking the three replicas for a third of the span each would be the next step. And in a group of 4,000 sensors, a slice is
 16 pages of a wide range. Decoding it in pieces of time halved the cost, but each page still reads all of its bytes.

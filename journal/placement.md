@@ -34,6 +34,15 @@ Now, when no group is more than a tenth above the mean, a few neighbours give a 
 host, the longest stall fell from 54, 56 and 48 ms (35a9035) to 7.9, 7.6 and 6.9 ms (74b7dcc), and the p99 from about 45 ms to 7.
 We did not see the new plan on a host as busy as the one that gave the stalls of seconds.
 
+## A group that is left empty
+
+200 PMUs are a thirtieth of one group's load, so they all went to one. The other group had only its clock stream, which must wait out the whole
+`lateness`, and every picture took 193 ms where the PMUs' own group was done in 80.
+
+An empty group could follow the clock instead, but then the first records of its first sensor would be late. Spreading every writer would give
+Tidewater's first gateway 100 streams. So a group with no steady sensor gets a share only while the `lateness` is above the default and the whole
+dataset is lighter than one group. The same pictures now take 88 ms. With fewer steady sensors than groups, some must still wait, and `status` names them.
+
 ## What it costs
 
 Without that hint a light dataset uses few groups: 400,000 sensors at 100 records a second took 100 of 333. That is
