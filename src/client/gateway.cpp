@@ -237,6 +237,12 @@ class Gateway::Impl {
 
 Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
                                                GatewayOptions options) {
+  // A script sends each record at once, and is mostly idle. A read asks for the seals that it
+  // needs.
+  if (options.slot.empty() && options.unawaited_period == GatewayOptions().unawaited_period) {
+    options.unawaited_period =
+        std::max(options.unawaited_period, options.grace.value_or(100ms) / 4);
+  }
   TRY(check(options));
   ClusterFile cluster = TRY(read_cluster_file(cluster_file));
   auto loop = TRY(EventLoop::create(cluster, {.role = Role::writer, .hooks = hooks_of(options)}));

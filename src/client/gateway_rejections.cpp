@@ -93,9 +93,9 @@ void RejectionTally::add(const Verdicts& verdicts, Instant now) {
     const SensorId sensor = verdicts.records.sensor[row];
     if (sensors_.size() >= sensors_max && !sensors_.contains(sensor)) continue;
     Entry& entry = sensors_[sensor];
-    ++entry.count;
+    // Of a backlog's, one in each turn will do.
+    if (entry.count++ == 0 || entry.at != now) entry.latest = Rejection(verdicts, row);
     entry.at = now;
-    entry.latest = Rejection(verdicts, row);
   }
 }
 

@@ -46,10 +46,8 @@ std::size_t GroupWriter::take(std::uint32_t index, Frame frame) {
   frame = frame.first(group_.sensors.observe(index, frame));
   if (frame.empty()) return 0;
   touched_ = true;
-  if (!flowing_) {
-    group_.backlog.keep(index, frame);
-    return frame.size();
-  }
+  if (!flowing_) group_.backlog.add(frame, group_.sensors.hot(index).layout);
+  if (!flowing_ || door_.turn_away(index, frame)) return frame.size();
   for (std::size_t done = 0; done < frame.size(); ++done) {
     done += live_.save_plain(index + done, frame.subspan(done));
     cut_if_full();
@@ -84,7 +82,10 @@ void GroupWriter::take_slowly(std::uint32_t index, Offer offer, std::uint32_t fl
 
 void GroupWriter::let_in(std::uint32_t index, const Offer& offer, Instant base,
                          const Arrival& arrival) {
-  if (!door_.turn_away(index, offer, base, arrival)) live_.admit(index, offer, base, arrival);
+  if (!live_.reorder(index, offer, base, arrival) &&
+      !door_.turn_away(index, offer, base, arrival)) {
+    live_.admit(index, offer, base, arrival);
+  }
   cut_if_full();
 }
 

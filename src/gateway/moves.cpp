@@ -28,6 +28,7 @@ void Core::advance_moves() {
   }
   for (auto& [group, writer] : writers_) writer.sealer().unpin();
   for (const auto& [sensor, move] : moves_) {
+    if (move.to.writer != nullptr && move.after) move.to.writer->wake();  // A script is not idle.
     if (!move.after) continue;
     move.to.writer->sealer().pin(*move.after);
     const Place from = places_[raw(sensor)];

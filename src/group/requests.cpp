@@ -89,6 +89,7 @@ bool apply_open(Config& config, const Open& open, const Circumstances& circumsta
   stream.grace = open.grace;
   stream.owner = open.owner;
   stream.hears_from = open.hears_from;
+  stream.answers_for_causes = open.answers_for_causes;
   stream.claims = open.claims;
   end_absences(config, stream);
   open_side_stream(config, open.with_side, open);

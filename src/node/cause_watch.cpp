@@ -84,11 +84,18 @@ CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
   const Stream* writer = claimant_of(config, key.sensor);
   if (writer != nullptr && (live || replica.writer_of(writer->id))) {
     const auto scanned = scanned_.find(writer->id);
-    return {key, scanned != scanned_.end() ? scanned->second : 0,
-            context_.history.held(writer->id).seal, writer->id};
+    return {key,
+            scanned != scanned_.end() ? scanned->second : 0,
+            context_.history.held(writer->id).seal,
+            writer->id,
+            {},
+            writer->answers_for_causes};
   }
   // An archive delivers only when it is written to, so there is nothing but time to go by.
-  if (!live) return {key, static_cast<std::uint64_t>(now.steady.time_since_epoch().count())};
+  if (!live) {
+    return {key, static_cast<std::uint64_t>(now.steady.time_since_epoch().count()),
+            writer != nullptr ? beginning_of_time : end_of_time};
+  }
   // A replica that is cut off may not have heard of the writer. The frontier alone would not show
   // that it keeps up, since the effect may be what holds it.
   auto progress = static_cast<std::uint64_t>(replica.frontier().time_since_epoch().count());

@@ -41,7 +41,8 @@ StreamWriter::StreamWriter(Network& network, Options options)
             .owner = std::move(options.owner),
             .after_silence = options.after_silence,
             .side = options.side,
-            .with_side = options.with_side},
+            .with_side = options.with_side,
+            .answers_for_causes = true},
       wanted_(std::move(options.claims)) {
   sort_unique(wanted_);
   follow(options.roster);

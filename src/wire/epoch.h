@@ -91,6 +91,7 @@ struct Stream {
   Instant hears_from = beginning_of_time;  // As in its Open.
   // It claims no sensor and carries only the late log. Its floor and seals are of logging time.
   bool side = false;
+  bool answers_for_causes = false;  // As in its Open.
 
   bool holds_frontier() const { return !closed && !side; }
 };

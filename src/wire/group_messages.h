@@ -23,8 +23,9 @@ struct Open {
   Term known;  // A standby is answered only when there is a later config than this.
   // Set by one of a pair: it started lately, and may lack records with base times up to this.
   Instant hears_from = beginning_of_time;
-  bool side = false;  // Only for a config that `has_side_streams`.
-  Nonce with_side{};  // Of a side stream to open in the same term, if the group can.
+  bool side = false;                // Only for a config that `has_side_streams`.
+  Nonce with_side{};                // Of a side stream to open in the same term, if the group can.
+  bool answers_for_causes = false;  // The writer says whether it holds one, if asked.
 };
 
 // How long a replica took to ack a batch. Only the writer can time all the replicas alike.

@@ -101,6 +101,7 @@ struct CauseNews {
     Instant seal = end_of_time;     // That writer's.
     StreamId stream{};              // Of which `progress` batches have been searched.
     std::vector<GroupId> moved_to;  // If it has no writer: where it has ever gone from here.
+    bool writer_answers = false;    // Not if it, or this replica, is of the last release.
   };
 
   std::vector<Delivered> delivered;

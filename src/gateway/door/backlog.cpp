@@ -18,11 +18,6 @@ void Backlog::keep(std::uint32_t index, const Offer& offer, Instant base) {
   }
 }
 
-void Backlog::keep(std::uint32_t index, Frame frame) {
-  extend(open_parcel(0, context_.arrival()), instant_of(frame.front().time),
-         [&](RunTable& table) { table.add(frame, sensors_.hot(index).layout); });
-}
-
 std::vector<Parcel> pack(Context& context, Sensors& sensors,
                          const std::vector<const Held*>& records) {
   std::vector<Parcel> parcels;
@@ -47,6 +42,12 @@ void Backlog::put_back(const std::vector<Held>& records) {
   each.reserve(records.size());
   for (const Held& held : records) each.push_back(&held);
   push_front(pack(context_, sensors_, each));
+}
+
+Instant Backlog::timed_drained() const {
+  if (context_.setup.options.standby) return drained();
+  const auto first = std::ranges::find(parcels(), false, &Parcel::all_untimed);
+  return first == parcels().end() ? context_.drained : std::min(context_.drained, first->drained);
 }
 
 void Backlog::mark_overheard() {

@@ -18,9 +18,6 @@ class Backlog : public ParcelQueue {
 
   void keep(std::uint32_t index, const Offer& offer, Instant base);
 
-  // Of sensors that are trusted.
-  void keep(std::uint32_t index, Frame frame);
-
   // These came before all that it has, and hold the seal until they are judged.
   void put_back(const std::vector<Held>& records);
 
@@ -28,6 +25,9 @@ class Backlog : public ParcelQueue {
   Instant drained() const {
     return empty() ? context_.drained : std::min(context_.drained, front().drained);
   }
+
+  // The same, but for untimed records, which hold no seal unless they are a pair's.
+  Instant timed_drained() const;
 
   // Another gateway has had all that has come so far.
   void mark_overheard();

@@ -42,7 +42,7 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
   }
   if (!sensors.is_ready(index)) return false;
   const bool late = group_.is_late(index, offer.flags, base);
-  const bool is_new = sensors.is_new(index, offer.key);
+  const bool is_new = group_.is_new(index, offer);
   if (is_new && !late) return false;
   if (is_new ? reject_at_once(index, offer, base)
              : arrival.origin == Origin::own && repeat_at_once(index, offer)) {
@@ -54,6 +54,12 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
     return false;
   RARE_PATH("gateway: a record takes the late lane");
   group_.late.add(offer, base, sensors.hot(index).layout, arrival);
+  return true;
+}
+
+bool Door::turn_away(std::uint32_t index, Frame frame) {
+  if (instant_of(frame.front().time) > group_.drafts.seal() || has_room()) return false;
+  group_.late.add(frame, group_.sensors.hot(index).layout);
   return true;
 }
 

@@ -13,6 +13,7 @@ constexpr std::size_t holes_max = 256;
 }  // namespace
 
 std::vector<SeenKeys::Hole>::const_iterator SeenKeys::hole_of(const Key& key) const {
+  if (holes_.empty() || key.seq > holes_.back().last) return holes_.end();
   const auto hole = std::ranges::lower_bound(holes_, key.seq, {}, &Hole::last);
   const bool inside =
       hole != holes_.end() && hole->first <= key.seq && key.session == greatest_->session;
@@ -44,16 +45,23 @@ void SeenKeys::cover(const Key& key) {
   if (const Number number{key.session, key.seq}; number > greatest_) {
     if (greatest_ && greatest_->session != key.session) holes_.clear();
     greatest_ = number;
-  } else if (const auto found = hole_of(key); found != holes_.end()) {
-    const Hole hole = *found;
-    auto next = holes_.begin() + (found - holes_.begin());
-    if (key.seq < hole.last) {
-      next->first = key.seq + 1;
-    } else {
-      next = holes_.erase(next);
-    }
-    if (key.seq > hole.first) holes_.insert(next, {hole.first, key.seq - 1});
+  } else {
+    take_skipped(key);
   }
+}
+
+bool SeenKeys::take_skipped(const Key& key) {
+  const auto found = hole_of(key);
+  if (found == holes_.end()) return false;
+  const Hole hole = *found;
+  auto next = holes_.begin() + (found - holes_.begin());
+  if (key.seq < hole.last) {
+    next->first = key.seq + 1;
+  } else {
+    next = holes_.erase(next);
+  }
+  if (key.seq > hole.first) holes_.insert(next, {hole.first, key.seq - 1});
+  return true;
 }
 
 std::optional<Key> SeenKeys::greatest(SensorId sensor) const {

@@ -22,6 +22,9 @@ class SeenKeys {
   // Whether it is surely new, and below the greatest.
   bool is_skipped(const Key& key) const { return hole_of(key) != holes_.end(); }
 
+  // The same, and if so it is new no longer.
+  bool take_skipped(const Key& key);
+
   // This gateway has judged the key. Any that it skips are known to be new.
   void add(const Key& key);
 

@@ -86,8 +86,7 @@ bool Sensors::fits(std::uint32_t index, const Key& key, Instant seal) const {
 }
 
 void Sensors::pass(std::uint32_t index, const Key& key) {
-  if (!stampers_[index].seen().is_skipped(key)) close_window(index);
-  stampers_[index].pass(key);
+  if (!stampers_[index].take_skipped(key)) stamper(index).pass(key);
 }
 
 // ---- Flow ----

@@ -16,7 +16,7 @@ namespace freezeframe::gateway {
 constexpr Duration ahead_slack = 500us;
 
 struct alignas(32) Hot {
-  Window window;  // Open only while the sensor is ready, and none of its records waits.
+  Window window;  // Open only while the sensor is ready, and waits for nothing but a gap.
   Link latest;
   std::uint32_t layout : 21 = 0;
   std::uint32_t spell : 8 = 0;    // In which its clock was last observed.
@@ -91,6 +91,13 @@ class Sensors {
 
   // The key is about to be rejected.
   void pass(std::uint32_t index, const Key& key);
+
+  // The same, if it is new and its sensor has gone on plainly without it. Otherwise false.
+  bool pass_if_skipped(const Key& key) {
+    const std::optional<std::uint32_t> index = find(key.sensor);
+    return index && hot_[*index].trusted && hot_[*index].window.is_saving() &&
+           stampers_[*index].take_skipped(key);
+  }
 
   // A key that cannot be looked up must not be denied, since another writer may have saved it.
   void refuse(std::uint32_t index, const Offer& offer) const {

@@ -23,7 +23,7 @@ class Window {
 
   void close(Stamper& stamper) {
     const Mode was = std::exchange(mode_, Mode::closed);
-    if (was == Mode::saving) stamper.save_through({{}, session_, seq_}, through_);
+    if (was >= Mode::saving) stamper.save_through({{}, session_, seq_}, through_);
     if (was == Mode::rejecting) stamper.pass_through({{}, session_, seq_});
   }
 
@@ -46,14 +46,21 @@ class Window {
   bool has_passed(const Key& key) const {
     return mode_ != Mode::closed && key.session == session_ && key.seq <= seq_;
   }
-  bool is_saving() const { return mode_ == Mode::saving; }
+  bool is_saving() const { return mode_ >= Mode::saving; }
 
- private:
-  enum class Mode : std::uint8_t { closed, saving, rejecting };
-
+  // Whether the key is further on in the count, which has all been saved so far.
+  bool is_before(const Key& key) const {
+    return is_saving() && key.session == session_ && key.seq > seq_;
+  }
   bool is_next(const Key& key) const {
     return key.seq == seq_ + 1 && key.seq != 0 && key.session == session_;
   }
+
+  // While records wait that have overtaken the next, `save` takes none.
+  void set_paused(bool paused) { mode_ = paused ? Mode::paused : Mode::saving; }
+
+ private:
+  enum class Mode : std::uint8_t { closed, rejecting, saving, paused };
 
   std::uint64_t seq_ = 0;
   Instant through_;

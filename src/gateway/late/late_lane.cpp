@@ -69,7 +69,8 @@ void LateLane::restart() {
 // With no side stream, as for a script or on nodes of the last release, the live batches take them.
 bool LateLane::has_room() const {
   if (group_.side.is_open()) return group_.side.has_room();
-  return !group_.drafts.is_saturated() && group_.drafts.open().unsaved_bytes() < Parcel::bytes_max;
+  return !group_.drafts.is_saturated() && group_.drafts.unacked_bytes() < 8 * Parcel::bytes_max &&
+         group_.drafts.open().unsaved_bytes() < Parcel::bytes_max;
 }
 
 bool LateLane::may_sort() {
@@ -103,6 +104,21 @@ std::size_t LateLane::unpack(Parcel parcel, Take take) {
   return parcel.count;
 }
 
+// The short cut for an outage's backlog, which the present has skipped. Gives how many of the
+// parcel's first records are now to be logged as they are.
+std::size_t LateLane::pass_skipped(const Parcel& parcel) {
+  std::size_t passed = 0;
+  if (!group_.side.is_open() || parcel.records->bytes() < Parcel::bytes_max / 4) return passed;
+  const Instant through = std::min(watch_.frontier(), group_.drafts.seal());
+  bool stopped = false;
+  parcel.records->for_each([&](const Offer& offer, Instant base, std::uint32_t /*layout*/) {
+    stopped = stopped || base > through || (offer.flags & (own_base | flag::lifted)) != 0 ||
+              !group_.sensors.pass_if_skipped(offer.key);
+    passed += stopped ? 0 : 1;
+  });
+  return passed;
+}
+
 // The door's memory is as good as a look-up for a key that it knows to be new.
 std::size_t LateLane::sort(Parcel parcel) {
   if (group_.stream.standing_by() && !group_.claims.stopped()) {
@@ -114,7 +130,18 @@ std::size_t LateLane::sort(Parcel parcel) {
     return 0;
   }
   Sensors& sensors = group_.sensors;
+  std::size_t passed = pass_skipped(parcel);
+  if (passed > 0 && passed == parcel.count) {
+    group_.side.log(parcel, watch_.frontier());
+    context_.give_back(std::move(parcel.records));
+    return passed;
+  }
   return unpack(std::move(parcel), [&](const Item& item) {
+    if (passed > 0) {
+      --passed;
+      return group_.side.log(item.offer, item.base, sensors.hot(item.index).layout, item.arrival,
+                             watch_.frontier());
+    }
     const bool ready = sensors.is_ready(item.index);
     const bool denied = !ready && group_.claims.is_denied(item.index);
     if (denied &&
@@ -122,7 +149,7 @@ std::size_t LateLane::sort(Parcel parcel) {
       sensors.refuse(item.index, item.offer);
     } else if (!ready && !denied) {
       defer(item);
-    } else if (ready && sensors.is_new(item.index, item.offer.key)) {
+    } else if (ready && group_.is_new(item.index, item.offer)) {
       place(item, Held::Search::none, watch_.frontier());
     } else {
       doubtful_.add(item.offer, item.base, sensors.hot(item.index).layout, item.arrival);

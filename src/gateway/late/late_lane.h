@@ -49,6 +49,7 @@ class LateLane {
   bool may_sort();
   template <class Take>
   std::size_t unpack(Parcel parcel, Take take);
+  std::size_t pass_skipped(const Parcel& parcel);
   std::size_t sort(Parcel parcel);
   void start_lookup();
   KeyRuns runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved);

@@ -5,7 +5,7 @@
 namespace freezeframe::gateway {
 namespace {
 
-constexpr std::size_t unacked_batches_max = 4;
+constexpr std::size_t unacked_batches_max = 8;
 
 // A batch that is not half full follows the last by this long.
 constexpr Duration small_batch_every = 10ms;
@@ -66,6 +66,16 @@ void SideStream::log(const Offer& offer, Instant base, std::uint32_t layout, con
   Link unused;
   draft.reject(offer, base, Verdict::late, layout, unused);
   if (draft.bytes() >= Parcel::bytes_max) send_all();
+}
+
+void SideStream::log(Parcel& parcel, Instant frontier) {
+  CHECK(is_open(), "a parcel is logged with no side stream");
+  send_all();
+  Draft& draft = drafts_.open();
+  draft.start(draft.number(), frontier);
+  draft.include(parcel.arrival);
+  draft.reject_all(*parcel.records, Verdict::late);
+  send_all();
 }
 
 std::uint64_t SideStream::send_all() {

@@ -28,9 +28,10 @@ class SideStream {
   // Whether it can take a parcel more without delaying the replicas' live syncs.
   bool has_room() const;
 
-  // `frontier` has passed the record.
+  // `frontier` has passed the records.
   void log(const Offer& offer, Instant base, std::uint32_t layout, const Arrival& arrival,
            Instant frontier);
+  void log(Parcel& parcel, Instant frontier);
 
   StreamId id() const { return has_stream() ? writer_->stream() : StreamId{}; }
 

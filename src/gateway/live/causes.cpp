@@ -13,6 +13,9 @@ using State = Causes::Outcome::State;
 // while the writer holds the cause.
 constexpr Duration step = 4ms;
 
+// Nothing closes the stream of an archive's writer, so this stands in for its grace.
+constexpr Duration absent_writer_patience = 4s;
+
 // The greatest effect of a cycle gives way. Only invented causes can make one.
 bool closes_a_cycle(const Key& effect, std::span<const Key> chain) {
   const auto again = std::ranges::find(chain, effect);
@@ -203,6 +206,7 @@ void Causes::on_missing(NodeId from, const CauseNews::Missing& cause, const Inqu
       cause.progress >= evidence.released->second) {
     evidence.ruled_out = true;
   }
+  if (cause.writer_answers) return;
   const auto [entry, is_first] = evidence.witnesses.try_emplace(from, Witness{cause, now});
   const Witness before = std::exchange(entry->second, {cause, now});
   if (before.said.progress == cause.progress || before.said.stream != cause.stream) return;
@@ -210,10 +214,9 @@ void Causes::on_missing(NodeId from, const CauseNews::Missing& cause, const Inqu
   span += std::min(now - std::max(before.at, evidence.counted_to), 2 * step);
   evidence.counted_to = now;
   // A script's token may outrun the opening of its stream. That is waited for if it delays nobody.
-  const bool patient = has_writer || !inquiry.effect.holds_seal;
-  if (span >= context_.limits.lateness + (patient ? context_.grace() : 0ns)) {
-    evidence.ruled_out = true;
-  }
+  Duration patience = inquiry.effect.holds_seal ? 0ns : context_.grace();
+  if (has_writer) patience = context_.dataset->archive ? absent_writer_patience : context_.grace();
+  if (span >= context_.limits.lateness + patience) evidence.ruled_out = true;
 }
 
 // ---- Asking ----

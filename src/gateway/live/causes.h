@@ -74,7 +74,8 @@ class Causes {
     // The writer does not hold it. If it ever did, it is within so many batches of this stream.
     std::optional<std::pair<StreamId, std::uint64_t>> released;
     // For how long the group has been seen to deliver without it: with no writer of its sensor, and
-    // with one that does not answer such questions.
+    // with one of the last release, which does not answer such questions, or an archive's that has
+    // gone.
     Duration with_no_writer{};
     Duration with_a_mute_writer{};
     Uptime counted_to;

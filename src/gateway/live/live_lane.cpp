@@ -26,6 +26,39 @@ std::size_t LiveLane::save_plain(std::uint32_t index, Frame frame) {
   return frame.size();
 }
 
+bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
+                       const Arrival& arrival) {
+  Window& window = group_.sensors.hot(index).window;
+  if (!window.is_before(offer.key) || !offer.causes.empty() || base <= group_.drafts.seal() ||
+      (offer.flags & (flag::untimed | flag::leap_second)) != 0 || is_future(offer.flags, base)) {
+    return false;
+  }
+  Waiting::Line* line = nullptr;
+  if (window.is_next(offer.key)) {
+    line = group_.waiting.line_of(index);
+    window.set_paused(false);
+    if (line == nullptr || !save_if_plain(index, offer, offer.flags, base)) {
+      window.set_paused(line != nullptr);
+      return false;
+    }
+    group_.drafts.open().include(arrival);
+    for (; !line->empty() && !group_.drafts.open().full(); group_.waiting.pop_front(*line)) {
+      const Held& held = line->front();
+      if (!save_if_plain(index, held.offer(), held.flags, held.base)) break;
+      group_.drafts.open().include(held.arrival);
+    }
+    line->wait = Wait::nothing;
+  } else {
+    line = &group_.waiting.insert(index, Held(offer, base, arrival));
+  }
+  window.set_paused(!line->empty());
+  if (line->wait == Wait::nothing && !line->empty() && window.is_before(line->front().key) &&
+      !window.is_next(line->front().key) && !context_.input_ended) {
+    set_wait(*line, Wait::gap);
+  }
+  return true;
+}
+
 void LiveLane::admit(std::uint32_t index, const Offer& offer, Instant base,
                      const Arrival& arrival) {
   Waiting::Line* line = group_.waiting.line_of(index);
@@ -135,8 +168,7 @@ bool LiveLane::follows_gap(std::uint32_t index, const Key& key) const {
 Instant LiveLane::gap_end(std::uint32_t index, Instant base, const Arrival& arrival) const {
   base = std::min(base, Waiting::hold_of(group_.waiting.line_of(index)));
   const Instant arrived = context_.clock_at(arrival.latest);
-  const Instant late_at =
-      std::min(base, arrived + context_.dataset->max_skew) + group_.stream.lateness();
+  const Instant late_at = std::min(base, arrived) + group_.stream.lateness();
   return context_.is_script() ? std::min(late_at, arrived + context_.grace()) : late_at;
 }
 

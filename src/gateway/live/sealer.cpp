@@ -51,7 +51,7 @@ Pacer::State Sealer::pace(bool prompt) {
           group_.archive ? beginning_of_time : least_reported(),
           group_.stream.lateness(),
           group_.drafts.unacked_batches(),
-          prompt || context_.is_script() || group_.archive,
+          prompt || group_.archive || (context_.is_script() && !group_.drafts.open().empty()),
           group_.drafts.open().urgent(),
           questions_.want_a_batch(),
           group_.drafts.is_saturated() && group_.drafts.open().empty()};

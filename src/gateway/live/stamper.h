@@ -21,6 +21,7 @@ class Stamper {
   };
 
   const SeenKeys& seen() const { return seen_; }
+  bool take_skipped(const Key& key) { return seen_.take_skipped(key); }
 
   // Whether it lies between two saved records, with room for a stamp above the seal.
   bool is_in_gap(const Key& key, Instant seal) const;

@@ -28,8 +28,7 @@ Waiting::Line& Waiting::line_for(std::uint32_t index) {
 }
 
 // A record that was overtaken must not wait behind one of higher number, whose cause it may be.
-Waiting::Line& Waiting::push(std::uint32_t index, Held held) {
-  sensors_.close_window(index);
+Waiting::Line& Waiting::insert(std::uint32_t index, Held&& held) {
   Line& line = line_for(index);
   std::vector<Held>& all = line.held_;
   std::size_t place = all.size();

@@ -44,7 +44,11 @@ class Waiting {
       : context_(context), sensors_(sensors), drafts_(drafts) {}
 
   // A line's `wait` is `nothing` whenever it has a new first record.
-  Line& push(std::uint32_t index, Held held);
+  Line& push(std::uint32_t index, Held held) {
+    sensors_.close_window(index);
+    return insert(index, std::move(held));
+  }
+  Line& insert(std::uint32_t index, Held&& held);  // This leaves the window to the caller.
   void pop_front(Line& line);
   void erase_if(Line& line, const std::function<bool(Held&)>& erase);
   std::vector<Held> take(std::uint32_t index);

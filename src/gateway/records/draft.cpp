@@ -56,6 +56,13 @@ void Draft::reject(const Offer& offer, Instant base, Verdict reason, std::uint32
   rejected_.earlier.push_back(std::exchange(latest, link_to_last(rejected_)));
 }
 
+void Draft::reject_all(RunTable& records, Verdict reason) {
+  CHECK(empty(), "a whole table goes in a draft of its own");
+  std::swap(rejected_.table, records);
+  rejected_.verdicts.assign(rejected_.table.size(), reason);
+  other_bytes_ = rejected_.table.bytes();
+}
+
 void Draft::repeat(const Offer& offer, const Judged& first, std::uint32_t layout) {
   const Record& record = first.record;
   const bool timed = !is_untimed(offer.flags) && !is_untimed(record.flags);

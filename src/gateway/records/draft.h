@@ -55,6 +55,9 @@ class Draft {
 
   void reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout, Link& latest);
 
+  // Takes these, leaving an empty table, as all that it has. Links do not lead to them.
+  void reject_all(RunTable& records, Verdict reason);
+
   // A retry of `first`, or in conflict with it. It is not stored, but is answered with this batch.
   void repeat(const Offer& offer, const Judged& first, std::uint32_t layout);
 

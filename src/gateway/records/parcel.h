@@ -30,6 +30,7 @@ struct Parcel {
   Instant drained = beginning_of_time;
   Instant greatest_base = beginning_of_time;  // Or more.
   bool has_untimed = false;
+  bool all_untimed = false;
 
   std::optional<SpoolExtent> extent;
   std::shared_ptr<SpoolRead> read;  // While the records are being brought back.

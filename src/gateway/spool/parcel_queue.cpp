@@ -125,6 +125,7 @@ void ParcelQueue::join_last_spooled() {
     if (!may_join(first, next)) continue;
     first.extent->size += next.extent->size;
     first.count += next.count;
+    first.all_untimed = first.all_untimed && next.all_untimed;
     first.arrival.include(next.arrival);
     first.greatest_base = std::max(first.greatest_base, next.greatest_base);
     close();

@@ -16,6 +16,12 @@ class ParcelQueue {
   void add(const Offer& offer, Instant base, std::uint32_t layout, const Arrival& arrival) {
     add_to(open_parcel(raw(arrival.origin), arrival), offer, base, layout);
   }
+
+  // Of the gateway's own, each with its time for its base time.
+  void add(Frame frame, std::uint32_t layout) {
+    extend(open_parcel(0, context_.arrival()), instant_of(frame.front().time),
+           [&](RunTable& table) { table.add(frame, layout); });
+  }
   void push_back(Parcel parcel);
   void push_front(std::vector<Parcel> parcels);
 
@@ -57,6 +63,7 @@ class ParcelQueue {
   }
 
   void add_to(Parcel& parcel, const Offer& offer, Instant base, std::uint32_t layout) {
+    parcel.all_untimed = (parcel.all_untimed || parcel.count == 0) && is_untimed(offer.flags);
     parcel.has_untimed = parcel.has_untimed || is_untimed(offer.flags);
     extend(parcel, base, [&](RunTable& table) { table.add(offer, offer.flags, {base}, layout); });
   }
