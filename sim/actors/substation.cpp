@@ -102,8 +102,8 @@ class Substation::Station final : public Machine, private Source {
         const auto& [key, at] = arrived_.front();
         const Sample& sample = site_.samples_.at(key);
         if (const auto heard = site_.unanswered_.find(key);
-            heard != site_.unanswered_.end() && !heard->second.offered_at[index_]) {
-          heard->second.offered_at[index_] = site_.runs_[index_].running;
+            heard != site_.unanswered_.end() && !heard->second.offered[index_]) {
+          heard->second.offered[index_] = Offered{world_.now(), site_.runs_[index_].running};
         }
         offers.push_back(
             {key, sample.time, sample.flags, sample.values, sample.causes, 0, world_.now() - at});
@@ -207,12 +207,14 @@ void Substation::forgive_losses(std::size_t gateway, const GatewayStatus& succes
   const bool spool_sufficed = !gateways_.at(gateway)->drive().troubled() &&
                               options_.spool_bytes == GatewayOptions().spool_bytes;
   for (auto& [key, heard] : unanswered_) {
-    const std::optional<Duration> offered = heard.offered_at.at(gateway);
-    const bool reported = successor.lost_span && successor.lost_span->from <= heard.at;
-    if (offered && (!reported || (spool_sufficed && (clean || *offered < run.running - unspooled))))
+    const std::optional<Offered> offered = heard.offered.at(gateway);
+    const bool reported =
+        offered && successor.lost_span && successor.lost_span->from <= offered->at;
+    if (offered &&
+        (!reported || (spool_sufficed && (clean || offered->running < run.running - unspooled))))
       continue;
     heard.by &= ~(1U << gateway);
-    heard.offered_at.at(gateway).reset();
+    heard.offered.at(gateway).reset();
     if ((heard.by & everyone) == 0) samples_.on_lost(key);
   }
   std::erase_if(unanswered_, [](const auto& entry) { return (entry.second.by & everyone) == 0; });

@@ -41,10 +41,15 @@ class Substation {
  private:
   class Station;
 
+  struct Offered {
+    Instant at;
+    Duration running{};  // As in its gateway's Run.
+  };
+
   struct Heard {
     Instant at;
     Hearers by = 0;
-    std::array<std::optional<Duration>, 2> offered_at;  // By each gateway's `Run::running`.
+    std::array<std::optional<Offered>, 2> offered;  // To each gateway.
   };
 
   // Of a gateway's latest run.

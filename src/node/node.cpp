@@ -103,9 +103,11 @@ void Node::look_for_congestion(HostedGroup& hosted, const Batch& batch, Now now)
   const Config& config = *receiver->current();
   const Stream* stream = config.find(batch.stream);
   if (stream == nullptr || stream->side) return;
-  const bool in_turn =
-      !stream->closed && batch.number == hosted.history()->appended(batch.stream).count + 1;
-  if (in_turn && batch.seal >= now.wall - config.settings.lateness - stream->grace / 2) return;
+  const Prefix appended = hosted.history()->appended(batch.stream);
+  // A seal that stands still is held by its writer, and says nothing of the link.
+  const bool old = batch.seal > appended.seal &&
+                   batch.seal < now.wall - config.settings.lateness - stream->grace / 2;
+  if (!stream->closed && batch.number == appended.count + 1 && !old) return;
   for (const auto& [id, other] : schedule_.active()) {
     if (protocol::Replica* replica = other->replica())
       replica->on_congestion(*stream, other == &hosted);

@@ -86,8 +86,12 @@ bool StreamWriter::has_request() const {
   return (finishing_ && acked_ == sent_.count) || (epoch != nullptr && epoch->term > config_->term);
 }
 
+// Such a stream may send no batch for long. Its replicas must still know where to find its writer.
 bool StreamWriter::idles() const {
-  return open_.side && state_ == State::open && !finishing_ && acked_ == sent_.count;
+  if (state_ != State::open || finishing_ || acked_ != sent_.count) return false;
+  if (open_.side) return true;
+  const Stream* own = config_->find(stream_);
+  return config_->settings.kind == DatasetKind::archive && own != nullptr && !own->claims.empty();
 }
 
 Duration StreamWriter::request_period() const {

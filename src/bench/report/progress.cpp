@@ -42,13 +42,13 @@ std::string Progress::describe(Elapsed now, const Report& so_far) {
   const Elapsed start = std::max(std::exchange(time_, now), so_far.scenario.warmup);
   const Histogram lag = since(last_.reads.answer, so_far.reads.answer);
   std::string text = fmt::format(
-      "{}: {:.4g} M records/s, {:.0f} ms behind; lag p50 {:.1f} ms, p90 {:.1f} ms; {} reads, {} "
+      "{}: {:.4g} M records/s, {:.0f} ms behind; lag p50 {:.1f} ms, p99 {:.1f} ms; {} reads, {} "
       "refused; memory {} MB, nodes {} MB, largest {} MB. So far: {} wrong, {} lost, {} on time "
       "rejected, {} in outages, {} read-backs missed\n",
       format_duration(std::chrono::round<std::chrono::seconds>(now - so_far.scenario.warmup)),
       static_cast<double>(findings.saved() - last_.checks.findings.saved()) / ms(now - start) / 1e3,
       ms(since(last_.writes.behind, so_far.writes.behind).quantile(0.5)), ms(lag.quantile(0.5)),
-      ms(lag.quantile(0.9)), so_far.reads.answered - last_.reads.answered,
+      ms(lag.quantile(0.99)), so_far.reads.answered - last_.reads.answered,
       refused(so_far) - refused(last_), so_far.memory.total / megabyte,
       so_far.memory.nodes / megabyte, so_far.memory.largest_node / megabyte,
       so_far.checks.wrong_answers + findings.wrong_verdicts + findings.effects_without_cause,

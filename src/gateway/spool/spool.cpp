@@ -73,6 +73,10 @@ Spool::Remains Spool::recover() {
       on_trouble({read.error().code, fmt::format("{}: {}", name, read.error().message)});
     }
   }
+  // After a kill they may be only in the kernel's memory, and this run reports no loss from before
+  // it.
+  for (const FilePtr& file : files_) unsynced_.insert(file->path);
+  if (!unsynced_.empty()) start_sync();
   std::ranges::stable_sort(parcels, {}, &std::pair<Instant, Parcel>::first);
   std::map<const SpoolFile*, Uptime> newest;
   Uptime order = long_ago;
