@@ -31,7 +31,7 @@ Json json_of(const std::vector<ExportedSensor>& sensors, const std::filesystem::
     }
     report.push_back({{"sensor", part->sensor->name},
                       {"file", file.empty() ? Json() : Json((folder / file).string())},
-                      {"samples", part->rows.size()},
+                      {"samples", part->size()},
                       {"gaps", gaps},
                       {"notes", notes}});
   }
@@ -45,7 +45,7 @@ std::string text_of(const std::vector<ExportedSensor>& sensors,
     const std::string name = printable(part->sensor->name);
     text += file.empty() ? fmt::format("no file for {}\n", name)
                          : fmt::format("{}: {} samples of {}\n", (folder / file).string(),
-                                       part->rows.size(), name);
+                                       part->size(), name);
     for (const std::string& note : notes) text += fmt::format("  {}\n", printable(note));
   }
   return text;
@@ -54,40 +54,54 @@ std::string text_of(const std::vector<ExportedSensor>& sensors,
 // With many sensors, what is lacking could be overlooked among the files.
 void print_lacks(const Excerpt& excerpt) {
   const auto count = [&](auto test) { return std::ranges::count_if(excerpt.parts, test); };
-  const auto empty = count([](const Excerpt::Part& part) { return part.rows.empty(); });
+  const auto empty = count([](const Excerpt::Part& part) { return part.size() == 0; });
   const auto gapped =
-      count([](const Excerpt::Part& part) { return !part.rows.empty() && !part.gaps.empty(); });
+      count([](const Excerpt::Part& part) { return part.size() > 0 && !part.gaps.empty(); });
   if (empty + gapped == 0) return;
   fmt::print(stderr, "of {} sensors, {} had no record in this span, and {} had gaps\n",
              excerpt.parts.size(), empty, gapped);
 }
 
-Result<> write_files(const Excerpt& excerpt, const Arguments& arguments) {
+Result<> write_files(Reading& reading, std::span<const Instant> span, const Arguments& arguments) {
+  const Excerpt excerpt = TRY(read_excerpt(reading.reader(), span[0], span[1], reading.options()));
   const auto sensors = TRY(export_comtrade(excerpt, arguments.line_frequency, arguments.folder));
-  return emit(arguments.json ? json_line(json_of(sensors, arguments.folder))
-                             : text_of(sensors, arguments.folder));
+  TRY(emit(arguments.json ? json_line(json_of(sensors, arguments.folder))
+                          : text_of(sensors, arguments.folder)));
+  print_lacks(excerpt);
+  return {};
 }
 
-Result<> write_bundle(const Excerpt& excerpt, const Reading& reading, const Arguments& arguments,
-                      EVP_PKEY* key) {
-  bundle::Head head{.options = reading.options(), .line_frequency = arguments.line_frequency};
-  head.cluster = TRY(read_cluster_file(reading.cluster_file())).id;
-  const auto sensors = TRY(bundle::write(excerpt, head, key, arguments.bundle));
+std::string report_of(const bundle::Written& written, const std::string& sum,
+                      const Arguments& arguments, const EVP_PKEY* key) {
+  const auto& [excerpt, sensors] = written;
   const std::filesystem::path folder = arguments.bundle;
-  const std::string sum = TRY(sha256_of_file(folder / bundle::manifest_file));
   if (arguments.json) {
-    return emit(json_line(Json{{"bundle", arguments.bundle},
-                               {"records", excerpt.records},
-                               {"gaps", excerpt.gaps.size()},
-                               {"manifest_sha256", sum},
-                               {"signer", key != nullptr ? Json(fingerprint_of(*key)) : Json()},
-                               {"sensors", json_of(sensors, folder)}}));
+    return json_line(Json{{"bundle", arguments.bundle},
+                          {"records", excerpt.records},
+                          {"gaps", excerpt.gaps.size()},
+                          {"manifest_sha256", sum},
+                          {"signer", key != nullptr ? Json(fingerprint_of(*key)) : Json()},
+                          {"sensors", json_of(sensors, folder)}});
   }
-  return emit(text_of(sensors, folder) +
-              fmt::format("{}: a bundle of {} records, {}\nThe SHA-256 of its manifest is {}\n",
-                          arguments.bundle, excerpt.records,
-                          key != nullptr ? "signed by " + fingerprint_of(*key) : "not signed",
-                          sum));
+  return text_of(sensors, folder) +
+         fmt::format("{}: a bundle of {} records, {}\nThe SHA-256 of its manifest is {}\n",
+                     arguments.bundle, excerpt.records,
+                     key != nullptr ? "signed by " + fingerprint_of(*key) : "not signed", sum);
+}
+
+Result<> write_bundle(Reading& reading, std::span<const Instant> span, const Arguments& arguments,
+                      EVP_PKEY* key) {
+  bundle::Head head{.from = span[0],
+                    .to = span[1],
+                    .options = reading.options(),
+                    .line_frequency = arguments.line_frequency};
+  head.cluster = TRY(read_cluster_file(reading.cluster_file())).id;
+  const std::filesystem::path folder = arguments.bundle;
+  const bundle::Written written = TRY(bundle::write(reading.reader(), head, key, folder));
+  TRY(emit(
+      report_of(written, TRY(sha256_of_file(folder / bundle::manifest_file)), arguments, key)));
+  print_lacks(written.excerpt);
+  return {};
 }
 
 Result<> run(Reading& reading, const Arguments& arguments) {
@@ -97,10 +111,8 @@ Result<> run(Reading& reading, const Arguments& arguments) {
   if (!arguments.key.empty()) key = TRY(read_private_key(arguments.key));
   if (!arguments.bundle.empty()) TRY(bundle::check_free(arguments.bundle));
   const std::vector<Instant> span = TRY(reading.open());
-  const Excerpt excerpt = TRY(read_excerpt(reading.reader(), span[0], span[1], reading.options()));
-  TRY(arguments.bundle.empty() ? write_files(excerpt, arguments)
-                               : write_bundle(excerpt, reading, arguments, key.get()));
-  print_lacks(excerpt);
+  TRY(arguments.bundle.empty() ? write_files(reading, span, arguments)
+                               : write_bundle(reading, span, arguments, key.get()));
   reading.print_late_notice(span);
   return {};
 }

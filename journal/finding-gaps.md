@@ -26,6 +26,8 @@ why a bundle's check against the store demands only those.
 ## The bundle
 
 800,000 records make 138 MB in 1,200 files. Pages are printed and sensors written on eight threads, and each file is summed as it is written.
+We first kept the pages for both (dc3f927). That took 1.35 GB for 12 million records, which the limit counts as 0.29 GB. Now the CSV is
+printed as the range goes by, and only each sensor's own columns are kept: 0.82 GB, and 3.1 s in place of 5.4, for the same bytes.
 
 To make them durable we first called `syncfs` once (dc3f927), taking 1,200 syncs for the slow way. It waits for everything that anyone has
 written to that disk. Seconds on a busy machine, alternately:

@@ -17,11 +17,11 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t faults_named_max = 10;
 
-Result<std::vector<ExportedSensor>> write_files(const Excerpt& excerpt, Head head, EVP_PKEY* key,
-                                                const fs::path& folder) {
+Result<Written> write_files(Reader& reader, Head head, EVP_PKEY* key, const fs::path& folder) {
   TRY(make_folders(folder / comtrade_folder));
   Output output(folder);
-  auto sensors = TRY(write_records(excerpt, head.line_frequency, output));
+  Written written = TRY(write_records(reader, head, output));
+  const Excerpt& excerpt = written.excerpt;
   TRY(output.add(catalogue_file, print_catalogue(excerpt)));
   TRY(output.add(gaps_file, print_gaps(excerpt, excerpt.gaps)));
   if (key != nullptr) {
@@ -30,8 +30,6 @@ Result<std::vector<ExportedSensor>> write_files(const Excerpt& excerpt, Head hea
   }
   CHECK(head.options.revision || !head.options.with_late, "a bundle can be read again");
   head.dataset = excerpt.dataset->name;
-  head.from = excerpt.from;
-  head.to = excerpt.to;
   head.records = excerpt.records;
   head.gaps = excerpt.gaps.size();
   head.files = output.sums().size() + 1;
@@ -40,7 +38,7 @@ Result<std::vector<ExportedSensor>> write_files(const Excerpt& excerpt, Head hea
   if (key != nullptr) TRY(output.add(signature_file, TRY(sign(*key, manifest))));
   TRY(output.add(manifest_file, manifest));
   TRY(output.sync());
-  return sensors;
+  return written;
 }
 
 // Of every file in the folder but the manifest and its signature.
@@ -130,19 +128,18 @@ Result<> check_free(const fs::path& folder) {
   return fail(ErrorCode::unsafe, "{} exists already: give another --bundle", folder.string());
 }
 
-Result<std::vector<ExportedSensor>> write(const Excerpt& excerpt, Head head, EVP_PKEY* key,
-                                          const fs::path& folder) {
+Result<Written> write(Reader& reader, Head head, EVP_PKEY* key, const fs::path& folder) {
   std::error_code error;
   fs::path whole = fs::weakly_canonical(fs::absolute(folder, error), error);
   if (!whole.has_filename()) whole = whole.parent_path();
   const fs::path partial = fmt::format("{}.partial-{}", whole.string(), ::getpid());
-  auto sensors = write_files(excerpt, std::move(head), key, partial);
-  if (sensors) fs::rename(partial, whole, error);
-  if (sensors && error)
-    sensors = fail(ErrorCode::failed, "cannot make {}: {}", folder.string(), error.message());
-  if (!sensors) fs::remove_all(partial, error);
-  if (sensors) TRY(sync_names_in(whole.parent_path()));
-  return sensors;
+  auto written = write_files(reader, std::move(head), key, partial);
+  if (written) fs::rename(partial, whole, error);
+  if (written && error)
+    written = fail(ErrorCode::failed, "cannot make {}: {}", folder.string(), error.message());
+  if (!written) fs::remove_all(partial, error);
+  if (written) TRY(sync_names_in(whole.parent_path()));
+  return written;
 }
 
 Result<Verified> verify_files(const fs::path& folder, const EVP_PKEY* signer) {
@@ -172,16 +169,15 @@ Result<Verified> verify_files(const fs::path& folder, const EVP_PKEY* signer) {
 // late records, which each .hdr also gives, nor sensors with no record are compared.
 Result<> verify_against(Reader& reader, Duration wait, const fs::path& folder,
                         const Verified& bundle) {
-  ReadOptions options = bundle.head.options;
-  options.wait = wait;
-  Result<Excerpt> read = read_excerpt(reader, bundle.head.from, bundle.head.to, options);
+  Head head = bundle.head;
+  head.options.wait = wait;
+  Output output;
+  Result<Written> read = write_records(reader, head, output);
   if (!read && read.error().code == ErrorCode::not_found)
     return fail(ErrorCode::mismatch, "the store does not have it: {}", read.error().message);
-  Excerpt excerpt = TRY(std::move(read));
-  std::erase_if(excerpt.parts, [](const Excerpt::Part& part) { return part.rows.empty(); });
+  Excerpt excerpt = TRY(std::move(read)).excerpt;
+  std::erase_if(excerpt.parts, [](const Excerpt::Part& part) { return part.size() == 0; });
   std::erase_if(excerpt.gaps, [](const Gap& gap) { return !gap.final; });
-  Output output;
-  TRY(write_records(excerpt, bundle.head.line_frequency, output));
   const auto of_records = [](Sums sums) {
     std::erase_if(sums, [](const auto& entry) {
       const std::string& name = entry.first;

@@ -10,9 +10,9 @@ namespace freezeframe::bundle {
 Result<> check_free(const std::filesystem::path& folder);
 
 // The bundle is made beside `folder`, and takes its name only when it is whole. `head` needs only
-// the cluster, the options and the line frequency. `key` may be null.
-Result<std::vector<ExportedSensor>> write(const Excerpt& excerpt, Head head, EVP_PKEY* key,
-                                          const std::filesystem::path& folder);
+// the cluster, the span, the options and the line frequency. `key` may be null.
+Result<Written> write(Reader& reader, Head head, EVP_PKEY* key,
+                      const std::filesystem::path& folder);
 
 struct Verified {
   Head head;

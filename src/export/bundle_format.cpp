@@ -18,7 +18,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr int format_version = 1;
 
-// So many pages are printed side by side, while those before them are written.
+// So many pages are printed side by side, while the next are read.
 constexpr std::size_t pages_at_once = 16;
 
 std::string pretty(const Json& json) {
@@ -44,32 +44,54 @@ Json json_of(const Channel& channel) {
   return json;
 }
 
-Result<> write_csv(const Excerpt& excerpt, const Output::Append& append) {
-  std::vector<SensorId> sensors;
-  for (const Excerpt::Part& part : excerpt.parts) {
-    if (!part.rows.empty()) sensors.push_back(part.sensor->id);
+class CsvWriter {
+ public:
+  explicit CsvWriter(const Output::Append& append) : append_(append) {}
+
+  Result<> add(const CatalogView& catalog, const Records& page) {
+    if (printers_.empty()) {
+      RecordPrinter printer(RecordPrinter::Kind::range, Notation::csv, catalog.dataset,
+                            catalog.sensors);
+      std::string headings;
+      TRY(printer.print_rows(headings, Records()));
+      TRY(append_(headings));
+      printers_.resize(pages_at_once, printer);
+    }
+    waiting_.push_back(page);
+    return waiting_.size() < pages_at_once ? Result<>() : start_next();
   }
-  RecordPrinter headed(RecordPrinter::Kind::range, Notation::csv, excerpt.dataset, sensors);
-  std::vector<std::string> printed(1);
-  TRY(headed.print_rows(printed[0], Records()));
-  std::vector<RecordPrinter> printers(pages_at_once, headed);
-  std::vector<std::string> printing;
-  for (std::span pages = excerpt.pages; !printed.empty(); std::swap(printed, printing)) {
-    printing.resize(std::min(pages.size(), pages_at_once));
-    std::vector<Result<>> outcomes(1 + printing.size());
-    formats::for_each_in_parallel(outcomes.size(), [&](std::size_t job) {
-      if (job > 0) {
-        printing[job - 1].clear();
-        outcomes[job] = printers[job - 1].print_rows(printing[job - 1], pages[job - 1]);
-      }
-      for (std::size_t i = 0; job == 0 && i < printed.size() && outcomes[0]; ++i)
-        outcomes[0] = append(printed[i]);
+
+  Result<> finish() {
+    TRY(start_next());
+    return writing_.get();
+  }
+
+ private:
+  Result<> start_next() {
+    if (writing_.valid()) TRY(writing_.get());
+    writing_ = std::async(std::launch::async, &CsvWriter::write, this, std::exchange(waiting_, {}));
+    return {};
+  }
+
+  Result<> write(const std::vector<Records>& pages) {
+    std::vector<Result<>> outcomes(pages.size());
+    formats::for_each_in_parallel(pages.size(), [&](std::size_t i) {
+      texts_[i].clear();
+      outcomes[i] = printers_[i].print_rows(texts_[i], pages[i]);
     });
-    for (Result<>& outcome : outcomes) TRY(std::move(outcome));
-    pages = pages.subspan(printing.size());
+    for (std::size_t i = 0; i < pages.size(); ++i) {
+      TRY(std::move(outcomes[i]));
+      TRY(append_(texts_[i]));
+    }
+    return {};
   }
-  return {};
-}
+
+  const Output::Append& append_;
+  std::vector<RecordPrinter> printers_;
+  std::array<std::string, pages_at_once> texts_;
+  std::vector<Records> waiting_;
+  std::future<Result<>> writing_;  // Last, so that it ends before what it uses does.
+};
 
 }  // namespace
 
@@ -136,7 +158,7 @@ std::string print_catalogue(const Excerpt& excerpt) {
     for (const Channel& channel : sensor.schema->channels) channels.push_back(json_of(channel));
     const Json entry{{"name", sensor.name},
                      {"id", raw(sensor.id)},
-                     {"records", part.rows.size()},
+                     {"records", part.size()},
                      {"rate", sensor.timing.rate},
                      {"station", sensor.installation.station},
                      {"device", sensor.installation.device},
@@ -152,15 +174,17 @@ std::string print_gaps(const Excerpt& excerpt, std::span<const Gap> gaps) {
   return freezeframe::print_gaps(*excerpt.dataset, gaps, Notation::json);
 }
 
-Result<std::vector<ExportedSensor>> write_records(const Excerpt& excerpt, double line_frequency,
-                                                  Output& output) {
-  auto csv = std::async(std::launch::async, [&] {
-    return output.add(records_file,
-                      [&](const Output::Append& append) { return write_csv(excerpt, append); });
-  });
-  auto sensors = write_comtrade(excerpt, line_frequency, comtrade_folder, output);
-  TRY(csv.get());
-  return sensors;
+Result<Written> write_records(Reader& reader, const Head& head, Output& output) {
+  Written written;
+  TRY(output.add(records_file, [&](const Output::Append& append) -> Result<> {
+    CsvWriter csv(append);
+    written.excerpt = TRY(read_excerpt(reader, head.from, head.to, head.options,
+                                       std::bind_front(&CsvWriter::add, &csv)));
+    return csv.finish();
+  }));
+  written.sensors =
+      TRY(write_comtrade(written.excerpt, head.line_frequency, comtrade_folder, output));
+  return written;
 }
 
 }  // namespace freezeframe::bundle

@@ -20,7 +20,8 @@ struct Head {
   std::string dataset;
   Instant from;
   Instant to;
-  ReadOptions options;  // Only those that choose what is read. With late records, a revision.
+  ReadOptions
+      options;  // Only those that choose what is read are kept. With late records, a revision.
   double line_frequency = 0;
   std::uint64_t records = 0;
   std::uint64_t gaps = 0;
@@ -37,8 +38,12 @@ std::string print_manifest(const Sums& sums);
 std::string print_catalogue(const Excerpt& excerpt);
 std::string print_gaps(const Excerpt& excerpt, std::span<const Gap> gaps);
 
-// The CSV and the COMTRADE records.
-Result<std::vector<ExportedSensor>> write_records(const Excerpt& excerpt, double line_frequency,
-                                                  Output& output);
+struct Written {
+  Excerpt excerpt;
+  std::vector<ExportedSensor> sensors;
+};
+
+// Reads what the head names, and writes it as CSV and COMTRADE.
+Result<Written> write_records(Reader& reader, const Head& head, Output& output);
 
 }  // namespace freezeframe::bundle

@@ -25,7 +25,7 @@ std::vector<std::string> stems_of(const Excerpt& excerpt) {
     std::string name = part.sensor->name.substr(0, 100);
     std::ranges::replace_if(
         name, [](unsigned char c) { return std::isalnum(c) == 0 && c != '-'; }, '_');
-    std::string& stem = stems.emplace_back(part.rows.empty() ? "" : name);
+    std::string& stem = stems.emplace_back(part.size() == 0 ? "" : name);
     for (int number = 2; !stem.empty() && !taken.insert(boost::to_lower_copy(stem)).second;
          ++number)
       stem = fmt::format("{}-{}", name, number);
@@ -33,12 +33,11 @@ std::vector<std::string> stems_of(const Excerpt& excerpt) {
   return stems;
 }
 
-std::vector<std::string> notes_on_gaps(const Excerpt& excerpt, const Excerpt::Part& part) {
+std::vector<std::string> notes_on_gaps(const Excerpt::Part& part) {
   std::vector<std::string> notes;
-  const auto late = std::ranges::count_if(part.rows, [&](Excerpt::Part::Row place) {
-    return (excerpt.pages[place.page].flags[place.row] & flag::late) != 0;
-  });
-  if (part.rows.empty()) notes.emplace_back("it has no record in this span");
+  const auto late = std::ranges::count_if(
+      part.recording.flags, [](std::uint32_t flags) { return (flags & flag::late) != 0; });
+  if (part.size() == 0) notes.emplace_back("it has no record in this span");
   if (late > 0) notes.push_back(fmt::format("samples from the late log: {}", late));
   for (const Gap& gap : std::span(part.gaps).first(std::min(part.gaps.size(), gaps_named_max))) {
     notes.push_back(fmt::format(
@@ -53,12 +52,11 @@ std::vector<std::string> notes_on_gaps(const Excerpt& excerpt, const Excerpt::Pa
   return notes;
 }
 
-Result<> write_sensor(const Excerpt& excerpt, double line_frequency, const std::string& stem,
-                      Output& output, ExportedSensor& sensor) {
-  sensor.notes = notes_on_gaps(excerpt, *sensor.part);
-  if (sensor.part->rows.empty()) return {};
-  const auto record =
-      formats::comtrade::write_record(excerpt.recording_of(*sensor.part), line_frequency);
+Result<> write_sensor(double line_frequency, const std::string& stem, Output& output,
+                      ExportedSensor& sensor) {
+  sensor.notes = notes_on_gaps(*sensor.part);
+  if (sensor.part->size() == 0) return {};
+  const auto record = formats::comtrade::write_record(sensor.part->recording, line_frequency);
   if (!record) {
     sensor.notes.push_back(record.error().message);
     return {};
@@ -81,7 +79,7 @@ Result<std::vector<ExportedSensor>> write_comtrade(const Excerpt& excerpt, doubl
   std::vector<Result<>> outcomes(stems.size());
   formats::for_each_in_parallel(stems.size(), [&](std::size_t i) {
     sensors[i].part = &excerpt.parts[i];
-    outcomes[i] = write_sensor(excerpt, line_frequency, prefix + stems[i], output, sensors[i]);
+    outcomes[i] = write_sensor(line_frequency, prefix + stems[i], output, sensors[i]);
   });
   for (Result<>& outcome : outcomes) TRY(std::move(outcome));
   return sensors;

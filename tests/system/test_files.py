@@ -80,6 +80,17 @@ def test_a_pmus_bad_data_and_clock_are_exported_as_such(cluster: Cluster, tmp_pa
     assert record.trigger == "03/04/2021,08:30:15.040000"
 
 
+def test_an_export_has_the_stamps_where_they_differ_from_the_times(cluster: Cluster,
+                                                                   tmp_path: Path) -> None:
+    path = tmp_path / "printed.csv"
+    path.write_text("sensor,stamp,time,flags,v\n" + "".join(
+        f"a,2021-04-03T08:30:{stamp}Z,2021-04-03T08:30:{time}Z,{flags},1\n"
+        for stamp, time, flags in ((10, 10, ""), (11.5, 11, "corrected"), (12, 12, ""))))
+    cluster("import", path, "--dataset", "a")
+    export(cluster, "a", tmp_path / "out")
+    assert Record(tmp_path / "out" / "a.cfg").nanos == [0, 1_500_000_000, 2_000_000_000]
+
+
 def test_a_leap_second_is_in_no_earlier_picture(cluster: Cluster, tmp_path: Path) -> None:
     path = tmp_path / "leap.csv"
     times = [f"2016-12-31T23:59:{second}Z" for second in ("59.0", "59.5", "60.0", "60.5")]
