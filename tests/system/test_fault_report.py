@@ -22,7 +22,7 @@ def test_the_late_records_name_the_right_substation(tmp_path: Path) -> None:
         return re.findall(r"(?m)^(\w+)/relay .* true ", events)
 
     final, with_late = outputs_of("freezeframe events")
-    assert first_to_see_it(final) == ["birch", "alder"]
+    assert first_to_see_it(final) == ["birch", "alder"] and "1 sensor had gaps" in final
     assert first_to_see_it(with_late) == ["cedar", "birch", "alder"]
 
     # The page itself compares the bytes of the two pictures.
