@@ -98,3 +98,26 @@ only one run of the second rule to compare. With penalties of under a third, gro
 p99, but such a penalty would hardly outrun a stutter of 50 stops a second.
 
 A paused replica cost 5.1 and 4.2 ms at worst, in two runs of 10 s at full load.
+
+## Whoever waits names the view
+
+On 300 machines some member is far behind in a tenth of all pictures, and getting past it took the patience and four round trips: the reader gave
+up on its fast path and asked again, the replicas asked each other, one changed the view, and the view went round. Groups were also on two
+members for a third of the time.
+
+The one who knows first is the one who is waiting. A collector that has two rows and not the third now sends those two the next view, and their answers
+are rows of it (V5). That needed no new rule of safety, and so no new model: a replica could always adopt the next view with any majority, and now it is only
+told when. A stale request is harmless because its number is no longer ahead.
+
+Two things that we had not foreseen:
+
+- **Rows of different epochs are never combined,** so every change of view, a readmission too, could strand a read that had one row from before it and two from
+  after. With views changing several times a second, that would have been common. A replica now sends its new row to whoever had one in the last 10 ms.
+- **No fixed delay is right.** We began with 0.6 ms. On real machines the third row trails the second by 0.3 ms at the median and 1.1 at the p90, so that
+  would evict in one read of five. The delay now follows a quantile, so that a collector evicts in one read of 50, and came to 1.4 ms. One in five
+  made no answer quicker (p99 16.1 against 15.9) and doubled the time on two members. A reader that hears 300 replicas on a crowded machine has a queue of its own,
+  and at one in 50 it made 1,500 evictions in 8 s where the replicas alone made 9. It is held to one in 500.
+
+Readmitting at once, and cutting the penalties to a third, left groups on two members for 15 to 21% of the time, which surprised us. The counters showed why: most
+replicas were out for 0.1 s of 25, and a few for all of it. Those were simply a millisecond further away than their peers, and so late on every ack. An eviction costs
+more than that, so an ack now counts as late only if it trails by more than a majority's usual time. That gave 2.5 to 3.3%, with the same lag.
