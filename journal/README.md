@@ -30,6 +30,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 |---|---|---|
 | [Tracking a clock](tracking-a-clock.md) | How is a wrong clock told from a slow path? | By a lower envelope of arrivals, and the rhythm of the sensor's own times. |
 | [Tracking clocks at full load](tracking-at-full-load.md) | Why did drifting clocks cost five cores? | Not for the estimator: records that differ fell off every quick path. |
+| [Two lanes and a spool](two-lanes-and-a-spool.md) | What keeps late records, duplicates and backlogs from holding every picture? | A door that turns them away, a lane of their own, and evidence in place of timeouts. It replaces the next two. |
 | [Waiting for a cause](waiting-for-a-cause.md) | How long does an effect wait, and whom does it ask? | Until its cause is delivered or lost. It asks the cause's writer. |
 | [Standby gateways](standby-gateways.md) | How does a second gateway take over without loss or repeats? | The pair is symmetric, and either opens a new stream when the other falls silent. |
 | [An old catalogue](an-old-catalogue.md) | Where is a retry sought, if the writer has not heard of a move? | In the groups that the note of the move lists. |

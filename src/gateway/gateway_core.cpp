@@ -278,6 +278,7 @@ void Core::on_message(Peer from, Message&& message, Now now) {
   if (body != nullptr && writer != writers_.end()) {
     const auto* update = std::get_if<RowUpdate>(body);
     if (update != nullptr && !context_.dataset->archive) {
+      causes_.hear_node(update->row.from, update->row.clock);
       clock_.hear_node(update->row.from, update->row.clock, writer->second.made_after(update->row));
     }
     writer->second.on_message(node_of(from), *body);

@@ -156,7 +156,7 @@ void GroupWriter::spool(Uptime arrived_by) {
   std::vector<const Held*> old;
   for (const Waiting::Line& line : group_.waiting.lines()) {
     for (const Held& held : line.records()) {
-      if (held.arrival.unspooled <= arrived_by) old.push_back(&held);
+      if (context_.spool->lacks(held.arrival, arrived_by)) old.push_back(&held);
     }
   }
   const auto write = [&](const Parcel& parcel) {

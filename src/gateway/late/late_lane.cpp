@@ -17,6 +17,10 @@ constexpr Duration standby_lookup_every = 20ms;
 // In this time the other of a pair has logged what reached it late.
 constexpr Duration retry_after = 100ms;
 
+// The writer would save an untimed record however long after the standby it got it. So the standby
+// leaves it this long, which no path should take.
+constexpr Duration untimed_kept = 2 * path_delay_max;
+
 // A standby keeps a record from the far future this long, in case its own clock is wrong.
 constexpr Duration far_ahead_kept = 1min;
 
@@ -211,7 +215,9 @@ bool LateLane::log(const Item& item, Instant frontier) {
   // Another gateway may give the record another base time, and must find that one late too.
   const bool shared = (item.offer.flags & own_base) == 0 &&
                       group_.sensors.clock(item.index).timing().clock != ClockKind::tracked;
-  if (item.base + (shared ? 0ns : 2 * context_.limits.correction_max) > frontier) return false;
+  Duration margin = shared ? 0ns : 2 * context_.limits.correction_max;
+  if (is_untimed(item.offer.flags)) margin = untimed_kept;
+  if (item.base + margin > frontier) return false;
   if (!group_.sensors.is_ready(item.index)) {
     // A writer saves an untimed record however old, but it has done so by the time that it seals.
     const Stream* writer = group_.stream.writer()->config()->latest_in(context_.slot);

@@ -32,14 +32,7 @@ Causes::Outcome Causes::Outcome::of(Verdict verdict, Stamp stamp) {
 // ---- For effects ----
 
 Causes::Outcome Causes::outcome_of(const Token& token, const Effect& effect) {
-  if (!token.key) {
-    // No instant beyond this can have been read yet. An archive has no clock to judge by.
-    const Instant latest =
-        context_.dataset->archive ? end_of_time - 2ns : context_.clock + context_.dataset->max_skew;
-    if (token.instant <= latest) return {State::delivered, {token.instant + 1ns}};
-    news_ = effect.arrived >= context_.clock_read_at || news_;  // The clock may be stale.
-    return {effect.arrived >= context_.clock_read_at ? State::waiting : State::failed};
-  }
+  if (!token.key) return outcome_of_read(token.instant, effect);
   const auto settled = settled_.find(*token.key);
   if (settled != settled_.end() && effect.arrived <= settled->second.for_arrivals_by) {
     return settled->second.outcome;
@@ -52,6 +45,31 @@ Causes::Outcome Causes::outcome_of(const Token& token, const Effect& effect) {
   if (!closes_a_cycle(effect.key, inquiry.chain)) return {State::waiting};
   RARE_PATH("gateway: a cycle of causes is broken");
   return {State::failed};
+}
+
+// No instant far beyond the present can have been read yet. But this gateway's clock may be stale
+// or behind, so the nodes' must say so too. An archive has no clock to judge by.
+Causes::Outcome Causes::outcome_of_read(Instant read, const Effect& effect) {
+  const Outcome delivered{State::delivered, {read + 1ns}};
+  if (context_.dataset->archive)
+    return read < end_of_time - 1ns ? delivered : Outcome{State::failed};
+  const auto has_reached = [&](Instant clock) {
+    return read <= clock + context_.dataset->max_skew;
+  };
+  if (has_reached(context_.clock)) return delivered;
+  std::size_t heard = 0;
+  for (const auto& [node, clock] : node_clocks_) {
+    if (clock.heard_at <= effect.arrived) continue;
+    if (has_reached(clock.shown)) return delivered;
+    ++heard;
+  }
+  awaits_clocks_ = true;
+  return {heard >= 2 && context_.clock_read_at > effect.arrived ? State::failed : State::waiting};
+}
+
+void Causes::hear_node(NodeId node, Instant its_clock) {
+  node_clocks_[node] = {std::clamp(its_clock, beginning_of_time, end_of_time), context_.now.steady};
+  news_ = std::exchange(awaits_clocks_, false) || news_;
 }
 
 Causes::Inquiry& Causes::start(const Token& token, const Effect& effect) {

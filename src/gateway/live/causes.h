@@ -6,6 +6,7 @@
 // for a cause that the writer no longer has, and while the writer does not answer.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <deque>
 #include <map>
 #include <set>
@@ -54,6 +55,7 @@ class Causes {
 
   void on_news(NodeId from, GroupId group, const CauseNews& news);
   void on_news(NodeId from, GroupId group, const WriterNews& news);
+  void hear_node(NodeId node, Instant its_clock);
   Uptime on_turn();
 
   // An outcome is kept for every record that was offered before it, or soon after.
@@ -107,6 +109,12 @@ class Causes {
   };
   using Post = std::map<std::pair<GroupId, NodeId>, Requests>;
 
+  struct NodeClock {
+    Instant shown;
+    Uptime heard_at;
+  };
+
+  Outcome outcome_of_read(Instant read, const Effect& effect);
   Inquiry& start(const Token& token, const Effect& effect);
   void include(Inquiry& inquiry, GroupId group) const;
   void ask_by(const Key& key, Inquiry& inquiry, Uptime at);
@@ -126,6 +134,8 @@ class Causes {
   std::map<GroupId, NodeId> quickest_;  // The replica that last brought news first.
   std::map<Key, Settled> settled_;
   std::deque<std::pair<Uptime, Key>> settled_order_;
+  boost::container::flat_map<NodeId, NodeClock> node_clocks_;
+  bool awaits_clocks_ = false;
   bool news_ = false;
 };
 

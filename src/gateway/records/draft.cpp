@@ -138,9 +138,10 @@ void Draft::take_back(std::vector<Parcel>& parcels) {
 }
 
 void Draft::spool(GroupId group, Uptime arrived_by) {
-  if (arrival_.unspooled > arrived_by) return;
+  if (!context_.spool->lacks(arrival_, arrived_by)) return;
   for (Part* part : {&saved_, &rejected_, &repeats_}) {
     RunTable& table = part->table;
+    if (context_.spool->rewriting()) part->spooled = 0;
     if (table.size() > part->spooled && !context_.spool->write(group, label_of(table), table))
       return;
     part->spooled = table.size();

@@ -102,11 +102,9 @@ void ParcelQueue::spool(Uptime arrived_by, bool may_leave_memory) {
       bytes_ -= parcel.records->bytes();
       context_.give_back(std::move(parcel.records));
       any_left = true;
-    } else if (extent && !written && extent->file->failed) {
-      parcel.extent.reset();
-      parcel.arrival.unspooled = parcel.arrival.earliest;
-    } else if (!extent &&
-               (leaves ? parcel.arrival.earliest : parcel.arrival.unspooled) <= arrived_by) {
+    } else if (extent ? !written && extent->file->failed
+                      : context_.spool->lacks(parcel.arrival, arrived_by) ||
+                            (leaves && parcel.arrival.earliest <= arrived_by)) {
       parcel.extent = context_.spool->write(group_, parcel, *parcel.records);
       if (!parcel.extent) continue;
       parcel.arrival.unspooled = never;

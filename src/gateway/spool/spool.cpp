@@ -139,6 +139,7 @@ void Spool::narrow_lost_span(Instant alive_at) {
 
 std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunTable& records) {
   const std::uint64_t limit = context_.setup.options.spool_bytes;
+  const bool refused_before = std::exchange(refused_, true);
   if (context_.now.steady < retry_at_) {
     troubled_at_ = context_.now.steady;
     return std::nullopt;
@@ -152,6 +153,7 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
     on_trouble({ErrorCode::overloaded, "its disk does not keep up"});
     return std::nullopt;
   }
+  refused_ = refused_before;
   const FilePtr& file = file_for(group);
   const Uptime earliest = label.arrival.earliest;
   SpoolLabel stored{earliest < started_at_ ? beginning_of_time : context_.clock_at(earliest),
@@ -186,13 +188,21 @@ const Spool::FilePtr& Spool::file_for(GroupId group) {
   return file;
 }
 
+// It gets one more try, however lately it failed.
+void Spool::close() {
+  if (!std::exchange(closing_, true)) retry_at_ = long_ago;
+}
+
 void Spool::flush(Uptime oldest_pending) {
+  const bool refused = std::exchange(refused_, false);
+  rewriting_ = rewriting_ && refused;
   for (const FilePtr& file : files_) {
     if (!file->pending.empty()) start_write(file);
   }
   forget_before(oldest_pending);
   if (!syncing_ && !unsynced_.empty()) start_sync();
-  if (trouble_ && context_.now.steady > std::max(retry_at_, troubled_at_ + rest)) {
+  const Uptime calm_at = std::max(retry_at_, closing_ ? long_ago : troubled_at_ + rest);
+  if (trouble_ && !refused && context_.now.steady > calm_at) {
     trouble_.reset();
     write_marker(end_of_time);
     context_.log({Event::Kind::spool_recovered});
@@ -216,6 +226,7 @@ void Spool::start_write(const FilePtr& file) {
   run(write_lane, job, [this, file, size = bytes.size()](bool ok) {
     unwritten_bytes_ -= size;
     file->failed = file->failed || !ok;
+    rewriting_ = rewriting_ || file->failed;
     if (file->failed) return;
     file->written += size;
     unsynced_.insert(file->path);

@@ -45,6 +45,13 @@ class Spool {
   // Call it first, and once. It blocks.
   Remains recover();
 
+  // Whether such records are to be written in this review. After a failed write, any may be
+  // missing.
+  bool lacks(const Arrival& arrival, Uptime arrived_by) const {
+    return (rewriting_ ? arrival.earliest : arrival.unspooled) <= arrived_by;
+  }
+  bool rewriting() const { return rewriting_; }
+
   // Nothing if the spool is full or failing. `label` is the parcel of these records.
   std::optional<SpoolExtent> write(GroupId group, const Parcel& label, RunTable& records);
 
@@ -55,7 +62,7 @@ class Spool {
   void flush(Uptime oldest_pending);
 
   // Once all is written and synced, this leaves word that the run lost nothing, unless it did.
-  void close() { closing_ = true; }
+  void close();
   bool closing() const { return closing_; }
   bool closed() const { return marked_closed_ && jobs_ == 0; }
 
@@ -97,6 +104,8 @@ class Spool {
   std::optional<Error> trouble_;
   Uptime troubled_at_ = long_ago;
   Uptime retry_at_ = long_ago;
+  bool rewriting_ = false;
+  bool refused_ = false;  // A write, in this review.
   bool closing_ = false;
   bool marked_closed_ = false;
 };

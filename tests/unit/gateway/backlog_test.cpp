@@ -107,6 +107,23 @@ TEST_F(Outage, AStopLosesNothing) {
   EXPECT_EQ(rig.stored().size(), last * sensors.size());
 }
 
+TEST_F(Outage, AStopWritesAgainWhatTheSpoolFailedToTake) {
+  start();
+  run(100);
+  rig.pause_group(0, true);
+  disk.fail_after(0);
+  run(300);
+  disk.heal();
+  gateway->core().spool_all();
+  ASSERT_TRUE(rig.run_until([&] { return gateway->core().spooled_all(); }));
+  EXPECT_FALSE(status().spool_trouble);
+  gateway->kill();
+  start();
+  rig.pause_group(0, false);
+  drain();
+  EXPECT_EQ(rig.stored().size(), last * sensors.size());
+}
+
 TEST_F(Outage, AKillLosesOnlyItsLastMomentsAndSaysWhich) {
   start();
   run(100);

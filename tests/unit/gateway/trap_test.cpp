@@ -57,12 +57,23 @@ TEST_F(Pair, WhatOnlyTheStandbyHearsIsLoggedWithNoTakeover) {
   run(100);
   const std::uint64_t timed = standby.send({other, 1, rig.now()});
   const std::uint64_t untimed = standby.send({other, 2});
-  run(600);
+  run(300);
   EXPECT_EQ(standby.answers.at(timed).verdict, Verdict::late);
+  EXPECT_FALSE(standby.answers.contains(untimed));
+  run(4200);
   EXPECT_EQ(standby.answers.at(untimed).verdict, Verdict::late);
   EXPECT_EQ(standby.answers.size(), 2U);
   EXPECT_EQ(standby.core().status().streams_opened, 0U);
   EXPECT_EQ(rig.verdict_in_group({other, 1, 1}), Verdict::late);
+}
+
+TEST_F(Pair, AnUntimedRecordThatTheStandbyLoggedKeepsThatVerdict) {
+  standby.send({other, 1});
+  for (Station* gateway : {&writer, &standby}) gateway->send({other, 2});
+  run(4500);
+  const Answer again = writer.write({other, 1});
+  EXPECT_EQ(again.verdict, Verdict::late);
+  EXPECT_TRUE(again.repeat);
 }
 
 TEST(Trap, ASideStreamLogsNothingThatASuccessorWithALowerFloorCouldSave) {
@@ -221,6 +232,28 @@ TEST(Trap, APauseBetweenTheClockAndThePollMakesNoRecordFuture) {
   gateway.core().on_turn(before);
   gateway.seat.paused = false;
   EXPECT_EQ(gateway.answer(ticket).verdict, Verdict::saved);
+}
+
+TEST(Trap, AGatewayWhoseClockIsBehindRejectsNoEffectOfARead) {
+  Rig rig({});
+  rig.gateway_clock_error = -1h;
+  const SensorId sensor = rig.add_sensor(0);
+  Station& script = rig.add_gateway({sensor}, {}, false);
+  const Instant read = rig.now();
+  EXPECT_GT(script.write({sensor, 1, {}, 0, {Token::of_read(read)}}).stamp.instant, read);
+  EXPECT_EQ(script.count(Verdict::saved), 1U);
+}
+
+TEST(Trap, AnIdleScriptCutsFewBatchesAndWritesAtOnce) {
+  Rig rig({});
+  rig.on_demand = true;
+  const SensorId sensor = rig.add_sensor(0);
+  Station& script = rig.add_gateway({sensor}, {.unawaited_period = 25ms});
+  rig.run_for(500ms);
+  EXPECT_LT(script.core().status().batches, 40U);
+  const Instant began = rig.now();
+  script.write({sensor, 1});
+  EXPECT_LT(rig.now() - began, 2ms);
 }
 
 TEST(Trap, WhatAStandbyKeepsNeverStopsTheGroupThatItWrites) {
