@@ -271,14 +271,16 @@ Result<> Admin::await_state(const std::string& dataset, Dataset::State state) {
 Result<> Admin::await_labels(const std::string& dataset, std::span<const SensorId> sensors) {
   const CatalogPtr catalog = cached();
   const Dataset& known = *TRY(catalog->dataset(dataset));
+  if (!known.archive) {
+    return await_catalog("telling the sensors' groups", [&](const Catalog& latest) {
+      const Dataset* found = latest.find(dataset);
+      return found == nullptr || found->knows_labels(known.settings_version, sensors);
+    });
+  }
   std::set<GroupId> homes;
   for (const SensorId sensor : sensors) homes.insert(known.find(sensor)->home());
   std::erase_if(homes, [&](GroupId home) { return known.labels_version(home) == 0; });
-  TRY(await_settings(dataset, homes));
-  return await_catalog("fixing the instant of the change", [&](const Catalog& latest) {
-    const Dataset* found = latest.find(dataset);
-    return found == nullptr || found->knows_labels(known.settings_version, sensors);
-  });
+  return await_settings(dataset, homes);
 }
 
 // One replica of each group is enough, since the config that it shows is committed.

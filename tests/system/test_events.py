@@ -84,7 +84,7 @@ def test_every_read_gives_only_the_channels_asked_for(cluster: Cluster) -> None:
                            "--channels", "open", "--channels", "ia", "--json")
     assert watched["records"][0]["values"] == {"ia": 1, "open": True}
     store = ff.connect(cluster.file)
-    for table in (store.at(end, channels="vb"), store.range("now-1h", end, channels="vb")):
+    for table in (store.at(end, channels="vb"), store.range("now-1h", end, channels="vb").load()):
         frame = table.to_pandas()
         assert list(frame.vb) == [2] and "va" not in frame
     late = json.dumps({"sensor": "west", "time": at(0), "values": {"va": 3, "vb": 4}})

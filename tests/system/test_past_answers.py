@@ -141,6 +141,21 @@ def test_a_long_table_widens_at_the_same_rows_however_it_was_paged(cluster: Clus
     assert changed and all(line % 1024 == 0 for line in changed)
 
 
+def test_a_name_changes_only_once_its_group_is_back(cluster: Cluster) -> None:
+    save(cluster, "north")
+    before = save(cluster, "south")
+    for node in (3, 4, 5):
+        cluster.kill(node)
+    waiting = cluster.spawn("sensors", "south", "--rename", "new")
+    assert eventually(lambda: changes(cluster, "name"))[0]["in_force_after"] is None
+    rename(cluster, "north", "other")
+    assert list(shown(cluster, save(cluster, "other"), "--sensors", "other")) == ["other"]
+    cluster.up()
+    waiting.wait()
+    assert list(shown(cluster, "now")) == ["other", "new"]
+    assert list(shown(cluster, before)) == ["north", "south"]
+
+
 def test_audit_says_who_changed_what_and_when(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(groups=1, tls=True)
     cluster.env.pop("SUDO_USER", None)

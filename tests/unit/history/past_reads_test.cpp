@@ -1,5 +1,4 @@
 // The short cuts that reads of the past take: strips, shares of time, and the kernel's cache.
-#include <fstream>
 
 #include "base/codec.h"
 #include "unit/history/plain_history.h"
@@ -169,13 +168,8 @@ TEST(PastReads, APictureDoesNotWaitForRanges) {
 class OldFiles : public testing::TestWithParam<const char*> {};
 
 TEST_P(OldFiles, AreReadWholeAndBuiltUpon) {
-  std::ifstream in(fmt::format("{}/{}", OLD_DATA, GetParam()), std::ios::binary);
-  const Bytes packed(std::istreambuf_iterator<char>(in), {});
-  const auto files = deserialize<std::vector<plain::PackedFile>>(packed).value();
   Rig rig;
-  rig.stop();
-  for (const plain::PackedFile& file : files) rig.disk.put(file.path, file.bytes);
-  rig.restart();
+  plain::restore(rig, GetParam());
   ASSERT_GT(rig->base(), plain::refit);
   check_reads(rig, start + 150ms);
   plain::feed(rig, 400);

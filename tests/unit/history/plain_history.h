@@ -1,6 +1,9 @@
 // A history with nothing random in it. The files in old_data/ hold it, so it must never change.
 #pragma once
 
+#include <fstream>
+
+#include "base/codec.h"
 #include "unit/history/rig.h"
 
 namespace freezeframe::storage::plain {
@@ -53,5 +56,15 @@ struct PackedFile {
   std::string path;
   Bytes bytes;
 };
+
+// Starts the rig on the disk that has this name in old_data/.
+inline void restore(Rig& rig, std::string_view name) {
+  std::ifstream in(fmt::format("{}/{}", OLD_DATA, name), std::ios::binary);
+  const Bytes packed(std::istreambuf_iterator<char>(in), {});
+  const auto files = deserialize<std::vector<PackedFile>>(packed).value();
+  rig.stop();
+  for (const PackedFile& file : files) rig.disk.put(file.path, file.bytes);
+  rig.restart();
+}
 
 }  // namespace freezeframe::storage::plain

@@ -1,8 +1,6 @@
 // What summaries and events take from an index's totals, and when they must read the records.
 #include <complex>
-#include <fstream>
 
-#include "base/codec.h"
 #include "unit/history/flawed_history.h"
 #include "unit/history/plain_history.h"
 #include "wire/records_encoding.h"
@@ -60,13 +58,8 @@ std::vector<std::int64_t> changes_through(Rig& rig, Instant end) {
 class StoredTotals : public testing::TestWithParam<const char*> {};
 
 TEST_P(StoredTotals, GiveRightSummariesAndEventsAndAreBuiltUpon) {
-  std::ifstream in(fmt::format("{}/{}", OLD_DATA, GetParam()), std::ios::binary);
-  const Bytes packed(std::istreambuf_iterator<char>(in), {});
-  const auto files = deserialize<std::vector<plain::PackedFile>>(packed).value();
   Rig rig;
-  rig.stop();
-  for (const plain::PackedFile& file : files) rig.disk.put(file.path, file.bytes);
-  rig.restart();
+  plain::restore(rig, GetParam());
   for (const std::int64_t tens : {15, 60}) {
     feed(rig, 10 * tens);
     check_summary(rig, tens, 1);
