@@ -26,13 +26,16 @@ SummaryQuery summary_through(Instant end, std::uint32_t sensors, AngleUnit unit)
 }
 
 void check_summary(Rig& rig, std::int64_t tens, std::uint32_t sensors) {
-  const SummaryQuery query = summary_through(start + 10ms * tens, sensors, AngleUnit::radians);
-  const SensorSummary given = std::get<SummaryAnswer>(rig.ask(query).value().body).sensors.at(0);
+  const auto summary_with = [&](AngleUnit unit) {
+    const SummaryQuery query = summary_through(start + 10ms * tens, sensors, unit);
+    return std::get<SummaryAnswer>(rig.ask(query).value().body).sensors.at(0);
+  };
+  const SensorSummary given = summary_with(AngleUnit::none);
   EXPECT_EQ(given.bad, std::vector<std::uint64_t>(1, tens));
   EXPECT_EQ(given.cells.at(0).count, 9 * tens);
   EXPECT_EQ(given.cells.at(0).min, 60);
   EXPECT_EQ(given.cells.at(0).mean(), 60);
-  EXPECT_NEAR(given.cells.at(1).mean_angle(AngleUnit::radians),
+  EXPECT_NEAR(summary_with(AngleUnit::radians).cells.at(1).mean_angle(AngleUnit::radians),
               std::arg(std::polar(6.0, 3.125) + std::polar(3.0, -3.125)), 1e-9);
 }
 
