@@ -3,7 +3,7 @@
 ## The server
 
 `serve` gave each connection a thread, 256 at most, and a client five seconds to speak. So 1,000 idle connections made
-`/healthz` take **15.1 s** (15.09, 15.08 and 15.06): three rounds of timeouts. It had no keep-alive, since an idle
+`/healthz` take **15.0 s** in each of three runs: three rounds of timeouts. It had no keep-alive, since an idle
 connection was so dear, and it refused streams to HTTP/1.0, which is what nginx speaks upstream by default.
 
 | Option | For | Against |
@@ -12,7 +12,8 @@ connection was so dear, and it refused streams to HTTP/1.0, which is what nginx 
 | Everything asynchronous | No thread for a request | Ranges and summaries are blocking calls that push back on the scan. Each page would be a state machine, and printing 40,000 sensors would hold up every other client. |
 | **Beast for connections, a thread for each request being answered** | An idle connection is a socket. A page is a plain function that may block. | A thread is started for each request, and reads in progress need a bound. |
 
-With the third, the same `/healthz` took **3, 9 and 73 ms**, on a machine busy with other work. The bound of 256 now counts
+With the third, the same `/healthz` took **46, 58 and 72 ms**, asked the moment that the 1,000 had connected
+(`benchmarks/interfaces.py`). A picture takes as long as before: 1 ms for one sensor, and about 45 ms for 40,000 as JSON, which is printing. The bound of 256 now counts
 reads, not connections. It refuses at once, and does not apply to `/healthz`, `/metrics`, `/v1/status` or the console's files.
 
 An answer is held until there are 64 KB of it. That was meant to save hand-overs between the two threads, one for each sensor
@@ -47,4 +48,4 @@ library, so without it the build warns, and the console says why it has no plots
 It took 15,000 records a second, where `write` took 610,000. Nearly all of that was NumPy, making and checking an array for each
 value of one row. Plain floats, integers, booleans and strings that plainly fit are now packed in C++, and everything else still goes
 through NumPy, which keeps the rules and their messages in one place. A test gives both paths the same awkward values. Tokens are
-formatted only when asked for. It now takes **430,000 to 480,000** a second.
+formatted only when asked for. In three runs each, in turn, it took **306,000, 327,000 and 573,000** a second, against 14,500 to 16,100.

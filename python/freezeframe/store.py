@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import functools
 import os
 import threading
-from collections.abc import Mapping, Sequence
-from typing import Any, Optional, Union
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, Optional, TypeVar, Union, cast
 
 from . import _native
-from .errors import Invalid
+from .errors import Invalid, Lost
 from .importing import split_by_sensor
 from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
 from .reads import (
@@ -21,6 +22,7 @@ from .writer import Writer
 
 Sensors = Union[str, Sequence[str], None]
 Tags = Optional[Mapping[str, str]]
+_Read = TypeVar("_Read", bound=Callable[..., Any])
 
 
 def connect(cluster: Path | None = None, *, tz: str | None = None) -> Store:
@@ -49,6 +51,21 @@ def _options(
                                _globs(channels), current_names)
 
 
+def _following_the_name(read: _Read) -> _Read:
+    """A dataset may be dropped, and another given its name, while a store is connected to it."""
+
+    @functools.wraps(read)
+    def retried(store: Store, *args: Any, **options: Any) -> Any:
+        try:
+            return read(store, *args, **options)
+        except Lost:
+            with store._lock:
+                store._sources.pop(options.get("dataset", "live"), None)
+        return read(store, *args, **options)
+
+    return cast(_Read, retried)
+
+
 class Store:
     """Threads may share it, and other threads run while a call waits.
 
@@ -66,6 +83,7 @@ class Store:
         self._sources: dict[str, Source] = {}
         self._lock = threading.Lock()
 
+    @_following_the_name
     def at(
         self, instant: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
@@ -79,6 +97,7 @@ class Store:
         options = self._view(source, at, options, with_late, revision)
         return Picture(source, options, at, source.reader.at(at, options))
 
+    @_following_the_name
     def subscribe(
         self, rate: float, *, after: Instant | None = None, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration | None = None,
@@ -96,6 +115,7 @@ class Store:
         stream = source.reader.subscribe(rate, start, options, wait is not None)
         return Subscription(source, options, stream)
 
+    @_following_the_name
     def range(
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
@@ -109,6 +129,7 @@ class Store:
         options = self._view(source, span[1], options, with_late, revision)
         return Range(source, span, options, bool(_globs(sensors) or tags or _globs(channels)))
 
+    @_following_the_name
     def summary(
         self, start: Instant, end: Instant, *, points: int = 1, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
@@ -127,6 +148,7 @@ class Store:
         options = self._view(source, span[1], options, with_late, revision)
         return read_summary(source, span, points, options)
 
+    @_following_the_name
     def events(
         self, start: Instant, end: Instant, *, where: str | Sequence[str] = (),
         dataset: str = "live", sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
@@ -141,6 +163,7 @@ class Store:
         options = self._view(source, span[1], options, with_late, revision)
         return read_events(source, span, conditions, options)
 
+    @_following_the_name
     def gaps(
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
@@ -151,6 +174,7 @@ class Store:
         options = _options(wait, replica, sensors, tags, channels, current_names)
         return read_gaps(source, self._span(start, end, source, options), options)
 
+    @_following_the_name
     def rejected(
         self, start: Instant | None = None, end: Instant | None = None, *, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, channels: Sensors = None
@@ -161,6 +185,7 @@ class Store:
         last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
         return read_rejected(source, (first, last), options)
 
+    @_following_the_name
     def digest(
         self, instant: Instant, *, dataset: str = "live", wait: Duration = "1s",
         replica: int | None = None
@@ -169,6 +194,7 @@ class Store:
         source, options = self._source(dataset), _options(wait, replica)
         return source.reader.digest(self._nanos(instant, source, options), options)
 
+    @_following_the_name
     def verify(
         self, instant: Instant, digest: str | None = None, *, dataset: str = "live",
         wait: Duration = "1s"
@@ -185,6 +211,7 @@ class Store:
         catalog = self._source(dataset).fresh_catalog()
         return SensorList(catalog, catalog.select(_globs(sensors), dict(tags or {})))
 
+    @_following_the_name
     def extent(self, *, dataset: str = "live", wait: Duration = "1s") -> Extent:
         """The instants of a dataset's first and last records."""
         return Extent.of(*self._source(dataset).reader.extent(duration_to_nanos(wait)))

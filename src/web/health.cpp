@@ -16,9 +16,11 @@ std::vector<std::string> outages_in(const Survey& survey, const Diagnosis& diagn
   std::vector<std::string> outages;
   for (const auto& [id, group] : survey.catalog->groups) {
     const bool needed = id == directory_group || group.dataset == diagnosis.dataset;
-    if (!needed || !lacks_majority(group, survey.status.at(id))) continue;
-    if (const std::optional<Holdup> holdup = holdup_of(survey, group))
+    const std::optional<Holdup> holdup = needed ? holdup_of(survey, group) : std::nullopt;
+    if (!holdup) continue;
+    if (holdup->kind == Holdup::Kind::disk || lacks_majority(group, survey.status.at(id))) {
       outages.push_back(holdup->why);
+    }
   }
   const bool stalled = diagnosis.lateness && diagnosis.lag > *diagnosis.lateness + stalled_after;
   if (outages.empty() && stalled) {

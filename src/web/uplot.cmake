@@ -23,6 +23,8 @@ if(EXISTS ${uplot_archive})
     file(ARCHIVE_EXTRACT INPUT ${uplot_archive} DESTINATION ${uplot_home})
   endif()
   set(uplot ${uplot_home}/package)
+  install(FILES ${uplot}/LICENSE DESTINATION share/doc/freezeframe RENAME copyright.uplot
+          COMPONENT program)
 else()
   message(WARNING "`npm pack uplot@${uplot_version}` failed, so the console will have no plots. "
                   "Install npm, or give -DUPLOT_ARCHIVE=FILE, and configure again.")

@@ -10,7 +10,7 @@ from urllib.parse import parse_qs, urlencode
 import pytest
 from harness import eventually
 
-# Each plot, from the plotting library's own list: its title, the labels of its axis of time, and
+# Each plot, from the plotting library's own list: its title, the ticks of its axis of time, and
 # for each trace the runs of values that are joined by a line, on time and late.
 DRAWN = """
 const done = arguments[0];
@@ -19,13 +19,16 @@ import("./uplot.js").then(({ default: uPlot }) => done(uPlot.sync("plots").plots
     (y === null ? all.push([]) : all.at(-1).push(y), all), [[]]).filter((run) => run.length);
   const series = (role) => chart.data.slice(1).filter((_, n) => n % 4 === role).map(runs);
   return { title: chart.root.parentNode.querySelector("b").textContent,
-           ticks: chart.axes[0]._values, lines: series(0), late: series(1), lows: series(2) };
+           ticks: chart.axes[0]._values, places: chart.axes[0]._splits,
+           lines: series(0), late: series(1), lows: series(2) };
 })));
 """
 
 # How many of the first plot's columns of pixels have this colour of the theme.
 COLUMNS_OF = """
-const canvas = document.querySelector("#plots canvas");
+const plot = document.querySelector("#plots canvas");
+const canvas = new OffscreenCanvas(plot.width, plot.height);
+canvas.getContext("2d").drawImage(plot, 0, 0);
 const { data, width } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
 const hex = getComputedStyle(document.body).getPropertyValue(`--${arguments[0]}`).trim();
 const rgb = [1, 3, 5].map((at) => parseInt(hex.slice(at, at + 2), 16));
@@ -83,18 +86,17 @@ class Console:
 
     def point(self, share: float, drag_to: float | None = None, shift: bool = False) -> Any:
         """Actions that move to this share of the first plot's width, and perhaps drag from it."""
-        from selenium.webdriver import ActionChains, Keys
-
+        webdriver = pytest.importorskip("selenium.webdriver")
         area = self.find("#plots .u-over")
         width = area.size["width"]
-        actions = ActionChains(self.driver, duration=0)
+        actions = webdriver.ActionChains(self.driver, duration=0)
         actions.move_to_element_with_offset(area, round((share - 0.5) * width), 0)
         if drag_to is None:
             return actions
         if shift:
-            actions.key_down(Keys.SHIFT)
+            actions.key_down(webdriver.Keys.SHIFT)
         actions.click_and_hold().move_by_offset(round((drag_to - share) * width), 0).release()
-        return actions.key_up(Keys.SHIFT) if shift else actions
+        return actions.key_up(webdriver.Keys.SHIFT) if shift else actions
 
     def download(self, name: str) -> str:
         return str(self.driver.execute_async_script(

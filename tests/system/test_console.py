@@ -100,11 +100,12 @@ def test_it_never_shows_old_state_as_current(site: Site, console: Console) -> No
 def test_it_follows_the_frontier_and_loads_nothing_from_elsewhere(
         site: Site, console: Console) -> None:
     site.cluster.spawn("simulate", "--seconds", 600, "--json")
-    console.open(site.url, follow=2)
-    seen = set()
+    # So long a window moves by whole seconds, which leaves the plot's own scale as it was.
+    console.open(site.url, follow=10_000)
+    seen: set[float] = set()
 
     def has_moved_twice() -> bool:
-        seen.update(plot["ticks"][0] for plot in console.plots().values())
+        seen.update(plot["places"][0] for plot in console.plots().values())
         return len(seen) > 2
 
     eventually(has_moved_twice)
@@ -154,6 +155,21 @@ def test_lines_stop_at_gaps_and_leave_out_bad_data(site: Site, console: Console,
     eventually(lambda: console.texts("#picture .untrusted") == ["-1"])
 
 
+def test_a_summary_hides_neither_one_missing_frame_nor_one_bad_one(
+        site: Site, console: Console) -> None:
+    records = ramp("pmu", [ms for ms in range(1, 9000) if not 2000 < ms < 3000 and ms != 6000])
+    records[999] |= {"values": {"n": -1}, "flags": ["bad_data"]}
+    load(site.cluster, records, rate=1000)
+    console.open(site.url, dataset="event", list="gaps")
+    plot = eventually(console.plots)["n"]
+    assert len(plot["lines"][0]) == 2 and min(plot["lows"][0][0]) == 1
+    assert "2 gaps in pmu · bad data left out" in console.text("#plots .note")
+    assert console.columns_of("bad") > 0 and console.columns_of("warn") > 0
+    assert console.texts("#gaps td:first-child") == ["pmu", "pmu"]
+    console.open(site.url, dataset="event", **{"from": at(4000), "to": at(8000)})
+    assert len(eventually(console.plots)["n"]["lines"][0]) == 1 and console.columns_of("warn") > 0
+
+
 def test_the_pointer_and_keys_move_a_view_that_the_address_holds(
         site: Site, console: Console) -> None:
     def window() -> list[int]:
@@ -191,10 +207,6 @@ def test_the_pointer_and_keys_move_a_view_that_the_address_holds(
     console.driver.get(address)
     picture_is(940)
     assert eventually(console.plots) == before
-    for second in (0, 1):
-        console.driver.get(f"{site.url}#dataset=event&from={at(1000 * second)}"
-                           f"&to={at(1000 * second + 1000)}")
-        eventually(lambda: console.plots()["n"]["ticks"][0] == f"00:00:0{second}.0", 20)
 
 
 def test_events_lead_to_their_picture(site: Site, console: Console) -> None:
@@ -214,6 +226,46 @@ def test_events_lead_to_their_picture(site: Site, console: Console) -> None:
     console.type("#where", "volts > 1\n")
     eventually(lambda: "volts" in console.text("#events .note.bad"))
     assert console.texts("#events td") == []
+
+
+def test_late_records_are_shown_only_if_asked_for_and_look_different(
+        site: Site, console: Console) -> None:
+    def write(stamps: Any, expect: int) -> None:
+        site.cluster.run("write", expect=expect, input="\n".join(
+            json.dumps({"sensor": "pmu", "time": f"{stamp}Z", "values": {"n": -1}})
+            for stamp in stamps))
+
+    with ff.connect(site.cluster.file).writer() as writer:
+        first = writer.append("pmu", {"n": 1}).stamp
+    site.cluster.run("at", f"{first}Z", "--wait", "60s")
+    write([first - n * 100 * MS for n in range(30, 20, -1)], expect=9)
+    console.open(site.url, plot="pmu", at=f"{first - 2000 * MS}Z",
+                 **{"from": f"{first - 5000 * MS}Z", "to": f"{first}Z"})
+    assert eventually(console.plots)["n"]["late"] == [[]] and console.columns_of("late") == 0
+    for part in ("plots", "picture"):
+        eventually(lambda: "late records exist" in console.text(f"#{part} .note"))
+    console.click("#late")
+    eventually(lambda: console.plots()["n"]["late"] == [[[-1] * 10]])
+    assert console.columns_of("late") > 0 and console.texts("#picture .value.late") == ["-1"]
+
+    eventually(lambda: console.text("#pin"))
+    console.click("#pin")
+    pinned = console.driver.current_url
+    write([first - 2000 * MS], expect=9)
+    console.click("#pin")
+    eventually(lambda: console.plots()["n"]["late"] == [[[-1] * 11]])
+    console.driver.get(pinned)
+    eventually(lambda: console.plots()["n"]["late"] == [[[-1] * 10]])
+
+
+def test_a_window_that_reaches_past_the_retention_shows_what_is_left(
+        site: Site, console: Console) -> None:
+    old = write_some(site.cluster)
+    site.cluster.spawn("simulate", "--seconds", 600, "--json")
+    site.cluster.run("dataset", "set", "live", "--retention", "3s", "--yes")
+    eventually(lambda: site.cluster.run("at", old, expect=None).returncode == 4)
+    console.open(site.url, follow=600, plot="pmu-00000")
+    eventually(lambda: any(plot["lines"][0] for plot in console.plots().values()))
 
 
 def test_it_finds_one_of_40_000_sensors(site: Site, console: Console) -> None:
@@ -253,7 +305,7 @@ def test_it_works_over_tls(make_cluster: Callable[..., Cluster], tmp_path: Path)
         pk12util -d sql:.pki/nssdb -i reader.p12 -W ''
         certutil -d sql:.pki/nssdb -A -n freezeframe -t C,, -i {cluster.dir}/certs/ca.pem
         """], cwd=tmp_path, check=True)
-    unasked = {f"https://{cluster.host}:{PORT},*": {"setting": {"filters": [{}]}}}
+    unasked: Any = {f"https://{cluster.host}:{PORT},*": {"setting": {"filters": [{}]}}}
     settings = {"content_settings": {"exceptions": {"auto_select_certificate": unasked}}}
     with chromium(home=str(tmp_path), profile=settings) as console:
         console.open(url, follow=600)

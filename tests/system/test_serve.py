@@ -89,11 +89,12 @@ def test_the_first_instant_follows_retention_and_holds(site: Site) -> None:
 
 
 def test_a_dataset_that_is_dropped_and_made_again_is_read_afresh(site: Site) -> None:
-    file = site.cluster.dir / "event.csv"
+    store, file = ff.connect(site.cluster.file), site.cluster.dir / "event.csv"
     for year, page in ((2020, "sensors"), (2021, "sensors"), (2022, "extent")):
         file.write_text(f"time,year\n{year}-01-01T00:00:00Z,{year}\n")
         site.cluster.run("import", file, "--dataset", "event")
         assert json.loads(site.get(page, dataset="event"))["first"].startswith(str(year))
+        assert list(store.at("2023-01-01T00:00:00Z", dataset="event")["year"]) == [year]
         site.cluster.run("dataset", "drop", "event", "--yes")
     site.get("at", 404, t="stable", dataset="event")
 

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
+from served import Site
 
 MB = 1 << 20
 
@@ -96,8 +97,10 @@ def test_a_retention_frees_a_disk_that_stalled_the_frontier(small: Cluster) -> N
 def test_the_catalogue_can_change_when_something_else_took_the_last_byte(small: Cluster) -> None:
     import_archive(small, "old")
     stamp = write(small, 1)
+    site = Site(small)
     fill(small, leaving=0)
     eventually(lambda: held_by_disk(small))
+    eventually(lambda: (answer := site.request("/healthz"))[0] == 503 and b"full" in answer[1])
     eventually(lambda: not any((small.data_dir(n) / ".ballast").exists() for n in small.nodes)
                or shutil.disk_usage(small.dir).free >= 4 * MB)
     small.run("hold", "add", stamp, stamp, "--why", "fault")

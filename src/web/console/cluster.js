@@ -52,7 +52,7 @@ function showSensors({ clocks, rejections }) {
   say(byId("clocks-note"), clocks.tracked ? `${clocks.tracked} tracked and corrected` : "none is being corrected");
   byId("clocks").replaceChildren(table(["Furthest off", "Offset", "Drift", "Uncertainty"],
     clocks.worst.map((clock) => row([clock.sensor, describe(clock.offset_ns / 1e6),
-      `${clock.drift_ppm.toFixed(1)} ppm`, describe(clock.uncertainty_ns / 1e6)]))));
+      `${clock.drift_ppm.toFixed(1)} ppm`, clock.uncertainty_ns === null ? "unknown" : describe(clock.uncertainty_ns / 1e6)]))));
   byId("rejected").hidden = rejections.length === 0;
   const cut = rejections.length > REJECTIONS_MAX ? `; the latest ${REJECTIONS_MAX} are shown` : "";
   say(byId("rejections-note"), `records of ${counted(rejections.length, "sensor")}${cut}`, "bad");

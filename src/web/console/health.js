@@ -97,9 +97,9 @@ export class Health {
     }
     const { held_by: held, lag_ms: lag, lateness_ms: lateness, warnings } = status;
     const stalled = !this.archive && (lag === null || lag > lateness + STALLED_MS);
-    if (stalled || ["replica", "lost"].includes(held?.kind)) {
+    if (stalled || ["replica", "lost", "disk"].includes(held?.kind)) {
       const by = lag === null ? "" : ` by ${describe(lag)}`;
-      return [`Held back${by}: ${held?.why ?? "the frontier has stopped"}`, stalled || this.archive ? "bad" : "warn"];
+      return [`Held back${by}: ${held?.why ?? "the frontier has stopped"}`, stalled || this.archive || held.kind !== "replica" ? "bad" : "warn"];
     }
     if (held?.kind === "archive") return [held.why, "warn"];
     if (!this.extent.current) {

@@ -8,6 +8,7 @@ import { Lists } from "./lists.js";
 import { byId } from "./page.js";
 import { Picture } from "./picture.js";
 import { Plots } from "./plots.js";
+import { lastRevision } from "./server.js";
 import { floorTo, fromMs, greatest, least, roundStep } from "./time.js";
 import { change, openDataset, view, watchView } from "./view.js";
 import { chooseWindow, Window } from "./window.js";
@@ -23,6 +24,8 @@ const plots = new Plots();
 const picture = new Picture(() => plots.sensors);
 const lists = new Lists();
 
+const expiring = new Set(); // The datasets of which a read has been refused as expired.
+
 const slowAge = () => Math.floor(Date.now() / SLOW_RENEWAL_MS);
 
 function sceneIn(bounds) {
@@ -30,8 +33,8 @@ function sceneIn(bounds) {
   const length = view.follow && greatest(fromMs(1000 * view.follow), 1000n);
   const to = length ? floorTo(archive ? bounds.last ?? 0n : bounds.stable, roundStep(length, 10_000)) : view.to;
   const from = length ? to - length : view.from;
-  // Only this part can be read. Late records may be older than the first that came on time.
-  const t0 = view.late || bounds.first === null ? from : greatest(from, bounds.first - 1n);
+  // Only this part can be read. Unless some has expired, late records may lie before the first.
+  const t0 = expiring.has(view.dataset) ? greatest(from, (bounds.first ?? bounds.stable) - 1n) : from;
   const t1 = least(to, bounds.stable);
   const read = { dataset: view.dataset, current_names: true };
   const late = view.late ? { with_late: true, revision: view.revision } : {};
@@ -42,11 +45,18 @@ function sceneIn(bounds) {
   };
 }
 
+function showLateSwitch() {
+  byId("late").checked = view.late;
+  byId("pin").hidden = !view.late || !(view.revision ?? lastRevision);
+  byId("pin").textContent = view.revision ? `as logged by ${view.revision}; show the latest` : "keep to this revision";
+}
+
 function showRecords() {
   const { bounds } = health;
   const hasWindow = view.follow || (view.from !== null && view.to > view.from);
   if (bounds && !hasWindow) return chooseWindow(bounds, health.archive);
   chooser.update(slowAge());
+  showLateSwitch();
   const scene = bounds ? sceneIn(bounds) : null;
   timeWindow.update(scene);
   if (!scene) {
@@ -87,8 +97,16 @@ function render() {
   if (view.tab === "records" && view.dataset !== null && (status || health.status.error)) showRecords();
 }
 
+byId("late").onchange = ({ target }) => change({ late: target.checked, revision: null });
+byId("pin").onclick = () => change({ revision: view.revision ? null : lastRevision });
 byId("verdict").onclick = () => change({ tab: "cluster" });
 byId("dataset").onchange = ({ target }) => openDataset(target.value);
+
+addEventListener("expired", ({ detail: dataset }) => {
+  if (expiring.has(dataset)) return;
+  expiring.add(dataset);
+  render();
+});
 
 addEventListener("keydown", (event) => {
   const typing = event.target.matches("input:not([type=checkbox]), select");

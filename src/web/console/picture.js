@@ -1,10 +1,10 @@
 // The picture at the chosen instant, of the plotted sensors and the page of the list.
 
 import { plotSensor, searchFilter } from "./chooser.js";
-import { byId, counted, fill, html, row, say, span, table } from "./page.js";
+import { byId, counted, fill, html, LACKS_LATE, row, say, span, table } from "./page.js";
 import { offerDownload, Panel, readObject } from "./server.js";
 import { describe, fromMs, greatest, parseInstant, showInstant, toMs } from "./time.js";
-import { change, view } from "./view.js";
+import { view } from "./view.js";
 import { showInstantIn, typedInstant } from "./window.js";
 
 // With more channels than this in all, each sensor lists its own.
@@ -43,7 +43,6 @@ function pictureTable(names, { at, records }) {
 
 export class Picture {
   #scene = null;
-  #revision = null;
 
   // `plotted` gives the sensors of the plots, with their samples.
   constructor(plotted) {
@@ -51,13 +50,13 @@ export class Picture {
     this.panel = new Panel(byId("picture"), {
       load: (query, _, signal) => readObject("at", query, signal, keepDigits),
       show: (picture, { sensors }, matching) => {
-        this.#revision = picture.revision ?? null;
         fill(byId("instant"), showInstant(parseInstant(picture.at)));
         this.panel.content.replaceChildren(pictureTable(sensors, picture));
         const stale = picture.records.filter(({ state }) => state !== "ok").length;
         const part = sensors.length < matching ? `${sensors.length} of ${counted(matching, "sensor")}: those plotted, and this page of the list`
           : counted(sensors.length, "sensor");
-        say(this.panel.note, `${part}${stale ? ` · ${stale} not reporting` : ""}`, stale ? "warn" : "");
+        const flaws = [stale && `${stale} not reporting`, picture.lacksLate && !view.late && LACKS_LATE].filter(Boolean);
+        say(this.panel.note, [part, ...flaws].join(" · "), flaws.length ? "warn" : "");
       },
     });
     byId("step-back").onclick = () => this.step(-1n);
@@ -69,8 +68,6 @@ export class Picture {
       byId("instant").blur();
       showInstantIn(this.#scene, at);
     };
-    byId("late").onchange = ({ target }) => change({ late: target.checked, revision: null });
-    byId("pin").onclick = () => change({ revision: view.revision ? null : this.#revision });
   }
 
   // To the next record of any plotted sensor; or, where they are summarised, by the shortest period.
@@ -88,9 +85,6 @@ export class Picture {
 
   update(scene, { page, matching }, shown) {
     this.#scene = scene;
-    byId("late").checked = view.late;
-    byId("pin").hidden = !view.late || !(view.revision ?? this.#revision);
-    byId("pin").textContent = view.revision ? `as logged by ${view.revision}; show the latest` : "keep to this revision";
     if (!shown) return this.panel.rest("");
     const { read, late, at } = scene;
     offerDownload("picture", "at", { ...read, ...late, t: at, ...searchFilter(), format: "csv" });

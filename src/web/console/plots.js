@@ -1,7 +1,7 @@
 // The stack of plots on one axis of time, and what the pointer does there.
 
 import { literally } from "./chooser.js";
-import { byId, counted, html, row, say, span, swatch, themed } from "./page.js";
+import { byId, counted, html, LACKS_LATE, row, say, span, swatch, themed } from "./page.js";
 import { Plot, showNumber, uPlot } from "./plot.js";
 import { offerDownload, Panel } from "./server.js";
 import { describe, floorTo, roundStep, SECOND, showInstant, toMs } from "./time.js";
@@ -36,6 +36,11 @@ function arrange(sensors) {
     });
   }
   return [...plots.values()].sort((a, b) => a.lanes - b.lanes);
+}
+
+function named(sensors) {
+  const names = [...new Set(sensors)];
+  return names.length > 2 ? counted(names.length, "sensor") : names.join(" and ");
 }
 
 function reading(sample, { name, unit }) {
@@ -112,9 +117,9 @@ export class Plots {
     const inWindow = (sample) => sample.values && (sample.until ?? sample.at) > t0;
     const silent = sensors.filter(({ samples }) => !samples.some((sample) => inWindow(sample) && sample.record !== false));
     const flaws = [
-      silent.length && `no records of ${silent.length > 2 ? counted(silent.length, "sensor") : silent.map(({ name }) => name).join(" or ")}`,
-      unshaded || (gaps.length && counted(gaps.length, "gap")),
-      lacksLate && "late records exist for them",
+      silent.length && `no records of ${named(silent.map(({ name }) => name))}`,
+      unshaded || (gaps.length && `${counted(gaps.length, "gap")} in ${named(gaps.map(({ sensor }) => sensor))}`),
+      lacksLate && LACKS_LATE,
       sensors.some(({ samples }) => samples.some((sample) => sample.bad && inWindow(sample))) && "bad data left out",
     ].filter(Boolean);
     const detail = sensors.length === 0 ? "choose channels to plot"

@@ -17,13 +17,18 @@ export function urlOf(page, parameters) {
   return `v1/${page}?${query}`;
 }
 
+// Of the late log, in the last answer that had late records.
+export let lastRevision = null;
+
 async function open(page, parameters, signal) {
   const response = await fetch(urlOf(page, parameters), { signal }).catch(() => {
     throw new Error("the server does not answer");
   });
+  lastRevision = response.headers.get("Freezeframe-Revision") ?? lastRevision;
   if (response.ok) return response;
   const { error, message } = await response.json();
-  throw Object.assign(new Error(message), { code: error });
+  if (error === "expired") dispatchEvent(new CustomEvent("expired", { detail: parameters.dataset }));
+  throw new Error(message);
 }
 
 export const probe = async (page, parameters, signal) => (await open(page, parameters, signal)).json();
@@ -41,13 +46,20 @@ async function inTurn(read) {
   }
 }
 
-export const readObject = (page, parameters, signal, revive) =>
-  inTurn(async () => JSON.parse(await (await open(page, parameters, signal)).text(), revive));
+// Sets `lacksLate` on an answer that late records would add to.
+const withNotice = (answer, { headers }) =>
+  Object.assign(answer, { lacksLate: Number(headers.get("Freezeframe-Sensors-With-Late-Records")) > 0 });
+
+export const readObject = (page, parameters, signal, revive) => inTurn(async () => {
+  const response = await open(page, parameters, signal);
+  return withNotice(JSON.parse(await response.text(), revive), response);
+});
 
 // Gives up to `most` rows, and sets `more` on the array if there were others.
 export const readRows = (page, parameters, signal, most = Infinity) => inTurn(async () => {
-  const reader = (await open(page, parameters, signal)).body.pipeThrough(new TextDecoderStream()).getReader();
-  const rows = [];
+  const response = await open(page, parameters, signal);
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  const rows = withNotice([], response);
   for (let rest = ""; rows.length <= most;) {
     const { value, done } = await reader.read();
     if (done) return rows;
@@ -56,7 +68,7 @@ export const readRows = (page, parameters, signal, most = Infinity) => inTurn(as
     for (const line of lines) rows.push(JSON.parse(line));
   }
   await reader.cancel();
-  return Object.assign(rows.slice(0, most), { more: true });
+  return Object.assign(rows, { length: most, more: true });
 });
 
 export function offerDownload(name, page, parameters) {

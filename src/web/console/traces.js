@@ -78,8 +78,12 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
     .filter(({ channels }) => channels.length > 0);
   const namesOf = (some) => some.map(({ name }) => name);
   const channels = chosen && [...new Set(sensors.flatMap((sensor) => namesOf(sensor.channels)))].map(literally);
-  const rowsOf = async (page, some, more) => groupBy(some.length === 0 ? []
-    : await readRows(page, { ...read, t0, t1, sensors: namesOf(some), channels, ...more }, signal), "sensor");
+  let lacksLate = false;
+  const rowsOf = async (page, some, more) => {
+    const rows = some.length ? await readRows(page, { ...read, t0, t1, sensors: namesOf(some), channels, ...more }, signal) : [];
+    lacksLate ||= rows.lacksLate && !late.with_late;
+    return groupBy(rows, "sensor");
+  };
   if (sensors.length === 0) return { sensors, gaps: [] };
 
   const [totals, gapRows] = await Promise.all([rowsOf("summary", sensors, late),
@@ -108,7 +112,7 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
       : fromRecords(sensor, [...own(before.records), ...(records.get(name) ?? [])], own(gaps), t1));
   }
   const unshaded = gapRows.more ? "there are more gaps than are shaded" : gapRows.failure && `gaps are not shaded: ${gapRows.failure}`;
-  return { sensors, gaps, unshaded, lacksLate: !late.with_late && gapRows.some((gap) => gap.late_records > 0) };
+  return { sensors, gaps, unshaded, lacksLate };
 }
 
 // The sample that a sensor shows near an instant, if it has one within its period or `reach`.
