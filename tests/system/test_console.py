@@ -99,8 +99,8 @@ def test_it_never_shows_old_state_as_current(site: Site, console: Console) -> No
 
 def test_it_follows_the_frontier_and_loads_nothing_from_elsewhere(
         site: Site, console: Console) -> None:
-    site.cluster.spawn("simulate", "--seconds", 600, "--json")
-    # So long a window moves by whole seconds, which leaves the plot's own scale as it was.
+    write_some(site.cluster)
+    # So long a window moves by whole seconds, which leaves both of the plot's scales as they were.
     console.open(site.url, follow=10_000)
     seen: set[float] = set()
 
@@ -249,6 +249,8 @@ def test_late_records_are_shown_only_if_asked_for_and_look_different(
     assert console.columns_of("late") > 0 and console.texts("#picture .value.late") == ["-1"]
 
     eventually(lambda: console.text("#pin"))
+    console.type("#instant", f"{first - 4000 * MS}Z\n")  # This read needs no recent revision.
+    eventually(lambda: "no record yet" in console.text("#picture td"))
     console.click("#pin")
     pinned = console.driver.current_url
     write([first - 2000 * MS], expect=9)

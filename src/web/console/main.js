@@ -8,7 +8,7 @@ import { Lists } from "./lists.js";
 import { byId } from "./page.js";
 import { Picture } from "./picture.js";
 import { Plots } from "./plots.js";
-import { lastRevision } from "./server.js";
+import { newestRevisions } from "./server.js";
 import { floorTo, fromMs, greatest, least, roundStep } from "./time.js";
 import { change, openDataset, view, watchView } from "./view.js";
 import { chooseWindow, Window } from "./window.js";
@@ -47,7 +47,7 @@ function sceneIn(bounds) {
 
 function showLateSwitch() {
   byId("late").checked = view.late;
-  byId("pin").hidden = !view.late || !(view.revision ?? lastRevision);
+  byId("pin").hidden = !view.late || !(view.revision ?? newestRevisions.get(view.dataset));
   byId("pin").textContent = view.revision ? `as logged by ${view.revision}; show the latest` : "keep to this revision";
 }
 
@@ -98,7 +98,7 @@ function render() {
 }
 
 byId("late").onchange = ({ target }) => change({ late: target.checked, revision: null });
-byId("pin").onclick = () => change({ revision: view.revision ? null : lastRevision });
+byId("pin").onclick = () => change({ revision: view.revision ? null : newestRevisions.get(view.dataset) });
 byId("verdict").onclick = () => change({ tab: "cluster" });
 byId("dataset").onchange = ({ target }) => openDataset(target.value);
 

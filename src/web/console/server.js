@@ -17,14 +17,15 @@ export function urlOf(page, parameters) {
   return `v1/${page}?${query}`;
 }
 
-// Of the late log, in the last answer that had late records.
-export let lastRevision = null;
+// By dataset. Each read takes a revision that is new enough for it, so only the newest covers them all.
+export const newestRevisions = new Map();
 
 async function open(page, parameters, signal) {
   const response = await fetch(urlOf(page, parameters), { signal }).catch(() => {
     throw new Error("the server does not answer");
   });
-  lastRevision = response.headers.get("Freezeframe-Revision") ?? lastRevision;
+  const revision = response.headers.get("Freezeframe-Revision") ?? "";
+  if (revision > (newestRevisions.get(parameters.dataset) ?? "")) newestRevisions.set(parameters.dataset, revision);
   if (response.ok) return response;
   const { error, message } = await response.json();
   if (error === "expired") dispatchEvent(new CustomEvent("expired", { detail: parameters.dataset }));
