@@ -52,7 +52,7 @@ def served_cluster(program: str) -> Iterator[str]:
         local = [program, "local"]
         subprocess.run([*local, "up", "--dir", folder, "--host", HOST], capture_output=True,
                        check=True)
-        stack.callback(subprocess.check_output, [*local, "down", "--dir", folder])
+        stack.callback(lambda: subprocess.check_output([*local, "down", "--dir", folder]))
         file = f"{folder}/cluster.toml"
         server = subprocess.Popen([program, "serve", "--cluster", file, "--listen", HOST],
                                   stderr=subprocess.PIPE)

@@ -87,7 +87,8 @@ class Server::Impl {
   Result<std::string> url() {
     if (!tls_) return fmt::format("http://{}/", address_.text());
     std::vector<std::string> hosts = hosts_in(*SSL_CTX_get0_certificate(tls_->native().get()));
-    std::ranges::stable_partition(hosts, [&](const auto& host) { return host == address_.host; });
+    std::stable_partition(hosts.begin(), hosts.end(),
+                          [&](const auto& host) { return host == address_.host; });
     for (const std::string& host : hosts) {
       if (is_reached_as(host)) return "https://" + Address{host, address_.port}.text() + "/";
     }

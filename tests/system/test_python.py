@@ -242,7 +242,8 @@ def test_parquet_goes_out_and_in_again(store: ff.Store, tmp_path: Path) -> None:
     order = [("sensor", "ascending")]
     copy = store.range(*span, dataset="copy").to_arrow().select(table.column_names)
     assert copy.sort_by(order).equals(table.sort_by(order))
-    assert store.at(span[1], dataset="event").to_arrow()["state"].to_pylist() == ["stale"] * 2
+    # Random times give a sensor no rate, so it is never stale.
+    assert store.at(span[1], dataset="event").to_arrow()["state"].to_pylist() == ["ok"] * 2
     assert store.range(0, 1, dataset="event").to_arrow().schema == table.schema
 
 
