@@ -32,3 +32,27 @@ The first plan also held back the gateway's "all that arrived by now is offered"
 real fleet is always. It is not needed. A device rests only while its last frame is younger than `lateness`, and the seal cannot pass that frame any sooner. The price is one corner:
 for a second after an operator lowers `lateness` below the slowest device's delay, a resting device's frames may be late too.
 
+## What it gave
+
+`benchmarks/devices/connections.py build/freezeframe 1000x60 1000x240 1000x1000 --senders 10`, in million records a second for each core. The old and
+the new were run in turn, three times, on a quiet virtual machine of 32 cores. The devices' own delay is 80 ms.
+
+| Frames a second | Before | After | Lag p50 before, after (ms) |
+|---|---|---|---|
+| 60 | 0.10 to 0.13 | 0.08 to 0.11 | 88, 82 |
+| 240 | 0.24 | 0.25 to 0.26 | 96 to 104, 85 to 89 |
+| 1,000 | fell behind | fell behind | |
+
+The aim of a million is missed. At 60 frames a second no lead is long enough for two frames to gather, so nothing changed, and the floor above allows only 0.2. At 240
+the slowest third of the devices are still read frame by frame, and fill the core. At 1,000, on another machine that was busy, the new one kept up at 1.07 to 1.29 with a lag of 103 to
+141 ms, where the old one fell 7 s behind; so it is at the edge. Each frame there is a packet of its own, which costs about 0.4 µs to free however seldom it is read. An allowance of
+16 ms in place of 4 gave 1.14 to 1.31, which is no different. What is left is to read on several threads, which buys a higher rate and no lower cost.
+
+In four of the six runs at 60, old and new alike, answers waited out the whole `lateness`. We did not find out why.
+
+## Sealing past a report
+
+A subscription's instant lies up to 1 ms after the report's own, and the seal stopped at the report. So each picture waited for the next frame: 98.6 ms on a path
+of 80. A gateway may now promise that its sensors are evenly spaced, and each counts as having reported for half a period more: 81.8 ms. It is a promise and not the default, since a
+rising sensor may send two records close together. We first added that half to the least of all reports. But a sensor that is moving between groups
+holds the seal at an instant that is no record's, and ten of twelve runs of a pair under moves then had a late frame. It is now added to each record.
