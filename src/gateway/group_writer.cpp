@@ -419,6 +419,12 @@ void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
 
 // ---- Moves ----
 
+bool GroupWriter::has_unloaded_sensor_of(GroupId group) const {
+  return std::ranges::any_of(group_.claims.unsettled(), [&](std::uint32_t index) {
+    return std::ranges::count(context_.groups_of(group_.sensors[index].id), group) > 0;
+  });
+}
+
 void GroupWriter::expect_after(std::uint32_t index, Instant after) {
   group_.sensors.set_reported(index, after);
   group_.drafts.open().hurry();

@@ -97,6 +97,9 @@ class GroupWriter {
   void receive(std::uint32_t index, Migrant migrant);
   void give_up(std::uint32_t index);
 
+  // Whether the catalogue shows that a sensor which is not loaded here has been in that group.
+  bool has_unloaded_sensor_of(GroupId group) const;
+
   // The sensor, which is expected, will have no record here at or before `after`.
   void expect_after(std::uint32_t index, Instant after);
 

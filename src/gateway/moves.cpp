@@ -92,7 +92,14 @@ bool Core::lift_guards() {
     const auto knows = [&](const auto& each) {
       return each.second.standby().knows_moves_through(*floor);
     };
-    if (floor) writer.sealer().review_guard(std::ranges::all_of(writers_, knows));
+    const auto may_come = [&, &here = group](const auto& each) {
+      return each.first != here && !knows(each) && each.second.has_unloaded_sensor_of(here);
+    };
+    if (!floor) continue;
+    const bool known = std::ranges::all_of(writers_, knows);
+    if (known || (writer.sealer().guard_is_old() && std::ranges::none_of(writers_, may_come))) {
+      writer.sealer().lift_guard();
+    }
     guarded = guarded || writer.sealer().guard();
   }
   return guarded;

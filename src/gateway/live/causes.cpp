@@ -190,6 +190,7 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
       if (!evidence.released || evidence.released->first < news.stream) {
         evidence.released = {news.stream, news.count};
       }
+      evidence.had_writer = evidence.had_writer || !released.moved_to;
       if (released.moved_to) include(inquiry, *released.moved_to);
     });
   }
@@ -231,8 +232,12 @@ void Causes::on_missing(NodeId from, const CauseNews::Missing& cause, const Inqu
   Duration& span = has_writer ? evidence.with_a_mute_writer : evidence.with_no_writer;
   span += std::min(now - std::max(before.at, evidence.counted_to), 2 * step);
   evidence.counted_to = now;
-  // A script's token may outrun the opening of its stream. That is waited for if it delays nobody.
-  Duration patience = inquiry.effect.holds_seal ? 0ns : context_.grace();
+  // A script's token may outrun the opening of its stream. Another script waits for that, if it
+  // delays nobody and no other group has the writer.
+  const bool patient =
+      (context_.is_script() || context_.dataset->archive) && !inquiry.effect.holds_seal &&
+      std::ranges::none_of(inquiry.groups, [](const auto& each) { return each.second.had_writer; });
+  Duration patience = patient ? context_.grace() : 0ns;
   if (has_writer) patience = context_.dataset->archive ? absent_writer_patience : context_.grace();
   if (span >= context_.limits.lateness + patience) evidence.ruled_out = true;
 }

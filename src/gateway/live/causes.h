@@ -82,6 +82,7 @@ class Causes {
     Duration with_a_mute_writer{};
     Uptime counted_to;
     std::map<NodeId, Witness> witnesses;
+    bool had_writer = false;
     bool ruled_out = false;
   };
 

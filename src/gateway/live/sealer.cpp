@@ -111,10 +111,6 @@ void Sealer::write_note(std::uint32_t index, std::optional<SensorNote::Move> mov
   group_.sensors[index].noted_at = context_.now.steady;
 }
 
-void Sealer::review_guard(bool moves_are_known) {
-  if (moves_are_known || context_.now.steady >= guard_ends_at_) guard_.reset();
-}
-
 void Sealer::make_way() {
   // The other is the more patient, the further the frontier is behind.
   const Duration wanted = 2 * context_.setup.options.takeover_after + (context_.clock - seal()) / 2;

@@ -33,10 +33,11 @@ class Sealer {
   void unpin() { pin_ = end_of_time; }
 
   // An earlier writer may have moved a sensor here, at or before the floor, that is still
-  // thought to be elsewhere. Until that is ruled out, the seal stays by this floor, for
-  // a grace at most.
+  // thought to be elsewhere. Until that is ruled out, the seal stays by this floor: for a
+  // grace at most, unless the catalogue shows such a move.
   std::optional<Instant> guard() const { return guard_; }
-  void review_guard(bool moves_are_known);
+  bool guard_is_old() const { return context_.now.steady >= guard_ends_at_; }
+  void lift_guard() { guard_.reset(); }
 
   // Falls silent now and then, for long enough that the other of the pair takes over if it can.
   void make_way();
