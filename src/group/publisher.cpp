@@ -95,7 +95,11 @@ void Publisher::tell_writers(const Row* row, bool new_epoch, Instant awaited, No
     if (new_config) state_.send(writer.peer, Committed{*state_.committed});
     if (row == nullptr) continue;
     const Instant revision = revision_awaited_of(writer.side.stream);
-    const bool main_has_news = writer.main.catch_up(*row, awaited, new_epoch);
+    // One that has sealed what it was told of waits to be told of the next, whatever others lag.
+    const Instant sealed = state_.store.appended(writer.main.stream).seal;
+    if (writer.main.told_awaited <= sealed) writer.main.told_awaited = end_of_time;
+    const bool main_has_news =
+        writer.main.catch_up(*row, awaited > sealed ? awaited : end_of_time, new_epoch);
     if (writer.side.catch_up(*row, revision, new_epoch) || main_has_news) {
       state_.send(writer.peer,
                   RowUpdate{.row = *row, .awaited = awaited, .revision_awaited = revision});

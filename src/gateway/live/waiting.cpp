@@ -31,11 +31,20 @@ Waiting::Line& Waiting::line_for(std::uint32_t index) {
 Waiting::Line& Waiting::insert(std::uint32_t index, Held&& held) {
   Line& line = line_for(index);
   std::vector<Held>& all = line.held_;
+  const auto passes = [&](const Held& other) {
+    return other.key.session == held.key.session && other.key.seq > held.key.seq;
+  };
   std::size_t place = all.size();
-  while (place > line.first_ && all.size() - place < overtakes_max &&
-         all[place - 1].key.session == held.key.session && all[place - 1].key.seq > held.key.seq) {
-    --place;
+  if (!line.empty() && passes(line.front())) {
+    // Room is made at the front as it is at the back, for a count that runs down.
+    if (line.first_ == 0 && all.size() > room_kept) {
+      line.first_ = all.size() / 2;
+      all.insert(all.begin(), line.first_, held);
+    }
+    place = line.first_;
   }
+  while (place > line.first_ && all.size() - place < overtakes_max && passes(all[place - 1]))
+    --place;
   held.hold = std::min(own_hold(held), place < all.size() ? all[place].hold : end_of_time);
   for (std::size_t at = place; at > line.first_ && all[at - 1].hold > held.hold; --at) {
     all[at - 1].hold = held.hold;

@@ -16,6 +16,9 @@ constexpr int search_steps_max = 64;
 constexpr std::size_t unacked_bytes_max = 8 << 20;
 constexpr std::size_t unacked_batches_max = 512;
 
+// A script may come in a flood, and every picture waits for the seal that is queued behind that.
+constexpr std::size_t script_unacked_bytes_max = 1 << 20;
+
 constexpr std::size_t acked_kept_max = 48;
 constexpr std::size_t spare_drafts_max = 4;
 
@@ -221,8 +224,8 @@ void Drafts::spool(GroupId group, Uptime arrived_by) {
 }
 
 bool Drafts::is_saturated() const {
-  const std::size_t most =
-      context_.dataset->archive ? context_.setup.options.buffer_bytes : unacked_bytes_max;
+  std::size_t most = context_.is_script() ? script_unacked_bytes_max : unacked_bytes_max;
+  if (context_.dataset->archive) most = context_.setup.options.buffer_bytes;
   return unacked_bytes_ >= most || unacked_batches() >= unacked_batches_max;
 }
 
