@@ -123,7 +123,9 @@ def test_it_shows_every_channel_and_names_only_as_text(site: Site, console: Cons
         stamp = writer.append(MARKUP, values | {"count": 2**62 + 1, "mode": "auto"}).stamp
     site.cluster.run("at", f"{stamp}Z", "--wait", "60s")
     console.open(site.url, follow=600)
-    eventually(lambda: len(console.plots()) == 3)
+    # The window ends at a round instant, which may at first be before the record.
+    eventually(lambda: console.texts("#picture .value") and len(console.plots()) == 3 and
+               "no records" not in console.text("#plots .note"))
     plots = console.plots()
     drawn = [line[0][0] for unit in ("A", "kV") for line in plots[unit]["lines"]]
     assert sorted(drawn) == list(range(127))
@@ -285,7 +287,8 @@ def test_it_finds_one_of_40_000_sensors(site: Site, console: Console) -> None:
     eventually(lambda: console.text("#sensors .note") == "1–50 of 100 sensors")
     console.click("#next-page")
     console.click("#sensors [name='Station-123/pmu-99']")
-    eventually(lambda: [line[0][0] for line in console.plots()["hz"]["lines"]] == [0, 12_399])
+    eventually(lambda: [{value for run in line for value in run}
+                        for line in console.plots()["hz"]["lines"]] == [{0}, {12_399}])
     console.type("#search", "kind=spare")
     eventually(lambda: console.texts("#picture .value") == ["0", "12399", "39999"])
     largest = console.driver.execute_script(

@@ -244,7 +244,8 @@ def test_parquet_goes_out_and_in_again(store: ff.Store, tmp_path: Path) -> None:
     assert copy.sort_by(order).equals(table.sort_by(order))
     # Random times give a sensor no rate, so it is never stale.
     assert store.at(span[1], dataset="event").to_arrow()["state"].to_pylist() == ["ok"] * 2
-    assert store.range(0, 1, dataset="event").to_arrow().schema == table.schema
+    empty = store.range(span[1], span[1] + 1, dataset="event").to_arrow()
+    assert len(empty) == 0 and empty.schema == table.schema
 
 
 def test_the_worked_example_finds_the_first_relay(cluster: Cluster, tmp_path: Path) -> None:
