@@ -1,0 +1,44 @@
+# A full disk, and commands that delete
+
+## The trap
+
+With 400 sensors on a disk of 700 MB, everything stopped at 64 MB free and stayed stopped. Three things locked each other:
+
+- The directory was a group like any other, so it refused the entry that would have set a retention.
+- Retention followed the frontier, and the frontier follows the records that the disk refuses.
+- Freed segments were kept as spares, ten for each replica, so even an expiry gave no room back.
+
+Worse, `dataset set --retention` exited 5, and then took effect when the disk was enlarged: its batch was still being resent.
+
+## Room for the directory
+
+| Option | Against |
+|---|---|
+| A smaller reserve for the directory | Helps only when we filled the disk. Another program takes the last byte. |
+| Preallocate the directory's log | Votes and bases need room too, in every group, or the retention never reaches them. |
+| **No reserve for the directory, and a ballast file that is deleted at 4 MB free** | 8 MB for each node, and a program that keeps writing takes that too. |
+
+## Which clock retention follows
+
+A replica's own clock would let one wrong clock delete history. The middle of three needs two to be wrong, and the frontier and the
+holds still bound it. The peers' clocks are used as last heard, and not carried forward, so a stale one only delays expiry. The
+simulator's checker had to learn the same rule; it still fails any expiry past the frontier, or past what two clocks have reached.
+
+The price: after a stall longer than the retention, the backlog expires as it arrives, and a `watch` that waited gets `expired`.
+
+## A failure that stays a failure
+
+We first thought of a deadline in the request. It does not work: the writer may send the batch in time, and the group deliver it an hour later.
+A second entry that confirms the first only moves the doubt to that entry. No exchange can tell a client that a sent request will never take effect.
+
+So a deletion is never given up once sent. It is sent only after the directory has saved an empty change, and nearly every outage is
+caught there, with "nothing was changed". In the rest the command waits, and says why. Once the entry is saved the command succeeds, even if a group is down.
+
+A drop is a state of the dataset's head, and not a new kind of edit, because a running gateway of 0.1 stops at an entry that it cannot decode.
+Its name is free again, which made a new danger: a client that cached the old dataset would use its sensor ids in the new one. So a client
+of one dataset never takes a catalogue in which that dataset's first group is dropped.
+
+## The forecast
+
+It was twelve times too early, because it took the log's rate, and the log is rewritten into compressed blocks. Bytes over time for the last
+16 blocks needs no guess at a ratio. Before the first block there is no forecast, and little to fear: the log is bounded.

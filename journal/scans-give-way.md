@@ -1,0 +1,26 @@
+# Scans give way
+
+Sixteen `range` commands beside two groups at full load, all on four cores, took the p99 of live pictures from 1 ms to about 100
+(`benchmarks/neighbours/run`). Scans already ran at a low priority, so we blamed the clients for taking the cores. Single runs, on a busy machine:
+
+| | p50 | p99, ms |
+|---|---|---|
+| As it was | 3.7 | 132 |
+| Clients at a low priority | 0.8 | 28 |
+| Clients on other cores | 0.8 | 11 to 112 |
+| A lane that rests, with clients on other cores | 0.7 | 4.1 |
+| **A lane that rests, and clients at a low priority** | 0.8 | 7.6 |
+
+The clients explained the median, and not the tail. Each node's network thread was 40 to 50% busy sending pages, at real-time priority. So low-priority
+work was spending the highest priority there is, and the gateway's ordinary threads waited behind it. Scans also shared a lane with the reads that a lagging replica waits for.
+
+| Option | Against |
+|---|---|
+| A fixed rate for scans | Slows a node that has cores to spare. |
+| `SCHED_IDLE` | Starves on a busy machine, perhaps while holding the heap's lock, and does nothing for the sending. |
+| A second network thread | The real cure for the sending, but a client has one connection, with one TLS session. |
+| **Rest in proportion to the time spent waiting for a core** | Reacts one page late. |
+
+The kernel gives that time for each thread. With cores to spare it is nil, and so is the rest. What is left is the first tenth of a second, when sixteen processes start at once.
+
+A large `write` needed nothing at the nodes: with the new gateway its p99 beside the same load was 4.5 ms.
