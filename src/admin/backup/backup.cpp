@@ -17,8 +17,8 @@ constexpr std::size_t archive_threads_max = 8;
 
 // For the frontier to pass the backup's start. A stalled one is then taken as it is.
 constexpr Duration frontier_patience = 5s;
-constexpr Duration agreement_patience = 60s;
 constexpr Duration round_pause = 20ms;
+constexpr int rounds_max = 1500;  // Half a minute of waiting, however long the copying takes.
 
 constexpr std::size_t entries_piece_bytes = 4 << 20;
 
@@ -89,7 +89,8 @@ class Backup {
                          [&](std::size_t i) { return work(*some[i]); });
     };
     TRY(each(copiers, [](GroupCopier& copier) { return copier.catch_up(true); }));
-    for (const Uptime began = steady_now();; std::this_thread::sleep_for(round_pause)) {
+    const Uptime began = steady_now();
+    for (int round = 0;; ++round, std::this_thread::sleep_for(round_pause)) {
       Instant wanted = steady_now() - began < frontier_patience ? started_ : beginning_of_time;
       for (const GroupCopier* copier : copiers) wanted = std::max(wanted, copier->copy().base_at);
       const GroupCopy& last = std::ranges::min(copiers, {}, [](const auto* one) {
@@ -100,7 +101,7 @@ class Backup {
         return each(copiers,
                     [at = last.whole_to](GroupCopier& copier) { return copier.take_digest(at); });
       }
-      if (steady_now() - began > agreement_patience) {
+      if (round == rounds_max) {
         return fail(ErrorCode::unstable,
                     "{} is stable only up to {}, and the other groups of '{}' cannot be copied as "
                     "they were then; see `freezeframe status`",
@@ -138,9 +139,7 @@ class Backup {
     const GroupCopy* copy = last_.find(group.id);
     if (copy == nullptr || !copy->config.finished()) return false;
     const Result<storage::Base> base = folder_.load<storage::Base>(group.id, copy->base);
-    const std::set<std::string> present =
-        folder_.names_in(group.id).value_or(std::set<std::string>());
-    const auto has = [&](FileName name) { return present.contains(storage::file_name(name)); };
+    const auto has = [&](FileName name) { return folder_.has(group.id, name); };
     return base &&
            std::ranges::all_of(copy->log,
                                [&](const LogPiece& piece) { return has(piece.file.name); }) &&
@@ -168,6 +167,10 @@ class Backup {
                       .taken_at = started_,
                       .entries = TRY(save_entries(admin_.entries())),
                       .entry_count = catalog.version};
+    std::map<GroupId, std::set<std::string>> needed;
+    for (auto& [id, copier] : copiers_) needed[id] = TRY(copier.take_stock());
+    for (const Piece& piece : manifest.entries)
+      needed[directory_group].insert(storage::file_name(piece.name));
     for (const auto& [name, dataset] : catalog.datasets) {
       manifest.datasets.push_back(
           {name, instants_.contains(name) ? instants_.at(name) : beginning_of_time});
@@ -178,10 +181,7 @@ class Backup {
       }
     }
     TRY(folder_.commit(manifest));
-    std::set<std::string> names;
-    for (const Piece& piece : manifest.entries) names.insert(storage::file_name(piece.name));
-    TRY(folder_.keep_only(directory_group, names));
-    for (const auto& [id, copier] : copiers_) TRY(copier.tidy());
+    for (const auto& [id, names] : needed) TRY(folder_.keep_only(id, names));
     Outcome outcome = outcome_of(manifest, catalog);
     outcome.new_bytes = folder_.bytes_written();
     return outcome;

@@ -74,13 +74,12 @@ Result<> BackupFolder::commit(const Manifest& manifest) {
 
 storage::Folder BackupFolder::of(GroupId group) const { return {disk_.get(), folder_of(group)}; }
 
-Result<std::set<std::string>> BackupFolder::names_in(GroupId group) const {
-  const std::vector<std::string> names = TRY(disk_->list(folder_of(group)));
-  return std::set(names.begin(), names.end());
+bool BackupFolder::has(GroupId group, FileName name) const {
+  return disk_->open(of(group).path_of(storage::file_name(name))).has_value();
 }
 
 Result<> BackupFolder::keep_only(GroupId group, const std::set<std::string>& names) const {
-  const std::set<std::string> present = TRY(names_in(group));
+  const std::vector<std::string> present = TRY(disk_->list(folder_of(group)));
   for (const std::string& name : present) {
     if (!names.contains(name)) TRY(disk_->remove(of(group).path_of(name)));
   }
@@ -119,15 +118,15 @@ Result<Bytes> BackupFolder::get(GroupId group, const storage::FileRef& file) con
   return bytes;
 }
 
-Result<> BackupFolder::walk(GroupId group, const storage::Base& base,
-                            const Prepare& prepare) const {
+Result<> BackupFolder::walk(GroupId group, const storage::Base& base, const Prepare& prepare,
+                            const std::set<FileName>& skipped) const {
   // The oldest go last, since they are the likeliest to expire and be needed no more.
   std::vector<storage::FileRef> left = base.roots;
   std::ranges::copy(base.late.refs(), std::back_inserter(left));
   while (!left.empty()) {
     const storage::FileRef file = left.back();
     left.pop_back();
-    if (!base.keeps(file)) continue;
+    if (!base.keeps(file) || skipped.contains(file.name)) continue;
     TRY(prepare(file));
     if (file.level == 0 || file.is_late()) continue;
     const Result<storage::TreeFile> index = storage::TreeFile::open(of(group), file);

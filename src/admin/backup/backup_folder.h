@@ -26,7 +26,7 @@ class BackupFolder {
 
   // The directory's log is kept under `directory_group`.
   storage::Folder of(GroupId group) const;
-  Result<std::set<std::string>> names_in(GroupId group) const;
+  bool has(GroupId group, FileName name) const;
   Result<> keep_only(GroupId group, const std::set<std::string>& names) const;
 
   Result<> write(GroupId group, FileName name, ByteSpan bytes);
@@ -42,9 +42,10 @@ class BackupFolder {
   }
 
   // The blocks, indexes and files of the late log beneath the base, parents first. `prepare` is
-  // called for each before it is looked into.
+  // called for each before it is looked into. Those in `skipped` are left out, with all beneath.
   using Prepare = std::function<Result<>(const storage::FileRef&)>;
-  Result<> walk(GroupId group, const storage::Base& base, const Prepare& prepare) const;
+  Result<> walk(GroupId group, const storage::Base& base, const Prepare& prepare,
+                const std::set<FileName>& skipped = {}) const;
 
   std::uint64_t bytes_written() const { return bytes_written_; }
 

@@ -17,6 +17,7 @@ constexpr Duration retry_after = 50ms;
 
 // A replica keeps its base still for a second after giving it.
 constexpr Duration base_stays_fresh = 300ms;
+constexpr int passes_max = 20;  // Each copies the files that were made during the last.
 constexpr std::size_t log_piece_bytes = 2 << 20;
 
 // The replica has rewritten or expired what was wanted, so its present base is needed.
@@ -68,7 +69,8 @@ Result<ReplicaStatus> GroupCopier::status_of(NodeId node) {
 Result<> GroupCopier::catch_up_with(NodeId node, bool new_base) {
   if (new_base) {
     TRY(status_of(node));
-    for (Uptime began = long_ago; steady_now() - began > base_stays_fresh;) {
+    Uptime began = long_ago;
+    for (int pass = 0; pass < passes_max && steady_now() - began > base_stays_fresh; ++pass) {
       const std::optional<Instant> before = base_ ? std::optional(base_->at()) : std::nullopt;
       began = steady_now();
       TRY(copy_base(node));
@@ -103,28 +105,25 @@ Result<> GroupCopier::copy_base(NodeId node) {
   const Result<ByteSpan> encoded = storage::unwrap(wrapped);
   if (!encoded) return moved_on(node);
   storage::Base base = TRY(deserialize<storage::Base>(*encoded));
-  const std::set<std::string> present = TRY(folder_.names_in(copy_.id));
-  std::set<std::string> names;
-  std::uint64_t size = 0;
-  TRY(folder_.walk(copy_.id, base, [&](const storage::FileRef& file) -> Result<> {
-    size += file.size;
-    if (present.contains(*names.insert(storage::file_name(file.name)).first)) return {};
+  std::set<FileName> seen;
+  const auto copy_file = [&](const storage::FileRef& file) -> Result<> {
+    seen.insert(file.name);
+    if (folder_.has(copy_.id, file.name)) return {};
     const Bytes bytes = TRY(download(node, file.name));
     if (!storage::TreeFile::check(file, bytes)) return moved_on(node);
     return folder_.write(copy_.id, file.name, bytes);
-  }));
+  };
+  TRY(folder_.walk(copy_.id, base, copy_file, complete_));
+  complete_.merge(seen);
   copy_.base = TRY(folder_.put(copy_.id, *encoded));
   copy_.base_at = base.at();
   base_ = std::move(base);
-  tree_names_ = std::move(names);
-  tree_bytes_ = size;
 
   // What is left of each stream must follow on from this base, which may be another replica's.
   std::vector<LogPiece> pieces = std::exchange(copy_.log, {});
   for (const LogPiece& piece : pieces) {
     const std::uint64_t next = held(piece.stream).count + 1;
-    if (piece.first <= next && next <= piece.last.count &&
-        present.contains(storage::file_name(piece.file.name))) {
+    if (piece.first <= next && next <= piece.last.count && folder_.has(copy_.id, piece.file.name)) {
       copy_.log.push_back(piece);
     }
   }
@@ -168,8 +167,6 @@ Result<> GroupCopier::copy_log(NodeId node, const ReplicaStatus& status) {
     stream.closed = true;
   }
   copy_.config = std::move(config);
-  copy_.bytes = tree_bytes_ + copy_.base.size;
-  for (const LogPiece& piece : copy_.log) copy_.bytes += piece.file.size;
   return {};
 }
 
@@ -207,11 +204,17 @@ Result<> GroupCopier::take_digest(Instant at) {
   return {};
 }
 
-Result<> GroupCopier::tidy() const {
-  std::set<std::string> names = tree_names_;
-  names.insert(storage::file_name(copy_.base.name));
-  for (const LogPiece& piece : copy_.log) names.insert(storage::file_name(piece.file.name));
-  return folder_.keep_only(copy_.id, names);
+Result<std::set<std::string>> GroupCopier::take_stock() {
+  std::set<std::string> names;
+  copy_.bytes = 0;
+  const auto count = [&](const auto& file) -> Result<> {
+    if (names.insert(storage::file_name(file.name)).second) copy_.bytes += file.size;
+    return {};
+  };
+  TRY(count(copy_.base));
+  for (const LogPiece& piece : copy_.log) TRY(count(piece.file));
+  TRY(folder_.walk(copy_.id, *base_, count));
+  return names;
 }
 
 }  // namespace freezeframe::backup

@@ -18,8 +18,8 @@ class GroupCopier {
 
   Result<> take_digest(Instant at);
 
-  // Once the manifest has this copy, deletes the files that it does not need.
-  Result<> tidy() const;
+  // Once it is as far as it will go: counts its bytes, and gives the names of all its files.
+  Result<std::set<std::string>> take_stock();
 
   const GroupCopy& copy() const { return copy_; }
 
@@ -37,8 +37,7 @@ class GroupCopier {
   Nodes roster_;
   GroupCopy copy_;
   std::optional<storage::Base> base_;  // Once all its files are here.
-  std::set<std::string> tree_names_;
-  std::uint64_t tree_bytes_ = 0;
+  std::set<FileName> complete_;  // With all that is beneath them, so that a later pass is short.
 };
 
 }  // namespace freezeframe::backup
