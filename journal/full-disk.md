@@ -26,6 +26,13 @@ simulator's checker had to learn the same rule; it still fails any expiry past t
 
 The price: after a stall longer than the retention, the backlog expires as it arrives, and a `watch` that waited gets `expired`.
 
+## A second trap
+
+That passed, until gateways gained side streams. Then the same run freed the disk, filled it with the backlog, and stuck again at 39 MB, with 122 MB
+in a replica whose records had all expired. The log is freed from its start, and one side batch, stamped with the present, lay ahead of the backlog.
+A second gateway that catches up sooner does the same. Freeing segments out of order would not mend that case, since such a gateway has a batch in each.
+So on a short disk the few live batches are copied to the end of the log. Recovery already took batches in any order, so no format changed.
+
 ## A failure that stays a failure
 
 We first thought of a deadline in the request. It does not work: the writer may send the batch in time, and the group deliver it an hour later.

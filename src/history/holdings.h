@@ -60,6 +60,9 @@ class Holdings {
   void discard(const EndEntry& entry);
   void forget(StreamId stream);
 
+  // Batches have moved in the log.
+  void forget_places() { sections_ = {}; }
+
   // Whether a job that started at that count of adoptions may just have had the file deleted.
   bool may_have_dropped(const FileRef& file, std::uint64_t adoptions_then) const {
     return adoptions != adoptions_then || !base->keeps(file);

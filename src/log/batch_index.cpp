@@ -130,6 +130,14 @@ void BatchIndex::discard(const EndEntry& entry) {
   state.held = std::min(state.held, entry.end);
 }
 
+void BatchIndex::relocate(StreamId stream, std::uint64_t number, const EntryPlace& to) {
+  BatchRef* batch = find(stream, number);
+  if (batch == nullptr) return;
+  weight_ -= batch->weight();
+  batch->place = to;
+  weight_ += batch->weight();
+}
+
 void BatchIndex::mark_synced(std::uint64_t synced_ordinal) {
   for (; !unsynced_.empty() && unsynced_.front().ordinal < synced_ordinal; unsynced_.pop_front()) {
     const auto& [stream, prefix] = unsynced_.front().reached;

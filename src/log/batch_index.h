@@ -73,6 +73,8 @@ class BatchIndex {
   void leave_ring();
   void skip(const SkipEntry& entry, const EntryPlace& place);
   void discard(const EndEntry& entry);
+  void relocate(StreamId stream, std::uint64_t number,
+                const EntryPlace& to);  // If it is still here.
   void mark_synced(std::uint64_t synced_ordinal);
 
   void deliver(StreamId stream, std::uint64_t count);

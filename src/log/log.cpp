@@ -177,6 +177,12 @@ std::uint64_t Log::stored_bytes() const {
   return bytes;
 }
 
+std::uint64_t Log::bytes_in_ended_segments() const {
+  std::uint64_t bytes = 0;
+  for (const SegmentUse& use : segments_) bytes += use.bytes;
+  return capacity_ > 0 ? bytes - segments_.back().bytes : bytes;
+}
+
 bool Log::could_release(std::uint64_t first_needed) const {
   const std::size_t being_written = capacity_ > 0 ? 1 : 0;
   return segments_.size() > being_written && segments_.front().end_ordinal <= first_needed &&

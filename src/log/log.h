@@ -32,6 +32,7 @@ class Log {
   std::size_t unsynced_bytes() const { return written_bytes_ - synced_bytes_; }
   std::uint64_t written_bytes() const { return written_bytes_; }
   std::uint64_t stored_bytes() const;
+  std::uint64_t bytes_in_ended_segments() const;
   bool has_spare() const { return !spares_.empty(); }
 
   // Whether `release` would free a segment.

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "history/copier.h"
+#include "history/log_cleaner.h"
 #include "history/scrubber.h"
 #include "log/twin_file.h"
 #include "query/queries.h"
@@ -211,7 +212,9 @@ class StoredHistory final : public History {
     if (thorough) {
       next_slow_tick_ = now.steady + slow_tick;
       holdings_.reader.shrink();
-      holdings_.log.keep_spares(free_bytes_ >= 2 * reserve_bytes_ && !is_finished());
+      const bool short_of_room = free_bytes_ < 2 * reserve_bytes_;
+      holdings_.log.keep_spares(!short_of_room && !is_finished());
+      if (short_of_room) cleaner_.start(free_bytes_);
     }
     if (thorough ||
         holdings_.log.written_bytes() > measured_at_ + holdings_.shape.reserve_bytes / 8) {
@@ -253,6 +256,7 @@ class StoredHistory final : public History {
   void on_flushed(const Result<>& flushed) {
     if (!flushed) return on_failed(flushed.error());
     holdings_.index.mark_synced(holdings_.log.synced_ordinal());
+    cleaner_.on_synced();
     listener_.on_synced();
   }
 
@@ -280,6 +284,7 @@ class StoredHistory final : public History {
   CopySource source_;
   Copier copier_;
   Scrubber scrubber_;
+  LogCleaner cleaner_{holdings_};
   Queries queries_;
 
   Lane lane_;

@@ -328,6 +328,43 @@ TEST(Store, ANearlyFullDiskRefusesBatchesButStillVotesAndAnswers) {
   EXPECT_FALSE(rig.failure);
 }
 
+TEST(Store, AStreamThatIsAheadDoesNotKeepExpiredBatchesOnAFullDisk) {
+  for (int crash_after = 0; crash_after < 24; ++crash_after) {
+    Rig rig;
+    rig.disk.set_capacity(160 << 10);
+    rig.restart();
+    rig.configure({.settings{.retention = 10ms}});
+    std::int64_t behind = 0;
+    std::uint64_t ahead = 0;
+    for (; rig->append(batch_of(one, behind + 1)); ++behind) {
+      if (behind % 50 == 0) {
+        ++ahead;
+        ASSERT_TRUE(rig->append(encode_batch(two, ahead, start + 1h + 1ms * ahead, {})));
+      }
+      rig.run(1ms);
+    }
+    const auto stall = [&] {
+      rig->settle(start + 1ms * behind);
+      rig->set_clock(start + 1h);
+    };
+    stall();
+    rig.disk.fail_after(3 * crash_after);
+    rig.run(5s);
+    rig.stop();
+    rig.disk.heal();
+    rig.disk.lose_power(crash_after);
+    rig.failure.reset();
+    rig.restart();
+    stall();
+    rig.run(10s);
+    EXPECT_FALSE(rig->usage().full);
+    rig.restart();
+    EXPECT_FALSE(rig->damaged());
+    EXPECT_EQ(rig->held(two).count, ahead);
+    EXPECT_EQ(rig->held(one).count, behind);
+  }
+}
+
 TEST(Store, AFailedWriteIsReportedAndNeverRetriedButReadsGoOn) {
   Rig rig;
   append(rig, one, 1, 50);
