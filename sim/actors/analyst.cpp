@@ -10,8 +10,8 @@ namespace {
 constexpr std::size_t reading_max = 4;
 
 // No simulated load makes a reader busy, so a third of them act as though they were.
-reads::Thrift thrift_of(std::uint64_t seed) {
-  return seed % 3 == 0 ? reads::Thrift{3ms, true} : reads::Thrift{};
+reads::MessageSaving saving_of(std::uint64_t seed) {
+  return seed % 3 == 0 ? reads::MessageSaving{3ms, true} : reads::MessageSaving{};
 }
 
 }  // namespace
@@ -25,7 +25,7 @@ Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, D
       seed_(cluster.world().random().next()),
       reader_(
           process, seed_, [this](reads::Placement& placement) { learn_rosters(placement); },
-          thrift_of(seed_), cluster.collectors()) {
+          saving_of(seed_), cluster.collectors()) {
   reader_.gatherer().update([&](reads::Placement& placement) {
     learn_rosters(placement);
     workload.place_sensors(placement);

@@ -10,7 +10,7 @@
 
 namespace freezeframe::reads {
 
-class ReaderLoops final : public Courier {
+class ReaderLoops final : public Dispatcher {
  public:
   // `fetch` updates the placement from the directory. It may block, so it has a thread to itself.
   explicit ReaderLoops(std::function<void()> fetch);

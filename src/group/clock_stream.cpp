@@ -6,7 +6,7 @@
 
 namespace freezeframe::protocol {
 
-Uptime raise_clock_stream(const ReplicaState& state, const RollCall& roll, Instant wanted,
+Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Instant wanted,
                           Now now) {
   const Stream* stream = state.working() ? state.current->latest_in(clock_slot) : nullptr;
   if (stream == nullptr) return never;
@@ -20,7 +20,7 @@ Uptime raise_clock_stream(const ReplicaState& state, const RollCall& roll, Insta
   // One wild clock seals nothing: some peer's clock must come within `max_skew` of agreeing.
   const Settings& settings = state.current->settings;
   const Instant limit =
-      std::min(now.wall - settings.lateness, roll.latest_clock(now) + settings.max_skew);
+      std::min(now.wall - settings.lateness, peers.latest_clock(now) + settings.max_skew);
   const std::uint64_t allowed = count_by(limit);
   const std::uint64_t have = state.store.appended(stream->id).count;
   std::uint64_t due = have + timing::idle_clock_step / timing::clock_step;

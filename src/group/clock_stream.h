@@ -3,11 +3,12 @@
 // delivered and cut like any other stream, so no replica ever serves by its own clock alone.
 #pragma once
 
-#include "group/roll_call.h"
+#include "group/peer_table.h"
 
 namespace freezeframe::protocol {
 
 // Raises the stream if it is open. `wanted` is the least instant that a reader waits for.
-Uptime raise_clock_stream(const ReplicaState& state, const RollCall& roll, Instant wanted, Now now);
+Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Instant wanted,
+                          Now now);
 
 }  // namespace freezeframe::protocol

@@ -135,7 +135,7 @@ NodeId Fetcher::pick_source(const Config& config, Fetch fetch) {
     failed_sources_.clear();
   }
   return *std::ranges::max_element(peers, {}, [&](NodeId node) {
-    return std::tuple(!contains(failed_sources_, node), shows(node, fetch), roll_.heard_at(node));
+    return std::tuple(!contains(failed_sources_, node), shows(node, fetch), peers_.heard_at(node));
   });
 }
 

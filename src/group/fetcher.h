@@ -2,7 +2,7 @@
 #pragma once
 
 #include "group/intake.h"
-#include "group/roll_call.h"
+#include "group/peer_table.h"
 #include "group/timing.h"
 
 namespace freezeframe::protocol {
@@ -10,8 +10,8 @@ namespace freezeframe::protocol {
 // One request is under way at a time, which is what keeps a long copy off the live path.
 class Fetcher {
  public:
-  Fetcher(const ReplicaState& state, const RollCall& roll, Intake& intake)
-      : state_(state), roll_(roll), intake_(intake) {}
+  Fetcher(const ReplicaState& state, const PeerTable& peers, Intake& intake)
+      : state_(state), peers_(peers), intake_(intake) {}
 
   void on_fetch(Peer from, Fetch fetch);  // From a peer, or a backup.
   void on_fetched(NodeId from, const Fetched& fetched, Now now);
@@ -39,7 +39,7 @@ class Fetcher {
   void give_up_on(NodeId source, Now now);
 
   const ReplicaState& state_;
-  const RollCall& roll_;
+  const PeerTable& peers_;
   Intake& intake_;
   std::optional<Request> request_;
   Nodes failed_sources_;

@@ -15,7 +15,7 @@ void Proposer::on_promised(Now now) {
 }
 
 void Proposer::on_committed(Now now) {
-  roll_.hear_of({});
+  peers_.hear_of({});
   barred_until_ = long_ago;
   if (state_.committed_term() >= state_.vote.promised) {
     if (std::exchange(promises_since_commit_, 0) > 0) {
@@ -37,7 +37,7 @@ std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
   counter_seen_ = std::max(counter_seen_, report.retired_in.counter);
   reports_[from] = std::move(report);
   if (const Config* base = base_of(reports_)) {
-    roll_.hear_of(base->replicas());
+    peers_.hear_of(base->replicas());
     // Each try would restart the others' timeouts, which may be far longer than this replica's.
     // One that expected to be barred goes by the whole roster's reports only.
     const bool settled =
@@ -52,7 +52,7 @@ std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
   known.know_side_streams = know_side_streams_;
   const bool trust =
       requests_.trusts_disks(now) && std::ranges::all_of(known.present, [&](const Voter& voter) {
-        return reports_.contains(voter.node) || !contains(roll_.replicas(), voter.node);
+        return reports_.contains(voter.node) || !contains(peers_.replicas(), voter.node);
       });
   std::optional<Config> config = next_config(*proposal_, reports_, requests_, known, trust);
   if (!config) return config;
@@ -78,8 +78,8 @@ std::optional<Wedge> Proposer::on_turn(Now now) {
   if (promises_since_commit_ > 0) RARE_PATH("term: retried after a timeout");
   counter_seen_ =
       1 + std::max({counter_seen_, state_.vote.promised.counter, state_.committed_term().counter});
-  proposal_ = Wedge{{counter_seen_, state_.self, state_.incarnation}, roll_.names(), true};
-  know_side_streams_ = roll_.know_side_streams();
+  proposal_ = Wedge{{counter_seen_, state_.self, state_.incarnation}, peers_.names(), true};
+  know_side_streams_ = peers_.know_side_streams();
   reports_.clear();
   return proposal_;
 }
@@ -103,7 +103,7 @@ void Proposer::review(Now now) {
     if (stream.closed || stream.slot == clock_slot || !is_in_the_way(stream)) continue;
     const Duration left = requests_.patience_with(stream) - silence_.of(stream.id);
     if (left <= 0ns) {
-      if (vouched_silence(stream.id, now) < requests_.patience_with(stream)) roll_.ask_all();
+      if (vouched_silence(stream.id, now) < requests_.patience_with(stream)) peers_.ask_all();
       continue;
     }
     review_at_ =
@@ -118,11 +118,11 @@ void Proposer::review(Now now) {
 bool Proposer::may_try(Now now) const {
   if (state_.latest() == nullptr) return false;
   const Config& config = *state_.latest();
-  if (roll_.is_left_to_others(config.term, now) && state_.in_roster()) return true;
+  if (peers_.is_left_to_others(config.term, now) && state_.in_roster()) return true;
   if (!has_quorum(now)) return false;
   if (may_propose(config, state_.self)) return true;
   Nodes verified;
-  for (const Voter& voter : roll_.present(now)) {
+  for (const Voter& voter : peers_.present(now)) {
     if (voter.verified) verified.push_back(voter.node);
   }
   return contains(config.roster, state_.self) && !config.is_majority(verified);
@@ -130,16 +130,16 @@ bool Proposer::may_try(Now now) const {
 
 bool Proposer::has_quorum(Now now) const {
   return state_.latest() != nullptr &&
-         is_quorum(*state_.latest(), roll_.present(now), requests_.trusts_disks(now));
+         is_quorum(*state_.latest(), peers_.present(now), requests_.trusts_disks(now));
 }
 
 bool Proposer::needs_a_term(Now now) const {
   if (!state_.committed || state_.vote.promised > state_.committed->term) return true;
-  if (roll_.has_stranger(*state_.committed, now)) return true;
+  if (peers_.has_stranger(*state_.committed, now)) return true;
   if (!state_.working()) return false;  // It is catching up, and the others see the same requests.
   Config changed = *state_.committed;
   Circumstances known = circumstances(now);
-  known.know_side_streams = roll_.know_side_streams();
+  known.know_side_streams = peers_.know_side_streams();
   known.silent_for = [&](StreamId stream) {
     const Stream* open = state_.committed->find(stream);  // Unless this very term would open it.
     const bool counts =
@@ -159,12 +159,12 @@ bool Proposer::is_in_the_way(const Stream& stream) const {
 // others. So it must have heard a peer in the second half of the silence.
 Duration Proposer::vouched_silence(StreamId stream, Now now) const {
   const Duration silence = silence_.of(stream);
-  const Duration deaf_for = std::min(silence, now.steady - roll_.last_heard_a_peer());
+  const Duration deaf_for = std::min(silence, now.steady - peers_.last_heard_a_peer());
   return std::min(silence, 2 * (silence - deaf_for));
 }
 
 Circumstances Proposer::circumstances(Now now) const {
-  Circumstances known{state_.self, roll_.present(now),
+  Circumstances known{state_.self, peers_.present(now),
                       [this](StreamId stream) { return silence_.of(stream); }};
   if (state_.committed && std::ranges::all_of(state_.committed->next_roster, [this](NodeId node) {
         const Row* row = state_.rows.latest_row(node);
@@ -192,7 +192,7 @@ Duration Proposer::stagger(Now now) {
     const bool has_had_its_turn = failed && voter.node <= promised.proposer;
     return std::tuple(!failed && !(member && voter.verified), has_had_its_turn, voter.node);
   };
-  const Voters present = roll_.present(now);
+  const Voters present = peers_.present(now);
   const auto mine = place(present.front());
   std::int64_t rank = 0;
   for (const Voter& voter : present) {

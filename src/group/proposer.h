@@ -4,7 +4,7 @@
 #include <random>
 
 #include "group/next_config.h"
-#include "group/roll_call.h"
+#include "group/peer_table.h"
 #include "group/silence.h"
 #include "group/timing.h"
 
@@ -12,8 +12,8 @@ namespace freezeframe::protocol {
 
 class Proposer {
  public:
-  Proposer(const ReplicaState& state, RollCall& roll, const Silence& silence, std::uint64_t seed)
-      : state_(state), roll_(roll), silence_(silence), random_(seed) {}
+  Proposer(const ReplicaState& state, PeerTable& peers, const Silence& silence, std::uint64_t seed)
+      : state_(state), peers_(peers), silence_(silence), random_(seed) {}
 
   template <class Request>
   void on_request(Request&& request, Now now) {
@@ -51,7 +51,7 @@ class Proposer {
   Duration stagger(Now now);
 
   const ReplicaState& state_;
-  RollCall& roll_;
+  PeerTable& peers_;
   const Silence& silence_;
   std::mt19937_64 random_;
   Requests requests_;

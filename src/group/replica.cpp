@@ -10,7 +10,7 @@ namespace freezeframe::protocol {
 Replica::Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
                  Now now)
     : state_{self, group, Incarnation{seed | 1}, network, store},
-      proposer_(state_, roll_, silence_, seed),
+      proposer_(state_, peers_, silence_, seed),
       started_at_(now.steady),
       last_turn_(now.steady),
       next_turn_(now.steady) {}
@@ -83,15 +83,15 @@ bool Replica::would_count_side_streams(const GroupMessage& message) const {
 
 void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
   if (would_count_side_streams(message)) return;
-  roll_.on_any_message(from, now);
+  peers_.on_any_message(from, now);
   std::visit(Overloaded{
                  [&](RowUpdate& update) {
                    delivery_.on_row(update.row);
-                   roll_.on_clock(from, update.row.clock, now);
+                   peers_.on_clock(from, update.row.clock, now);
                    if (update.answer_wanted) publisher_.on_row_wanted(from, now);
                  },
                  [&](Hello& hello) {
-                   roll_.on_hello(from, hello, now);
+                   peers_.on_hello(from, hello, now);
                    for (const StreamId stream : hello.heard) silence_.on_heard_by_peer(stream);
                    proposer_.review_soon();
                  },
@@ -125,8 +125,8 @@ void Replica::advance(Now now) {
   delivery_.update_row(now);
   terms_.advance(now);
   advice_ = delivery_.advance();
-  state_.store.set_clock(roll_.middle_clock(now));
-  silence_.count(state_.verified && roll_.hears_majority(now), roll_.out_of_touch_for(now));
+  state_.store.set_clock(peers_.middle_clock(now));
+  silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now));
   state_.heard_in_vain = silence_.heard_in_vain();
 }
 
@@ -142,9 +142,9 @@ Uptime Replica::on_turn(Now now) {
       publisher_.on_turn(advice_.ask, awaited, now),
       intake_.on_turn(now),
       fetcher_.on_turn(delivery_.patience(), now),
-      raise_clock_stream(state_, roll_, awaited.held, now),
+      raise_clock_stream(state_, peers_, awaited.held, now),
       terms_.on_turn(now),
-      roll_.on_turn(silence_.witness_needed_in(), now),
+      peers_.on_turn(silence_.witness_needed_in(), now),
       now.steady + advice_.review_in,
   });
   next_turn_ = std::max(next, now.steady);
@@ -210,7 +210,7 @@ ReplicaStatus::Role Replica::role() const {
 
 void Replica::describe_wait(ReplicaStatus& status, Now now) const {
   if (proposer_.has_quorum(now)) return;
-  const Voters present = roll_.present(now);
+  const Voters present = peers_.present(now);
   for (const NodeId node : state_.latest()->replicas()) {
     if (std::ranges::find(present, node, &Voter::node) == present.end())
       status.waiting_for.push_back(node);

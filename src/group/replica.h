@@ -2,7 +2,7 @@
 //
 //   Intake     stores batches in order                  Terms      promises, accepts and commits
 //   Fetcher    gets the ones that were missed           Proposer   starts a term when one is needed
-//   Delivery   keeps the row, the view and the frontier RollCall       knows which peers are up
+//   Delivery   keeps the row, the view and the frontier PeerTable      knows which peers are up
 //   Publisher  sends the row to writers and peers       Silence    times each writer's grace
 #pragma once
 
@@ -21,7 +21,7 @@ class Replica final : public Standing {
   Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed, Now now);
 
   void on_message(Peer from, GroupMessage&& message, Now now);
-  void on_client_heard(Now now) { roll_.on_client_heard(now); }  // By any service of the group.
+  void on_client_heard(Now now) { peers_.on_client_heard(now); }  // By any service of the group.
   void on_disconnect(Peer peer);
   void advance(Now now);
   Uptime on_turn(Now now);
@@ -35,7 +35,7 @@ class Replica final : public Standing {
   void on_congestion(const Stream& heard, bool of_this_group);
 
   // For a replica that gets no turns while it rests. The answer, if wanted, wakes the peer too.
-  void greet_peers(bool answer_wanted) const { roll_.greet_all(answer_wanted); }
+  void greet_peers(bool answer_wanted) const { peers_.greet_all(answer_wanted); }
 
   // As if a peer had sent a Committed.
   void learn(const Config& committed, Now now) { terms_.on_committed(committed, now); }
@@ -74,12 +74,12 @@ class Replica final : public Standing {
   void describe_wait(ReplicaStatus& status, Now now) const;
 
   ReplicaState state_;
-  RollCall roll_{state_};
+  PeerTable peers_{state_};
   Silence silence_{state_};
   Proposer proposer_;
-  Terms terms_{state_, roll_, silence_, proposer_};
+  Terms terms_{state_, peers_, silence_, proposer_};
   Intake intake_{state_};
-  Fetcher fetcher_{state_, roll_, intake_};
+  Fetcher fetcher_{state_, peers_, intake_};
   Delivery delivery_{state_};
   Publisher publisher_{state_, delivery_};
 

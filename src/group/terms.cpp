@@ -5,8 +5,8 @@
 
 namespace freezeframe::protocol {
 
-Terms::Terms(ReplicaState& state, RollCall& roll, const Silence& silence, Proposer& proposer)
-    : state_(state), roll_(roll), silence_(silence), proposer_(proposer) {
+Terms::Terms(ReplicaState& state, PeerTable& peers, const Silence& silence, Proposer& proposer)
+    : state_(state), peers_(peers), silence_(silence), proposer_(proposer) {
   // A vote that cannot be read is an empty disk, which has promised nothing (S2).
   state_.vote = deserialize<Vote>(state_.store.vote()).value_or(Vote{});
 }
@@ -22,7 +22,7 @@ void Terms::on_create(const Config& config) {
 void Terms::on_wedge(const Wedge& wedge, Now now) {
   if (!has_name(wedge.names, state_.self, state_.incarnation)) {
     RARE_PATH("wedge: for an earlier incarnation");
-    roll_.greet(wedge.term.proposer);
+    peers_.greet(wedge.term.proposer);
   } else if (wedge.term > state_.vote.promised) {
     state_.vote.promised = wedge.term;
     save_vote();
@@ -132,7 +132,7 @@ void Terms::notice_commit(const std::optional<Config>& config, Now now) {
       state_.send(peer_of(name.node), Committed{committed});
     }
   }
-  roll_.greet_all_now();  // A newcomer has no name yet, and learns of the group from a Hello.
+  peers_.greet_all_now();  // A newcomer has no name yet, and learns of the group from a Hello.
 }
 
 void Terms::make_current() {
@@ -145,7 +145,7 @@ void Terms::make_current() {
   }
   if (!state_.verified && state_.working()) {
     state_.verified = true;
-    roll_.greet_all_now();
+    peers_.greet_all_now();
   }
 }
 
@@ -156,7 +156,7 @@ bool Terms::holds_all_of(const Config& config) const {
 Uptime Terms::on_turn(Now now) {
   if (const std::optional<Wedge> wedge = proposer_.on_turn(now)) {
     on_wedge(*wedge, now);
-    state_.send_to_others(roll_.replicas(), *wedge);
+    state_.send_to_others(peers_.replicas(), *wedge);
   }
   return proposer_.next_turn();
 }

@@ -8,7 +8,7 @@ namespace freezeframe::protocol {
 class Terms {
  public:
   // Loads the vote from the store.
-  Terms(ReplicaState& state, RollCall& roll, const Silence& silence, Proposer& proposer);
+  Terms(ReplicaState& state, PeerTable& peers, const Silence& silence, Proposer& proposer);
 
   void on_create(const Config& config);
   void on_wedge(const Wedge& wedge, Now now);
@@ -34,7 +34,7 @@ class Terms {
   bool holds_all_of(const Config& config) const;
 
   ReplicaState& state_;
-  RollCall& roll_;
+  PeerTable& peers_;
   const Silence& silence_;
   Proposer& proposer_;
   Bytes vote_bytes_;

@@ -46,7 +46,7 @@ struct LateFiles {
 
 struct Base {
   CheckpointEntry checkpoint;
-  SensorTails ledger;  // Of every batch beneath the base, and maybe of more.
+  SensorTails sensor_tails;  // Of every batch beneath the base, and maybe of more.
   std::vector<MovedSensor> moves;
   std::vector<StreamPrefix> streams;  // What is beneath the base.
   std::vector<FileRef> roots;         // Oldest first, so their levels never rise.

@@ -60,13 +60,13 @@ bool BatchDigester::Coverage::strike(const Coverage& later) {
   return std::memchr(has.data(), 1, has.size()) == nullptr;
 }
 
-void BatchDigester::supersede(const Batch& batch, Waiting& waiting, Skim& skim) {
+void BatchDigester::supersede(const Batch& batch, Waiting& waiting, Digested& digested) {
   std::vector<std::uint8_t> spare;
   std::size_t marks = next_.has.size();
   for (std::size_t place = waiting.batches.size(), kept = 1; place-- > 0;) {
     Coverage& earlier = waiting.batches[place];
     if (batch.least > earlier.greatest && earlier.strike(next_)) {
-      skim.superseded.push_back({earlier.number, earlier.struck_through});
+      digested.superseded.push_back({earlier.number, earlier.struck_through});
       waiting.steady_through = batch.number + steady_for_batches;
     } else {
       marks += earlier.has.size();
@@ -76,10 +76,10 @@ void BatchDigester::supersede(const Batch& batch, Waiting& waiting, Skim& skim) 
     waiting.batches.erase(waiting.batches.begin() + static_cast<std::ptrdiff_t>(place));
   }
   waiting.batches.push_back(std::exchange(next_, {.has = std::move(spare)}));
-  skim.steady = batch.number <= waiting.steady_through;
+  digested.steady = batch.number <= waiting.steady_through;
 }
 
-std::optional<BatchDigester::Skim> BatchDigester::skim(const Batch& batch) {
+std::optional<BatchDigester::Digested> BatchDigester::digest(const Batch& batch) {
   const std::optional<TableView> table = TableView::of(batch);
   if (!table) return {};
 
@@ -92,18 +92,18 @@ std::optional<BatchDigester::Skim> BatchDigester::skim(const Batch& batch) {
   next_.least_sensor = static_cast<std::uint32_t>(table->sensors().base);
   next_.has.clear();
 
-  Skim skim{static_cast<std::uint32_t>(table->size())};
+  Digested digested{static_cast<std::uint32_t>(table->size())};
   TimeSpan stamps;
   for (std::size_t first = 0; first < table->size(); first += chunk_rows) {
     table->get_rows(first, std::min(chunk_rows, table->size() - first), rows_);
     stamps.cover(span_of(rows_.stamp));
-    skim.digest += digest_of(rows_, Instant::min(), Instant::max());
+    digested.digest += digest_of(rows_, Instant::min(), Instant::max());
     if (tracked) mark(rows_.sensor, next_.least_sensor, next_.has);
   }
   if (stamps != TimeSpan{batch.least, batch.greatest}) return {};
 
-  if (tracked) supersede(batch, streams_[batch.stream], skim);
-  return skim;
+  if (tracked) supersede(batch, streams_[batch.stream], digested);
+  return digested;
 }
 
 }  // namespace freezeframe::storage

@@ -19,7 +19,7 @@ class BatchDigester {
     Instant at;  // The greatest stamp of the batches that did it.
   };
 
-  struct Skim {
+  struct Digested {
     std::uint32_t saved = 0;
     DigestSum digest;
     boost::container::small_vector<Superseded, 4> superseded;  // Now that this one has come.
@@ -27,7 +27,7 @@ class BatchDigester {
   };
 
   // Nothing, unless the batch is valid, and has only saved records, of one layout.
-  std::optional<Skim> skim(const Batch& batch);
+  std::optional<Digested> digest(const Batch& batch);
 
   void forget(StreamId stream) { streams_.erase(stream); }
 
@@ -50,7 +50,7 @@ class BatchDigester {
     std::uint64_t steady_through = 0;
   };
 
-  void supersede(const Batch& batch, Waiting& waiting, Skim& skim);
+  void supersede(const Batch& batch, Waiting& waiting, Digested& digested);
 
   std::map<StreamId, Waiting> streams_;
   Coverage next_;

@@ -19,7 +19,7 @@ Duration stride_of(Duration retention) { return std::clamp<Duration>(retention /
 // one is left out if the sensor has since gone back to lower keys, or they would be refused for
 // ever.
 struct Lapses {
-  std::shared_ptr<const SensorTails> ledger;
+  std::shared_ptr<const SensorTails> sensor_tails;
   Duration stamps_ahead_max;
 
   // Their batches reach no further than `reach`.
@@ -27,7 +27,7 @@ struct Lapses {
     for (std::size_t row = 0; row < rejected.size(); ++row) {
       const Key key = position_of(rejected, row).key;
       if (is_amendment(key) || base.has_lapsed(key)) continue;
-      const auto latest = ledger->tail(key.sensor).value_or(SensorTail()).latest;
+      const auto latest = sensor_tails->tail(key.sensor).value_or(SensorTail()).latest;
       if (latest && latest->key < key && latest->stamp.instant - stamps_ahead_max > reach) continue;
       base.add_lapsed(key);
     }
@@ -243,10 +243,10 @@ bool Compactor::start_next(bool thorough) {
     }
   }
   if (!step) return true;
-  // The new base's ledger must cover all that goes beneath it.
+  // The new base's sensor tails must cover all that goes beneath it.
   holdings_.infer_delivery();
   const auto is_beneath = [&](const BatchRef& batch) { return batch.reach <= step->to; };
-  if (std::ranges::none_of(holdings_.unledgered(1), is_beneath)) build(*step);
+  if (std::ranges::none_of(holdings_.not_in_tails(1), is_beneath)) build(*step);
   return false;
 }
 
@@ -258,7 +258,7 @@ void Compactor::build(const Step& step) {
                          : holdings_.sources_at(step.to),
             {},
             holds_,
-            {holdings_.ledger, stamps_ahead_max_},
+            {holdings_.sensor_tails, stamps_ahead_max_},
             has_revisions_};
   work.sources.after.reset();
   if (step.to > base.at()) work.rejections = holdings_.index.with_rejections(step.to);
@@ -277,7 +277,7 @@ void Compactor::build(const Step& step) {
           next.streams = holdings_.index.prefixes_through(next.at());
         }
         note_rewrite(next, first_stamp);
-        next.ledger = *holdings_.ledger;
+        next.sensor_tails = *holdings_.sensor_tails;
         commit(std::move(*change), false);
       });
 }
@@ -335,7 +335,7 @@ void Compactor::commit(Change change, bool adopted) {
   holdings_.jobs.run(
       Lane::upkeep,
       [folder = holdings_.folder, grown = Tree(holdings_.tree_folder, grown), base,
-       lapses = Lapses{holdings_.ledger, stamps_ahead_max_}]() mutable {
+       lapses = Lapses{holdings_.sensor_tails, stamps_ahead_max_}]() mutable {
         Doomed doomed = doomed_by(*base, grown);
         for (const FileRef& ref : doomed.value_or(std::vector<FileRef>())) {
           note_lapsed(grown, ref, lapses, *base);
@@ -348,7 +348,7 @@ void Compactor::commit(Change change, bool adopted) {
        checkpoint = std::move(change.checkpoint)](std::pair<Result<>, Doomed> saved) mutable {
         if (!saved.first) return holdings_.on_failed(saved.first.error());
         if (adopted) {
-          holdings_.ledger = std::make_shared<SensorTails>(base->ledger);
+          holdings_.sensor_tails = std::make_shared<SensorTails>(base->sensor_tails);
           ++holdings_.adoptions;
         }
         swept_ &= !adopted && saved.second;

@@ -46,7 +46,7 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
       index(base.streams, base.clocks, recovered.entries),
       settled(base.at()),
       edge(std::make_shared<Checkpoint>(checkpoint)),
-      ledger(std::make_shared<SensorTails>(base.ledger)),
+      sensor_tails(std::make_shared<SensorTails>(base.sensor_tails)),
       ring_(shape.pending_bytes),
       caches_(std::make_shared<Caches>()) {
   for (const RecoveredEntry& found : recovered.entries) {
@@ -70,12 +70,12 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
 
 Result<> Holdings::append(const Batch& batch) {
   bool in_ring = false;
-  const auto skim = batch.side || Ring::is_wide(batch) ? std::nullopt : digester_.skim(batch);
-  if (skim) {
-    const BatchEntry entry{batch, skim->saved};
+  const auto digested = batch.side || Ring::is_wide(batch) ? std::nullopt : digester_.digest(batch);
+  if (digested) {
+    const BatchEntry entry{batch, digested->saved};
     BatchRef& added = index.add(entry, log.append(entry));
-    added.digest = skim->digest;
-    for (const auto& [number, at] : skim->superseded) index.supersede(number, added, at);
+    added.digest = digested->digest;
+    for (const auto& [number, at] : digested->superseded) index.supersede(number, added, at);
   } else {
     const BatchContent& content = *TRY(reader.decode(batch));
     const BatchEntry entry = entry_for(batch, content);
@@ -83,8 +83,8 @@ Result<> Holdings::append(const Batch& batch) {
     index.add(entry, log.append(entry)).in_ring = in_ring;
     moves.insert(entry.moves.begin(), entry.moves.end());
   }
-  if (!batch.body.empty() && !batch.side && (!skim || !skim->steady)) {
-    Instant& until = in_ring ? ledger_eager_until_ : eager_until_;
+  if (!batch.body.empty() && !batch.side && (!digested || !digested->steady)) {
+    Instant& until = in_ring ? tails_eager_until_ : eager_until_;
     until = std::max({until, batch.greatest, batch.seal + 1ns});
   }
   return {};
@@ -102,7 +102,7 @@ void Holdings::forget(StreamId stream) {
   index.forget(stream);
   sections_.drop_missing(index);
   digester_.forget(stream);
-  std::erase_if(unshared(ledger).progress,
+  std::erase_if(unshared(sensor_tails).progress,
                 [&](const SensorTails::Progress& progress) { return progress.stream == stream; });
 }
 
@@ -148,8 +148,9 @@ Sources Holdings::sources_of(std::vector<BatchRef> batches) const {
 // An outline has an entry or two for each sensor, and should be far smaller than its section.
 void Holdings::follow_delivery() {
   constexpr std::size_t bytes_per_sensor = 256;
-  sections_.follow(index, std::clamp(bytes_per_sensor * ledger->keys.size(), shape.checkpoint_bytes,
-                                     std::max(shape.checkpoint_bytes, shape.pending_bytes)));
+  sections_.follow(index,
+                   std::clamp(bytes_per_sensor * sensor_tails->keys.size(), shape.checkpoint_bytes,
+                              std::max(shape.checkpoint_bytes, shape.pending_bytes)));
 }
 
 Sources Holdings::sources_for_keys(TimeSpan span) {
@@ -188,11 +189,11 @@ Instant Holdings::last_logged(Instant through) {
   return last;
 }
 
-std::vector<BatchRef> Holdings::unledgered(std::size_t bytes_max) const {
+std::vector<BatchRef> Holdings::not_in_tails(std::size_t bytes_max) const {
   std::vector<BatchRef> batches;
   for (const auto& [stream, state] : index.streams()) {
     if (state.batches.empty()) continue;
-    std::ranges::move(index.unsuperseded(stream, ledger->count(stream), bytes_max),
+    std::ranges::move(index.unsuperseded(stream, sensor_tails->count(stream), bytes_max),
                       std::back_inserter(batches));
   }
   return batches;
@@ -209,9 +210,9 @@ bool Holdings::advance() {
   const std::size_t stride = shape.checkpoint_bytes / 2 * scale();
   if (edge->at < eager_until_ || settled == end_of_time ||
       index.weight_between(edge->at, settled) >= stride) {
-    const bool more_for_ledger = advance_ledger();
-    if (advance_edge() || more_for_ledger) return true;
-  } else if (edge->at < ledger_eager_until_ && advance_ledger()) {
+    const bool more_for_tails = advance_tails();
+    if (advance_edge() || more_for_tails) return true;
+  } else if (edge->at < tails_eager_until_ && advance_tails()) {
     return true;
   }
   ring_.drop_through(edge->at);
@@ -221,33 +222,33 @@ bool Holdings::advance() {
 
 void Holdings::infer_delivery() {
   index.deliver_through(below_frontier(), below_late_frontier());
-  advance_ledger();
+  advance_tails();
 }
 
-bool Holdings::advance_ledger() {
+bool Holdings::advance_tails() {
   reader.stay_in_memory(SIZE_MAX);
-  if (ledger_job_) return false;
+  if (tails_job_) return false;
   const std::size_t step_bytes = least_step_bytes * scale();
-  std::vector<BatchRef> batches = unledgered(step_bytes);
+  std::vector<BatchRef> batches = not_in_tails(step_bytes);
   if (batches.empty()) return false;
   if (at_hand(batches, step_bytes, [](const BatchRef&) { return true; })) {
-    CHECK(unshared(ledger).add(batches, reader), "a batch that was checked does not decode");
-    return !unledgered(1).empty();
+    CHECK(unshared(sensor_tails).add(batches, reader), "a batch that was checked does not decode");
+    return !not_in_tails(1).empty();
   }
-  ledger_job_ = true;
+  tails_job_ = true;
   jobs.run(
       Lane::query,
-      [from = ledger, batches = unledgered(16 * step_bytes)]() -> Result<SensorTails> {
+      [from = sensor_tails, batches = not_in_tails(16 * step_bytes)]() -> Result<SensorTails> {
         SensorTails next = *from;
         BatchReader reader;
         TRY(next.add(batches, reader));
         return next;
       },
-      [this, from = ledger](Result<SensorTails> next) {
-        ledger_job_ = false;
+      [this, from = sensor_tails](Result<SensorTails> next) {
+        tails_job_ = false;
         if (!next) return on_failed(next.error());
         // Otherwise a peer's has been put in its place.
-        if (ledger == from) ledger = std::make_shared<SensorTails>(std::move(*next));
+        if (sensor_tails == from) sensor_tails = std::make_shared<SensorTails>(std::move(*next));
       });
   return false;
 }

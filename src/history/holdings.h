@@ -41,10 +41,10 @@ class Holdings {
   Instant late_frontier = beginning_of_time;  // Likewise.
   std::set<MovedSensor> moves;
 
-  // The newest checkpoint, which follows `settled`, and the ledger, which follows delivery. They
-  // change in place unless a job shares them.
+  // The newest checkpoint, which follows `settled`, and the sensor tails, which follow delivery.
+  // They change in place unless a job shares them.
   std::shared_ptr<Checkpoint> edge;
-  std::shared_ptr<SensorTails> ledger;
+  std::shared_ptr<SensorTails> sensor_tails;
 
   // Every batch that reaches no further is delivered. One whose seal equals the frontier may not
   // be.
@@ -82,13 +82,14 @@ class Holdings {
   // The latest checkpoint that is at or before `at`, which must not be beneath the base.
   CheckpointRef checkpoint_before(Instant at) const;
 
-  // Delivered batches that the ledger lacks: about `bytes_max` of each stream at most.
-  std::vector<BatchRef> unledgered(std::size_t bytes_max = SIZE_MAX) const;
+  // Delivered batches that the sensor tails lack: about `bytes_max` of each stream at most.
+  std::vector<BatchRef> not_in_tails(std::size_t bytes_max = SIZE_MAX) const;
 
-  // Brings the edge and the ledger a step forward. Returns whether another step can follow at once.
+  // Brings the edge and the sensor tails a step forward. Returns whether another step can follow at
+  // once.
   bool advance();
 
-  // Delivers what the frontier proves, and brings the ledger forward even if it could wait.
+  // Delivers what the frontier proves, and brings the sensor tails forward even if it could wait.
   void infer_delivery();
 
   // Appends the edge to the log, if the last checkpoint there is far enough back.
@@ -103,7 +104,7 @@ class Holdings {
  private:
   void empty_ring();
   void follow_delivery();
-  bool advance_ledger();
+  bool advance_tails();
   Instant between_batches_by(Instant instant) const;
   bool advance_edge();
   void advance_edge_in_job();
@@ -112,16 +113,16 @@ class Holdings {
   Ring ring_;
   Sections sections_;
   const std::shared_ptr<Caches> caches_;
-  // The edge and the ledger wait for many batches at a time, since only the last will be decoded.
-  // But they keep up with every step until they have passed a batch that was not steady.
+  // The edge and the sensor tails wait for many batches at a time, since only the last will be
+  // decoded. But they keep up with every step until they have passed a batch that was not steady.
   Instant eager_until_ = beginning_of_time;
-  // For a batch that is in the ring, only the ledger does, while that is still decoded.
-  Instant ledger_eager_until_ = beginning_of_time;
+  // For a batch that is in the ring, only the tails do, while that is still decoded.
+  Instant tails_eager_until_ = beginning_of_time;
   CheckpointRef base_checkpoint_;
   std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
   std::size_t checkpoint_size_ = 0;
   bool edge_job_ = false;
-  bool ledger_job_ = false;
+  bool tails_job_ = false;
 };
 
 }  // namespace freezeframe::storage

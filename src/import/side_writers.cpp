@@ -36,10 +36,10 @@ Result<> SideWriters::await(std::unique_lock<std::mutex>& lock, Done done) {
   while (!done()) {
     const auto changed = [&, before = acked_] { return acked_ > before || done(); };
     if (progressed_.wait_for(lock, patience_, changed)) continue;
-    for (const auto& [group, outlet] : outlets_) {
-      if (outlet.contents.empty() || !outlet.writer) continue;
-      const Config* config = outlet.writer->config();
-      std::string why = outlet.writer->trouble().value_or(Error{{}, "see `status`"}).message;
+    for (const auto& [group, queue] : queues_) {
+      if (queue.contents.empty() || !queue.writer) continue;
+      const Config* config = queue.writer->config();
+      std::string why = queue.writer->trouble().value_or(Error{{}, "see `status`"}).message;
       if (config != nullptr && !config->has_side_streams()) why = "upgrade all its nodes first";
       return fail(loop_->explain(
           {ErrorCode::unavailable, fmt::format("group {} takes no records: {}", raw(group), why)}));
@@ -51,10 +51,10 @@ Result<> SideWriters::await(std::unique_lock<std::mutex>& lock, Done done) {
 
 Result<> SideWriters::log(const Group& group, BatchContent content) {
   std::unique_lock lock(mutex_);
-  Outlet& outlet = outlets_[group.id];
-  if (outlet.roster.empty()) outlet.roster.assign(group.roster.begin(), group.roster.end());
-  TRY(await(lock, [&] { return outlet.contents.size() < queued_max; }));
-  outlet.contents.push_back(std::move(content));
+  GroupQueue& queue = queues_[group.id];
+  if (queue.roster.empty()) queue.roster.assign(group.roster.begin(), group.roster.end());
+  TRY(await(lock, [&] { return queue.contents.size() < queued_max; }));
+  queue.contents.push_back(std::move(content));
   loop_->wake();
   return {};
 }
@@ -64,7 +64,7 @@ Result<Instant> SideWriters::finish() {
   finishing_ = true;
   loop_->wake();
   TRY(await(lock, [this] {
-    return std::ranges::all_of(outlets_, [](const auto& each) {
+    return std::ranges::all_of(queues_, [](const auto& each) {
       return each.second.contents.empty() && !each.second.writer;
     });
   }));
@@ -73,52 +73,52 @@ Result<Instant> SideWriters::finish() {
 
 void SideWriters::on_message(Peer from, Message&& message, Now now) {
   const std::lock_guard lock(mutex_);
-  const auto outlet = outlets_.find(message.group);
+  const auto queue = queues_.find(message.group);
   const auto* body = std::get_if<GroupMessage>(&message.body);
-  if (outlet == outlets_.end() || !outlet->second.writer || body == nullptr) return;
-  outlet->second.writer->on_message(node_of(from), *body, now);
+  if (queue == queues_.end() || !queue->second.writer || body == nullptr) return;
+  queue->second.writer->on_message(node_of(from), *body, now);
 }
 
 Uptime SideWriters::on_turn(Now now) {
   const std::lock_guard lock(mutex_);
   Uptime next = never;
-  for (auto& [group, outlet] : outlets_) next = std::min(next, advance(group, outlet, now));
+  for (auto& [group, queue] : queues_) next = std::min(next, advance(group, queue, now));
   progressed_.notify_one();
   return next;
 }
 
-Uptime SideWriters::advance(GroupId group, Outlet& outlet, Now now) {
-  std::optional<StreamWriter>& writer = outlet.writer;
+Uptime SideWriters::advance(GroupId group, GroupQueue& queue, Now now) {
+  std::optional<StreamWriter>& writer = queue.writer;
   while (const std::optional<Batch> batch = writer ? writer->take_acked() : std::nullopt) {
     if (batch->body.empty()) continue;
-    outlet.contents.pop_front();
-    --outlet.sent;
+    queue.contents.pop_front();
+    --queue.sent;
     ++acked_;
     revision_ = std::max(revision_, batch->seal);
   }
   if (writer && writer->state() == StreamWriter::State::closed) {
-    outlet.roster = writer->replicas();
-    outlet.sent = 0;
+    queue.roster = writer->replicas();
+    queue.sent = 0;
     writer.reset();
   }
-  if (!writer && outlet.contents.empty()) return never;
+  if (!writer && queue.contents.empty()) return never;
   if (!writer) {
     writer.emplace(loop_->network(), StreamWriter::Options{.group = group,
-                                                           .roster = outlet.roster,
+                                                           .roster = queue.roster,
                                                            .nonce = Nonce{random_() | 1},
                                                            .owner = owner_,
                                                            .grace = grace,
                                                            .side = true});
   }
   if (writer->state() != StreamWriter::State::open) return writer->on_turn(now);
-  const auto has_more = [&] { return outlet.sent < std::min(outlet.contents.size(), sent_max); };
-  if (has_more() && now.steady >= outlet.send_at) {
-    writer->log(outlet.contents[outlet.sent++], now);
+  const auto has_more = [&] { return queue.sent < std::min(queue.contents.size(), sent_max); };
+  if (has_more() && now.steady >= queue.send_at) {
+    writer->log(queue.contents[queue.sent++], now);
     const auto bytes = static_cast<std::int64_t>(writer->unacked().back().body.size());
-    outlet.send_at = now.steady + bytes * time_per_byte;
+    queue.send_at = now.steady + bytes * time_per_byte;
   }
-  if (finishing_ && outlet.contents.empty()) writer->finish();
-  return std::min(writer->on_turn(now), has_more() ? outlet.send_at : never);
+  if (finishing_ && queue.contents.empty()) writer->finish();
+  return std::min(writer->on_turn(now), has_more() ? queue.send_at : never);
 }
 
 }  // namespace freezeframe

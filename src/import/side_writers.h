@@ -30,7 +30,7 @@ class SideWriters final : private Machine {
   Result<Instant> finish();
 
  private:
-  struct Outlet {
+  struct GroupQueue {
     std::optional<StreamWriter> writer;
     Nodes roster;
     std::deque<BatchContent> contents;  // Not yet acked. The first `sent` are with the writer.
@@ -45,7 +45,7 @@ class SideWriters final : private Machine {
   Uptime on_turn(Now now) override;
   bool on_live_path() const override { return false; }
 
-  Uptime advance(GroupId group, Outlet& outlet, Now now);
+  Uptime advance(GroupId group, GroupQueue& queue, Now now);
   template <class Done>
   Result<> await(std::unique_lock<std::mutex>& lock, Done done);
 
@@ -56,7 +56,7 @@ class SideWriters final : private Machine {
 
   std::mutex mutex_;
   std::condition_variable progressed_;
-  std::map<GroupId, Outlet> outlets_;
+  std::map<GroupId, GroupQueue> queues_;
   std::uint64_t acked_ = 0;
   Instant revision_ = beginning_of_time;
   bool finishing_ = false;

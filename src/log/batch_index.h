@@ -23,7 +23,7 @@ struct BatchRef {
   EntryPlace place;
   std::optional<Batch> recent;  // Kept at least until it is synced.
 
-  // Known only of a batch that was skimmed in this run: its digest, and by which batch of the
+  // Known only of a batch that was digested in this run: its digest, and by which batch of the
   // stream, and by which instant, each of its sensors has a later record.
   std::optional<DigestSum> digest;
   std::uint64_t superseded_by = UINT64_MAX;

@@ -80,10 +80,12 @@ Result<> make_safe(Query& query) {
                     query);
 }
 
-std::vector<SensorTail> tails_in(const SensorTails& ledger, const std::vector<SensorId>& sensors) {
+std::vector<SensorTail> tails_in(const SensorTails& sensor_tails,
+                                 const std::vector<SensorId>& sensors) {
   std::vector<SensorTail> tails;
   for (const SensorId sensor : sensors) {
-    if (std::optional<SensorTail> tail = ledger.tail(sensor)) tails.push_back(std::move(*tail));
+    if (std::optional<SensorTail> tail = sensor_tails.tail(sensor))
+      tails.push_back(std::move(*tail));
   }
   return tails;
 }
@@ -297,11 +299,11 @@ void Queries::query(Query query, Done<QueryAnswer> done) {
 void Queries::tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) {
   holdings_.infer_delivery();
   run(
-      Priority::urgent, holdings_.sources_of(holdings_.unledgered()),
-      [ledger = holdings_.ledger, sensors = std::move(sensors)](
+      Priority::urgent, holdings_.sources_of(holdings_.not_in_tails()),
+      [sensor_tails = holdings_.sensor_tails, sensors = std::move(sensors)](
           Sources& sources, BatchReader& reader) -> Result<std::vector<SensorTail>> {
-        if (sources.batches.empty()) return tails_in(*ledger, sensors);
-        SensorTails whole = *ledger;
+        if (sources.batches.empty()) return tails_in(*sensor_tails, sensors);
+        SensorTails whole = *sensor_tails;
         TRY(whole.add(sources.batches, reader));
         return tails_in(whole, sensors);
       },
@@ -325,10 +327,10 @@ void Queries::search_keys(KeySought sought, Search search, Done<T> done) {
 
 void Queries::find_keys(std::vector<Key> keys, KeySought where, Done<FoundKeys> done) {
   if (!where.paced) holdings_.infer_delivery();
-  if (!where.paced && holdings_.unledgered(1).empty()) {
+  if (!where.paced && holdings_.not_in_tails(1).empty()) {
     // A key above its sensor's last needs no worker.
     std::erase_if(keys, [this](const Key& key) {
-      const std::optional<SensorTail> tail = holdings_.ledger->tail(key.sensor);
+      const std::optional<SensorTail> tail = holdings_.sensor_tails->tail(key.sensor);
       return !tail || key > tail->last_key;
     });
   }

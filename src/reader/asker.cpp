@@ -133,12 +133,12 @@ void Asker::start(Task task, Now now) {
     known = groups_.emplace(task.question.group, Group{GroupLink(next_id_)}).first;
   Group& group = known->second;
   group.link.hint(task.question.roster);
-  const Thrift thrift{busy(now) ? busy_slack : least_thrift_.slack,
-                      least_thrift_.subscribes || now.steady < subscribing_until_};
+  const MessageSaving saving{busy(now) ? busy_slack : least_saving_.slack,
+                      least_saving_.subscribes || now.steady < subscribing_until_};
   const auto running =
       group.reads.emplace_hint(group.reads.end(), id,
                                Running{GroupRead(id, std::move(task.question), task.terms,
-                                                 group.link, network_, thrift, straggle_, now),
+                                                 group.link, network_, saving, straggle_, now),
                                        std::move(task.done), group});
   const GroupRead& read = running->second.read;
   if (read.is_fast()) count_live_read(now);

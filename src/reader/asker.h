@@ -22,9 +22,9 @@ class Asker final : public Machine {
   };
 
   // `seed` must differ between runs. `least` applies even while it is not busy.
-  Asker(Network& network, std::uint64_t seed, Thrift least = {},
+  Asker(Network& network, std::uint64_t seed, MessageSaving least = {},
         int evicts_one_in = timing::reader_evicts_one_in)
-      : network_(network), least_thrift_(least), evicts_one_in_(evicts_one_in), next_id_(seed) {}
+      : network_(network), least_saving_(least), evicts_one_in_(evicts_one_in), next_id_(seed) {}
 
   // The task starts in the next turn; or, if this is busy and its instant is yet to come, soon.
   void ask(Task task) { waiting_.push_back(std::move(task)); }
@@ -85,7 +85,7 @@ class Asker final : public Machine {
   void release_held(Now now);
 
   Network& network_;
-  Thrift least_thrift_;
+  MessageSaving least_saving_;
   int evicts_one_in_;
   std::uint64_t next_id_;
   std::map<GroupId, Group> groups_;

@@ -70,7 +70,7 @@ void Gatherer::attempt(Request request) {
                        on_answer(*shared, part, std::move(answer));
                      }});
   }
-  courier_.dispatch(std::move(tasks));
+  dispatcher_.dispatch(std::move(tasks));
 }
 
 void Gatherer::on_answer(Attempt& attempt, std::size_t part, Result<Answer> answer) {
@@ -102,7 +102,7 @@ void Gatherer::conclude(Attempt& last) {
 }
 
 void Gatherer::refresh_and_retry(Request request, Error error) {
-  courier_.refresh([this, request = std::move(request), error = std::move(error)] {
+  dispatcher_.refresh([this, request = std::move(request), error = std::move(error)] {
     if (update([](Placement& known) { return known.version(); }) != request.version) {
       return attempt(request);
     }

@@ -9,9 +9,9 @@
 namespace freezeframe::reads {
 
 // How a reader reaches its Askers and the catalogue.
-class Courier {
+class Dispatcher {
  public:
-  virtual ~Courier() = default;
+  virtual ~Dispatcher() = default;
 
   // Hands each task to the Asker of its group.
   virtual void dispatch(std::vector<Asker::Task> tasks) = 0;
@@ -43,7 +43,7 @@ class Receiver {
 // Any thread may call it. It must outlive the reads.
 class Gatherer {
  public:
-  explicit Gatherer(Courier& courier) : courier_(courier) {}
+  explicit Gatherer(Dispatcher& dispatcher) : dispatcher_(dispatcher) {}
 
   // Gives `change` the placement, and returns what it returns.
   template <class Change>
@@ -55,7 +55,7 @@ class Gatherer {
   void gather(Query query, const ReadTerms& terms, std::shared_ptr<Receiver> receiver);
   void gather(Query query, const ReadTerms& terms, std::function<void(Result<Parts>)> done);
 
-  Courier& courier() { return courier_; }
+  Dispatcher& dispatcher() { return dispatcher_; }
 
  private:
   struct Request {
@@ -72,7 +72,7 @@ class Gatherer {
   void conclude(Attempt& last);
   void refresh_and_retry(Request request, Error error);
 
-  Courier& courier_;
+  Dispatcher& dispatcher_;
   std::mutex mutex_;
   Placement placement_;
 };

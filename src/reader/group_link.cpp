@@ -91,7 +91,7 @@ void GroupLink::note_wasted_hedge(Duration leeway_given) {
   leeway_ = std::max(leeway_, std::min(2 * leeway_given + leeway_step, leeway_max));
 }
 
-void GroupLink::note_thrifty_answer() { leeway_ -= leeway_ / leeway_decay; }
+void GroupLink::note_no_wasted_hedge() { leeway_ -= leeway_ / leeway_decay; }
 
 Uptime GroupLink::answered_earlier(NodeId node, ReadId read) const {
   const auto last = std::ranges::find(last_answers_, node, &LastAnswer::node);

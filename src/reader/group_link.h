@@ -41,7 +41,7 @@ class GroupLink {
   // queue, and the first replica still wins. So each such win lengthens it, and others shorten it.
   Duration leeway() const { return leeway_; }
   void note_wasted_hedge(Duration leeway_given);
-  void note_thrifty_answer();
+  void note_no_wasted_hedge();
 
   // When the replica's last answer came, if that was to an earlier read. This one's is then more
   // likely queued behind it than lost.

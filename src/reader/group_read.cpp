@@ -53,7 +53,7 @@ bool is_permanent(ErrorCode code) { return code == ErrorCode::expired || code ==
 }  // namespace
 
 GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link,
-                     Network& network, Thrift thrift, Duration straggle, Now now)
+                     Network& network, MessageSaving saving, Duration straggle, Now now)
     : id_(id),
       question_(std::move(question)),
       terms_(terms),
@@ -62,7 +62,7 @@ GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, Group
       network_(network),
       fast_(!terms.replica && is_of_final_view(question_.query) && terms.deadline > now.steady &&
             at_ > link.frontier() && (terms.live || at_ > now.wall - timing::live_age_max)),
-      thrift_(thrift),
+      saving_(saving),
       straggle_(straggle),
       last_progress_(now.steady) {}
 
@@ -177,7 +177,7 @@ void GroupRead::note_winner(NodeId node) {
   if (hedged_ && node == first_source_ && !unconfirmed_) {
     link_.note_wasted_hedge(leeway_);
   } else {
-    link_.note_thrifty_answer();
+    link_.note_no_wasted_hedge();
   }
 }
 
@@ -223,7 +223,7 @@ void GroupRead::ask(Leg& leg, Request request, Now now) {
 
 // A read that is asked far ahead might outlast the subscription.
 bool GroupRead::awaits_news(NodeId node, Now now) const {
-  return thrift_.subscribes && at_ < now.wall + timing::live_age_max && link_.sends_news(node, now);
+  return saving_.subscribes && at_ < now.wall + timing::live_age_max && link_.sends_news(node, now);
 }
 
 void GroupRead::send(const Leg& leg, Now now) {
@@ -234,9 +234,9 @@ void GroupRead::send(const Leg& leg, Now now) {
             .notice_only = leg.notice_only(),
             .repeated = leg.repeated,
             .groups_known = leg.notice_only() ? UINT32_MAX : question_.groups_known,
-            .slack = thrift_.slack,
+            .slack = saving_.slack,
             .wanted_epoch = fast_ ? wanted_ : std::nullopt};
-  if (thrift_.subscribes && leg.provisional()) read.subscription = link_.subscribe(leg.node, now);
+  if (saving_.subscribes && leg.provisional()) read.subscription = link_.subscribe(leg.node, now);
   network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read))});
 }
 
@@ -252,7 +252,7 @@ bool GroupRead::fast_path_failed(Now now) {
            reached(pressed_at_ + link_.hedge_delay() + straggle_ + leeway_, now);
   }
   return first_reply_ != never &&
-         reached(first_reply_ + timing::majority_overdue + straggle_ + leeway_ + thrift_.slack,
+         reached(first_reply_ + timing::majority_overdue + straggle_ + leeway_ + saving_.slack,
                  now);
 }
 
@@ -309,7 +309,7 @@ void GroupRead::pass_straggler(Now now) {
   const auto holds = [&](NodeId node) { return contains(holding, node); };
   const auto may_come = [&](NodeId node) { return holds(node) || !leg_of(node).refusal; };
   if (std::ranges::all_of(latest.view.members, may_come) &&
-      !reached(held_by_two_ + straggle_ + leeway_ + thrift_.slack / 2, now)) {
+      !reached(held_by_two_ + straggle_ + leeway_ + saving_.slack / 2, now)) {
     return;
   }
   pressed_at_ = now.steady;

@@ -18,7 +18,7 @@
 namespace freezeframe::reads {
 
 // How a busy reader saves messages on the fast path.
-struct Thrift {
+struct MessageSaving {
   Duration slack{};  // As in a Read.
   bool subscribes = false;
 };
@@ -26,7 +26,7 @@ struct Thrift {
 class GroupRead {
  public:
   GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link, Network& network,
-            Thrift thrift, Duration straggle, Now now);
+            MessageSaving saving, Duration straggle, Now now);
 
   // The link has already learned from the reply.
   void on_reply(NodeId from, ReadReply&& reply, Now now);
@@ -115,7 +115,7 @@ class GroupRead {
   Network& network_;
 
   bool fast_;
-  Thrift thrift_;
+  MessageSaving saving_;
   Duration straggle_;  // How long a member may trail.
   Uptime held_by_two_ = never;
   Uptime pressed_at_ = never;  // When those two were told to go on without the third.

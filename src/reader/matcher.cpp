@@ -65,7 +65,7 @@ void Matcher::match(Wanted wanted, Instant at, const ReadTerms& terms, Done done
   const Result<ChoicePtr> choice = chooser_.choose(match->dataset, at, match->wanted);
   if (choice && !lacks_a_name(*(*choice)->dataset, match->wanted.filter)) return ask_groups(match);
   // No group knows of a sensor that has no record yet.
-  gatherer_.courier().refresh([this, match] {
+  gatherer_.dispatcher().refresh([this, match] {
     match->dataset = latest_();
     ask_groups(match);
   });
@@ -92,7 +92,7 @@ void Matcher::ask_groups(const MatchPtr& match) {
 
 void Matcher::catch_up(const MatchPtr& match) {
   if (++match->fetches > fetches_max) return match->done(catalog_too_old());
-  gatherer_.courier().refresh([this, match] {
+  gatherer_.dispatcher().refresh([this, match] {
     match->dataset = latest_();
     if (!match->is_new_enough()) return catch_up(match);
     if (!match->asked) return finish(*match);

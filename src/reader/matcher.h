@@ -15,7 +15,7 @@ class Matcher {
  public:
   using Done = std::function<void(Result<ChoicePtr>)>;
 
-  // `latest` gives the dataset as the gatherer's courier last fetched it.
+  // `latest` gives the dataset as the gatherer's dispatcher last fetched it.
   Matcher(Gatherer& gatherer, std::function<DatasetPtr()> latest)
       : gatherer_(gatherer), latest_(std::move(latest)) {}
 

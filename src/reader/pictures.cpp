@@ -38,9 +38,9 @@ Result<> decode_part(const Answer& answer, Records& records) {
 
 class Pictures::Assembly final : public Receiver, public std::enable_shared_from_this<Assembly> {
  public:
-  Assembly(Courier& courier, std::shared_ptr<Frames> frames, bool full, Done done,
+  Assembly(Dispatcher& dispatcher, std::shared_ptr<Frames> frames, bool full, Done done,
            std::function<void()> gathered)
-      : courier_(courier),
+      : dispatcher_(dispatcher),
         frames_(std::move(frames)),
         full_(full),
         done_(std::move(done)),
@@ -75,7 +75,7 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
     if (gathered_) gathered_();
     if (all_placed() || bytes_in(*parts) <= quick_bytes_max) return done_(assemble(*parts));
     // The Asker that is furthest behind finishes every picture, and this would keep it behind.
-    courier_.offload([self = shared_from_this(), parts = std::move(*parts)] {
+    dispatcher_.offload([self = shared_from_this(), parts = std::move(*parts)] {
       self->done_(self->assemble(parts));
     });
   }
@@ -140,7 +140,7 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
     return true;
   }
 
-  Courier& courier_;
+  Dispatcher& dispatcher_;
   std::shared_ptr<Frames> frames_;
   bool full_;  // Selections differ from read to read, so they have no shape to guess.
   Done done_;
@@ -157,7 +157,7 @@ Pictures::Pictures(Gatherer& gatherer) : gatherer_(gatherer), frames_(std::make_
 
 void Pictures::read(PictureQuery query, const ReadTerms& terms, Done done,
                     std::function<void()> gathered) {
-  auto assembly = std::make_shared<Assembly>(gatherer_.courier(), frames_, !query.sensors,
+  auto assembly = std::make_shared<Assembly>(gatherer_.dispatcher(), frames_, !query.sensors,
                                              std::move(done), std::move(gathered));
   gatherer_.gather(std::move(query), terms, std::move(assembly));
 }

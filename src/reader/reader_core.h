@@ -17,12 +17,12 @@
 
 namespace freezeframe::reads {
 
-class ReaderCore final : public Machine, private Courier {
+class ReaderCore final : public Machine, private Dispatcher {
  public:
   // Brings a placement up to date, in place of the directory.
   using Lookup = std::function<void(Placement&)>;
 
-  ReaderCore(Network& network, std::uint64_t seed, Lookup lookup = {}, Thrift least = {},
+  ReaderCore(Network& network, std::uint64_t seed, Lookup lookup = {}, MessageSaving least = {},
              Nodes collectors = {})
       : router_(network, std::move(collectors), seed, least), lookup_(std::move(lookup)) {}
 

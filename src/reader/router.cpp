@@ -16,7 +16,7 @@ void finish(Asker::Task& task, Result<Answer> answer) {
 
 }  // namespace
 
-Router::Router(Network& network, Nodes collectors, std::uint64_t seed, Thrift least)
+Router::Router(Network& network, Nodes collectors, std::uint64_t seed, MessageSaving least)
     : network_(network), asker_(network, seed, least), shares_(collectors.size()), next_id_(seed) {
   for (std::size_t share = 0; share < shares_.size(); ++share) {
     shares_[share].collectors.push_back(collectors[share]);

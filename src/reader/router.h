@@ -18,7 +18,7 @@ constexpr std::size_t share_of(GroupId group, std::size_t count) { return raw(gr
 class Router final : public Machine {
  public:
   // `seed` and `least` are as for an Asker.
-  Router(Network& network, Nodes collectors, std::uint64_t seed, Thrift least = {});
+  Router(Network& network, Nodes collectors, std::uint64_t seed, MessageSaving least = {});
 
   // As in an Asker.
   void ask(Asker::Task task) { waiting_.push_back(std::move(task)); }

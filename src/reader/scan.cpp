@@ -50,7 +50,7 @@ std::uint32_t run_end(const Records& records, std::uint32_t first, std::uint32_t
 std::shared_ptr<Scan> Scan::start(Gatherer& gatherer, Query query,
                                   std::function<ReadTerms()> renew) {
   const ReadTerms terms = renew();
-  auto scan = std::make_shared<Scan>(gatherer.courier(), std::move(renew));
+  auto scan = std::make_shared<Scan>(gatherer.dispatcher(), std::move(renew));
   // The first pages are small, since every one of them must come before any record is given.
   range_of(query).records_max = 4 * page_records_min;
   gatherer.gather(std::move(query), terms, scan);
@@ -125,7 +125,7 @@ void Scan::top_up(std::size_t feed, std::vector<Asker::Task>& tasks) {
 void Scan::proceed(std::unique_lock<std::mutex>& lock, std::vector<Asker::Task> tasks) {
   const std::function<void()> wake = std::exchange(wake_, {});
   lock.unlock();
-  if (!tasks.empty()) courier_.dispatch(std::move(tasks));
+  if (!tasks.empty()) dispatcher_.dispatch(std::move(tasks));
   if (wake) wake();
 }
 
@@ -154,9 +154,9 @@ Result<bool> Scan::refill(std::function<void()>& wake) {
   });
   const bool ready = started_ && drained_.empty();
   if (!ready) wake_ = std::move(wake);
-  Courier& courier = courier_;  // Once unlocked, `wake` may run and finish the scan.
+  Dispatcher& dispatcher = dispatcher_;  // Once unlocked, `wake` may run and finish the scan.
   lock.unlock();
-  if (!tasks.empty()) courier.dispatch(std::move(tasks));
+  if (!tasks.empty()) dispatcher.dispatch(std::move(tasks));
   return ready;
 }
 

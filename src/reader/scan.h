@@ -27,8 +27,8 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
   // Takes all of a scan, and gives it to `done` as one table.
   void collect(std::function<void(Result<Records>)> done);
 
-  Scan(Courier& courier, std::function<ReadTerms()> renew)
-      : courier_(courier), renew_(std::move(renew)) {}
+  Scan(Dispatcher& dispatcher, std::function<ReadTerms()> renew)
+      : dispatcher_(dispatcher), renew_(std::move(renew)) {}
 
  private:
   // One group's pages. Once the scan has started, `mutex_` guards them.
@@ -66,7 +66,7 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
   void merge(Page& out);
   void copy_runs(Page& out, std::size_t rows, std::size_t bytes) const;
 
-  Courier& courier_;
+  Dispatcher& dispatcher_;
   std::function<ReadTerms()> renew_;
 
   std::mutex mutex_;

@@ -63,7 +63,7 @@ Result<> make_replica_files(const BackupFolder& folder, const GroupCopy& group, 
   base.first_ordinal = 0;
   base.clocks.clear();
   for (MovedSensor& move : base.moves) move.group = renumber(move.group);
-  for (storage::SensorTails::Notes& notes : base.ledger.notes) {
+  for (storage::SensorTails::Notes& notes : base.sensor_tails.notes) {
     if (notes.move) notes.move->group = renumber(notes.move->group);
   }
   return sink({SeedFile::Kind::base}, storage::wrap(serialize(base)));

@@ -10,9 +10,9 @@ namespace {
 
 using Found = std::vector<std::pair<std::uint64_t, Duration>>;
 
-class Skimming : public testing::Test {
+class Digesting : public testing::Test {
  protected:
-  // Skims the next batch, which has a record of each sensor at `at`.
+  // Digests the next batch, which has a record of each sensor at `at`.
   Found next(Duration at, const std::vector<std::uint32_t>& sensors) {
     const Layout layout;
     BatchContent content;
@@ -20,9 +20,10 @@ class Skimming : public testing::Test {
       content.saved.push_back(
           {.key = {SensorId{sensor}}, .stamp = {start + at}, .layout = &layout});
     }
-    const auto skim = digester_.skim(encode_batch(StreamId{1}, ++number_, start, content));
+    const auto digested = digester_.digest(encode_batch(StreamId{1}, ++number_, start, content));
     Found found;
-    for (const auto& [number, by] : skim.value().superseded) found.emplace_back(number, by - start);
+    for (const auto& [number, by] : digested.value().superseded)
+      found.emplace_back(number, by - start);
     return found;
   }
 
@@ -33,7 +34,7 @@ class Skimming : public testing::Test {
   std::uint64_t number_ = 0;
 };
 
-TEST_F(Skimming, SeveralBatchesSupersedeOneOnceEachOfItsSensorsHasReported) {
+TEST_F(Digesting, SeveralBatchesSupersedeOneOnceEachOfItsSensorsHasReported) {
   EXPECT_EQ(next(1ms, {1, 2, 3}), Found{});
   EXPECT_EQ(next(2ms, {4, 5}), Found{});
   EXPECT_EQ(next(3ms, {0, 1, 2}), Found{});
@@ -41,7 +42,7 @@ TEST_F(Skimming, SeveralBatchesSupersedeOneOnceEachOfItsSensorsHasReported) {
   EXPECT_EQ(next(5ms, {0, 1, 2, 5}), (Found{{3, 5ms}, {2, 5ms}}));
 }
 
-TEST_F(Skimming, OnlyLaterStampsCountAndTheLatestOfThemDecidesWhen) {
+TEST_F(Digesting, OnlyLaterStampsCountAndTheLatestOfThemDecidesWhen) {
   EXPECT_EQ(next(5ms, {1, 2}), Found{});
   EXPECT_EQ(next(9ms, {1}), Found{});
   EXPECT_EQ(next(4ms, {2}), Found{});

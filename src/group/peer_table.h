@@ -1,4 +1,4 @@
-// The roll call: which peers are up, under what incarnation, and what their clocks say.
+// Which peers are up, under what incarnation, and what their clocks say.
 #pragma once
 
 #include <map>
@@ -8,9 +8,9 @@
 
 namespace freezeframe::protocol {
 
-class RollCall {
+class PeerTable {
  public:
-  explicit RollCall(const ReplicaState& state) : state_(state) {}
+  explicit PeerTable(const ReplicaState& state) : state_(state) {}
 
   void on_hello(NodeId from, const Hello& hello, Now now);
   void on_clock(NodeId from, Instant clock, Now now);
@@ -67,7 +67,7 @@ class RollCall {
   };
 
   const ReplicaState& state_;
-  std::map<NodeId, Entry> peers_;
+  std::map<NodeId, Entry> entries_;
   Nodes rumoured_;
   Uptime greeted_at_ = long_ago;
   Uptime client_heard_at_ = long_ago;

@@ -1,4 +1,4 @@
-#include "group/roll_call.h"
+#include "group/peer_table.h"
 
 #include <algorithm>
 
@@ -6,8 +6,8 @@
 
 namespace freezeframe::protocol {
 
-void RollCall::on_hello(NodeId from, const Hello& hello, Now now) {
-  Entry& peer = peers_[from];
+void PeerTable::on_hello(NodeId from, const Hello& hello, Now now) {
+  Entry& peer = entries_[from];
   peer.hello = hello;
   peer.hello_at = now.steady;
   const Term mine = state_.committed_term();
@@ -15,16 +15,16 @@ void RollCall::on_hello(NodeId from, const Hello& hello, Now now) {
   if (hello.answer_wanted || hello.committed > mine) greet(from);
 }
 
-void RollCall::on_clock(NodeId from, Instant clock, Now now) {
+void PeerTable::on_clock(NodeId from, Instant clock, Now now) {
   if (clock <= beginning_of_time || clock >= end_of_time) return;
-  Entry& peer = peers_[from];
+  Entry& peer = entries_[from];
   peer.clock = clock;
   peer.clock_ahead_of_uptime = clock.time_since_epoch() - now.steady.time_since_epoch();
 }
 
-void RollCall::on_any_message(NodeId from, Now now) { peers_[from].heard_at = now.steady; }
+void PeerTable::on_any_message(NodeId from, Now now) { entries_[from].heard_at = now.steady; }
 
-Uptime RollCall::on_turn(Duration answers_wanted_in, Now now) {
+Uptime PeerTable::on_turn(Duration answers_wanted_in, Now now) {
   if (!state_.in_roster()) return never;
   const bool wanted = answers_wanted_in <= 0ns;
   if (wanted && !answers_wanted_) greet_all_now();
@@ -38,7 +38,7 @@ Uptime RollCall::on_turn(Duration answers_wanted_in, Now now) {
   return std::min(greeted_at_ + period, wanted ? never : now.steady + answers_wanted_in);
 }
 
-void RollCall::greet(NodeId node, bool answer_wanted) const {
+void PeerTable::greet(NodeId node, bool answer_wanted) const {
   const bool proposes = state_.latest() != nullptr && may_propose(*state_.latest(), state_.self);
   state_.send(
       peer_of(node),
@@ -46,13 +46,13 @@ void RollCall::greet(NodeId node, bool answer_wanted) const {
             answer_wanted, proposes ? Term{} : state_.vote.promised, state_.heard_in_vain, true});
 }
 
-void RollCall::greet_all(bool answer_wanted) const {
+void PeerTable::greet_all(bool answer_wanted) const {
   for (const NodeId node : replicas()) {
     if (node != state_.self) greet(node, answer_wanted);
   }
 }
 
-Nodes RollCall::replicas() const {
+Nodes PeerTable::replicas() const {
   Nodes nodes = state_.latest() != nullptr ? state_.latest()->replicas() : Nodes();
   for (const NodeId node : rumoured_) {
     if (!contains(nodes, node)) nodes.push_back(node);
@@ -60,9 +60,9 @@ Nodes RollCall::replicas() const {
   return nodes;
 }
 
-Voters RollCall::present(Now now) const {
+Voters PeerTable::present(Now now) const {
   Voters voters{{state_.self, state_.verified, state_.intact()}};
-  for (const auto& [node, peer] : peers_) {
+  for (const auto& [node, peer] : entries_) {
     if (now.steady < peer.hello_at + timing::presence) {
       voters.push_back({node, peer.hello.verified, peer.hello.intact});
     }
@@ -70,15 +70,15 @@ Voters RollCall::present(Now now) const {
   return voters;
 }
 
-bool RollCall::hears_majority(Now now) const {
+bool PeerTable::hears_majority(Now now) const {
   Nodes heard{state_.self};
-  for (const auto& [node, peer] : peers_) {
+  for (const auto& [node, peer] : entries_) {
     if (now.steady < peer.hello_at + timing::presence) heard.push_back(node);
   }
   return state_.latest() != nullptr && state_.latest()->is_majority(heard);
 }
 
-Duration RollCall::out_of_touch_for(Now now) const {
+Duration PeerTable::out_of_touch_for(Now now) const {
   Uptime all_heard_at = now.steady;
   for (const NodeId node : replicas()) {
     if (node != state_.self) all_heard_at = std::min(all_heard_at, heard_at(node));
@@ -86,31 +86,31 @@ Duration RollCall::out_of_touch_for(Now now) const {
   return now.steady - std::max(all_heard_at, client_heard_at_);
 }
 
-Names RollCall::names() const {
+Names PeerTable::names() const {
   Names names;
   for (const NodeId node : replicas()) {
-    const auto peer = peers_.find(node);
+    const auto peer = entries_.find(node);
     if (node == state_.self) {
       names.push_back({node, state_.incarnation});
-    } else if (peer != peers_.end() && peer->second.hello_at != long_ago) {
+    } else if (peer != entries_.end() && peer->second.hello_at != long_ago) {
       names.push_back({node, peer->second.hello.incarnation});
     }
   }
   return names;
 }
 
-Nodes RollCall::know_side_streams() const {
+Nodes PeerTable::know_side_streams() const {
   Nodes nodes{state_.self};
-  for (const auto& [node, peer] : peers_) {
+  for (const auto& [node, peer] : entries_) {
     if (peer.hello.knows_side_streams) nodes.push_back(node);
   }
   return nodes;
 }
 
-bool RollCall::has_stranger(const Config& config, Now now) const {
+bool PeerTable::has_stranger(const Config& config, Now now) const {
   const Nodes replicas = config.replicas();
   return !has_name(config.names, state_.self, state_.incarnation) ||
-         std::ranges::any_of(peers_, [&](const auto& entry) {
+         std::ranges::any_of(entries_, [&](const auto& entry) {
            const auto& [node, peer] = entry;
            return contains(replicas, node) && now.steady < peer.hello_at + timing::presence &&
                   (!has_name(config.names, node, peer.hello.incarnation) ||
@@ -118,28 +118,28 @@ bool RollCall::has_stranger(const Config& config, Now now) const {
          });
 }
 
-bool RollCall::is_left_to_others(Term term, Now now) const {
+bool PeerTable::is_left_to_others(Term term, Now now) const {
   return std::ranges::none_of(present(now), &Voter::verified) &&
-         std::ranges::any_of(peers_, [&](const auto& entry) {
+         std::ranges::any_of(entries_, [&](const auto& entry) {
            const Entry& peer = entry.second;
            return now.steady < peer.hello_at + timing::presence && peer.hello.awaited > term;
          });
 }
 
-Uptime RollCall::heard_at(NodeId node) const {
-  const auto peer = peers_.find(node);
-  return peer != peers_.end() ? peer->second.heard_at : long_ago;
+Uptime PeerTable::heard_at(NodeId node) const {
+  const auto peer = entries_.find(node);
+  return peer != entries_.end() ? peer->second.heard_at : long_ago;
 }
 
-Uptime RollCall::last_heard_a_peer() const {
+Uptime PeerTable::last_heard_a_peer() const {
   Uptime last = long_ago;
-  for (const auto& [node, peer] : peers_) last = std::max(last, peer.heard_at);
+  for (const auto& [node, peer] : entries_) last = std::max(last, peer.heard_at);
   return last;
 }
 
-Instant RollCall::latest_clock(Now now) const {
+Instant PeerTable::latest_clock(Now now) const {
   Instant latest = beginning_of_time;
-  for (const auto& [node, peer] : peers_) {
+  for (const auto& [node, peer] : entries_) {
     if (peer.clock_ahead_of_uptime && now.steady < peer.heard_at + timing::presence) {
       latest =
           std::max(latest, Instant{now.steady.time_since_epoch() + *peer.clock_ahead_of_uptime});
@@ -148,10 +148,10 @@ Instant RollCall::latest_clock(Now now) const {
   return latest;
 }
 
-Instant RollCall::middle_clock(Now now) const {
+Instant PeerTable::middle_clock(Now now) const {
   Instant latest = now.wall;
   Instant second = beginning_of_time;
-  for (const auto& [node, peer] : peers_) {
+  for (const auto& [node, peer] : entries_) {
     if (!state_.current || !contains(state_.current->roster, node)) continue;
     second = std::max(second, std::min(latest, peer.clock));
     latest = std::max(latest, peer.clock);
