@@ -5,6 +5,7 @@
 
 #include "admin/directory_link.h"
 #include "admin/holdup.h"
+#include "admin/timing.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "directory/decide.h"
@@ -17,8 +18,6 @@ namespace {
 
 // The writer shares a thread with live replicas, so a request is about a millisecond of its work.
 constexpr std::size_t request_size_max = 256 << 10;
-
-constexpr Duration poll_pause = 3ms;
 
 std::size_t encoded_size(const SensorSpec& spec, Bytes& scratch) {
   scratch.clear();
@@ -203,7 +202,7 @@ Result<> Admin::drop_dataset(const DatasetHead& dataset) {
   std::map<GroupId, Nodes> replicas;
   for (const GroupId id : dataset.groups) replicas[id] = replicas_of(before->groups.at(id));
   const Uptime deadline = link_->now().steady + patience_.load();
-  for (;; std::this_thread::sleep_for(poll_pause)) {
+  for (;; std::this_thread::sleep_for(timing::poll_pause)) {
     std::set<NodeId> left;
     bool deleting = false;
     for (const auto& [id, status] : link_->poll(replicas, AskStatus{}, 500ms)) {
@@ -252,7 +251,7 @@ Result<> Admin::await_catalog(const std::string& what,
                   "for",
                   what, describe_duration(patience_));
     }
-    std::this_thread::sleep_for(poll_pause);
+    std::this_thread::sleep_for(timing::poll_pause);
     if (const Result<CatalogPtr> fetched = catalog(patience_); !fetched) {
       return fail(fetched.error().code, "{} goes on, but {}", what, fetched.error().message);
     }

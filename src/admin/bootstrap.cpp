@@ -5,6 +5,7 @@
 
 #include "admin/admin.h"
 #include "admin/directory_link.h"
+#include "admin/timing.h"
 #include "base/fail.h"
 #include "directory/placement.h"
 #include "runtime/whole_file.h"
@@ -14,12 +15,6 @@ namespace {
 
 using directory::choose_rosters;
 using directory::roster_size;
-
-constexpr Duration round_wait = 500ms;
-constexpr Duration round_pause = 5ms;
-
-// A replica that takes longer is copying, or waits for an operator. `status` shows which.
-constexpr Duration verify_wait = 5s;
 
 // Nodes whose disks are all gone look new. This file, which has the cluster's id, says otherwise.
 std::filesystem::path birth_record_of(const ClusterFile& cluster) {
@@ -101,7 +96,7 @@ Result<> Admin::make_directory() {
   }
   const Uptime deadline = link_->now().steady + patience_.load();
   while (true) {
-    ClusterStatus status = link_->poll(asked, AskStatus{}, round_wait);
+    ClusterStatus status = link_->poll(asked, AskStatus{}, timing::round_wait);
     if (has_formed(status[directory_group])) return {};
     const auto silent = std::ranges::find_if(
         asked, [&](const auto& each) { return status[each.first].size() < each.second.size(); });
@@ -112,19 +107,20 @@ Result<> Admin::make_directory() {
       }
       const Nodes roster(nodes.begin(), nodes.begin() + roster_size);
       const Create create{first_config(roster, {.version = 1, .kind = DatasetKind::archive})};
-      const ClusterStatus made = link_->poll({{directory_group, roster}}, create, round_wait);
+      const ClusterStatus made =
+          link_->poll({{directory_group, roster}}, create, timing::round_wait);
       if (made.at(directory_group).size() == roster_size) return {};
     } else if (link_->now().steady >= deadline) {
       return fail(link_->explain(silence_of(silent->second, status[silent->first])));
     }
-    std::this_thread::sleep_for(round_pause);
+    std::this_thread::sleep_for(timing::round_pause);
   }
 }
 
 Error Admin::explain_no_catalog(Error error) {
   const std::set<NodeId> ids = nodes_in(cluster());
   const GroupStatus status = link_->poll({{directory_group, Nodes(ids.begin(), ids.end())}},
-                                         AskStatus{}, round_wait)[directory_group];
+                                         AskStatus{}, timing::round_wait)[directory_group];
   const auto has_none = [](const auto& each) {
     return each.second.role == ReplicaStatus::Role::absent;
   };
@@ -135,14 +131,15 @@ Error Admin::explain_no_catalog(Error error) {
 }
 
 void Admin::await_replicas() {
-  const Uptime deadline = link_->now().steady + verify_wait;
+  const Uptime deadline = link_->now().steady + timing::verify_wait;
   const auto all_verified = [](const auto& group) {
     return std::ranges::all_of(group.second, [](const auto& each) {
       return is_verified(each.second) || each.second.role == ReplicaStatus::Role::retired;
     });
   };
-  while (!std::ranges::all_of(status(round_wait), all_verified) && link_->now().steady < deadline) {
-    std::this_thread::sleep_for(round_pause);
+  while (!std::ranges::all_of(status(timing::round_wait), all_verified) &&
+         link_->now().steady < deadline) {
+    std::this_thread::sleep_for(timing::round_pause);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/sensor_listing.h"
+#include "admin/timing.h"
 #include "base/fail.h"
 #include "text/time_text.h"
 
@@ -15,7 +16,6 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr Duration forecast_max = 24h * 365 * 10;
 constexpr Duration warn_of_full_disk = 24h * 7;
-constexpr Duration rejections_shown_for = 60s;
 constexpr std::size_t worst_clocks_shown = 8;
 
 GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
@@ -205,7 +205,8 @@ void take_reports(const Survey& survey, const Dataset& dataset, Diagnosis& diagn
     if (report.dataset != dataset.name) continue;
     for (const RejectionReport& rejection : report.rejections) {
       const Sensor* sensor = dataset.find(rejection.sensor);
-      if (sensor == nullptr || rejection.latest < survey.taken_at - rejections_shown_for) continue;
+      if (sensor == nullptr || rejection.latest < survey.taken_at - timing::rejections_shown_for)
+        continue;
       diagnosis.rejections.push_back({sensor->name, report.gateway, rejection});
     }
     for (const std::string& alarm : report.alarms) {

@@ -1,5 +1,6 @@
 #include "admin/survey.h"
 
+#include "admin/timing.h"
 #include "base/fail.h"
 #include "directory/placement.h"
 #include "runtime/clock.h"
@@ -7,8 +8,6 @@
 
 namespace freezeframe {
 namespace {
-
-constexpr Duration answer_wait = 500ms;
 
 // With no catalogue to be had, the directory's own replicas can still say where it is.
 CatalogPtr directory_alone(const GroupStatus& answers, const Nodes& nodes) {
@@ -32,7 +31,7 @@ void ask_again_where_one_was_silent(Admin& admin, Survey& survey) {
     if (status.size() == replicas_of(group).size()) continue;
     for (const auto& [node, replica] : status) again[id].push_back(node);
   }
-  for (auto& [id, status] : admin.ask_replicas(again, AskStatus{}, answer_wait)) {
+  for (auto& [id, status] : admin.ask_replicas(again, AskStatus{}, timing::answer_wait)) {
     survey.status[id] = std::move(status);
   }
 }
@@ -59,7 +58,7 @@ Result<Survey> take_survey(Admin& admin) {
   for (const NodeEntry& node : cluster.nodes) everyone.push_back(node.id);
   const Nodes nodes = everyone;
   for (const NodeEntry& each : cluster.collectors) everyone.push_back(each.id);
-  survey.status = admin.ask_replicas(asked, AskStatus{}, answer_wait);
+  survey.status = admin.ask_replicas(asked, AskStatus{}, timing::answer_wait);
   GroupStatus& answers = survey.status[directory_group];
   if (answers.empty() || is_collector(answers.begin()->first)) {
     return fail(admin.explain(

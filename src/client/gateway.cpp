@@ -7,6 +7,7 @@
 
 #include "admin/admin.h"
 #include "client/gateway_thread.h"
+#include "client/timing.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
 #include "text/time_text.h"
@@ -16,11 +17,6 @@ namespace {
 
 using gateway::Core;
 using gateway::Event;
-
-constexpr Duration refresh_every = 1s;
-
-// With the directory down, a refresh gives up quickly so as not to hold up a registration.
-constexpr Duration refresh_wait = 200ms;
 
 std::string owner_name(const GatewayOptions& options) {
   std::array<char, 256> host{};
@@ -194,14 +190,14 @@ class Gateway::Impl {
   // False once it is time to stop.
   bool rest() {
     std::unique_lock lock(mutex_);
-    nudged_.wait_for(lock, refresh_every, [&] { return stopping_ || refresh_wanted_; });
+    nudged_.wait_for(lock, timing::refresh_every, [&] { return stopping_ || refresh_wanted_; });
     refresh_wanted_ = false;
     return !stopping_;
   }
 
   void keep_in_touch() {
     while (rest()) {
-      if (admin_->catalog(refresh_wait)) {
+      if (admin_->catalog(timing::refresh_wait)) {
         // Without the directory this is the old catalogue, which shows nothing to be missing.
         const auto tell = admin_->stale() ? &Core::set_catalog : &Core::on_catalog_fetched;
         thread_.call([&](Core& core, Now /*now*/) { (core.*tell)(catalog()); });

@@ -1,20 +1,11 @@
 #include "client/gateway_thread.h"
 
+#include "client/timing.h"
 #include "runtime/log.h"
 #include "text/time_text.h"
 
 namespace freezeframe::gateway {
 namespace {
-
-// A wall clock this far from the gateway's own deserves an alarm.
-constexpr Duration wall_error_max = 1ms;
-
-// With a spool, a gateway that stops waits this long for verdicts. A stream that cannot be closed
-// within the second span closes after its grace.
-constexpr Duration spooling_finish_waits = 1s;
-constexpr Duration closing_waits = 2s;
-
-constexpr Duration lost_span_shown_for = 1h;
 
 std::string describe(const GatewayStatus::Span& lost) {
   return fmt::format("its last run was killed, so what it heard from {} to {} may be lost",
@@ -208,14 +199,14 @@ Result<> CoreThread::finish() {
     if (inbox_.taken_count() == inbox_.put_count()) core_.end_input();
   });
   const bool spools = core_.has_spool();
-  Result<> flushed = flush(spools ? loop_->now().steady + spooling_finish_waits : never);
+  Result<> flushed = flush(spools ? loop_->now().steady + timing::spooling_finish_waits : never);
   const bool unanswered = !flushed && !loop_->call([&] { return core_.fatal().has_value(); });
   if (!unanswered) {
     loop_->call([&] { core_.finish(); });
     const auto closed = [](Core& core) {
       return core.finished() ? std::optional(Result<>{}) : std::nullopt;
     };
-    std::ignore = wait_for(closed, loop_->now().steady + closing_waits);
+    std::ignore = wait_for(closed, loop_->now().steady + timing::closing_waits);
   }
   if (!spools) return flushed;
   const Result<> spooled = spool_the_rest();
@@ -288,10 +279,10 @@ GatewayReport CoreThread::report(const Dataset& dataset) {
     report.alarms.push_back(
         fmt::format("{} records that it heard are neither stored nor logged", status.lost));
   }
-  if (status.lost_span && wall_clock() < status.lost_span->to + lost_span_shown_for) {
+  if (status.lost_span && wall_clock() < status.lost_span->to + timing::lost_span_shown_for) {
     report.alarms.push_back(describe(*status.lost_span));
   }
-  if (std::chrono::abs(wall_error) >= wall_error_max) {
+  if (std::chrono::abs(wall_error) >= timing::wall_error_max) {
     report.alarms.push_back(fmt::format(
         "its wall clock has stepped or is wrong: it is {} {} the time that the gateway keeps; "
         "check "

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "base/fail.h"
+#include "client/timing.h"
 #include "freezeframe/reader.h"
 #include "reader/schedule.h"
 #include "runtime/clock.h"
@@ -9,11 +10,6 @@
 
 namespace freezeframe {
 namespace {
-
-// Instants are asked for in runs, well ahead, so that no request is on a picture's path and one
-// packet carries many.
-constexpr Duration ahead_max = 100ms;
-constexpr Duration ahead_min = ahead_max / 2;
 
 // Pictures that may be ready and not yet taken. At 40,000 sensors each takes 3 MB.
 constexpr std::size_t ready_max = 8;
@@ -50,12 +46,12 @@ class Subscription::Impl {
 
   void ask_ahead() {
     const Instant now = wall_now();
-    if (!asked_.empty() && first_unasked() > now + ahead_min) return;
+    if (!asked_.empty() && first_unasked() > now + timing::ahead_min) return;
     const bool behind = schedule_.instant_of(next_ + ready_max) < now;
     do {
       if (behind && asked_.size() >= ready_max) return;
       ask(first_unasked(), now);
-    } while (first_unasked() <= now + ahead_max);
+    } while (first_unasked() <= now + timing::ahead_max);
   }
 
   void ask(Instant at, Instant now) {

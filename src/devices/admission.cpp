@@ -1,5 +1,6 @@
 #include "devices/admission.h"
 
+#include "devices/timing.h"
 #include "runtime/log.h"
 #include "text/time_text.h"
 
@@ -7,12 +8,6 @@ namespace freezeframe::devices {
 namespace {
 
 using State = Route::State;
-
-constexpr Duration catalog_wait = 200ms;
-constexpr Duration retry_after = 200ms;
-
-// How long a new sender's frames wait, in case the host that its sensor came from still sends.
-constexpr Duration former_sender_wait = 2s;
 
 bool is_registered_as(const SensorSpec& spec, const Sensor& sensor) {
   return std::ranges::is_permutation(spec.tags, sensor.tags) && spec.timing == sensor.timing &&
@@ -72,7 +67,7 @@ void Admission::step() {
 }
 
 void Admission::reconcile() {
-  const Result<CatalogPtr> catalog = admin_.catalog(admin_.stale() ? 0s : catalog_wait);
+  const Result<CatalogPtr> catalog = admin_.catalog(admin_.stale() ? 0s : timing::catalog_wait);
   if (!catalog) return try_again(catalog.error());
   const Result<const Dataset*> dataset = (*catalog)->dataset(settings_.dataset);
   if (!dataset) return try_again(dataset.error());
@@ -141,7 +136,7 @@ bool Admission::awaits_former_sender(const Request& request) {
   const Uptime since = awaiting_sender_since_.try_emplace(label, steady_now()).first->second;
   if (still_sends) {
     shut(request.route, State::refused, fmt::format("{} is not its host, {}", present, former));
-  } else if (steady_now() - since >= former_sender_wait) {
+  } else if (steady_now() - since >= timing::former_sender_wait) {
     return false;
   }
   retry_at_ = steady_now();
@@ -305,7 +300,7 @@ void Admission::release_unused() {
 }
 
 void Admission::try_again(const Error& error) {
-  retry_at_ = std::min(retry_at_, steady_now() + retry_after);
+  retry_at_ = std::min(retry_at_, steady_now() + timing::retry_admission_after);
   log_event(Level::warning, "admission_delayed", {{"why", error.message}});
 }
 

@@ -1,5 +1,6 @@
 #include "devices/device_gateway.h"
 
+#include "devices/timing.h"
 #include "formats/characters.h"
 #include "runtime/log.h"
 #include "runtime/whole_file.h"
@@ -7,31 +8,8 @@
 namespace freezeframe::devices {
 namespace {
 
-constexpr Duration measuring_time = 1s;
-constexpr Duration start_wait_max = 4s;  // For devices that say nothing. They may join later.
-
-// Devices that answer together are admitted together, so their sensors are in the file's order.
-constexpr Duration first_frames_wait = 150ms;
-
-// A slow directory delays the next device's admission by no more than this.
-constexpr Duration directory_patience = 2s;
-
 // Records that wait for a sensor: a minute of 1,000 PMUs at 60 a second.
 constexpr std::size_t queued_bytes_max = 256 << 20;
-
-// Together these keep what a kill can lose within 200 ms, as the gateway's own spool does.
-constexpr Duration store_after = 100ms;
-constexpr Duration store_every = 50ms;
-
-// By then that spool has whatever has left its route and has no verdict.
-constexpr Duration handed_over_after = 1s;
-
-// The metrics of 1,000 devices take 20 ms to write, which would stall the gateway's thread. So they
-// are written ahead, with a hundredth of a core.
-constexpr Duration metrics_age_per_device = 2ms;
-
-constexpr Duration listen_every = 2ms;
-constexpr Duration log_rejections_every = 10s;
 
 std::filesystem::path waiting_folder(const GatewaySettings& settings, const ClusterFile& cluster) {
   const std::string owner = fmt::format("{}/{}/{}", cluster.id, settings.dataset, settings.slot);
@@ -58,10 +36,10 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
                                                            GatewaySettings settings) {
   auto self = std::make_unique<DeviceGateway>();
   self->admin_ = TRY(Admin::connect(cluster_file, Role::writer));
-  self->admin_->set_patience(directory_patience);
+  self->admin_->set_patience(timing::directory_patience);
   if (const Result<> usable = check_spool(settings.spool); !usable)
     log_event(Level::error, "spool_failed", {{"why", usable.error().message}});
-  self->feed_ = TRY(Feed::open(settings.devices, {measuring_time, queued_bytes_max}));
+  self->feed_ = TRY(Feed::open(settings.devices, {timing::measuring_time, queued_bytes_max}));
   self->files_ = std::make_unique<WaitingFiles>(waiting_folder(settings, self->admin_->cluster()),
                                                 *self->feed_);
   self->cluster_file_ = cluster_file;
@@ -123,7 +101,7 @@ Result<> DeviceGateway::step() {
                 settings_.slot);
   }
   const Uptime now = steady_now();
-  if (now - opened_ < first_frames_wait &&
+  if (now - opened_ < timing::first_frames_wait &&
       !all_devices([](const Device& device) { return device.frames > 0; })) {
     return {};
   }
@@ -134,7 +112,7 @@ Result<> DeviceGateway::step() {
   const bool writing = sensors == admission_->sensors() &&
                        status.groups_writing + status.groups_standing_by == status.groups;
   ready_ = ready_ || (admission_->settled() && now >= admission_->on_time_from() &&
-                      ((measured && writing) || now - connected_ >= start_wait_max));
+                      ((measured && writing) || now - connected_ >= timing::start_wait_max));
   return {};
 }
 
@@ -162,21 +140,21 @@ void DeviceGateway::keep(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     if (!polled_) feed_->listen();
     if (const Uptime now = steady_now(); now >= store_at) {
-      store_at = now + store_every;
+      store_at = now + timing::store_every;
       const bool was_spent = files_->spent();
-      store_waiting(store_after);
+      store_waiting(timing::store_after);
       spent_since = was_spent && files_->spent() ? std::min(spent_since, now) : never;
-      if (spent_since != never && now - spent_since >= handed_over_after) files_->remove();
+      if (spent_since != never && now - spent_since >= timing::handed_over_after) files_->remove();
     }
     if (const Uptime now = steady_now(); now >= write_metrics_at) {
-      write_metrics_at =
-          now + std::max(store_every, metrics_age_per_device * std::ssize(settings_.devices));
+      write_metrics_at = now + std::max(timing::store_every, timing::metrics_age_per_device *
+                                                                 std::ssize(settings_.devices));
       Metrics page;
       add_metrics(page, report_devices(*feed_, settings_));
       const std::lock_guard lock(metrics_mutex_);
       std::swap(page, metrics_);
     }
-    std::this_thread::sleep_for(polled_ ? store_every : listen_every);
+    std::this_thread::sleep_for(polled_ ? timing::store_every : timing::listen_every);
   }
 }
 
@@ -196,7 +174,7 @@ void DeviceGateway::log_rejections(const Verdicts& verdicts) {
     if (verdict == Verdict::saved) continue;
     Uptime& quiet_until = quiet_until_[{verdicts.records.sensor[row], verdict}];
     if (steady_now() < quiet_until) continue;
-    quiet_until = steady_now() + log_rejections_every;
+    quiet_until = steady_now() + timing::log_rejections_every;
     log_event(
         Level::warning, "record_rejected",
         {{"verdict", std::string(name_of(verdict))}, {"why", gateway->explain(verdicts, row)}});
@@ -209,9 +187,9 @@ DeviceGateway::Totals DeviceGateway::finish() {
   if (admission_) {
     if (!gateway_->status().stopped) admission_->step();
     const auto drained = [](Feed::State& state) { return state.router.drained(); };
-    const Uptime give_up_at = steady_now() + handed_over_after;
+    const Uptime give_up_at = steady_now() + timing::handed_over_after;
     while (!feed_->visit(drained) && steady_now() < give_up_at)
-      std::this_thread::sleep_for(listen_every);
+      std::this_thread::sleep_for(timing::listen_every);
     totals.finished = gateway_->finish();
     totals.records = gateway_->status();
     if (!totals.records.spool_trouble) totals.kept = totals.records.pending;

@@ -1,16 +1,10 @@
 #include "devices/feed.h"
 
+#include "devices/timing.h"
 #include "runtime/socket.h"
 
 namespace freezeframe::devices {
 namespace {
-
-constexpr Duration poll_period = 1ms;
-constexpr Duration tick_period = 20ms;
-constexpr Duration plan_period = 500ms;
-
-// After a pause every socket is full, and a gateway that read them in one turn would seem silent.
-constexpr Duration reading_time_max = 1ms;
 
 // A poller gives at most 1,024 sockets at a time, and a device has one or two.
 constexpr std::size_t devices_per_wait = 512;
@@ -44,7 +38,7 @@ Source::Progress Feed::poll(Instant now, Intake& intake) {
   const bool swept = closed_ || sweep(&intake);
   router.flush();
   if (router.drained()) offered_through_ = host_.swept = closed_ ? now : host_.swept;
-  return {now + poll_period, !swept || !router.drained(), offered_through_};
+  return {now + timing::poll_period, !swept || !router.drained(), offered_through_};
 }
 
 void Feed::listen() {
@@ -83,7 +77,8 @@ bool Feed::sweep(const Intake* intake) {
   }
   while (next_readable_ < host_.readable.size()) {
     host_.readable[next_readable_++]->read();
-    if (steady_now() - began > reading_time_max || (intake != nullptr && intake->full())) break;
+    if (steady_now() - began > timing::reading_time_max || (intake != nullptr && intake->full()))
+      break;
   }
   if (next_readable_ < host_.readable.size()) return false;
   host_.readable.clear();
@@ -91,11 +86,11 @@ bool Feed::sweep(const Intake* intake) {
   host_.swept = sweep_began_;
   // A link that had nothing then was silent until then, however long this process has paused since.
   if (host_.sweep_began >= tick_at_) {
-    tick_at_ = host_.sweep_began + tick_period;
+    tick_at_ = host_.sweep_began + timing::tick_period;
     for (const auto& device : state_.devices) device->link.tick(host_.sweep_began);
   }
   if (host_.sweep_began >= plan_at_) {
-    plan_at_ = host_.sweep_began + plan_period;
+    plan_at_ = host_.sweep_began + timing::plan_period;
     plan();
   }
   return true;

@@ -1,5 +1,6 @@
 #include "devices/link.h"
 
+#include "devices/timing.h"
 #include "runtime/log.h"
 #include "runtime/socket.h"
 
@@ -15,13 +16,6 @@ constexpr std::size_t bytes_per_turn_max = receive_buffer_size;
 constexpr std::size_t read_cost_min = 512;
 constexpr std::size_t garbage_cost = 128;  // Times its size: one full read of it ends the turn.
 
-constexpr Duration ask_again_after = 500ms;
-constexpr Duration config_period = 1min;  // Of a device that sends unasked.
-constexpr Duration silence_max = 3s;
-constexpr Duration redial_after_min = 20ms;
-constexpr Duration redial_after_max = 1s;
-constexpr Duration config3_follows_within = 40ms;
-constexpr Duration count_drops_every = 1s;
 constexpr std::uint16_t usual_stream = 1;
 constexpr std::size_t refused_senders_max = 16;
 
@@ -45,10 +39,10 @@ void Link::tick(Uptime now) {
     decode(frame, host_.clock.now());
   }
   if (udp_ && now >= count_drops_at_) {
-    count_drops_at_ = now + count_drops_every;
+    count_drops_at_ = now + timing::count_drops_every;
     count_kernel_drops();
   }
-  const Duration patience = silence_max + 2 * decoder_->period();
+  const Duration patience = timing::silence_max + 2 * decoder_->period();
   if (std::exchange(heard_, false)) {
     quiet_since_ = now;
     redial_after_ = {};
@@ -56,7 +50,7 @@ void Link::tick(Uptime now) {
       usable_at_ = now;
       refusal_.clear();
       report("");
-    } else if (now - usable_at_ > patience + (settings_.address ? 0s : config_period)) {
+    } else if (now - usable_at_ > patience + (settings_.address ? 0s : timing::config_period)) {
       report(explain_silence());
     }
   }
@@ -77,7 +71,7 @@ bool Link::find_places(Uptime now) {
     looking_up_ = look_up_places(settings_, look_ups_++);
   if (!looking_up_.valid() || looking_up_.wait_for(0s) != std::future_status::ready)
     return places_.has_value();
-  look_up_at_ = now + (tcp_ || udp_ ? silence_max : redial_after_max);
+  look_up_at_ = now + (tcp_ || udp_ ? timing::silence_max : timing::redial_after_max);
   const Result<Places> found = looking_up_.get();
   if (!found) {
     if (!places_) report(found.error().message);
@@ -162,7 +156,7 @@ void Link::hang_up(std::string why) {
   }
   asked_ = started_ = heard_ = false;
   decoder_->doubt();
-  redial_after_ = std::clamp(2 * redial_after_, redial_after_min, redial_after_max);
+  redial_after_ = std::clamp(2 * redial_after_, timing::redial_after_min, timing::redial_after_max);
   dial_at_ = steady_now() + redial_after_;
   ask_at_ = long_ago;
 }
@@ -270,7 +264,7 @@ void Link::take(const c37::Frame& frame, Instant arrival) {
     const bool may_follow = has_config3_ || config2_.empty() || pending_;
     config2_.assign(frame.body.begin(), frame.body.end());
     if (may_follow) {
-      pending_ = {frame, steady_now() + config3_follows_within};
+      pending_ = {frame, steady_now() + timing::config3_follows_within};
       pending_->frame.body = config2_;
       decoder_->doubt();
     }
@@ -286,11 +280,11 @@ void Link::decode(const c37::Frame& frame, Instant arrival) {
 // Commands have no answer and may be lost, so each is repeated until it has had its effect.
 void Link::ask(Uptime now) {
   if (!connected_ && !(settings_.udp && udp_)) return;
-  const bool silent = now - quiet_since_ > ask_again_after + 2 * decoder_->period();
+  const bool silent = now - quiet_since_ > timing::ask_again_after + 2 * decoder_->period();
   if (decoder_->wants_config() && !pending_) {
     if (now < ask_at_) return;
     send(settings_.config3 ? c37::CommandCode::config3 : c37::CommandCode::config2);
-    ask_at_ = now + ask_again_after;
+    ask_at_ = now + timing::ask_again_after;
     // Some devices give their configuration only as they start, or once a minute while they run.
     if (std::exchange(asked_, true) && (!started_ || silent)) {
       send(c37::CommandCode::start);
@@ -301,7 +295,7 @@ void Link::ask(Uptime now) {
   if (std::exchange(asked_, false) || !started_ || (now >= ask_at_ && silent)) {
     send(c37::CommandCode::start);
     started_ = true;
-    ask_at_ = now + ask_again_after;
+    ask_at_ = now + timing::ask_again_after;
   } else if (now == quiet_since_) {
     ask_at_ = long_ago;  // All is well, so the next doubt is acted on at once.
   }
@@ -343,7 +337,7 @@ std::string Link::explain_silence() const {
   if (!refusal_.empty()) return refusal_;
   if (tcp_ && !connected_) return "it does not take the connection";
   if (!settings_.address)
-    return decoder_->held() > 0 && usable_at_ + config_period < quiet_since_
+    return decoder_->held() > 0 && usable_at_ + timing::config_period < quiet_since_
                ? "it sends no configuration"
                : "nothing arrives";
   if (!decoder_->wants_config()) return "it has given its configuration, but sends no data";

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "devices/measurement.h"
+#include "devices/timing.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -11,10 +12,6 @@ constexpr std::size_t offers_at_once = 256;
 
 // A millisecond or two of work.
 constexpr std::size_t drained_at_once = 8192;
-
-// The gateway judges a record by the clock that it read before the turn. If the process is paused
-// within the turn, what arrives meanwhile would seem to come from the future.
-constexpr Duration turn_length_max = 2ms;
 
 constexpr std::uint32_t checks_min = 8;
 
@@ -103,7 +100,7 @@ void Router::take_off(Route& route, std::size_t bytes) {
 void Router::begin(Intake* intake, Instant now) {
   intake_ = intake;
   now_ = now;
-  horizon_ = intake != nullptr ? now + turn_length_max : beginning_of_time;
+  horizon_ = intake != nullptr ? now + timing::turn_length_max : beginning_of_time;
 }
 
 bool Router::drain() {

@@ -7,20 +7,9 @@
 #include "directory/edit.h"
 #include "directory/health.h"
 #include "directory/placement.h"
+#include "directory/timing.h"
 
 namespace freezeframe::directory {
-namespace {
-
-// Surveys are tiny, so they begin soon. Requests and pages may be large, and are seldom lost.
-constexpr Duration survey_interval_min = 5ms;
-constexpr Duration survey_interval_max = 50ms;
-constexpr Duration resend_after = 250ms;
-
-// A sweep dials every node. It waits longer than a new writer takes to step in.
-constexpr Duration sweep_after = 750ms;
-constexpr Duration sweep_every = 2s;
-
-}  // namespace
 
 DirectoryClient::DirectoryClient(Network& network, std::vector<NodeId> nodes, std::uint64_t seed)
     : network_(network), nodes_(std::move(nodes)), random_(seed) {}
@@ -29,9 +18,9 @@ void DirectoryClient::begin(Now now) {
   cancel();
   id_ = RequestId{random_() | 1U};
   pull_at_ = long_ago;
-  survey_interval_ = survey_interval_min;
-  survey_at_ = now.steady + (writer_ ? survey_interval_max : 0ms);
-  sweep_at_ = now.steady + sweep_after;
+  survey_interval_ = timing::survey_interval_min;
+  survey_at_ = now.steady + (writer_ ? timing::survey_interval_max : 0ms);
+  sweep_at_ = now.steady + timing::sweep_after;
   unreachable_.clear();
   swept_ = false;
 }
@@ -78,7 +67,7 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
   if (entries.from_writer) {
     if (writer_ != from) send_at_ = now.steady;
     writer_ = from;
-    sweep_at_ = now.steady + sweep_after;
+    sweep_at_ = now.steady + timing::sweep_after;
   } else if (writer_ == from) {
     writer_.reset();
   }
@@ -99,7 +88,7 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
     if (entries.from_writer && entries.version == catalog_->version) refreshing_ = false;
   } else if (now.steady >= pull_at_) {
     send(from, AskEntries{catalog_->version});
-    pull_at_ = now.steady + resend_after;
+    pull_at_ = now.steady + timing::resend_after;
   }
 }
 
@@ -138,7 +127,7 @@ Uptime DirectoryClient::on_turn(Now now) {
   if (now.steady >= send_at_) {
     send(*writer_, *request_);
     request_was_sent_ = true;
-    send_at_ = now.steady + resend_after;
+    send_at_ = now.steady + timing::resend_after;
   }
   return std::min(survey_at_, send_at_);
 }
@@ -150,13 +139,13 @@ Nodes DirectoryClient::known_replicas() const {
 
 void DirectoryClient::survey(Now now) {
   survey_at_ = now.steady + survey_interval_;
-  survey_interval_ = std::min(2 * survey_interval_, survey_interval_max);
+  survey_interval_ = std::min(2 * survey_interval_, timing::survey_interval_max);
   Nodes asked = known_replicas();
   if (writer_ && !contains(asked, *writer_)) asked.push_back(*writer_);
   if (now.steady >= sweep_at_) {
     RARE_PATH("directory client: asks every node");
     asked.assign(nodes_.begin(), nodes_.end());
-    sweep_at_ = now.steady + sweep_every;
+    sweep_at_ = now.steady + timing::sweep_every;
     swept_ = true;
   }
   for (const NodeId node : asked) send(node, AskEntries{});

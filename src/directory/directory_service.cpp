@@ -6,19 +6,9 @@
 #include "base/check.h"
 #include "directory/editor.h"
 #include "directory/report_board.h"
+#include "directory/timing.h"
 
 namespace freezeframe {
-namespace {
-
-// These decide only who writes. The group's one slot keeps two writers from both succeeding.
-constexpr Duration heartbeat_every = 100ms;
-constexpr Duration writer_lost_after = 500ms;
-constexpr Duration stagger = 150ms;
-
-// A writer that no other replica answers for this long gives way to one that they can reach.
-constexpr Duration give_way_after = 2s;
-
-}  // namespace
 
 class DirectoryService::Impl {
  public:
@@ -44,10 +34,11 @@ class DirectoryService::Impl {
       editor_.reset();
       return next;
     }
-    if (editor_ && (editor_->deposed() || now.steady >= followed_at_ + give_way_after)) {
+    if (editor_ &&
+        (editor_->deposed() || now.steady >= followed_at_ + directory::timing::give_way_after)) {
       RARE_PATH("directory: the writer steps down");
       editor_.reset();
-      vacant_at_ = now.steady + writer_lost_after;
+      vacant_at_ = now.steady + directory::timing::writer_lost_after;
     }
     if (!editor_) {
       if (!replica_.verified()) return next;
@@ -65,12 +56,12 @@ class DirectoryService::Impl {
   Uptime turn_to_write(const Config& config, Now now) {
     if (vacant_at_ == never) {
       // A replica that has just started first listens for a writer, unless there never was one.
-      vacant_at_ = now.steady + (config.streams.empty() ? 0ms : stagger);
+      vacant_at_ = now.steady + (config.streams.empty() ? 0ms : directory::timing::writer_stagger);
     }
     Uptime turn = vacant_at_;
     for (const NodeId node : config.replicas()) {
       if (node == node_) break;
-      if (node != writer_) turn += stagger;
+      if (node != writer_) turn += directory::timing::writer_stagger;
     }
     return turn;
   }
@@ -80,12 +71,13 @@ class DirectoryService::Impl {
     for (const NodeId node : config.replicas()) {
       if (node != node_) send(peer_of(node), {}, StillWriting{});
     }
-    return heartbeat_at_ = now.steady + heartbeat_every;
+    return heartbeat_at_ = now.steady + directory::timing::heartbeat_every;
   }
 
   // A writer that was paused may have been replaced, and must not call its entries the newest.
   bool is_writer(Now now) const {
-    return editor_ && editor_->in_charge() && now.steady < followed_at_ + writer_lost_after;
+    return editor_ && editor_->in_charge() &&
+           now.steady < followed_at_ + directory::timing::writer_lost_after;
   }
 
   void on(Peer from, RequestId id, AskChange& request, Now /*now*/) {
@@ -114,7 +106,7 @@ class DirectoryService::Impl {
   void on(Peer from, RequestId /*id*/, const StillWriting& /*notice*/, Now now) {
     if (!is_node(from)) return;
     writer_ = node_of(from);
-    vacant_at_ = now.steady + writer_lost_after;
+    vacant_at_ = now.steady + directory::timing::writer_lost_after;
     send(from, {}, Following{});
   }
 

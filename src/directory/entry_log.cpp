@@ -1,13 +1,13 @@
 #include "directory/entry_log.h"
 
 #include "base/check.h"
+#include "directory/timing.h"
 
 namespace freezeframe::directory {
 namespace {
 
 // The node's thread serves live replicas too, so work comes in pieces of well under a millisecond.
 constexpr std::size_t page_size = 512 << 10;
-constexpr Duration retry_after = 100ms;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ Uptime EntryLog::follow(Now now) {
   if (now.steady < read_at_) return read_at_;
 
   reading_ = true;
-  read_at_ = now.steady + retry_after;
+  read_at_ = now.steady + timing::retry_page_after;
   store_.read_batches(stream_, taken_ + 1, page_size,
                       [this, delivered, alive = std::weak_ptr(alive_)](const auto& batches) {
                         if (alive.expired()) return;

@@ -6,30 +6,18 @@
 #include "directory/decide.h"
 #include "directory/labels.h"
 #include "directory/placement.h"
+#include "directory/timing.h"
 #include "wire/message.h"
 
 namespace freezeframe::directory {
 namespace {
-
-// A group with something to do is asked at once, then less and less often.
-constexpr Duration busy_interval_min = 2ms;
-constexpr Duration busy_interval_max = 100ms;
-
-// A thousand quiet replicas then cost the writer 500 small messages a second.
-constexpr Duration quiet_interval_max = 2s;
-
-// A status older than this says nothing of the present.
-constexpr Duration status_life = 500ms;
-
-// Finished archives that are well are asked in turn, so that their number does not matter.
-constexpr Duration between_archives = 250ms;
 
 // So that the death of a node with a thousand archives does not crowd out the live groups.
 constexpr std::size_t archives_replaced_at_once = 8;
 constexpr std::size_t drops_per_round = 64;
 
 Duration quiet_interval(const Catalog& catalog) {
-  return std::min(quiet_interval_max, catalog.replace_after.value_or(1h) / 4);
+  return std::min(timing::quiet_interval_max, catalog.replace_after.value_or(1h) / 4);
 }
 
 const Config* config_of(const GroupStatus& status) {
@@ -297,7 +285,7 @@ Uptime Reconciler::rests_until(const Catalog& catalog, const Group& group, const
     return long_ago;
   }
   const std::size_t turns = catalog.groups.size() + raw(group.id) % catalog.groups.size();
-  return watch.asked_at + between_archives * static_cast<std::int64_t>(turns);
+  return watch.asked_at + timing::between_archives * static_cast<std::int64_t>(turns);
 }
 
 // Silence is counted in rounds of asking, so that a pause of this process condemns nobody.
@@ -310,7 +298,7 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
   std::erase_if(watch.silent_for, gone);
   std::erase_if(watch.dead_for, gone);
   for (const NodeId node : replicas) {
-    if (watch.silent_for[node] >= status_life) watch.status.erase(node);
+    if (watch.silent_for[node] >= timing::status_life) watch.status.erase(node);
   }
 
   const Config* config = config_of(watch.status);
@@ -331,7 +319,8 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
     const Duration interval = quiet_interval(catalog);
     watch.interval = interval - interval / 1024 * (raw(group.id) % 256);
   } else {
-    watch.interval = std::clamp(watch.interval * 3 / 2, busy_interval_min, busy_interval_max);
+    watch.interval =
+        std::clamp(watch.interval * 3 / 2, timing::busy_interval_min, timing::busy_interval_max);
   }
   watch.asked_at = now.steady;
   watch.ask_at = now.steady + watch.interval;

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
+#include "directory/timing.h"
 #include "wire/message.h"
 
 namespace freezeframe::directory {
 namespace {
-
-constexpr Duration report_life = 60s;
 
 // All reports make one message, with room for the clocks of 400,000 sensors. When the board is
 // full, the oldest go.
@@ -37,7 +36,7 @@ void ReportBoard::drop_old(Now now) {
     const auto oldest =
         std::ranges::min_element(notices_, {}, [](const auto& each) { return each.second.at; });
     const bool full = size_ > size_max || notices_.size() > notices_max;
-    if (!full && now.steady - oldest->second.at < report_life) return;
+    if (!full && now.steady - oldest->second.at < timing::report_life) return;
     size_ -= oldest->second.report.size();
     notices_.erase(oldest);
   }

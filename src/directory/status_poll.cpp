@@ -1,13 +1,9 @@
 #include "directory/status_poll.h"
 
+#include "directory/timing.h"
 #include "wire/message.h"
 
 namespace freezeframe::directory {
-namespace {
-
-constexpr Duration ask_every = 100ms;
-
-}  // namespace
 
 StatusPoll::StatusPoll(Network& network, const std::map<GroupId, Nodes>& replicas,
                        GroupMessage request)
@@ -34,7 +30,7 @@ void StatusPoll::on_disconnect(Peer peer, Now /*now*/) {
 Uptime StatusPoll::on_turn(Now now) {
   if (now.steady >= ask_at_) {
     for (const auto& [node, group] : awaited_) network_.send(peer_of(node), {group, request_});
-    ask_at_ = now.steady + ask_every;
+    ask_at_ = now.steady + timing::ask_status_every;
   }
   return ask_at_;
 }

@@ -9,7 +9,6 @@ namespace freezeframe::protocol {
 namespace {
 
 constexpr std::size_t writers_max = 4 * open_streams_max;
-constexpr Duration writer_lifetime = 10s;
 
 }  // namespace
 
@@ -87,8 +86,9 @@ Uptime Publisher::on_turn(bool ask, Awaited awaited, Now now) {
 }
 
 void Publisher::tell_writers(const Row* row, bool new_epoch, Instant awaited, Now now) {
-  std::erase_if(writers_,
-                [&](const Writer& each) { return now.steady > each.heard_at + writer_lifetime; });
+  std::erase_if(writers_, [&](const Writer& each) {
+    return now.steady > each.heard_at + timing::writer_lifetime;
+  });
   const bool new_config = config_told_ != state_.committed_term();
   config_told_ = state_.committed_term();
   for (Writer& writer : writers_) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "group/timing.h"
 #include "wire/message.h"
 
 namespace freezeframe::protocol {
@@ -26,10 +27,9 @@ bool ReplicaState::intact() const {
 }
 
 bool ReplicaState::far_behind() const {
-  constexpr Duration far = 50ms;
   const Epoch* epoch = rows.latest_epoch();
   return epoch != nullptr && !contains(epoch->view.members, self) &&
-         rows.stable(epoch->term) > store.settled() + far;
+         rows.stable(epoch->term) > store.settled() + timing::far_behind;
 }
 
 bool ReplicaState::holds_cuts(const Config& config) const {

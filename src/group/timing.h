@@ -13,6 +13,7 @@ constexpr Duration urgent_heartbeat = 10ms;
 // A peer counts as up for this long after a Hello. It is below the default grace, so that a group
 // which is cut into pieces sees an outage before it sees a silent gateway.
 constexpr Duration presence = 350ms;
+static_assert(presence > 3 * heartbeat, "two lost Hellos leave a peer present");
 
 // Rows come back inside the next batch, within 5 ms. Past this and the group's patience, ask the
 // peers directly.
@@ -36,11 +37,15 @@ constexpr Duration penalty_for_a_stall = 33ms;
 constexpr Duration penalty_to_readmit = 100ms;
 constexpr Duration penalty_to_evict = 200ms;
 constexpr Duration penalty_max = 400ms;
+static_assert(penalty_to_readmit < penalty_to_evict && penalty_to_evict < penalty_max);
 
 // A learner catches up this many times faster than the stream was written, resting at most this
 // long between fetches. Flat out, a rack that comes back would take every core from the live path.
 constexpr int catch_up_speed = 3;
 constexpr Duration fetch_rest_max = 8ms;
+
+// A learner that trails the frontier by more than this has much to fetch.
+constexpr Duration far_behind = 50ms;
 
 constexpr Duration fetch_timeout_min = 20ms;
 constexpr Duration fetch_timeout_max = 1s;
@@ -63,5 +68,8 @@ constexpr Duration idle_clock_step = 100ms;
 
 // A turn that comes later than it was due by more than this means that the process was paused.
 constexpr Duration turn_slack = 300us;
+
+// A writer that has not been heard for this long is sent no more rows.
+constexpr Duration writer_lifetime = 10s;
 
 }  // namespace freezeframe::protocol::timing

@@ -1,15 +1,13 @@
 #include "history/copier.h"
 
 #include "base/check.h"
+#include "history/timing.h"
 
 namespace freezeframe::storage {
 namespace {
 
 // 400,000 sensors in one group would need a tenth of this.
 constexpr std::uint64_t base_size_max = 512 << 20;
-
-// Half the time for which the peer pins its base.
-constexpr Duration offer_life = 500ms;
 
 // A file may expire at the peer in mid-copy. One that is missing each time is damaged there.
 constexpr unsigned setbacks_max = 3;
@@ -19,7 +17,6 @@ constexpr std::int64_t lead_over_ingest = 8;
 
 constexpr std::size_t lacking_max = 1024;
 constexpr std::size_t damaged_max = 64;
-constexpr Duration repair_pause = 1s;
 
 // Lists the files that are not here, and returns whether there are none. It looks at tables of
 // contents only, and leaves the rest to the scrubber.
@@ -108,7 +105,7 @@ void Copier::start_copy_step(Now now) {
   // The compactor's sweep would remove the new files, which no base lists yet.
   if (compactor_.busy() || copy_->adopting) return;
   if (!copy_->offer || (copy_->offer_outdated && copy_->lacking.empty() &&
-                        now.steady > copy_->offered + offer_life)) {
+                        now.steady > copy_->offered + timing::offer_life)) {
     download(copy_->peer, current_base, base_size_max, copy_->pause);
   } else if (!copy_->lacking.empty()) {
     copy_->offer_outdated = true;
@@ -131,7 +128,7 @@ void Copier::start_repair_step(Now now) {
   }
   RARE_PATH("no peer has a damaged file, so a whole base is copied");
   peers_asked_ = 0;
-  next_repair_ = now.steady + repair_pause;
+  next_repair_ = now.steady + timing::repair_pause;
   // A file that nobody has must not keep the others waiting.
   std::rotate(damaged_.begin(), damaged_.begin() + 1, damaged_.end());
   copy_base(peers_[whole_copies_++ % peers_.size()]);

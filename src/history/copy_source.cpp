@@ -1,13 +1,9 @@
 #include "history/copy_source.h"
 
+#include "history/timing.h"
+
 namespace freezeframe::storage {
 namespace {
-
-// Fetching outruns ingest many times over, so this head start is plenty.
-constexpr Duration pin_time = 1s;
-
-// Between two pins, so that a peer which keeps asking cannot stop retention.
-constexpr Duration pin_rest = 200ms;
 
 // Further asks are dropped, and their senders try again.
 constexpr std::size_t reads_max = 4;
@@ -24,7 +20,8 @@ Result<FileChunk> read_chunk(const Folder& folder, const AskChunk& ask, std::siz
 
 void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
   if (ask.file == current_base) {
-    if (now.steady >= pinned_until_ + pin_rest) pinned_until_ = now.steady + pin_time;
+    if (now.steady >= pinned_until_ + timing::pin_rest)
+      pinned_until_ = now.steady + timing::pin_time;
     waiting_[from] = ask;
   } else if (ask.file == offer_name_) {
     send_base(from, ask);

@@ -1,13 +1,8 @@
 #include "history/download.h"
 
+#include "history/timing.h"
+
 namespace freezeframe::storage {
-namespace {
-
-// Counting asks rather than time means that a pause of our own is not blamed on the peer.
-constexpr Duration retry_after = 100ms;
-constexpr unsigned unanswered_max = 10;
-
-}  // namespace
 
 void Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
   if (state_ != State::running || from != peer_of(peer_) || chunk.serial != ask_.serial ||
@@ -23,16 +18,16 @@ void Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
   if (bytes_.size() == chunk.file_size) state_ = State::complete;
   ask_ = {ask_.serial + 1, chunk.file, bytes_.size()};
   unanswered_ = 0;
-  due_ = std::max(now.steady, due_ - retry_after + pause_);
+  due_ = std::max(now.steady, due_ - timing::retry_download_after + pause_);
 }
 
 std::optional<AskChunk> Download::on_turn(Now now) {
   if (state_ != State::running || now.steady < due_) return {};
-  if (unanswered_++ == unanswered_max) {
+  if (unanswered_++ == timing::unanswered_max) {
     state_ = State::silent;
     return {};
   }
-  due_ = now.steady + retry_after;
+  due_ = now.steady + timing::retry_download_after;
   return ask_;
 }
 

@@ -1,17 +1,13 @@
 #include "history/ring.h"
 
+#include "history/timing.h"
+
 namespace freezeframe::storage {
 namespace {
 
 // A table covers 2.1 ms. Shorter ones would split each batch into more and smaller copies.
 constexpr unsigned table_bits = 21;
 constexpr Duration table_span{1 << table_bits};
-
-// A batch is wide if its stamps span this much past its seal. Any other is read once or twice.
-constexpr Duration width_min = 5ms;
-
-// A wider batch is a backlog or part of an archive.
-constexpr Duration width_max = 500ms;
 
 // As many as one step of the edge drops.
 constexpr std::size_t spares_max = 16;
@@ -29,8 +25,8 @@ std::size_t bytes_of(const Records& records) {
 
 bool Ring::is_wide(const Batch& batch) {
   return batch.least <= batch.greatest && batch.seal != beginning_of_time &&
-         batch.greatest - std::max(batch.least, batch.seal) >= width_min &&
-         batch.greatest - batch.least <= width_max;
+         batch.greatest - std::max(batch.least, batch.seal) >= timing::wide_batch_min &&
+         batch.greatest - batch.least <= timing::wide_batch_max;
 }
 
 bool Ring::add(const Batch& batch, const Records& records) {

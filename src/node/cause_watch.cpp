@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "node/timing.h"
 #include "query/history.h"
 #include "stream/opening.h"
 #include "wire/message.h"
@@ -13,10 +14,6 @@ namespace {
 
 // A second of parked effects at 64 for each batch. Gateways repeat what is not taken.
 constexpr std::size_t awaited_max = 1 << 16;
-constexpr Duration await_lasts = 200ms;
-
-// Most causes are younger than this, and so still in memory.
-constexpr Duration recent = 20ms;
 
 // A key this near to its sensor's last may be among those.
 constexpr std::uint64_t near_max = 256;
@@ -62,7 +59,7 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
     if (awaited_.size() >= awaited_max && !awaited_.contains(cause.key)) continue;
     const auto [entry, is_new] = awaited_.try_emplace(cause.key, Awaited{{}, cause.not_before});
     Awaited& awaited = entry->second;
-    awaited.expires_at = now.steady + await_lasts;
+    awaited.expires_at = now.steady + timing::await_lasts;
     const bool repeated = !awaited.peers.insert(from).second;
     if (is_new || cause.not_before < awaited.not_before) {
       awaited.not_before = cause.not_before;
@@ -110,7 +107,7 @@ CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
 void CauseWatch::on_turn(Now now) {
   if (awaited_.empty() || !context_.replica.verified()) return;
   if (now.steady >= sweep_at_) {
-    sweep_at_ = now.steady + await_lasts;
+    sweep_at_ = now.steady + timing::await_lasts;
     std::erase_if(awaited_, [&](const auto& each) { return each.second.expires_at <= now.steady; });
   }
   const Instant frontier = context_.replica.frontier();
@@ -170,10 +167,12 @@ void CauseWatch::look_back(const std::vector<Key>& keys, const std::vector<Senso
     entry->second.searched = !passed;
     if (!passed) continue;
     if (tail->last_key->session == key.session && tail->last_key->seq - key.seq <= near_max &&
-        tail->latest && tail->latest->stamp.instant > context_.replica.frontier() - recent) {
+        tail->latest &&
+        tail->latest->stamp.instant > context_.replica.frontier() - timing::recent_cause) {
       near.push_back(key);
-      since = std::min(since,
-                       std::max(tail->latest->stamp.instant, beginning_of_time + recent) - recent);
+      since = std::min(
+          since, std::max(tail->latest->stamp.instant, beginning_of_time + timing::recent_cause) -
+                     timing::recent_cause);
     } else {
       due_.push_back(key);
     }

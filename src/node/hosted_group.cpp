@@ -10,12 +10,11 @@
 #include "log/recovery.h"
 #include "node/key_service.h"
 #include "node/read_service.h"
+#include "node/timing.h"
 
 namespace freezeframe {
 namespace {
 
-// A replica that comes back costs its group a term, so a disk that keeps failing is left to rest.
-constexpr Duration probe_every = 250ms;
 constexpr std::size_t probe_bytes = 64 << 10;
 
 Result<> try_writing(Disk& disk, const std::string& path) {
@@ -246,7 +245,7 @@ void HostedGroup::on_failed(const Error& error) {
 
 void HostedGroup::probe(Now now) {
   phase_ = Phase::probing;
-  probe_at_ = now.steady + probe_every;
+  probe_at_ = now.steady + timing::probe_disk_every;
   const auto result = std::make_shared<Result<>>();
   after(
       Lane::upkeep,
@@ -258,7 +257,7 @@ void HostedGroup::probe(Now now) {
 
 void HostedGroup::delete_files(Now now) {
   phase_ = Phase::closing;
-  probe_at_ = now.steady + probe_every;
+  probe_at_ = now.steady + timing::probe_disk_every;
   const auto result = std::make_shared<Result<>>();
   after(
       Lane::upkeep,
@@ -303,7 +302,7 @@ void HostedGroup::open(Now now) {
                  : fail(retired_in.error());
   if (!history) {
     on_failed(history.error());
-    probe_at_ = now.steady + probe_every;
+    probe_at_ = now.steady + timing::probe_disk_every;
     return;
   }
   parts_ = std::make_unique<Parts>(host_, group_, std::move(*history), now);

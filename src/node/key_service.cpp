@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "node/timing.h"
 #include "query/history.h"
 #include "wire/message.h"
 #include "wire/records_encoding.h"
@@ -11,10 +12,6 @@ namespace {
 
 // A gateway has at most two under way in a group, and repeats them.
 constexpr std::size_t requests_max = 1024;
-constexpr Duration request_lasts = 1s;
-
-// A search that took longer was mostly waiting for a core, or for another group's search.
-constexpr Duration rest_max = 50ms;
 
 // Past this, a straggler that belongs among the records left out is `out_of_order`.
 constexpr std::size_t recent_bytes_max = 16 << 20;
@@ -52,7 +49,7 @@ void KeyService::park(Peer from, Ask ask, bool paced, Now now) {
   if (requests_.size() >= requests_max) return;
   const RequestKey key{from, ask.request};
   requests_.try_emplace(key, Request{std::move(ask), paced, ++serial_}).first->second.expires_at =
-      now.steady + request_lasts;
+      now.steady + timing::key_request_lasts;
 }
 
 void KeyService::on_disconnect(Peer peer, Now /*now*/) {
@@ -83,7 +80,7 @@ Uptime KeyService::on_turn(Now now) {
 Uptime KeyService::start_paced(Now now) {
   if (paced_ && requests_.contains(*paced_) && requests_.at(*paced_).started) return never;
   if (std::exchange(paced_, std::nullopt)) {
-    paced_at_ = now.steady + std::min(now.steady - paced_at_, rest_max);
+    paced_at_ = now.steady + std::min(now.steady - paced_at_, timing::search_rest_max);
   }
   Request* first = nullptr;
   RequestKey first_key;

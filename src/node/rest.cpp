@@ -1,15 +1,9 @@
 #include "node/rest.h"
 
 #include "base/overloaded.h"
-#include "group/timing.h"
+#include "node/timing.h"
 
 namespace freezeframe {
-namespace {
-
-// Long enough to hear both peers and to go through a term. Each step of that is news again.
-constexpr Duration awake_for = protocol::timing::presence + protocol::timing::heartbeat;
-
-}  // namespace
 
 bool Rest::is_news(Peer from, const GroupMessage& message, Now now) {
   const auto* hello = std::get_if<Hello>(&message);
@@ -19,10 +13,10 @@ bool Rest::is_news(Peer from, const GroupMessage& message, Now now) {
     return std::tie(each.incarnation, each.committed, each.verified, each.intact);
   };
   // Two replicas that wait for a dead third keep asking, and must not keep each other awake.
-  const bool asks_anew = hello->answer_wanted && now.steady - last.at >= awake_for / 2;
+  const bool asks_anew = hello->answer_wanted && now.steady - last.at >= timing::awake_for / 2;
   return asks_anew || facts(*hello) != facts(last.hello);
 }
 
-void Rest::wake(Now now) { awake_until_ = now.steady + awake_for; }
+void Rest::wake(Now now) { awake_until_ = now.steady + timing::awake_for; }
 
 }  // namespace freezeframe

@@ -1,16 +1,10 @@
 #include "node/schedule.h"
 
 #include "node/hosted_group.h"
+#include "node/timing.h"
 
 namespace freezeframe {
 namespace {
-
-// Resting replicas greet their peers in turn, from which a peer with a new disk learns of them.
-// That is quick for one round after a node was lost.
-constexpr Duration between_visits = 1s;
-constexpr Duration between_quick_visits = 50ms;
-
-constexpr Duration between_tries = 1s;
 
 // After a restart each archive takes a term, with its syncs.
 constexpr std::size_t recovering_max = 4;
@@ -73,14 +67,15 @@ void Schedule::visit_next(Now now) {
   groups_.at(visited_)->greet_peers();
   notify(visited_);
   if (quick_visits_ > 0) --quick_visits_;
-  visit_at_ = now.steady + (quick_visits_ > 0 ? between_quick_visits : between_visits);
+  visit_at_ =
+      now.steady + (quick_visits_ > 0 ? timing::between_quick_visits : timing::between_visits);
 }
 
 void Schedule::wake_unwell(Now now) {
   for (std::size_t left = unwell_.size(); left > 0 && recovering_.size() < recovering_max; --left) {
     const GroupId id = *next_after(unwell_, tried_last_);
     const auto [tried, first] = tried_at_.try_emplace(id, now.steady);
-    if (!first && now.steady < tried->second + between_tries) return;
+    if (!first && now.steady < tried->second + timing::between_recoveries) return;
     tried->second = now.steady;
     tried_last_ = id;
     groups_.at(id)->wake(now);

@@ -6,27 +6,6 @@
 #include "wire/message.h"
 
 namespace freezeframe::reads {
-namespace {
-
-// Five questions a millisecond are 30,000 messages a second on the fast path, which take about half
-// a core here and as much again at the nodes. Beyond that, messages matter more than a little lag.
-constexpr Duration window = 20ms;
-constexpr std::size_t busy_starts_in_window = 100;
-
-// A busy reader holds questions whose instant is yet to come, so that several share a system call.
-constexpr Duration hold_max = 4ms;
-
-// And it lets a gateway put several of its instants in one batch, whose replies share one too. With
-// this much, it causes no batch that a gateway would not have cut anyway.
-constexpr Duration busy_slack = 4ms;
-
-// However short its wait, a held read of a stable instant gets this long for its turn to come.
-constexpr Duration shed_after = 250ms;
-
-// While older reads are parked, a frontier that was heard this recently still stands.
-constexpr Duration frontier_lasts = 100ms;
-
-}  // namespace
 
 void Asker::abandon(const Error& error) {
   for (auto& [id, group] : groups_) {
@@ -104,15 +83,16 @@ Uptime Asker::on_turn(Now now) {
 // Returns when to start those that are still waiting.
 Uptime Asker::start_waiting(Now now) {
   if (waiting_.empty()) return never;
-  Uptime when = busy(now) ? last_start_ + hold_max : now.steady;
+  Uptime when = busy(now) ? last_start_ + timing::hold_max : now.steady;
   for (const Task& task : waiting_) {
     if (task.terms.live) when = now.steady;
-    const Duration ahead = std::min(instant_needed(task.question.query) - now.wall, hold_max);
-    when = std::min({when, now.steady + ahead, task.terms.deadline - hold_max});
+    const Duration ahead =
+        std::min(instant_needed(task.question.query) - now.wall, timing::hold_max);
+    when = std::min({when, now.steady + ahead, task.terms.deadline - timing::hold_max});
   }
   if (when > now.steady) return when;
 
-  if (now.steady >= window_start_ + window) {
+  if (now.steady >= window_start_ + timing::busy_window) {
     window_start_ = now.steady;
     started_in_window_ = 0;
   }
@@ -133,8 +113,8 @@ void Asker::start(Task task, Now now) {
     known = groups_.emplace(task.question.group, Group{GroupLink(next_id_)}).first;
   Group& group = known->second;
   group.link.hint(task.question.roster);
-  const MessageSaving saving{busy(now) ? busy_slack : least_saving_.slack,
-                      least_saving_.subscribes || now.steady < subscribing_until_};
+  const MessageSaving saving{busy(now) ? timing::busy_slack : least_saving_.slack,
+                             least_saving_.subscribes || now.steady < subscribing_until_};
   const auto running =
       group.reads.emplace_hint(group.reads.end(), id,
                                Running{GroupRead(id, std::move(task.question), task.terms,
@@ -155,10 +135,11 @@ void Asker::start(Task task, Now now) {
 
 void Asker::count_live_read(Now now) {
   live_until_ = now.steady + timing::live_lasts;
-  if (++started_in_window_ <= busy_starts_in_window) return;
-  busy_until_ = window_start_ + 3 * window;
+  if (++started_in_window_ <= timing::busy_starts_in_window) return;
+  busy_until_ = window_start_ + 3 * timing::busy_window;
   // News comes with every batch, so it saves messages only if reads come more often than batches.
-  if (started_in_window_ > groups_.size() * (window / busy_slack)) subscribing_until_ = busy_until_;
+  if (started_in_window_ > groups_.size() * (timing::busy_window / timing::busy_slack))
+    subscribing_until_ = busy_until_;
 }
 
 // Gives the next read, since this one may be gone.
@@ -206,11 +187,12 @@ void Asker::review_held(Reads::iterator running, Now now) {
   const Running& held = running->second;
   if (held.read.at() > held.group.link.frontier()) {
     held.group.window.remove({held.read.at(), running->first});
-    const bool known = held.read.is_fast() &&
-                       held.group.heard_at > std::max(held.held_since, now.steady - frontier_lasts);
+    const bool known =
+        held.read.is_fast() &&
+        held.group.heard_at > std::max(held.held_since, now.steady - timing::frontier_lasts);
     known ? finish(running, fail(held.read.unstable()), now) : advance(running, now);
-  } else if (now.steady < held.held_since + shed_after) {
-    set_alarm(running, held.held_since + shed_after);
+  } else if (now.steady < held.held_since + timing::shed_after) {
+    set_alarm(running, held.held_since + timing::shed_after);
   } else {
     RARE_PATH("read: shed");
     finish(running,

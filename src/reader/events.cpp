@@ -5,14 +5,13 @@
 #include <cmath>
 
 #include "base/fail.h"
+#include "reader/timing.h"
 
 namespace freezeframe::reads {
 namespace {
 
 using Comparison = Threshold::Comparison;
 
-// The search for a last good value goes back this far at first, and then so many times further.
-constexpr Duration first_look = std::chrono::milliseconds(100);
 constexpr int look_growth = 16;
 
 // A float32 that prints as 59.9 is not above 59.9.
@@ -123,7 +122,7 @@ Result<> EventFinder::start(const Records& picture, Instant from, const ReadRang
     states.take(picture, row, [](auto...) {});
     if (!states.all_known()) unknown.push_back(picture.sensor[row]);
   }
-  for (Duration look = first_look; !unknown.empty() && from > beginning_of_time;) {
+  for (Duration look = timing::first_look_back; !unknown.empty() && from > beginning_of_time;) {
     const Instant earlier = from > beginning_of_time + look ? from - look : beginning_of_time;
     const Result<> looked = look_back(unknown, earlier, std::exchange(from, earlier), read);
     if (!looked) return looked.error().code == ErrorCode::expired ? Result<>() : looked;

@@ -2,24 +2,9 @@
 
 #include <algorithm>
 
+#include "reader/timing.h"
+
 namespace freezeframe::reads {
-namespace {
-
-constexpr Duration hedge_delay_min = 1500us;
-constexpr Duration hedge_delay_max = 100ms;
-
-// Doubling against a sixteenth settles where about one read in twelve wastes a hedge.
-constexpr Duration leeway_step = 500us;
-constexpr Duration leeway_max = 250ms;
-constexpr int leeway_decay = 16;
-
-constexpr Duration subscription_lasts = 200ms;
-constexpr Duration renew_after = subscription_lasts / 2;
-
-// News comes with each batch. Without it the gateway is late, or the subscription was not taken.
-constexpr Duration news_overdue = 10ms;
-
-}  // namespace
 
 void GroupLink::hint(const Nodes& roster) {
   if (roster == hinted_) return;
@@ -77,7 +62,7 @@ NodeId GroupLink::favourite() const {
 }
 
 Duration GroupLink::hedge_delay() const {
-  return std::clamp(3 * round_trip_, hedge_delay_min, hedge_delay_max);
+  return std::clamp(3 * round_trip_, timing::hedge_delay_min, timing::hedge_delay_max);
 }
 
 // One reply that was held up must not slow the hedges that follow, so a sample counts for no more
@@ -88,10 +73,10 @@ void GroupLink::note_round_trip(Duration taken) {
 
 // Reads that were in flight together must not each double it.
 void GroupLink::note_wasted_hedge(Duration leeway_given) {
-  leeway_ = std::max(leeway_, std::min(2 * leeway_given + leeway_step, leeway_max));
+  leeway_ = std::max(leeway_, std::min(2 * leeway_given + timing::leeway_step, timing::leeway_max));
 }
 
-void GroupLink::note_no_wasted_hedge() { leeway_ -= leeway_ / leeway_decay; }
+void GroupLink::note_no_wasted_hedge() { leeway_ -= leeway_ / timing::leeway_decay; }
 
 Uptime GroupLink::answered_earlier(NodeId node, ReadId read) const {
   const auto last = std::ranges::find(last_answers_, node, &LastAnswer::node);
@@ -102,13 +87,13 @@ Duration GroupLink::subscribe(NodeId node, Now now) {
   auto known = std::ranges::find(subscriptions_, node, &Subscription::node);
   if (known == subscriptions_.end()) known = subscriptions_.insert(known, Subscription{node});
   known->renewed_at = now.steady;
-  return subscription_lasts;
+  return timing::subscription_lasts;
 }
 
 bool GroupLink::sends_news(NodeId node, Now now) const {
   const auto known = std::ranges::find(subscriptions_, node, &Subscription::node);
-  return known != subscriptions_.end() && now.steady < known->renewed_at + renew_after &&
-         now.steady < known->heard_at + news_overdue;
+  return known != subscriptions_.end() && now.steady < known->renewed_at + timing::renew_after &&
+         now.steady < known->heard_at + timing::news_overdue;
 }
 
 }  // namespace freezeframe::reads

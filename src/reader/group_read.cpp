@@ -12,17 +12,6 @@ namespace {
 
 using Outcome = ReadReply::Outcome;
 
-// Any message may be lost, so a request is repeated, at intervals that double.
-constexpr Duration backoff_min = 20ms;
-constexpr Duration backoff_max = 250ms;
-
-// How long silent replicas get to do better, once a majority has had its say, or a minority.
-constexpr Duration last_word = 25ms;
-constexpr Duration last_word_of_two = 100ms;
-
-// However short the caller's wait, silence alone fails no read before this.
-constexpr Duration patience = 1s;
-
 // A replica that is about to answer is enough. One that is waiting could pause, so it takes two.
 constexpr int promise_needed = 2;
 
@@ -84,7 +73,8 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
     leg.state = reply.outcome == Outcome::parked ? Leg::State::parked : Leg::State::working;
     if (leg.state == Leg::State::working) {
       last_progress_ = now.steady;
-      if (leg.provisional()) leg.repeat_at = std::min(leg.repeat_at, now.steady + backoff_min);
+      if (leg.provisional())
+        leg.repeat_at = std::min(leg.repeat_at, now.steady + timing::backoff_min);
     }
   } else if (reply.outcome == Outcome::provisional || reply.outcome == Outcome::final) {
     first_reply_ = std::min(first_reply_, now.steady);
@@ -149,7 +139,7 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
   }
 
   // After a pause of its own, the reader cannot blame the replicas for the silence.
-  if (now.steady - last_word_of_two > due_) last_progress_ = now.steady;
+  if (now.steady - timing::last_word_of_two > due_) last_progress_ = now.steady;
   due_ = never;
   if (terms_.replica) {
     if (*terms_.replica >= link_.roster().size()) {
@@ -198,17 +188,17 @@ void GroupRead::ask(Leg& leg, Request request, Now now) {
   const bool repeated = leg.state != Leg::State::idle && leg.request == request;
   if (repeated && (leg.state == Leg::State::replied || !reached(leg.repeat_at, now))) return;
   if (repeated && leg.on_its_way() &&
-      !reached(link_.answered_earlier(leg.node, id_) + backoff_max, now)) {
+      !reached(link_.answered_earlier(leg.node, id_) + timing::backoff_max, now)) {
     return;
   }
 
   leg.request = request;
   leg.repeated = repeated;
   leg.state = Leg::State::asked;
-  leg.backoff = repeated ? std::min(2 * leg.backoff, backoff_max)
-                         : std::max(backoff_min, link_.hedge_delay());
+  leg.backoff = repeated ? std::min(2 * leg.backoff, timing::backoff_max)
+                         : std::max(timing::backoff_min, link_.hedge_delay());
   // On the fast path, silence nearly always means that the instant is ahead, or a gateway is late.
-  if (leg.provisional()) leg.backoff = backoff_max;
+  if (leg.provisional()) leg.backoff = timing::backoff_max;
   leg.repeat_at = now.steady + leg.backoff;
   due_ = std::min(due_, leg.repeat_at);
   leg.silent_since = repeated ? std::min(leg.silent_since, now.steady) : now.steady;
@@ -327,7 +317,7 @@ void GroupRead::pass_straggler(Now now) {
     leg.request = for_data ? Request::data_when_held : Request::notice_when_held;
     leg.state = Leg::State::asked;
     leg.silent_since = now.steady;
-    leg.repeat_at = now.steady + backoff_max;
+    leg.repeat_at = now.steady + timing::backoff_max;
     send(leg, now);
   }
 }
@@ -386,7 +376,7 @@ GroupRead::Leg* GroupRead::best_unasked() {
 bool GroupRead::enough_frontiers(Now now) {
   const auto replies = std::ranges::count(legs_, Leg::State::replied, &Leg::state);
   return replies > 1 ||
-         (replies == 1 && (terms_.replica || reached(first_reply_ + last_word, now)));
+         (replies == 1 && (terms_.replica || reached(first_reply_ + timing::last_word, now)));
 }
 
 bool GroupRead::hopeless(Now now) {
@@ -408,14 +398,16 @@ bool GroupRead::hopeless(Now now) {
   if (all_asked && refusals > 0 && (2 * permanent > asked || reached(terms_.deadline, now))) {
     if (refusals == asked) return true;
     // Dead replicas say nothing against the others, which may only be slow.
-    const Duration word = 2 * refusals > asked ? last_word : last_word_of_two;
+    const Duration word = 2 * refusals > asked ? timing::last_word : timing::last_word_of_two;
     if (failure().code != ErrorCode::unavailable && last_silence != never &&
         reached(last_silence + word, now)) {
       return true;
     }
   }
   // A replica's refusal leaves at the deadline, and needs time to get here.
-  return reached(std::max(terms_.deadline + last_word_of_two, last_progress_ + patience), now);
+  return reached(std::max(terms_.deadline + timing::last_word_of_two,
+                          last_progress_ + timing::silence_patience),
+                 now);
 }
 
 Error GroupRead::unstable() const {

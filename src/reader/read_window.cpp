@@ -3,13 +3,10 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "reader/timing.h"
 
 namespace freezeframe::reads {
 namespace {
-
-// How far past the oldest unanswered instant reads are sent. It covers a read that is asked ahead,
-// and an eviction.
-constexpr Duration span = 16ms;
 
 // A replica runs two queries at a time, so more would only queue there.
 constexpr std::size_t overtaken_max = 2;
@@ -17,9 +14,6 @@ constexpr std::size_t overtaken_max = 2;
 // Enough for a few long queries and the quick ones between them, and far less than fills a
 // replica's queue.
 constexpr std::size_t past_max = 32;
-
-// A read whose instant is stable may be waiting for a slow disk, which newer reads do not need.
-constexpr Duration stuck_after = 50ms;
 
 }  // namespace
 
@@ -41,7 +35,7 @@ bool ReadWindow::admit_past(Entry read) {
 }
 
 std::optional<ReadId> ReadWindow::release(Instant frontier, Now now) {
-  if (now.steady >= moved_at_ + stuck_after) move_past(frontier, now);
+  if (now.steady >= moved_at_ + timing::stuck_after) move_past(frontier, now);
   auto next = held_.upper_bound({frontier, ReadId{UINT64_MAX}});
   if (next != held_.end() && try_to_await(*next, now)) return held_.extract(next).value().id;
   if (!held_past_.empty() && sent_past_.size() < past_max) {
@@ -63,7 +57,7 @@ void ReadWindow::remove(Entry read) {
 bool ReadWindow::try_to_await(Entry read, Now now) {
   if (awaited_.empty()) {
     moved_at_ = now.steady;
-  } else if (read.at > awaited_.front().at + span) {
+  } else if (read.at > awaited_.front().at + timing::window_span) {
     return false;
   }
   awaited_.insert(std::ranges::upper_bound(awaited_, read), read);

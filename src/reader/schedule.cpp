@@ -4,15 +4,13 @@
 
 #include "base/fail.h"
 #include "base/host.h"
+#include "reader/timing.h"
 
 namespace freezeframe::reads {
 namespace {
 
 constexpr double rate_min = 1.0 / 86'400;
 constexpr double rate_max = 1'000;
-
-// Just short of a millisecond, so as not to take in the next record of a sensor at 1 kHz.
-constexpr Duration margin_max = 999us;
 
 // a * b / c, rounded down.
 std::int64_t scaled(std::int64_t a, std::int64_t b, std::int64_t c) {
@@ -23,7 +21,9 @@ std::int64_t scaled(std::int64_t a, std::int64_t b, std::int64_t c) {
 }  // namespace
 
 ReportSchedule::ReportSchedule(std::int64_t reports, Duration span)
-    : reports_(reports), span_(span), margin_(std::min(margin_max, span / reports / 4)) {}
+    : reports_(reports),
+      span_(span),
+      margin_(std::min(timing::schedule_margin_max, span / reports / 4)) {}
 
 Result<ReportSchedule> ReportSchedule::of(double rate) {
   if (!(rate >= rate_min && rate <= rate_max)) {

@@ -4,19 +4,13 @@
 
 #include "runtime/log.h"
 #include "runtime/socket.h"
+#include "runtime/timing.h"
 
 namespace freezeframe::runtime {
-namespace {
-
-constexpr Duration patience = 1s;
-constexpr Duration look_up_every = 1s;
-constexpr Duration first_look_after = 250us;
-
-}  // namespace
 
 void Dialler::start() {
   if (std::exchange(under_way_, true)) return;
-  deadline_ = endpoint_.now + patience;
+  deadline_ = endpoint_.now + timing::dial_patience;
   tried_ = refused_ = 0;
   attempt_at(last_attempt_ + redial_every);
 }
@@ -86,7 +80,7 @@ void Dialler::find_addresses() {
   std::packaged_task task([address = entry->address] { return resolve_all(address); });
   look_up_ = task.get_future();
   std::thread(std::move(task)).detach();
-  await_look_up(first_look_after);
+  await_look_up(timing::first_look_after);
 }
 
 void Dialler::await_look_up(Duration pause) {
@@ -95,7 +89,7 @@ void Dialler::await_look_up(Duration pause) {
       return await_look_up(std::min(2 * pause, redial_every));
     }
     Result<std::vector<SocketAddress>> found = look_up_.get();
-    next_look_up_ = endpoint_.now + look_up_every;
+    next_look_up_ = endpoint_.now + timing::look_up_every;
     if (!found) {
       endpoint_.refusals.note(node_, found.error());
       return log_event(Level::warning, "look_up_failed", {{"cause", found.error().message}});

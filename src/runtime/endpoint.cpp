@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
+#include "runtime/timing.h"
 #include "runtime/whole_file.h"
 
 namespace freezeframe::runtime {
@@ -10,11 +11,8 @@ namespace {
 
 constexpr std::size_t read_size = 256 << 10;
 constexpr std::size_t tls_record_size = 16 << 10;
-constexpr Duration refresh_pause = 100ms;
-constexpr Duration refresh_under_tls_every = 1s;
 
 constexpr std::size_t bad_credentials_max = 16;
-constexpr Duration bad_credential_shown_for = 1min;
 constexpr std::chrono::days expiry_shown_from{30};
 
 std::string describe(std::optional<NodeId> node) { return node ? name_of(*node) : "a client"; }
@@ -56,7 +54,7 @@ Endpoint::Endpoint(ClusterFile cluster, std::optional<NodeId> self, std::unique_
 }
 
 void Endpoint::keep_refreshing() {
-  poller.at(now + refresh_under_tls_every, [this] {
+  poller.at(now + timing::refresh_under_tls_every, [this] {
     refresh_cluster();
     keep_refreshing();
   });
@@ -75,7 +73,7 @@ void Endpoint::refresh_cluster() {
     *fresh = parse_cluster_file(cluster_text_, path);
   };
   workers.run(Lane::query, read, [this, fresh] {
-    next_refresh_ = now + refresh_pause;
+    next_refresh_ = now + timing::refresh_pause;
     if (*fresh) adopt(std::move(**fresh));
   });
 }
@@ -103,8 +101,9 @@ void Endpoint::note_bad_credential(const SocketAddress& from, const Error& cause
 }
 
 std::vector<std::string> Endpoint::warnings() {
-  std::erase_if(bad_credentials_,
-                [this](const auto& each) { return now > each.second + bad_credential_shown_for; });
+  std::erase_if(bad_credentials_, [this](const auto& each) {
+    return now > each.second + timing::bad_credential_shown_for;
+  });
   std::vector<std::string> all;
   for (const auto& [text, seen_at] : bad_credentials_) all.push_back(text);
   if (tls && tls->certificate_expiry() < wall_now() + expiry_shown_from) {

@@ -7,6 +7,7 @@
 #include "runtime/monitoring_pages.h"
 #include "runtime/scheduling.h"
 #include "runtime/socket.h"
+#include "runtime/timing.h"
 #include "runtime/transport.h"
 #include "runtime/worker_threads.h"
 
@@ -15,9 +16,6 @@ namespace freezeframe {
 using namespace runtime;
 
 namespace {
-
-// If this much time goes missing in a turn we were probably paused, and more input may be waiting.
-constexpr Duration pause_suspected = 1ms;
 
 // Turns in a row, for inline jobs and messages to ourselves, before the sockets get theirs.
 constexpr int local_rounds_max = 3;
@@ -112,7 +110,7 @@ class EventLoop::State final : public Network {
   void take_input(Uptime due) {
     const Uptime began = now_.steady;
     const Uptime woke = wait_and_dispatch(has_local_work() ? long_ago : due);
-    if (now_.steady - std::min(woke, std::max(due, began)) > pause_suspected) {
+    if (now_.steady - std::min(woke, std::max(due, began)) > timing::pause_suspected) {
       wait_and_dispatch(long_ago);
     }
   }

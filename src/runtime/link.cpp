@@ -3,18 +3,9 @@
 #include "base/codec.h"
 #include "runtime/log.h"
 #include "runtime/socket.h"
+#include "runtime/timing.h"
 
 namespace freezeframe::runtime {
-namespace {
-
-// A kernel may hold back an acknowledgement for 40 ms, and its timer may be a tick or two late.
-constexpr Duration ack_patience = 70ms;
-constexpr Duration check_every = 10ms;
-
-// Long, since the node may only be paused, and each new connection waits in its backlog.
-constexpr Duration greeting_patience = 3s;
-
-}  // namespace
 
 Link::Link(Endpoint& endpoint, NodeId node)
     : endpoint_(endpoint), node_(node), dialler_(endpoint, node, [this](Result<Descriptor> socket) {
@@ -30,7 +21,7 @@ bool Link::queue(const Message& message) {
 void Link::flush() {
   flush_due_ = false;
   if (!connection_) return dialler_.start();
-  if (!greeted_ && endpoint_.now - connected_ > greeting_patience) {
+  if (!greeted_ && endpoint_.now - connected_ > timing::greeting_patience) {
     return drop({ErrorCode::failed, "it accepts connections but does not answer"});
   }
   check_peer_is_there();
@@ -42,13 +33,13 @@ void Link::flush() {
 void Link::check_peer_is_there() {
   const Uptime now = endpoint_.now;
   unanswered_since_ = std::min(unanswered_since_, now);
-  if (now - unanswered_since_ < ack_patience || now < next_check_) return;
-  next_check_ = now + check_every;
+  if (now - unanswered_since_ < timing::ack_patience || now < next_check_) return;
+  next_check_ = now + timing::check_acks_every;
   const Delivery delivery = delivery_on(connection_->socket());
   if (!delivery.awaiting_ack || now - delivery.since_last_ack > unanswered_since_) {
     unanswered_since_ = now;
     dialler_.cancel();
-  } else if (now - unanswered_since_ > ack_patience + 2 * delivery.round_trip) {
+  } else if (now - unanswered_since_ > timing::ack_patience + 2 * delivery.round_trip) {
     dialler_.start();
   }
 }
@@ -58,7 +49,7 @@ void Link::on_dialled(Result<Descriptor> socket) {
   if (connection_) {
     // A machine that was frozen wakes up to both. The old one has messages in it, so it is better.
     const Delivery delivery = delivery_on(connection_->socket());
-    if (!delivery.awaiting_ack || delivery.since_last_ack < ack_patience) return;
+    if (!delivery.awaiting_ack || delivery.since_last_ack < timing::ack_patience) return;
     drop({ErrorCode::failed, "the connection has stalled"});
   }
   connection_ = std::make_unique<Connection>(endpoint_, std::move(*socket));

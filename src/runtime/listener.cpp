@@ -4,13 +4,13 @@
 
 #include "runtime/log.h"
 #include "runtime/socket.h"
+#include "runtime/timing.h"
 
 namespace freezeframe::runtime {
 namespace {
 
 // Few, since under TLS each costs a handshake on this thread.
 constexpr int accepts_per_turn = 4;
-constexpr Duration accept_retry = 50ms;
 
 }  // namespace
 
@@ -39,7 +39,7 @@ void Listener::accept_some() {
     log_event(Level::warning, "accept_failed",
               {{"cause", fail_errno("accept", "a connection").value().message}});
     endpoint_.poller.change(socket_.get(), 0);
-    endpoint_.poller.at(endpoint_.now + accept_retry,
+    endpoint_.poller.at(endpoint_.now + timing::accept_retry,
                         [this] { endpoint_.poller.change(socket_.get(), EPOLLIN); });
     return;
   }

@@ -8,6 +8,7 @@
 #include "runtime/clock.h"
 #include "runtime/data_folder.h"
 #include "runtime/socket.h"
+#include "runtime/timing.h"
 #include "runtime/whole_file.h"
 
 namespace freezeframe {
@@ -16,9 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint32_t racks = 3;
-constexpr Duration start_patience = 120s;  // A node checks its log before it listens.
-constexpr Duration stop_patience = 5s;
-constexpr Duration poll_every = 2ms;
 
 struct Child {
   NodeEntry node;
@@ -48,7 +46,7 @@ Result<> wait_for(const ClusterFile& cluster, const NodeEntry& node, std::option
       return fail(ErrorCode::unavailable, "{} does not listen at {}; see {}", name_of(node.id),
                   node.address.text(), log.native());
     }
-    std::this_thread::sleep_for(poll_every);
+    std::this_thread::sleep_for(timing::poll_nodes_every);
   }
   return {};
 }
@@ -70,7 +68,7 @@ Result<> place(const ClusterFile& cluster, NodeEntry& node, const Address& first
 
 bool needs_starting(const ClusterFile& cluster, NodeId node) {
   if (const std::optional<int> process = local_process_of(cluster, node)) {
-    wait_if_ending(*process, stop_patience);
+    wait_if_ending(*process, timing::node_stop_patience);
   }
   return !local_process_of(cluster, node);
 }
@@ -95,7 +93,7 @@ Result<> start_and_wait(const ClusterFile& cluster, Lifetime lifetime,
                                              data_folder_of(cluster, node.id)};
     children.push_back({node, TRY(spawn_self(arguments, log_file_of(cluster, node.id), lifetime))});
   }
-  const Uptime deadline = steady_now() + start_patience;
+  const Uptime deadline = steady_now() + timing::node_start_patience;
   for (const Child& child : children) TRY(wait_for(cluster, child.node, child.process, deadline));
   return {};
 }
@@ -159,7 +157,7 @@ Result<std::vector<NodeId>> start_local_nodes(const ClusterFile& cluster, Lifeti
     if (!result && !child_has_ended(child.process)) running.push_back(child.process);
   }
   if (result) return started;
-  end_processes(running, stop_patience);
+  end_processes(running, timing::node_stop_patience);
   return fail(result.error());
 }
 
@@ -176,7 +174,7 @@ std::size_t stop_local_nodes(const ClusterFile& cluster) {
     if (const auto process = local_process_of(cluster, node.id)) processes.push_back(*process);
   }
   allow_many_descriptors();
-  end_processes(processes, stop_patience);
+  end_processes(processes, timing::node_stop_patience);
   return processes.size();
 }
 

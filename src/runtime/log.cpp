@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "runtime/clock.h"
+#include "runtime/timing.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -17,7 +18,6 @@ namespace {
 
 constexpr std::size_t lines_waiting_max = 1000;
 constexpr int lines_per_second_max = 20;
-constexpr Duration patience_at_exit = 500ms;
 
 class Log {
  public:
@@ -47,7 +47,8 @@ class Log {
 
   void wait_until_written() {
     std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, patience_at_exit, [this] { return lines_.empty() && !writing_; });
+    changed_.wait_for(lock, timing::log_patience_at_exit,
+                      [this] { return lines_.empty() && !writing_; });
   }
 
  private:

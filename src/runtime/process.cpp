@@ -12,11 +12,10 @@
 
 #include "runtime/clock.h"
 #include "runtime/descriptor.h"
+#include "runtime/timing.h"
 
 namespace freezeframe {
 namespace {
-
-constexpr Duration patience_after_kill = 30s;
 
 struct Launch {
   const char* program;
@@ -121,7 +120,7 @@ void end_processes(const std::vector<int>& processes, Duration patience) {
   for (const Descriptor& handle : handles) {
     if (!ends_by(handle, deadline)) send_signal(handle, SIGKILL);
   }
-  for (const Descriptor& handle : handles) ends_by(handle, deadline + patience_after_kill);
+  for (const Descriptor& handle : handles) ends_by(handle, deadline + timing::patience_after_kill);
   for (const int process : processes) child_has_ended(process);
 }
 

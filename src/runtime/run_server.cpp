@@ -15,13 +15,10 @@
 #include "runtime/log.h"
 #include "runtime/node_monitoring.h"
 #include "runtime/scheduling.h"
+#include "runtime/timing.h"
 
 namespace freezeframe {
 namespace {
-
-// The protocol itself writes no log, so changes are found by looking. The metrics count those that
-// come and go in between.
-constexpr Duration log_changes_every = 500ms;
 
 // Becomes readable on SIGTERM or SIGINT. Left unread, the signal stays pending, from which others
 // can tell that this process is on its way out.
@@ -51,7 +48,7 @@ Hooks with_core(Hooks hooks, const ClusterFile& cluster, const NodeEntry& self) 
 }
 
 void keep_logging_changes(EventLoop& loop, Node& node, const NodeStatus& before) {
-  loop.at(steady_now() + log_changes_every, [&loop, &node, before] {
+  loop.at(steady_now() + timing::log_changes_every, [&loop, &node, before] {
     const NodeStatus after = node.notable_status(loop.now());
     log_changes(before, after);
     node.set_warnings(loop.warnings());

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "runtime/clock.h"
+#include "runtime/timing.h"
 
 namespace freezeframe::runtime {
 namespace {
@@ -17,7 +18,6 @@ namespace {
 constexpr int io_priority_of_thread = 1;
 constexpr int lowest_best_effort = 2 << 13 | 7;
 
-constexpr Duration review_every = 100ms;
 constexpr double too_busy = 0.9;
 constexpr double quiet_enough = 0.75;
 
@@ -80,18 +80,18 @@ LivePriority::LivePriority(std::function<int()> cpu)
   const char* setting = std::getenv("FREEZEFRAME_REALTIME");
   if ((setting != nullptr && std::string_view(setting) == "0") || !has_ordinary_policy()) return;
   set(true);
-  if (held_) next_review_ = reviewed_ + review_every;
+  if (held_) next_review_ = reviewed_ + timing::review_load_every;
 }
 
 void LivePriority::review_now(Uptime now) {
   const Duration used = thread_cpu_time() - cpu_time_;
   const double busy = std::chrono::duration<double>(used) / (now - reviewed_);
   // A process that was paused has a backlog, which must not hold up the others on its cores.
-  const bool was_paused = cpu_ && now - reviewed_ > 3 * review_every;
+  const bool was_paused = cpu_ && now - reviewed_ > 3 * timing::review_load_every;
   set(!was_paused && needed_ && busy < (held_ ? too_busy : quiet_enough));
   cpu_time_ += used;
   reviewed_ = now;
-  next_review_ = now + review_every;
+  next_review_ = now + timing::review_load_every;
 }
 
 void LivePriority::set_needed(bool needed) {

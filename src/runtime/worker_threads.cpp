@@ -9,19 +9,15 @@
 
 #include "runtime/clock.h"
 #include "runtime/scheduling.h"
+#include "runtime/timing.h"
 
 namespace freezeframe::runtime {
 namespace {
 
-// A loop that is held up for much more than a batch period answers its peers and readers late.
-constexpr Duration slow_log_job = 2ms;
-constexpr Duration quick_log_job = 1ms;
 constexpr int jobs_averaged = 16;
 
 // Eight reads at once keep a disk busy, and a node's other cores are left to the live path.
 constexpr std::size_t sharing_threads_max = 8;
-
-constexpr Duration scan_rest_max = 100ms;
 
 // A helper may wake after the work is all done, and then touches nothing but `next`.
 struct SharedWork {
@@ -104,7 +100,7 @@ WorkerThreads::~WorkerThreads() { stop(); }
 // It changes only while the lane is empty, so that its jobs stay in order.
 bool WorkerThreads::log_lane_is_inline() {
   if (inline_jobs_.empty() && !between_steps_ && log_jobs_on_thread_ == 0) {
-    inline_ = usual_log_job_ < (inline_ ? slow_log_job : quick_log_job);
+    inline_ = usual_log_job_ < (inline_ ? timing::slow_log_job : timing::quick_log_job);
   }
   return inline_;
 }
@@ -149,7 +145,8 @@ void WorkerThreads::run_scan(const std::function<void()>& work) {
   const Contention contention;
   work();
   const bool live = log_jobs_ != log_jobs_before;
-  if (live) scans_rest_until_ = steady_now() + std::min(contention.rest_due(), scan_rest_max);
+  if (live)
+    scans_rest_until_ = steady_now() + std::min(contention.rest_due(), timing::scan_rest_max);
 }
 
 void WorkerThreads::run_timed(const std::function<void()>& work) {

@@ -2,12 +2,10 @@
 
 #include "text/time_text.h"
 #include "web/read_arguments.h"
+#include "web/timing.h"
 
 namespace freezeframe::web {
 namespace {
-
-// A waiting request holds one of the places for reads.
-constexpr Duration wait_max = 60s;
 
 Result<std::string_view> type_of(const std::string& format, Shape shape) {
   const bool lines = shape == Shape::rows || shape == Shape::pictures;
@@ -46,7 +44,8 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
 
   Read read{.notation = format == "csv" ? Notation::csv : Notation::json, .raw = format == "raw"};
   read.options = TRY(arguments.parse(zone));
-  if (read.options.wait > wait_max) return fail(ErrorCode::usage, "the wait may be at most 60s");
+  if (read.options.wait > timing::request_wait_max)
+    return fail(ErrorCode::usage, "the wait may be at most 60s");
   read.reader = TRY(site.reader_of(dataset));
   read.instants = TRY(moments.resolve(*read.reader, read.options));
   if (!instants.empty())

@@ -4,12 +4,10 @@
 #include "admin/diagnosis.h"
 #include "text/json_line.h"
 #include "web/routes.h"
+#include "web/timing.h"
 
 namespace freezeframe::web {
 namespace {
-
-// A frontier this far behind is no hiccup, whatever holds it.
-constexpr Duration stalled_after = 5s;
 
 // Why new records cannot be saved or read. A slow gateway or one dead replica is no such reason.
 std::vector<std::string> outages_in(const Survey& survey, const Diagnosis& diagnosis) {
@@ -22,7 +20,8 @@ std::vector<std::string> outages_in(const Survey& survey, const Diagnosis& diagn
       outages.push_back(holdup->why);
     }
   }
-  const bool stalled = diagnosis.lateness && diagnosis.lag > *diagnosis.lateness + stalled_after;
+  const bool stalled =
+      diagnosis.lateness && diagnosis.lag > *diagnosis.lateness + timing::stalled_after;
   if (outages.empty() && stalled) {
     outages.push_back(diagnosis.held_by ? diagnosis.held_by->why : "the frontier has stopped");
   }

@@ -1,20 +1,16 @@
 #include "web/revocations.h"
 
 #include "runtime/clock.h"
+#include "web/timing.h"
 
 namespace freezeframe::web {
-namespace {
-
-constexpr Duration read_every = 1s;
-
-}  // namespace
 
 Result<> Revocations::check(const Identity& identity) {
   const std::scoped_lock lock(mutex_);
   if (steady_now() >= read_at_) {
     Result<ClusterFile> fresh = read_cluster_file(cluster_.path);
     if (fresh && fresh->id == cluster_.id) cluster_ = std::move(*fresh);
-    read_at_ = steady_now() + read_every;
+    read_at_ = steady_now() + timing::read_revocations_every;
   }
   return check_not_revoked(cluster_, identity);
 }

@@ -10,6 +10,7 @@
 #include "runtime/tls.h"
 #include "web/connection.h"
 #include "web/revocations.h"
+#include "web/timing.h"
 
 namespace freezeframe::web {
 namespace {
@@ -20,8 +21,6 @@ using asio::ip::tcp;
 // Past this many, each new one closes the one that has been idle longest. With TLS, each takes
 // about 100 KB.
 constexpr std::size_t connections_max = 4096;
-
-constexpr Duration pause_after_failure = 10ms;
 
 // Any web page can point a name of its own at 127.0.0.1, and then read what is served there.
 bool names_this_machine(const std::string& host) {
@@ -129,7 +128,7 @@ class Server::Impl {
   void accept() {
     acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
       if (error) {
-        pause_.expires_after(pause_after_failure);
+        pause_.expires_after(timing::accept_retry);
         return pause_.async_wait([this](boost::system::error_code) { accept(); });
       }
       admit(std::move(socket));

@@ -2,16 +2,10 @@
 
 #include "base/fail.h"
 #include "runtime/clock.h"
+#include "web/timing.h"
 
 namespace freezeframe::web {
 namespace {
-
-// However many consoles are open, the nodes are asked at most this often.
-constexpr Duration survey_every = 250ms;
-
-// This process may outlive a sensor's name. While the directory is down, only one request in this
-// long waits for it.
-constexpr Duration names_every = 1s;
 
 // Each has threads and a catalogue of its own.
 constexpr std::size_t readers_max = 8;
@@ -25,7 +19,7 @@ Result<std::shared_ptr<Reader>> Site::reader_of(const std::string& dataset) {
     std::rotate(found, found + 1, readers_.end());
     const std::shared_ptr<Reader> reader = readers_.back().reader;
     if (steady_now() < readers_.back().names_due) return reader;
-    readers_.back().names_due = steady_now() + names_every;
+    readers_.back().names_due = steady_now() + timing::names_every;
     lock.unlock();
     reader->fetch_dataset();
     return reader;
@@ -34,7 +28,7 @@ Result<std::shared_ptr<Reader>> Site::reader_of(const std::string& dataset) {
   const std::shared_ptr<Reader> reader = TRY(Reader::connect(admin_->cluster().path, dataset));
   lock.lock();
   if (readers_.size() == readers_max) readers_.erase(readers_.begin());
-  readers_.push_back({dataset, reader, steady_now() + names_every});
+  readers_.push_back({dataset, reader, steady_now() + timing::names_every});
   return reader;
 }
 
@@ -59,7 +53,7 @@ Result<std::shared_ptr<const Survey>> Site::recent_survey() {
   const std::scoped_lock lock(survey_mutex_);
   if (steady_now() >= survey_due_) {
     Result<Survey> survey = take_survey(*admin_);
-    survey_due_ = steady_now() + survey_every;
+    survey_due_ = steady_now() + timing::survey_every;
     survey_ =
         survey ? Result<std::shared_ptr<const Survey>>(std::make_shared<Survey>(std::move(*survey)))
                : fail(survey.error());

@@ -2,14 +2,11 @@
 
 #include <thread>
 
+#include "admin/timing.h"
 #include "runtime/clock.h"
 
 namespace freezeframe::backup {
 namespace {
-
-constexpr Duration repeat_after = 250ms;
-constexpr Duration status_patience = 2s;
-constexpr Duration digest_patience = 60s;
 
 // The first may be of an old connection to a node that has since restarted.
 constexpr int disconnects_max = 2;
@@ -38,16 +35,16 @@ Result<Message> NodeCalls::exchange(NodeId node, Message request, Duration patie
 
 Result<ReplicaStatus> NodeCalls::status(NodeId node, GroupId group, const GroupMessage& request) {
   ReplicaStatus status = TRY(call<GroupMessage, ReplicaStatus>(
-      node, {group, request}, status_patience, [](const ReplicaStatus&) { return true; }));
+      node, {group, request}, timing::status_patience, [](const ReplicaStatus&) { return true; }));
   if (!status.version.empty()) return status;
   return fail(ErrorCode::unavailable, "{} runs 0.1.0; upgrade it first", name_of(node));
 }
 
 Result<DigestSum> NodeCalls::digest(NodeId node, GroupId group, Instant at) {
   using enum ReadReply::Outcome;
-  const Read read{ReadId{random_seed()}, DigestQuery{at}, digest_patience};
+  const Read read{ReadId{random_seed()}, DigestQuery{at}, timing::digest_patience};
   const ReadReply reply = TRY(call<ReadMessage, ReadReply>(
-      node, {group, read}, digest_patience, [&](const ReadReply& each) {
+      node, {group, read}, timing::digest_patience, [&](const ReadReply& each) {
         return each.id == read.id && (each.outcome == final || each.outcome == refused);
       }));
   if (const auto* sum = reply.answer ? std::get_if<DigestSum>(&reply.answer->body) : nullptr) {
@@ -79,7 +76,7 @@ Uptime NodeCalls::on_turn(Now now) {
     }
     if (now.steady >= call.send_at) {
       loop_->network().send(peer_of(replica.first), call.request);
-      call.send_at = now.steady + repeat_after;
+      call.send_at = now.steady + timing::repeat_call_after;
     }
     next = std::min({next, call.send_at, call.give_up_at});
     ++each;

@@ -7,6 +7,7 @@
 #include "admin/backup/contents.h"
 #include "admin/backup/node_calls.h"
 #include "admin/backup/replica_files.h"
+#include "admin/timing.h"
 #include "base/overloaded.h"
 #include "directory/decide.h"
 #include "directory/placement.h"
@@ -20,8 +21,6 @@ using directory::Entry;
 
 constexpr std::size_t threads_max = 48;
 constexpr std::size_t chunk_bytes = 1 << 20;
-constexpr Duration patience = 60s;
-constexpr Duration poll_pause = 10ms;
 
 // From the cut on, every sensor that had a gateway is without one.
 std::vector<Absence> absences_in(const Config& config, Instant cut) {
@@ -169,7 +168,7 @@ class Restore {
         const ByteSpan part = bytes.subspan(offset, std::min(chunk_bytes, bytes.size() - offset));
         const Seed chunk{calls_.next_serial(), file, offset, bytes.size(), SharedBytes(part)};
         const Seeded seeded = TRY(calls_.call<CopyMessage, Seeded>(
-            node, {renumber_(group.id), chunk}, patience,
+            node, {renumber_(group.id), chunk}, timing::restore_patience,
             [&](const Seeded& each) { return each.serial == chunk.serial; }));
         if (seeded.error)
           return fail(seeded.error->code, "{}: {}", name_of(node), seeded.error->message);
@@ -197,9 +196,9 @@ class Restore {
   Result<> start(const GroupCopy& group) {
     const GroupId id = renumber_(group.id);
     const Create create{first_config_of(group)};
-    const Uptime deadline = steady_now() + patience;
+    const Uptime deadline = steady_now() + timing::restore_patience;
     for (Nodes waiting = create.config.roster; !waiting.empty();
-         std::this_thread::sleep_for(poll_pause)) {
+         std::this_thread::sleep_for(timing::restore_poll_pause)) {
       for (const NodeId node : std::exchange(waiting, {})) {
         const Result<ReplicaStatus> status = calls_.status(node, id, create);
         if (status && is_verified(*status)) continue;

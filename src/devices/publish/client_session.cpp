@@ -6,17 +6,12 @@
 #include <sys/socket.h>
 
 #include "base/version.h"
+#include "devices/timing.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {
-namespace {
-
-// The longest that a stop goes unnoticed while it waits for the client.
-constexpr Duration attention_period = 50ms;
-
-}  // namespace
 
 Result<Selection> select_now(Reader& reader, const Publication& publication) {
   // A replay goes by the names that were in force where it starts.
@@ -173,7 +168,7 @@ Result<> ClientSession::send(ByteSpan bytes) {
 
 short ClientSession::wait_for(short events, std::optional<Duration> wait) const {
   pollfd watched{socket_.get(), events};
-  ::poll(&watched, 1, static_cast<int>(wait.value_or(attention_period) / 1ms));
+  ::poll(&watched, 1, static_cast<int>(wait.value_or(timing::attention_period) / 1ms));
   return watched.revents;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/host.h"
 #include "devices/datagrams.h"
+#include "devices/timing.h"
 #include "runtime/log.h"
 #include "runtime/socket.h"
 
@@ -14,10 +15,6 @@ namespace freezeframe::devices {
 namespace {
 
 constexpr std::size_t clients_max = 64;
-constexpr Duration accept_wait = 20ms;
-
-// Long enough for a replica to say that an instant has expired.
-constexpr Duration trial_wait = 1s;
 
 class Clients {
  public:
@@ -72,7 +69,7 @@ Result<> check(Reader& reader, const Publication& publication) {
   const Selection selection = TRY(select_now(reader, publication));
   const auto trial = TRY(reader.subscribe(publication.rate, publication.from, selection.options));
   if (publication.from) {
-    const Result<TimedPicture> first = trial->next(trial_wait);
+    const Result<TimedPicture> first = trial->next(timing::trial_wait);
     if (!first && first.error().code == ErrorCode::expired) return fail(first.error());
   }
   if (!selection.frames.fits_config2()) {
@@ -91,7 +88,7 @@ Result<> publish(Reader& reader, const Address& address, const Publication& publ
   Clients clients(reader, publication);
   while (keep_going()) {
     pollfd watched{listener.get(), POLLIN};
-    if (::poll(&watched, 1, accept_wait / 1ms) <= 0) continue;
+    if (::poll(&watched, 1, timing::accept_wait / 1ms) <= 0) continue;
     SocketAddress peer;
     if (Descriptor socket = accept_from(listener, peer)) clients.add(std::move(socket), peer);
   }

@@ -1,0 +1,41 @@
+// Every delay of a node's services. None affects what an answer holds (P9).
+#pragma once
+
+#include "group/timing.h"
+
+namespace freezeframe::timing {
+
+// --- cause_watch.cpp
+
+constexpr Duration await_lasts = 200ms;
+
+// Most causes are younger than this, and so still in memory.
+constexpr Duration recent_cause = 20ms;
+
+// --- hosted_group.cpp
+
+// A replica that comes back costs its group a term, so a disk that keeps failing is left to rest.
+constexpr Duration probe_disk_every = 250ms;
+
+// --- key_service.cpp
+
+constexpr Duration key_request_lasts = 1s;
+
+// A search that took longer was mostly waiting for a core, or for another group's search.
+constexpr Duration search_rest_max = 50ms;
+
+// --- rest.cpp
+
+// Long enough to hear both peers and to go through a term. Each step of that is news again.
+constexpr Duration awake_for = protocol::timing::presence + protocol::timing::heartbeat;
+
+// --- schedule.cpp
+
+// Resting replicas greet their peers in turn, from which a peer with a new disk learns of them.
+// That is quick for one round after a node was lost.
+constexpr Duration between_visits = 1s;
+constexpr Duration between_quick_visits = 50ms;
+
+constexpr Duration between_recoveries = 1s;
+
+}  // namespace freezeframe::timing

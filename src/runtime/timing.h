@@ -1,0 +1,71 @@
+// Every delay of the runtime.
+#pragma once
+
+#include "base/host.h"
+
+namespace freezeframe::timing {
+
+// --- dialler.cpp
+
+constexpr Duration dial_patience = 1s;
+constexpr Duration look_up_every = 1s;
+constexpr Duration first_look_after = 250us;
+
+// --- endpoint.cpp
+
+constexpr Duration refresh_pause = 100ms;
+constexpr Duration refresh_under_tls_every = 1s;
+
+constexpr Duration bad_credential_shown_for = 1min;
+
+// --- event_loop.cpp
+
+// If this much time goes missing in a turn we were probably paused, and more input may be waiting.
+constexpr Duration pause_suspected = 1ms;
+
+// --- link.cpp
+
+// A kernel may hold back an acknowledgement for 40 ms, and its timer may be a tick or two late.
+constexpr Duration ack_patience = 70ms;
+constexpr Duration check_acks_every = 10ms;
+
+// Long, since the node may only be paused, and each new connection waits in its backlog.
+constexpr Duration greeting_patience = 3s;
+
+// --- listener.cpp
+
+constexpr Duration accept_retry = 50ms;
+
+// --- local_cluster.cpp
+
+constexpr Duration node_start_patience = 120s;  // A node checks its log before it listens.
+constexpr Duration node_stop_patience = 5s;
+constexpr Duration poll_nodes_every = 2ms;
+
+// --- log.cpp
+
+constexpr Duration log_patience_at_exit = 500ms;
+
+// --- process.cpp
+
+constexpr Duration patience_after_kill = 30s;
+
+// --- run_server.cpp
+
+// The protocol itself writes no log, so changes are found by looking. The metrics count those that
+// come and go in between.
+constexpr Duration log_changes_every = 500ms;
+
+// --- scheduling.cpp
+
+constexpr Duration review_load_every = 100ms;
+
+// --- worker_threads.cpp
+
+// A loop that is held up for much more than a batch period answers its peers and readers late.
+constexpr Duration slow_log_job = 2ms;
+constexpr Duration quick_log_job = 1ms;
+
+constexpr Duration scan_rest_max = 100ms;
+
+}  // namespace freezeframe::timing
