@@ -39,6 +39,7 @@ void Delivery::update_row(Now now) {
 }
 
 void Delivery::enter_term(const Config& config) {
+  CHECK(config.term > row_.epoch.term, "a row never returns to an earlier term");
   row_ = {state_.self, {config.term, {0, config.first_members}}, {}, config.bound, row_.clock};
   row_.any_two =
       config.settings.majority_frontier && config.roster.size() == 3 && config.next_roster.empty();
@@ -50,6 +51,7 @@ void Delivery::enter_term(const Config& config) {
 
 // V3. The marks make the new members catch up with all that an earlier view may have delivered.
 void Delivery::adopt(const View& view) {
+  CHECK(state_.active(), "D3: only an active replica changes its row");
   for (const NodeId node : row_.epoch.view.members) {
     if (contains(view.members, node)) continue;
     RARE_PATH("view: member evicted");
@@ -123,6 +125,7 @@ void Delivery::raise_frontier() {
   const Instant late_frontier =
       std::max(late_frontier_, std::min(frontier, side_sealed_in(config)));
   if (frontier == frontier_ && late_frontier == late_frontier_) return;
+  CHECK(late_frontier <= frontier, "L3: the late frontier never passes the frontier");
   frontier_ = frontier;
   late_frontier_ = late_frontier;
   state_.store.settle(frontier_, late_frontier_);

@@ -77,6 +77,7 @@ std::optional<Lacking> Intake::gap_before(const Poll& poll) const {
 }
 
 Result<> Intake::append(const Batch& batch) {
+  CHECK(batch.number == state_.store.appended(batch.stream).count + 1, "a stream has no gaps");
   Instant sealed = state_.store.appended(batch.stream).seal;
   if (const Stream* stream = state_.committed ? state_.committed->find(batch.stream) : nullptr) {
     if (batch.side != stream->side) {
@@ -118,6 +119,7 @@ Uptime Intake::on_turn(Now now) {
     early_bytes_ -= memory_of(batch);
     kept = early_.erase(kept);
   }
+  CHECK(early_.empty() == (early_bytes_ == 0), "early batches are counted once each");
   return next;
 }
 

@@ -34,6 +34,7 @@ void Proposer::on_nack(const Nack& nack) {
 
 std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
   if (!proposal_ || report.term != proposal_->term) return std::nullopt;
+  CHECK(state_.latest() != nullptr, "a replica with an empty disk proposes nothing");
   counter_seen_ = std::max(counter_seen_, report.retired_in.counter);
   reports_[from] = std::move(report);
   if (const Config* base = base_of(reports_)) {
@@ -193,6 +194,7 @@ Duration Proposer::stagger(Now now) {
     return std::tuple(!failed && !(member && voter.verified), has_had_its_turn, voter.node);
   };
   const Voters present = peers_.present(now);
+  CHECK(present.front().node == state_.self, "a replica lists itself first");
   const auto mine = place(present.front());
   std::int64_t rank = 0;
   for (const Voter& voter : present) {

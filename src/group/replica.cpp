@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/overloaded.h"
 #include "group/clock_stream.h"
 
@@ -125,6 +126,7 @@ void Replica::advance(Now now) {
   delivery_.update_row(now);
   terms_.advance(now);
   advice_ = delivery_.advance();
+  CHECK(!state_.verified || state_.current, "D7: a verified replica holds a committed config");
   state_.store.set_clock(peers_.middle_clock(now));
   silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now));
   state_.heard_in_vain = silence_.heard_in_vain();

@@ -36,6 +36,7 @@ void Terms::on_wedge(const Wedge& wedge, Now now) {
 
 // Rows stopped when the promise was made, so `held` is now at least what any of them said.
 void Terms::report(Now now) {
+  CHECK(state_.vote_synced, "a report waits until its promise is on disk");
   Report report{state_.vote.promised, state_.verified, state_.intact(), state_.vote.accepted};
   report.base = state_.store.base();
   report.retired_in = state_.retired_in;
@@ -137,6 +138,8 @@ void Terms::notice_commit(const std::optional<Config>& config, Now now) {
 
 void Terms::make_current() {
   const Config& committed = *state_.committed;
+  CHECK(!state_.current || state_.current->term <= committed.term,
+        "only a committed config is current");
   if (!state_.current || state_.current->term < committed.term) {
     if (!state_.in_roster() || !holds_all_of(committed)) return;
     state_.current = committed;
@@ -162,6 +165,7 @@ Uptime Terms::on_turn(Now now) {
 }
 
 void Terms::save_vote() {
+  CHECK(!state_.vote.overruled || state_.vote.accepted, "only an accepted config is overruled");
   vote_bytes_ = serialize(state_.vote);
   state_.vote_synced = false;
   state_.store.save_vote(vote_bytes_);

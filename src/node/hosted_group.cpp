@@ -151,6 +151,7 @@ void HostedGroup::answer_as_dropped(Peer from, const GroupMessage& message) cons
 
 bool HostedGroup::may_rest() const {
   if (phase_ != Phase::running) return phase_ == Phase::deleted;
+  CHECK(parts_, "a running group has its parts");
   const Config* config = parts_->replica.state().latest();
   return config == nullptr || (config->finished() && config->next_roster.empty());
 }
@@ -256,6 +257,7 @@ void HostedGroup::probe(Now now) {
 }
 
 void HostedGroup::delete_files(Now now) {
+  CHECK(dropped_ && !parts_, "only a dropped group is deleted, once its store is closed");
   phase_ = Phase::closing;
   probe_at_ = now.steady + timing::probe_disk_every;
   const auto result = std::make_shared<Result<>>();
@@ -295,6 +297,7 @@ void HostedGroup::close() {
 }
 
 void HostedGroup::open(Now now) {
+  CHECK(!parts_, "two stores never share a folder");
   const Result<Term> retired_in = read_retirement({&host_.disk, folder_of(group_)});
   Result<std::unique_ptr<History>> history =
       retired_in ? History::open(host_.disk, workers_, host_.network, group_, folder_of(group_),

@@ -93,6 +93,7 @@ Uptime KeyService::start_paced(Now now) {
   }
   if (first == nullptr) return never;
   if (now.steady < paced_at_) return paced_at_;
+  CHECK(!paced_, "P12: paced searches run one at a time");
   first->started = true;
   paced_ = first_key;
   paced_at_ = now.steady;

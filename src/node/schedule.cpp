@@ -1,5 +1,6 @@
 #include "node/schedule.h"
 
+#include "base/check.h"
 #include "node/hosted_group.h"
 #include "node/timing.h"
 
@@ -9,9 +10,10 @@ namespace {
 // After a restart each archive takes a term, with its syncs.
 constexpr std::size_t recovering_max = 4;
 
-// Of a sorted container that is not empty, going round.
+// Of a sorted container, going round.
 template <class Sorted>
 auto next_after(const Sorted& sorted, GroupId id) {
+  CHECK(!sorted.empty(), "there is a group to go round to");
   const auto next = sorted.upper_bound(id);
   return next != sorted.end() ? next : sorted.begin();
 }

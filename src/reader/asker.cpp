@@ -43,6 +43,7 @@ void Asker::on_news(Group& group, NodeId from, Instant sealed, Now now) {
                                                         group.sent_fast.end());
   for (const ReadId id : sent) {
     const auto running = group.reads.find(id);
+    CHECK(running != group.reads.end(), "a read that has finished is not among those sent");
     if (running->second.read.on_news(from, sealed, now)) advance(running, now);
   }
   if (group.window.holds_any()) stirred_.push_back(&group);
@@ -207,7 +208,9 @@ void Asker::release_held(Now now) {
   while (!stirred_.empty()) {
     Group& group = *stirred_.back();
     if (const std::optional<ReadId> id = group.window.release(group.link.frontier(), now)) {
-      advance(group.reads.find(*id), now);
+      const auto running = group.reads.find(*id);
+      CHECK(running != group.reads.end(), "a read that has finished is not held");
+      advance(running, now);
     } else {
       stirred_.pop_back();
     }

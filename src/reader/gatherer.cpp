@@ -90,6 +90,7 @@ void Gatherer::on_answer(Attempt& attempt, std::size_t part, Result<Answer> answ
 }
 
 void Gatherer::conclude(Attempt& last) {
+  CHECK(!last.failed, "a read that has failed at one group never concludes");
   if (last.unanswered) {
     // Perhaps the whole roster has been replaced since the reader last heard from it.
     refresh_and_retry(std::move(last.request), std::move(last.why_unanswered));

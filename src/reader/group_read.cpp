@@ -15,10 +15,6 @@ using Outcome = ReadReply::Outcome;
 // A replica that is about to answer is enough. One that is waiting could pause, so it takes two.
 constexpr int promise_needed = 2;
 
-bool lacks_data(ErrorCode code) {
-  return code == ErrorCode::damaged || code == ErrorCode::not_found;
-}
-
 // Rows say nothing of the late log, so no other read can take the fast path.
 bool is_of_final_view(const Query& query) {
   return !revision_of(query) && !std::holds_alternative<LateQuery>(query);
@@ -36,8 +32,6 @@ bool needs_plan(const Query& query) {
 bool is_understood(const Query& query, const QueryAnswer& answer) {
   return (answer.follows_plan || !needs_plan(query)) && (answer.revision || !revision_of(query));
 }
-
-bool is_permanent(ErrorCode code) { return code == ErrorCode::expired || code == ErrorCode::lost; }
 
 }  // namespace
 
@@ -261,6 +255,8 @@ bool GroupRead::is_stable() const {
 }
 
 void GroupRead::advance_fast(Now now) {
+  CHECK(is_of_final_view(question_.query) && !terms_.replica,
+        "rows confirm only the final view, as a whole group has it");
   if (!unconfirmed_ && (!link_.is_member(data_source_) || leg_of(data_source_).refusal)) {
     for (const NodeId node : link_.replicas()) {
       if (link_.is_member(node) && !leg_of(node).refusal) data_source_ = node;
@@ -377,86 +373,6 @@ bool GroupRead::enough_frontiers(Now now) {
   const auto replies = std::ranges::count(legs_, Leg::State::replied, &Leg::state);
   return replies > 1 ||
          (replies == 1 && (terms_.replica || reached(first_reply_ + timing::last_word, now)));
-}
-
-bool GroupRead::hopeless(Now now) {
-  std::size_t asked = 0;
-  std::size_t refusals = 0;
-  std::size_t permanent = 0;
-  Uptime last_silence = long_ago;
-  for (const Leg& leg : legs_) {
-    if (leg.state == Leg::State::idle) continue;
-    ++asked;
-    if (leg.refusal) {
-      ++refusals;
-      permanent += is_permanent(leg.refusal->code) ? 1 : 0;
-    } else {
-      last_silence = std::max(last_silence, leg.silent_since);  // `never` if it is responsive.
-    }
-  }
-  const bool all_asked = terms_.replica || asked >= link_.roster().size();
-  if (all_asked && refusals > 0 && (2 * permanent > asked || reached(terms_.deadline, now))) {
-    if (refusals == asked) return true;
-    // Dead replicas say nothing against the others, which may only be slow.
-    const Duration word = 2 * refusals > asked ? timing::last_word : timing::last_word_of_two;
-    if (failure().code != ErrorCode::unavailable && last_silence != never &&
-        reached(last_silence + word, now)) {
-      return true;
-    }
-  }
-  // A replica's refusal leaves at the deadline, and needs time to get here.
-  return reached(std::max(terms_.deadline + timing::last_word_of_two,
-                          last_progress_ + timing::silence_patience),
-                 now);
-}
-
-Error GroupRead::unstable() const {
-  const std::uint32_t group = raw(question_.group);
-  const Instant frontier = link_.frontier();
-  const std::chrono::duration<double, std::milli> gap = at_ - frontier;
-  if (frontier == beginning_of_time) {
-    return {ErrorCode::unstable, fmt::format("nothing is stable in group {}", group)};
-  }
-  if (const Revision revision = revision_of(question_.query); revision && frontier >= at_) {
-    const std::chrono::duration<double, std::milli> ahead = *revision - frontier;
-    return {ErrorCode::unstable,
-            *revision >= frontier
-                ? fmt::format("the frontier of group {} is {:.3f} ms short of the revision", group,
-                              ahead.count())
-                : fmt::format("a writer of late records in group {} has yet to seal the revision",
-                              group)};
-  }
-  if (frontier >= at_) {
-    return {ErrorCode::unstable, fmt::format("the replica asked in group {} is behind", group)};
-  }
-  return {ErrorCode::unstable,
-          fmt::format("the frontier of group {} is {:.3f} ms short of it", group, gap.count())};
-}
-
-Error GroupRead::failure() const {
-  const auto refusal = [this](ErrorCode code) {
-    return std::ranges::find_if(
-        legs_, [code](const Leg& leg) { return leg.refusal && leg.refusal->code == code; });
-  };
-  const std::uint32_t group = raw(question_.group);
-  for (const ErrorCode code : {ErrorCode::expired, ErrorCode::lost}) {
-    if (const auto leg = refusal(code); leg != legs_.end()) {
-      return {code, fmt::format("group {}: {}", group, leg->refusal->message)};
-    }
-  }
-  if (refusal(ErrorCode::unstable) != legs_.end()) return unstable();
-
-  std::string message = fmt::format("no replica of group {} could answer", group);
-  std::size_t without = 0;
-  for (const Leg& leg : legs_) {
-    if (leg.state == Leg::State::idle) continue;
-    message += fmt::format("; node {}: {}", raw(leg.node),
-                           leg.refusal ? leg.refusal->message : "it is silent");
-    without += leg.refusal && lacks_data(leg.refusal->code) && contains(link_.replicas(), leg.node);
-  }
-  if (without >= link_.replicas().size()) return {ErrorCode::lost, message};
-  const bool overloaded = refusal(ErrorCode::overloaded) != legs_.end();
-  return {overloaded ? ErrorCode::overloaded : ErrorCode::unavailable, message};
 }
 
 }  // namespace freezeframe::reads

@@ -104,6 +104,7 @@ class GroupRead {
   Leg* best_unasked();
 
   bool enough_frontiers(Now now);
+  static bool is_permanent(ErrorCode code);
   bool hopeless(Now now);
   Error failure() const;
 

@@ -60,6 +60,7 @@ bool ReadWindow::try_to_await(Entry read, Now now) {
   } else if (read.at > awaited_.front().at + timing::window_span) {
     return false;
   }
+  CHECK(!std::ranges::binary_search(awaited_, read), "a read is sent once");
   awaited_.insert(std::ranges::upper_bound(awaited_, read), read);
   return true;
 }

@@ -98,6 +98,7 @@ void Router::route_waiting(Now now) {
 }
 
 void Router::send(const ShareReadPtr& read, Now now) {
+  CHECK(!read->tasks.empty(), "a share has at least one group");
   live_until_ = now.steady + timing::live_lasts;
   read->awaited = read->share->collectors;
   read->answerable_at = now.steady + std::max(read->at - now.wall, Duration{});
@@ -164,7 +165,9 @@ void Router::on_share(NodeId from, ShareReply&& reply) {
 }
 
 Router::ShareReadPtr Router::take(ReadId id) {
-  ShareReadPtr read = std::move(sent_.extract(id).mapped());
+  auto sent = sent_.extract(id);
+  CHECK(!sent.empty(), "a share is answered or given up once");
+  ShareReadPtr read = std::move(sent.mapped());
   alarms_.erase({read->alarm, id});
   return read;
 }
