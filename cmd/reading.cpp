@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/bytes.h"
-#include "client/late_notice.h"
+#include "frontend/late_notice.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
 #include "wire/records_encoding.h"

@@ -1,8 +1,8 @@
 // What the commands that read have in common: their options, and where their output goes.
 #pragma once
 
-#include "client/gap_notice.h"
 #include "command.h"
+#include "frontend/gap_notice.h"
 #include "text/record_printer.h"
 #include "web/read_arguments.h"
 

@@ -1,4 +1,4 @@
-#include "client/report_stream.h"
+#include "frontend/report_stream.h"
 #include "reading.h"
 #include "runtime/clock.h"
 #include "text/picture_series.h"

@@ -2,10 +2,10 @@
 
 #include "binding.h"
 #include "chunk.h"
-#include "client/gap_notice.h"
-#include "client/late_notice.h"
-#include "client/report_stream.h"
 #include "freezeframe/extent.h"
+#include "frontend/gap_notice.h"
+#include "frontend/late_notice.h"
+#include "frontend/report_stream.h"
 #include "text/channel_columns.h"
 #include "text/digest_printer.h"
 

@@ -24,10 +24,6 @@ constexpr Duration closing_waits = 2s;
 
 constexpr Duration lost_span_shown_for = 1h;
 
-// --- report_stream.cpp
-
-constexpr Duration look_up_every = 250ms;
-
 // --- subscription.cpp
 
 // Instants are asked for in runs, well ahead, so that no request is on a picture's path and one

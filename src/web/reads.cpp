@@ -1,6 +1,6 @@
 // The pages that give the same bytes as the commands of their names.
-#include "client/gap_notice.h"
-#include "client/late_notice.h"
+#include "frontend/gap_notice.h"
+#include "frontend/late_notice.h"
 #include "text/digest_printer.h"
 #include "text/event_printer.h"
 #include "text/gap_printer.h"

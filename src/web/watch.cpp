@@ -1,7 +1,7 @@
 // The page that gives a picture for each report, for as long as the client listens.
 #include <absl/strings/numbers.h>
 
-#include "client/report_stream.h"
+#include "frontend/report_stream.h"
 #include "text/picture_series.h"
 #include "web/routes.h"
 

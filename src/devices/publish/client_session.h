@@ -5,8 +5,8 @@
 #include <deque>
 #include <stop_token>
 
-#include "client/report_stream.h"
 #include "devices/publish/picture_frames.h"
+#include "frontend/report_stream.h"
 #include "runtime/descriptor.h"
 
 namespace freezeframe::devices {

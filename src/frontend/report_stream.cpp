@@ -1,12 +1,14 @@
-#include "client/report_stream.h"
+#include "frontend/report_stream.h"
 
 #include "base/fail.h"
-#include "client/timing.h"
+#include "base/host.h"
 #include "freezeframe/extent.h"
 #include "runtime/clock.h"
 
 namespace freezeframe {
 namespace {
+
+constexpr Duration look_up_every = 250ms;
 
 // An archive is given from its first record, unless the caller says otherwise. That record's
 // device may have rounded its time up by this much.
@@ -33,7 +35,7 @@ Result<std::optional<TimedPicture>> ReportStream::next(const Waiting& waiting) {
   if (given_through_ >= last_record_) return std::optional<TimedPicture>();
   const Instant due = std::max(wall_now(), subscription_->next_time());
   for (;;) {
-    Result<TimedPicture> report = subscription_->next(timing::look_up_every);
+    Result<TimedPicture> report = subscription_->next(look_up_every);
     if (report) {
       given_through_ = report->picture.at;
       return std::optional(std::move(*report));

@@ -1,4 +1,4 @@
-#include "client/gap_notice.h"
+#include "frontend/gap_notice.h"
 
 #include <fmt/format.h>
 

@@ -1,7 +1,7 @@
-#include "client/late_notice.h"
+#include "frontend/late_notice.h"
 
 #include "base/fail.h"
-#include "client/gap_notice.h"
+#include "frontend/gap_notice.h"
 
 namespace freezeframe {
 namespace {
