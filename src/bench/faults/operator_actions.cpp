@@ -1,6 +1,6 @@
 #include "bench/faults/operator_actions.h"
 
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 namespace freezeframe::bench {
 
@@ -82,7 +82,7 @@ Outage OperatorActions::span_of(const Strike& strike) const {
            event.target == Target::gateway || std::ranges::any_of(strikes_, shares_a_group);
   };
   Elapsed first = strike.when.from;
-  for (const Strike& other : std::views::reverse(strikes_)) {
+  for (const Strike& other : boost::adaptors::reverse(strikes_)) {
     if (other.when.from < first && first <= other.when.until + reopening && stalls(other))
       first = other.when.from;
   }
