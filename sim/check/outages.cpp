@@ -10,6 +10,9 @@ namespace {
 // From the end of an outage until the gateway has new streams.
 constexpr Duration reopening = 100ms;
 
+// A gateway that has just started asks for a stream this often, and may need to ask twice.
+constexpr Duration open_period = 20ms;
+
 // Some round trips and syncs.
 constexpr Duration margin = 5ms;
 
@@ -46,7 +49,8 @@ void Outages::on_directory_away(std::size_t gateway, Instant now, Instant until)
 
 bool Outages::may_close_streams(const Span& span) const {
   return span.stopped || (span.dead && site_.script) ||
-         span.until - span.from + site_.batch_period + margin >= site_.grace;
+         span.until - span.from + site_.batch_period + margin + (span.dead ? open_period : 0ns) >=
+             site_.grace;
 }
 
 bool Outages::excuse(Instant arrival, Duration unacked) const {

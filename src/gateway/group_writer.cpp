@@ -191,7 +191,9 @@ bool GroupWriter::wants_stream() const {
   if (group_.claims.stopped() || group_.stream.fatal()) return false;
   if (context_.spool != nullptr && context_.spool->closed()) return false;
   if (!is_quiet()) return true;
-  if (finishing_ || !group_.sensors.any_present()) return false;
+  if (finishing_) return false;
+  // A successor may have to follow a sensor through other groups before it is back in this one.
+  if (!group_.sensors.any_present()) return awaits_a_sensor_ && group_.stream.opened();
   return !context_.is_script() || context_.now.steady < active_at_ + script_idle_max;
 }
 

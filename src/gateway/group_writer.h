@@ -76,6 +76,7 @@ class GroupWriter {
   // Opens a stream even with nothing to send; or closes it for good once all is acked.
   void wake() { active_at_ = context_.now.steady; }
   void finish() { finishing_ = true; }
+  void set_awaits_a_sensor(bool awaits) { awaits_a_sensor_ = awaits; }
 
   // Refuses all that has no verdict, and whatever comes later.
   void stop(const std::string& why);
@@ -174,6 +175,7 @@ class GroupWriter {
   std::uint64_t acked_batches_ = 0;
   Uptime active_at_;
   bool finishing_ = false;
+  bool awaits_a_sensor_ = false;
 };
 
 }  // namespace freezeframe::gateway

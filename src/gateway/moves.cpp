@@ -26,8 +26,13 @@ void Core::advance_moves() {
   for (auto move = moves_.begin(); move != moves_.end();) {
     move = advance(move->first, move->second) ? moves_.erase(move) : std::next(move);
   }
-  for (auto& [group, writer] : writers_) writer.sealer().unpin();
+  for (auto& [group, writer] : writers_) {
+    writer.sealer().unpin();
+    writer.set_awaits_a_sensor(false);
+  }
   for (const auto& [sensor, move] : moves_) {
+    const auto listed = writers_.find(context_.dataset->find(sensor)->group);
+    if (listed != writers_.end()) listed->second.set_awaits_a_sensor(true);
     if (move.to.writer != nullptr && move.after) move.to.writer->wake();  // A script is not idle.
     if (!move.after) continue;
     move.to.writer->sealer().pin(*move.after);
