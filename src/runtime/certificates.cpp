@@ -7,7 +7,7 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
+#include <boost/algorithm/string/predicate.hpp>
 #include <sstream>
 
 #include "runtime/clock.h"
@@ -47,10 +47,9 @@ std::string serial_of(const X509& certificate) {
 }
 
 // Tools print a serial number in either case, with or without colons.
-bool names_serial(std::string_view entry, std::string_view serial) {
-  auto digits = entry | std::views::filter([](char c) { return c != ':'; });
-  return !serial.empty() &&
-         std::ranges::equal(digits, serial, {}, [](unsigned char c) { return std::toupper(c); });
+bool names_serial(std::string entry, std::string_view serial) {
+  std::erase(entry, ':');
+  return !serial.empty() && boost::iequals(entry, serial);
 }
 
 // Once a credential has been renewed or handed out, only this has its serial number.

@@ -102,7 +102,8 @@ class Restore {
     for (const auto& [id, group] : backup_.catalog.groups) {
       if (id != directory_group) groups.push_back(id);
     }
-    std::ranges::stable_partition(groups, [&](GroupId id) { return !dataset_of(id).archive; });
+    std::stable_partition(groups.begin(), groups.end(),
+                          [&](GroupId id) { return !dataset_of(id).archive; });
     const std::vector<Nodes> rosters =
         directory::choose_rosters({.racks = present.racks}, nodes, groups.size());
     for (std::size_t i = 0; i < groups.size(); ++i) rosters_[groups[i]] = rosters[i];

@@ -357,7 +357,7 @@ TEST(Store, AStreamThatIsAheadDoesNotKeepExpiredBatchesOnAFullDisk) {
     rig.restart();
     stall();
     rig.run(10s);
-    EXPECT_FALSE(rig->usage().full);
+    EXPECT_GT(*rig.disk.free_bytes(), 2 * rig.shape.reserve_bytes);
     rig.restart();
     EXPECT_FALSE(rig->damaged());
     EXPECT_EQ(rig->held(two).count, ahead);
