@@ -139,7 +139,8 @@ Result<> Admin::change_for_certain(Change change) {
 }
 
 Error Admin::explain_silence(Error error) {
-  const CatalogPtr catalog = cached();
+  if (cached()->version == 0) std::ignore = link_->refresh(500ms);
+  const CatalogPtr catalog = link_->publish();
   const Group* group = catalog->find(directory_group);
   if (group == nullptr || error.code != ErrorCode::unavailable) return error;
   Survey survey{.catalog = catalog};
