@@ -78,6 +78,11 @@ class Substation::Station final : public Machine, private Source {
     const Uptime due = core_.on_turn(now);
     if (stopping_) site_.outages_.on_out(index_, world_.now(), Outages::Kind::stopping);
     if (stopping_ && core_.spooled_all()) exit();
+    if (process_.drive().troubled()) {
+      const GatewayStatus status = core_.status();
+      site_.runs_[index_].spool_failing = status.spool_trouble.has_value();
+      site_.runs_[index_].counted_lost += status.lost - std::exchange(lost_, status.lost);
+    }
     if (!site_.ready_) {
       const GatewayStatus status = core_.status();
       site_.ready_ = status.groups > 0 && status.groups_writing == status.groups;
@@ -121,6 +126,7 @@ class Substation::Station final : public Machine, private Source {
   std::deque<std::pair<Key, Instant>> arrived_;
   Uptime refresh_at_ = long_ago;
   Instant last_turn_ = world_.now();
+  std::uint64_t lost_ = 0;
   bool stopping_ = false;
 };
 
@@ -208,8 +214,8 @@ void Substation::forgive_losses(std::size_t gateway, const GatewayStatus& succes
                               options_.spool_bytes == GatewayOptions().spool_bytes;
   for (auto& [key, heard] : unanswered_) {
     const std::optional<Offered> offered = heard.offered.at(gateway);
-    const bool reported =
-        offered && successor.lost_span && successor.lost_span->from <= offered->at;
+    const bool reported = run.spool_failing || (offered && successor.lost_span &&
+                                                successor.lost_span->from <= offered->at);
     if (offered &&
         (!reported || (spool_sufficed && (clean || offered->running < run.running - unspooled))))
       continue;
@@ -240,9 +246,10 @@ void Substation::on_verdicts(const Verdicts& verdicts) {
 
 // A standby gives no verdict for what the group has, and nor need a run that was not offered it.
 std::optional<Key> Substation::unanswered_before(Instant instant) const {
+  std::uint64_t unreadable = runs_[0].counted_lost + runs_[1].counted_lost;
   for (const auto& [key, heard] : unanswered_) {
-    if (heard.at < instant && ((replays_ && !is_pair()) || cluster_.truth().find(key) == nullptr))
-      return key;
+    const bool owed = (replays_ && !is_pair()) || cluster_.truth().find(key) == nullptr;
+    if (heard.at < instant && owed && unreadable-- == 0) return key;
   }
   return std::nullopt;
 }

@@ -56,6 +56,8 @@ class Substation {
   struct Run {
     Duration running{};  // With all earlier ones, and without pauses.
     bool stopped_cleanly = false;
+    bool spool_failing = false;      // It then cannot even leave word of what it loses.
+    std::uint64_t counted_lost = 0;  // With all earlier ones.
     std::vector<Fabric::BlockId> blocks;
   };
 

@@ -9,6 +9,9 @@ namespace freezeframe::gateway {
 
 struct SpoolRead {
   bool done = false;
+  bool failed = false;
+  int tries = 1;
+  Uptime begun;
   std::vector<SpoolBody> bodies;
 };
 
@@ -20,6 +23,9 @@ const std::string marker_path = "running";
 
 constexpr std::uint64_t file_size_max = 32 << 20;
 constexpr std::uint64_t files_min = 8;  // In a full spool, so that room is made in steps.
+
+// An error may pass. But the seal may be waiting, so what cannot be read soon is counted as lost.
+constexpr int read_tries_max = 4;
 
 // A disk that is this far behind counts as failing.
 constexpr std::uint64_t unwritten_bytes_max = 64 << 20;
@@ -261,21 +267,20 @@ void Spool::forget_before(Uptime oldest_pending) {
 }
 
 void Spool::write_marker(Instant unspooled_from) {
-  workers_.run(
-      sync_lane,
-      [&disk = disk_, started = started_, unspooled_from] {
-        std::ignore = put_marker(disk, started, unspooled_from);
-      },
-      [this] { --jobs_; });
-  ++jobs_;
+  run(sync_lane, [&disk = disk_, started = started_, unspooled_from] {
+    return put_marker(disk, started, unspooled_from);
+  });
 }
 
 // ---- Reading ----
 
 bool Spool::read(Parcel& parcel) {
   CHECK(!parcel.records && parcel.extent, "a parcel is in memory or in the spool");
-  if (!parcel.read) {
-    const auto read = parcel.read = std::make_shared<SpoolRead>();
+  const bool failed = parcel.read && parcel.read->failed && parcel.read->tries < read_tries_max;
+  if (failed && context_.now.steady < parcel.read->begun + Spool::review_every) return false;
+  if (!parcel.read || failed) {
+    const auto read = parcel.read = std::make_shared<SpoolRead>(
+        SpoolRead{.tries = failed ? parcel.read->tries + 1 : 1, .begun = context_.now.steady});
     const SpoolExtent& extent = *parcel.extent;
     const auto job = [&disk = disk_, read, path = extent.file->path, start = extent.offset,
                       end = extent.offset + extent.size]() -> Result<> {
@@ -285,7 +290,10 @@ bool Spool::read(Parcel& parcel) {
       }
       return {};
     };
-    run(read_lane, job, [read](bool /*ok*/) { read->done = true; });
+    run(read_lane, job, [read](bool ok) {
+      read->done = true;
+      read->failed = !ok;
+    });
   }
   if (!parcel.read->done) return false;
   parcel.records = context_.new_table();
