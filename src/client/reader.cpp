@@ -100,6 +100,31 @@ bool needs_catalog(const ReadOptions& options) {
   return is_filtered(options) || !options.channels.empty();
 }
 
+// A picture that is being read before it is known to be wanted.
+class GuessedPicture : public std::enable_shared_from_this<GuessedPicture> {
+ public:
+  Reader::Done<Picture> take_guess() {
+    return [self = shared_from_this()](Result<Picture> picture) {
+      self->picture_ = std::move(picture);
+      self->arrive();
+    };
+  }
+
+  void then(Reader::Done<Picture> done) {
+    done_ = std::move(done);
+    arrive();
+  }
+
+ private:
+  void arrive() {
+    if (arrived_.exchange(true)) done_(std::move(picture_));
+  }
+
+  Result<Picture> picture_;
+  Reader::Done<Picture> done_;
+  std::atomic<bool> arrived_ = false;
+};
+
 ReadOptions of_final_view(ReadOptions options) {
   options.with_late = false;
   options.revision.reset();
@@ -290,6 +315,28 @@ class Reader::Impl {
           });
   }
 
+  // The newest revision is usually the last one, so the picture is asked for at that meanwhile.
+  void read_with_late(Instant at, const ReadOptions& options, Done<Picture> done) {
+    const auto race = std::make_shared<GuessedPicture>();
+    const Uptime began = steady_now();
+    ReadOptions guess = options;
+    guess.revision = std::max(at, last_revision_.load());
+    if (!options.revision) read_at(at, guess, false, race->take_guess());
+    pin(at, options, [=, this, guesses = !options.revision](Result<ReadOptions> pinned) {
+      if (!pinned) return done(fail(pinned.error()));
+      const auto read = [=, this] {
+        ReadOptions rest = *pinned;
+        rest.wait -= steady_now() - began;
+        read_at(at, rest, false, [=, this](Result<Picture> picture) {
+          if (picture && guesses) last_revision_ = *picture->revision;
+          done(std::move(picture));
+        });
+      };
+      if (!guesses || pinned->revision > guess.revision) return read();
+      race->then([=](Result<Picture> picture) { picture ? done(std::move(picture)) : read(); });
+    });
+  }
+
   void collect_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done) {
     const ReadOptions pace{.wait = options.wait, .replica = options.replica};
     cover(to, options, terms_of(options),
@@ -409,6 +456,7 @@ class Reader::Impl {
   std::unique_ptr<Admin> admin_;
   std::string name_;
   std::atomic<std::size_t> in_flight_ = 0;
+  std::atomic<Instant> last_revision_ = beginning_of_time;  // That a read chose, and was given.
 
   mutable std::mutex mutex_;
   std::uint64_t version_ = 0;
@@ -433,10 +481,7 @@ Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
 void Reader::async_at(Instant at, const ReadOptions& options, Done<Picture> done) {
   if (const Result<> valid = check_instant(at); !valid) return done(fail(valid.error()));
   if (!options.is_with_late()) return impl_->read_at(at, options, false, std::move(done));
-  impl_->pin(at, options,
-             [impl = impl_.get(), at, done = std::move(done)](Result<ReadOptions> pinned) {
-               pinned ? impl->read_at(at, *pinned, false, done) : done(fail(pinned.error()));
-             });
+  impl_->read_with_late(at, options, std::move(done));
 }
 
 void Reader::async_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done) {

@@ -314,6 +314,18 @@ Result<> LateLog::offer_file(const LateRef& file, const Selection& sensors, Cont
   });
 }
 
+Instant LateLog::end_of_first(std::uint64_t entries, Instant after, Instant through,
+                              Instant revision) const {
+  std::vector<Part> parts = parts_in(after, through, revision);
+  std::ranges::sort(parts, {}, [](const Part& part) { return part.times.greatest; });
+  for (const Part& part : parts) {
+    if (part.file == nullptr) continue;
+    if (part.file->weight >= entries) return std::min(part.times.greatest, through);
+    entries -= part.file->weight;
+  }
+  return through;
+}
+
 Result<std::vector<SensorId>> LateLog::last_sensor() {
   std::vector<SensorId> last;
   const auto note = [&](const std::vector<Outline::Times>& times) {

@@ -48,6 +48,10 @@ class LateLog {
   Result<std::vector<SensorId>> sensors_in(Instant after, Instant through,
                                            const Selection& sensors);
 
+  // An instant in (after, through] by which the files have about this many entries for the view.
+  Instant end_of_first(std::uint64_t entries, Instant after, Instant through,
+                       Instant revision) const;
+
   // The greatest id that the view may show, if there is any.
   Result<std::vector<SensorId>> last_sensor();
 

@@ -291,9 +291,7 @@ void ReadService::expire(Queue& queue, Now now) {
       next_expiry_ = std::min(next_expiry_, parked->second.until);
       ++parked;
     } else {
-      const bool only_late = parked->first.at <= context_.replica.frontier();
-      refuse(parked->first, ErrorCode::unstable,
-             only_late ? "a writer of late records has yet to seal the revision" : "");
+      refuse(parked->first, ErrorCode::unstable, "");
       parked = unpark(queue, parked);
     }
   }

@@ -2,6 +2,7 @@
 
 #include "history/late_log.h"
 #include "history/page.h"
+#include "query/late_changes.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
@@ -34,6 +35,74 @@ std::optional<RangePosition> next_after(const RangePage& page) {
   return position_of(page.records, page.records.size() - 1);
 }
 
+// Records in any order. It is whole up to `next`, and may have some beyond.
+struct Page {
+  Records records;
+  std::optional<RangePosition> next;
+
+  void add(const Records& more, std::optional<RangePosition> whole_to) {
+    records.append(more, 0, more.size());
+    if (whole_to) next = std::min(*whole_to, next.value_or(*whole_to));
+  }
+};
+
+Result<Page> decoded(const RangeAnswer& answer) {
+  Page page{.next = answer.next};
+  TRY(decode_records(answer.records.span(), page.records));
+  return page;
+}
+
+// The last page may have ended with a late record, and amid the saved ones of its instant.
+Interruptions interruptions_at_start(const RangeQuery& query) {
+  Interruptions interruptions;
+  if (!query.after || !asks_for_changes(query)) return interruptions;
+  for (const SensorId sensor : *query.sensors) interruptions[sensor] = {query.after->stamp.instant};
+  return interruptions;
+}
+
+Result<Page> merged_page(Sources& sources, BatchReader& reader, RangeQuery query) {
+  RangePage late = TRY(late_page(sources, reader, query));
+  const std::optional<RangePosition> next = next_after(late);
+  if (next) query.to = next->stamp.instant;
+  Interruptions interruptions = interruptions_at_start(query);
+  for (std::size_t row = 0; asks_for_changes(query) && row < late.records.size(); ++row) {
+    interruptions[late.records.sensor[row]].push_back(late.records.stamp[row]);
+  }
+  const Page saved =
+      TRY(decoded(TRY(saved_page(sources, reader, query, std::move(interruptions)))));
+  flag_as_late(late.records);
+  Page page{std::move(late.records), next};
+  page.add(saved.records, saved.next);
+  return page;
+}
+
+// Most sensors have no event in a page, and then only their first records are given.
+Result<Page> changes_page(Sources& sources, BatchReader& reader, const RangeQuery& whole) {
+  constexpr std::uint64_t entries_max = 1 << 20;
+  if (!reader.may_block()) return would_block();
+  RangeQuery query = whole;
+  query.to = LateLog(sources, sources.tree, reader)
+                 .end_of_first(entries_max, start_of(query), query.to, *query.revision);
+  const Page saved =
+      TRY(decoded(TRY(saved_page(sources, reader, query, interruptions_at_start(query)))));
+  Page page{.next = saved.next};
+  if (query.to < whole.to) page.add({}, position_through(query.to));
+  if (saved.next) query.to = saved.next->stamp.instant;
+
+  SteadySensors steady = TRY(find_steady(sources, query, saved.records));
+  flag_as_late(steady.first_late);
+  page.add(steady.first_late, {});
+  for (std::size_t row = 0; row < saved.records.size(); ++row) {
+    if (!selects(steady.others, saved.records.sensor[row]))
+      page.records.push_back(saved.records[row]);
+  }
+  if (steady.others->empty()) return page;
+  query.sensors = std::move(steady.others);
+  const Page rest = TRY(merged_page(sources, reader, query));
+  page.add(rest.records, rest.next);
+  return page;
+}
+
 }  // namespace
 
 Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader,
@@ -48,30 +117,19 @@ Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader,
   return PictureAnswer{SharedBytes(encoded(latest.rows()))};
 }
 
-// Each of the two pages is whole up to some position, and so is their merge up to the lesser.
 Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader,
                                     const RangeQuery& query) {
-  RangePage late = TRY(late_page(sources, reader, query));
-  std::optional<RangePosition> next = next_after(late);
-  RangeQuery part = query;
-  if (next) part.to = next->stamp.instant;
-  Interruptions interruptions;
-  for (std::size_t row = 0; asks_for_changes(query) && row < late.records.size(); ++row) {
-    interruptions[late.records.sensor[row]].push_back(late.records.stamp[row]);
+  Page page = TRY(asks_for_changes(query) ? changes_page(sources, reader, query)
+                                          : merged_page(sources, reader, query));
+  std::vector<std::uint32_t> order = range_order(page.records);
+  while (page.next && !order.empty() && position_of(page.records, order.back()) > *page.next) {
+    order.pop_back();
   }
-  RangeAnswer saved = TRY(saved_page(sources, reader, part, std::move(interruptions)));
-  if (late.records.empty()) return saved;
-  if (saved.next) next = std::min(*saved.next, next.value_or(*saved.next));
-
-  Records records;
-  TRY(decode_records(saved.records.span(), records));
-  flag_as_late(late.records);
-  records.append(late.records, 0, late.records.size());
-  std::vector<std::uint32_t> order = range_order(records);
-  while (next && !order.empty() && position_of(records, order.back()) > *next) order.pop_back();
-  Records merged;
-  merged.append(records, order);
-  return RangeAnswer{SharedBytes(encoded(merged)), next};
+  if (order.size() < page.records.size() || !std::ranges::is_sorted(order)) {
+    const Records unsorted = std::exchange(page.records, {});
+    page.records.append(unsorted, order);
+  }
+  return RangeAnswer{SharedBytes(encoded(page.records)), page.next};
 }
 
 Result<std::vector<SensorId>> sensors_with_late(Sources& sources, BatchReader& reader,

@@ -57,7 +57,7 @@ def test_late_records_change_only_the_view_that_asks_for_them(cluster: Cluster, 
     for read, earlier in zip(reads, before):
         now = cluster(*read)
         assert now.stdout == earlier.stdout
-        assert read[0] == "events" or "north" in now.stderr and "--with-late" in now.stderr
+        assert "north" in now.stderr and "--with-late" in now.stderr
     assert "--with-late" not in cluster(*reads[0], "--sensors", "south").stderr
 
     ranged, summed, events = (lines(cluster(*read, "--with-late").stdout) for read in reads[1:])

@@ -282,6 +282,29 @@ class LateView : public testing::TestWithParam<int> {
     ASSERT_EQ(counted, expected.size());
   }
 
+  // A page may have records too many, but they must give the same events.
+  void check_changes(Rig& rig) {
+    const Instant from = any_instant(rig);
+    const Instant to = std::min(from + 1ms * group.below(200), group.now());
+    if (!is_kept(rig, from, to, end_of_time)) return;
+    const std::int64_t limit = 1000 - group.below(40);
+    const auto changes_in = [&](Entries entries) {
+      std::map<SensorId, std::optional<bool>> states;
+      std::erase_if(entries, [&](const Entry& entry) {
+        const bool above = entry.value > limit;
+        return std::exchange(states[entry.position.key.sensor], above) == above;
+      });
+      return entries;
+    };
+    RangeQuery query{
+        .from = from, .to = to, .sensors = std::vector<SensorId>(), .revision = any_revision(to)};
+    for (std::uint32_t id = 0; id < sensors; ++id) query.sensors->push_back(SensorId{id});
+    const Threshold threshold{.type = ChannelType::int64, .limit = static_cast<double>(limit)};
+    query.channels = {{.thresholds = {threshold}}};
+    ASSERT_EQ(changes_in(pages(rig, query).value()),
+              changes_in(group.view(from, to, {}, *query.revision)));
+  }
+
   void check_notices(Rig& rig) {
     const Instant to = any_instant(rig);
     const RangeQuery range{to - 1ms * group.below(20), to, group.any_selection()};
@@ -339,6 +362,7 @@ class LateView : public testing::TestWithParam<int> {
     for (int round = 0; round < 6 && !HasFailure(); ++round) {
       check_picture(rig);
       check_span(rig);
+      check_changes(rig);
       check_notices(rig);
       check_keys(rig);
     }
