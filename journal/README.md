@@ -17,6 +17,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [How rows travel](how-rows-travel.md) | Who finds out that an instant is final? | Whoever waits. The gateway and the reader combine the replicas' rows themselves. |
 | [Batches on demand](batches-on-demand.md) | When is a batch cut? | When a reader waits for it, and otherwise every few milliseconds. |
 | [Getting past a straggler](passing-a-straggler.md) | How does a group go on when a replica pauses? | The other two evict it with a view, after a delay that the writer measures. A majority frontier is a setting. |
+| [Side streams](side-streams.md) | How does a revision become final, if an idle stream sends nothing? | A replica tells the writer that someone waits, and it seals once. |
 | [The directory](directory.md) | Who gives out ids and mends groups? | One more group, whose single writer logs outcomes and steers the rest. |
 | [Many sensors](many-sensors.md) | What grows with the number of sensors? | Copies of the catalogue, and batches that no single one supersedes. |
 | [Matching a filter](matching-a-filter.md) | How does a read by glob know that its catalogue is new enough? | The groups say so, and the directory stays off the path. |
@@ -48,6 +49,7 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 
 | Entry | Question | Answer |
 |---|---|---|
+| [Storing and reading the late log](late-log.md) | How are keys and late records found without a scan? | By outlines made on demand, and in blocks ordered by base time. |
 | [Syncing a batch](syncing-a-batch.md) | How is the log written? | Buffered, over filled segments, and on the network thread while the disk is quick. |
 | [Torn tails and damage](log-recovery.md) | Was a hole in the log ever promised to anyone? | Each entry counts those synced before it, so any later entry is a witness. |
 | [How history is laid out](history-layout.md) | By time or by sensor? | Recent history stays a log. The rest becomes blocks of time slices by bands of sensors. |

@@ -29,7 +29,7 @@ horizon were merged only while their file was small, so with enough sensors a fi
 
 ## Speed
 
-All figures are medians of `late-bench`, for one group of 400 sensors, on a machine that was busy with other work. The ratio is to a
+All figures are medians of `late-bench`, for one group of 400 sensors, on a machine that was busy with other work, but for the last. The ratio is to a
 final picture, read in turn with it.
 
 | Where the late records are | Design | Ratio |
@@ -39,7 +39,7 @@ final picture, read in turn with it.
 | The same | Keep each section's first entries, by sensor | 2.0 |
 | The same | And ask for the picture at the last revision while the newest is being found | 1.6 |
 | 40,000 in the log, for 40 of the sensors | The same | 1.1 |
-| 100 million in files | The same | 1.3 |
+| 100 million in files | The same | 1.26, 1.27 and 1.26 |
 
 My wrong guess was that the files would be the hard case. They met the goal of 1.5 at once, because a final picture from a block is
 slow too. A final picture from the log takes 0.2 ms, and a small test has everything there. The worst case left is when every sensor's

@@ -1,9 +1,10 @@
 """Data that an earlier version wrote must give the same bytes for ever.
 
-Each archive in old_data/ is a stopped cluster of one group, with made-up values. It has a live
+Each storage-N in old_data/ is a stopped cluster of one group, with made-up values. It has a live
 dataset (blocks and a log, every channel type, rejected records and a hold), a finished archive and
 an open one. Its answers.json has the SHA-256 of what the version that wrote it printed for each
-read. Never remake one: when a format changes, add another.
+read. Never remake one: when a format changes, add another. The second is the first after an upgrade
+and two amendments, so it has files of the late log, side streams and revisions.
 """
 
 import hashlib
@@ -15,7 +16,7 @@ from pathlib import Path
 import pytest
 from harness import Cluster
 
-ARCHIVES = sorted((Path(__file__).parent / "old_data").glob("*.tar.xz"))
+ARCHIVES = sorted((Path(__file__).parent / "old_data").glob("storage-*.tar.xz"))
 
 
 @pytest.fixture(params=ARCHIVES, ids=[path.name for path in ARCHIVES])
@@ -54,3 +55,14 @@ def test_it_takes_new_records_and_knows_old_keys(old: Cluster) -> None:
     stamp = old.json("write", input='{"sensor": "relay", "values": {"tripped": false}}')["stamp"]
     picture = old.json("at", stamp, "--sensors", "relay", "--json", "--wait", "60s")
     assert picture["records"][0]["values"] == {"tripped": False}
+
+
+def test_its_rejected_records_are_in_the_view_with_late_records(old: Cluster) -> None:
+    def rows(*read: str) -> list[tuple[str, str]]:
+        output = old(*read, "@1", "now", "--json", "--wait", "60s").stdout
+        records = map(json.loads, output.splitlines())
+        return [(r["sensor"], r["stamp"]) for r in records
+                if r.get("reason") == "late" or "late" in r["flags"]]
+
+    rejected = rows("late")
+    assert rejected and set(rejected) <= set(rows("range", "--with-late"))
