@@ -7,8 +7,8 @@ tells what was true when it was measured. [The manual](../docs/architecture.md) 
 *Tidewater* is the reference load: 40,000 sensors at 1,000 records a second, on 100 groups of three nodes. *The floor*,
 in a measurement, is a program that moves the same bytes with no logic.
 
-To start, read [how rows travel](how-rows-travel.md), [batches on demand](batches-on-demand.md) and
-[getting past a straggler](passing-a-straggler.md).
+To start, read [how rows travel](how-rows-travel.md), [getting past a straggler](passing-a-straggler.md),
+[two lanes and a spool](two-lanes-and-a-spool.md) and [collectors](collectors.md).
 
 ## Replication
 
@@ -16,8 +16,12 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 |---|---|---|
 | [How rows travel](how-rows-travel.md) | Who finds out that an instant is final? | Whoever waits. The gateway and the reader combine the replicas' rows themselves. |
 | [Batches on demand](batches-on-demand.md) | When is a batch cut? | When a reader waits for it, and otherwise every few milliseconds. |
+<<<<<<< HEAD
 | [Getting past a straggler](passing-a-straggler.md) | How does a group go on when a replica pauses? | The other two evict it with a view, after a delay that the writer measures. A majority frontier is a setting. |
 | [Side streams](side-streams.md) | How does a revision become final, if an idle stream sends nothing? | A replica tells the writer that someone waits, and it seals once. |
+=======
+| [Getting past a straggler](passing-a-straggler.md) | How does a group go on when a replica pauses? | A view evicts it, named by its peers or by whoever waits. A majority frontier is a setting. |
+>>>>>>> b954500 (Index every entry of the journal, and say which were overtaken)
 | [The directory](directory.md) | Who gives out ids and mends groups? | One more group, whose single writer logs outcomes and steers the rest. |
 | [Many sensors](many-sensors.md) | What grows with the number of sensors? | Copies of the catalogue, and batches that no single one supersedes. |
 | [Matching a filter](matching-a-filter.md) | How does a read by glob know that its catalogue is new enough? | The groups say so, and the directory stays off the path. |
@@ -31,19 +35,23 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 |---|---|---|
 | [Tracking a clock](tracking-a-clock.md) | How is a wrong clock told from a slow path? | By a lower envelope of arrivals, and the rhythm of the sensor's own times. |
 | [Tracking clocks at full load](tracking-at-full-load.md) | Why did drifting clocks cost five cores? | Not for the estimator: records that differ fell off every quick path. |
-| [Two lanes and a spool](two-lanes-and-a-spool.md) | What keeps late records, duplicates and backlogs from holding every picture? | A door that turns them away, a lane of their own, and evidence in place of timeouts. It replaces the next two. |
-| [Waiting for a cause](waiting-for-a-cause.md) | How long does an effect wait, and whom does it ask? | Until its cause is delivered or lost. It asks the cause's writer. |
-| [Standby gateways](standby-gateways.md) | How does a second gateway take over without loss or repeats? | The pair is symmetric, and either opens a new stream when the other falls silent. |
+| [Two lanes and a spool](two-lanes-and-a-spool.md) | What keeps late records, duplicates and backlogs from holding every picture? | A door that turns them away, a lane of their own, and evidence in place of timeouts. It replaces much of the next two. |
+| [Waiting for a cause](waiting-for-a-cause.md) | How long does an effect wait, and whom does it ask? | In the first gateway: until its cause is delivered or a timeout ends. It asks the cause's writer. |
+| [Standby gateways](standby-gateways.md) | How does a second gateway take over without loss or repeats? | The pair is symmetric, and either opens a new stream when the other falls silent. The first gateway could still drop a record. |
 | [An old catalogue](an-old-catalogue.md) | Where is a retry sought, if the writer has not heard of a move? | In the groups that the note of the move lists. |
 | [The cost of a record](cost-of-a-record.md) | How does one thread take 2 million records a second? | One cache line for each sensor, which also takes stragglers, and one run for a frame of them. |
 | [A busy gateway](a-busy-gateway.md) | What if one thread is not enough? | Others take over its sockets, and the core stays as it is. |
+
+## Devices and files
+
+| Entry | Question | Answer |
+|---|---|---|
 | [Taking device streams](taking-device-streams.md) | What is a C37.118 frame's key? | Its report number since 1970, so that every gateway gives it the same one. |
 | [Keeping every frame](keeping-every-frame.md) | Where does a record wait that cannot be offered yet? | In one queue for each PMU, and on disk if that lasts. |
-| [A thousand connections](a-thousand-connections.md) | What does a frame cost, and what avoids that? | Its read and acknowledgement. Fast devices are read seldom, while the slowest is awaited. |
+| [A thousand connections](a-thousand-connections.md) | What does a frame cost, and what avoids that? | Its read and acknowledgement. Reading fast devices seldom helps only at high rates, and the goal was missed. |
 | [Publishing](publishing.md) | How does a client with no memory get every frame once? | It has a subscription of its own, and the store is its buffer. |
 | [Reading field files](reading-field-files.md) | What does an import do with a doubtful file? | It refuses and names the flag. Keys come from the contents, so a rerun is safe. |
 | [Meaning in files](meaning-in-files.md) | Why were odd files misread, and exports false? | Parsers ignored what they did not want. Every field is now used, refused or named. |
-| [Finding gaps](finding-gaps.md) | How does an answer say cheaply what it lacks? | Indexes keep each sensor's longest step, and nodes answer with stretches. |
 
 ## Storage
 
@@ -65,16 +73,27 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 | [Building a live picture](building-a-picture.md) | Is a picture kept ready or built on request? | One checkpoint trails the frontier, and most batches are only skimmed. |
 | [Assembling answers](assembling-answers.md) | How do 100 parts become one picture in time? | Each part is copied, as it arrives, to where it went in the last picture. |
 | [A thousand pictures a second](many-pictures.md) | How does a busy reader send fewer messages? | It allows some slack, so that one batch serves several instants, and subscribes to the rows. |
+| [Collectors](collectors.md) | How does a reader avoid hearing 300 machines? | Twin collectors gather each share once. One copy of each part was enough. |
 | [The sequence of events](sequence-of-events.md) | Who works out an event? | The reader, from a range that the nodes thin by their indexes. |
+| [Finding gaps](finding-gaps.md) | How does an answer say cheaply what it lacks? | Indexes keep each sensor's longest step, and nodes answer with stretches. |
 | [Bad data and angles](bad-data-and-angles.md) | How does an index average angles, knowing no units? | It sums the unit vectors of whatever could be radians. |
 | [Overload](overload.md) | Why did a system that fell behind stay behind? | It made more work for itself. Now late reads wait in the reader, and the oldest are shed. |
+
+## Operations
+
+| Entry | Question | Answer |
+|---|---|---|
+| [A full disk](full-disk.md) | How does a cluster get out of one? | The directory needs no reserve, a ballast file is given up, and retention follows the middle clock. |
+| [Backups](backups.md) | Records or files? | Each group is copied as a learner copies it, and the instant is picked last. |
+| [A finished archive](resting-archives.md) | What do a thousand of them cost? | Almost nothing, once their replicas get no turns until there is news. |
+| [Scans give way](scans-give-way.md) | Why did sixteen ranges slow live pictures? | Their pages were sent at real-time priority. Scans now rest when cores are short. |
 
 ## The machine and the network
 
 | Entry | Question | Answer |
 |---|---|---|
 | [Waiting and sending](waiting-and-sending.md) | Asio, epoll or io_uring? | epoll. The cost is in TCP and the wake-up, which io_uring does not save. |
-| [Scheduling](scheduling.md) | How do 300 nodes share 32 cores? | With real-time priority, a pair of cores each, and static linking. |
+| [Scheduling](scheduling.md) | How do 300 nodes share 32 cores? | With real-time priority, a pair of cores each, and static linking, which is now a separate build. |
 | [Rare stalls](rare-stalls.md) | What took 50 ms, once a minute? | The heap's lock, a replica catching up, and freeing a map. Others remain. |
 | [Losing a connection](losing-a-connection.md) | How is a vanished peer told from a paused one? | By asking TCP, and dialling beside the old connection. |
 
@@ -82,13 +101,13 @@ To start, read [how rows travel](how-rows-travel.md), [batches on demand](batche
 
 | Entry | Question | Answer |
 |---|---|---|
-| [Model checking](model-checking.md) | Are the protocol's rules safe? | They had two holes, each needing three terms. Both are closed. |
+| [Model checking](model-checking.md) | Are the protocol's rules safe? | They had two holes that each needed three terms, and one more in the rule for a former roster. All are closed. |
 | [The simulation](simulation.md) | Does the code survive faults that overlap? | A checker on the wire judges each seed. The entry lists what it found. |
 | [Strict checks](strict-checks.md) | Why did the tests pass while ordinary traffic failed? | They excused it. With only the promises' own excuses, one seed in ten failed. |
 | [Checking every answer](checking-every-answer.md) | How does a benchmark check 40 million records a second? | Records follow from the seed, so only runs of verdicts are kept. |
 | [Auditing from outside](independent-audit.md) | Do the real commands keep the documented promises? | One history is built from all that clients saw, and every answer is held to it. |
 | [The baseline](baseline.md) | How much faster is this than the first working version? | About 19 cores in place of 26, and that slack takes the p99 from tens of milliseconds to 4. |
-| [Real machines](real-machines.md) | Do the figures hold across a network? | Safety does, on 300 machines too. The p99 is 17 to 20 ms on 30, about twice the floor's. |
-| [Long runs](long-runs.md) | Does one cluster of 300 nodes last through an hour of faults? | Not shown. Nothing was lost, but a gateway that returns with a large backlog can stall reads for good. |
+| [Real machines](real-machines.md) | Do the figures hold across a network? | Safety does, on 300 machines too. The p99 is 17 to 20 ms on 30, about twice the floor's, before collectors. |
+| [Long runs](long-runs.md) | Does one cluster of 300 nodes last through an hour of faults? | Not shown. Nothing was lost, but the first gateway, returning with a large backlog, stalled reads for good. [Two lanes](two-lanes-and-a-spool.md) ended that. |
 | [Measuring two peers](peers.md) | How do others do on the same job? | Derecho is as quick until a replica pauses. ClickHouse has a hundred times the lag. |
 | [The family](family.md) | What do we take from earlier systems? | History as a log, a table of rows and closed timestamps, among others. |

@@ -41,10 +41,10 @@ replaced, and got a promise from it. After its next restart that node had a prom
 and nobody had a reason to speak to it. `/healthz` answered 503, which would stop a rolling upgrade. Health now ignores such a
 replica. Erasing the promise was the other option, but that would have been a change to the protocol for the sake of a report.
 
-## A second reviewer, and a heavier load
+## A second audit, and a heavier load
 
 The first audit offered 4,000 records a second through scripts, so it never reached the standby, pictures cut from a batch, row
-subscriptions, strips or the matching of globs. A second reviewer added a concentrator with a gateway pair, array writes, renames and
+subscriptions, strips or the matching of globs. The second added a concentrator with a gateway pair, array writes, renames and
 fast readers. A profile and breakpoints showed which paths a run then took. Subscriptions were still missed: `watch` asks for one
 picture at a time, however short its period. Bursts of 100 reads reach them.
 

@@ -134,7 +134,7 @@ range or digest, or lost a saved record. 15 failed, from seven causes. Each repl
 
 | Seeds | Failure | Cause | Fix, and its test |
 |---|---|---|---|
-| 20029415, 20271844, 20316985, 20615435 | The frontier stands | Effects at or beneath a new stream's floor waited for their causes, and held its seal at the floor. The other site's effects waited a second each for that seal, and the first site's for those. With only "a late effect does not wait" switched on at 2.5 s, all four passed within 300 ms. | [The gateway's new design](two-lanes.md); the check of P12 |
+| 20029415, 20271844, 20316985, 20615435 | The frontier stands | Effects at or beneath a new stream's floor waited for their causes, and held its seal at the floor. The other site's effects waited a second each for that seal, and the first site's for those. With only "a late effect does not wait" switched on at 2.5 s, all four passed within 300 ms. | [The gateway's new design](two-lanes-and-a-spool.md); the check of P12 |
 | 20904709 | No answers | Effects held all four seals. A pair also took one group from each other, 15 times, before any wait of a second could run out. That switch did not cure it. | The same |
 | 20846890 | The frontier stands | Each of a pair wrote one group and stood by for the other, with 64 KB of buffer. No record or look-up held either seal, so both had stopped reading their sources: each was full of what it kept for a frontier that waited for the other. | The same |
 | 20076479 | A saved key is `invalid` | A restarted script took its dead predecessor's stream for a rival's. Its catalogue was old, so it knew nothing of the group in which the key was saved, and called the key new. | The same; no `invalid` passes now |
