@@ -15,7 +15,7 @@ struct ServerOptions {
 };
 
 std::shared_ptr<ServerOptions> add_server_options(CLI::App& app) {
-  const auto options = std::make_shared<ServerOptions>();
+  auto options = std::make_shared<ServerOptions>();
   add_cluster_option(app, options->cluster_file);
   app.add_option("--id", options->id)->required();
   app.add_option("--switches", options->switches_file)->required();

@@ -1,7 +1,7 @@
 # Scans give way
 
 Sixteen `range` commands beside two groups at full load, all on four cores, took the p99 of live pictures from 1 ms to about 100
-(`benchmarks/neighbours/run`). Scans already ran at a low priority, so we blamed the clients for taking the cores. Single runs, on a busy machine:
+(`benchmarks/neighbours.py`). Scans already ran at a low priority, so we blamed the clients for taking the cores. Single runs, on a busy machine:
 
 | | p50 | p99, ms |
 |---|---|---|

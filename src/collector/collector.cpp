@@ -114,7 +114,7 @@ void Collector::conclude(Shares::iterator share) {
   }
   // So that no reader is always served last.
   const auto first = static_cast<std::ptrdiff_t>(++counts_.gathered % requests.size());
-  std::ranges::rotate(requests, requests.begin() + first);
+  std::rotate(requests.begin(), requests.begin() + first, requests.end());
   reply(share->second, requests);
 
   std::size_t bytes = 0;

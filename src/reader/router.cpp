@@ -49,8 +49,8 @@ void Router::on_disconnect(Peer peer, Now now) {
   if (!is_node(peer) || !is_collector(node_of(peer))) return asker_.on_disconnect(peer, now);
   std::vector<ReadId> hopeless;
   for (const auto& [id, read] : sent_) {
-    const auto gone = std::ranges::remove(read->awaited, node_of(peer));
-    read->awaited.erase(gone.begin(), gone.end());
+    Nodes& awaited = read->awaited;
+    awaited.erase(std::remove(awaited.begin(), awaited.end(), node_of(peer)), awaited.end());
     if (read->ready && !read->twin_asked) set_alarm(id, *read, now.steady);
     if (read->awaited.empty()) hopeless.push_back(id);
   }

@@ -278,7 +278,9 @@ def test_a_run_fails_if_a_host_leaves(freezeframe: Program, tmp_path: Path) -> N
 @pytest.mark.parametrize("path", sorted((ROOT / "scenarios").rglob("*.toml")),
                          ids=attrgetter("stem"))
 def test_each_scenario_in_the_repository_is_valid(freezeframe: Program, path: Path) -> None:
-    assert "sensors" in freezeframe.run("bench", path, "--groups", 1, "--dry-run").stdout
+    assert "sensors" in freezeframe.run("bench", path, "--dry-run").stdout
+    if path.parent.name != "traffic":  # Those are small already, and name their sensors.
+        assert "sensors" in freezeframe.run("bench", path, "--groups", 1, "--dry-run").stdout
 
 
 def test_a_bad_scenario_is_refused_by_line_and_key(freezeframe: Program, tmp_path: Path) -> None:

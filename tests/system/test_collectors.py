@@ -34,7 +34,8 @@ def gathered(cluster: Cluster, number: int) -> float:
     scheme = "https" if cluster.tls else "http"
     address = f"{scheme}://{cluster.host}:{cluster.PORT - 1 - number}/metrics"
     with urllib.request.urlopen(address, context=context) as page:
-        found = re.search(r"^freezeframe_collector_gathered_total (\S+)", page.read().decode(), re.M)
+        metrics = page.read().decode()
+    found = re.search(r"^freezeframe_collector_gathered_total (\S+)", metrics, re.M)
     assert found
     return float(found.group(1))
 

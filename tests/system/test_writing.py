@@ -1,6 +1,7 @@
 """`write`, on a cluster of real processes."""
 
 import json
+import re
 import signal
 import subprocess
 import time
@@ -54,7 +55,8 @@ def test_each_line_is_answered_in_order_and_bad_ones_harm_no_other(cluster: Clus
     assert "line 2" in answers[1]["error"] and "line 7" in answers[5]["error"]
     assert [row["values"]["x"] for row in stored(cluster)] == [1, 5]
     assert "2020-01-01T00:00:00" in cluster.run("late").stdout
-    assert "a at 2099-01-01" in cluster.run("status").stdout
+    # It shows the last verdict, and the late record's may follow the other's.
+    assert re.search(r"a \(2 in all.*: a at (2020|2099)-01-01", cluster.run("status").stdout)
 
 
 def test_a_late_record_changes_no_picture(cluster: Cluster) -> None:

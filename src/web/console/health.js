@@ -30,7 +30,8 @@ class Poll {
 
   async ask() {
     if (this.#asking) return;
-    const asking = (this.#asking = new AbortController());
+    const asking = new AbortController();
+    this.#asking = asking;
     const askedAt = Date.now();
     const giveUp = setTimeout(() => asking.abort(), 2 * TRUSTED_MS);
     const outcome = await probe(this.page, { dataset: view.dataset }, asking.signal)

@@ -11,7 +11,7 @@ import { showInstantIn, typedInstant } from "./window.js";
 const COLUMNS_MAX = 14;
 
 // Numbers keep the server's digits, since a 64-bit integer may not fit a Number.
-const keepDigits = (key, value, context) => (typeof value === "number" && context?.source) || value;
+const keepDigits = (_key, value, context) => (typeof value === "number" && context?.source) || value;
 
 export const sensorLink = (name, fields) =>
   html("button", { type: "button", title: "Plot it", onclick: () => plotSensor(name, fields) }, name);

@@ -99,7 +99,8 @@ export class Panel {
     const changed = keyOf(wanted) !== this.#wanted;
     if (!changed && (this.#loading || keyOf(age) === this.#age)) return;
     this.#loading?.abort();
-    const loading = (this.#loading = new AbortController());
+    const loading = new AbortController();
+    this.#loading = loading;
     [this.#wanted, this.#age] = [keyOf(wanted), keyOf(age)];
     this.element.classList.add(changed ? "changing" : "renewing");
     try {

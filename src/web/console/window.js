@@ -76,7 +76,7 @@ export class Window {
       track.setPointerCapture(pointerId);
       this.#dragFrom = clientX;
     };
-    track.onpointermove = withScene((scene, { clientX }) =>
+    track.onpointermove = withScene((_scene, { clientX }) =>
       this.#dragFrom !== null && this.#placeThumb(...this.#dragged(clientX)));
     track.onpointerup = withScene(({ from, to }, { clientX }) => {
       if (this.#dragFrom === null) return;

@@ -332,7 +332,8 @@ class LateView : public testing::TestWithParam<int> {
     KeySought sought{.paced = group.below(2) == 0};
     for (std::uint32_t id = 0; id <= sensors; id += 1 + group.below(2)) {
       const auto first = static_cast<std::uint64_t>(group.below((group.now() - start) / 1ms + 5));
-      sought.keys.push_back({{SensorId{id}, 1, first}, 1U + group.below(50)});
+      sought.keys.push_back(
+          {{SensorId{id}, 1, first}, static_cast<std::uint64_t>(1 + group.below(50))});
     }
     const FoundRuns found =
         rig.await<FoundRuns>([&](auto done) { rig->find_runs(sought, done); }).value();
