@@ -16,12 +16,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 |---|---|---|
 | [How rows travel](how-rows-travel.md) | Who finds out that an instant is final? | Whoever waits. The gateway and the reader combine the replicas' rows themselves. |
 | [Batches on demand](batches-on-demand.md) | When is a batch cut? | When a reader waits for it, and otherwise every few milliseconds. |
-<<<<<<< HEAD
-| [Getting past a straggler](passing-a-straggler.md) | How does a group go on when a replica pauses? | The other two evict it with a view, after a delay that the writer measures. A majority frontier is a setting. |
-| [Side streams](side-streams.md) | How does a revision become final, if an idle stream sends nothing? | A replica tells the writer that someone waits, and it seals once. |
-=======
 | [Getting past a straggler](passing-a-straggler.md) | How does a group go on when a replica pauses? | A view evicts it, named by its peers or by whoever waits. A majority frontier is a setting. |
->>>>>>> b954500 (Index every entry of the journal, and say which were overtaken)
+| [Side streams](side-streams.md) | How does a revision become final, if an idle stream sends nothing? | A replica tells the writer that someone waits, and it seals once. |
 | [The directory](directory.md) | Who gives out ids and mends groups? | One more group, whose single writer logs outcomes and steers the rest. |
 | [Many sensors](many-sensors.md) | What grows with the number of sensors? | Copies of the catalogue, and batches that no single one supersedes. |
 | [Matching a filter](matching-a-filter.md) | How does a read by glob know that its catalogue is new enough? | The groups say so, and the directory stays off the path. |
