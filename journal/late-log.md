@@ -17,7 +17,7 @@ A file of the late log is a block, with base times for stamps. That gave picture
 new format. A block has no column for a logging stamp or a reason. Putting an index in the logical count would have changed the order of
 ties, so it takes the place of the flags, and the flags move to a table.
 
-`base` lists the files flat, not in a tree. At 100 million records that is 30 kB. It would be 3 MB at ten thousand million, and each
+`base` lists the files flat, not in a tree. At 100 million records that is about 40 kB. It would be 4 MB at ten thousand million, and each
 rewriting step would search every outline. A substation that is late for days gets there.
 
 **Retention** was the subtle part. A picture just inside the horizon may show a late record from before it, and an older revision may
@@ -34,7 +34,7 @@ final picture, read in turn with it.
 
 | Where the late records are | Design | Ratio |
 |---|---|---|
-| 30 million, still in the log | Look at every section's outline first | 12 |
+| 30 million of 100 sensors, mostly still in the log | Look at every section's outline first | 12 |
 | 400,000 in the log | Decode the batches, and check only each sensor's winner for being a repeat | 7.8 |
 | The same | Keep each section's first entries, by sensor | 2.0 |
 | The same | And ask for the picture at the last revision while the newest is being found | 1.6 |
