@@ -68,6 +68,7 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
     }
     if (repeated && awaited.searched && scans_under_way_ == 0) {
       news.missing.push_back(missing(cause.key, now));
+      news.missing.back().term = context_.replica.current()->term;
     }
   }
   if (!news.missing.empty()) context_.network.send(from, {context_.group, KeyMessage{news}});

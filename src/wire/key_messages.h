@@ -102,6 +102,7 @@ struct CauseNews {
     StreamId stream{};              // Of which `progress` batches have been searched.
     std::vector<GroupId> moved_to;  // If it has no writer: where it has ever gone from here.
     bool writer_answers = false;    // Not if it, or this replica, is of the last release.
+    Term term;                      // Of the config that shows the writer, or none.
   };
 
   std::vector<Delivered> delivered;
@@ -148,6 +149,7 @@ struct WriterNews {
   std::uint64_t count = 0;
   bool stalled = false;          // The writer gets no acks, so its stream may be closed.
   std::vector<Uptime> lost_for;  // The `arrived` of the question about each that is lost.
+  Term term;                     // In which the writer's stream is open.
 };
 
 // A standby keeps only the records past the frontier.

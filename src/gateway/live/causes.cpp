@@ -130,7 +130,21 @@ bool Causes::settle_if_ruled_out(const Key& key, Inquiry& inquiry) {
   }
   RARE_PATH("gateway: a cause is in no log");
   settle(key, {State::failed}, inquiry.effect.arrived);
+  hasten_all();
   return true;
+}
+
+// A writer that has gone leaves many effects in each line, which must not find that out in turn.
+void Causes::hasten_all() {
+  if (context_.now.steady < hastened_at_ + step) return;
+  hastened_at_ = context_.now.steady;
+  for (auto& [key, inquiry] : waiting_) {
+    const auto in_log = [](const auto& each) { return each.second.in_log; };
+    if (std::ranges::any_of(inquiry.groups, in_log) &&
+        !std::exchange(inquiry.effect.first_in_line, true)) {
+      ask_by(key, inquiry, long_ago);
+    }
+  }
 }
 
 void Causes::forget_before(Uptime oldest_waiting) {
@@ -178,10 +192,12 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
       inquiry.chain = held.chain;
       inquiry.ruled_out_once = false;
       evidence.with_a_mute_writer = {};
+      see_writer_in(news.term, evidence);
       // No stream of an archive is closed for its silence.
       if (news.stalled && !context_.dataset->archive) return;
       if (!evidence.answered) quickest_[group] = from;
-      evidence = {.answered = true, .heard_at = context_.now.steady};
+      evidence = {
+          .answered = true, .heard_at = context_.now.steady, .written_in = evidence.written_in};
     });
   }
   for (const WriterNews::Released& released : news.released) {
@@ -215,6 +231,13 @@ void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
   }
 }
 
+// A stream closes only in a later term, so a replica that knew of no writer before was behind.
+void Causes::see_writer_in(const Term& term, Evidence& evidence) {
+  if (term <= evidence.written_in) return;
+  evidence.written_in = term;
+  evidence.with_no_writer = {};
+}
+
 // A replica that is cut off may not have heard of the writer. So its word counts only while it is
 // seen to keep up, and an outage is no part of any wait.
 void Causes::on_missing(NodeId from, const CauseNews::Missing& cause, const Inquiry& inquiry,
@@ -225,7 +248,9 @@ void Causes::on_missing(NodeId from, const CauseNews::Missing& cause, const Inqu
       cause.progress >= evidence.released->second) {
     evidence.ruled_out = true;
   }
-  if (cause.writer_answers) return;
+  if (has_writer) see_writer_in(cause.term, evidence);
+  const bool outdated = !has_writer && cause.term != Term{} && cause.term <= evidence.written_in;
+  if (cause.writer_answers || outdated) return;
   const auto [entry, is_first] = evidence.witnesses.try_emplace(from, Witness{cause, now});
   const Witness before = std::exchange(entry->second, {cause, now});
   if (before.said.progress == cause.progress || before.said.stream != cause.stream) return;

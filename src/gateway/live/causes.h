@@ -82,6 +82,7 @@ class Causes {
     Duration with_a_mute_writer{};
     Uptime counted_to;
     std::map<NodeId, Witness> witnesses;
+    Term written_in;  // The latest in which its sensor is known to have had a writer.
     bool had_writer = false;
     bool ruled_out = false;
   };
@@ -124,10 +125,12 @@ class Causes {
   template <class Use>
   void with_evidence(const Key& key, GroupId group, Use use);
   void on_delivered(NodeId from, GroupId group, std::span<const CauseNews::Delivered> causes);
+  static void see_writer_in(const Term& term, Evidence& evidence);
   void on_missing(NodeId from, const CauseNews::Missing& cause, const Inquiry& inquiry,
                   Evidence& evidence) const;
   void settle(Key key, Outcome outcome, Uptime for_arrivals_by);
   bool settle_if_ruled_out(const Key& key, Inquiry& inquiry);
+  void hasten_all();
 
   Context& context_;
   std::map<Key, Inquiry> waiting_;
@@ -136,6 +139,7 @@ class Causes {
   std::map<Key, Settled> settled_;
   std::deque<std::pair<Uptime, Key>> settled_order_;
   boost::container::flat_map<NodeId, NodeClock> node_clocks_;
+  Uptime hastened_at_ = long_ago;
   bool awaits_clocks_ = false;
   bool news_ = false;
 };

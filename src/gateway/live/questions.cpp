@@ -47,6 +47,7 @@ Uptime Questions::review() {
   for (auto& [route, each] : news) {
     each.asker = route.second;
     each.stream = group_.stream.writer()->stream();
+    each.term = group_.stream.writer()->config()->term;
     each.count = group_.drafts.count_with_open();
     each.stalled = group_.drafts.unacked_for(Causes::doubt_after);
     context_.network.send(peer_of(route.first), {group_.id, KeyMessage{std::move(each)}});

@@ -162,6 +162,17 @@ TEST_F(TwoGateways, ARecordAfterAGapLeavesRoomForTheCauseOfTheMissingOne) {
   EXPECT_EQ(south.answer(third).stamp, (Stamp{*cause.time, 2}));
 }
 
+TEST_F(TwoGateways, TheEffectsOfADeadGatewayRunOutTogether) {
+  north.write({a, 1, rig.now()});
+  north.kill();
+  const Instant killed_at = rig.now();
+  rig.run_rounds(100, [&](std::uint64_t seq) {
+    south.send({b, seq, rig.now(), 0, {rig.token({a, seq + 1})}});
+  });
+  EXPECT_TRUE(rig.run_until([&] { return south.count(Verdict::cause_rejected) == 100; }));
+  EXPECT_LT(rig.now() - killed_at, 500ms + 2 * 20ms + 30ms);
+}
+
 TEST_F(TwoGateways, ALateEffectDoesNotWaitForItsCause) {
   rig.pause_group(0, true);
   EXPECT_EQ(south.write({b, 1, rig.now() - 1s, 0, {rig.token({a, 1})}}).verdict, Verdict::late);
