@@ -71,7 +71,8 @@ We judged that a second class would repeat more than it removed, and did not bui
 | A standby can simply stop asking to open | Its request waited at the replicas, and opened a stream that nobody wrote | It withdraws the request. |
 | A lost resend is rare enough to wait 60 ms for | It follows every short cut | A replica answers a numbered poll with what it lacks. |
 
-A gateway that can send but not hear used to hold the frontier for good, once an effect waited. It now falls silent after 20 ms.
+A gateway that can send but not hear used to hold the frontier for good, once an effect waited. It now falls silent, but
+only once its seal stands. Our first rule silenced it at once, which closed streams that were still delivering.
 
 ## What it cost
 

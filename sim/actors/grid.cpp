@@ -206,7 +206,9 @@ void Grid::watch_gateways() {
   if (!checks_stalls_) return;
   world_.after(Outages::watch_period, [this] { watch_gateways(); });
   Instant held_until = start_of_run;
-  for (Substation& site : sites_) held_until = std::max(held_until, site.watch());
+  Instant sealed = world_.now();
+  for (const auto& each : cluster_.checkers()) sealed = std::min(sealed, each.second.sealed());
+  for (Substation& site : sites_) held_until = std::max(held_until, site.watch(sealed));
   if (dataset().archive) return;
   for (const auto& [group, checker] : cluster_.checkers()) {
     // The clock stream steps seldom while nobody reads, so a first writer's floor may be old.

@@ -192,12 +192,15 @@ void Substation::arrive(const Key& key, Hearers hearers) {
   }
 }
 
-Instant Substation::watch() {
+Instant Substation::watch(Instant sealed) {
   const Instant now = cluster_.world().now();
   for (std::size_t index = 0; index < gateways_.size(); ++index) {
     const Process& gateway = *gateways_[index];
     const std::vector<Fabric::BlockId> blocks = cluster_.fabric().blocks_of(gateway);
     if (std::exchange(runs_.at(index).blocks, blocks) != blocks) outages_.on_break(index);
+    if (gateway.up() && !gateway.paused() && !cluster_.fabric().blocks_what_it_sends(gateway)) {
+      outages_.on_heard(index, sealed);
+    }
     if (!gateway.up() || gateway.paused() || !blocks.empty()) {
       outages_.on_out(index, now, gateway.up() ? Outages::Kind::silent : Outages::Kind::dead);
     }

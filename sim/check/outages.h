@@ -35,6 +35,11 @@ class Outages {
   // One of its cuts has begun or ended, so it may be heard again, and have a new grace.
   void on_break(std::size_t gateway) { unbroken_.at(gateway) = {}; }
 
+  // One that is only deaf may go on sealing, and has its grace from where it stops.
+  void on_heard(std::size_t gateway, Instant sealed) {
+    unbroken_.at(gateway).from = std::max(unbroken_.at(gateway).from, sealed);
+  }
+
   // It has started with an old catalogue, and may lack a sensor's group until then.
   void on_directory_away(std::size_t gateway, Instant now, Instant until);
 

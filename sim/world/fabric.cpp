@@ -139,6 +139,11 @@ std::vector<Fabric::BlockId> Fabric::blocks_of(const Process& process) const {
   return ids;
 }
 
+bool Fabric::blocks_what_it_sends(const Process& process) const {
+  return std::ranges::any_of(blocks_,
+                             [&](const auto& each) { return each.second.block.from == &process; });
+}
+
 void Fabric::lift_all() {
   while (!blocks_.empty()) lift(blocks_.begin()->first);
 }

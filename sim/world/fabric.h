@@ -42,6 +42,7 @@ class Fabric {
   void lift(BlockId id);
   void lift_all();
   std::vector<BlockId> blocks_of(const Process& process) const;  // Those that name it.
+  bool blocks_what_it_sends(const Process& process) const;
 
   Weather weather;
 

@@ -60,14 +60,14 @@ Pacer::State Sealer::pace(bool prompt) {
 Uptime Sealer::cut_if_due(bool prompt) {
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
   if (group_.archive && group_.drafts.open().empty()) return never;
-  // A gateway that can send and not hear learns of no cause, and would hold the frontier for good.
-  // So it falls silent, until a replica answers its writer's polls.
-  if (group_.drafts.unacked_for(Causes::doubt_after) &&
-      context_.now.steady >= group_.stream.heard_at() + Causes::doubt_after) {
-    return never;
-  }
   const Pacer::State state = pace(prompt);
   const Instant reachable = furthest_seal();
+  // A gateway that can send and not hear learns of no cause, and would hold the frontier for good.
+  // So once its seal stands it falls silent, until a replica answers its writer's polls.
+  const bool deaf = group_.drafts.unacked_for(Causes::doubt_after) &&
+                    context_.now.steady >= group_.stream.heard_at() + Causes::doubt_after;
+  if (deaf && reachable == seal() && !group_.archive)
+    return context_.now.steady + context_.setup.options.batch_period;
   if (!pacer_.is_due(state, reachable)) return pacer_.next(state);
   cut(reachable);
   return pacer_.next(pace(prompt));
