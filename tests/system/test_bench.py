@@ -107,6 +107,13 @@ def test_a_fault_of_gateways_changes_no_answer(freezeframe: Program, tmp_path: P
     assert bench(freezeframe, tmp_path, rest=event(do, keys))["saved"] > 0
 
 
+@pytest.mark.parametrize("direction", ["in", "out"])
+def test_a_cut_within_the_grace_costs_no_record(freezeframe: Program, tmp_path: Path,
+                                                direction: str) -> None:
+    cut = event("cut", f'target = "gateway"\ndirection = "{direction}"', lasts="150ms")
+    assert bench(freezeframe, tmp_path, rest=cut)["saved"] == RECORDS
+
+
 @pytest.mark.parametrize("do, count", [("pause", 1), ("kill", 2), ("cut", 1)])
 def test_a_fault_of_collectors_changes_no_picture(freezeframe: Program, tmp_path: Path, do: str,
                                                   count: int) -> None:

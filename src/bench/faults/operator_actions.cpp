@@ -104,7 +104,8 @@ std::vector<Outage> OperatorActions::outages_of(const Strike& strike) const {
   const Event& event = event_of(strike);
   std::vector<Outage> outages;
   const bool cut = event.fault == Fault::cut;
-  const bool mutes = cut && event.direction != Direction::in && event.from != Counterpart::gateways;
+  // A gateway that hears nothing falls silent too, or it could hold the frontier for good.
+  const bool mutes = cut && event.from != Counterpart::gateways;
   const bool silences = event.fault == Fault::pause || kills(event.fault) || mutes;
   // A group that hears no gateway cannot tell that from their deaths.
   const bool deafens = cut && event.direction != Direction::out &&
