@@ -21,15 +21,13 @@ Result<> print_events(Reading& reading, const std::vector<std::string>& conditio
       stderr, "{} event{} in ({}, {}]{}\n", count, count == 1 ? "" : "s", format_instant(span[0]),
       format_instant(span[1]),
       count == 0 && conditions.empty() ? "; without --where, only booleans are watched" : "");
-  print_notice(find_gap_notice(reading.reader(), span[0], span[1], reading.options()));
-  reading.print_late_notice(span);
+  reading.print_notices(span[0], span[1]);
   return {};
 }
 
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
-  reading->add_instant(app, "T0", "The start, which is left out; written as for `at`")->required();
-  reading->add_instant(app, "T1", "The end, which is included")->required();
+  reading->add_span(app);
   const auto conditions = std::make_shared<std::vector<std::string>>();
   app.add_option("--where", *conditions,
                  "List when this begins and ends, in place of the booleans. CHANNEL is a glob, and "

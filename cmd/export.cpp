@@ -121,8 +121,7 @@ Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   const auto arguments = std::make_shared<Arguments>();
   for (const char* flag : {"--json", "--format"}) app.remove_option(app.get_option(flag));
-  reading->add_instant(app, "T0", "The start, which is left out; written as for `at`")->required();
-  reading->add_instant(app, "T1", "The end, which is included")->required();
+  reading->add_span(app);
   app.add_option("--out", arguments->folder, "The folder for a .cfg and a .dat of each sensor")
       ->type_name("DIR");
   CLI::Option* bundle =

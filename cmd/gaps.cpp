@@ -17,8 +17,7 @@ Result<> list_gaps(Reading& reading) {
 
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app, Reading::Scope::final_records);
-  reading->add_instant(app, "T0", "The start, which is left out; written as for `at`")->required();
-  reading->add_instant(app, "T1", "The end, which is included")->required();
+  reading->add_span(app);
   return [reading] { return list_gaps(*reading); };
 }
 

@@ -15,15 +15,13 @@ Result<> print_range(Reading& reading) {
   TRY(output.finish());
   fmt::print(stderr, "{} records in ({}, {}]\n", count, format_instant(span[0]),
              format_instant(span[1]));
-  print_notice(find_gap_notice(reading.reader(), span[0], span[1], reading.options()));
-  reading.print_late_notice(span);
+  reading.print_notices(span[0], span[1]);
   return {};
 }
 
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
-  reading->add_instant(app, "T0", "The start, which is left out; written as for `at`")->required();
-  reading->add_instant(app, "T1", "The end, which is included")->required();
+  reading->add_span(app);
   return [reading] { return print_range(*reading); };
 }
 

@@ -76,6 +76,11 @@ CLI::Option* Reading::add_instant(CLI::App& app, const std::string& name,
   return option;
 }
 
+void Reading::add_span(CLI::App& app) {
+  add_instant(app, "T0", "The start, which is left out; written as for `at`")->required();
+  add_instant(app, "T1", "The end, which is included")->required();
+}
+
 // The directory may be restarting too, so the caller's wait also covers that.
 Result<std::unique_ptr<Reader>> Reading::connect() const {
   for (const Uptime began = steady_now();; std::this_thread::sleep_for(10ms)) {
@@ -135,6 +140,11 @@ void Reading::print_late_notice(std::span<const Instant> instants) {
       options_.revision ? "with late records, at revision " + format_instant(*options_.revision)
                         : find_late_notice(*reader_, instants, options_).text();
   if (!text.empty()) fmt::print(stderr, "{}\n", text);
+}
+
+void Reading::print_notices(Instant from, Instant to) {
+  print_notice(find_gap_notice(*reader_, from, to, options_));
+  print_late_notice(std::array{from, to});
 }
 
 Result<RecordPrinter> Reading::printer_for(const Picture& picture) {

@@ -20,6 +20,9 @@ class Reading {
   // Adds a positional argument for an instant. `open` reads them in the order added.
   CLI::Option* add_instant(CLI::App& app, const std::string& name, const std::string& meaning);
 
+  // Adds T0 and T1, which are both required.
+  void add_span(CLI::App& app);
+
   // Checks the arguments but the instants.
   Result<> check();
 
@@ -35,6 +38,9 @@ class Reading {
   // On standard error: the revision of the answer at these instants, or else that late records
   // exist.
   void print_late_notice(std::span<const Instant> instants);
+
+  // That of a span, after the gaps in it.
+  void print_notices(Instant from, Instant to);
 
   Result<RecordPrinter> printer_for(const Picture& picture);
 

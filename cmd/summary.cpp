@@ -16,15 +16,13 @@ Result<> print_summary(Reading& reading, std::uint32_t points) {
   TRY(reading.reader().summary(span[0], span[1], points, reading.options(), print));
   fmt::print(stderr, "the summary of ({}, {}]\n", format_instant(span[0]), format_instant(span[1]));
   TRY(emit(printer.take()));
-  print_notice(find_gap_notice(reading.reader(), span[0], span[1], reading.options()));
-  reading.print_late_notice(span);
+  reading.print_notices(span[0], span[1]);
   return {};
 }
 
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
-  reading->add_instant(app, "T0", "The start, which is left out; written as for `at`")->required();
-  reading->add_instant(app, "T1", "The end, which is included")->required();
+  reading->add_span(app);
   const auto points = std::make_shared<std::uint32_t>(1);
   app.add_option("--points", *points, "How many windows to cut the span into")
       ->type_name("N")

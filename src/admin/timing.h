@@ -36,4 +36,22 @@ constexpr Duration rejections_shown_for = 60s;
 
 constexpr Duration answer_wait = 500ms;
 
+// --- backup/backup.cpp
+
+// For the frontier to pass the backup's start. A stalled one is then taken as it is.
+constexpr Duration frontier_patience = 5s;
+constexpr Duration agreement_pause = 20ms;
+
+// --- backup/group_copier.cpp
+
+// A node's disk may be busy, but another replica can be asked instead.
+constexpr Duration chunk_patience = 10s;
+
+// For a group to get a replica that answers.
+constexpr Duration replica_patience = 20s;
+constexpr Duration retry_copy_after = 50ms;
+
+// A replica keeps its base still for a second after giving it.
+constexpr Duration base_stays_fresh = 300ms;
+
 }  // namespace freezeframe::timing

@@ -4,16 +4,11 @@
 #include <map>
 
 #include "base/host.h"
+#include "devices/timing.h"
 
 namespace freezeframe::devices {
 namespace {
 
-// Frames in a socket are lost with the process, so this counts towards what a kill can lose.
-constexpr Duration gathering_max = 40ms;
-
-// Even the slowest devices gather for this long at a million frames a second, and less in
-// proportion. Reading each as it came would take several cores, and delay pictures more.
-constexpr Duration allowance_max = 4ms;
 constexpr double rate_for_allowance_max = 1e6;
 
 }  // namespace
@@ -27,8 +22,8 @@ std::vector<Duration> plan_reads(std::span<const Pace> devices, Duration latenes
       slowest[group] = std::max(slowest[group], device.delay);
     if (device.period > 0s) rate += 1.0s / device.period;
   }
-  const auto allowance =
-      std::chrono::round<Duration>(allowance_max * std::min(rate / rate_for_allowance_max, 1.0));
+  const auto allowance = std::chrono::round<Duration>(timing::allowance_max *
+                                                      std::min(rate / rate_for_allowance_max, 1.0));
   std::vector<Duration> plan;
   for (const Pace& device : devices) {
     if (device.delay > lateness || device.period == 0s) {
@@ -39,8 +34,8 @@ std::vector<Duration> plan_reads(std::span<const Pace> devices, Duration latenes
     for (const GroupId group : device.groups) awaited = std::min(awaited, slowest[group]);
     // A device that uses Nagle's algorithm holds frames back until a read has acknowledged the
     // last, so they may wait through two.
-    const Duration gathering = std::min(
-        {(awaited - device.delay) / 2 + allowance, (lateness - device.delay) / 4, gathering_max});
+    const Duration gathering = std::min({(awaited - device.delay) / 2 + allowance,
+                                         (lateness - device.delay) / 4, timing::gathering_max});
     plan.push_back(gathering >= 2 * device.period ? gathering : 0s);
   }
   return plan;

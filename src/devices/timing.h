@@ -75,4 +75,13 @@ constexpr Duration trial_wait = 1s;
 // within the turn, what arrives meanwhile would seem to come from the future.
 constexpr Duration turn_length_max = 2ms;
 
+// --- read_plan.cpp
+
+// Frames in a socket are lost with the process, so this counts towards what a kill can lose.
+constexpr Duration gathering_max = 40ms;
+
+// Even the slowest devices gather for this long at a million frames a second, and less in
+// proportion. Reading each as it came would take several cores, and delay pictures more.
+constexpr Duration allowance_max = 4ms;
+
 }  // namespace freezeframe::devices::timing

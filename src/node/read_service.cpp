@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/fail.h"
+#include "node/timing.h"
 #include "query/history.h"
 #include "wire/message.h"
 
@@ -13,15 +14,9 @@ namespace {
 
 using Outcome = ReadReply::Outcome;
 
-// A reader that waits for longer repeats its read, so one that vanished is soon forgotten.
-constexpr Duration wait_max = 10s;
-
-constexpr Duration subscription_max = 1s;
-
-// A reader that has waited this long for the other rows has taken the plain path.
-constexpr Duration combining_lasts = 10ms;
-
-Duration slack_of(const Read& read) { return std::clamp<Duration>(read.slack, 0ms, 10ms); }
+Duration slack_of(const Read& read) {
+  return std::clamp<Duration>(read.slack, 0ms, timing::slack_max);
+}
 
 // Many readers want the same live picture. Within a term it is the same, provisional or final.
 Bytes shareable_form(const Query& query) {
@@ -97,7 +92,7 @@ void ReadService::subscribe(Peer peer, const Read& read, Now now) {
     if (subscribers_.size() >= subscribers_max) return;
     known = subscribers_.insert(known, {peer});
   }
-  known->until = now.steady + std::min(read.subscription, subscription_max);
+  known->until = now.steady + std::min(read.subscription, timing::subscription_max);
   known->slack = slack_of(read);
 }
 
@@ -117,7 +112,7 @@ void ReadService::note_combiner(Peer peer, const Row& told) {
     if (combiners_.size() >= subscribers_max) return;
     known = combiners_.insert(known, {peer});
   }
-  *known = {peer, now_ + combining_lasts, told};
+  *known = {peer, now_ + timing::combining_lasts, told};
 }
 
 // Rows of different epochs are never combined, and a new one is in force only once its members have
@@ -200,6 +195,7 @@ bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
 }
 
 void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
+  CHECK(reply.outcome == Outcome::final || reply.row, "D4: a provisional answer brings its row");
   Bytes shareable = shareable_form(read.query);
   if (!shareable.empty() && shareable == last_.query && reply.term == last_.term &&
       now_ < last_.until) {
@@ -232,7 +228,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
       answer->omissions_version = omissions;
       if (answer->revision) answer->revision = std::max(answer->revision, first);
       if (!shareable.empty())
-        last_ = {std::move(shareable), reply.term, now_ + combining_lasts, *answer};
+        last_ = {std::move(shareable), reply.term, now_ + timing::combining_lasts, *answer};
       if (auto* page = std::get_if<RangeAnswer>(&answer->body))
         page->absences = std::move(absences);
       reply.answer = std::move(*answer);
@@ -257,17 +253,19 @@ void ReadService::park(const Ticket& ticket, Read&& read, Now now) {
   parked_bytes_of_[ticket.peer] += bytes;
 
   // The fast path costs one message each way, so it gets no receipt.
-  const Uptime until = now.steady + std::clamp(read.wait, Duration{}, wait_max);
+  const Uptime until = now.steady + std::clamp(read.wait, Duration{}, timing::parked_read_lasts);
   if (until > now.steady && (!read.provisional || read.repeated)) {
     send(ticket.peer, reply_to(ticket, Outcome::parked));
   }
   next_expiry_ = std::min(next_expiry_, until);
   Queue& queue = queue_for(read);
-  queue.emplace(ticket, Parked{std::move(read), until, bytes});
+  const bool is_new = queue.emplace(ticket, Parked{std::move(read), until, bytes}).second;
+  CHECK(is_new, "a repeated read takes the place of the one that was parked");
 }
 
 ReadService::Queue::iterator ReadService::unpark(Queue& queue, Queue::iterator parked) {
   const auto of_peer = parked_bytes_of_.find(parked->first.peer);
+  CHECK(of_peer != parked_bytes_of_.end(), "a parked read counts against its peer");
   parked_bytes_ -= parked->second.bytes;
   of_peer->second -= parked->second.bytes;
   if (of_peer->second == 0) parked_bytes_of_.erase(of_peer);

@@ -38,4 +38,15 @@ constexpr Duration between_quick_visits = 50ms;
 
 constexpr Duration between_recoveries = 1s;
 
+// --- read_service.cpp
+
+// A reader that waits for longer repeats its read, so one that vanished is soon forgotten.
+constexpr Duration parked_read_lasts = 10s;
+
+constexpr Duration subscription_max = 1s;
+constexpr Duration slack_max = 10ms;
+
+// A reader that has waited this long for the other rows has taken the plain path.
+constexpr Duration combining_lasts = 10ms;
+
 }  // namespace freezeframe::timing

@@ -29,6 +29,18 @@ constexpr Duration twin_wait_min = 500us;
 // Beyond twice a share's usual lag, its collectors get this long before the replicas are asked.
 constexpr Duration collectors_overdue = 25ms;
 
+// --- The catalogue and revisions
+
+// Reads go on while the directory is down, so they wait only briefly for it.
+constexpr Duration catalog_wait = 200ms;
+
+// A change of labels is fixed a few milliseconds after its group has heard of it.
+constexpr Duration fixing_wait = 5 * catalog_wait;
+constexpr Duration fixing_pause = 2ms;
+
+// The newest revision is final once the frontier has passed it and the side streams have sealed it.
+constexpr Duration revision_slack = 250ms;
+
 // --- asker.cpp
 
 // Five questions a millisecond are 30,000 messages a second on the fast path, which take about half

@@ -5,6 +5,7 @@
 #include "admin/admin.h"
 #include "admin/backup/contents.h"
 #include "admin/backup/group_copier.h"
+#include "admin/timing.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
 
@@ -15,9 +16,6 @@ namespace {
 constexpr std::size_t live_threads_max = 512;
 constexpr std::size_t archive_threads_max = 8;
 
-// For the frontier to pass the backup's start. A stalled one is then taken as it is.
-constexpr Duration frontier_patience = 5s;
-constexpr Duration round_pause = 20ms;
 constexpr int rounds_max = 1500;  // Half a minute of waiting, however long the copying takes.
 
 constexpr std::size_t entries_piece_bytes = 4 << 20;
@@ -40,7 +38,7 @@ class Backup {
         return each.second.archive || covers(*catalog, each.second);
       };
       if (std::ranges::all_of(catalog->datasets, is_covered) && TRY(copy_archives(*catalog))) break;
-      std::this_thread::sleep_for(round_pause);
+      std::this_thread::sleep_for(timing::agreement_pause);
     }
     return commit(*catalog);
   }
@@ -90,8 +88,9 @@ class Backup {
     };
     TRY(each(copiers, [](GroupCopier& copier) { return copier.catch_up(true); }));
     const Uptime began = steady_now();
-    for (int round = 0;; ++round, std::this_thread::sleep_for(round_pause)) {
-      Instant wanted = steady_now() - began < frontier_patience ? started_ : beginning_of_time;
+    for (int round = 0;; ++round, std::this_thread::sleep_for(timing::agreement_pause)) {
+      Instant wanted =
+          steady_now() - began < timing::frontier_patience ? started_ : beginning_of_time;
       for (const GroupCopier* copier : copiers) wanted = std::max(wanted, copier->copy().base_at);
       const GroupCopy& last = std::ranges::min(copiers, {}, [](const auto* one) {
                                 return one->copy().whole_to;

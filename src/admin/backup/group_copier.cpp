@@ -2,21 +2,13 @@
 
 #include <thread>
 
+#include "admin/timing.h"
 #include "directory/health.h"
 #include "runtime/clock.h"
 
 namespace freezeframe::backup {
 namespace {
 
-// A node's disk may be busy, but another replica can be asked instead.
-constexpr Duration chunk_patience = 10s;
-
-// For a group to get a replica that answers.
-constexpr Duration patience = 20s;
-constexpr Duration retry_after = 50ms;
-
-// A replica keeps its base still for a second after giving it.
-constexpr Duration base_stays_fresh = 300ms;
 constexpr int passes_max = 20;  // Each copies the files that were made during the last.
 constexpr std::size_t log_piece_bytes = 2 << 20;
 
@@ -39,7 +31,7 @@ GroupCopier::GroupCopier(NodeCalls& calls, BackupFolder& folder, const Group& gr
 
 Result<> GroupCopier::catch_up(bool new_base) {
   const auto position = std::ranges::find(roster_, copy_.source) - roster_.begin();
-  Uptime deadline = steady_now() + patience;
+  Uptime deadline = steady_now() + timing::replica_patience;
   for (std::size_t failures = 0;; ++failures) {
     // Each replica gets two tries in a row, since its base may just have moved.
     const NodeId node = roster_[(position + failures / 2) % roster_.size()];
@@ -48,14 +40,15 @@ Result<> GroupCopier::catch_up(bool new_base) {
     if (done) return {};
     const ErrorCode code = done.error().code;
     // A first copy may take hours, and end with a file that has expired meanwhile.
-    if (code == ErrorCode::expired && steady_now() - began > patience && failures < 10)
-      deadline = steady_now() + patience;
+    if (code == ErrorCode::expired && steady_now() - began > timing::replica_patience &&
+        failures < 10)
+      deadline = steady_now() + timing::replica_patience;
     const bool may_pass = code == ErrorCode::unavailable || code == ErrorCode::expired;
     if (!may_pass || (steady_now() > deadline && failures >= 2 * roster_.size())) {
       return fail(may_pass ? ErrorCode::unavailable : code, "{} cannot be copied: {}",
                   describe_group(copy_.id), done.error().message);
     }
-    std::this_thread::sleep_for(retry_after);
+    std::this_thread::sleep_for(timing::retry_copy_after);
   }
 }
 
@@ -70,7 +63,8 @@ Result<> GroupCopier::catch_up_with(NodeId node, bool new_base) {
   if (new_base) {
     TRY(status_of(node));
     Uptime began = long_ago;
-    for (int pass = 0; pass < passes_max && steady_now() - began > base_stays_fresh; ++pass) {
+    for (int pass = 0; pass < passes_max && steady_now() - began > timing::base_stays_fresh;
+         ++pass) {
       const std::optional<Instant> before = base_ ? std::optional(base_->at()) : std::nullopt;
       began = steady_now();
       TRY(copy_base(node));
@@ -91,7 +85,7 @@ Result<Bytes> GroupCopier::download(NodeId node, FileName file) {
   while (true) {
     const AskChunk ask{calls_.next_serial(), file, bytes.size()};
     const FileChunk chunk = TRY(calls_.call<CopyMessage, FileChunk>(
-        node, {copy_.id, ask}, chunk_patience,
+        node, {copy_.id, ask}, timing::chunk_patience,
         [&](const FileChunk& each) { return each.serial == ask.serial; }));
     if (chunk.bytes.empty()) return moved_on(node);
     bytes.insert(bytes.end(), chunk.bytes.span().begin(), chunk.bytes.span().end());
@@ -176,7 +170,7 @@ Result<> GroupCopier::fetch(NodeId node, StreamId stream, std::uint64_t goal) {
   for (std::size_t bytes = 0; first + batches.size() <= goal && bytes < log_piece_bytes;) {
     const Fetch wanted{stream, first + batches.size()};
     Fetched fetched = TRY(calls_.call<GroupMessage, Fetched>(
-        node, {copy_.id, wanted}, chunk_patience, [&](const Fetched& each) {
+        node, {copy_.id, wanted}, timing::chunk_patience, [&](const Fetched& each) {
           return Fetch{each.stream, each.first} == wanted;
         }));
     if (fetched.batches.empty()) return moved_on(node);

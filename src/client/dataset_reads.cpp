@@ -1,0 +1,226 @@
+#include "client/dataset_reads.h"
+
+#include <thread>
+
+#include "reader/timing.h"
+#include "runtime/clock.h"
+#include "text/time_text.h"
+
+namespace freezeframe::reads {
+
+Result<> DatasetReads::fetch(Duration wait) {
+  const CatalogPtr catalog = TRY(admin_->catalog(wait));
+  const Dataset* found = TRY(catalog->dataset(name_));
+  const std::lock_guard lock(mutex_);
+  if (dataset_ && catalog->version <= version_) return {};
+  gatherer.update([&](Placement& placement) { placement.absorb(*catalog, *found); });
+  version_ = catalog->version;
+  dataset_ = {catalog, found};
+  return {};
+}
+
+void DatasetReads::refresh() {
+  const Uptime deadline = steady_now() + timing::fixing_wait;
+  while (fetch(timing::catalog_wait) && !admin_->stale() && steady_now() < deadline) {
+    const DatasetPtr known = dataset();
+    if (known->knows_labels(std::min(labels_heard(), known->settings_version))) return;
+    std::this_thread::sleep_for(timing::fixing_pause);
+  }
+}
+
+std::shared_ptr<const Dataset> DatasetReads::dataset() const {
+  const std::lock_guard lock(mutex_);
+  return dataset_;
+}
+
+void DatasetReads::choose(Instant at, const ReadOptions& options, const ReadTerms& terms,
+                          Done<ChoicePtr> done) {
+  done = admit(at, std::move(done));
+  if (done) matcher_.match(wanted_by(options), at, terms, std::move(done), revision_for(options));
+}
+
+Result<ChoicePtr> DatasetReads::choose(Instant at, const ReadOptions& options) {
+  return launch<ChoicePtr>([&](auto done) { choose(at, options, terms_of(options), done); }).get();
+}
+
+Result<ChoicePtr> DatasetReads::choose_now(const ReadOptions& options) {
+  refresh();
+  Wanted wanted = wanted_by(options);
+  wanted.current_names = true;
+  return matcher_.chooser().choose(dataset(), end_of_time, wanted);
+}
+
+void DatasetReads::cover(Instant at, const ReadOptions& options, const ReadTerms& terms,
+                         Done<Covered> done) {
+  const Revision revision = revision_for(options);
+  if (!needs_catalog(options)) return done(Covered{wanted_by(options).ids, {}, revision});
+  choose(at, options, terms,
+         [picks = !options.channels.empty(), revision,
+          done = std::move(done)](Result<ChoicePtr> choice) {
+           if (!choice) return done(fail(std::move(choice.error())));
+           done(Covered::by(**choice, picks, revision));
+         });
+}
+
+Result<Covered> DatasetReads::cover(Instant at, const ReadOptions& options) {
+  return launch<Covered>([&](auto done) { cover(at, options, terms_of(options), done); }).get();
+}
+
+Result<Covered> DatasetReads::cover_now(const ReadOptions& options) {
+  if (!needs_catalog(options)) return Covered{wanted_by(options).ids};
+  return Covered::by(*TRY(choose_now(options)), !options.channels.empty());
+}
+
+DatasetPtr DatasetReads::view(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
+  return matcher_.chooser().view(latest, at, options.current_names, options.channels);
+}
+
+Result<DatasetPtr> DatasetReads::dataset_with(std::span<const SensorId> sensors) {
+  const std::uint64_t heard = labels_heard();
+  for (unsigned fetches = 0;; ++fetches) {
+    DatasetPtr known = dataset();
+    if (sensors.empty() || (known->find(sensors.back()) && known->knows_labels(heard, sensors))) {
+      return known;
+    }
+    if (fetches == fetches_max) return catalog_too_old();
+    refresh();
+  }
+}
+
+std::uint64_t DatasetReads::labels_heard() {
+  return gatherer.update([](Placement& known) { return known.labels_version(); });
+}
+
+void DatasetReads::read_picture(PictureQuery query, const ReadTerms& terms, Revision shown,
+                                Done<Picture> done) {
+  done = admit(query.at, std::move(done));
+  if (!done) return;
+  const auto gathered = std::make_shared<Instant>();
+  auto finish = [at = query.at, shown, gathered, done = std::move(done)](auto records) {
+    if (!records) return done(fail(std::move(records.error())));
+    done(Picture{at, std::move(*records), *gathered, shown});
+  };
+  pictures.read(std::move(query), terms, std::move(finish), [gathered] { *gathered = wall_now(); });
+}
+
+void DatasetReads::read_without_retired(PictureQuery query, const ReadTerms& terms, Revision shown,
+                                        Done<Picture> done, unsigned fetches) {
+  const DatasetPtr known = dataset();
+  query.omissions = omissions_.at(known, query.at);
+  read_picture(query, terms, shown, [=, this, done = std::move(done)](Result<Picture> picture) {
+    const auto heard = gatherer.update([](Placement& map) { return map.omissions_version(); });
+    if (!picture || known->knows_labels(heard)) return done(std::move(picture));
+    if (fetches == fetches_max) return done(catalog_too_old());
+    loops.refresh([=, this] { read_without_retired(query, terms, shown, done, fetches + 1); });
+  });
+}
+
+void DatasetReads::read_at(Instant at, const ReadOptions& options, bool with_retired,
+                           Done<Picture> done) {
+  const ReadTerms terms = terms_of(options);
+  with_retired = with_retired || options.sensors || !options.filter.takes_all();
+  cover(at, options, terms,
+        [this, at, terms, shown = options.revision, with_retired,
+         done = std::move(done)](Result<Covered> covered) mutable {
+          if (!covered) return done(fail(std::move(covered.error())));
+          PictureQuery query = std::move(*covered).picture(at);
+          if (with_retired) return read_picture(std::move(query), terms, shown, std::move(done));
+          read_without_retired(std::move(query), terms, shown, std::move(done));
+        });
+}
+
+void DatasetReads::collect_range(Instant from, Instant to, const ReadOptions& options,
+                                 Done<Records> done) {
+  const ReadOptions pace{.wait = options.wait, .replica = options.replica};
+  cover(to, options, terms_of(options),
+        [this, from, to, pace, done = std::move(done)](Result<Covered> covered) mutable {
+          if (!covered) return done(fail(std::move(covered.error())));
+          done = admit(to, std::move(done));
+          if (done) scan(std::move(*covered).range(from, to), pace)->collect(std::move(done));
+        });
+}
+
+Error DatasetReads::explain(Error error, Instant at) const {
+  if (error.code == ErrorCode::expired || error.code == ErrorCode::lost) {
+    error.message = fmt::format("{} cannot be read: {}", format_instant(at), error.message);
+  } else if (error.code == ErrorCode::unstable) {
+    const auto known = dataset();
+    std::string remedy = "wait longer, or see what holds it back with `status`";
+    if (known->archive && known->state != Dataset::State::finished) {
+      remedy = fmt::format("an archive is readable after `dataset finish {}`", name_);
+    } else if (const Duration ahead = at - wall_now(); !known->archive && ahead > 1s) {
+      remedy = fmt::format("it is still {} in the future", describe_duration(ahead));
+    }
+    error.message =
+        fmt::format("{} is not stable yet: {}; {}", format_instant(at), error.message, remedy);
+  }
+  return loops.explain(std::move(error));
+}
+
+void DatasetReads::gather(Query query, const ReadTerms& terms, Done<Parts> done) {
+  done = admit(instant_needed(query), std::move(done));
+  if (done) gatherer.gather(std::move(query), terms, std::move(done));
+}
+
+std::future<Result<Parts>> DatasetReads::gather(Query query, const ReadTerms& terms) {
+  return launch<Parts>([&](auto done) { gather(std::move(query), terms, done); });
+}
+
+std::shared_ptr<Scan> DatasetReads::scan(Query query, const ReadOptions& options) {
+  return Scan::start(gatherer, std::move(query), [wait = options.wait, replica = options.replica] {
+    return terms_of(wait, replica);
+  });
+}
+
+std::future<Result<Answer>> DatasetReads::ask(const Question& question,
+                                              const ReadOptions& options) {
+  return launch<Answer>([&](auto done) { loops.dispatch({{question, terms_of(options), done}}); });
+}
+
+Result<Answer> DatasetReads::await(std::future<Result<Answer>> asked, Instant at) const {
+  Result<Answer> answer = asked.get();
+  return answer ? std::move(answer) : fail(explain(std::move(answer.error()), at));
+}
+
+Result<> DatasetReads::find_stretches(GapFinder& finder, const ReadOptions& options,
+                                      Uptime deadline) {
+  Parts parts = TRY(gather(finder.query(), terms_of(options)).get());
+  while (!parts.empty()) {
+    Parts unfinished;
+    for (Part& part : parts) {
+      auto& after = std::get<RangeQuery>(part.question.query).after;
+      after = TRY(finder.add_page(part.answer));
+      if (after) unfinished.push_back(std::move(part));
+    }
+    parts = std::move(unfinished);
+    if (!parts.empty() && steady_now() > deadline)
+      return fail(ErrorCode::overloaded, "finding them takes too long");
+    std::vector<std::future<Result<Answer>>> asked;
+    for (const Part& part : parts) asked.push_back(ask(part.question, options));
+    for (std::size_t i = 0; i < parts.size(); ++i)
+      parts[i].answer = TRY(await(std::move(asked[i]), finder.query().to));
+  }
+  return {};
+}
+
+Result<> DatasetReads::stream(Scan& scan, Instant at,
+                              const std::function<Result<>(const Scan::Page&)>& each) {
+  Scan::Page page;
+  for (;;) {
+    const auto woken = std::make_shared<std::promise<void>>();
+    Result<Scan::Step> step = scan.next(page, [woken] { woken->set_value(); });
+    if (!step) return fail(explain(std::move(step.error()), at));
+    if (*step == Scan::Step::done) return {};
+    if (*step == Scan::Step::page) TRY(each(page));
+    if (*step == Scan::Step::waiting) woken->get_future().wait();
+  }
+}
+
+Result<> DatasetReads::read_range(RangeQuery query, const ReadOptions& options,
+                                  const std::function<Result<>(const Records&)>& each) {
+  const Instant to = query.to;
+  return stream(*scan(std::move(query), options), to,
+                [&](const Scan::Page& page) { return each(page.records); });
+}
+
+}  // namespace freezeframe::reads

@@ -1,0 +1,130 @@
+// The inside of a Reader: its catalogue, and the steps of which its calls are made.
+#pragma once
+
+#include <future>
+
+#include "admin/admin.h"
+#include "base/fail.h"
+#include "client/read_options.h"
+#include "client/reader_loops.h"
+#include "reader/gaps.h"
+#include "reader/matcher.h"
+#include "reader/omissions.h"
+#include "reader/pictures.h"
+#include "reader/scan.h"
+
+namespace freezeframe::reads {
+
+// Two seconds of stall at 1,000 pictures a second. Each holds up to 1 MB of parts meanwhile.
+constexpr std::size_t reads_in_flight_max = 2048;
+
+// Runs an asynchronous call, and waits for what it gives its callback.
+template <class T, class Start>
+std::future<Result<T>> launch(Start start) {
+  auto promise = std::make_shared<std::promise<Result<T>>>();
+  auto future = promise->get_future();
+  start([promise](Result<T> result) { promise->set_value(std::move(result)); });
+  return future;
+}
+
+class DatasetReads {
+ public:
+  template <class T>
+  using Done = Reader::Done<T>;
+
+  DatasetReads(std::unique_ptr<Admin> admin, std::string name)
+      : admin_(std::move(admin)), name_(std::move(name)) {}
+  ~DatasetReads() { loops.close(); }
+
+  Result<> fetch(Duration wait);
+
+  // If this fails, the catalogue as last fetched has to do.
+  void refresh();
+
+  std::shared_ptr<const Dataset> dataset() const;
+
+  // An archive has no late records to show.
+  Revision revision_for(const ReadOptions& options) const;
+  void pin(Instant to, ReadOptions options, Done<ReadOptions> done);
+  Result<std::vector<SensorId>> late_sensors(LateQuery::Want want, Instant from, Instant to,
+                                             const ReadOptions& options);
+
+  // From here on, options that ask for late records have their revision.
+
+  void choose(Instant at, const ReadOptions& options, const ReadTerms& terms, Done<ChoicePtr> done);
+  Result<ChoicePtr> choose(Instant at, const ReadOptions& options);
+
+  // For what is not final anyway, and so waits for no group.
+  Result<ChoicePtr> choose_now(const ReadOptions& options);
+
+  // Only names, tags and channels have to wait for the catalogue.
+  void cover(Instant at, const ReadOptions& options, const ReadTerms& terms, Done<Covered> done);
+  Result<Covered> cover(Instant at, const ReadOptions& options);
+  Result<Covered> cover_now(const ReadOptions& options);
+
+  DatasetPtr view(const DatasetPtr& latest, Instant at, const ReadOptions& options);
+
+  // One that has these sensors, which are sorted, and whatever a read has told of their labels.
+  Result<DatasetPtr> dataset_with(std::span<const SensorId> sensors);
+
+  std::uint64_t labels_heard();
+  void read_picture(PictureQuery query, const ReadTerms& terms, Revision shown, Done<Picture> done);
+
+  // Only once the groups have answered is it known whether the catalogue had every retirement.
+  void read_without_retired(PictureQuery query, const ReadTerms& terms, Revision shown,
+                            Done<Picture> done, unsigned fetches = 0);
+  void read_at(Instant at, const ReadOptions& options, bool with_retired, Done<Picture> done);
+
+  // The newest revision is usually the last one, so the picture is asked for at that meanwhile.
+  void read_with_late(Instant at, const ReadOptions& options, Done<Picture> done);
+  void collect_range(Instant from, Instant to, const ReadOptions& options, Done<Records> done);
+
+  // Says which instant failed, and what the caller can do about it.
+  Error explain(Error error, Instant at) const;
+
+  // Counts a read as in flight until it is done. If there are too many, fails it and gives null.
+  template <class T>
+  Done<T> admit(Instant at, Done<T> done) {
+    if (++in_flight_ > reads_in_flight_max) {
+      --in_flight_;
+      done(fail(ErrorCode::overloaded, "{} reads are in flight already", reads_in_flight_max));
+      return {};
+    }
+    return [this, at, done = std::move(done)](Result<T> result) {
+      --in_flight_;
+      done(result ? std::move(result) : fail(explain(std::move(result.error()), at)));
+    };
+  }
+
+  void gather(Query query, const ReadTerms& terms, Done<Parts> done);
+  std::future<Result<Parts>> gather(Query query, const ReadTerms& terms);
+  std::shared_ptr<Scan> scan(Query query, const ReadOptions& options);
+
+  // For a further page of one group.
+  std::future<Result<Answer>> ask(const Question& question, const ReadOptions& options);
+  Result<Answer> await(std::future<Result<Answer>> asked, Instant at) const;
+
+  // Gives the finder every page of its query, from all groups side by side.
+  Result<> find_stretches(GapFinder& finder, const ReadOptions& options, Uptime deadline);
+  Result<> stream(Scan& scan, Instant at, const std::function<Result<>(const Scan::Page&)>& each);
+  Result<> read_range(RangeQuery query, const ReadOptions& options,
+                      const std::function<Result<>(const Records&)>& each);
+
+  ReaderLoops loops{[this] { refresh(); }};
+  Gatherer gatherer{loops};
+  Pictures pictures{gatherer};
+
+ private:
+  Matcher matcher_{gatherer, [this] { return dataset(); }};
+  Omissions omissions_;
+  std::unique_ptr<Admin> admin_;
+  std::string name_;
+  std::atomic<std::size_t> in_flight_ = 0;
+  std::atomic<Instant> last_revision_ = beginning_of_time;  // That a read chose, and was given.
+
+  mutable std::mutex mutex_;
+  std::uint64_t version_ = 0;
+  std::shared_ptr<const Dataset> dataset_;
+};
+
+}  // namespace freezeframe::reads

@@ -1,0 +1,54 @@
+#include "client/read_options.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "runtime/clock.h"
+#include "text/time_text.h"
+
+namespace freezeframe::reads {
+
+ReadTerms terms_of(Duration wait, std::optional<unsigned> replica) {
+  return {steady_now() + std::clamp(wait, Duration{}, for_ever), replica};
+}
+
+ReadTerms terms_of(const ReadOptions& options) { return terms_of(options.wait, options.replica); }
+
+bool is_filtered(const ReadOptions& options) {
+  return !options.sensors && !options.filter.takes_all();
+}
+
+Wanted wanted_by(const ReadOptions& options) {
+  Wanted wanted{options.sensors, options.sensors ? SensorFilter() : options.filter,
+                options.channels, options.current_names};
+  if (Selection& ids = wanted.ids) {
+    std::ranges::sort(*ids);
+    ids->erase(std::unique(ids->begin(), ids->end()), ids->end());
+  }
+  return wanted;
+}
+
+bool needs_catalog(const ReadOptions& options) {
+  return is_filtered(options) || !options.channels.empty();
+}
+
+ReadOptions of_final_view(ReadOptions options) {
+  options.with_late = false;
+  options.revision.reset();
+  return options;
+}
+
+Result<> check_instant(Instant at) {
+  if (at > beginning_of_time && at < end_of_time) return {};
+  return fail(ErrorCode::usage, "instants must lie between the years 1823 and 2116");
+}
+
+Result<> check_span(Instant from, Instant to) {
+  if (from < beginning_of_time) return check_instant(from);
+  TRY(check_instant(to));
+  if (from <= to) return {};
+  return fail(ErrorCode::usage, "the span starts at {}, after its end at {}", format_instant(from),
+              format_instant(to));
+}
+
+}  // namespace freezeframe::reads
