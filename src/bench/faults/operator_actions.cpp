@@ -104,8 +104,10 @@ std::vector<Outage> OperatorActions::outages_of(const Strike& strike) const {
   const Event& event = event_of(strike);
   std::vector<Outage> outages;
   const bool cut = event.fault == Fault::cut;
-  // A gateway that hears nothing falls silent too, or it could hold the frontier for good.
-  const bool mutes = cut && event.from != Counterpart::gateways;
+  // A gateway that hears nothing learns of no cause, and falls silent once an effect waits.
+  const bool has_causes = !stage_.fleet.scenario().chains.empty();
+  const bool mutes = cut && event.from != Counterpart::gateways &&
+                     (event.direction != Direction::in || has_causes);
   const bool silences = event.fault == Fault::pause || kills(event.fault) || mutes;
   // A group that hears no gateway cannot tell that from their deaths.
   const bool deafens = cut && event.direction != Direction::out &&
