@@ -76,7 +76,9 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
     if (leg.provisional() || (final && leg.notice_only())) leg.state = Leg::State::replied;
     if (!reply.answer) return;
     Answer answer{from, std::move(*reply.answer), reply.frontier, std::move(reply.groups)};
-    if (final) {
+    if (final && needs_two_answers()) {
+      take_one_of_two(leg, std::move(answer));
+    } else if (final) {
       outcome_ = std::move(answer);
     } else if (reply.row && reply.row->sealed >= at_) {
       unconfirmed_ = {reply.row->epoch.term, std::move(answer)};
@@ -141,7 +143,7 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
                   *terms_.replica, link_.roster().size() - 1);
     }
     advance_each({link_.roster()[*terms_.replica]}, now);
-  } else if (terms_.frontier_only) {
+  } else if (terms_.frontier_only || needs_two_answers()) {
     advance_each(link_.roster(), now);
   } else if (fast_ && !fast_path_failed(now)) {
     advance_fast(now);
@@ -153,6 +155,21 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
   if (terms_.frontier_only && enough_frontiers(now)) return Answer{.frontier = link_.frontier()};
   if (hopeless(now)) return fail(failure());
   return std::nullopt;
+}
+
+bool GroupRead::needs_two_answers() const {
+  const auto* late = std::get_if<LateQuery>(&question_.query);
+  return late != nullptr && late->want == LateQuery::Want::revision && !terms_.replica;
+}
+
+void GroupRead::take_one_of_two(Leg& leg, Answer answer) {
+  leg.state = Leg::State::replied;
+  if (!first_of_two_ || first_of_two_->from == answer.from) {
+    first_of_two_ = std::move(answer);
+    return;
+  }
+  const bool is_later = answer.content.revision > first_of_two_->content.revision;
+  outcome_ = is_later ? std::move(answer) : *first_of_two_;
 }
 
 void GroupRead::note_winner(NodeId node) {

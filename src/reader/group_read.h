@@ -11,6 +11,9 @@
 //
 // Every other read, and a fast one that is held up, takes the plain path. One replica is asked for
 // a final answer. If it has to wait, so does a second; and if it is silent, another is asked.
+//
+// The newest revision is of no instant, so one that is cut off would give an old one. All are asked
+// for it, and the later of two answers stands: whatever was acked is held by one of any two.
 #pragma once
 
 #include "reader/group_link.h"
@@ -85,6 +88,8 @@ class GroupRead {
     Answer answer;
   };
 
+  bool needs_two_answers() const;
+  void take_one_of_two(Leg& leg, Answer answer);
   void note_winner(NodeId node);
   Leg& leg_of(NodeId node);
   void ask(Leg& leg, Request request, Now now);
@@ -130,6 +135,7 @@ class GroupRead {
   Uptime last_progress_;
   Uptime due_ = never;
   std::optional<Unconfirmed> unconfirmed_;
+  std::optional<Answer> first_of_two_;
   std::optional<Result<Answer>> outcome_;
 };
 

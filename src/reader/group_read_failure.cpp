@@ -85,10 +85,14 @@ Error GroupRead::failure() const {
   }
   if (refusal(ErrorCode::unstable) != legs_.end()) return unstable();
 
-  std::string message = fmt::format("no replica of group {} could answer", group);
+  std::string message =
+      first_of_two_
+          ? fmt::format("it takes two replicas of group {} to know its newest revision", group)
+          : fmt::format("no replica of group {} could answer", group);
   std::size_t without = 0;
   for (const Leg& leg : legs_) {
-    if (leg.state == Leg::State::idle) continue;
+    if (leg.state == Leg::State::idle || (first_of_two_ && first_of_two_->from == leg.node))
+      continue;
     message += fmt::format("; node {}: {}", raw(leg.node),
                            leg.refusal ? leg.refusal->message : "it is silent");
     without += leg.refusal && lacks_data(leg.refusal->code) && contains(link_.replicas(), leg.node);

@@ -180,7 +180,11 @@ bool FakeCluster::serve(NodeId id, const Read& read, Uptime until, Machine* aske
         at <= replica.frontier ? ReadReply::Outcome::final : ReadReply::Outcome::provisional;
     reply.row = Row{id, replica.epoch, {}, replica.held, {}, replica.any_two};
     if (shard.listed.size() > read.groups_known) reply.groups = shard.listed;
-    if (!read.notice_only) reply.answer = answer(shard, read.query);
+    if (std::holds_alternative<LateQuery>(read.query)) {
+      reply.answer = QueryAnswer{.revision = replica.last_logged};
+    } else if (!read.notice_only) {
+      reply.answer = answer(shard, read.query);
+    }
     replica.answers += read.notice_only ? 0 : 1;
   } else if (now_.steady >= until) {
     reply.error = {ErrorCode::unstable};

@@ -17,6 +17,7 @@ class FakeCluster final : public Network {
   struct Replica {
     Instant held = start;
     Instant frontier = start;
+    Instant last_logged = beginning_of_time;
     Epoch epoch;
     bool any_two = false;
     bool paused = false;

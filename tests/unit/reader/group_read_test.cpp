@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "fake_cluster.h"
+#include "reader/late.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -51,6 +52,24 @@ TEST(Asker, IsUrgentForPastPicturesUntilItIsAskedForARange) {
   EXPECT_TRUE(urgent_after(PictureQuery{past}));
   EXPECT_FALSE(urgent_after(RangeQuery{past, past}));
   EXPECT_FALSE(urgent_after(PictureQuery{past}));
+}
+
+TEST_F(OneGroup, NoReplicaAloneChoosesTheNewestRevision) {
+  const auto newest = [&] {
+    std::optional<Result<Instant>> revision;
+    find_revision(cluster.reader().gatherer(), past, {}, cluster.within(1s),
+                  [&](Result<Instant> found) { revision = std::move(found); });
+    return cluster.await(revision);
+  };
+  for (const std::uint32_t behind : {0U, 1U, 2U}) {
+    for_nodes({0, 1, 2}, [](auto& replica) { replica.last_logged = live; });
+    cluster.node(behind).last_logged = past;
+    EXPECT_EQ(newest().value(), live);
+  }
+  cluster.node(0).paused = true;
+  EXPECT_EQ(newest().value(), live);
+  cluster.node(1).paused = true;
+  EXPECT_THAT(newest().error().message, HasSubstr("it takes two"));
 }
 
 TEST_F(OneGroup, ALiveReadTakesOneMessageEachWayAndOneCopyOfTheData) {
