@@ -4,7 +4,8 @@ Each storage-N in old_data/ is a stopped cluster of one group, with made-up valu
 dataset (blocks and a log, every channel type, rejected records and a hold), a finished archive and
 an open one. Its answers.json has the SHA-256 of what the version that wrote it printed for each
 read. Never remake one: when a format changes, add another. The second is the first after an upgrade
-and two amendments, so it has files of the late log, side streams and revisions.
+and two amendments, so it has files of the late log, side streams and revisions. Those named for a
+release were written by it, through old_data/make.py.
 """
 
 import hashlib

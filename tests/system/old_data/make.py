@@ -1,0 +1,105 @@
+#!/usr/bin/python3
+"""Writes a stopped cluster for test_old_data.py, with $FREEZEFRAME_PROGRAM: make.py NAME.tar.xz"""
+
+import hashlib
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from harness import Cluster  # noqa: E402
+
+TYPES = {"f": "float32", "d": "float64", "i": "int64", "u": "uint16"}
+WIDE = {f"c{channel}": channel for channel in range(250)}  # Enough of these make a block.
+SECOND = 10**9
+Read = list[str]
+
+
+def write(cluster: Cluster, records: list[dict[str, Any]]) -> list[Any]:
+    lines = "".join(json.dumps(record) + "\n" for record in records)
+    return list(map(json.loads, cluster("write", input=lines, expect=None).stdout.splitlines()))
+
+
+def write_rounds(cluster: Cluster) -> list[str]:
+    """Gives an instant after each. Every round has a late record, and one from the future."""
+    instants = []
+    for step in range(4):
+        values = {"f": step / 4, "d": step / 3, "i": -step * 2**40, "u": step, "b": step % 2 == 0}
+        meter = {"sensor": "meter", "values": values, "types": TYPES, "units": {"f": "kV"}}
+        wrong = [{**meter, "time": f"@{time.time_ns() + by}"} for by in (-SECOND // 2, 9 * SECOND)]
+        wide = [{"sensor": f"wide-{n % 4}", "values": {"n": n // 500, **WIDE}} for n in range(4000)]
+        answers = write(cluster, [*wrong, *wide, meter])
+        assert [each["status"] for each in answers[:3]] == ["late", "future", "saved"], answers[:3]
+        instants.append(answers[-1]["stamp"])
+        time.sleep(1)
+    return instants
+
+
+def table(cluster: Cluster, name: str, first: int, step: int) -> Path:
+    path = cluster.dir.parent / f"{name}.csv"
+    path.write_text("time,kv\n" + "".join(f"{first + n * step},{n % 7}\n" for n in range(500)))
+    return path
+
+
+def reads_of(dataset: str, instants: list[str]) -> list[Read]:
+    reads = [["at", at, "--format", "raw"] for at in instants] + [["digest", at] for at in instants]
+    reads += [[name, "@0", instants[-1], "--format", "raw"] for name in ("range", "late")]
+    return [[*read, "--dataset", dataset] for read in reads]
+
+
+def use_what_release_two_added(cluster: Cluster, instants: list[str]) -> list[Read]:
+    reads: list[Read] = []
+    for name in "recorder", "other-recorder":
+        file = table(cluster, name, time.time_ns() - 3 * SECOND, 10**6)
+        cluster("import", file, "--amend", "live")
+        revision = cluster.json("at", "now", "--with-late", "--json")["revision"]
+        reads += [[*read, instants[-1], "--revision", revision, "--json", "--sensors", "*er"]
+                  for read in (["at"], ["range", "@0"])]
+    cluster("sensors", "meter", "--rename", "old-meter")
+    after = write_rounds(cluster)[-1]
+    return reads + [["at", at, "--json"] for at in (instants[-1], after)]
+
+
+def fill(cluster: Cluster) -> list[Read]:
+    record = {"sensor": "relay", "values": {"tripped": True}, "session": 7, "seq": 1}
+    stamp = write(cluster, [record])[0]["stamp"]
+    (cluster.dir / "retry.json").write_text(json.dumps({"record": record, "stamp": stamp}))
+    instants = [stamp, *write_rounds(cluster)]
+    cluster("hold", "add", *instants[:2], "--why", "a fault")
+    reads = reads_of("live", instants)
+    if not cluster("--version").stdout.startswith("0.1."):
+        reads += use_what_release_two_added(cluster, instants)
+    first = 1_500_000_000 * SECOND
+    for name, options in ("event", []), ("open", ["--keep-open"]):
+        cluster("import", table(cluster, name, first, 10**7), "--dataset", name, *options)
+        reads += reads_of(name, [f"@{first + n * SECOND}" for n in (0, 2, 9)])
+    return reads
+
+
+def main(archive: Path) -> None:
+    with tempfile.TemporaryDirectory() as scratch:
+        cluster = Cluster(Path(scratch, "old"), groups=1)
+        try:
+            cluster.up()
+            reads = fill(cluster)
+            cluster.down()
+            subprocess.run(["cp", "-a", cluster.dir, kept := Path(scratch, "kept")], check=True)
+            cluster.up()
+            cluster("dataset", "finish", "open")
+            answers = [{"read": read, "sha256": hashlib.sha256(
+                cluster(*read, "--wait", "60s", text=False).stdout).hexdigest()} for read in reads]
+        finally:
+            cluster.down()
+        (kept / "answers.json").write_text(json.dumps(answers))
+        text = cluster.file.read_text().replace(cluster.host, "127.0.0.1")
+        (kept / "cluster.toml").write_text(text)
+        subprocess.run(["tar", "-cf", archive, "-I", "xz -9", "--sort=name", "--exclude=*.log",
+                        "--exclude=.ballast", "--numeric-owner", "-C", kept, "."], check=True)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]).resolve())
