@@ -73,6 +73,9 @@ def main() -> int:
     for fleet in record.fleets:
         print(f"{fleet.dataset}: {len(fleet.stored)} stored, {len(fleet.rejected)} rejected;",
               "reads:", dict(Counter(read.kind for read in fleet.reads)), fleet.refusals)
+    late = [len(read.late) for read in record.reads if read.revision]
+    late += [len(read.late) for fleet in record.fleets for read in fleet.reads if read.revision]
+    print(f"with late records: {len(late)} reads, of which {sum(map(bool, late))} had some")
     for promise, count in Counter(breach.promise for breach in breaches).items():
         for breach in [breach for breach in breaches if breach.promise == promise][:3]:
             print(f"BROKEN {promise} ({count} times): {breach.what}")

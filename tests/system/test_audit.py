@@ -11,6 +11,7 @@ from harness import PROGRAM, ROOT
 AUDIT = ROOT / "tests" / "audit"
 sys.path.insert(0, str(AUDIT))
 from audit.checker import check  # noqa: E402
+from audit.frames import Subscription  # noqa: E402
 from audit.record import Read, Record, Row, Write  # noqa: E402
 
 
@@ -44,8 +45,16 @@ class Example(Record):
         self.summary = Read("summary", 50, 10, ended=9, counts={"a": 1, "b": 2})
         self.late_log = Read("late", 50, rows=[self.late_row])
         self.refused = Read("picture", 15, wait_s=1, began=1, ended=2, ended_wall=10**9, code=3)
+        self.view = Read("range", 9, revision=45, chose_revision=True, began=8, ended=9,
+                         fingerprint="v", late=[self.late_row])
+        self.same_view = Read("range", 9, revision=45, ended=9, fingerprint="v",
+                              late=[self.late_row])
+        self.older_view = Read("picture", 9, revision=30, ended=9)
+        self.newer_view = Read("picture", 9, revision=50, ended=9, late=[self.late_row])
         self.reads = [self.picture, self.all, self.again, self.digest, self.summary, self.late_log,
-                      self.refused]
+                      self.refused, self.view, self.same_view, self.older_view, self.newer_view]
+        self.reports = [200_250_000, 300_250_000, 400_250_000]
+        self.subscriptions = [Subscription(10, 100_250_000, self.reports)]
 
 
 def change(*targets: object, **fields: object) -> None:
@@ -92,13 +101,27 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("only writer", lambda r: change(r.conflict, status="invalid")),
     ("lacks [3]", lambda r: r.late_log.rows.clear()),
     ("saved: [3]", lambda r: r.late_log.rows.append(r.late_row)),
+    ("lacks [3]", lambda r: change(r, r.late_log, retention=1, start=4, rows=[])),
+    ("lacks the late", lambda r: r.same_view.late.clear()),
+    ("lacks the late", lambda r: r.newer_view.late.clear()),
+    ("lacks the late", lambda r: change(r.view, r.same_view, late=[])),
+    ("lacks the late", lambda r: change(r.older_view, revision=45)),
+    ("differs", lambda r: change(r.same_view, fingerprint="w")),
+    ("twice", lambda r: r.view.late.append(r.late_row)),
+    ("no late record", lambda r: change(r.late, status="future")),
+    ("no late record", lambda r: r.view.late.append(r.all.rows[0])),
+    ("no late record", lambda r: change(r.view, late=[r.late_row._replace(stamp=6)])),
+    ("lacks 1", lambda r: change(r.newer_view, end=15)),
+    ("in place of", lambda r: r.reports.pop(0)),
+    ("in place of", lambda r: r.reports.pop(1)),
+    ("in place of", lambda r: r.reports.append(r.reports[-1])),
     ("printed", lambda r: change(r.refused, printed=1)),
     ("refused before", lambda r: change(r.refused, ended=1.5)),
     ("exited 3", lambda r: change(r.refused, final=True)),
     ("exited -6", lambda r: change(r.refused, code=-6)),
     ("still be kept", lambda r: change(r.refused, code=4, error="expired")),
     ("still be kept", expire_a_held_instant),
-    ("the upgrade", lambda r: change(r, r.refused, upgrade=(0, 3), code=5)),
+    ("the upgrade", lambda r: change(r, r.refused, upgrades=[(0, 3)], code=5)),
     ("a crash", lambda r: r.troubles.append("a crash")),
 ]
 

@@ -10,8 +10,8 @@ from harness import ROOT
 
 sys.path.insert(0, str(ROOT / "tests" / "audit"))
 from audit.frame_checker import check_frames  # noqa: E402
-from audit.frames import (CHANNELS, MANGLED, ROW, WINDOW, Array, Frame, FrameRead,  # noqa: E402
-                          FrameRecord, check_value, rows_of)
+from audit.frames import (CHANNELS, MANGLED, ROW, WINDOW, Array, Failure, Frame,  # noqa: E402
+                          FrameRead, FrameRecord, Rename, Subscription, check_value, rows_of)
 
 S = 10**9
 
@@ -26,21 +26,30 @@ def whole(*frames: int) -> Array:
 
 
 class Example(FrameRecord):
-    """Sensors b/0, a/1 and a/2. The second becomes b/1, and a cut makes the fifth frame late."""
+    """Sensors b/0, a/1 and a/2. The second becomes b/1. Both gateways fail, which makes the
+    fifth frame late, and then both are killed, which loses the sixth."""
 
     def __init__(self) -> None:
-        super().__init__("pmus", renames={1: (2 * S, 2 * S + 5)}, cuts=[(5 * S - 5, 6 * S)],
-                         stored=whole(0, 1, 2, 3), rejected=whole(4))
-        self.frames = [Frame(3, n * S, n * S) for n in range(1, 6)]
+        super().__init__("pmus", renames={1: Rename(2 * S, True)}, renamed_after={1: 2 * S + 5},
+                         failures=[Failure(n, 5 * S - 5, 6 * S) for n in range(2)],
+                         spans_reported=[(6 * S - 5, 7 * S)],
+                         stored=whole(0, 1, 2, 3), rejected=whole(4), shown_late=whole(4))
+        self.frames = [Frame(3, n * S, n * S) for n in range(1, 7)]
+        self.frames[5].cut_short = 0b11
         self.picture = FrameRead("picture", 2 * S, ended=2 * S + 1, rows=whole(1))
         self.span = FrameRead("range", 3 * S, S, began=9 * S, ended=9 * S, rows=whole(1, 2))
         self.one = dataclasses.replace(self.span, glob="a/2", rows=rows((1, 2), (2, 2)))
         self.before = FrameRead("picture", S, glob="b/*", began=S, ended=S, rows=rows((0, 0)))
         self.after = FrameRead("picture", 3 * S, glob="b/*", began=3 * S, ended=3 * S,
-                               rows=rows((2, 0), (2, 1)))
+                               rows=rows((2, 0), (2, 1)), named_b=np.array([0, 1]))
         self.summary = dataclasses.replace(self.one, kind="summary", end=4 * S, rows=np.array(
             [(2, S, 3 * S, 2, 1, 1.5, 2), (2, 3 * S, 4 * S, 1, 3, 3, 3)], WINDOW))
-        self.reads = [self.picture, self.span, self.one, self.before, self.after, self.summary]
+        self.view = FrameRead("range", 5 * S, 3 * S, "b/0", ended=9 * S, revision=7 * S,
+                              rows=rows((3, 0)), late=rows((4, 0)))
+        self.late_picture = FrameRead("picture", 5 * S, glob="b/0", ended=9 * S, revision=8 * S,
+                                      late=rows((4, 0)))
+        self.reads = [self.picture, self.span, self.one, self.before, self.after, self.summary,
+                      self.view, self.late_picture]
 
 
 def change(target: object, **fields: object) -> None:
@@ -54,17 +63,21 @@ def put(table: Array, column: str, row: int, value: float) -> None:
 PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("are lost", lambda r: change(r, stored=r.stored[:-1])),
     ("are lost", lambda r: change(r, rejected=r.rejected[1:])),
+    ("are lost", lambda r: r.spans_reported.clear()),
+    ("are lost", lambda r: change(r, spans_reported=[(6 * S + 1, 7 * S)])),
+    ("are lost", lambda r: change(r.frames[5], cut_short=0b01)),
     ("kept twice", lambda r: change(r, stored=whole(0, 1, 2, 3, 3))),
     ("kept twice", lambda r: change(r, rejected=whole(3, 4))),
     ("nobody sent", lambda r: put(r.stored, "frame", 0, MANGLED)),
-    ("nobody sent", lambda r: change(r, stored=whole(0, 1, 2, 3, 5))),
+    ("nobody sent", lambda r: change(r, stored=whole(0, 1, 2, 3, 6))),
     ("nobody sent", lambda r: change(r.frames[0], width=2)),
     ("were moved", lambda r: put(r.stored, "stamp", -1, 4 * S + 1)),
     ("after a later one", lambda r: change(r, stored=whole(0, 1, 3, 2))),
     ("out of order", lambda r: put(r.stored, "stamp", -1, 4 * S - 1)),
     ("stable already", lambda r: change(r.frames[1], sent=2 * S + 2)),
-    ("came on time", lambda r: r.cuts.clear()),
-    ("came on time", lambda r: change(r, cuts=[(S, 2 * S)])),
+    ("came on time", lambda r: r.failures.clear()),
+    ("came on time", lambda r: r.failures.pop()),
+    ("came on time", lambda r: change(r, failures=[Failure(n, S, 2 * S) for n in range(2)])),
     ("came on time", lambda r: change(r.frames[4], time=None)),
     ("lacks 1", lambda r: change(r.picture, rows=r.picture.rows[1:])),
     ("lacks 3", lambda r: change(r.picture, rows=whole(0))),
@@ -77,6 +90,18 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("adds 1", lambda r: put(r.one.rows, "sensor", 0, 1)),
     ("lacks 1", lambda r: change(r.after, rows=r.after.rows[:1])),
     ("adds 1", lambda r: change(r.before, rows=rows((0, 0), (0, 1)))),
+    ("adds 1", lambda r: r.renamed_after.update({1: 3 * S})),
+    ("misnames [1]", lambda r: change(r.after, named_b=np.array([0]))),
+    ("misnames [1]", lambda r: change(r.picture, named_b=np.array([0, 1]))),
+    ("not in `audit`", lambda r: r.renamed_after.clear()),
+    ("had been read", lambda r: change(r, renames={1: Rename(3 * S, True)}, renamed_after={1: S})),
+    ("has 2 of 3", lambda r: change(r, shown_late=r.shown_late[1:])),
+    ("has 3 of 0", lambda r: change(r, future=whole(4))),
+    ("own times", lambda r: put(r.view.late, "stamp", 0, 5 * S - 1)),
+    ("lacks the late", lambda r: change(r.late_picture, rows=rows((3, 0)), late=rows())),
+    ("lacks the late", lambda r: change(r.view, revision=8 * S, late=rows())),
+    ("lacks 1", lambda r: change(r.view, rows=rows())),
+    ("in place of", lambda r: r.subscriptions.append(Subscription(1, S, [2 * S, 4 * S]))),
     ("counts 2.0", lambda r: change(r.summary, rows=r.summary.rows[:1])),
     ("adds 1", lambda r: put(r.summary.rows, "mean", 0, 1.5000001)),
     ("adds 1", lambda r: put(r.summary.rows, "min", 0, 0)),

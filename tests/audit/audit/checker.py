@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from .frame_checker import check_frames
 from .record import (EXPIRED, MAX_SKEW, REJECTIONS, UNAVAILABLE, UNSTABLE, Breach, Read, Record,
                      Row, Write)
+from .view_checker import LateRow, View, check_subscriptions, check_views
 
 Breaches = Iterator[Breach]
 
@@ -53,6 +54,7 @@ def check(record: Record) -> list[Breach]:
         *check_verdicts(history), *check_reasons(record, history), *check_causes(history),
         *check_stamps(history), *check_lateness(record, history), *check_refusals(record),
         *check_same_bytes(record), *check_late_log(record, history),
+        *check_late_view(record, history), *check_subscriptions(record.subscriptions),
         *(breach for read in record.reads for breach in check_answer(read, history)),
         *(breach for fleet in record.fleets for breach in check_frames(fleet)),
     ]
@@ -89,7 +91,7 @@ def check_reasons(record: Record, history: History) -> Breaches:
 
 
 def was_there(cause: list[Write], effect: Write, retention: int | None) -> bool:
-    """An effect waits only so long for a cause, and cannot find one that has expired."""
+    """A cause is given up if its stream closes first, and cannot be found once it has expired."""
     return (any(each.status == "saved" and each.answered < effect.sent for each in cause)
             and (retention is None or (effect.answered - cause[0].sent + 1) * 1e9 < retention))
 
@@ -145,7 +147,7 @@ def check_refusals(record: Record) -> Breaches:
             yield Breach("P6", f"the refused {read} printed {read.printed} bytes")
         if read.code == UNSTABLE and read.ended - read.began < read.wait_s:
             yield Breach("P6", f"{read} was refused before its {read.wait_s} s: {read.error}")
-        upgrading = record.upgrade[0] < read.began and read.ended < record.upgrade[1]
+        upgrading = any(first < read.began and read.ended < last for first, last in record.upgrades)
         if read.code == UNAVAILABLE and upgrading and read.replica is None:
             yield Breach("upgrade", f"{read} was not served during the upgrade: {read.error}")
         if read.code == EXPIRED:
@@ -163,22 +165,52 @@ def may_have_expired(read: Read, record: Record) -> bool:
 
 
 def check_same_bytes(record: Record) -> Breaches:
-    first: dict[tuple[str, int, int, str], Read] = {}
+    first: dict[tuple[object, ...], Read] = {}
     for read in record.reads:
         if read.code == 0 and read.fingerprint and read.kind != "late":
-            other = first.setdefault((read.kind, read.start, read.end, read.prefix), read)
+            other = first.setdefault((read.kind, read.start, read.end, read.prefix, read.revision),
+                                     read)
             if other.fingerprint != read.fingerprint:
                 yield Breach("P3", f"{read} differs from the one from replica {other.replica}")
 
 
 def check_late_log(record: Record, history: History) -> Breaches:
-    rejected = {write.number for write in record.writes if write.status in REJECTIONS}
+    rejected = [write for write in record.writes if write.status in REJECTIONS]
     for read in (read for read in record.reads if read.kind == "late" and read.code == 0):
         logged = Counter(row.number for row in read.rows)
         wrong = [n for n, count in logged.items() if count > 1 or n in history.stamps]
-        missing = sorted(rejected - set(logged)) if record.retention is None else []
+        missing = sorted({write.number for write in rejected if not read.start
+                          or read.start < (write.time or 0) <= read.end} - set(logged))
         if wrong or missing:
             yield Breach("late log", f"{read} lacks {missing[:5]}; repeats or saved: {wrong[:5]}")
+
+
+def check_late_view(record: Record, history: History) -> Breaches:
+    reads = [read for read in record.reads if read.revision and read.code == 0]
+    for read in reads:
+        for row in read.late:
+            verdicts = {write.status for write in history.sendings.get(row.number, [])}
+            if (not was_sent(row, history) or row.number in history.stamps or "future" in verdicts
+                    or history.sendings[row.number][0].time not in (None, row.stamp)):
+                yield Breach("late view", f"{read} has {row}, which is no late record")
+        if len({row.number for row in read.late}) < len(read.late):
+            yield Breach("late view", f"{read} has a late record twice")
+    # A read that names no revision takes one with every late record so far that it could show.
+    logged_by: dict[tuple[str, LateRow], int] = {}
+    chosen = [(read.revision or 0, read) for read in reads if read.chose_revision]
+    for write in record.writes:
+        if write.time and write.status in REJECTIONS and write.status != "future":
+            for revision, read in chosen:
+                if (write.answered < read.began and write.time <= read.end
+                        and write.sensor.startswith(read.prefix)):
+                    entry = write.sensor, LateRow(write.time, write.number)
+                    logged_by[entry] = min(revision, logged_by.get(entry, revision))
+    sensors = {sensor for sensor, _ in logged_by} | {r.sensor for read in reads for r in read.late}
+    yield from check_views([
+        View(str(read), read.kind, read.start, read.end, read.revision or 0, sensor,
+             {LateRow(row.stamp, row.number) for row in read.late if row.sensor == sensor},
+             max((row.stamp for row in read.rows if row.sensor == sensor), default=0))
+        for read in reads for sensor in sensors if sensor.startswith(read.prefix)], logged_by)
 
 
 def check_answer(read: Read, history: History) -> Breaches:
@@ -195,6 +227,10 @@ def check_answer(read: Read, history: History) -> Breaches:
         counts = {sensor: len(span) for sensor, span in spans.items()}
         yield from check_counts(read, counts, len(history.unseen))
         return
+    for late in read.late if read.kind == "picture" else ():  # It hides an earlier record.
+        span = spans.get(late.sensor)
+        if span and history.by_sensor[late.sensor][span[-1]][0] <= late.stamp:
+            del spans[late.sensor]
     wanted = Counter(history.by_sensor[sensor][index] for sensor, span in spans.items()
                      for index in (span if read.kind == "range" else span[-1:]))
     got = Counter((row.stamp, row.number) for row in read.rows)

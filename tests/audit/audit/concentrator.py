@@ -1,6 +1,7 @@
 """A C37.118 concentrator with many PMUs, which sends each frame to every gateway that asks."""
 
 import binascii
+import random
 import select
 import socket
 import struct
@@ -10,11 +11,14 @@ from multiprocessing.synchronize import Event
 
 import numpy as np
 
-from .frames import CHANNELS, WIDTH, Frame, check_value, name_of
+from .frames import BOTH, CHANNELS, WIDTH, Frame, check_value, name_of
+from .jobs import SPAWN
 
 DATA, CONFIG = 0, 3
 TURN_ON, SEND_CONFIG = 2, 5
 COMMAND_BYTES = 18
+AT_RANDOM = -1  # In place of a set of gateways.
+SPOOLED_WITHIN_S = 1.5  # It is promised within 200 ms, on a machine that is not busy.
 ALL_FLOATS = 0b1110
 PMU = np.dtype([("stat", ">u2"), ("frequency", ">f4"), ("rocof", ">f4"),
                 *((name, ">f4") for name in CHANNELS.names or ())])
@@ -46,41 +50,62 @@ def data_frame(number: int, instant: int) -> bytes:
 class Listener:
     """What a paused gateway has not read is kept for it, and never holds up the other."""
 
+    bit: int
     on: bool = False
     unsent: bytearray = field(default_factory=bytearray)
 
 
+class Switch:
+    """Chooses, from another process, which gateways get frames."""
+
+    def __init__(self) -> None:
+        self.sends_to = SPAWN.Value("i", BOTH, lock=False)
+        self.silent = SPAWN.Event()  # It sends to neither, and all before has left.
+
+
 class Concentrator:
-    def __init__(self, server: socket.socket, rate: int) -> None:
-        self._server, self._rate = server, rate
+    """It has a port for each gateway, and so knows which of them got a frame."""
+
+    def __init__(self, servers: list[socket.socket], rate: int, switch: Switch) -> None:
+        self._servers, self._rate, self._switch = servers, rate, switch
         self._listeners: dict[socket.socket, Listener] = {}
+        self._frames: list[Frame] = []
 
     def run(self, stopping: Event) -> list[Frame]:
-        frames: list[Frame] = []
         period = 10**9 // self._rate
         due = time.time_ns() // period * period
         while not stopping.is_set():
             self._serve(max(due - time.time_ns(), 0) / 1e9)
             if time.time_ns() >= due:
-                data = data_frame(len(frames), due)
-                listening = [listener for listener in self._listeners.values() if listener.on]
-                for listener in listening:
-                    listener.unsent += data
-                frames.append(Frame(WIDTH, time.time_ns(), due, owed=bool(listening)))
+                self._send(due)
                 due += period
         deadline = time.monotonic() + 1
         while time.monotonic() < deadline:
             self._serve(0.01)
-        return frames
+        return self._frames
+
+    def _send(self, instant: int) -> None:
+        chosen = self._switch.sends_to.value
+        if not chosen and not any(listener.unsent for listener in self._listeners.values()):
+            self._switch.silent.set()
+        chosen = random.choice([0b01, 0b10, BOTH]) if chosen == AT_RANDOM else chosen
+        data = data_frame(len(self._frames), instant)
+        self._frames.append(frame := Frame(WIDTH, time.time_ns(), instant, sent_to=0))
+        for listener in self._listeners.values():
+            if listener.on and listener.bit & chosen:
+                listener.unsent += data
+                frame.sent_to |= listener.bit
 
     def _serve(self, wait_s: float) -> None:
         waiting = [each for each, listener in self._listeners.items() if listener.unsent]
-        readable, writable, _ = select.select([self._server, *self._listeners], waiting, [], wait_s)
-        if self._server in readable:
-            connection, _ = self._server.accept()
-            connection.setblocking(False)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self._listeners[connection] = Listener()
+        readable, writable, _ = select.select([*self._servers, *self._listeners], waiting, [],
+                                              wait_s)
+        for gateway, server in enumerate(self._servers):
+            if server in readable:
+                connection, _ = server.accept()
+                connection.setblocking(False)
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                self._listeners[connection] = Listener(1 << gateway)
         for connection, listener in list(self._listeners.items()):
             try:
                 if connection in writable:
@@ -90,6 +115,8 @@ class Concentrator:
             except ConnectionError:
                 del self._listeners[connection]
                 connection.close()
+                for frame in self._frames[-round(SPOOLED_WITHIN_S * self._rate):]:
+                    frame.cut_short |= listener.bit
 
     def _obey(self, listener: Listener, command: bytes) -> None:
         if not command:

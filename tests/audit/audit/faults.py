@@ -10,11 +10,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from .concentrator import AT_RANDOM, SPOOLED_WITHIN_S
 from .fleet import Fleet
 from .frames import ARRAYS, PMUS
 from .jobs import wait_for
 from .record import Record
-from .site import DISK_BYTES, GATEWAYS, HUB, Client, Site
+from .site import DISK_BYTES, GATEWAYS, HUB, Client, Site, is_release_one
 from .writers import MS, Writer
 
 
@@ -46,10 +47,16 @@ class Scene(ClientScene):
         return self.draw.choice(self.roster)
 
 
+def _pause(scene: Scene, hosts: list[str]) -> None:
+    for host in hosts:
+        scene.site.signal(host, signal.SIGSTOP)
+    scene.lasts(f"{hosts} are paused")
+    for host in hosts:
+        scene.site.signal(host, signal.SIGCONT)
+
+
 def pause_node(scene: Scene) -> None:
-    scene.site.signal(node := scene.node(), signal.SIGSTOP)
-    scene.lasts(f"{node} is paused")
-    scene.site.signal(node, signal.SIGCONT)
+    _pause(scene, [scene.node()])
 
 
 def _kill(scene: Scene, nodes: list[str]) -> None:
@@ -110,30 +117,72 @@ def pause_array_writer(scene: ClientScene) -> None:
 
 
 def kill_gateway(scene: ClientScene) -> None:
-    with scene.fleet.pair.one_may_fail():
+    with (pair := scene.fleet.pair).turn():
         scene.site.note(f"{(host := scene.draw.choice(GATEWAYS))} is killed")
-        scene.fleet.pair.kill(host)
+        pair.end([host])
 
 
-def pause_gateway(scene: ClientScene) -> None:
-    with scene.fleet.pair.one_may_fail():
-        process = scene.fleet.pair.processes[host := scene.draw.choice(GATEWAYS)]
-        process.send_signal(signal.SIGSTOP)
-        scene.lasts(f"{host} is paused")
-        process.send_signal(signal.SIGCONT)
+def end_both_gateways(scene: ClientScene) -> None:
+    """The device is silent meanwhile, so that it is known what they have heard."""
+    how, idle_s = scene.draw.choice([(signal.SIGTERM, 0), (signal.SIGKILL, 0),
+                                     (signal.SIGKILL, SPOOLED_WITHIN_S + 0.1)])
+    with (pair := scene.fleet.pair).turn(), pair.sending_to(0):
+        time.sleep(idle_s)
+        scene.site.note(f"both gateways get {how.name}, {idle_s} s after their last frame")
+        pair.end(GATEWAYS, how)
+        time.sleep(0.1)  # For the concentrator to see that they are gone.
+
+
+def pause_gateways(scene: ClientScene) -> None:
+    hosts = scene.draw.sample(GATEWAYS, scene.draw.choice([1, 1, 2]))
+    with (pair := scene.fleet.pair).turn():
+        with pair.failing(hosts):
+            for host in hosts:
+                pair.processes[host].send_signal(signal.SIGSTOP)
+            scene.lasts(f"{hosts} are paused")
+            for host in hosts:
+                pair.processes[host].send_signal(signal.SIGCONT)
+        time.sleep(SPOOLED_WITHIN_S)  # What is still in its socket has not been heard.
+
+
+def split_frames(scene: ClientScene) -> None:
+    """Frames reach only one of the pair, which may be the standby."""
+    gateways = scene.draw.choice([0b01, 0b10, AT_RANDOM])
+    with (pair := scene.fleet.pair).turn(), pair.failing(GATEWAYS), pair.sending_to(gateways):
+        scene.site.note(f"frames go to gateways {gateways:02b}")
+        time.sleep(scene.draw.choice([0.01, 0.3, 1.5]))  # After 3 s a gateway would hang up.
 
 
 def stutter_while_gateway_starts(scene: ClientScene) -> None:
     """The one that has just started may then take over, with less than the other has heard."""
-    with (pair := scene.fleet.pair).one_may_fail():
+    with (pair := scene.fleet.pair).turn():
         starting, other = scene.draw.sample(GATEWAYS, 2)
         scene.site.note(f"{starting} is killed, and {other} stutters")
-        pair.kill(starting)
-        for _ in range(20):
-            pair.processes[other].send_signal(signal.SIGSTOP)
-            time.sleep(0.03)
-            pair.processes[other].send_signal(signal.SIGCONT)
-            time.sleep(0.05)
+        pair.end([starting])
+        with pair.failing([other]):
+            for _ in range(20):
+                pair.processes[other].send_signal(signal.SIGSTOP)
+                time.sleep(0.03)
+                pair.processes[other].send_signal(signal.SIGCONT)
+                time.sleep(0.05)
+
+
+def fill_spools(scene: Scene) -> None:
+    with scene.fleet.pair.turn():
+        _fill(scene, scene.draw.sample(GATEWAYS, scene.draw.choice([1, 2])))
+        time.sleep(SPOOLED_WITHIN_S)
+
+
+def _collectors(scene: Scene) -> list[str]:
+    return scene.draw.sample(scene.site.collectors, scene.draw.choice([1, 2, 3]))
+
+
+def pause_collectors(scene: Scene) -> None:
+    _pause(scene, _collectors(scene))
+
+
+def kill_collectors(scene: Scene) -> None:
+    _kill(scene, _collectors(scene))
 
 
 def _empty(disk: Path) -> None:
@@ -195,7 +244,10 @@ def damage_disk(scene: Scene) -> None:
 
 
 def fill_disks(scene: Scene) -> None:
-    nodes = scene.draw.sample(scene.roster, scene.draw.choice([1, 1, 2, 3]))
+    _fill(scene, scene.draw.sample(scene.roster, scene.draw.choice([1, 1, 2, 3])))
+
+
+def _fill(scene: Scene, nodes: list[str]) -> None:
     room = scene.draw.choice([0, 0, 1 << 20, 65 << 20])
     for node in nodes:
         disk = os.statvfs(scene.site.disk(node))
@@ -208,22 +260,20 @@ def fill_disks(scene: Scene) -> None:
 def cut_links(scene: Scene) -> None:
     """Splits the hosts in two: both ways or one way, wholly or in part."""
     draw, site = scene.draw, scene.site
-    others = [HUB, *GATEWAYS, *(writer.host for writer in scene.writers)]
+    others = [HUB, *GATEWAYS, *site.collectors, *(writer.host for writer in scene.writers)]
     few = draw.sample(scene.roster, draw.randint(0, 1)) + draw.sample(others, draw.randint(0, 2))
     few = few or [scene.node()]
     rest = [host for host in draw.choice([scene.roster, [HUB, *site.hosts]]) if host not in few]
     ways = draw.choice([[(few, rest)], [(rest, few)], [(few, rest), (rest, few)]])
     percent = draw.choice([100, 100, 100, 30, 5])
-    began = time.time_ns()
-    with contextlib.ExitStack() as cuts:
+    gateways = [host for host in few if host in GATEWAYS]
+    with scene.fleet.pair.failing(gateways), contextlib.ExitStack() as cuts:
         for hosts, senders in ways:
             for host in hosts:
                 # A device's own link stays whole, or nothing could be demanded of its frames.
                 if cut := [each for each in senders if not _is_device_link(host, each)]:
                     cuts.enter_context(site.deaf(host, cut, percent))
         scene.lasts(f"{percent}% is lost, in (to, from) {ways}")
-    if set(GATEWAYS) & {*few, *rest}:
-        scene.fleet.cuts.append((began, time.time_ns()))
 
 
 def _is_device_link(*ends: str) -> bool:
@@ -231,12 +281,14 @@ def _is_device_link(*ends: str) -> bool:
 
 
 def step_clock(scene: Scene) -> None:
-    _step_clock(scene, scene.draw.choice([scene.node(), scene.draw.choice(scene.writers).host]))
+    hosts = [scene.node(), scene.draw.choice(scene.writers).host, *scene.site.collectors[:1]]
+    _step_clock(scene, scene.draw.choice(hosts))
 
 
 def step_gateway_clock(scene: Scene) -> None:
-    with scene.fleet.pair.one_may_fail():
-        _step_clock(scene, scene.draw.choice(GATEWAYS))
+    with (pair := scene.fleet.pair).turn(), pair.failing([host := scene.draw.choice(GATEWAYS)]):
+        _step_clock(scene, host)
+        time.sleep(1)
 
 
 def _step_clock(scene: Scene, host: str) -> None:
@@ -281,16 +333,23 @@ Fault = Callable[[Scene], None]
 # A group survives one of these at a time, so each is followed by a wait for the repair.
 BAD_DISKS: list[Fault] = [wipe_disk, roll_back_disk, damage_disk]
 
+GATEWAY_FAULTS: list[Callable[[ClientScene], None]] = [
+    kill_gateway, end_both_gateways, pause_gateways, split_frames, stutter_while_gateway_starts]
+
 CLIENT_FAULTS: list[Callable[[ClientScene], None]] = [
-    kill_writer, pause_writer, revive_writer, pause_array_writer, kill_gateway, pause_gateway,
-    stutter_while_gateway_starts, move_sensors, change_lateness, add_hold]
+    *GATEWAY_FAULTS, kill_writer, pause_writer, revive_writer, pause_array_writer, move_sensors,
+    change_lateness, add_hold]
 
 
 def possible_faults(site: Site) -> list[Fault]:
     faults: list[Fault] = [
         *BAD_DISKS, *CLIENT_FAULTS, pause_node, kill_nodes, kill_cluster,
         kill_cluster_as_writers_start, replace_node, rebalance]
+    faults += [pause_collectors, kill_collectors] if site.collectors else []
     faults += [step_clock, step_gateway_clock] if site.steps_clocks(site.nodes[0]) else []
     faults += [fill_disks] if site.isolated and site.fills_disks else []
+    faults += [fill_spools] if site.isolated else []
     faults += [cut_links] * 3 if site.isolated and shutil.which("nft") else []
+    if is_release_one(site.programs[GATEWAYS[-1]]):  # It did not promise to keep all it hears.
+        return [each for each in faults if each not in (*GATEWAY_FAULTS, step_gateway_clock)]
     return faults

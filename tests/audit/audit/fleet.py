@@ -1,5 +1,7 @@
 """The heavy part of the load: two datasets of sensors that report in step, and their readers."""
 
+import contextlib
+import json
 import socket
 import threading
 import time
@@ -7,13 +9,15 @@ import time
 from .array_writer import write_arrays
 from .concentrator import Concentrator
 from .frame_readers import read_frames, read_frames_back
-from .frames import ARRAYS, NEVER, PMU_LATENESS, PMUS, WIDTH, FrameRecord, may_be_renamed, name_of
+from .frames import (ARRAYS, PMU_LATENESS, PMUS, WIDTH, FrameRecord, Rename, may_be_renamed,
+                     name_of)
 from .jobs import Worker, start, wait_for
-from .pair import Pair
+from .pair import DEVICE_PORT, Pair
 from .record import Record
-from .site import GATEWAYS, Client
+from .site import GATEWAYS, Client, is_release_one
+from .values import nanos
 
-DEVICE_PORT = 4712
+GROUPS = 3  # A picture of fewer would not go through the collectors.
 
 
 def rate_for(period_s: float) -> int:
@@ -25,26 +29,36 @@ class Fleet:
     def __init__(self, client: Client, record: Record, seed: int, period_s: float) -> None:
         self._client, self._record, self._seed = client, record, seed
         self._stopping = threading.Event()
-        self._renames: dict[int, tuple[int, int]] = {}
-        self.cuts: list[tuple[int, int]] = []
-        client.run("dataset", "create", ARRAYS, "--groups", 2).check_returncode()
-        client.run("dataset", "create", PMUS, "--groups", 2,
+        self._renames: dict[int, Rename] = {}
+        self._readers: list[Worker] = []
+        client.run("dataset", "create", ARRAYS, "--groups", GROUPS).check_returncode()
+        client.run("dataset", "create", PMUS, "--groups", GROUPS,
                    "--lateness", f"{PMU_LATENESS}ns").check_returncode()
-        rate = rate_for(period_s)
-        self.pair = Pair(client, record, f"{client.address}:{DEVICE_PORT}", rate)
-        with socket.create_server((client.address, DEVICE_PORT)) as server:
-            self.writers = {
-                PMUS: Worker(record, client.folder, Concentrator(server, rate).run),
-                ARRAYS: Worker(record, client.folder, write_arrays, client, rate)}
+        self._rate = rate = rate_for(period_s)
+        self.pair = Pair(client, record)
+        with contextlib.ExitStack() as stack:
+            servers = [stack.enter_context(socket.create_server((client.address, DEVICE_PORT + n)))
+                       for n in range(len(GATEWAYS))]
+            concentrator = Concentrator(servers, rate, self.pair.switch)
+            self.writers = {PMUS: Worker(record, client.folder, concentrator.run),
+                            ARRAYS: Worker(record, client.folder, write_arrays, client, rate)}
         self._threads = [start(record, self.pair.keep_running, host) for host in GATEWAYS]
-        wait_for(record, "the first frames", lambda: self.pair.is_redundant() and client.run(
-            "at", "now", "--dataset", ARRAYS, "--sensors", name_of(WIDTH)).returncode == 0)
+        wait_for(record, "the first frames", lambda: self.pair.is_ready() and all(
+            client.run("at", "now", "--dataset", name, "--sensors", name_of(last)).returncode == 0
+            for name, last in ((ARRAYS, WIDTH), (PMUS, WIDTH - 1))))
         for name in self.writers:  # Sensors that are declared together start in one group.
             client.run("rebalance", "--dataset", name).check_returncode()
         self._began = time.time_ns()
-        self._readers = {name: Worker(record, client.folder, read_frames, client, name,
-                                      self._began, seed, rate) for name in self.writers}
-        self._threads.append(start(record, self._rename))
+        self._owed_after = self._began if is_release_one(client.program) else 0
+        self.add_readers(client)
+
+    def add_readers(self, client: Client) -> None:
+        """The last that are added also read everything back."""
+        self._client = client
+        self._readers += [Worker(self._record, client.folder, read_frames, client, name,
+                                 self._began, self._seed, self._rate) for name in self.writers]
+        if not is_release_one(client.program):
+            self._threads.append(start(self._record, self._rename))
 
     def _rename(self) -> None:
         for sensor in filter(may_be_renamed, range(WIDTH)):
@@ -53,33 +67,39 @@ class Fleet:
             began = time.time_ns()
             done = self._client.run("sensors", name_of(sensor), "--rename", f"b/{sensor}",
                                     "--dataset", ARRAYS).returncode == 0
-            self._renames[sensor] = began, time.time_ns() if done else NEVER
+            self._renames[sensor] = Rename(began, done)
 
     def finish(self) -> list[FrameRecord]:
         self._stopping.set()
-        for reader in self._readers.values():
+        for reader in self._readers:
             reader.stopping.set()
-        live = {name: reader.finish() for name, reader in self._readers.items()}
-        frames = {name: writer.finish() for name, writer in self.writers.items()}
+        live = [each for reader in self._readers if (each := reader.finish())]
+        sent = [FrameRecord(name, writer.finish()) for name, writer in self.writers.items()]
+        for frame in (frame for each in sent for frame in each.frames or ()):
+            if frame.time and frame.sent < self._owed_after:  # 0.1 only measured its first frames.
+                frame.sent_to = 0
         end = time.time_ns() + PMU_LATENESS
-        last = {name: Worker(self._record, self._client.folder, read_frames_back, self._client,
-                             name, self._began, self._seed, end) for name in self.writers}
-        records = {name: reader.finish() for name, reader in last.items()}
+        last = [Worker(self._record, self._client.folder, read_frames_back, self._client, each,
+                       self._began, self._seed, end) for each in sent if each.frames]
+        records: list[FrameRecord] = list(filter(None, [reader.finish() for reader in last]))
         self.pair.stop()
         for thread in self._threads:
             thread.join()
-        for name, record in records.items():
-            if record and frames[name]:
-                record.frames = frames[name]
-                record.reads += live[name].reads if live[name] else []
-                record.refusals = live[name].refusals if live[name] else {}
-                self._explain(record)
-        return [record for record in records.values() if record and record.frames]
+        for record in records:
+            for each in (each for each in live if each.dataset == record.dataset):
+                record.reads += each.reads
+                record.subscriptions += each.subscriptions
+                record.refusals = each.refusals
+            self._explain(record)
+        return records
 
     def _explain(self, record: FrameRecord) -> None:
-        if record.dataset == ARRAYS:
-            record.renames = self._renames
+        if record.dataset == PMUS:
+            record.failures, record.spans_reported = self.pair.failures, self.pair.spans_reported()
             return
-        record.cuts = self.cuts
-        for frame in record.frames:  # A gateway that starts only measures the first frames.
-            frame.owed &= frame.sent > self._began
+        record.renames = self._renames
+        done = self._client.run("audit", "--dataset", ARRAYS, "--json")
+        record.renamed_after = {
+            int(change["after"][2:]): nanos(change["in_force_after"])
+            for change in json.loads(done.stdout)["changes"]
+            if (change["after"] or "").startswith("b/")}

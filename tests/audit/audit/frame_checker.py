@@ -5,8 +5,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .frames import MANGLED, PMU_LATENESS, Array, FrameRead, FrameRecord, name_of
-from .record import MAX_SKEW, Breach
+from .frames import (LATE_SENSORS, MANGLED, NEVER, PMU_LATENESS, Array, FrameRead, FrameRecord,
+                     name_of)
+from .record import Breach
+from .view_checker import LateRow, View, check_subscriptions, check_views
 
 Breaches = Iterator[Breach]
 STAMP_BITS = 48  # Three days.
@@ -38,7 +40,8 @@ class Stable:
     """What had been read as stable, by each moment."""
 
     def __init__(self, record: FrameRecord) -> None:
-        reads = sorted((read.ended, read.end) for read in record.reads if read.glob == "*")
+        reads = sorted((read.ended, read.end) for read in record.reads
+                       if read.glob == "*")
         self._moments = np.array([ended for ended, _ in reads], np.int64)
         self._instants = np.maximum.accumulate([0, *(end for _, end in reads)])
 
@@ -48,7 +51,9 @@ class Stable:
 
 def check_frames(record: FrameRecord) -> Breaches:
     stored = Stored(record)
-    for breach in [*check_what_was_stored(record, stored), *check_answers(record, stored)]:
+    for breach in [*check_what_was_stored(record, stored), *check_answers(record, stored),
+                   *check_renames(record), *check_late_view(record),
+                   *check_subscriptions(record.subscriptions)]:
         yield Breach(breach.promise, f"in '{record.dataset}', {breach.what}")
 
 
@@ -67,11 +72,19 @@ def check_what_was_stored(record: FrameRecord, stored: Stored) -> Breaches:
         return
     cells = both["frame"].astype(np.int64) * stored.width + both["sensor"]
     counts = np.bincount(cells, minlength=len(widths) * stored.width).reshape(-1, stored.width)
-    owed = np.arange(stored.width) < (widths * [frame.owed for frame in record.frames])[:, None]
-    yield from any_of("P2", "(frame, sensor) are lost", np.argwhere(owed & (counts == 0)))
+    owed = np.arange(stored.width) < (widths * ~may_be_lost(record))[:, None]
+    yield from any_of("P11", "(frame, sensor) are lost", np.argwhere(owed & (counts == 0)))
     yield from any_of("retry", "(frame, sensor) are kept twice", np.argwhere(counts > 1))
     yield from check_stamps(record, stored)
     yield from check_rejections(record)
+
+
+def may_be_lost(record: FrameRecord) -> Array:
+    """It went to no gateway; or each was killed just after it, and the span was reported."""
+    return np.array([
+        not frame.sent_to or (not frame.sent_to & ~frame.cut_short and any(
+            first <= (frame.time or 0) <= last for first, last in record.spans_reported))
+        for frame in record.frames])
 
 
 def check_stamps(record: FrameRecord, stored: Stored) -> Breaches:
@@ -88,38 +101,70 @@ def check_stamps(record: FrameRecord, stored: Stored) -> Breaches:
 
 
 def check_rejections(record: FrameRecord) -> Breaches:
-    """Only a slow device, or a cut that outlasts the gateways' grace, makes a record late."""
+    """Only a slow device makes a record late, or a failure of each gateway that had it."""
     sent = np.array([frame.sent for frame in record.frames])
     times = np.array([frame.time or 0 for frame in record.frames])
-    excused = (sent - times > PMU_LATENESS // 2) | ~np.array([f.owed for f in record.frames])
+    in_sound_hands = np.array([frame.sent_to for frame in record.frames])
     stable = Stable(record)
-    for began, ended in record.cuts:
-        excused |= (times > stable.at(began)) & (times < ended + PMU_LATENESS)
-    excused &= times > 0
+    for gateway, began, ended in record.failures:
+        held_up = (times > stable.at(began)) & (times < ended + PMU_LATENESS)
+        in_sound_hands[held_up] &= ~(1 << gateway)
+    excused = (times > 0) & ((sent - times > PMU_LATENESS // 2) | (in_sound_hands == 0))
     yield from any_of("P10", "records that came on time were rejected",
                       record.rejected[~excused[record.rejected["frame"]]])
 
 
+def check_renames(record: FrameRecord) -> Breaches:
+    stable = Stable(record)
+    for sensor, (began, confirmed) in record.renames.items():
+        if confirmed and sensor not in record.renamed_after:
+            yield Breach("names", f"the renaming of {sensor} is not in `audit`")
+        if record.renamed_after.get(sensor, NEVER) < stable.at(began):
+            yield Breach("names", f"the renaming of {sensor} changed an instant that had been read")
+
+
+def check_late_view(record: FrameRecord) -> Breaches:
+    """The newest revision has the whole late log. A few sensors are followed through the others."""
+    def cells(rows: Array) -> Array:
+        return np.sort(rows["frame"].astype(np.int64) << 16 | rows["sensor"])
+
+    wanted = np.setdiff1d(cells(record.rejected), cells(record.future))
+    if not np.array_equal(got := cells(record.shown_late), wanted):
+        yield Breach("late view", f"the newest revision has {len(got)} of {len(wanted)} records")
+    times = np.array([frame.time or 0 for frame in record.frames])
+    for late in (read.late for read in record.reads if read.late.size):
+        yield from any_of("late view", "late records are not at their own times",
+                          late[late["stamp"] != times.take(late["frame"], mode="clip")])
+    yield from check_views([view for read in record.reads for view in views_in(read)], {})
+
+
+def views_in(read: FrameRead) -> Iterator[View]:
+    for sensor in LATE_SENSORS if read.revision else ():
+        if read.revision and read.glob in ("*", name_of(sensor)):
+            late = {LateRow(stamp, frame) for _, frame, stamp
+                    in read.late[read.late["sensor"] == sensor].tolist()}
+            saved = int(read.rows["stamp"][read.rows["sensor"] == sensor].max(initial=0))
+            yield View(str(read), read.kind, read.start, read.end, read.revision, name_of(sensor),
+                       late, saved)
+
+
 def check_answers(record: FrameRecord, stored: Stored) -> Breaches:
     everyone = np.arange(stored.width)
-    first_in_b = np.array([name_of(sensor).startswith("b/") for sensor in everyone])
+    in_b_after = np.array([0 if name_of(sensor).startswith("b/") else
+                           record.renamed_after.get(sensor, NEVER) for sensor in everyone])
     for read in record.reads:
-        sensors = everyone if read.glob == "*" else matched(read, record, first_in_b)
+        in_b = in_b_after < read.end
+        sensors = everyone if read.glob == "*" else matched(read.glob, in_b)
         check = {"picture": check_picture, "range": check_range, "summary": check_summary}
         yield from check[read.kind](read, sensors, stored)
+        if read.named_b is not None and not read.revision:
+            shown = np.unique(read.rows["sensor"])
+            if len(wrong := np.setxor1d(shown[in_b.take(shown, mode="clip")], read.named_b)):
+                yield Breach("names", f"the {read} misnames {wrong}")
 
 
-def matched(read: FrameRead, record: FrameRecord, first_in_b: Array) -> Array:
-    """A sensor whose renaming overlaps the read or its instant may be there or not."""
-    if not read.glob.endswith("*"):
-        return np.array([int(read.glob[2:])])
-    wanted = first_in_b == (read.glob == "b/*")
-    for sensor, (began, ended) in record.renames.items():
-        if ended < min(read.began, read.end - MAX_SKEW):
-            wanted[sensor] = read.glob == "b/*"
-        elif began < read.ended:
-            wanted[sensor] = sensor in read.rows["sensor"]
-    return np.flatnonzero(wanted)
+def matched(glob: str, in_b: Array) -> Array:
+    return np.flatnonzero(in_b == (glob == "b/*")) if "*" in glob else np.array([int(glob[2:])])
 
 
 def compare(read: FrameRead, got: Array, wanted: Array) -> Breaches:
@@ -133,6 +178,8 @@ def compare(read: FrameRead, got: Array, wanted: Array) -> Breaches:
 def check_picture(read: FrameRead, sensors: Array, stored: Stored) -> Breaches:
     ends = stored.count_through(sensors, read.end)
     wanted = stored.by_sensor[ends[ends > stored.firsts[sensors]] - 1]
+    for late in read.late:  # It takes the place of an earlier record.
+        wanted = wanted[(wanted["sensor"] != late["sensor"]) | (wanted["stamp"] > late["stamp"])]
     yield from compare(read, read.rows[np.argsort(read.rows["sensor"])], wanted)
 
 

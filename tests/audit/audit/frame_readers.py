@@ -1,28 +1,33 @@
 """Reads a dataset of frames through one long-lived Python reader, and through a fast `watch`."""
 
+import contextlib
 import dataclasses
 import functools
 import hashlib
+import itertools
 import random
 import subprocess
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.synchronize import Event
 from typing import Any
 
 import numpy as np
 
-from .frames import (MANGLED, PMUS, WIDTH, WINDOW, Array, FrameRead, FrameRecord, may_be_renamed,
-                     name_of, rows_of)
+from .frames import (LATE_SENSORS, MANGLED, PMUS, WIDTH, WINDOW, Array, FrameRead, FrameRecord,
+                     Subscription, may_be_renamed, name_of, rows_of)
 from .raw import pictures_in
-from .site import HUB, PATIENCE_S, Client
+from .site import HUB, PATIENCE_S, Client, is_release_one
 from .writers import MS
 
 PACERS = 4
 NAMED_ROWS_MAX = 5000  # Names are slow to check.
 WATCH_PERIOD = 250_000
+LATE_FLAG = 1 << 7
+LATE_SPAN = 3000 * MS
 BURST = 100  # With this many pictures asked at once, a reader changes the way in which it asks.
 
 
@@ -33,6 +38,13 @@ def sensor_named(name: str) -> int:
 
 def sensors_in(table: Any) -> Array:
     return np.fromiter(map(sensor_named, table["sensor"]), int)
+
+
+def named_b_in(table: Any) -> Array | None:
+    if not 0 < len(table) <= NAMED_ROWS_MAX:
+        return None
+    return np.array(sorted(sensor_named(name) for name in set(table["sensor"]) if name[0] == "b"),
+                    np.int16)
 
 
 def windows_in(table: Any) -> Array:
@@ -53,8 +65,9 @@ def rows_in(table: Any) -> Array:
 
 
 class FrameReaders:
-    def __init__(self, client: Client, dataset: str, began: int) -> None:
-        self.record = FrameRecord(dataset)
+    def __init__(self, client: Client, record: FrameRecord, began: int) -> None:
+        self.record = record
+        self._old = is_release_one(client.program)
         self._client, self._began = client, began
         self._package = client.package()
         self._store = self._package.connect(client.cluster_file)
@@ -62,39 +75,59 @@ class FrameReaders:
         self._alike: dict[str, Array] = {}
 
     def run(self, seed: int, rate: int, stopping: Event) -> FrameRecord:
-        with ThreadPoolExecutor(PACERS + 4) as pool:
+        with ThreadPoolExecutor(PACERS + 6) as pool:
             jobs = [pool.submit(self._pace, stopping, PACERS * 10**9 // rate, n)
                     for n in range(PACERS)]
             jobs += [pool.submit(self._ask, stopping, f"{seed} {n}", 5 / rate) for n in range(2)]
             jobs += [pool.submit(self._burst, stopping, 100 / rate)]
             jobs += [pool.submit(self._watch, stopping)] if self.record.dataset == PMUS else []
+            if not self._old:
+                jobs += [pool.submit(self._subscribe, stopping, seed, rate // 5)]
+            if not self._old and self.record.dataset == PMUS:
+                jobs += [pool.submit(self._ask_with_late, stopping, seed, 25 / rate)]
         for job in jobs:
             job.result()
         self.record.refusals = dict(self._refusals)
         return self.record
 
-    def _perform(self, read: FrameRead, wait_s: float) -> FrameRead:
-        options = {"dataset": self.record.dataset, "replica": read.replica,
-                   "wait": f"{round(wait_s * 1000)}ms",
-                   "sensors": None if read.glob == "*" else read.glob}
-        began = time.time_ns()
+    def _perform(self, read: FrameRead, wait_s: float, with_late: bool = False) -> FrameRead:
+        options: dict[str, object] = {
+            "dataset": self.record.dataset, "replica": read.replica,
+            "wait": f"{round(wait_s * 1000)}ms", "sensors": None if read.glob == "*" else read.glob,
+            **({"with_late": True, "revision": read.revision} if with_late else {})}
+        read = dataclasses.replace(read, began=time.time_ns())
         if read.kind == "picture":
-            rows = rows_in(self._store.at(read.end, **options))
+            answer = table = self._store.at(read.end, **options)
         elif read.kind == "range":
-            rows = rows_in(self._store.range(read.start, read.end, **options).load())
+            table = (answer := self._store.range(read.start, read.end, **options)).load()
         else:
-            rows = windows_in(self._store.summary(read.start, read.end, points=7, **options))
-        rows = self._alike.setdefault(read.kind + hashlib.sha1(rows.tobytes()).hexdigest(), rows)
-        self.record.reads.append(
-            read := dataclasses.replace(read, began=began, ended=time.time_ns(), rows=rows))
+            answer = table = self._store.summary(read.start, read.end, points=7, **options)
+        read.revision = int(answer.revision.astype(np.int64)) if with_late else None
+        return self._note(read, table)
+
+    def _note(self, read: FrameRead, table: Any) -> FrameRead:
+        rows = windows_in(table) if read.kind == "summary" else rows_in(table)
+        if read.revision:
+            is_late = table["flags"] & LATE_FLAG != 0
+            read.late, rows = rows[is_late], rows[~is_late]
+        read.rows = self._alike.setdefault(read.kind + hashlib.sha1(rows.tobytes()).hexdigest(),
+                                           rows)
+        read.named_b = None if self._old else named_b_in(table)
+        read.ended = time.time_ns()
+        self.record.reads.append(read)
         return read
 
-    def _try(self, read: FrameRead, wait_s: float) -> None:
+    @contextlib.contextmanager
+    def _counting_refusals(self) -> Iterator[None]:
         package = self._package
         try:
-            self._perform(read, wait_s)
+            yield
         except (package.Unstable, package.Unavailable, package.Overloaded) as refusal:
             self._refusals[type(refusal).__name__] += 1
+
+    def _try(self, read: FrameRead, wait_s: float) -> None:
+        with self._counting_refusals():
+            self._perform(read, wait_s)
 
     def _pace(self, stopping: Event, period: int, turn: int) -> None:
         """Asks for an instant before it comes."""
@@ -118,12 +151,40 @@ class FrameReaders:
         kind = draw.choice(["picture", "picture", "range", "summary"])
         end = draw.choice([now + draw.randint(-10 * MS, 20 * MS), draw.randint(self._began, now)])
         one = name_of(draw.choice([n for n in range(WIDTH) if not may_be_renamed(n)]))
-        glob = draw.choice(["*", "a/*", "b/*", one, one])
+        glob = draw.choice(["*", one, one, *([] if self._old else ["a/*", "b/*"])])
         reach = (2000 if glob == one else 20) * MS * draw.choice([1, 1, 1, 5])
         if kind == "summary" and draw.random() < (0.5 if glob == one else 0.05):
             reach = end - self._began + 10**9
         start = 0 if kind == "picture" else end - draw.randint(MS, reach)
         return FrameRead(kind, end, start, glob, draw.choice([None, None, 0, 1, 2]))
+
+    def _ask_with_late(self, stopping: Event, seed: int, period_s: float) -> None:
+        """Asks at the newest revision, and again at earlier ones while the late log grows."""
+        draw = random.Random(seed)
+        answered: list[FrameRead] = []
+        while not stopping.wait(period_s):
+            end = time.time_ns() - draw.randint(0, LATE_SPAN)
+            read = draw.choice([FrameRead("picture", end),
+                                FrameRead("range", end, end - LATE_SPAN)])
+            if answered and draw.random() < 0.5:
+                read = draw.choice(answered[-draw.choice([20, 10**9]):])
+            read = dataclasses.replace(read, glob=name_of(draw.choice(LATE_SENSORS)),
+                                       replica=draw.choice([None, 0, 1, 2]))
+            with self._counting_refusals():
+                answered.append(self._perform(read, 0.3, with_late=True))
+
+    def _subscribe(self, stopping: Event, seed: int, rate: int) -> None:
+        """It now and then gives up, falls behind and resumes."""
+        draw = random.Random(seed)
+        self.record.subscriptions.append(given := Subscription(rate, after := time.time_ns()))
+        while not stopping.wait(draw.choice([0, 0, 0.5])):
+            with self._counting_refusals():
+                reports = self._store.subscribe(rate, after=after, dataset=self.record.dataset,
+                                                wait=draw.choice([None, "100ms"]))
+                for report in itertools.islice(reports, draw.randint(1, 5 * rate)):
+                    after = int(report.time.astype(np.int64))
+                    given.instants.append(at := int(report.at.astype(np.int64)))
+                    self._note(FrameRead("picture", at), report)
 
     def _watch(self, stopping: Event) -> None:
         while not stopping.wait(2):
@@ -156,19 +217,37 @@ class FrameReaders:
             parts = [self._perform(FrameRead("range", last, first, replica=replica), wait_s).rows
                      for first, last in zip(edges, edges[1:])]
         record.stored = np.concatenate(parts)
-        record.rejected = rows_in(self._store.rejected(dataset=record.dataset))
+        self._read_late_log(end, wait_s)
         self._store.verify(end, dataset=record.dataset, wait=f"{round(wait_s)}s")
         draw = random.Random(seed)
         for _ in range(100):
             self._perform(self._new(draw, end - 20 * MS), wait_s)
         return record
 
+    def _read_late_log(self, end: int, wait_s: float) -> None:
+        """A backlog drains behind the present, so it may take a while to be whole."""
+        record, deadline = self.record, time.monotonic() + wait_s
+        due = np.array([f.width * bool(f.sent_to & ~f.cut_short) for f in record.frames])
+        while True:
+            table = self._store.rejected(dataset=record.dataset)
+            record.rejected = rows_in(table)
+            kept = np.concatenate([record.stored["frame"], record.rejected["frame"]])
+            counts = np.bincount(kept[kept != MANGLED], minlength=len(due))[:len(due)]
+            if (counts >= due).all() or time.monotonic() > deadline:
+                break
+            time.sleep(1)
+        record.future = record.rejected[np.asarray(table["reason"]) == "future"]
+        edges = [0, *range(self._began, end, 5 * 10**9), end]
+        record.shown_late = np.concatenate([
+            self._perform(FrameRead("range", last, first), wait_s, with_late=True).late
+            for first, last in zip(edges, edges[1:])])
+
 
 def read_frames(client: Client, dataset: str, began: int, seed: int, rate: int,
                 stopping: Event) -> FrameRecord:
-    return FrameReaders(client, dataset, began).run(seed, rate, stopping)
+    return FrameReaders(client, FrameRecord(dataset), began).run(seed, rate, stopping)
 
 
-def read_frames_back(client: Client, dataset: str, began: int, seed: int, end: int,
+def read_frames_back(client: Client, record: FrameRecord, began: int, seed: int, end: int,
                      _: Event) -> FrameRecord:
-    return FrameReaders(client, dataset, began).read_back(seed, end)
+    return FrameReaders(client, record, began).read_back(seed, end)

@@ -5,7 +5,7 @@ A **frame** is one record from each sensor of a dataset. Every instant here is i
 """
 
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import numpy.typing as npt
@@ -16,6 +16,8 @@ PMUS, ARRAYS = "pmus", "arrays"  # The datasets of the gateway pair, and of the 
 WIDTH = 200  # Sensors in a frame, at first.
 PMU_LATENESS = 10**9
 NEVER = 2**62
+BOTH = 0b11  # A set of gateways has a bit for each.
+LATE_SENSORS = (0, 77, 158, 199)  # Those that are read with late records while faults last.
 
 CHANNELS = np.dtype([("k", "f4"), ("n", "f4"), ("x", "f4")])
 ROW = np.dtype([("sensor", "i2"), ("frame", "i4"), ("stamp", "i8")])
@@ -50,7 +52,21 @@ class Frame:
     width: int  # Sensors 0 to this one are in it.
     sent: int
     time: int | None = None
-    owed: bool = True  # It must be stored, or else logged as late.
+    sent_to: int = BOTH  # If it went to any, it must be stored, or else logged as late.
+    cut_short: int = 0  # The gateways that ended just after it.
+
+
+class Failure(NamedTuple):
+    """A while in which a gateway was not whole. Storage faults are none."""
+
+    gateway: int
+    began: int
+    ended: int
+
+
+class Rename(NamedTuple):
+    began: int
+    confirmed: bool
 
 
 @dataclass
@@ -63,10 +79,22 @@ class FrameRead:
     began: int = 0
     ended: int = 0
     rows: Array = field(default_factory=lambda: np.empty(0, ROW))  # A summary's are windows.
+    named_b: Array | None = None  # The sensors of `rows` that were printed as b/.
+    revision: int | None = None  # With one, `rows` are those not flagged as late.
+    late: Array = field(default_factory=lambda: np.empty(0, ROW))
 
     def __str__(self) -> str:
         return (f"{self.kind} of ({self.start}, {self.end}] for '{self.glob}' "
-                f"from replica {self.replica}, asked at {self.began}")
+                f"from replica {self.replica}, at revision {self.revision}, asked at {self.began}")
+
+
+@dataclass
+class Subscription:
+    """The instants of one subscriber's pictures, through all the times that it resumed."""
+
+    rate: int
+    after: int
+    instants: list[int] = field(default_factory=list)
 
 
 @dataclass
@@ -75,8 +103,13 @@ class FrameRecord:
     frames: list[Frame] = field(default_factory=list)
     reads: list[FrameRead] = field(default_factory=list)
     refusals: dict[str, int] = field(default_factory=dict)
-    renames: dict[int, tuple[int, int]] = field(default_factory=dict)  # When each was under way.
-    cuts: list[tuple[int, int]] = field(default_factory=list)  # Of links that gateways use.
-    # Read after the last fault: every record, and the late log.
+    subscriptions: list[Subscription] = field(default_factory=list)
+    renames: dict[int, Rename] = field(default_factory=dict)
+    failures: list[Failure] = field(default_factory=list)
+    spans_reported: list[tuple[int, int]] = field(default_factory=list)  # As perhaps lost.
+    # Read after the last fault: every record, the late log, and what `audit` says of names.
     stored: Array = field(default_factory=lambda: np.empty(0, ROW))
     rejected: Array = field(default_factory=lambda: np.empty(0, ROW))
+    shown_late: Array = field(default_factory=lambda: np.empty(0, ROW))  # By the newest revision.
+    future: Array = field(default_factory=lambda: np.empty(0, ROW))  # Those of `rejected`.
+    renamed_after: dict[int, int] = field(default_factory=dict)

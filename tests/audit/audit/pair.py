@@ -8,68 +8,89 @@ import threading
 import time
 from collections.abc import Iterator
 
-from .frames import NEVER, PMUS, WIDTH
-from .record import UNAVAILABLE, UNSAFE, Record
+from .concentrator import Switch
+from .frames import BOTH, NEVER, PMUS, Failure
+from .jobs import wait_for
+from .record import Record
 from .site import GATEWAYS, PATIENCE_S, Client, Process
+from .values import nanos
+
+DEVICE_PORT = 4712  # And the next, for the second gateway.
 
 
 class Pair:
-    def __init__(self, client: Client, record: Record, device: str, rate: int) -> None:
+    def __init__(self, client: Client, record: Record) -> None:
         self._client, self._record = client, record
-        self._period = 10**9 // rate
-        self._settled: tuple[int, int] | None = None  # An instant, and the records up to it.
-        self._config = client.folder / "devices.toml"
-        self._config.write_text(f'dataset = "{PMUS}"\nstandby = true\ndevices = ["{device}"]\n')
+        self.switch = Switch()
         self.processes: dict[str, Process] = {}
-        self.ready_at = dict.fromkeys(GATEWAYS, NEVER)
+        self.failures: list[Failure] = []
+        self._down_since: dict[str, int] = dict.fromkeys(GATEWAYS, 0)
         self._turn = threading.Lock()
         self._stopping = False
 
     def keep_running(self, host: str) -> None:
+        config = self._client.folder / f"{host}.toml"
+        device = f"{self._client.address}:{DEVICE_PORT + GATEWAYS.index(host)}"
+        config.write_text(
+            f'dataset = "{PMUS}"\nslot = "pair"\nstandby = true\ndevices = ["{device}"]\n')
         while not self._stopping:
-            with self._client.spawn(host, "gateway", self._config,
+            with self._client.spawn(host, "gateway", config, "--json",
                                     stdout=subprocess.PIPE) as process:
                 self.processes[host] = process
-                assert process.stdout
-                if ready := process.stdout.readline().startswith(b"ready"):
-                    self.ready_at[host] = time.time_ns()
-                process.stdout.read()
-            self.ready_at[host] = NEVER
-            refused_to_start = not ready and process.returncode in (UNAVAILABLE, UNSAFE)
-            if not (refused_to_start or self._stopping or process.returncode == -signal.SIGKILL):
+                for line in process.stdout or ():
+                    self._take_report(host, json.loads(line))
+            if process.returncode not in (0, -signal.SIGKILL):
                 self._record.troubles.append(f"{host} exited {process.returncode}")
 
-    def is_redundant(self) -> bool:
-        """Every frame that only one of them heard is stored or logged, so either may fail."""
-        if (since := max(self.ready_at.values())) == NEVER:
-            return False
-        digest = self._client.run("digest", f"@{since}", "--dataset", PMUS, "--json")
-        if digest.returncode != 0:
-            return False
-        stored = json.loads(digest.stdout)["records"]
-        start, before = self._settled or (since, stored)
-        if unstored := (since // self._period - start // self._period) * WIDTH - stored + before:
-            late = self._client.run("late", f"@{start}", f"@{since}", "--dataset", PMUS,
-                                    "--all", "--json")
-            if late.stdout.count(b"\n") < unstored:
-                return False
-        self._settled = since, stored
-        return True
+    def _take_report(self, host: str, report: dict[str, object]) -> None:
+        if report["state"] == "ready":
+            self.failed(host, self._down_since.pop(host, NEVER))
+        elif report.get("lost"):  # No buffer is ever full here.
+            self._record.troubles.append(f"{host} counted records as lost: {report}")
+
+    def failed(self, host: str, since: int) -> None:
+        self.failures.append(Failure(GATEWAYS.index(host), since, time.time_ns()))
+
+    def is_ready(self) -> bool:
+        return not self._down_since
 
     @contextlib.contextmanager
-    def one_may_fail(self) -> Iterator[None]:
+    def turn(self) -> Iterator[None]:
+        """Both have started, though either may still hold frames that the other never had."""
         with self._turn:
-            deadline = time.monotonic() + PATIENCE_S
-            while not self.is_redundant():
-                assert time.monotonic() < deadline, f"frames after {self._settled} are not kept"
-                time.sleep(0.1)
+            wait_for(self._record, "both gateways to be ready", self.is_ready)
             yield
 
-    def kill(self, host: str) -> None:
-        self.ready_at[host] = NEVER
-        self.processes[host].kill()
+    @contextlib.contextmanager
+    def failing(self, hosts: list[str]) -> Iterator[None]:
+        began = time.time_ns()
+        yield
+        for host in hosts:
+            self.failed(host, began)
+
+    @contextlib.contextmanager
+    def sending_to(self, gateways: int) -> Iterator[None]:
+        """With none, it returns once they have had all that went before."""
+        self.switch.silent.clear()
+        self.switch.sends_to.value = gateways
+        assert gateways or self.switch.silent.wait(PATIENCE_S), "a gateway does not read"
+        yield
+        self.switch.sends_to.value = BOTH
+
+    def end(self, hosts: list[str], how: signal.Signals = signal.SIGKILL) -> None:
+        processes = [self.processes[host] for host in hosts]
+        self._down_since.update(dict.fromkeys(hosts, time.time_ns()))
+        for process in processes:
+            process.send_signal(how)
+        for process in processes:
+            process.wait(PATIENCE_S)
 
     def stop(self) -> None:
         self._stopping = True
-        for process in self.processes.values():
-            process.terminate()
+        self.end(GATEWAYS, signal.SIGTERM)
+
+    def spans_reported(self) -> list[tuple[int, int]]:
+        events = [json.loads(line) for host in GATEWAYS
+                  for line in (self._client.folder / f"{host}.log").read_text().splitlines()
+                  if '"span_may_be_lost"' in line]
+        return [(nanos(event["from"]), nanos(event["to"])) for event in events]

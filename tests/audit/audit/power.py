@@ -26,6 +26,8 @@ class PoweredSite(Site):
         disk = self.disk(node)
         with self._locks[node]:
             super().kill(node)
+            if node not in self.nodes:
+                return
             shell(f"cp --sparse=always {disk}.image {disk}.copy")
             shell(f"umount --lazy {disk}")
             Path(f"{disk}.copy").replace(f"{disk}.image")

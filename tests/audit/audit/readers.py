@@ -4,13 +4,16 @@ import dataclasses
 import hashlib
 import json
 import random
+import re
 import signal
 import tempfile
 import threading
 import time
+from typing import Any
 
+from .frames import Subscription
 from .record import EXPIRED, UNAVAILABLE, Read, Record
-from .site import HUB, PATIENCE_S, Client
+from .site import HUB, PATIENCE_S, Client, is_release_one
 from .values import nanos, row_of
 from .writers import MS, Tokens
 
@@ -25,26 +28,37 @@ def perform(client: Client, read: Read) -> Read:
     words += ["--wait", f"{round(read.wait_s * 1000)}ms"]
     words += ["--sensors", f"{read.prefix}*"] if read.prefix else []
     words += ["--replica", str(read.replica)] if read.replica is not None else []
+    words += ["--with-late"] if read.with_late else []
+    words += ["--revision", f"@{read.revision}"] if read.revision else []
     began = time.monotonic()
     done = client.run(*words)
     read = dataclasses.replace(
         read, began=began, ended=time.monotonic(), ended_wall=time.time_ns(), code=done.returncode,
         error=done.stderr.decode()[-400:] if done.returncode else "", printed=len(done.stdout),
-        fingerprint=hashlib.sha1(done.stdout).hexdigest(), rows=[], counts={}, token="")
+        fingerprint=hashlib.sha1(done.stdout).hexdigest(), rows=[], late=[], counts={}, token="",
+        chose_revision=read.with_late and not read.revision)
+    if read.chose_revision and (said := re.search(r"at revision (\S+)", done.stderr.decode())):
+        read.revision = nanos(said[1])
     for line in done.stdout.splitlines() if read.kind != "raw" else ():
         take_line(read, line)
     return read
 
 
+def take_row(read: Read, printed: Any) -> None:
+    is_late = read.with_late and "late" in printed["flags"]
+    (read.late if is_late else read.rows).append(row_of(printed))
+
+
 def take_line(read: Read, line: bytes) -> None:
     printed = json.loads(line)
     if read.kind == "picture":
-        read.rows = [row_of(each) for each in printed["records"]]
-        read.token = printed["token"]
+        for each in printed["records"]:
+            take_row(read, each)
+        read.token = "" if read.with_late else printed["token"]
     elif read.kind == "digest":
         read.counts[""] = printed["records"]
     elif read.kind != "summary":
-        read.rows.append(row_of(printed))
+        take_row(read, printed)
     elif printed["channel"] == "n":
         read.counts[printed["sensor"]] = read.counts.get(printed["sensor"], 0) + printed["count"]
 
@@ -54,6 +68,7 @@ class Readers:
         self._client, self._record, self._tokens = client, record, tokens
         self._prefixes = [f"w{index}/" for index in range(writers)]
         self._began = time.time_ns()
+        self._old = is_release_one(client.program)
         self._answered: list[Read] = []
 
     def ask(self, stopping: threading.Event, seed: str, period_s: float) -> None:
@@ -77,30 +92,43 @@ class Readers:
         end = draw.choice([now + draw.randint(-10 * MS, 50 * MS), draw.randint(self._began, now)])
         start = end - draw.randint(1, 300 * MS) if kind in ("range", "summary") else 0
         prefix = draw.choice(self._prefixes) if kind != "digest" and draw.random() < 0.3 else ""
-        return Read(kind, end, start, prefix)
+        with_late = kind in ("picture", "range") and not self._old and draw.random() < 0.4
+        return Read(kind, end, start, prefix, with_late=with_late)
 
     def watch(self, stopping: threading.Event, period_s: float, lifetime_s: float) -> None:
         """Asks ahead of time. A long life makes its map old, and a short one keeps it live."""
         while not stopping.wait(0.1):
-            code = self._watch_until(stopping, period_s, time.monotonic() + lifetime_s)
-            # It skips no picture, so a long stall may leave its next one past retention.
-            if code not in (-signal.SIGKILL, UNAVAILABLE, self._record.retention and EXPIRED):
-                self._record.troubles.append(f"`watch` exited {code}")
+            self._watch(stopping, lifetime_s, "--every", f"{round(period_s * 1000)}ms")
 
-    def _watch_until(self, stopping: threading.Event, period_s: float, deadline: float) -> int:
-        with tempfile.TemporaryFile(dir=self._client.folder) as pictures:
-            process = self._client.spawn(HUB, "watch", "--every", f"{round(period_s * 1000)}ms",
-                                         "--json", stdout=pictures)
+    def subscribe(self, stopping: threading.Event, rate: int) -> None:
+        """Is killed every few seconds, and resumes after the last picture that it printed."""
+        self._record.subscriptions.append(given := Subscription(rate, time.time_ns()))
+        while not stopping.wait(0.1):
+            after = (given.instants or [given.after])[-1]
+            instants, code = self._watch(stopping, 4, "--rate", rate, "--from", f"@{after}")
+            given.instants += instants
+            if code == EXPIRED:
+                self._record.subscriptions.append(given := Subscription(rate, time.time_ns()))
+
+    def _watch(self, stopping: threading.Event, lifetime_s: float,
+               *args: object) -> tuple[list[int], int]:
+        deadline = time.monotonic() + lifetime_s
+        with tempfile.TemporaryFile(dir=self._client.folder) as printed:
+            process = self._client.spawn(HUB, "watch", *args, "--json", stdout=printed)
             while process.poll() is None and time.monotonic() < deadline and not stopping.is_set():
                 time.sleep(0.1)
             process.kill()
-            process.wait()
-            pictures.seek(0)
-            for printed in (json.loads(line) for line in pictures if line.endswith(b"\n")):
-                self._record.reads.append(Read(
-                    "picture", nanos(printed["at"]), ended=time.monotonic(),
-                    rows=[row_of(each) for each in printed["records"]]))
-        return process.returncode
+            code = process.wait()
+            printed.seek(0)
+            pictures = [json.loads(line) for line in printed if line.endswith(b"\n")]
+        self._record.reads += [
+            Read("picture", nanos(each["at"]), ended=time.monotonic(),
+                 rows=[row_of(row) for row in each["records"]]) for each in pictures]
+        # It skips no picture, so a long stall may leave its next one past retention.
+        never_began = code == UNAVAILABLE and (self._old or not pictures)
+        if not never_began and code not in (-signal.SIGKILL, self._record.retention and EXPIRED):
+            self._record.troubles.append(f"`watch` {args} exited {code} at {time.time_ns()}")
+        return [nanos(each["at"]) for each in pictures], code
 
     def follow(self, stopping: threading.Event) -> None:
         """Reads every span once, before retention takes it."""
@@ -116,6 +144,7 @@ class Readers:
         end = max(time.time_ns(), *(write.stamp or 0 for write in record.writes))
         start = end - record.retention // 2 if record.retention else 0
         reads = [Read("range", end, start), Read("digest", end), Read("late", 2 * end, start)]
+        reads += [Read("range", end, start, with_late=True)] if not self._old else []
         for first, last in record.holds:
             reads += [Read("range", last, first), Read("picture", first), Read("digest", last)]
         for read in reads + self._answered[::len(self._answered) // repeats + 1]:

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from .frames import FrameRecord
+from .frames import FrameRecord, Subscription
 
 REJECTIONS = ("late", "future", "out_of_order", "cause_rejected")
 UNSTABLE, EXPIRED, UNAVAILABLE, UNSAFE = 3, 4, 5, 8
@@ -57,6 +57,9 @@ class Read:
     replica: int | None = None
     wait_s: float = 0
     final: bool = False  # Made after every fault had ended.
+    with_late: bool = False
+    revision: int | None = None
+    chose_revision: bool = False
     began: float = 0
     ended: float = 0
     ended_wall: int = 0
@@ -66,11 +69,12 @@ class Read:
     fingerprint: str = ""  # Of those bytes.
     token: str = ""
     rows: list[Row] = field(default_factory=list)
+    late: list[Row] = field(default_factory=list)  # Those flagged so, which `rows` lacks.
     counts: dict[str, int] = field(default_factory=dict)  # By sensor; a digest has only "".
 
     def __str__(self) -> str:
         return (f"{self.kind} of ({self.start}, {self.end}] for '{self.prefix}*' "
-                f"from replica {self.replica}")
+                f"from replica {self.replica}, at revision {self.revision}")
 
 
 @dataclass
@@ -78,9 +82,10 @@ class Record:
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     fleets: list[FrameRecord] = field(default_factory=list)
+    subscriptions: list[Subscription] = field(default_factory=list)
     retention: int | None = None
     holds: list[tuple[int, int]] = field(default_factory=list)
-    upgrade: tuple[float, float] = (0, 0)  # When one was under way, with no other fault.
+    upgrades: list[tuple[float, float]] = field(default_factory=list)  # Steps with no other fault.
     troubles: list[str] = field(default_factory=list)  # Crashes, hangs and failures to recover.
 
     def save(self, path: Path) -> None:

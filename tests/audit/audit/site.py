@@ -6,6 +6,8 @@ import http.client
 import importlib
 import json
 import os
+import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -24,6 +26,7 @@ FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 PORT = 7400
 HUB = "hub"  # Where readers and the operator run.
 GATEWAYS = ["gateway-0", "gateway-1"]
+COLLECTORS = ["collector-0", "collector-1", "collector-2"]
 
 Process = subprocess.Popen[bytes]
 
@@ -39,6 +42,12 @@ def _preloadable(program: Path) -> Path | None:
         if subprocess.run(["ldd", each], capture_output=True).returncode == 0:
             return each
     return None
+
+
+@functools.cache
+def is_release_one(program: Path) -> bool:
+    """0.1 has no collectors, subscriptions, spool, past names or view with late records."""
+    return subprocess.check_output([program, "--version"]).startswith(b"0.1.")
 
 
 class Client:
@@ -69,10 +78,14 @@ class Client:
         """The words that run the program on that host."""
         return [str(self.program)]
 
+    def disk(self, host: str) -> Path:
+        return self.folder / host
+
     def spawn(self, host: str, *args: object, **options: Any) -> Process:
         words = [*self.launcher(host), *map(str, args)]
+        env = {**self.env, "STATE_DIRECTORY": str(self.disk(host))}  # For a gateway's spool.
         with open(self.folder / f"{host}.log", "ab") as log:
-            return subprocess.Popen(words, env=self.env, stderr=log, **options)
+            return subprocess.Popen(words, env=env, stderr=log, **options)
 
     def run(self, *args: object) -> subprocess.CompletedProcess[bytes]:
         return subprocess.run([self.program, *map(str, args)], env=self.env, capture_output=True,
@@ -102,7 +115,9 @@ class Site(Client):
                  isolated: bool) -> None:
         super().__init__(program, folder / "cluster.toml", folder)
         self.nodes = [f"node-{n}" for n in range(nodes)]
-        self.hosts = [*self.nodes, *(f"writer-{n}" for n in range(writers)), *GATEWAYS]
+        self.hosts = [*self.nodes, *(f"writer-{n}" for n in range(writers)), *GATEWAYS, *COLLECTORS]
+        self.collectors: list[str] = []
+        self._collectors_file = self.cluster_file
         self.programs = dict.fromkeys(self.hosts, program)
         self.isolated = isolated
         self.crashes: list[str] = []
@@ -114,8 +129,8 @@ class Site(Client):
         self.address = self.addresses[HUB]
         for host in self.hosts:
             self.set_clock(host, 0)
-        for node in self.nodes:
-            self.disk(node).mkdir()
+        for host in *self.nodes, *GATEWAYS:
+            self.disk(host).mkdir()
         if isolated:
             self._build_machines()
 
@@ -130,6 +145,8 @@ class Site(Client):
                   f"address add {self.addresses[host]}/24 dev wire\n")
         for node in self.nodes:
             self._make_disk(node)
+        for host in GATEWAYS:
+            Site._make_disk(self, host)
 
     def _make_disk(self, node: str) -> None:
         shell(f"mount -t tmpfs -o size={DISK_BYTES} disk {self.disk(node)}")
@@ -144,6 +161,21 @@ class Site(Client):
         self.run("init", hosts, "--create", "--spares", spares).check_returncode()
         if self.steps_clocks(self.hosts[-1]):
             self._check_that_clocks_step(self.hosts[-1])
+
+    def add_collectors(self, program: Path) -> Path:
+        """Gives the cluster file that lists them. 0.1 refuses such a file, so it keeps its own."""
+        if program != self.program:
+            self._collectors_file = shutil.copy(self.cluster_file, self.folder / "upgraded.toml")
+        hosts = self.folder / "hosts.txt"
+        hosts.write_text(hosts.read_text() + "[collectors]\n" + "".join(
+            f"{self.addresses[host]}:{PORT}\n" for host in COLLECTORS))
+        subprocess.run([program, "init", hosts, "--cluster", self._collectors_file],
+                       capture_output=True, check=True)
+        self.collectors = COLLECTORS
+        for host in COLLECTORS:
+            self.programs[host] = program
+            self.start(host)
+        return self._collectors_file
 
     def steps_clocks(self, host: str) -> bool:
         return bool(FAKETIME) and _preloadable(Path(self.programs[host])) is not None
@@ -174,14 +206,13 @@ class Site(Client):
     def _enter(host: str) -> str:
         return "" if host == HUB else f"nsenter --net=/run/netns/{host}"
 
-    def disk(self, node: str) -> Path:
-        return self.folder / node
-
     def start(self, node: str) -> None:
         with self._locks[node]:
             if node not in self._running:
-                self._running[node] = self.spawn(
-                    node, "node", "--id", self.nodes.index(node), "--dir", self.disk(node))
+                kind, number = node.split("-")
+                where = (["--dir", self.disk(node)] if kind == "node"
+                         else ["--cluster", self._collectors_file])
+                self._running[node] = self.spawn(node, kind, "--id", number, *where)
 
     def signal(self, node: str, which: signal.Signals) -> None:
         with self._locks[node]:
@@ -209,12 +240,20 @@ class Site(Client):
                 self.kill(node)
                 self.start(node)
 
-    def is_healthy(self, node: str) -> bool:
-        connection = http.client.HTTPConnection(self.addresses[node], PORT, timeout=5)
+    def _page(self, host: str, path: str) -> str | None:
+        connection = http.client.HTTPConnection(self.addresses[host], PORT, timeout=5)
         with contextlib.closing(connection), contextlib.suppress(OSError):
-            connection.request("GET", "/healthz")
-            return connection.getresponse().status == 200
-        return False
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.read().decode() if response.status == 200 else None
+        return None
+
+    def is_healthy(self, host: str) -> bool:
+        return self._page(host, "/healthz") is not None
+
+    def shares_gathered(self, collector: str) -> float:
+        page = self._page(collector, "/metrics") or ""
+        return sum(map(float, re.findall(r"^\w+_collector_gathered_total (.*)", page, re.M)))
 
     def set_clock(self, host: str, offset_s: float) -> None:
         draft = self.folder / f"{host}.clock-{threading.get_ident()}"
@@ -238,7 +277,7 @@ class Site(Client):
             shell(f"{self._enter(host)} nft delete table {table}")
 
     def close(self) -> None:
-        for node in self.nodes:
+        for node in *self.nodes, *self.collectors:
             self.kill(node)
         for process in self._spawned:
             process.kill()

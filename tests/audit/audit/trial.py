@@ -3,6 +3,7 @@
 import contextlib
 import math
 import random
+import signal
 import threading
 import time
 from collections.abc import Iterator
@@ -12,11 +13,11 @@ from typing import Any
 from .chains import write_chains
 from .faults import BAD_DISKS, CLIENT_FAULTS, ClientScene, Fault, Scene, possible_faults
 from .fleet import Fleet
-from .frames import ARRAYS, NEVER, PMUS
+from .frames import ARRAYS, NEVER, PMUS, Failure
 from .jobs import start, wait_for
 from .readers import Readers
 from .record import Record
-from .site import GATEWAYS, PATIENCE_S, Client, Site
+from .site import GATEWAYS, PATIENCE_S, Client, Site, is_release_one
 from .writers import Tokens, Writer
 
 WRITERS = 3
@@ -40,6 +41,8 @@ def load(client: Client, record: Record, seed: int, period_s: float) -> Iterator
     threads += [start(record, readers.watch, stopping, 20 * period_s, math.inf),
                 start(record, readers.watch, stopping, 2 * period_s, 2),
                 start(record, write_chains, client, record, tokens, stopping, seed, period_s)]
+    if not is_release_one(client.program):
+        threads += [start(record, readers.subscribe, stopping, 20)]
     threads += [start(record, readers.follow, stopping)] if record.retention else []
     try:
         yield writers, fleet
@@ -61,7 +64,7 @@ def visit(client: Client, seed: int, seconds: float, period_s: float) -> Record:
     """Loads a cluster whose machines are someone else's to fail. Only the clients fail here."""
     record, draw = Record(), random.Random(seed)
     with load(client, record, seed, period_s) as (writers, fleet):
-        fleet.cuts.append((0, NEVER))  # There is no telling.
+        fleet.pair.failures += [Failure(n, 0, NEVER) for n in range(2)]  # Their links may be cut.
         groups = groups_of({name: client.status(name) for name in DATASETS})
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
@@ -97,6 +100,8 @@ class Trial:
         """Goes on for that long, and until it has tried every kind of fault."""
         site, record = self.site, self.record
         site.create(SPARES)
+        if not upgrade_to:
+            site.add_collectors(site.program)
         if self._seed % 3 == 0:
             site.run("dataset", "set", "live", "--retention", f"{RETENTION_S}s").check_returncode()
             record.retention = RETENTION_S * 10**9
@@ -105,37 +110,49 @@ class Trial:
         with load(site, record, self._seed, period_s) as clients:
             self._wait_until_whole()
             if upgrade_to:
-                self._upgrade(upgrade_to, clients[1])
+                self._upgrade(upgrade_to, clients)
             for dataset in DATASETS if self._seed % 4 >= 2 and not upgrade_to else ():
                 site.run("dataset", "set", dataset, "--frontier", "majority").check_returncode()
             untried, deadline = set(possible_faults(site)), time.monotonic() + seconds
             while (untried or time.monotonic() < deadline) and not record.troubles:
-                faults = self._deal()
-                untried -= set(faults)
-                self._play(faults, clients)
-                if set(faults) & set(BAD_DISKS) or self._draw.random() < 0.3:
-                    self._wait_until_whole()
+                untried -= set(self._round(clients))
             if not record.troubles:
                 self._wait_until_whole()
+                wait_for(record, "pictures through each collector",
+                         lambda: all(map(site.shares_gathered, site.collectors)))
 
-    def _upgrade(self, program: Path, fleet: Fleet) -> None:
-        """As docs/deploy.md says. Scripts and readers stay as they are."""
-        site, began = self.site, time.monotonic()
+    def _round(self, clients: Clients) -> list[Fault]:
+        self._play(faults := self._deal(), clients)
+        if set(faults) & set(BAD_DISKS) or self._draw.random() < 0.3:
+            self._wait_until_whole()
+        return faults
+
+    def _upgrade(self, program: Path, clients: Clients) -> None:
+        """As docs/deploy.md says, with faults between the steps. The old clients all stay."""
+        site, fleet = self.site, clients[1]
         for rack in range(3):
-            time.sleep(5)
-            site.note(f"rack {rack} is upgraded")
-            for node in site.nodes[rack::3]:
-                with site.stopped(node):
-                    site.programs[node] = program
-            wait_for(self.record, "the rack", lambda: all(map(site.is_healthy, site.nodes)))
+            with self._step(f"rack {rack} is upgraded"):
+                for node in site.nodes[rack::3]:
+                    with site.stopped(node):
+                        site.programs[node] = program
+            for _ in range(3):
+                self._round(clients)
         for host in GATEWAYS:
-            time.sleep(5)
-            with fleet.pair.one_may_fail():
-                site.note(f"{host} is upgraded")
+            with self._step(f"{host} is upgraded"), fleet.pair.turn():
                 site.programs[host] = program
-                fleet.pair.kill(host)
+                fleet.pair.end([host], signal.SIGTERM)
+        fleet.add_readers(Client(program, site.add_collectors(program), site.folder))
+        self._deck.clear()
+
+    @contextlib.contextmanager
+    def _step(self, what: str) -> Iterator[None]:
         self._wait_until_whole()
-        self.record.upgrade = began, time.monotonic()
+        time.sleep(5)
+        self.site.note(what)
+        began = time.monotonic()
+        yield
+        self._wait_until_whole()
+        self.record.upgrades.append((began, time.monotonic()))
 
     def _deal(self) -> list[Fault]:
         """Up to four faults to overlap, with one bad disk at most."""
@@ -170,7 +187,7 @@ class Trial:
             if not all(map(is_whole, statuses.values())):
                 return False
             self._statuses = statuses
-            return all(map(self.site.is_healthy, self.site.nodes))
+            return all(map(self.site.is_healthy, self.site.nodes + self.site.collectors))
 
         wait_for(self.record, "every replica to catch up", whole)
         self.site.note("whole")
