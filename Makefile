@@ -5,12 +5,15 @@ PYTHON ?= /usr/bin/python3
 CORES := $(shell nproc)
 NINJA := ninja -C $(BUILD) -j $(CORES)
 
-.PHONY: all static demo test lint clean
+.PHONY: all static benchmarks demo test lint clean
 all: $(BUILD)/build.ninja
 	@$(NINJA) freezeframe
 
 static: $(BUILD)/build.ninja
 	@$(NINJA) freezeframe-static
+
+benchmarks: $(BUILD)/build.ninja
+	@$(NINJA) storage-bench late-bench
 
 demo: all
 	@$(BUILD)/freezeframe demo
