@@ -159,7 +159,9 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
 
 bool GroupRead::needs_two_answers() const {
   const auto* late = std::get_if<LateQuery>(&question_.query);
-  return late != nullptr && late->want == LateQuery::Want::revision && !terms_.replica;
+  if (late == nullptr || terms_.replica) return false;
+  return late->want == LateQuery::Want::revision ||
+         (late->want == LateQuery::Want::entries && !late->range.after);
 }
 
 void GroupRead::take_one_of_two(Leg& leg, Answer answer) {
@@ -168,7 +170,8 @@ void GroupRead::take_one_of_two(Leg& leg, Answer answer) {
     first_of_two_ = std::move(answer);
     return;
   }
-  const bool is_later = answer.content.revision > first_of_two_->content.revision;
+  const bool is_later = std::tie(answer.content.revision, answer.frontier) >
+                        std::tie(first_of_two_->content.revision, first_of_two_->frontier);
   outcome_ = is_later ? std::move(answer) : *first_of_two_;
 }
 

@@ -12,8 +12,9 @@
 // Every other read, and a fast one that is held up, takes the plain path. One replica is asked for
 // a final answer. If it has to wait, so does a second; and if it is silent, another is asked.
 //
-// The newest revision is of no instant, so one that is cut off would give an old one. All are asked
-// for it, and the later of two answers stands: whatever was acked is held by one of any two.
+// The newest revision, and the late log as it is now, are of no instant, so a replica that is cut
+// off would give an old one. All are asked, and the later of two answers stands: whatever was acked
+// is held by one of any two. Further pages are asked of that one first.
 #pragma once
 
 #include "reader/group_link.h"

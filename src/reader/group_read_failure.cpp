@@ -87,7 +87,7 @@ Error GroupRead::failure() const {
 
   std::string message =
       first_of_two_
-          ? fmt::format("it takes two replicas of group {} to know its newest revision", group)
+          ? fmt::format("it takes two replicas of group {} to read its newest late records", group)
           : fmt::format("no replica of group {} could answer", group);
   std::size_t without = 0;
   for (const Leg& leg : legs_) {

@@ -29,7 +29,8 @@ def write_rounds(cluster: Cluster) -> list[str]:
     instants = []
     for step in range(4):
         values = {"f": step / 4, "d": step / 3, "i": -step * 2**40, "u": step, "b": step % 2 == 0}
-        meter = {"sensor": "meter", "values": values, "types": TYPES, "units": {"f": "kV"}}
+        meter: dict[str, Any] = {
+            "sensor": "meter", "values": values, "types": TYPES, "units": {"f": "kV"}}
         wrong = [{**meter, "time": f"@{time.time_ns() + by}"} for by in (-SECOND // 2, 9 * SECOND)]
         wide = [{"sensor": f"wide-{n % 4}", "values": {"n": n // 500, **WIDE}} for n in range(4000)]
         answers = write(cluster, [*wrong, *wide, meter])
@@ -74,7 +75,7 @@ def fill(cluster: Cluster) -> list[Read]:
     if not cluster("--version").stdout.startswith("0.1."):
         reads += use_what_release_two_added(cluster, instants)
     first = 1_500_000_000 * SECOND
-    for name, options in ("event", []), ("open", ["--keep-open"]):
+    for name, *options in ["event"], ["open", "--keep-open"]:
         cluster("import", table(cluster, name, first, 10**7), "--dataset", name, *options)
         reads += reads_of(name, [f"@{first + n * SECOND}" for n in (0, 2, 9)])
     return reads

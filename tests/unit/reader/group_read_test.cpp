@@ -72,6 +72,17 @@ TEST_F(OneGroup, NoReplicaAloneChoosesTheNewestRevision) {
   EXPECT_THAT(newest().error().message, HasSubstr("it takes two"));
 }
 
+TEST_F(OneGroup, TheLateLogIsNotListedByAReplicaThatIsBehind) {
+  for (const std::uint32_t behind : {0U, 1U, 2U}) {
+    for_nodes({0, 1, 2}, [](auto& replica) { replica.frontier = FakeCluster::start; });
+    cluster.node(behind).frontier = past;
+    std::optional<Result<Parts>> parts;
+    cluster.reader().gatherer().gather(LateQuery{{past, live}}, cluster.within(1s),
+                                       [&](Result<Parts> given) { parts = std::move(given); });
+    EXPECT_NE(cluster.await(parts).value()[0].answer.from, NodeId{behind});
+  }
+}
+
 TEST_F(OneGroup, ALiveReadTakesOneMessageEachWayAndOneCopyOfTheData) {
   start_live_read();
   cluster.run(3ms);
