@@ -27,15 +27,27 @@ void store(std::uint8_t* to, T value) {
 class SharedBytes {
  public:
   SharedBytes() = default;
-  explicit SharedBytes(Bytes bytes) : bytes_(std::make_shared<const Bytes>(std::move(bytes))) {}
+  explicit SharedBytes(Bytes bytes) {
+    const auto owner = std::make_shared<const Bytes>(std::move(bytes));
+    *this = SharedBytes(owner, *owner);
+  }
   explicit SharedBytes(ByteSpan bytes) : SharedBytes(Bytes(bytes.begin(), bytes.end())) {}
 
-  ByteSpan span() const { return bytes_ ? ByteSpan(*bytes_) : ByteSpan(); }
+  // Bytes that lie in what `owner` keeps alive.
+  template <class Owner>
+  SharedBytes(const std::shared_ptr<Owner>& owner, ByteSpan bytes)
+      : data_(owner, bytes.data()), size_(bytes.size()) {}
+
+  // `part` must lie within these bytes, all of which it keeps alive.
+  SharedBytes share(ByteSpan part) const { return {data_, part}; }
+
+  ByteSpan span() const { return data_ ? ByteSpan(data_.get(), size_) : ByteSpan(); }
   std::size_t size() const { return span().size(); }
   bool empty() const { return size() == 0; }
 
  private:
-  std::shared_ptr<const Bytes> bytes_;
+  std::shared_ptr<const std::uint8_t> data_;
+  std::size_t size_ = 0;
 };
 
 // XXH3, 64 bits.

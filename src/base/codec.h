@@ -107,7 +107,8 @@ class Writer {
 // Safe on any bytes. After the first fault it reads zeros, and `ok` is false.
 class Reader {
  public:
-  explicit Reader(ByteSpan in) : in_(in) {}
+  // If `in` lies within `whole`, a SharedBytes that is most of that is not copied.
+  explicit Reader(ByteSpan in, const SharedBytes* whole = nullptr) : in_(in), whole_(whole) {}
 
   bool ok() const { return ok_; }
   bool at_end() const { return in_.empty(); }
@@ -134,8 +135,7 @@ class Reader {
     } else if constexpr (Scalar<T>) {
       if (const ByteSpan bytes = take(sizeof value); !bytes.empty()) value = load<T>(bytes.data());
     } else if constexpr (std::is_same_v<T, SharedBytes>) {
-      const ByteSpan bytes = take(next<std::uint32_t>());
-      value = bytes.empty() ? SharedBytes() : SharedBytes(bytes);
+      value = shared(take(next<std::uint32_t>()));
     } else if constexpr (List<T>) {
       get_list(value);
     } else if constexpr (is_a<T, std::optional>) {
@@ -153,6 +153,12 @@ class Reader {
   // bytes can make a decoder allocate, far above anything that real ones need.
   static constexpr std::size_t memory_per_byte_max = 16;
   static constexpr std::size_t memory_allowance = 1 << 20;
+
+  SharedBytes shared(ByteSpan bytes) const {
+    if (bytes.empty()) return {};
+    const bool is_most = whole_ != nullptr && bytes.size() >= whole_->size() / 8 * 7;
+    return is_most ? whole_->share(bytes) : SharedBytes(bytes);
+  }
 
   template <class T>
   void get_list(T& list) {
@@ -200,6 +206,7 @@ class Reader {
   }
 
   ByteSpan in_;
+  const SharedBytes* whole_;
   std::size_t memory_left_ = memory_allowance + memory_per_byte_max * in_.size();
   bool ok_ = true;
 };
@@ -215,8 +222,8 @@ Bytes serialize(const T& value) {
 
 // Checks the form alone: an enum may come back with any number.
 template <class T>
-Result<T> deserialize(ByteSpan bytes) {
-  codec::Reader reader(bytes);
+Result<T> deserialize(ByteSpan bytes, const SharedBytes* whole = nullptr) {
+  codec::Reader reader(bytes, whole);
   Result<T> value{tl::in_place};
   reader.get(*value);
   if (!reader.ok() || !reader.at_end()) {

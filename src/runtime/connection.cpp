@@ -5,7 +5,7 @@
 namespace freezeframe::runtime {
 namespace {
 
-constexpr int reads_per_turn = 4;
+constexpr std::size_t buffers_per_turn = 4;
 
 // A longer queue goes on in the next turn, so that catching up one peer never delays the others.
 constexpr std::size_t bytes_per_flush = 512 << 10;
@@ -26,14 +26,16 @@ Result<> Connection::watch(Poller::Handler ready) {
   return endpoint_.poller.watch(socket_.get(), EPOLLIN, std::move(ready));
 }
 
-Result<> Connection::receive(const Plaintext& handler) {
-  Bytes& buffer = endpoint_.received;
-  for (int reads = 0; reads < reads_per_turn; ++reads) {
+Result<> Connection::receive(FrameReader& frames, const Plaintext& handler) {
+  const std::span<std::uint8_t> common = endpoint_.received;
+  for (std::size_t taken = 0; taken < buffers_per_turn * common.size();) {
+    const std::span<std::uint8_t> buffer = tls_ ? common : frames.room(common);
     const ssize_t got = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (got < 0 && errno == EAGAIN) break;
     if (got < 0) return fail_errno("receive from", "the peer");
     if (got == 0) return fail(ErrorCode::failed, "the peer has closed");
     const ByteSpan bytes(buffer.data(), static_cast<std::size_t>(got));
+    taken += bytes.size();
     endpoint_.counts.bytes_received += bytes.size();
     TRY(tls_ ? tls_->open(bytes, endpoint_.decrypted, handler) : handler(bytes));
     // A short read has emptied the socket. Asking again would cost a system call for each batch.

@@ -21,8 +21,9 @@ class Connection {
   void secure(std::unique_ptr<TlsSession> tls) { tls_ = std::move(tls); }
   const TlsSession* tls() const { return tls_.get(); }
 
-  // Hands on what has arrived, up to a share that leaves other connections their turn.
-  Result<> receive(const Plaintext& handler);
+  // Hands on what has arrived, up to a share that leaves other connections their turn. The
+  // handler is to feed `frames`, which says where the bytes are best put.
+  Result<> receive(FrameReader& frames, const Plaintext& handler);
 
   // Sends as much of the outbox as the socket takes. It costs nothing while the socket is full.
   Result<> flush();

@@ -135,8 +135,8 @@ Result<Greeting> Endpoint::read_greeting(ByteSpan payload, bool dialled) const {
   return greeting;
 }
 
-std::optional<Message> Endpoint::read_message(ByteSpan payload) {
-  Result<Message> message = decode_message(payload);
+std::optional<Message> Endpoint::read_message(ByteSpan payload, const SharedBytes* whole) {
+  Result<Message> message = decode_message(payload, whole);
   if (!message) {
     log_event(Level::warning, "message_ignored", {{"cause", message.error().message}});
     return std::nullopt;

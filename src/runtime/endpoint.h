@@ -57,7 +57,7 @@ class Endpoint {
   Result<Greeting> read_greeting(ByteSpan payload, bool dialled) const;
 
   // Empty if it is malformed, or of a kind that only a later release knows.
-  std::optional<Message> read_message(ByteSpan payload);
+  std::optional<Message> read_message(ByteSpan payload, const SharedBytes* whole);
 
   const std::optional<NodeId> self;
   const std::unique_ptr<TlsContext> tls;  // Null without TLS.

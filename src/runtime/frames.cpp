@@ -13,9 +13,11 @@ void empty_for_reuse(Bytes& bytes) {
   if (bytes.capacity() > 2 * chunk_size) bytes.shrink_to_fit();
 }
 
-Result<> hand_over(ByteSpan frame, const FrameReader::Handler& handler) {
-  return handler(FrameKind{frame[0]}, frame.subspan(frame_header_size));
-}
+// From this length on, a copy costs more than a second system call.
+constexpr std::size_t long_frame_size = 64 << 10;
+
+// While frames are long, only so much is read before the next one's length is known.
+constexpr std::size_t head_size = 512;
 
 }  // namespace
 
@@ -35,29 +37,57 @@ Result<std::size_t> FrameReader::frame_size(ByteSpan start) const {
   return frame_header_size + length;
 }
 
-Result<> FrameReader::complete_partial(ByteSpan& bytes, const Handler& handler) {
+std::span<std::uint8_t> FrameReader::room(std::span<std::uint8_t> common) {
+  if (capacity_ >= long_frame_size && size_ < capacity_) {
+    return {partial_.get() + size_, capacity_ - size_};
+  }
+  return size_ == 0 && recent_size_ >= long_frame_size ? common.first(head_size) : common;
+}
+
+Result<> FrameReader::hand_over(ByteSpan frame, const Handler& handler) {
+  recent_size_ = std::max(frame.size(), recent_size_ - recent_size_ / 8);
+  return handler(FrameKind{frame[0]}, frame.subspan(frame_header_size));
+}
+
+// There is room past the frame's end, so that a read which stops there shows the socket is empty.
+void FrameReader::add_piece(ByteSpan piece, std::size_t frame_size) {
+  const std::size_t needed = size_ + piece.size();
+  if (needed > capacity_) {
+    capacity_ = std::min(frame_size + head_size, 4 * std::max(needed, recent_size_));
+    // NOLINTNEXTLINE(*-avoid-c-arrays)
+    auto larger = std::make_shared_for_overwrite<std::uint8_t[]>(capacity_);
+    std::copy_n(partial_.get(), size_, larger.get());
+    partial_ = std::move(larger);
+  }
+  std::uint8_t* const end = partial_.get() + size_;
+  if (piece.data() != end) std::ranges::copy(piece, end);
+  size_ = needed;
+}
+
+Result<> FrameReader::gather(ByteSpan& bytes, const Handler& handler) {
   while (true) {
-    const std::size_t size = TRY(frame_size(partial_));
-    if (partial_.size() == size) break;
+    const std::size_t size = TRY(frame_size({partial_.get(), size_}));
+    if (size_ == size) break;
     if (bytes.empty()) return {};
-    const ByteSpan piece = bytes.first(std::min(size - partial_.size(), bytes.size()));
-    if (const std::size_t needed = partial_.size() + piece.size(); needed > partial_.capacity()) {
-      partial_.reserve(std::min(size, 4 * needed));
-    }
-    partial_.insert(partial_.end(), piece.begin(), piece.end());
+    const ByteSpan piece = bytes.first(std::min(size - size_, bytes.size()));
+    add_piece(piece, size);
     bytes = bytes.subspan(piece.size());
   }
-  TRY(hand_over(partial_, handler));
-  empty_for_reuse(partial_);
-  return {};
+  gathered_ = SharedBytes(partial_, {partial_.get(), size_});
+  partial_.reset();
+  size_ = capacity_ = 0;
+  Result<> handled = hand_over(gathered_.span(), handler);
+  gathered_ = {};
+  return handled;
 }
 
 Result<> FrameReader::feed(ByteSpan bytes, const Handler& handler) {
-  if (!partial_.empty()) TRY(complete_partial(bytes, handler));
+  const auto kept_alive = partial_;  // `bytes` may lie in it, and go on past its frame.
+  if (size_ > 0) TRY(gather(bytes, handler));
   while (!bytes.empty()) {
     const std::size_t size = TRY(frame_size(bytes));
     if (size > bytes.size()) {
-      partial_.assign(bytes.begin(), bytes.end());
+      add_piece(bytes, size);
       break;
     }
     TRY(hand_over(bytes.first(size), handler));

@@ -27,11 +27,16 @@ struct Greeting {
   std::int32_t process = 0;
 };
 
-// Cuts a stream of bytes into frames. It copies only a frame that arrives in pieces, and holds
-// memory only for the bytes that have really arrived, whatever length the frame claims.
+// Cuts a stream of bytes into frames. One that arrives in pieces is gathered in memory of its own,
+// which a batch can then keep. That memory is in proportion to the bytes that have really arrived,
+// of this frame or of a recent one, whatever length the frame claims.
 class FrameReader {
  public:
   using Handler = std::function<Result<>(FrameKind, ByteSpan payload)>;
+
+  // Where to receive the next bytes, so that a long frame need not be copied: some or all of
+  // `common`, or the frame's own memory.
+  std::span<std::uint8_t> room(std::span<std::uint8_t> common);
 
   // Stops at the first error, the handler's included. The stream is then of no further use.
   Result<> feed(ByteSpan bytes, const Handler& handler);
@@ -39,14 +44,23 @@ class FrameReader {
   // Until this is called, no frame may be larger than a greeting.
   void allow_messages();
 
-  std::size_t memory() const { return partial_.capacity(); }
+  // For the handler: its frame, if that was gathered.
+  const SharedBytes* gathered() const { return gathered_.empty() ? nullptr : &gathered_; }
+
+  std::size_t memory() const { return capacity_; }
 
  private:
   Result<std::size_t> frame_size(ByteSpan start) const;
-  Result<> complete_partial(ByteSpan& bytes, const Handler& handler);
+  Result<> gather(ByteSpan& bytes, const Handler& handler);
+  void add_piece(ByteSpan piece, std::size_t frame_size);
+  Result<> hand_over(ByteSpan frame, const Handler& handler);
 
   std::size_t payload_size_max_ = greeting_size_max;
-  Bytes partial_;
+  std::shared_ptr<std::uint8_t[]> partial_;  // NOLINT(*-avoid-c-arrays): it is not cleared first.
+  std::size_t size_ = 0;
+  std::size_t capacity_ = 0;
+  SharedBytes gathered_;
+  std::size_t recent_size_ = 0;  // Of the longest frame, fading with each one since.
 };
 
 // Bytes waiting to be sent. They lie in chunks, so that a long queue is never moved.

@@ -69,7 +69,7 @@ void Link::on_ready(std::uint32_t events) {
   Result<> result;
   if (events != EPOLLOUT) {
     unanswered_since_ = never;
-    result = connection_->receive([this](ByteSpan bytes) -> Result<> {
+    result = connection_->receive(frames_, [this](ByteSpan bytes) -> Result<> {
       if (greeted_ && endpoint_.tls) TRY(endpoint_.check_not_revoked(identity_));
       return frames_.feed(
           bytes, [this](FrameKind kind, ByteSpan payload) { return on_frame(kind, payload); });
@@ -93,7 +93,7 @@ Result<> Link::on_frame(FrameKind kind, ByteSpan payload) {
     return fail(ErrorCode::invalid, "a connection must begin with one greeting");
   }
   if (!greeted_) return on_greeting(payload);
-  if (std::optional<Message> message = endpoint_.read_message(payload)) {
+  if (std::optional<Message> message = endpoint_.read_message(payload, frames_.gathered())) {
     endpoint_.deliver(peer_of(node_), std::move(*message));
   }
   return {};

@@ -47,7 +47,7 @@ bool Visitor::on_ready(std::uint32_t events) {
 Result<> Visitor::receive() {
   if (stage_ == Stage::silent) TRY(choose_protocol());
   if (stage_ == Stage::silent) return {};
-  return connection_.receive([this](ByteSpan bytes) { return on_bytes(bytes); });
+  return connection_.receive(frames_, [this](ByteSpan bytes) { return on_bytes(bytes); });
 }
 
 // A look at the first byte lets a peer with the wrong setting be told so in terms that it can read.
@@ -94,7 +94,7 @@ Result<> Visitor::on_frame(FrameKind kind, ByteSpan payload) {
     return fail(ErrorCode::invalid, "a connection must carry one greeting, and then messages");
   }
   if (!greeted()) return on_greeting(payload);
-  std::optional<Message> message = endpoint_.read_message(payload);
+  std::optional<Message> message = endpoint_.read_message(payload, frames_.gathered());
   if (!message) return {};
   if (const Role needed = role_needed_for(*message); identity_.role < needed) {
     refuse(

@@ -12,6 +12,8 @@ bool is_bulk(const Message& message) {
 
 void encode_message(const Message& message, Bytes& out) { codec::Writer(out).put(message); }
 
-Result<Message> decode_message(ByteSpan bytes) { return deserialize<Message>(bytes); }
+Result<Message> decode_message(ByteSpan bytes, const SharedBytes* whole) {
+  return deserialize<Message>(bytes, whole);
+}
 
 }  // namespace freezeframe

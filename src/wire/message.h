@@ -26,6 +26,6 @@ bool is_bulk(const Message& message);
 void encode_message(const Message& message, Bytes& out);
 
 // Safe on any bytes.
-Result<Message> decode_message(ByteSpan bytes);
+Result<Message> decode_message(ByteSpan bytes, const SharedBytes* whole = nullptr);
 
 }  // namespace freezeframe

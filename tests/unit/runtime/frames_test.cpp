@@ -49,6 +49,49 @@ TEST(Frames, ComeOutTheSameHoweverTheStreamIsCut) {
   }
 }
 
+// Plays the socket, which has up to `step` bytes at each read.
+std::vector<Batch> receive_batches(ByteSpan stream, std::size_t step, std::size_t& in_place) {
+  FrameReader reader;
+  reader.allow_messages();
+  std::vector<Batch> batches;
+  const auto keep = [&](FrameKind, ByteSpan payload) -> Result<> {
+    const Message message = TRY(decode_message(payload, reader.gathered()));
+    batches.push_back(std::get<Fetched>(std::get<GroupMessage>(message.body)).batches.at(0));
+    return {};
+  };
+  Bytes common(256 << 10);
+  while (!stream.empty()) {
+    const std::span<std::uint8_t> room = reader.room(common);
+    const std::size_t size = std::min({room.size(), step, stream.size()});
+    std::copy_n(stream.begin(), size, room.begin());
+    stream = stream.subspan(size);
+    if (room.data() != common.data()) in_place += size;
+    EXPECT_TRUE(reader.feed(room.first(size), keep));
+  }
+  return batches;
+}
+
+TEST(Frames, LongOnesAreReceivedInPlaceAndTheirBodiesOutliveTheReader) {
+  Outbox outbox;
+  std::vector<Bytes> bodies;
+  for (const std::size_t size : {100'000, 90'000, 9, 0, 300'000, 70'000, 700, 3'000'000, 80'000}) {
+    Bytes& body = bodies.emplace_back(size);
+    for (std::size_t at = 0; at < size; ++at) body[at] = at % 251 + bodies.size();
+    Fetched fetched;
+    fetched.batches.push_back({.body = SharedBytes(body)});
+    outbox.add(Message{GroupId{1}, GroupMessage{fetched}});
+  }
+  const Bytes stream = drain(outbox);
+  for (const std::size_t step : {3, 511, 4097, 65'536, 1 << 30}) {
+    std::size_t in_place = 0;
+    const std::vector<Batch> batches = receive_batches(stream, step, in_place);
+    EXPECT_TRUE(std::ranges::equal(batches, bodies, std::ranges::equal,
+                                   [](const Batch& batch) { return batch.body.span(); }))
+        << "in pieces of " << step;
+    EXPECT_GT(in_place, stream.size() * 3 / 4);
+  }
+}
+
 TEST(Frames, BodiesThatAreNotCopiedComeOutInTheirPlaces) {
   Fetched fetched;
   for (std::uint8_t each = 0; each < 60; ++each) {
