@@ -98,7 +98,9 @@ class Draft {
 
  private:
   // With one more record of the largest size, a draft still encodes within `batch_size_max`.
-  static constexpr std::size_t bytes_max = 1 << 20;
+  // A cut for size falls in mid-round, so this holds the rounds that 6,000 sensors make between the
+  // cuts for time.
+  static constexpr std::size_t bytes_max = 2 << 20;
 
   // The columns beside the table have an entry for each of its rows, or are not used.
   struct Part {
