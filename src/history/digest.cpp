@@ -100,10 +100,25 @@ template <std::size_t words = value_words>
   return true;
 }
 
-VECTORISED void hash_rows(const Records& records, std::size_t first, const LayoutFacts* layouts,
-                          Hashes& result) {
-  Hashes hashes;  // A local, so that the compiler knows that nothing else points to it.
-  hashes.count = result.count;
+// The low halves are added in two parts, which need no carry and so can be added in vectors.
+template <class Counts>
+DigestSum sum_of(const Hashes& hashes, Counts counts) {
+  DigestSum sum;
+  std::uint64_t middle = 0;
+  for (std::size_t i = 0; i < hashes.count; ++i) {
+    const std::uint64_t mask = counts(i) ? UINT64_MAX : 0;
+    sum.records += mask & 1;
+    sum.low += hashes.low[i] & mask & UINT32_MAX;
+    middle += (hashes.low[i] & mask) >> 32;
+    sum.high += hashes.high[i] & mask;
+  }
+  return sum += {0, middle << 32, middle >> 32};
+}
+
+VECTORISED DigestSum digest_rows(const Records& records, std::size_t first,
+                                 const LayoutFacts* layouts, Instant after, Instant through) {
+  Hashes hashes;  // NOLINT(*-member-init): it is filled below.
+  hashes.count = std::min(chunk_rows, records.size() - first);
   std::array<Column, value_words> values;
   if (!get_even_words(records, first, layouts[0], hashes, values)) {
     for (std::size_t i = 0; i < hashes.count; ++i) {
@@ -129,7 +144,10 @@ VECTORISED void hash_rows(const Records& records, std::size_t first, const Layou
   hashes.absorb(pair(records.logical, records.flags));
   hashes.absorb(ticks(records.time));
   for (const Column& word : values) hashes.absorb([&](std::size_t i) { return word[i]; });
-  result = hashes;
+  return sum_of(hashes, [stamp = ticks(records.stamp), after = after.time_since_epoch().count(),
+                         through = through.time_since_epoch().count()](std::size_t i) {
+    return (stamp(i) > after) & (stamp(i) <= through);
+  });
 }
 
 }  // namespace
@@ -139,15 +157,10 @@ DigestSum digest_of(const Records& records, Instant after, Instant through) {
   for (const Layout& layout : records.layouts) layouts.push_back(facts_of(layout));
   const auto counts = [&](Instant stamp) { return stamp > after && stamp <= through; };
   DigestSum digest;
-  Hashes hashes;
   for (std::size_t first = 0; first < records.size(); first += chunk_rows) {
-    hashes.count = std::min(chunk_rows, records.size() - first);
-    const std::span<const Instant> stamps(&records.stamp[first], hashes.count);
+    const std::span stamps(&records.stamp[first], std::min(chunk_rows, records.size() - first));
     if (std::ranges::none_of(stamps, counts)) continue;
-    hash_rows(records, first, layouts.data(), hashes);
-    for (std::size_t i = 0; i < hashes.count; ++i) {
-      if (counts(stamps[i])) digest += {1, hashes.low[i], hashes.high[i]};
-    }
+    digest += digest_rows(records, first, layouts.data(), after, through);
   }
   return digest;
 }
