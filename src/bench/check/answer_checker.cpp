@@ -96,17 +96,31 @@ AnswerChecker::Entry* AnswerChecker::entry_of(SensorIndex sensor) {
 void AnswerChecker::on_outage(const Outage& outage) { outages_[outage.gateway].add(outage); }
 
 void AnswerChecker::on_verdicts(const VerdictRuns& runs, Elapsed told_at) {
-  runs.for_each([this, told_at](SensorIndex sensor, Number number, Outcome outcome, Lift lift) {
-    Entry* entry = entry_of(sensor);
-    if (entry == nullptr) return;
+  const auto fetch = [this](SensorIndex sensor) {
     if (const Entry* soon = entry_of(sensor + sensors_ahead)) soon->facts.prefetch();
+    return entry_of(sensor);
+  };
+  const auto one = [&](SensorIndex sensor, Number number, Outcome outcome, Lift lift) {
+    Entry* entry = fetch(sensor);
+    if (entry == nullptr) return;
     if (outcome == outcome_of(Verdict::saved)) {
       on_saved(*entry, number, lift);
     } else {
       on_not_stored(*entry, number, outcome);
       if (reads_late_ && is_shown_as_late(outcome)) entry->logged.emplace(number, told_at);
     }
+  };
+  runs.for_each(one, [&](SensorIndex sensor, Number first, Number end) {
+    if (Entry* entry = fetch(sensor)) on_plainly_saved(*entry, first, end);
   });
+}
+
+void AnswerChecker::on_plainly_saved(Entry& entry, Number first, Number end) {
+  for (; first != end; ++first) {
+    if (!digests_ && entry.facts.on_all_saved(first, end))
+      return count_saved(entry, first, end, {});
+    on_saved(entry, first, {});
+  }
 }
 
 void AnswerChecker::on_saved(Entry& entry, Number number, Lift lift) {
@@ -119,10 +133,18 @@ void AnswerChecker::on_saved(Entry& entry, Number number, Lift lift) {
   if (lift.span() != 0ns && sensor.always_locked() && sensor.hops().empty()) {
     blame_verdict(entry, number, "was moved from its sensor time, with no cause to follow");
   }
-  if (!is_news || !entry.measures(number)) return;
-  ++findings_.verdicts[raw(Verdict::saved)];
-  findings_.saved_bytes += sensor.kind().record_size();
-  if ((number + entry.sensor) % stamp_error_sampling == 0) {
+  if (is_news) count_saved(entry, number, number + 1, lift);
+}
+
+void AnswerChecker::count_saved(const Entry& entry, Number first, Number end, Lift lift) {
+  const SimulatedSensor& sensor = fleet_[entry.sensor];
+  first = std::max(first, entry.measured_first);
+  end = std::min(end, entry.measured_end);
+  if (first >= end) return;
+  findings_.verdicts[raw(Verdict::saved)] += end - first;
+  findings_.saved_bytes += sensor.kind().record_size() * (end - first);
+  const Number to_sample = -(first + entry.sensor) % stamp_error_sampling;
+  for (Number number = first + to_sample; number < end; number += stamp_error_sampling) {
     const Elapsed taken = entry.facts.taken(number);
     findings_.stamp_error.add(std::chrono::abs(sensor.clock_at(taken) + lift.span() - taken));
   }

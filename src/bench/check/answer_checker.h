@@ -148,6 +148,8 @@ class AnswerChecker {
   void find_share(const Answer& answer, Share& share);
   static void prefetch(const Records& records, std::span<const Share::Row> next);
   void on_saved(Entry& entry, Number number, Lift lift);
+  void on_plainly_saved(Entry& entry, Number first, Number end);
+  void count_saved(const Entry& entry, Number first, Number end, Lift lift);
   void add_to_digests(const Entry& entry, Number number, Lift lift);
   void on_not_stored(Entry& entry, Number number, Outcome outcome);
   Elapsed arrival_of(const Entry& entry, Number number) const;

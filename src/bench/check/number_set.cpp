@@ -5,7 +5,7 @@
 namespace freezeframe::bench {
 
 bool NumberSet::covers(Number first, Number end) const {
-  if (runs_.empty() || runs_.back().end <= first) return false;
+  if (all_below(first)) return false;
   const auto run = std::ranges::upper_bound(runs_, first, {}, &Run::end);
   return run->first <= first && end <= run->end;
 }

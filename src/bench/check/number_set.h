@@ -8,6 +8,7 @@ namespace freezeframe::bench {
 class NumberSet {
  public:
   bool contains(Number number) const { return covers(number, number + 1); }
+  bool all_below(Number number) const { return runs_.empty() || runs_.back().end <= number; }
 
   // Of the numbers in [first, end).
   bool covers(Number first, Number end) const;

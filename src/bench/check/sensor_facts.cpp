@@ -49,6 +49,19 @@ Fit SensorFacts::on_saved(Number number, Lift lift, bool& is_news) {
   return {};
 }
 
+// With no script, a sensor's times rise, and so do the stamps that have no lift.
+bool SensorFacts::on_all_saved(Number first, Number end) {
+  if (stored_.empty() || sensor_->is_scripted()) return false;
+  Run& last = stored_.back();
+  if (last.end != first || end <= first || !last.level || last.lift != Lift{} ||
+      first < doubts_end_ || !refused_.all_below(first)) {
+    return false;
+  }
+  last.end = end;
+  latest_ = stamp(end - 1, Lift{});
+  return true;
+}
+
 Fit SensorFacts::on_not_stored(Number number, bool& is_news) {
   is_news = refused_.add(number) && (number >= forgotten_end_ || unsettled_.remove(number));
   return stamp_of(number) ? Conflict{Conflict::two_outcomes, number} : Fit{};

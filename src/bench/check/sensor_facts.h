@@ -61,6 +61,10 @@ class SensorFacts {
   Fit on_saved(Number number, Lift lift, bool& is_news);
   Fit on_not_stored(Number number, bool& is_news);
 
+  // Does as `on_saved` with no lift for all of [first, end), if each is news and none can conflict.
+  // Otherwise does nothing, and returns false.
+  bool on_all_saved(Number first, Number end);
+
   Fit on_shown(Number number, Lift lift);
   Fit on_gap(const Gap& gap);
 

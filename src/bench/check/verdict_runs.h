@@ -95,24 +95,33 @@ struct VerdictRuns {
   bool well_formed() const;
 
   // Calls `visit(sensor, number, outcome, lift)` for each record. Every saved one has plain
-  // `saved`.
+  // `saved`. Each sensor's records come in the order in which they were added.
   template <class Visit>
   void for_each(const Visit& visit) const {
+    for_each(visit, [&](SensorIndex sensor, Number first, Number end) {
+      for (; first != end; ++first) visit(sensor, first, outcome_of(Verdict::saved), Lift{});
+    });
+  }
+
+  // The same, but those saved with no lift go to `visit_plain(sensor, first, end)`, many at a time.
+  template <class Visit, class VisitPlain>
+  void for_each(const Visit& visit, const VisitPlain& visit_plain) const {
     constexpr Outcome saved = outcome_of(Verdict::saved);
     std::size_t lifted = 0;
     std::size_t corrected = 0;
     std::size_t rows = 0;
-    for (std::size_t run = 0; run < outcome.size(); ++run) {
+    for (std::size_t run = 0, ticks = 0; run < outcome.size(); run += ticks) {
+      ticks = outcome[run] == saved ? ticks_from(run) : 1;
       for (std::uint32_t offset = 0; offset < sensor_count[run]; ++offset) {
         const SensorIndex sensor = first_sensor[run] + offset;
-        if (outcome[run] == Outcome::saved_and_corrected) {
+        if (outcome[run] == saved) {
+          visit_plain(sensor, number[run], static_cast<Number>(number[run] + ticks));
+        } else if (outcome[run] == Outcome::saved_and_corrected) {
           const Lift lift(Duration{corrections[corrected]}, 0, flag::corrected);
           visit(sensor, number[run] + leads[corrected++], saved, lift);
         } else if (outcome[run] == Outcome::saved_in_a_row) {
           const Number first = number[run] + row_leads[rows];
-          for (Number next = first, end = first + row_lengths[rows++]; next != end; ++next) {
-            visit(sensor, next, saved, Lift{});
-          }
+          visit_plain(sensor, first, first + row_lengths[rows++]);
         } else if (outcome[run] == Outcome::saved_and_lifted) {
           visit(sensor, number[run], saved, Lift{lifts[lifted++]});
         } else {
@@ -120,6 +129,17 @@ struct VerdictRuns {
         }
       }
     }
+  }
+
+  // How many runs from this one on differ only in that each has the next number.
+  std::size_t ticks_from(std::size_t run) const {
+    std::size_t next = run + 1;
+    while (next < outcome.size() && first_sensor[next] == first_sensor[run] &&
+           sensor_count[next] == sensor_count[run] && outcome[next] == outcome[run] &&
+           number[next] == number[next - 1] + 1) {
+      ++next;
+    }
+    return next - run;
   }
 };
 

@@ -102,6 +102,45 @@ class AnswerCheckerTest : public testing::Test {
   AnswerChecker checker_{fleet_, ids_, links_};
 };
 
+class TicksTest : public AnswerCheckerTest {
+ protected:
+  void ack_ticks(Number first, Number end) {
+    VerdictRuns runs;
+    for (; first < end; ++first) runs.add(0, first, outcome_of(Verdict::saved), sensor_count);
+    checker_.on_verdicts(runs);
+  }
+};
+
+TEST_F(TicksTest, CountsEachRecordOnce) {
+  ack_ticks(0, 100);
+  ack_ticks(90, 160);
+  EXPECT_EQ(checker_.so_far().saved(), 160 * sensor_count);
+  EXPECT_EQ(checker_.so_far().stamp_error.count, 10 * sensor_count);
+  EXPECT_TRUE(accepts_picture(130ms, ticks(130, 131)));
+  EXPECT_FALSE(accepts_picture(150ms, ticks(149, 150)));
+}
+
+TEST_F(TicksTest, CatchesOneThatWasRejected) {
+  ack_ticks(0, 10);
+  tell(2, 15, Verdict::late);
+  ack_ticks(10, 20);
+  EXPECT_EQ(checker_.so_far().wrong_verdicts, 1);
+}
+
+TEST_F(TicksTest, CatchesThoseSavedBeneathAnAnswer) {
+  ack_ticks(0, 10);
+  EXPECT_TRUE(accepts_picture(11ms, ticks(9, 10)));
+  ack_ticks(10, 20);
+  EXPECT_EQ(checker_.so_far().wrong_verdicts, 2 * sensor_count);
+}
+
+TEST_F(TicksTest, CatchesAStampBeneathALiftedOne) {
+  ack(1, 0, Lift(5ms, 0));
+  const std::uint64_t before = checker_.so_far().wrong_verdicts;
+  ack_ticks(1, 10);
+  EXPECT_EQ(checker_.so_far().wrong_verdicts, before + 1);
+}
+
 TEST_F(AnswerCheckerTest, PassesAnHonestStore) {
   ack_all(0, 1000);
   EXPECT_TRUE(accepts_picture(-1ns, {}));
