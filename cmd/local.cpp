@@ -98,7 +98,7 @@ Result<> down(const LocalOptions& options) {
   if (options.json) {
     fmt::print("{}", json_line(nlohmann::json{{"stopped", stopped}}));
   } else {
-    fmt::print(stderr, "Stopped {} nodes. Their data stays in {}.\n", stopped, options.folder);
+    fmt::print(stderr, "Stopped {} processes. The data stays in {}.\n", stopped, options.folder);
   }
   return {};
 }

@@ -67,7 +67,6 @@ void Collector::on_request(Peer from, AskShare&& ask, Now now) {
   }
   const Request request{from, ask.id, ask.spare};
   const auto [share, is_new] = shares_.try_emplace(identity_of(ask.questions));
-  ++share->second.readers;
   if (is_new) gather(share, std::move(ask), now);
   if (share->second.missing == 0) return reply(share->second, {&request, 1});
   share->second.requests.push_back(request);
@@ -129,7 +128,7 @@ void Collector::conclude(Shares::iterator share) {
 void Collector::reply(const Share& share, std::span<const Request> requests) {
   Message message{GroupId{}, ReadMessage(ShareReply{.answers = share.answers})};
   for (const Request& request : requests) {
-    if (request.spare && share.readers > eager_readers_max) {
+    if (request.spare) {
       network_.send(request.reader, {GroupId{}, ReadMessage(ShareReply{request.id})});
       continue;
     }

@@ -18,9 +18,6 @@ class Collector final : public Machine {
   // Finished shares are kept for readers who ask a little later: 100 ms of two at full load.
   static constexpr std::size_t kept_bytes_max = 16 << 20;
 
-  // With more readers than this, a second copy for each would crowd the first out of the link.
-  static constexpr std::size_t eager_readers_max = 4;
-
   struct Counts {
     std::uint64_t requests = 0;
     std::uint64_t refused = 0;   // For want of room.
@@ -50,7 +47,6 @@ class Collector final : public Machine {
     std::vector<Answer> answers;
     std::size_t missing = 0;
     bool failed = false;
-    std::size_t readers = 0;
     std::vector<Request> requests;
   };
   using Shares = std::map<Bytes, Share>;  // By their questions.

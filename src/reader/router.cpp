@@ -17,7 +17,10 @@ void finish(Asker::Task& task, Result<Answer> answer) {
 }  // namespace
 
 Router::Router(Network& network, Nodes collectors, std::uint64_t seed, MessageSaving least)
-    : network_(network), asker_(network, seed, least), shares_(collectors.size()), next_id_(seed) {
+    : network_(network),
+      asker_(network, seed, least),
+      shares_(collectors.size()),
+      next_id_(seed >> 16) {
   for (std::size_t share = 0; share < shares_.size(); ++share) {
     shares_[share].collectors.push_back(collectors[share]);
     if (collectors.size() > 1) {
@@ -104,11 +107,12 @@ void Router::send(const ShareReadPtr& read, Now now) {
   read->answerable_at = now.steady + std::max(read->at - now.wall, Duration{});
   read->give_up_at = std::min(read->answerable_at + patience_after(read->share->usual_lag),
                               read->tasks.front().terms.deadline);
-  const ReadId id{next_id_++};
+  // The id tells the share, so that a reply which comes too late is still a sign of life.
+  const ReadId id{next_id_++ * shares_.size() + (read->share - shares_.data())};
   sent_.emplace(id, read);
   set_alarm(id, *read, read->give_up_at);
   for (const NodeId collector : read->awaited) {
-    ask_collector(id, *read, collector, collector != read->awaited.front());
+    ask_collector(id, *read, collector, read->share->failing || collector != read->awaited.front());
   }
   if (read->share->failing) ask_replicas(read);
 }
@@ -127,28 +131,40 @@ void Router::set_alarm(ReadId id, ShareRead& read, Uptime when) {
 
 void Router::on_alarm(ReadId id) {
   ShareRead& read = *sent_.at(id);
+  // While earlier answers are still coming this one is in a queue, which asking again would
+  // lengthen.
+  if (const Share& share = *read.share; now_ >= read.give_up_at && share.last_answered < id) {
+    read.give_up_at = std::min(share.heard_at + patience_after(share.usual_lag),
+                               read.tasks.front().terms.deadline);
+    if (now_ < read.give_up_at) return set_alarm(id, read, read.give_up_at);
+  }
   if (!read.ready || now_ >= read.give_up_at) return give_up(id);
   RARE_PATH("read: asked a collector's twin for its copy");
   read.twin_asked = true;
+  read.share->twin_wait = std::min(2 * read.share->twin_wait, timing::twin_wait_max);
   ask_collector(id, read, *read.ready, false);
   set_alarm(id, read, read.give_up_at);
 }
 
-// A copy that was asked for in vain only lengthened the queue.
+// If what is slow is this reader's own link, a second copy only lengthens the queue. Doubling
+// against a thirty-second settles where one read in 23 asks for one.
 void Router::note_winner(const ShareRead& read, NodeId winner) {
   Share& share = *read.share;
-  const bool wasted = read.twin_asked && winner != read.ready;
-  share.twin_wait += wasted ? share.twin_wait / 4 : -share.twin_wait / 64;
-  share.twin_wait = std::clamp(share.twin_wait, timing::twin_wait_min, timing::collectors_overdue);
-  if (read.twin_asked && !wasted && winner != share.collectors.front()) {
+  share.twin_wait = std::max(share.twin_wait - share.twin_wait / 32, timing::twin_wait_min);
+  if (read.twin_asked && winner == read.ready && winner != share.collectors.front()) {
     std::ranges::reverse(share.collectors);
   }
 }
 
 void Router::on_share(NodeId from, ShareReply&& reply) {
+  if (shares_.empty()) return;
+  Share& share = shares_[raw(reply.id) % shares_.size()];
+  share.heard_at = now_;
+  share.failing = false;
   const auto found = sent_.find(reply.id);
   if (found == sent_.end() || !contains(found->second->awaited, from)) return;
   if (ShareRead& read = *found->second; read.tasks.size() != reply.answers.size()) {
+    if (read.replicas_asked) return static_cast<void>(take(reply.id));
     if (read.ready) return;
     read.ready = from;
     return set_alarm(reply.id, read,
@@ -156,7 +172,7 @@ void Router::on_share(NodeId from, ShareReply&& reply) {
   }
   const ShareReadPtr read = take(reply.id);
   RARE_PATH("read: a share from a collector");
-  read->share->failing = false;
+  read->share->last_answered = reply.id;
   note_winner(*read, from);
   note_lag(*read);
   for (std::size_t i = 0; i < reply.answers.size(); ++i) {

@@ -1,9 +1,10 @@
 // Sends a live picture's questions to the collectors, a share at a time, and all other questions
 // to the replicas.
 //
-// Both of a share's collectors are asked, and the first whole answer wins. If none comes in good
-// time the replicas are asked too. So a collector is never needed for an answer, and every refusal
-// comes from the replicas.
+// Both of a share's collectors gather it. The first sends it, and the second says that it could,
+// and does if the first is late. If both fall silent the replicas are asked. So a collector is
+// never needed for an answer, and every refusal comes from the replicas. A share is seldom fetched
+// twice, since a reader whose link has filled would then never catch up.
 #pragma once
 
 #include <set>
@@ -34,7 +35,9 @@ class Router final : public Machine {
     Nodes collectors;  // The first sends its answer. The second may only say that it is ready.
     Duration twin_wait = timing::twin_wait_min;  // From then until it is asked for its copy.
     Duration usual_lag{};                        // From when an answer could first have come.
-    bool failing = false;  // Neither collector has answered since a read last gave up on them.
+    ReadId last_answered{};
+    Uptime heard_at = long_ago;  // Of any read of this share, even one that was given up.
+    bool failing = false;  // Nothing is heard since a read gave up. They are only asked if ready.
   };
 
   // One picture's questions to one share. A task's `done` is null once it has run.

@@ -23,8 +23,9 @@ constexpr int reader_evicts_one_in = 500;
 // path. It is more than an eviction takes, since that path is slower.
 constexpr Duration majority_overdue = 8ms;
 
-// Once a busy collector's twin is ready, it gets at least this long before the twin is asked.
+// Once a collector's twin is ready, it gets at least this long before the twin is asked.
 constexpr Duration twin_wait_min = 500us;
+constexpr Duration twin_wait_max = 250ms;
 
 // Beyond twice a share's usual lag, its collectors get this long before the replicas are asked.
 constexpr Duration collectors_overdue = 25ms;

@@ -87,8 +87,7 @@ struct AskShare {
   ReadId id{};
   std::vector<Question> questions;  // For a picture.
   Duration wait{};
-  bool spare =
-      false;  // The twin has been asked too, so a busy collector need only say when it is ready.
+  bool spare = false;  // Only say when the answer is ready. The twin is to send it.
 };
 
 struct ShareReply {

@@ -53,16 +53,18 @@ TEST_F(Collectors, ServeAllWhoWantOneInstantFromOneCopy) {
   EXPECT_EQ(cluster.collector(0).collector.counts().requests, 2 + 22);
 }
 
-TEST_F(Collectors, OneThatFailsCostsNoTime) {
+TEST_F(Collectors, OneThatFailsCostsARoundTripOnce) {
   cluster.collector(1).paused = true;
+  EXPECT_LE(expect_right_picture(report()), timing::twin_wait_min + 400us);
   EXPECT_LE(expect_right_picture(report()), 250us);
   cluster.collector(1).paused = false;
   cluster.collector(2).cut_off_from_nodes = true;
+  EXPECT_LE(expect_right_picture(report()), 2 * timing::twin_wait_min + 400us);
   EXPECT_LE(expect_right_picture(report()), 250us);
   EXPECT_EQ(cluster.requests_by_reader, 0);
 }
 
-TEST_F(Collectors, ABusyTwinSendsItsCopyOnlyIfTheFirstIsLate) {
+TEST_F(Collectors, ATwinSendsItsCopyOnlyIfTheFirstIsLate) {
   const auto crowd_reads = [this] {
     const Instant at = report();
     std::size_t right = 0;
@@ -92,6 +94,27 @@ TEST_F(Collectors, AreWaitedForOnceAndUsedAgainWhenTheyReturn) {
   const std::size_t direct = cluster.requests_by_reader;
   expect_right_picture(at);
   EXPECT_EQ(cluster.requests_by_reader, direct);
+}
+
+// The link passes a quarter more than the pictures need, and starts with a queue of 200 ms.
+TEST_F(Collectors, AReaderWhoseLinkHasFilledCatchesUp) {
+  cluster.share_takes = 8ms / 3;
+  Duration lag{};
+  std::size_t answered = 0;
+  const auto read = [&] {
+    const Instant at = report();
+    cluster.reader().pictures().read({at}, cluster.within(1s), [&, at](auto picture) {
+      answered += picture ? 1 : 0;
+      lag = cluster.now().wall - at;
+    });
+  };
+  for (int picture = 0; picture < 25; ++picture) read();
+  for (int picture = 0; picture < 200; ++picture, cluster.run(9ms)) read();
+  cluster.run(20ms);
+  EXPECT_EQ(answered, 225);
+  EXPECT_LT(lag, 15ms);
+  EXPECT_EQ(cluster.requests_by_reader, 0);
+  EXPECT_LT(cluster.shares_sent, 3 * 225 * 9 / 8);
 }
 
 TEST_F(Collectors, AreNotWaitedForOnceTheirConnectionsHaveDropped) {

@@ -133,13 +133,16 @@ void FakeCluster::run(Duration duration) {
     now_ = {now_.wall + 50us, now_.steady + 50us};
     for (Letter& letter : std::exchange(letters_, {})) {
       const auto* reply = std::get_if<ReadReply>(&std::get<ReadMessage>(letter.message.body));
+      const auto* share = std::get_if<ShareReply>(&std::get<ReadMessage>(letter.message.body));
+      Duration takes = reply != nullptr && reply->answer ? data_takes : 0ns;
+      if (share != nullptr && !share->answers.empty()) takes = share_takes;
       if (is_paused(letter.to)) {
         letters_.push_back(std::move(letter));
-      } else if (data_takes == 0ns || reply == nullptr || !reply->answer) {
+      } else if (takes == 0ns) {
         letter.to->on_message(letter.from, std::move(letter.message), now_);
       } else {
         const Uptime free = crossing_.empty() ? now_.steady : crossing_.rbegin()->first;
-        crossing_.emplace(free + data_takes, std::move(letter));
+        crossing_.emplace(free + takes, std::move(letter));
       }
     }
     while (!crossing_.empty() && crossing_.begin()->first <= now_.steady) {

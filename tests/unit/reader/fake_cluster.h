@@ -95,6 +95,7 @@ class FakeCluster final : public Network {
 
   // For so long each answer has the link to itself. Replies with no data do not wait for it.
   Duration data_takes{};
+  Duration share_takes{};  // The same for a collector's.
 
  private:
   struct Letter {
