@@ -173,7 +173,7 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
     const Instant first = std::ranges::min(found.gaps, {}, &Gap::from).from;
     const Instant last = std::ranges::max(found.gaps, {}, &Gap::to).to;
     TRY(rejected(first, last, plain, [&](const Records& late, auto reasons) -> Result<> {
-      count_late(late, reasons, found.gaps);
+      count_late(*choice->dataset, late, reasons, found.gaps);
       return {};
     }));
   }

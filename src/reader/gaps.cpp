@@ -93,7 +93,8 @@ std::vector<Gap> GapFinder::finish(Instant end) {
   return gaps;
 }
 
-void count_late(const Records& late, std::span<const Verdict> reasons, std::span<Gap> gaps) {
+void count_late(const Dataset& dataset, const Records& late, std::span<const Verdict> reasons,
+                std::span<Gap> gaps) {
   for (std::size_t row = 0; row < late.size(); ++row) {
     // A conflict is another version of a record that has its own place.
     if (reasons[row] == Verdict::conflict) continue;
@@ -101,7 +102,11 @@ void count_late(const Records& late, std::span<const Verdict> reasons, std::span
         std::ranges::lower_bound(gaps, std::pair(late.sensor[row], late.stamp[row]), {}, place_of);
     if (next == gaps.begin()) continue;
     Gap& gap = next[-1];
-    gap.late_records += gap.sensor == late.sensor[row] && late.stamp[row] <= gap.to ? 1 : 0;
+    if (gap.sensor != late.sensor[row] || late.stamp[row] > gap.to) continue;
+    const Duration step_max = step_max_of(*dataset.find(gap.sensor));
+    if (++gap.late_records == 1 && !gap.final && step_max != any_step) {
+      gap.from = std::max(gap.from, late.stamp[row] - step_max / 3 * 2);
+    }
   }
 }
 

@@ -37,7 +37,7 @@ struct Case {
                            .absences = absences};
     EXPECT_TRUE(finder.add_page({.content = {page}}));
     std::vector<Gap> found = finder.finish(end);
-    count_late(records_at(late), std::vector(late.size(), Verdict::late), found);
+    count_late(dataset, records_at(late), std::vector(late.size(), Verdict::late), found);
     conclude_gaps(dataset, found);
     return found;
   }
@@ -64,7 +64,7 @@ TEST(Gaps, AreCutToTheSpan) {
 
 TEST(Gaps, NoneIsBeforeTheFirstRecordUnlessLateOnesShowIt) {
   EXPECT_THAT((Case{{}, {190, 200}}.gaps()), IsEmpty());
-  EXPECT_THAT((Case{{}, {190, 200}, {170, 180}}.gaps()), ElementsAre(gap(100, 190, 2, false)));
+  EXPECT_THAT((Case{{}, {190, 200}, {170, 180}}.gaps()), ElementsAre(gap(160, 190, 2, false)));
 }
 
 TEST(Gaps, NoneFollowsRetirementOrTheEndOfAnArchive) {
