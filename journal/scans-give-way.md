@@ -23,4 +23,6 @@ work was spending the highest priority there is, and the gateway's ordinary thre
 
 The kernel gives that time for each thread. With cores to spare it is nil, and so is the rest. What is left is the first tenth of a second, when sixteen processes start at once.
 
-A large `write` needed nothing at the nodes: with the new gateway its p99 beside the same load was 4.5 ms.
+On a quiet machine the p99 was 85, 250 and 117 ms before, and 7.9 in the one run after.
+
+We changed nothing for a large `write`, since we could not reproduce its harm: the p99 beside it was 4 to 5 ms, before and after.
