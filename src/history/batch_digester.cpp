@@ -10,8 +10,8 @@
 namespace freezeframe::storage {
 namespace {
 
-// 10 kB, which stays in the first level of cache.
-constexpr std::size_t chunk_rows = 128;
+// 20 kB, which stays in the first level of cache.
+constexpr std::size_t chunk_rows = 256;
 
 // Sensors with ids further apart are not tracked.
 constexpr std::size_t sensor_span_max = 1 << 16;
@@ -31,7 +31,7 @@ VECTORISED void clear_marks(std::span<std::uint8_t> marks, const std::uint8_t* _
 VECTORISED TimeSpan span_of(const std::vector<Instant>& stamps) {
   auto least = Duration::max().count();
   auto greatest = Duration::min().count();
-  for (const Instant stamp : stamps) {
+  for (const Instant& stamp : stamps) {  // A copy of each would keep it from being vectorised.
     least = std::min(least, stamp.time_since_epoch().count());
     greatest = std::max(greatest, stamp.time_since_epoch().count());
   }
@@ -40,10 +40,19 @@ VECTORISED TimeSpan span_of(const std::vector<Instant>& stamps) {
 
 VECTORISED void mark(const std::vector<SensorId>& sensors, std::uint32_t least,
                      std::vector<std::uint8_t>& has) {
+  const std::uint32_t first = raw(sensors.front()) - least;
   std::uint32_t greatest = 0;
-  for (const SensorId sensor : sensors) greatest = std::max(greatest, raw(sensor) - least);
+  std::uint32_t strays = 0;
+  for (std::uint32_t next = first; const SensorId sensor : sensors) {
+    greatest = std::max(greatest, raw(sensor) - least);
+    strays |= (raw(sensor) - least) ^ next++;
+  }
   if (greatest >= has.size()) has.resize(greatest + 1);
   std::uint8_t* __restrict marks = has.data();
+  if (strays == 0) {
+    std::fill_n(marks + first, sensors.size(), 1);
+    return;
+  }
   for (const SensorId sensor : sensors) marks[raw(sensor) - least] = 1;
 }
 

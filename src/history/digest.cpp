@@ -66,12 +66,15 @@ struct Hashes {
   Column low;
   Column high;
 
-  template <class Word>
-  void absorb(Word word) {
+  // A few words in each pass stay in registers. All nine would leave the multipliers waiting.
+  template <class... Word>
+  void absorb(Word... word) {
     for (std::size_t i = 0; i < count; ++i) {
-      const std::uint64_t next = word(i);
-      low[i] = mix(low[i] + next);
-      high[i] = mix(high[i] + next);
+      std::uint64_t one = low[i];
+      std::uint64_t other = high[i];
+      ((one = mix(one + word(i)), other = mix(other + word(i))), ...);
+      low[i] = one;
+      high[i] = other;
     }
   }
 };
@@ -93,6 +96,7 @@ template <std::size_t words = value_words>
   for (std::size_t i = 0; i < hashes.count; ++i) {
     hashes.low[i] = facts.seed;
     hashes.high[i] = ~facts.seed;
+#pragma GCC unroll 4
     for (std::size_t word = 0; word < value_words; ++word) {
       values[word][i] = word < words ? load<std::uint64_t>(from + i * size + word * 8) : 0;
     }
@@ -138,12 +142,13 @@ VECTORISED DigestSum digest_rows(const Records& records, std::size_t first,
   const auto ticks = [first](const auto& times) {
     return [times = &times[first]](std::size_t i) { return times[i].time_since_epoch().count(); };
   };
-  hashes.absorb(pair(records.sensor, records.session));
-  hashes.absorb([seq = &records.seq[first]](std::size_t i) { return seq[i]; });
-  hashes.absorb(ticks(records.stamp));
-  hashes.absorb(pair(records.logical, records.flags));
-  hashes.absorb(ticks(records.time));
-  for (const Column& word : values) hashes.absorb([&](std::size_t i) { return word[i]; });
+  const auto plain = [](const std::uint64_t* words) {
+    return [words](std::size_t i) { return words[i]; };
+  };
+  hashes.absorb(pair(records.sensor, records.session), plain(&records.seq[first]));
+  hashes.absorb(ticks(records.stamp), pair(records.logical, records.flags), ticks(records.time));
+  hashes.absorb(plain(values[0].data()), plain(values[1].data()));
+  hashes.absorb(plain(values[2].data()), plain(values[3].data()));
   return sum_of(hashes, [stamp = ticks(records.stamp), after = after.time_since_epoch().count(),
                          through = through.time_since_epoch().count()](std::size_t i) {
     return (stamp(i) > after) & (stamp(i) <= through);

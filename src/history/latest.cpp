@@ -32,10 +32,10 @@ VECTORISED bool all_older(const Records& records, std::uint32_t first, std::size
   std::uint32_t furthest = 0;
   for (const SensorId sensor : records.sensor) furthest = std::max(furthest, raw(sensor) - first);
   auto newest = Duration::min().count();
-  for (const Instant stamp : records.stamp)
+  for (const Instant& stamp : records.stamp)
     newest = std::max(newest, stamp.time_since_epoch().count());
   auto oldest = Duration::max().count();
-  for (const Instant stamp : stamps) oldest = std::min(oldest, stamp.time_since_epoch().count());
+  for (const Instant& stamp : stamps) oldest = std::min(oldest, stamp.time_since_epoch().count());
   return furthest < count && newest < oldest;
 }
 

@@ -20,7 +20,7 @@ struct Remainder {
 VECTORISED std::pair<Instant, Instant> span_of(const std::vector<Instant>& stamps) {
   auto least = end_of_time.time_since_epoch().count();
   auto greatest = beginning_of_time.time_since_epoch().count();
-  for (const Instant stamp : stamps) {
+  for (const Instant& stamp : stamps) {  // A copy of each would keep it from being vectorised.
     least = std::min(least, stamp.time_since_epoch().count());
     greatest = std::max(greatest, stamp.time_since_epoch().count());
   }
