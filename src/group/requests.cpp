@@ -176,7 +176,8 @@ void Requests::add(Open open, Now now) {
   if (opens_.size() >= opens_max && !opens_.contains(open.nonce)) return;
   if (std::ranges::adjacent_find(open.claims, std::greater_equal()) != open.claims.end()) return;
   const Nonce nonce = open.nonce;
-  opens_[nonce] = {std::move(open), now.steady + timing::request_lifetime};
+  const Duration lifetime = open.after_silence ? timing::request_lifetime : timing::open_lifetime;
+  opens_[nonce] = {std::move(open), now.steady + lifetime};
 }
 
 void Requests::add(Finish finish, Now now) {

@@ -270,8 +270,8 @@ void StreamWriter::judge_opening() {
 void StreamWriter::judge_stream() {
   const Stream* mine = config_->find(stream_);
   if (mine == nullptr) {
+    // Some of what is unacked may be delivered, which only its keys can tell.
     RARE_PATH("writer: its stream is forgotten");
-    end_known_ = false;
     state_ = State::closed;
     return;
   }

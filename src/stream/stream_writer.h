@@ -99,10 +99,6 @@ class StreamWriter {
   // Closes the stream once every batch is acked. Send nothing more.
   void finish();
 
-  // False if the stream closed so long ago that the group has forgotten where. Then some of
-  // `unacked` may be delivered, and only their keys can tell.
-  bool end_known() const { return end_known_; }
-
  private:
   // What this writer knows of one replica.
   struct Follower {
@@ -159,7 +155,6 @@ class StreamWriter {
   std::vector<SensorId> wanted_;  // Sorted, and not yet held.
   Nodes witnesses_;               // Have shown `config_` since the last claim.
   bool finishing_ = false;
-  bool end_known_ = true;
 };
 
 }  // namespace freezeframe

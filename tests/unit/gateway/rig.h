@@ -27,6 +27,7 @@ struct Seat : Network {
   Uptime due = long_ago;
   bool paused = false;
   bool stalled = false;  // Its workers, and so its syncs.
+  bool deaf = false;     // What is sent to it is lost.
   bool mute = false;     // What it sends is lost.
   std::optional<GroupId> cut_off_from;
   Duration clock_error{};

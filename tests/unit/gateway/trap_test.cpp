@@ -255,6 +255,23 @@ TEST(Trap, AGatewayWhoseClockIsBehindRejectsNoEffectOfARead) {
   EXPECT_EQ(script.count(Verdict::saved), 1U);
 }
 
+TEST(Trap, ADeafGatewayHoldsTheFrontierForNoMoreThanItsGrace) {
+  for (const bool holds_an_effect : {false, true}) {
+    Rig rig({});
+    const SensorId sensor = rig.add_sensor(0);
+    Station& gateway = rig.add_gateway({sensor}, {.slot = "north", .grace = 100ms});
+    gateway.seat.deaf = true;
+    rig.run_for(5ms);
+    const Instant began = rig.now();
+    if (holds_an_effect) gateway.send({sensor, 1, began, 0, {rig.token({sensor, 9})}});
+    rig.run_for(300ms);
+    EXPECT_GT(rig.frontier(), began + 100ms);
+    gateway.seat.deaf = false;
+    rig.run_for(50ms);
+    EXPECT_EQ(gateway.core().status().streams_opened, holds_an_effect ? 2U : 1U);
+  }
+}
+
 TEST(Trap, AnIdleScriptCutsFewBatchesAndWritesAtOnce) {
   Rig rig({});
   rig.on_demand = true;
