@@ -1,5 +1,5 @@
 // Keeps on disk the records that wait on a route, as they do while the cluster cannot register
-// their sensor. The next run takes them up. docs/devices.md has the format.
+// their sensor. The next run takes them up. docs/stored-formats.md has the format.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// The digest of a snapshot: the sum of a 128-bit hash of each record. docs/storage.md defines it.
+// A snapshot's digest: the sum of a 128-bit hash of each record. docs/stored-formats.md defines it.
 #pragma once
 
 #include "wire/query.h"

@@ -1,5 +1,5 @@
 // Finds out what has become of the causes of waiting records, by evidence and never by a timeout.
-// docs/writing.md has the rules.
+// docs/write-rules.md has the rules.
 //
 // The cause's writer is asked, through a replica. It tells of the cause at its ack; or says that it
 // holds it, or that it has read its sources past when it was due. The replicas look in their logs
