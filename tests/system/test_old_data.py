@@ -11,11 +11,12 @@ release were written by it, through old_data/make.py.
 import hashlib
 import json
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from harness import Cluster
+from gateways import settings
+from harness import Cluster, eventually
 
 ARCHIVES = sorted((Path(__file__).parent / "old_data").glob("storage-*.tar.xz"))
 
@@ -67,3 +68,31 @@ def test_its_rejected_records_are_in_the_view_with_late_records(old: Cluster) ->
 
     rejected = rows("late")
     assert rejected and set(rejected) <= set(rows("range", "--with-late"))
+
+
+WITH_EXTRAS = pytest.mark.parametrize("old", [ARCHIVES[0].with_name("storage-0.2.0.tar.xz")],
+                                      indirect=True, ids=["0.2.0"])
+
+
+@WITH_EXTRAS
+def test_its_backup_is_restored(old: Cluster, make_cluster: Callable[..., Cluster]) -> None:
+    new = make_cluster(groups=1)
+    new("restore", "--from", old.dir / "backup")
+    new("dataset", "finish", "open")
+    for answer in json.loads((old.dir / "answers.json").read_text()):
+        output = new(*answer["read"], "--wait", "60s", text=False).stdout
+        assert hashlib.sha256(output).hexdigest() == answer["sha256"], answer
+
+
+@WITH_EXTRAS
+def test_its_gateways_spool_is_taken_on(old: Cluster) -> None:
+    def kept() -> int:
+        reads = ("range", "@0", "stable"), ("late", "--all")
+        return sum(old(*read, "--dataset", "spooled", "--json", "--wait", "60s").stdout.count("\n")
+                   for read in reads)
+
+    heard = json.loads((old.dir / "heard.json").read_text())
+    assert kept() < heard
+    old.spawn("gateway",
+              settings(old, f'dataset = "spooled"\nslot = "old"\ndevices = ["{old.host}"]'))
+    eventually(lambda: kept() == heard)

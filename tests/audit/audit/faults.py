@@ -6,7 +6,7 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -47,12 +47,18 @@ class Scene(ClientScene):
         return self.draw.choice(self.roster)
 
 
-def _pause(scene: Scene, hosts: list[str]) -> None:
+@contextlib.contextmanager
+def _paused(scene: Scene, hosts: list[str]) -> Iterator[None]:
     for host in hosts:
         scene.site.signal(host, signal.SIGSTOP)
-    scene.lasts(f"{hosts} are paused")
+    yield
     for host in hosts:
         scene.site.signal(host, signal.SIGCONT)
+
+
+def _pause(scene: Scene, hosts: list[str]) -> None:
+    with _paused(scene, hosts):
+        scene.lasts(f"{hosts} are paused")
 
 
 def pause_node(scene: Scene) -> None:
@@ -122,15 +128,28 @@ def kill_gateway(scene: ClientScene) -> None:
         pair.end([host])
 
 
-def end_both_gateways(scene: ClientScene) -> None:
+def _end_both_gateways(scene: ClientScene) -> None:
     """The device is silent meanwhile, so that it is known what they have heard."""
     how, idle_s = scene.draw.choice([(signal.SIGTERM, 0), (signal.SIGKILL, 0),
                                      (signal.SIGKILL, SPOOLED_WITHIN_S + 0.1)])
-    with (pair := scene.fleet.pair).turn(), pair.sending_to(0):
+    with (pair := scene.fleet.pair).sending_to(0):
         time.sleep(idle_s)
         scene.site.note(f"both gateways get {how.name}, {idle_s} s after their last frame")
         pair.end(GATEWAYS, how)
         time.sleep(0.1)  # For the concentrator to see that they are gone.
+
+
+def end_both_gateways(scene: ClientScene) -> None:
+    with scene.fleet.pair.turn():
+        _end_both_gateways(scene)
+
+
+def end_both_gateways_in_an_outage(scene: Scene) -> None:
+    """So that only their spools have the frames, and their successors start with no cluster."""
+    with scene.fleet.pair.turn(), _paused(scene, scene.site.nodes):
+        scene.lasts("every node is paused")
+        _end_both_gateways(scene)
+        scene.lasts("the outage goes on")
 
 
 def pause_gateways(scene: ClientScene) -> None:
@@ -352,4 +371,4 @@ def possible_faults(site: Site) -> list[Fault]:
     faults += [cut_links] * 3 if site.isolated and shutil.which("nft") else []
     if is_release_one(site.programs[GATEWAYS[-1]]):  # It did not promise to keep all it hears.
         return [each for each in faults if each not in (*GATEWAY_FAULTS, step_gateway_clock)]
-    return faults
+    return [*faults, end_both_gateways_in_an_outage]

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from gateways import start, stop  # noqa: E402
 from harness import Cluster  # noqa: E402
 
 TYPES = {"f": "float32", "d": "float64", "i": "int64", "u": "uint16"}
@@ -65,6 +66,18 @@ def use_what_release_two_added(cluster: Cluster, instants: list[str]) -> list[Re
     return reads + [["at", at, "--json"] for at in (instants[-1], after)]
 
 
+def leave_a_spool(cluster: Cluster) -> None:
+    cluster("dataset", "create", "spooled")
+    cluster.spawn("simulate", "--c37118", address := f"{cluster.host}:4712", "--devices", 1)
+    gateway = start(cluster, f'dataset = "spooled"\nslot = "old"\ndevices = ["{address}"]')
+    cluster.down()
+    time.sleep(1)
+    totals, _ = stop(gateway)
+    assert totals["kept"] > 0
+    (cluster.dir / "heard.json").write_text(
+        json.dumps(totals["saved"] + totals["rejected"] + totals["kept"]))
+
+
 def fill(cluster: Cluster) -> list[Read]:
     record = {"sensor": "relay", "values": {"tripped": True}, "session": 7, "seq": 1}
     stamp = write(cluster, [record])[0]["stamp"]
@@ -72,12 +85,15 @@ def fill(cluster: Cluster) -> list[Read]:
     instants = [stamp, *write_rounds(cluster)]
     cluster("hold", "add", *instants[:2], "--why", "a fault")
     reads = reads_of("live", instants)
-    if not cluster("--version").stdout.startswith("0.1."):
+    if release_two := not cluster("--version").stdout.startswith("0.1."):
         reads += use_what_release_two_added(cluster, instants)
     first = 1_500_000_000 * SECOND
     for name, *options in ["event"], ["open", "--keep-open"]:
         cluster("import", table(cluster, name, first, 10**7), "--dataset", name, *options)
         reads += reads_of(name, [f"@{first + n * SECOND}" for n in (0, 2, 9)])
+    if release_two:
+        cluster("backup", "--to", cluster.dir / "backup")
+        leave_a_spool(cluster)
     return reads
 
 
@@ -94,7 +110,7 @@ def main(archive: Path) -> None:
             answers = [{"read": read, "sha256": hashlib.sha256(
                 cluster(*read, "--wait", "60s", text=False).stdout).hexdigest()} for read in reads]
         finally:
-            cluster.down()
+            cluster.close()
         (kept / "answers.json").write_text(json.dumps(answers))
         text = cluster.file.read_text().replace(cluster.host, "127.0.0.1")
         (kept / "cluster.toml").write_text(text)
