@@ -69,13 +69,16 @@ We judged that a second class would repeat more than it removed, and did not bui
 | A standby may log an untimed record once the frontier is well past it | A new writer starts with a floor past it, and then saves it | The frontier must have passed that floor too. |
 | Then two entries for it are too rare to matter | One seed in 2,000 sent the writer its copy 300 ms later | The standby waits 4 s, and the writer looks up a key that it has skipped. That is a timeout, and we found no evidence to replace it. |
 | A standby can simply stop asking to open | Its request waited at the replicas, and opened a stream that nobody wrote | It withdraws the request. |
+| A standby need take over only from silence | After one 10 ms hiccup, a gateway that lacked a device kept the group for good, and all that device's records were late | A standby that has all the writer's sensors, and hears another on time, takes over. |
 | A lost resend is rare enough to wait 60 ms for | It follows every short cut | A replica answers a numbered poll with what it lacks. |
 
 A gateway that can send but not hear used to hold the frontier for good, once an effect waited. It now falls silent, but
 only once its seal stands. Our first rule silenced it at once, which closed streams that were still delivering.
+One that has also lost a batch still holds the frontier until it hears again or fills its window. We tried having its polls say that it
+is deaf, so that replicas count it as silent. On 2,500 seeds that mended two, and failed seven others by closing streams, so we took it out.
 
 ## What it cost
 
-We meant the gateway to end smaller than its 6,600 lines. It has about 8,500. The spool and its queues are 800 of those, side
+We meant the gateway to end smaller than its 6,600 lines. It has about 8,800. The spool and its queues are 800 of those, side
 streams and the late lane 800, and clocks grew by 170. Blind spots, turns, margins and the window's ring are gone, but evidence
 took more code than timeouts had.

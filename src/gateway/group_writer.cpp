@@ -238,7 +238,10 @@ void GroupWriter::on_message(NodeId from, const GroupMessage& message) {
   const StreamWriter* writer = stream.writer();
   if (writer == nullptr) return;
   const MainStream::News news = stream.on_message(from, message);
-  if (news.config) group_.claims.on_news();
+  if (news.config) {
+    group_.claims.on_news();
+    standby_.on_config();
+  }
   if (news.opened) on_opened(*writer);
   if (stream.opened()) take_acks();
   if (writer->state() == State::closed) {

@@ -12,6 +12,11 @@ constexpr Duration start_slack = 30ms;
 // standby lets the other go first, and waits this many times the `lateness` more.
 constexpr int deaf_patience = 4;
 
+// A standby asks for this long to replace a writer that lacks a sensor, and that soon after its own
+// last takeover does not, since it may be the one that keeps stalling.
+constexpr Duration overlooked_for = 50ms;
+constexpr Duration rest_after_takeover = 1s;
+
 }  // namespace
 
 bool Standby::begin() {
@@ -21,12 +26,44 @@ bool Standby::begin() {
 
 void Standby::on_adopted() {
   if (hearing_since_) hearing_since_ = context_.now.steady;
+  unwritten_.reset();
+}
+
+// None unless this gateway could write all that the other does, or the two would take turns.
+std::vector<SensorId> Standby::find_unwritten() const {
+  const Config& config = *group_.stream.writer()->config();
+  std::vector<SensorId> mine = group_.claims.to_open_with();
+  std::ranges::sort(mine);
+  const std::vector<SensorId>& theirs = config.latest_in(context_.slot)->claims;
+  std::vector<SensorId> more;
+  if (!std::ranges::includes(mine, theirs)) return more;
+  std::ranges::set_difference(mine, theirs, std::back_inserter(more));
+  for (const Stream& stream : config.streams) {
+    if (!stream.closed && std::ranges::any_of(more, [&](SensorId sensor) {
+          return std::ranges::binary_search(stream.claims, sensor);
+        })) {
+      return {};
+    }
+  }
+  return more;
+}
+
+bool Standby::has_unwritten_record(const Parcel& parcel) {
+  if (!unwritten_) unwritten_ = find_unwritten();
+  if (unwritten_->empty() || !parcel.records) return false;
+  const Instant on_time = context_.clock_at(parcel.arrival.earliest) - group_.stream.lateness();
+  bool found = false;
+  parcel.records->for_each([&](const Offer& offer, Instant base, std::uint32_t /*layout*/) {
+    found = found || (base >= on_time && std::ranges::binary_search(*unwritten_, offer.key.sensor));
+  });
+  return found;
 }
 
 void Standby::on_frontier() {
   Backlog& backlog = group_.backlog;
   while (!backlog.empty() && context_.greatest_base_of(backlog.front()) <= watch_.frontier()) {
     Parcel parcel = backlog.pop_front();
+    if (has_unwritten_record(parcel)) overlooked_at_ = context_.now.steady;
     parcel.arrival.origin = std::max(parcel.arrival.origin, Origin::overheard);
     group_.late.push_back(std::move(parcel));
   }
@@ -36,6 +73,7 @@ void Standby::end() {
   if (!hearing_since_) hearing_since_ = context_.now.steady;
   if (!std::exchange(stood_by_, false)) return;
   RARE_PATH("gateway: a standby took over");
+  took_over_at_ = context_.now.steady;
   group_.backlog.mark_overheard();
 }
 
@@ -50,6 +88,11 @@ Duration Standby::patience() const {
   const Duration least = context_.setup.options.takeover_after;
   const Duration lateness = group_.stream.lateness();
   const Instant frontier = std::max(watch_.frontier(), context_.clock - 1h);
+  if (context_.now.steady < overlooked_at_ + overlooked_for && frontier >= hears_from() &&
+      context_.now.steady >= took_over_at_ + rest_after_takeover && unwritten_ &&
+      !unwritten_->empty()) {
+    return 0ns;
+  }
   Duration wanted = std::max(least, (context_.clock - lateness - frontier) / 4);
   if (frontier < hears_from()) wanted += least + deaf_patience * lateness;
   return std::max(least, std::min(wanted, context_.grace() * 3 / 4));

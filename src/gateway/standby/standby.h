@@ -3,7 +3,7 @@
 // What the standby hears waits in its backlog, where a takeover finds it. Once the frontier has
 // passed a parcel, none of it can be saved any more, and it goes down the late lane. That drops a
 // record only on evidence that the group has its key, and logs any other. So a standby takes over
-// only from silence.
+// only from silence, or from a writer that has taken on only some of its sensors.
 #pragma once
 
 #include "gateway/late/frontier_watch.h"
@@ -17,6 +17,7 @@ class Standby {
 
   // Call it on each message while standing by. False if that was so already.
   bool begin();
+  void on_config() { unwritten_.reset(); }
   void on_frontier();
 
   // The stream is this gateway's own, and its sensors are loaded.
@@ -35,11 +36,17 @@ class Standby {
   bool knows_moves_through(Instant instant) const;
 
  private:
+  std::vector<SensorId> find_unwritten() const;
+  bool has_unwritten_record(const Parcel& parcel);
+
   Context& context_;
   GroupState& group_;
   const FrontierWatch& watch_;
   bool stood_by_ = false;
   std::optional<Uptime> hearing_since_;
+  std::optional<std::vector<SensorId>> unwritten_;  // Sorted. Found when first needed.
+  Uptime overlooked_at_ = long_ago;                 // When a record of one was last passed.
+  Uptime took_over_at_ = long_ago;
 };
 
 }  // namespace freezeframe::gateway

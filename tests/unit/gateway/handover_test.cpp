@@ -220,7 +220,7 @@ TEST_F(Handover, RecordsGetVerdictsThoughTheWritersClockIsAheadOfTheStandbys) {
     run(103);
   }
   send(std::exchange(delayed, {}));
-  rig.run_for(300ms);
+  rig.run_for(50ms);
   std::size_t unanswered = 0;
   for (std::uint64_t ticket = 1; ticket <= sent; ++ticket) {
     unanswered += primary.answers.contains(ticket) || standby.answers.contains(ticket) ? 0 : 1;
@@ -420,7 +420,7 @@ class Admission : public testing::Test {
   std::set<Key> sent;
 };
 
-TEST_F(Admission, WhatAGatewayThatTookOverLacksIsLoggedByTheOther) {
+TEST_F(Admission, AGatewayThatTookOverWithoutASensorGivesWay) {
   Station& whole = start({common, east});
   Station& partial = start({common});
   run(1200);
@@ -431,6 +431,7 @@ TEST_F(Admission, WhatAGatewayThatTookOverLacksIsLoggedByTheOther) {
   admit(partial, east);
   run(100);
   EXPECT_EQ(unanswered(), 0U);
+  EXPECT_LT(whole.count(Verdict::late), 60U);
 }
 
 TEST_F(Admission, AFrozenGatewayLearnsThatTheOtherTookASensorOnLate) {
@@ -466,7 +467,7 @@ TEST_F(Admission, ASilentSensorThatTheWriterLacksCausesNoTakeover) {
   heard[&standby] = {common};
   run(300);
   EXPECT_EQ(standby.core().status().streams_opened, 0U);
-  EXPECT_LT(standby.core().status().pending, 50U);
+  EXPECT_LT(standby.core().status().pending, 30U);
 }
 
 TEST_F(Admission, GatewaysThatEachLackASensorLoseNothingAndTakeNoTurns) {

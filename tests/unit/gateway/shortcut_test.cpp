@@ -65,7 +65,7 @@ TEST(Window, GivesTheVerdictsAndStampsOfItsStamper) {
       }
     }
   }
-  EXPECT_GT(saved, 5'000U);
+  EXPECT_GT(saved, 20'000U);
   EXPECT_GT(rejected, 1'000U);
 }
 
