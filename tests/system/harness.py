@@ -1,6 +1,7 @@
 """Runs the program, and clusters of real node processes, for the system tests."""
 
 import contextlib
+import ctypes
 import fcntl
 import json
 import os
@@ -17,6 +18,9 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("FREEZEFRAME_PROGRAM", ROOT / "build" / "freezeframe"))
+
+# conda-forge builds Python without `os.pidfd_open`.
+SYS_PIDFD_OPEN = 434
 
 # Far beyond what anything needs: it is there so that a hang fails instead of lasting.
 PATIENCE_S = 120.0
@@ -150,8 +154,9 @@ class Cluster(Program):
 
     def kill(self, node: int, how: signal.Signals = signal.SIGKILL) -> None:
         """Returns once the process is gone. `up` starts it again."""
-        handle = os.pidfd_open(self.pid(node))
-        signal.pidfd_send_signal(handle, how)
+        pid = self.pid(node)
+        handle = ctypes.CDLL(None).syscall(SYS_PIDFD_OPEN, pid, 0)
+        os.kill(pid, how)
         ended, _, _ = select.select([handle], [], [], PATIENCE_S)
         os.close(handle)
         assert ended, f"node {node} outlived {how.name}"
