@@ -1,6 +1,7 @@
 #include "group/requests.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/check.h"
 #include "group/absences.h"
@@ -63,7 +64,8 @@ bool allow_side_streams(Config& config, const Circumstances& circumstances) {
   return true;
 }
 
-bool apply_open(Config& config, const Open& open, const Circumstances& circumstances) {
+bool apply_open(Config& config, const Open& open, std::optional<Duration> after_silence,
+                const Circumstances& circumstances) {
   if (open.side) return open_side_stream(config, open.nonce, open);
   if (const auto mine = std::ranges::find(config.streams, open.nonce, &Stream::nonce);
       mine != config.streams.end()) {
@@ -78,8 +80,7 @@ bool apply_open(Config& config, const Open& open, const Circumstances& circumsta
 
   Instant floor = config.bound;
   if (latest != nullptr && !latest->closed) {
-    if (open.after_silence && circumstances.silent_for(latest->id) < *open.after_silence)
-      return false;
+    if (after_silence && circumstances.silent_for(latest->id) < *after_silence) return false;
     RARE_PATH("term: takeover");
     if (config.settings.kind == DatasetKind::live) floor = std::max(floor, latest->cut.seal);
     close(*std::ranges::find(config.streams, latest->id, &Stream::id));
@@ -175,6 +176,12 @@ void Requests::add(Open open, Now now) {
   if (open.slot == clock_slot || open.nonce == Nonce{}) return;
   if (opens_.size() >= opens_max && !opens_.contains(open.nonce)) return;
   if (std::ranges::adjacent_find(open.claims, std::greater_equal()) != open.claims.end()) return;
+  // Only two stand by for a slot, so one that has missed its turn to ask may well be dead.
+  std::erase_if(opens_, [&](const auto& entry) {
+    const auto& [other, until] = entry.second;
+    return other.after_silence && other.slot == open.slot &&
+           now.steady >= until - timing::request_lifetime + timing::standby_overdue;
+  });
   const Nonce nonce = open.nonce;
   const Duration lifetime = open.after_silence ? timing::request_lifetime : timing::open_lifetime;
   opens_[nonce] = {std::move(open), now.steady + lifetime};
@@ -202,12 +209,18 @@ void Requests::expire(Now now) {
 bool Requests::apply(Config& config, const Circumstances& circumstances) const {
   bool changed = allow_side_streams(config, circumstances);
   changed |= close_streams(config, circumstances);
-  // Of a pair, the one that has been hearing its sensors for longer has the first turn.
-  std::vector<const Open*> opens;
+  // Of a pair, the one that has been hearing its sensors for longer has the first turn. Otherwise
+  // the one that asked last has, since the other may be its dead forerunner.
+  std::vector<const Pending<Open>*> opens;
   opens.reserve(opens_.size());
-  for (const auto& [nonce, open] : opens_) opens.push_back(&open.request);
-  std::ranges::stable_sort(opens, {}, &Open::hears_from);
-  for (const Open* open : opens) changed |= apply_open(config, *open, circumstances);
+  for (const auto& [nonce, open] : opens_) opens.push_back(&open);
+  std::ranges::stable_sort(opens, [](const auto* one, const auto* other) {
+    return std::tie(one->request.hears_from, other->until) <
+           std::tie(other->request.hears_from, one->until);
+  });
+  for (const auto* open : opens) {
+    changed |= apply_open(config, open->request, silence_before(open->request), circumstances);
+  }
   // One step of a replacement at a time: each must be built on a majority of the last.
   bool roster_changed = advance_replacement(config, circumstances);
   for (const auto& amend : amends_) {
@@ -236,11 +249,26 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
   return changed;
 }
 
+// A standby does not go before the other of its pair if that one has heard more, however their
+// patiences were last told.
+std::optional<Duration> Requests::silence_before(const Open& open) const {
+  std::optional<Duration> silence = open.after_silence;
+  if (!silence) return silence;
+  for (const auto& [nonce, other] : opens_) {
+    const Open& rival = other.request;
+    if (rival.slot == open.slot && rival.replaces == open.replaces &&
+        rival.hears_from < open.hears_from) {
+      silence = std::max(silence, rival.after_silence);
+    }
+  }
+  return silence;
+}
+
 Duration Requests::patience_with(const Stream& stream) const {
   Duration patience = stream.grace;
   for (const auto& [nonce, open] : opens_) {
     if (open.request.replaces == stream.id && open.request.after_silence) {
-      patience = std::min(patience, *open.request.after_silence);
+      patience = std::min(patience, silence_before(open.request).value_or(patience));
     }
   }
   return patience;

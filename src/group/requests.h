@@ -45,6 +45,7 @@ class Requests {
   };
 
   bool close_streams(Config& config, const Circumstances& circumstances) const;
+  std::optional<Duration> silence_before(const Open& open) const;
 
   std::map<Nonce, Pending<Open>> opens_;
   std::map<std::pair<StreamId, Nonce>, Pending<Finish>> finishes_;

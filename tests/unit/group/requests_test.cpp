@@ -1,0 +1,57 @@
+#include "group/requests.h"
+
+#include <gtest/gtest.h>
+
+namespace freezeframe::protocol {
+namespace {
+
+// The writer of a pair's slot has fallen silent, and others ask to take over.
+class Takeover : public testing::Test {
+ protected:
+  static constexpr Instant start{1'800'000'000s};
+  static constexpr Slot slot{7};
+  static constexpr Nonce writer{1}, older{2}, newer{3};
+
+  Takeover() {
+    config_.streams.push_back({.id = StreamId{++config_.streams_opened}, .slot = slot});
+    config_.streams.back().nonce = writer;
+    config_.streams.back().grace = 500ms;
+  }
+
+  void ask(Nonce nonce, Duration at, Duration patience, Duration hears_from) {
+    requests_.add(Open{.slot = slot,
+                       .nonce = nonce,
+                       .replaces = StreamId{1},
+                       .grace = 500ms,
+                       .after_silence = patience,
+                       .hears_from = start + hears_from},
+                  Now{.steady = Uptime{at}});
+  }
+
+  Nonce writer_after(Duration silence) const {
+    Config config = config_;
+    requests_.apply(config, {.silent_for = [=](StreamId) { return silence; }});
+    return config.latest_in(slot)->nonce;
+  }
+
+  Requests requests_;
+  Config config_;
+};
+
+TEST_F(Takeover, TheOneThatHasHeardLongerGoesFirstThoughItIsMorePatient) {
+  ask(older, 0ms, 151ms, 0ms);
+  ask(newer, 10ms, 150ms, 60ms);
+  EXPECT_EQ(requests_.patience_with(config_.streams.front()), 151ms);
+  EXPECT_EQ(writer_after(150ms), writer);
+  EXPECT_EQ(writer_after(151ms), older);
+}
+
+TEST_F(Takeover, AStandbyThatNoLongerAsksGivesWayToItsSuccessor) {
+  ask(older, 0ms, 10ms, 0ms);
+  ask(newer, 120ms, 30ms, 150ms);
+  EXPECT_EQ(writer_after(10ms), writer);
+  EXPECT_EQ(writer_after(30ms), newer);
+}
+
+}  // namespace
+}  // namespace freezeframe::protocol
