@@ -58,7 +58,13 @@ class Damage : public testing::Test {
   Rig peer{NodeId{1}};
 };
 
-TEST_F(Damage, AtAnyOffsetOfTheTreeIsNoticedAndGivesNoAnswer) {
+// Under a sanitizer this takes minutes, so the offsets are shared out among runs that go side by
+// side.
+constexpr std::size_t slices = 8;
+class DamageInSlices : public Damage, public testing::WithParamInterface<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(Offsets, DamageInSlices, testing::Range(std::size_t{0}, slices));
+
+TEST_P(DamageInSlices, AtAnyOffsetOfTheTreeIsNoticedAndGivesNoAnswer) {
   fill(44);
   const Files files = tree_of(rig);
   ASSERT_GE(files.size(), 4);
@@ -69,7 +75,7 @@ TEST_F(Damage, AtAnyOffsetOfTheTreeIsNoticedAndGivesNoAnswer) {
   const std::map<std::string, FileRef> refs = refs_by_path();
   for (const auto& [path, whole] : files) {
     ASSERT_TRUE(TreeFile::check(tree_folder(), refs.at(path)));
-    for (std::size_t offset = 0; offset < whole.size(); ++offset) {
+    for (std::size_t offset = GetParam(); offset < whole.size(); offset += slices) {
       Bytes flipped = whole;
       flipped[offset] ^= 1 << offset % 8;
       for (const Bytes& bytes : {flipped, Bytes(whole.data(), whole.data() + offset)}) {

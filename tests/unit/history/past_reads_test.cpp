@@ -107,7 +107,13 @@ TEST(PastReads, OfOneSensorReadLittleButItsOwnRecords) {
   EXPECT_LT(4 * bytes_read(std::vector{SensorId{2}}), bytes_read({}));
 }
 
-TEST(PastReads, OfOneSensorAreRightOrRefusedWhateverByteIsDamaged) {
+// Under a sanitizer this takes minutes, so the offsets are shared out among runs that go side by
+// side.
+constexpr std::size_t slices = 8;
+using PastReadsInSlices = testing::TestWithParam<std::size_t>;
+INSTANTIATE_TEST_SUITE_P(Offsets, PastReadsInSlices, testing::Range(std::size_t{0}, slices));
+
+TEST_P(PastReadsInSlices, OfOneSensorAreRightOrRefusedWhateverByteIsDamaged) {
   Rig rig;
   plain::feed(rig, 100);
   const RangeQuery range{start, start + 70ms, std::vector{SensorId{2}}};
@@ -117,7 +123,7 @@ TEST(PastReads, OfOneSensorAreRightOrRefusedWhateverByteIsDamaged) {
   int refused = 0;
   for (const auto& [path, whole] : rig.disk.files()) {
     if (!path.starts_with("group/history/")) continue;
-    for (std::size_t offset = 0; offset < whole.size(); offset += 3) {
+    for (std::size_t offset = 3 * GetParam(); offset < whole.size(); offset += 3 * slices) {
       Bytes flipped = whole;
       flipped[offset] ^= 1 << offset % 8;
       rig.disk.put(path, flipped);
