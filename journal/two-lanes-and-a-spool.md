@@ -70,6 +70,7 @@ We judged that a second class would repeat more than it removed, and did not bui
 | Then two entries for it are too rare to matter | One seed in 2,000 sent the writer its copy 300 ms later | The standby waits 4 s, and the writer looks up a key that it has skipped. That is a timeout, and we found no evidence to replace it. |
 | A standby can simply stop asking to open | Its request waited at the replicas, and opened a stream that nobody wrote | It withdraws the request. |
 | A standby need take over only from silence | After one 10 ms hiccup, a gateway that lacked a device kept the group for good, and all that device's records were late | A standby that has all the writer's sensors, and hears another on time, takes over. |
+| A takeover is cheap | It starts both gateways' look-ups again. On an overloaded machine a pair swapped every 2 s, and its backlog did not drain. | One that took over lately and has an old backlog waits longer. A look-up that outlives its stream would be better. |
 | A lost resend is rare enough to wait 60 ms for | It follows every short cut | A replica answers a numbered poll with what it lacks. |
 
 A gateway that can send but not hear used to hold the frontier for good, once an effect waited. It now falls silent, but

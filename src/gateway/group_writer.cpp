@@ -35,7 +35,7 @@ GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
       sealer_(group_, questions_),
       watch_(group_),
       late_(group_, watch_),
-      standby_(group_, watch_),
+      standby_(group_, watch_, late_),
       active_at_(context.now.steady) {}
 
 // ---- Records ----

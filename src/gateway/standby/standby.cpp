@@ -17,6 +17,12 @@ constexpr int deaf_patience = 4;
 constexpr Duration overlooked_for = 50ms;
 constexpr Duration rest_after_takeover = 1s;
 
+// Each takeover starts both gateways' look-ups again, so on a busy machine a backlog might never
+// drain. One that has had the group lately, and has late records this old, lets the other keep it.
+constexpr Duration lately = 30s;
+constexpr Duration old_backlog = 5s;
+constexpr Duration review_every = 100ms;
+
 }  // namespace
 
 bool Standby::begin() {
@@ -60,6 +66,10 @@ bool Standby::has_unwritten_record(const Parcel& parcel) {
 }
 
 void Standby::on_frontier() {
+  if (context_.now.steady >= reviewed_at_ + review_every) {
+    reviewed_at_ = context_.now.steady;
+    draining_ = late_.oldest() < reviewed_at_ - old_backlog;
+  }
   Backlog& backlog = group_.backlog;
   while (!backlog.empty() && context_.greatest_base_of(backlog.front()) <= watch_.frontier()) {
     Parcel parcel = backlog.pop_front();
@@ -94,6 +104,7 @@ Duration Standby::patience() const {
     return 0ns;
   }
   Duration wanted = std::max(least, (context_.clock - lateness - frontier) / 4);
+  if (draining_ && context_.now.steady < took_over_at_ + lately) wanted = context_.grace();
   if (frontier < hears_from()) wanted += least + deaf_patience * lateness;
   return std::max(least, std::min(wanted, context_.grace() * 3 / 4));
 }

@@ -6,14 +6,14 @@
 // only from silence, or from a writer that has taken on only some of its sensors.
 #pragma once
 
-#include "gateway/late/frontier_watch.h"
+#include "gateway/late/late_lane.h"
 
 namespace freezeframe::gateway {
 
 class Standby {
  public:
-  Standby(GroupState& group, const FrontierWatch& watch)
-      : context_(group.context), group_(group), watch_(watch) {}
+  Standby(GroupState& group, const FrontierWatch& watch, const LateLane& late)
+      : context_(group.context), group_(group), watch_(watch), late_(late) {}
 
   // Call it on each message while standing by. False if that was so already.
   bool begin();
@@ -42,11 +42,14 @@ class Standby {
   Context& context_;
   GroupState& group_;
   const FrontierWatch& watch_;
+  const LateLane& late_;
   bool stood_by_ = false;
   std::optional<Uptime> hearing_since_;
   std::optional<std::vector<SensorId>> unwritten_;  // Sorted. Found when first needed.
   Uptime overlooked_at_ = long_ago;                 // When a record of one was last passed.
   Uptime took_over_at_ = long_ago;
+  Uptime reviewed_at_ = long_ago;
+  bool draining_ = false;  // As of then.
 };
 
 }  // namespace freezeframe::gateway
