@@ -42,3 +42,42 @@ Seeds 1 to 1,000 of each kind. Before, none of a thousand failed.
 
 `bench` failed `returning-gateway-with-chains` for 255,638 on-time records rejected, 33 effects wrongly rejected and a stall of 3.2 s; and
 `held-causes` for a stall of 331 ms. Its own system tests, which are short and have one fault each, all still passed.
+
+## The new gateway under them
+
+Seeds found faults that no unit test had:
+
+- Replicas that disagreed about a writer's silence began one term after another.
+- A pair handed the stream back and forth, each taking a seal that waited for a cause for a slow link.
+- A spool was not synced after recovery, and a failed read of it was never tried again.
+- A stream closed while one of its sensors was moving back to that group.
+- A restarted gateway took over before the one that had heard more, and a dead standby's request opened a stream that nobody wrote.
+
+The model of a retired roster (R2) found a fork in the last release; `trap-old-roster-with-a-verified-leaver` is its story.
+
+Some of the new rules were wrong at first, and now excuse more. A clean stop, or a start with an old catalogue, is an outage.
+A grace starts again when a cut changes. A gateway that can send and not hear is out, but `bench` grants that only in a run with chains.
+
+| Run | Result |
+|---|---|
+| `scenarios/traffic`, four at once on 32 cores | No wrong answer. Six of eight keep their stall bound; `held-causes` took 43 ms of 20, and `dead-gateway` 636 of 530 (492 in another run, on a busy machine). |
+| `long-outage`, on a busy machine | Stall 497 ms, gateway 124 MB, nothing wrongly rejected. The backlog drained at over twice the live rate; how much over was not measured. The p99, with the stall, was 10.4 ms. |
+| `catching-up --groups 4` | Three seconds of backlog were gone within one, after full disks and after a pause. |
+| A tenth of `long-run`, for two minutes | 264,000 causal links, none wrong or wrongly rejected |
+
+## What still fails
+
+At c4e2179, 6 of 12,000 fresh seeds fail: four stall past the bound (P12), and two make an on-time record late (P10). None gives a
+wrong answer or loses a saved record. These are 801389, 801392, 803511, 803783, 809880 and 811984, and they have not been traced.
+Those traced before them were mostly a second fault of a gateway within one grace, or a gateway that could not hear.
+
+At f0ff4b5, 10 of 200 drawn scenarios failed (`scenarios/draw.py 1001 --run 200 --jobs 8`), again with no wrong answer.
+
+| Scenario | Failure | Cause |
+|---|---|---|
+| 1148 | 2,424 on-time records are `out_of_order` | A sensor's clock jumped 2 s ahead while its gateway was cut off. `future` seems to be judged when the backlog drains, not by arrival, so those records were saved. |
+| 1143 | A stall of 1.5 s, of 534 ms allowed | Not traced. A gateway that cannot hear, with chains and lost causes |
+| 1056 | 241 records have no verdict | Not traced. Two kills while a gateway cannot hear |
+| 1185 | A stall of 749 ms, of 556 | Not traced. Two pauses and a kill overlap. |
+| 1177, 1187 | 6,860 on-time records rejected; 3 effects wrongly rejected and a stall of 982 ms | Not traced, and they depend on timing: each passed once at c4e2179, where the four above failed again. |
+| 1036, 1042, 1052, 1080 | Stalls of 3 to 269 ms too long | Not traced. The host was short of cores during that hundred. |
