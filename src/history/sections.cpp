@@ -8,6 +8,9 @@ namespace {
 // A trickle of rejections has a few in each batch, and each batch is a read of its own.
 constexpr std::size_t rejecting_batches_max = 64;
 
+// A stream that delivers nothing while others move on by this much has closed, or may as well have.
+constexpr Duration ended_after = 1s;
+
 bool overlap(TimeSpan a, TimeSpan b) { return a.least <= b.greatest && b.least <= a.greatest; }
 
 // The delivered batches after the first `count`.
@@ -73,18 +76,28 @@ void Sections::follow(const BatchIndex& index, std::size_t bytes) {
   for (const auto& [stream, state] : index.streams()) {
     if (state.batches.empty()) continue;
     OfStream& own = streams_[stream];
-    if (own.rejected_through == state.delivered) continue;
-    follow_rejected(state, bytes, own);
-    follow_saved(state, bytes, own);
+    if (own.rejected_through != state.delivered) {
+      const auto fresh = delivered_after(state, own.rejected_through);
+      own.grew_at = newest_ = fresh.empty() ? newest_ : std::max(newest_, fresh.back().reach);
+      follow_rejected(state, bytes, own);
+      // As much again is left, so that a fresh cause is found with no worker.
+      follow_saved(state, bytes, 2 * bytes, own);
+    }
+  }
+  // Or each look-up would read the last batches of every stream that has ended.
+  for (auto& [stream, own] : streams_) {
+    if (own.saved_through != own.rejected_through && own.grew_at + ended_after < newest_) {
+      follow_saved(index[stream], bytes, 0, own);
+    }
   }
 }
 
-// It leaves as much again, so that a fresh cause is found with no worker.
+// Makes sections for as long as at least `least` bytes are in none.
 void Sections::follow_saved(const BatchIndex::StreamState& state, std::size_t bytes,
-                            OfStream& own) {
+                            std::size_t least, OfStream& own) {
   for (;;) {
     const auto waiting = delivered_after(state, own.saved_through);
-    if (waiting.empty() || waiting.back().weight_before - waiting.front().weight_before < 2 * bytes)
+    if (waiting.empty() || waiting.back().weight_before - waiting.front().weight_before < least)
       return;
     std::vector<Section::Member> members;
     for (const BatchRef& batch : waiting) {

@@ -67,6 +67,7 @@ class Sections {
   struct OfStream {
     std::uint64_t saved_through = 0;
     std::uint64_t rejected_through = 0;
+    Instant grew_at = beginning_of_time;  // `newest_`, when it last delivered.
     SectionList saved;
     SectionList rejected;
     std::vector<Section::Member> open;  // With rejected records, and in no full section yet.
@@ -74,11 +75,13 @@ class Sections {
     std::shared_ptr<const Section> of_open;  // Kept, with its outline, until another joins them.
   };
 
-  static void follow_saved(const BatchIndex::StreamState& state, std::size_t bytes, OfStream& own);
+  static void follow_saved(const BatchIndex::StreamState& state, std::size_t bytes,
+                           std::size_t least, OfStream& own);
   static void follow_rejected(const BatchIndex::StreamState& state, std::size_t bytes,
                               OfStream& own);
 
   std::map<StreamId, OfStream> streams_;
+  Instant newest_ = beginning_of_time;  // The greatest reach that has been delivered.
 };
 
 }  // namespace freezeframe::storage
