@@ -22,7 +22,7 @@ struct Watch {
       Result<Picture> picture = reading->reader().at(at, options);
       if (picture || !wait->empty()) return picture;
       const Error& error = picture.error();
-      if (error.code != ErrorCode::unstable && error.code != ErrorCode::unavailable) return picture;
+      if (!is_stall(error)) return picture;
       if (!reported) fmt::print(stderr, "waiting: {}\n", error.message);
     }
   }

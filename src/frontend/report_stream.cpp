@@ -16,6 +16,11 @@ constexpr Duration rounding_max = 1ms;
 
 }  // namespace
 
+bool is_stall(const Error& error) {
+  return error.code == ErrorCode::unstable || error.code == ErrorCode::unavailable ||
+         error.code == ErrorCode::overloaded;
+}
+
 Result<ReportStream> ReportStream::open(Reader& reader, const Options& options) {
   ReportStream stream;
   std::optional<Instant> from = options.from;
@@ -41,9 +46,7 @@ Result<std::optional<TimedPicture>> ReportStream::next(const Waiting& waiting) {
       return std::optional(std::move(*report));
     }
     const Error& error = report.error();
-    if (error.code != ErrorCode::unstable && error.code != ErrorCode::unavailable) {
-      return fail(error);
-    }
+    if (!is_stall(error)) return fail(error);
     const bool overdue = wall_now() - due >= wait_;
     if (overdue && gives_up_) return fail(error);
     TRY(waiting(overdue ? std::optional(error) : std::nullopt));

@@ -5,6 +5,9 @@
 
 namespace freezeframe {
 
+// Whether the same read may yet succeed, if it is repeated.
+bool is_stall(const Error& error);
+
 class ReportStream {
  public:
   struct Options {
