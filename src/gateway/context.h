@@ -6,6 +6,7 @@
 #include "base/fail.h"
 #include "base/host.h"
 #include "freezeframe/gateway.h"
+#include "gateway/clock/arrival_times.h"
 #include "gateway/clock/clock_tracker.h"
 #include "gateway/records/parcel.h"
 #include "wire/message.h"
@@ -109,6 +110,7 @@ struct Context {
   Now now;
   Instant clock;  // The gateway's own, as of the last turn.
   Uptime clock_read_at;
+  ArrivalTimes arrival_times;
   Instant drained = beginning_of_time;  // Every record that had arrived by then has been offered.
   bool input_ended = false;
   std::optional<Instant> leap_midnight;

@@ -257,6 +257,7 @@ bool Core::read_clock(Now now) {
   context_.now = now;
   context_.clock = reading.instant;
   context_.clock_read_at = now.steady;
+  context_.arrival_times.on_reading(now.steady, context_.clock, context_.counts.offered);
   context_.leap_midnight = clock_.leap_midnight();
   if (reading.moved == Duration::zero()) return false;
   context_.log({.kind = Event::Kind::own_clock_moved, .by = reading.moved});

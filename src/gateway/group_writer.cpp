@@ -128,7 +128,7 @@ bool GroupWriter::replay() {
       if (!door_.check_size(*index, offer)) return;
       const Instant base = sensors.base_again(*index, offer, stamp);
       if ((offer.flags & (flag::untimed | flag::leap_second)) != 0 ||
-          !live_.save_if_plain(*index, offer, offer.flags, base)) {
+          !live_.save_if_plain(*index, offer, base, parcel.arrival)) {
         return let_in(*index, offer, base, parcel.arrival);
       }
       group_.drafts.open().include(parcel.arrival);

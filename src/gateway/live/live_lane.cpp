@@ -30,7 +30,8 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
                        const Arrival& arrival) {
   Window& window = group_.sensors.hot(index).window;
   if (!window.is_before(offer.key) || !offer.causes.empty() || base <= group_.drafts.seal() ||
-      (offer.flags & (flag::untimed | flag::leap_second)) != 0 || is_future(offer.flags, base)) {
+      (offer.flags & (flag::untimed | flag::leap_second)) != 0 ||
+      is_future(offer.flags, base, arrival)) {
     return false;
   }
   Waiting::Line* line = nullptr;
@@ -44,7 +45,7 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
     group_.drafts.open().include(arrival);
     for (; !line->empty() && !group_.drafts.open().full(); group_.waiting.pop_front(*line)) {
       const Held& held = line->front();
-      if (!save_if_plain(index, held.offer(), held.flags, held.base)) break;
+      if (!save_if_plain(index, held.offer(), held.base, held.arrival)) break;
       group_.drafts.open().include(held.arrival);
     }
     line->wait = Wait::nothing;
@@ -131,7 +132,7 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
   }
   if (group_.is_late(index, offer.flags, base)) {
     reject(index, offer, base, Verdict::late);
-  } else if (is_future(offer.flags, base) && !is_untimed(offer.flags)) {
+  } else if (!is_untimed(offer.flags) && is_future(offer.flags, base, arrival)) {
     // The process may have been paused between reading its clock and taking the record.
     if (arrival.latest >= context_.clock_read_at) return Wait::clock;
     reject(index, offer, base, Verdict::future);
