@@ -75,9 +75,9 @@ At f0ff4b5, 10 of 200 drawn scenarios failed (`scenarios/draw.py 1001 --run 200 
 
 | Scenario | Failure | Cause |
 |---|---|---|
-| 1148 | 2,424 on-time records are `out_of_order` | A sensor's clock jumped 2 s ahead while its gateway was cut off. `future` seems to be judged when the backlog drains, not by arrival, so those records were saved. |
+| 1148 | 2,424 on-time records are `out_of_order` | A sensor's clock jumped 2 s ahead while its gateway was cut off. `future` was judged when the backlog drained, so those records were saved. Mended: it now goes by the clock as the record came, with 10 ms of slack and any pause allowed for. A record still counts as newer than it is after a restart from the spool, a step back of the gateway's clock, or a second loss of its stream, and it shares the time of its parcel's last. |
 | 1143 | A stall of 1.5 s, of 534 ms allowed | Not traced. A gateway that cannot hear, with chains and lost causes |
-| 1056 | 241 records have no verdict | Not traced. Two kills while a gateway cannot hear |
+| 1056 | 241 records have no verdict | They seem not to be lost. A gateway that cannot hear logs them as `late`, gets no ack and is killed. Its successor finds their keys judged and reports nothing, and `bench` does not look in the late log. In one kept run, 40 sensors had no gap in the view with late records but around the kills; the other sensors were not compared. |
 | 1185 | A stall of 749 ms, of 556 | Not traced. Two pauses and a kill overlap. |
 | 1177, 1187 | 6,860 on-time records rejected; 3 effects wrongly rejected and a stall of 982 ms | Not traced, and they depend on timing: each passed once at c4e2179, where the four above failed again. |
 | 1036, 1042, 1052, 1080 | Stalls of 3 to 269 ms too long | Not traced. The host was short of cores during that hundred. |
