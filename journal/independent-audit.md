@@ -93,6 +93,45 @@ The separate machines were partitioned one way and both, and lost power singly, 
 slowed and their clocks stepped, and in three runs one was destroyed. The last run stored 41 million records and checked 210,000 answers.
 No upgrade did harm itself, but 0.1.0's clients keep their own faults against new nodes.
 
+## A third reviewer, for 0.2.0
+
+The gateway had been replaced, and collectors, revisions, subscriptions and past names were new. The old audit passed it at once, which said
+little: its datasets had two groups, so no picture met a collector, and it excused what P11 now promises.
+
+| It excused | Now |
+|---|---|
+| Frames from before the gateways were ready | Every frame that was sent to either is owed |
+| Any loss while only one of the pair had a frame, by never failing that one | Both are killed or stopped at once, also in an outage. A frame may be missing only if each that got it was killed within 1.5 s, and the span was reported. |
+| Any late frame during any cut near a gateway | Only if each gateway that got it had failed. The concentrator has a port for each, so it knows. |
+| Either name, around a renaming | The name follows from the instant that `audit` gives, which must not have been read yet |
+| A gateway that refused to start, and a `watch` that gave up | Neither may |
+| The whole late log, under a retention | Only what has expired |
+
+Revisions are judged as pictures are: a late record that any read showed at one revision must be in every read at that or a later one.
+P12 is about time, so its test makes the delay endless. A look-up waits for a paused group, and another sensor's picture must come meanwhile.
+An on-time effect in the same place must hold the frontier, which shows that the test can tell.
+
+97 faults are now planted in the two small records. Seven were planted in the program. Five were caught: a standby that drops without evidence,
+a spool that is written only at a stop, an unreported span, a collector that serves another instant, and a range that ignores its revision.
+Two were missed, in one run each, and are left to the simulation: a backlog that is not spooled while unacked batches are, and a revision that is final before the side seals.
+
+**A replica that was cut off chose the revision.** The newest revision is of no instant, so nothing made a replica wait, and `--with-late` lacked an acked record in
+7 of 12 reads. `late` did likewise. No run showed it. It came from asking why a first, too strict check had failed. Waiting for the reader's `now` would have
+trusted a clock, and blocked these reads in every stall. So all three are asked, and the later of two answers stands. The notice still asks one,
+since it goes with every read.
+
+**A pair's backlog hardly drained.** After two minutes of faults aimed at the pair, on an overloaded machine, 345,000 frames were still not logged a minute
+later. A takeover starts the look-ups again, and one came every 2 s. And a look-up read the last megabyte of every closed stream, of which takeovers
+had left hundreds. Now a pair with a backlog stops swapping, and a stream that has ended is outlined whole. The two fixes were not measured apart.
+A single outage, with or without moves, drained within 2 s before either.
+
+**`watch` ended on `overloaded`,** when its own reader shed a read after a stall.
+
+**One trap had been dropped** with the old gateway's tests: a gateway that took over without one of the devices kept the group for good. It gives way
+again, and three limits that had been loosened are restored. The other changed checks are as strict or stricter, but for these, which the promises grant.
+A collector's failure now costs one round trip. In `bench` a gateway that cannot hear counts as out, if effects can wait in it. The simulation
+excuses a gateway that starts with an old catalogue, which P10 grants only because a restart is no storage fault.
+
 ## Where the auditor was wrong
 
 | It reported | In fact | Now |
@@ -102,13 +141,14 @@ No upgrade did harm itself, but 0.1.0's clients keep their own faults against ne
 | A replica never caught up, again | It had tried to put an old copy on a disk that it had just filled | It waits for room |
 | A pair lost frames | It had killed the only gateway that held them, once the frontier was past | It first waits until they are stored or logged, and fails if they never are |
 | An effect of a saved cause was rejected | The cause was itself waiting for a stalled group for more than the documented second, or had expired | It demands this only of causes that were saved when named, and are still kept |
+| A read's own revision lacked late records | They were later than the read's instant, or of other sensors | It demands only those that the read could show |
 
 Its clock faults also did nothing for a while, unnoticed: the program became static, and ignored the preloaded library. That came out
 only when a preloaded `fsync` that does nothing failed to fail a run. Nodes and writers now run a dynamic link of the same objects,
 and each run first checks that a step shows.
 
-The table's last row is a real limit. In a chain A, B, C over two gateways, an outage of A's group that lasts more than a second can reject C,
-though A and B are then saved. No snapshot is wrong, and C is in the late log.
+The row on effects was a real limit of 0.1.0, in which an outage of over a second could reject one. Now only a lapse of the cause's gateway should,
+but the audit cannot tell that from outside, and keeps the excuse.
 
 ## Runs that failed and were not the store's fault, as far as is known
 
@@ -119,6 +159,7 @@ seeds passed two at a time, which proves little, since a seed does not fix the t
 
 ## What it cannot see
 
+- Records that are counted as lost, since it never fills a gateway's memory; backups; `publish`; and HTTP.
 - Archives, TLS, tags, tracked clocks and a device's own faults. Other system tests and the benchmarks cover them.
 - With `--cluster`, all clients share one machine and its clock, and a late frame is always excused, since the cuts are not known.
 - Whether a record with a time of its own was on time: from outside, nobody knows when it reached the gateway.
