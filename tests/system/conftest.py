@@ -1,6 +1,7 @@
 """Fixtures for the system tests. Whatever a test starts is stopped when it ends."""
 
 import contextlib
+import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -8,6 +9,15 @@ from typing import Any
 import pytest
 from harness import Cluster, Program, private_host
 from pmu import Device
+
+
+@pytest.fixture
+def tmp_path(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Path]:
+    """Kept only if the test fails: the nodes of a whole run would leave 20 GB."""
+    failures = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture

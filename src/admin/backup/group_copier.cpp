@@ -65,7 +65,7 @@ Result<> GroupCopier::catch_up_with(NodeId node, bool new_base) {
     Uptime began = long_ago;
     for (int pass = 0; pass < passes_max && steady_now() - began > timing::base_stays_fresh;
          ++pass) {
-      const std::optional<Instant> before = base_ ? std::optional(base_->at()) : std::nullopt;
+      const Instant before = base_ ? base_->at() : Instant::min();
       began = steady_now();
       TRY(copy_base(node));
       if (before == base_->at()) break;

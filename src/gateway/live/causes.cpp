@@ -276,7 +276,7 @@ void Causes::ask_by(const Key& key, Inquiry& inquiry, Uptime at) {
 }
 
 Nodes Causes::replicas_to_ask(GroupId group, bool all) const {
-  Nodes roster = context_.roster_of(group);
+  const Nodes& roster = context_.roster_of(group);
   if (all || roster.empty()) return roster;
   const auto quickest = quickest_.find(group);
   if (quickest != quickest_.end() && contains(roster, quickest->second)) return {quickest->second};
