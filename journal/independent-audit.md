@@ -93,7 +93,7 @@ The separate machines were partitioned one way and both, and lost power singly, 
 slowed and their clocks stepped, and in three runs one was destroyed. The last run stored 41 million records and checked 210,000 answers.
 No upgrade did harm itself, but 0.1.0's clients keep their own faults against new nodes.
 
-## A third reviewer, for 0.2.0
+## A third audit, for 0.2.0
 
 The gateway had been replaced, and collectors, revisions, subscriptions and past names were new. The old audit passed it at once, which said
 little: its datasets had two groups, so no picture met a collector, and it excused what P11 now promises.
