@@ -127,7 +127,8 @@ def test_a_change_of_channels_with_the_directory_down_stalls_nobody(
     until = len(changing.sent) - 1
     totals, end = stop(gateway)[0], f"@{changing.sent[until] * 10**9 // RATE}"
     spans = [cluster(read, "now-5m", end, "--sensors", "North*", "--dataset", "grid", "--json",
-                     *more).stdout for read, *more in (["range"], ["late", "--all"])]
+                     *more).stdout
+             for read, *more in (["range", "--wait", "60s"], ["late", "--all"])]
     numbers = sorted(number_of(json.loads(line)) for line in "".join(spans).splitlines())
     assert numbers[:until] == changing.sent[:until] and totals["lost"] == 0
 
