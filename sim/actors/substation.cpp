@@ -47,6 +47,7 @@ class Substation::Station final : public Machine, private Source {
     core_.add_source(*this);
     if (!site.replays_) {
       site.forgive_losses(index, core_.status());
+      if (core_.has_spool()) core_.on_lost_span_told();
       return;
     }
     for (const auto& [key, heard] : site.unanswered_) {

@@ -235,6 +235,7 @@ void CoreThread::tell_of_lost_span() {
   if (!lost || std::exchange(told_of_lost_span_, true)) return;
   log_event(Level::warning, "span_may_be_lost",
             {{"from", format_instant(lost->from)}, {"to", format_instant(lost->to)}});
+  core_.on_lost_span_told();
 }
 
 Result<> CoreThread::add_source(Source& source) {

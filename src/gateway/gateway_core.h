@@ -50,6 +50,9 @@ class Core final : public Machine, private Intake {
   void spool_all();
   bool spooled_all() const { return spool_->closed(); }
 
+  // Somebody has been told of `status().lost_span`, so the next run need not repeat it.
+  void on_lost_span_told() { spool_->on_lost_span_told(); }
+
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
   Uptime on_turn(Now now) override;

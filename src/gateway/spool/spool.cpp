@@ -105,7 +105,10 @@ Result<> Spool::recover_marker() {
     const bool whole = (*file)->read(0, bytes).value_or(0) == bytes.size();
     const Instant began = whole ? load<Instant>(bytes.data()) : started_;
     if (whole) unspooled_before_ = load<Instant>(&bytes[sizeof(Instant)]);
-    context_.counts.lost_span = {std::clamp(began, Instant{}, started_), started_};
+    const Instant from = std::clamp(began, Instant{}, started_);
+    context_.counts.lost_span = {from, started_};
+    owes_lost_span_ = true;
+    return put_marker(disk_, from, from);
   }
   return put_marker(disk_, started_, end_of_time);
 }
@@ -139,6 +142,11 @@ void Spool::narrow_lost_span(Instant alive_at) {
   std::optional<GatewayStatus::Span>& span = context_.counts.lost_span;
   if (!span) return;
   span->from = std::clamp(std::min(alive_at, unspooled_before_) - loss_max, span->from, span->to);
+}
+
+void Spool::on_lost_span_told() {
+  if (!std::exchange(owes_lost_span_, false) || marked_closed_) return;
+  write_marker(trouble_ ? started_ : end_of_time);
 }
 
 // ---- Writing ----
@@ -267,6 +275,7 @@ void Spool::forget_before(Uptime oldest_pending) {
 }
 
 void Spool::write_marker(Instant unspooled_from) {
+  if (owes_lost_span_) return;  // The marker already says more.
   run(sync_lane, [&disk = disk_, started = started_, unspooled_from] {
     return put_marker(disk, started, unspooled_from);
   });

@@ -69,6 +69,9 @@ class Spool {
   // The run before this one is known to have lived until then.
   void narrow_lost_span(Instant alive_at);
 
+  // P11. Until then, a kill of this run too leaves that span to the next one.
+  void on_lost_span_told();
+
   std::uint64_t bytes() const { return bytes_; }
   const std::optional<Error>& trouble() const { return trouble_; }
 
@@ -101,6 +104,7 @@ class Spool {
   Instant started_;
   Uptime started_at_;
   Instant unspooled_before_ = end_of_time;  // The last run may have lost all from then on.
+  bool owes_lost_span_ = false;
   std::optional<Error> trouble_;
   Uptime troubled_at_ = long_ago;
   Uptime retry_at_ = long_ago;

@@ -141,6 +141,24 @@ TEST_F(Outage, AKillLosesOnlyItsLastMomentsAndSaysWhich) {
   EXPECT_GE(status().lost_span->from, killed_at - 300ms);
 }
 
+TEST_F(Outage, ALostSpanOutlivesASecondKillUnlessItWasTold) {
+  for (const bool told : {false, true}) {
+    start();
+    run(100);
+    const Instant killed_at = rig.now();
+    gateway->kill();
+    rig.run_for(1s);
+    start();
+    if (told) gateway->core().on_lost_span_told();
+    run(500);
+    gateway->kill();
+    start();
+    run(100);
+    EXPECT_EQ(status().lost_span.value().from < killed_at, !told);
+    gateway->kill();
+  }
+}
+
 TEST_F(Outage, ARestartInTheMiddleOfTheDrainGoesOnWithIt) {
   start();
   run(100);
