@@ -43,6 +43,19 @@ Together, at 2 groups of 6,000 sensors, in turn on the same seeds:
 | Before | 2.12, 1.94, 2.13 | 0.39, 0.38, 0.44 | 310, 303, 313 |
 | After (919027e) | 1.77, 1.61, 1.73 | 0.16, 0.22, 0.22 | 261, 245, 262 |
 
+## The rate held
+
+On an idle machine of 32 cores, about a third slower than that of the peers' runs: 12 groups and gateways, retention 1 s, runs of 5 s, in turn.
+A version went on to the next rate only if its p99 was under 40 ms.
+
+| M records/s | 0.1.0: p99 ms | Cores | 0da89f6: p99 ms | Cores |
+|---|---|---|---|---|
+| 48 | 90, 2,584, 292 | 30, 28, 31 | 5.2, 6.1, 107 | 18, 19, 20 |
+| 60 | | | 14.5, 8.3 | 26, 24 |
+| 72, in 16 groups | | | fell behind twice, and rejected on-time records | 30, 28 |
+
+So the aim is **missed**, by about half on that machine. The p99 of 107 ms, with cores to spare, is not explained.
+
 ## What was not done, or failed
 
 - **Hashing only when asked.** A digest covers every record since the beginning, those that retention has dropped too. So each must be hashed once
