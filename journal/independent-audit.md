@@ -125,6 +125,10 @@ later. A takeover starts the look-ups again, and one came every 2 s. And a look-
 had left hundreds. Now a pair with a backlog stops swapping, and a stream that has ended is outlined whole. The two fixes were not measured apart.
 A single outage, with or without moves, drained within 2 s before either.
 
+**A second kill hid the first's loss.** A gateway reports a lost span a second after it starts, but replaced the spool's marker at once. Killed in between, it left
+its successor only the second span, and 802 frames were missing without a word. One run in about thirty met it by chance; a fault that aims at it
+lost 5,000 in 12 s. The marker now keeps the span until it has been reported.
+
 **`watch` ended on `overloaded`,** when its own reader shed a read after a stall.
 
 **One trap had been dropped** with the old gateway's tests: a gateway that took over without one of the devices kept the group for good. It gives way

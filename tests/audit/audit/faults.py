@@ -128,6 +128,21 @@ def kill_gateway(scene: ClientScene) -> None:
         pair.end([host])
 
 
+def kill_gateway_twice(scene: ClientScene) -> None:
+    """It alone has the last frames, and its successor dies before it has reported their span."""
+    gateway = scene.draw.randrange(len(GATEWAYS))
+    with (pair := scene.fleet.pair).turn(), pair.failing(GATEWAYS):
+        with pair.sending_to(1 << gateway):
+            scene.site.note(f"frames go only to {GATEWAYS[gateway]}, which is then killed twice")
+            time.sleep(0.05)
+            killed = pair.processes[GATEWAYS[gateway]]
+            with pair.sending_to(0):
+                pair.end([GATEWAYS[gateway]])
+        wait_for(scene.record, "a successor", lambda: killed not in pair.processes.values())
+        time.sleep(scene.draw.uniform(0.3, 0.9))
+        pair.end([GATEWAYS[gateway]])
+
+
 def _end_both_gateways(scene: ClientScene) -> None:
     """The device is silent meanwhile, so that it is known what they have heard."""
     how, idle_s = scene.draw.choice([(signal.SIGTERM, 0), (signal.SIGKILL, 0),
@@ -353,7 +368,8 @@ Fault = Callable[[Scene], None]
 BAD_DISKS: list[Fault] = [wipe_disk, roll_back_disk, damage_disk]
 
 GATEWAY_FAULTS: list[Callable[[ClientScene], None]] = [
-    kill_gateway, end_both_gateways, pause_gateways, split_frames, stutter_while_gateway_starts]
+    kill_gateway, kill_gateway_twice, end_both_gateways, pause_gateways, split_frames,
+    stutter_while_gateway_starts]
 
 CLIENT_FAULTS: list[Callable[[ClientScene], None]] = [
     *GATEWAY_FAULTS, kill_writer, pause_writer, revive_writer, pause_array_writer, move_sensors,

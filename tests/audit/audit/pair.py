@@ -79,7 +79,8 @@ class Pair:
 
     def end(self, hosts: list[str], how: signal.Signals = signal.SIGKILL) -> None:
         processes = [self.processes[host] for host in hosts]
-        self._down_since.update(dict.fromkeys(hosts, time.time_ns()))
+        for host in hosts:
+            self._down_since.setdefault(host, time.time_ns())
         for process in processes:
             process.send_signal(how)
         for process in processes:
