@@ -136,6 +136,16 @@ again, and three limits that had been loosened are restored. The other changed c
 A collector's failure now costs one round trip. In `bench` a gateway that cannot hear counts as out, if effects can wait in it. The simulation
 excuses a gateway that starts with an old catalogue, which P10 grants only because a restart is no storage fault.
 
+| On one machine, mostly overloaded | Runs | Failed |
+|---|---|---|
+| Every fault, before the last fix | 10 | 2: the auditor's own |
+| The same, after an upgrade from 400d48a with faults between the racks | 3 | 1: the second kill |
+| Only the faults that aim at the pair, before the backlog's fixes | 7 | 2: the backlog |
+| The same, after them, on a less busy machine | 5 | 0 |
+| At 503148d, with new seeds: every fault; with power losses; after an upgrade; aimed at the pair; and at a second kill | 5 | 0 |
+
+Five more were void, because the disk that held their records filled.
+
 ## Where the auditor was wrong
 
 | It reported | In fact | Now |
