@@ -107,6 +107,21 @@ def test_a_fault_of_gateways_changes_no_answer(freezeframe: Program, tmp_path: P
     assert bench(freezeframe, tmp_path, rest=event(do, keys))["saved"] > 0
 
 
+def test_a_restarted_gateway_reports_its_spool_before_it_is_ready(freezeframe: Program,
+                                                                  tmp_path: Path) -> None:
+    # One group saves the spooled records while the gateway still waits for the paused one.
+    path = tmp_path / "scenario.toml"
+    path.write_text("""
+duration = "4s"
+cluster = {groups = 2, gateways = 1, retention = "forever"}
+sensors = [{count = 40, rate = 200.0}]
+events = [{at = "500ms", for = "900ms", do = "cut", target = "gateway"},
+          {at = "1300ms", for = "400ms", do = "kill", target = "gateway"},
+          {at = "1600ms", for = "1s", do = "pause", target = "group", count = 3}]
+""")
+    assert_right(freezeframe.json("bench", path, "--dir", tmp_path / "run", "--json"))
+
+
 @pytest.mark.parametrize("direction", ["in", "out"])
 def test_a_cut_within_the_grace_costs_no_record(freezeframe: Program, tmp_path: Path,
                                                 direction: str) -> None:

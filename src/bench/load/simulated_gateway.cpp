@@ -83,7 +83,7 @@ Instant choose_origin(const Scenario& scenario, Instant now) {
 Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
     const std::string& cluster_file, GatewayOptions options, const Fleet& fleet,
     std::span<const SensorId> ids, std::uint32_t index, const TrueClock& clock) {
-  std::unique_ptr<SimulatedGateway> self(new SimulatedGateway(fleet, index, clock));
+  std::unique_ptr<SimulatedGateway> self(new SimulatedGateway(fleet, ids, index, clock));
   const ClusterShape& cluster = fleet.scenario().cluster;
   options.slot = fmt::format("{}-gateway-{}", fleet.scenario().sensors.front().name, index);
   if (cluster.batch_period) options.batch_period = options.unawaited_period = *cluster.batch_period;
@@ -103,7 +103,10 @@ Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
 }
 
 Result<> SimulatedGateway::start(const FleetIds& ids, Elapsed until) {
-  ids_ = &ids;
+  {
+    const std::lock_guard lock(mutex_);
+    ids_ = &ids;
+  }
   until_ = until;
   next_arrival_ = std::max(clock_.now() - ids.origin(), Elapsed{});
   values_.resize(offers_.size() * values_size_max_);
@@ -188,11 +191,11 @@ void SimulatedGateway::note_lost(std::span<const Arrival> lost) {
 
 void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
   const std::lock_guard lock(mutex_);
-  news_.runs.add(verdicts, *ids_);
+  news_.runs.add(verdicts, indexes_);
   if (news_.rejection.empty() && verdicts.verdicts.front() != Verdict::saved) {
     news_.rejection = gateway_->explain(verdicts, 0);
   }
-  time_acks(verdicts);
+  if (ids_ != nullptr) time_acks(verdicts);
 }
 
 void SimulatedGateway::time_acks(const Verdicts& verdicts) {

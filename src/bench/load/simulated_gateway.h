@@ -50,8 +50,12 @@ class SimulatedGateway : private Source {
   bool exhausted() const { return next_arrival_.load() == forever; }
 
  private:
-  SimulatedGateway(const Fleet& fleet, std::uint32_t index, const TrueClock& clock)
-      : fleet_(fleet), index_(index), clock_(clock) {}
+  SimulatedGateway(const Fleet& fleet, std::span<const SensorId> ids, std::uint32_t index,
+                   const TrueClock& clock)
+      : fleet_(fleet),
+        index_(index),
+        clock_(clock),
+        indexes_({ids.begin(), ids.end()}, Instant{}) {}
 
   Instant true_time_of(Instant gateway_clock);
   Progress poll(Instant now, Intake& intake) override;
@@ -64,6 +68,8 @@ class SimulatedGateway : private Source {
   const Fleet& fleet_;
   std::uint32_t index_;
   const TrueClock& clock_;
+  // The verdicts on a former self's spool can come before `start` tells the run's origin.
+  const FleetIds indexes_;
   const FleetIds* ids_ = nullptr;
   Elapsed until_{};
   std::size_t values_size_max_ = 0;
