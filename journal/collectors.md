@@ -17,8 +17,7 @@ answers, so there was nothing to pass on and nothing to forget.
 
 A collector never refuses. It sends a whole share or nothing, and a reader that has waited too long asks the replicas as well. That made
 "no collector is ever needed" true by construction, and left one place where errors are worded. "Too long" had to be learnt, since with real
-PMUs every answer waits out a `lateness` of 100 ms or more. It is twice the share's usual lag and 25 ms. After one such wait the reader asks
-both ways at once until a collector answers again, so dead collectors cost that time once.
+PMUs every answer waits out a `lateness` of 100 ms or more. It is twice the share's usual lag and 25 ms.
 
 ## The ways that we compared
 
@@ -30,8 +29,8 @@ both ways at once until a collector answers again, so dead collectors cost that 
 | The floor, with twin collectors | 6.7, 6.8 | 11.0, 10.6 |
 | No collectors | 9.3 | 37.5 |
 | Single collectors | 6.6 | 24.5 |
-| **Twins** | 7.1, 6.6, 7.2 | 15.9, 12.1, 15.3 |
-| Twins, of which the second sends only if asked | 6.8 | 14.2 |
+| Twins, both of which send | 7.1, 6.6, 7.2 | 15.9, 12.1, 15.3 |
+| **Twins, of which the second sends only if asked** | 6.8 | 14.2 |
 | The same, on storage machines | 7.7 | 19.7 |
 | The same, with two full copies of each part | 6.9 | 13.8 |
 | Twins that evict five times as readily | 7.1 | 16.1 |
@@ -53,7 +52,7 @@ beside replies, and a subscribed reader was indeed no quicker (7.6 and 15.8 ms).
 
 ## Where the milliseconds go
 
-From the event rings of one run with twins, in ms after the instant.
+From the event rings of one of those runs, in ms after the instant.
 
 | | p50 | p99 |
 |---|---|---|
@@ -67,3 +66,50 @@ From the event rings of one run with twins, in ms after the instant.
 Our first guess for the tail was the disks, since a group's replicas start new segments together. The rings say otherwise: of 650,000 batches, 438
 took a replica over 3 ms, and they did not coincide. The tail is in the tunnels, where the floor meets it too. What we add to the floor is the sensors' next report,
 up to 1 ms, and an eviction in one read of 50 for each group, which at 50 groups is most pictures: 1.4 ms of waiting and a round trip of 1.3.
+
+## Three hundred machines, and a link that filled
+
+On 150 nodes it made no difference whether the twin sent its copy at once, so we had it hold back only when a share had over four readers. On 300 that was wrong.
+Two copies of 100 pictures a second are 208 MB/s, and the reader's tunnel passed less than that.
+
+| | p50 ms | p99 ms |
+|---|---|---|
+| The floor, twins | 112 | 510 |
+| The store, both twins sending, 310 of 3,000 reads refused | 105 | over 1,000 |
+| The floor, single collectors | 7.9 | 10.2 |
+| The store, the twin sending only if asked, 1,096 of 1,500 refused | over 1,000 | over 1,000 |
+| The store, as kept | 8.5 | 15.8 |
+
+The fourth row was the surprise: half the bytes, and worse. Every remedy for a slow answer fetched it again. A twin's "ready" is tiny and overtook the first's
+data, so the reader asked for the second copy too. After 25 ms it asked the replicas as well, and from then on asked both ways at once. One hiccup at the start
+tripled the load on a link that had no room for double, and it never drained. That run also left 602,400 records with no verdict at the checker, whose
+reports share the link. We had met this in [overload](overload.md), and built it again. Three rules ended it:
+
+- The wait for the first collector doubles each time that the twin is asked, and falls by a thirty-second otherwise. So at most one share in 23 comes twice.
+- A reader falls back only on *silence*. Any reply for the share, even to a read that it has given up, shows that the answer is in a queue.
+- While it asks the replicas, it asks the collectors only whether they are ready.
+
+The price is that a frozen collector now costs each of its readers half a millisecond and a round trip, once, where it used to cost nothing.
+
+### The runs that count were slower
+
+The last row above is one run of 15 s, the first of the sitting. Every later run had a median of 11 to 13 ms. Three of 60 s had p99s of 25.6, 29.1 and 33.8, with no
+floor beside them, because the floor's own program fails on a run of that length. With that reader, killing a rack filled the link again for seconds, and 378 reads were
+refused. We took the reader's machine for a poor one and replaced it. The p99 became a steady 23, and the rack cost 32 ms. [Performance](../docs/performance.md) has those runs.
+
+Event rings from the end of the sitting, in ms after the instant, beside those from 150 nodes:
+
+| p50 | 150 nodes | 300 nodes |
+|---|---|---|
+| The last gateway has sent its batch | 0.7 | 2.1 |
+| The slowest group has two acks | 3.6 | 5.6 |
+| The same, for all three | 5.0 | 8.0 |
+| An eviction: the wait, and the round trip | 1.5 and 1.3 | 2.1 and 2.0 |
+| The picture is whole | 7.1 | 12.0 |
+
+So of 12 ms, 5.6 pass before any design could answer, about 2.4 go to the third member or its eviction, and about 4 to one megabyte crossing the reader's link. The floor
+with single collectors stayed at a median of 7.5 throughout, so the network alone does not explain why we went from 8.5 to 12. The gateways sealing 1.4 ms later is part of it.
+Their clocks had been left to drift against the nodes' for half an hour by then, which we suspect and did not test.
+
+What we would try next: finding that 1.4 ms; compressing a share, which real phasors would halve though the benchmark's noise would not; and having the two replicas that
+hold an instant change the view themselves, which saves one hop of an eviction.

@@ -92,7 +92,7 @@ newer processors fused a multiply and an add, and the checker's did not, so thei
 sensors. Each has one record in hundreds of thousands whose time then differs, by a nanosecond, and it is the one named. The benchmark
 is now compiled without fusing (1845084).
 
-### The collapse, which is not fixed
+### The collapse of the first gateway
 
 The first began while several hundred other machines shared the network, and ended with seven hosts timing out; we did not find its
 cause. In the second, one host lost touch with the others for about ten seconds, and a stream of its gateway was closed. That costs records
@@ -121,6 +121,31 @@ So there are three faults.
 
 We think that this is what kept the long run down, on slower machines and with other faults still coming. What we
 would try first is to reject a closed stream's backlog in bulk, beneath a seal that moves at once.
+
+## The hour with two lanes
+
+We ran `long-run.toml` once more, on 20 hosts of 8 cores, with the gateway of [two lanes](two-lanes-and-a-spool.md) (6006d5b). It passed the 11 and 16 minutes at which
+the first gateway had collapsed, and failed at 40.
+
+| Minute | M records/s | Reads answered and refused, in a sample | Memory, GB | On time but rejected, so far |
+|---|---|---|---|---|
+| 5 | 40.2 | 3,243 and 56 | 12.2 | 0 |
+| 15 | 40.1 | 782 and 2,520 | 14.1 | 0 |
+| 25 | 40.0 | 3,269 and 30 | 15.4 | 0 |
+| 37 | 40.1 | 3,289 and 14 | 15.8 | 0 |
+| 47 | 1.3 | 0 and 3,300 | 27.8 | 27 M |
+| 60 | 0.03 | 0 and 3,311 | 21.5 | 50 M |
+
+No answer was wrong and no saved record was lost. In the end 83,385 read-backs had been missed, 8,911 effects were rejected though their causes were saved (eight of them before minute 40), and
+11,000 M records had no verdict.
+
+From 39:46 on, gateway after gateway ended with signal 11, at the 17 s pace of the scenario's kills, most just after opening a stream. The first rejected record came 14 s after the first crash.
+Our first guess was a counter that had passed 2^32. The kernel's log said otherwise: on the host we looked at, every crash read address 0x18 at one instruction, and its bytes matched the benchmark's `VerdictRuns::add`.
+A restarted gateway replays its spool, so verdicts can come before the benchmark has given it the table of sensors. A cut, a kill and a paused group bring that about in four seconds,
+which is now a test.
+
+What we did not show is that this crash was the whole cause. It needs a spool with records in it at a restart. We do not know why that first happened in minute 40, or why the cluster did not
+recover between crashes. The hour has not been run since, so the goal stands as **missed**.
 
 ## The first soak: many small clusters
 
