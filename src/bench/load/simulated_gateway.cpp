@@ -192,10 +192,11 @@ void SimulatedGateway::note_lost(std::span<const Arrival> lost) {
 void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
   const std::lock_guard lock(mutex_);
   news_.runs.add(verdicts, indexes_);
+  if (ids_ == nullptr) return;  // `open` may not even have set `gateway_`.
   if (news_.rejection.empty() && verdicts.verdicts.front() != Verdict::saved) {
     news_.rejection = gateway_->explain(verdicts, 0);
   }
-  if (ids_ != nullptr) time_acks(verdicts);
+  time_acks(verdicts);
 }
 
 void SimulatedGateway::time_acks(const Verdicts& verdicts) {
