@@ -146,6 +146,12 @@ excuses a gateway that starts with an old catalogue, which P10 grants only becau
 
 Five more were void, because the disk that held their records filled.
 
+### On real machines
+
+The same recorder ran for 150 s against nine nodes and three collectors, each on its own machine (e7a909c, seed 5245). Three nodes and a collector lost power, and one of those nodes came back empty.
+A node and a collector were paused, one rack was cut off, and another could not answer the clients. It **kept every promise**, over 36 M stored records, 148,000 pictures and 1,682 reads with late records.
+That was one run, and one fix of the spool (503148d) came after it.
+
 ## Where the auditor was wrong
 
 | It reported | In fact | Now |

@@ -81,3 +81,17 @@ At f0ff4b5, 10 of 200 drawn scenarios failed (`scenarios/draw.py 1001 --run 200 
 | 1185 | A stall of 749 ms, of 556 | Not traced. Two pauses and a kill overlap. |
 | 1177, 1187 | 6,860 on-time records rejected; 3 effects wrongly rejected and a stall of 982 ms | Not traced, and they depend on timing: each passed once at c4e2179, where the four above failed again. |
 | 1036, 1042, 1052, 1080 | Stalls of 3 to 269 ms too long | Not traced. The host was short of cores during that hundred. |
+
+### 816,000 seeds
+
+We began a million seeds from 7000000 on e7a909c, in 21 blocks of 48,000. Four blocks were cut short by power cuts that belonged to another test, and are not counted. Of the rest, 386 failed. None gave a
+wrong picture or lost a saved record. None is traced yet.
+
+| Failure | Seeds | For example |
+|---|---|---|
+| P12: a stall longer than its outages explain | 193 | 7005594 |
+| P10: an on-time record is late | 147 | 7001912 |
+| After the faults, a verdict never comes, a site saves nothing, or an operator's change does not finish | 32 | 7008500, 7251474, 7968252 |
+| A record has two verdicts: `saved`, then `late` | 6 | 7012231, 7172379, 7271171, 7466426, 7896461, 7993667 |
+| An effect is `cause_rejected`, though its causes are saved and came in time | 6 | 7096839 |
+| The run took too long | 2 | 7171750 |
