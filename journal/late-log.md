@@ -53,3 +53,10 @@ next event. A summary with late records is also a scan, of 1.4 s. Totals in the 
 
 A group took in an unpaced amendment at 17 million records a second, but rewrote its log at only 3.3, and its network thread was busy
 four fifths of the time. So `import --amend` sends each group 100 MB/s, which is 2.5 million.
+
+## The notice
+
+The notice beside a final answer asked one replica, which might be behind. Asking two was not enough either: a gateway combines the rows itself, so it has
+its ack before any replica knows that the batch is delivered. Reading at the newest revision would be exact, but waits for the lateness, or for a dead writer's grace,
+and HTTP sends the notice before the answer. So two replicas each name what they have synced, delivered or not, and the reader joins the names. It may
+name a record that is still being logged, and never misses one that has its verdict. With two replicas down it says at once that it could not check.

@@ -166,24 +166,23 @@ SectionList Holdings::rejections() {
   return sections_.rejected();
 }
 
-// A batch that is not known here to be delivered may have been acked all the same.
+SectionList Holdings::held_rejections() {
+  SectionList all = rejections();
+  std::ranges::move(undelivered_rejections(index), std::back_inserter(all));
+  return all;
+}
+
 Instant Holdings::last_logged(Instant through) {
   Instant last = beginning_of_time;
   for (const LateRef& file : base->late.files) {
     if (file.shown && file.times().least <= through) last = std::max(last, file.logged.greatest);
   }
-  for (const auto& section : rejections()) {
+  for (const auto& section : held_rejections()) {
     if (section->times().least > through) continue;
     for (const Section::Member& member : boost::adaptors::reverse(section->members())) {
       if (member.times.least > through) continue;
       last = std::max(last, member.logged);
       break;
-    }
-  }
-  for (const auto& [stream, state] : index.streams()) {
-    for (const BatchRef& batch : boost::adaptors::reverse(state.batches)) {
-      if (batch.number <= state.delivered) break;
-      if (batch.rejected.meets(Instant::min(), through)) last = std::max(last, batch.reach);
     }
   }
   return last;

@@ -76,6 +76,9 @@ class Holdings {
   Sources sources_for_keys(TimeSpan span);
   SectionList rejections();
 
+  // With those that are not known here to be delivered, which may have been acked all the same.
+  SectionList held_rejections();
+
   // At least the logging stamp of every entry held that has a base time up to `through`.
   Instant last_logged(Instant through);
 

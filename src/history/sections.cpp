@@ -13,15 +13,19 @@ constexpr Duration ended_after = 1s;
 
 bool overlap(TimeSpan a, TimeSpan b) { return a.least <= b.greatest && b.least <= a.greatest; }
 
-// The delivered batches after the first `count`.
-auto delivered_after(const BatchIndex::StreamState& state, std::uint64_t count) {
+// The batches after the first `count`, up to number `last`.
+auto batches_between(const BatchIndex::StreamState& state, std::uint64_t count,
+                     std::uint64_t last) {
   const auto place_of = [&](std::uint64_t number) {
     const std::uint64_t above_base = number - std::min(number, state.base.count);
     return state.batches.begin() +
            static_cast<std::ptrdiff_t>(std::min<std::uint64_t>(above_base, state.batches.size()));
   };
-  return boost::make_iterator_range(place_of(std::min(count, state.delivered)),
-                                    place_of(state.delivered));
+  return boost::make_iterator_range(place_of(std::min(count, last)), place_of(last));
+}
+
+auto delivered_after(const BatchIndex::StreamState& state, std::uint64_t count) {
+  return batches_between(state, count, state.delivered);
 }
 
 void drop_through(std::uint64_t count, bool rejected, SectionList& sections) {
@@ -70,6 +74,20 @@ std::shared_ptr<const FirstEntries> Section::first_entries() const {
 void Section::note_first_entries(const std::shared_ptr<const FirstEntries>& entries) const {
   const std::lock_guard lock(mutex_);
   first_entries_ = entries;
+}
+
+SectionList undelivered_rejections(const BatchIndex& index) {
+  SectionList found;
+  for (const auto& [stream, state] : index.streams()) {
+    std::vector<Section::Member> members;
+    for (const BatchRef& batch : batches_between(state, state.delivered, state.held.count)) {
+      if (batch.rejected == TimeSpan()) continue;
+      members.push_back({batch.number, batch.reach, batch.rejected, batch.place});
+    }
+    if (members.empty()) continue;
+    found.push_back(std::make_shared<const Section>(stream, true, std::move(members)));
+  }
+  return found;
 }
 
 void Sections::follow(const BatchIndex& index, std::size_t bytes) {

@@ -46,6 +46,10 @@ class Section {
 
 using SectionList = std::vector<std::shared_ptr<const Section>>;
 
+// The rejected records that are synced here but not known to be delivered. Their gateway may have
+// its ack already, since it combines the rows itself.
+SectionList undelivered_rejections(const BatchIndex& index);
+
 // For the machine's thread.
 class Sections {
  public:

@@ -227,7 +227,8 @@ Result<> Queries::add_late_log(const Query& query, Sources& sources) {
                   revision->time_since_epoch().count(), span.from.time_since_epoch().count());
     }
   }
-  sources.rejected = holdings_.rejections();
+  const bool is_notice = late_want_of(query) != LateQuery::Want::entries;
+  sources.rejected = is_notice ? holdings_.held_rejections() : holdings_.rejections();
   sources.late_frontier = holdings_.late_frontier;
   return {};
 }

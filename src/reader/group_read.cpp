@@ -159,9 +159,7 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
 
 bool GroupRead::needs_two_answers() const {
   const auto* late = std::get_if<LateQuery>(&question_.query);
-  if (late == nullptr || terms_.replica) return false;
-  return late->want == LateQuery::Want::revision ||
-         (late->want == LateQuery::Want::entries && !late->range.after);
+  return late != nullptr && !terms_.replica && !late->range.after;
 }
 
 void GroupRead::take_one_of_two(Leg& leg, Answer answer) {
@@ -172,7 +170,12 @@ void GroupRead::take_one_of_two(Leg& leg, Answer answer) {
   }
   const bool is_later = std::tie(answer.content.revision, answer.frontier) >
                         std::tie(first_of_two_->content.revision, first_of_two_->frontier);
-  outcome_ = is_later ? std::move(answer) : *first_of_two_;
+  std::vector<SensorId> named;
+  std::ranges::set_union(answer.content.late_sensors, first_of_two_->content.late_sensors,
+                         std::back_inserter(named));
+  if (!is_later) answer = *first_of_two_;
+  answer.content.late_sensors = std::move(named);
+  outcome_ = std::move(answer);
 }
 
 void GroupRead::note_winner(NodeId node) {

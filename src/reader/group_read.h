@@ -14,7 +14,8 @@
 //
 // The newest revision, and the late log as it is now, are of no instant, so a replica that is cut
 // off would give an old one. All are asked, and the later of two answers stands: whatever was acked
-// is held by one of any two. Further pages are asked of that one first.
+// is held by one of any two. Further pages are asked of that one first, and a notice of late
+// records names the sensors of both.
 #pragma once
 
 #include "reader/group_link.h"

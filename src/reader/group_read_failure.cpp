@@ -12,6 +12,12 @@ bool lacks_data(ErrorCode code) {
   return code == ErrorCode::damaged || code == ErrorCode::not_found;
 }
 
+bool is_notice(const Query& query) {
+  const auto* late = std::get_if<LateQuery>(&query);
+  return late != nullptr && (late->want == LateQuery::Want::sensors_in_span ||
+                             late->want == LateQuery::Want::sensors_in_picture);
+}
+
 }  // namespace
 
 bool GroupRead::is_permanent(ErrorCode code) {
@@ -22,6 +28,7 @@ bool GroupRead::hopeless(Now now) {
   std::size_t asked = 0;
   std::size_t refusals = 0;
   std::size_t permanent = 0;
+  std::size_t down = 0;
   Uptime last_silence = long_ago;
   for (const Leg& leg : legs_) {
     if (leg.state == Leg::State::idle) continue;
@@ -29,10 +36,13 @@ bool GroupRead::hopeless(Now now) {
     if (leg.refusal) {
       ++refusals;
       permanent += is_permanent(leg.refusal->code) ? 1 : 0;
+      down += leg.refusal->code == ErrorCode::unavailable ? 1 : 0;
     } else {
       last_silence = std::max(last_silence, leg.silent_since);  // `never` if it is responsive.
     }
   }
+  // The answer that a notice goes with needs one replica, and is not held up for a second.
+  if (first_of_two_ && down + 1 == asked && is_notice(question_.query)) return true;
   const bool all_asked = terms_.replica || asked >= link_.roster().size();
   if (all_asked && refusals > 0 && (2 * permanent > asked || reached(terms_.deadline, now))) {
     if (refusals == asked) return true;

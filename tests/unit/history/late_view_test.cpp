@@ -90,6 +90,17 @@ class Group {
     }
   }
 
+  // The replica has synced all, so it may all have been acked, but it has not heard that.
+  void store_in(Rig& rig) const {
+    for (const std::vector<Batch>& own : batches_) {
+      for (const Batch& batch : own) {
+        if (batch.number <= rig->appended(batch.stream).count) continue;
+        ASSERT_TRUE(rig->append(batch));
+      }
+    }
+    rig.run();
+  }
+
   // Every side stream seals up to the frontier, or else the late frontier stays behind.
   void feed(Rig& rig, bool seal = true) {
     Instant late_frontier = now_;
@@ -97,10 +108,7 @@ class Group {
       const StreamId stream{i + 1};
       if (stream != main_stream && !config.has_side_streams()) continue;
       if (seal && seal_of(stream) < now_) send(stream, now_, {});
-      for (std::size_t n = rig->appended(stream).count; n < batches_.at(i).size(); ++n) {
-        ASSERT_TRUE(rig->append(batches_.at(i)[n]));
-      }
-      rig.run();
+      store_in(rig);
       rig->deliver(stream, batches_.at(i).size());
       late_frontier = std::min(late_frontier, seal_of(stream));
     }
@@ -305,8 +313,7 @@ class LateView : public testing::TestWithParam<int> {
               changes_in(group.view(from, to, {}, *query.revision)));
   }
 
-  void check_notices(Rig& rig) {
-    const Instant to = any_instant(rig);
+  void check_notices(Rig& rig, Instant to) {
     const RangeQuery range{to - 1ms * group.below(20), to, group.any_selection()};
     if (!is_kept(rig, range.from, to, end_of_time)) return;
     const auto late_in = [](const Entries& entries) {
@@ -364,7 +371,7 @@ class LateView : public testing::TestWithParam<int> {
       check_picture(rig);
       check_span(rig);
       check_changes(rig);
-      check_notices(rig);
+      check_notices(rig, any_instant(rig));
       check_keys(rig);
     }
   }
@@ -392,6 +399,20 @@ TEST_P(LateView, EveryRevisionKeepsItsAnswersAndEachKeyItsFirstEntry) {
   live_a_while(20);
   check_listing(rig);
   EXPECT_GT(rig->base(), start);
+}
+
+TEST_P(LateView, ANoticeHasWhatIsHeldButNotKnownToBeDelivered) {
+  rig.configure(group.config);
+  for (int step = 0; step < 20 && !HasFailure(); ++step) {
+    group.grow(10);
+    group.feed(rig);
+    const Instant stable = group.now();
+    group.grow(10);
+    group.store_in(rig);
+    for (int back = 0; back < 5; ++back) check_notices(rig, stable - 1ms * back);
+    group.feed(rig);
+    check_all(rig);
+  }
 }
 
 TEST_P(LateView, RetentionAndHoldsChangeNoAnswerThatTheyKeep) {

@@ -184,7 +184,8 @@ bool FakeCluster::serve(NodeId id, const Read& read, Uptime until, Machine* aske
     reply.row = Row{id, replica.epoch, {}, replica.held, {}, replica.any_two};
     if (shard.listed.size() > read.groups_known) reply.groups = shard.listed;
     if (std::holds_alternative<LateQuery>(read.query)) {
-      reply.answer = QueryAnswer{.revision = replica.last_logged};
+      reply.answer =
+          QueryAnswer{.revision = replica.last_logged, .late_sensors = replica.late_sensors};
     } else if (!read.notice_only) {
       reply.answer = answer(shard, read.query);
     }

@@ -18,6 +18,7 @@ class FakeCluster final : public Network {
     Instant held = start;
     Instant frontier = start;
     Instant last_logged = beginning_of_time;
+    std::vector<SensorId> late_sensors;
     Epoch epoch;
     bool any_two = false;
     bool paused = false;

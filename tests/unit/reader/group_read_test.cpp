@@ -83,6 +83,33 @@ TEST_F(OneGroup, TheLateLogIsNotListedByAReplicaThatIsBehind) {
   }
 }
 
+TEST_F(OneGroup, ANoticeNamesWhatAnyTwoReplicasHoldOrIsRefused) {
+  const auto notice = [&](LateQuery::Want want) {
+    std::optional<Result<Parts>> parts;
+    cluster.reader().gatherer().gather(LateQuery{{past, past}, want}, cluster.within(10s),
+                                       [&](Result<Parts> given) { parts = std::move(given); });
+    return cluster.await(parts).map(late_sensors_in);
+  };
+  // Each replica lacks another sensor's record.
+  const std::vector all{SensorId{0}, SensorId{1}, SensorId{2}};
+  for (const std::uint32_t id : {0U, 1U, 2U}) {
+    cluster.node(id).late_sensors = all;
+    std::erase(cluster.node(id).late_sensors, SensorId{id});
+  }
+  for (const std::uint32_t paused : {0U, 1U, 2U}) {
+    cluster.node(paused).paused = true;
+    EXPECT_EQ(notice(LateQuery::Want::sensors_in_span).value(), all);
+    EXPECT_EQ(notice(LateQuery::Want::sensors_in_picture).value(), all);
+    cluster.node(paused).paused = false;
+  }
+  for_nodes({0, 1}, [](auto& replica) { replica.refusal = ErrorCode::unavailable; });
+  const Duration began = cluster.elapsed();
+  const auto refused = notice(LateQuery::Want::sensors_in_span);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("it takes two"));
+  EXPECT_LT(cluster.elapsed() - began, 10ms);
+}
+
 TEST_F(OneGroup, ALiveReadTakesOneMessageEachWayAndOneCopyOfTheData) {
   start_live_read();
   cluster.run(3ms);
