@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -100,6 +101,12 @@ Result<int> spawn_self(const std::vector<std::string>& arguments, const std::fil
       start({program.c_str(), pointers.data(), input.get(), output.get(), lifetime, ::getpid()});
   if (child < 0) return fail_errno("start", program);
   return child;
+}
+
+void start_children_at_one_address() {
+  constexpr unsigned only_ask = 0xFFFF'FFFF;
+  if (const int present = ::personality(only_ask); present >= 0)
+    ::personality(static_cast<unsigned>(present) | ADDR_NO_RANDOMIZE);
 }
 
 bool child_has_ended(int process) { return ::waitpid(process, nullptr, WNOHANG) != 0; }

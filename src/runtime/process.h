@@ -18,6 +18,11 @@ enum class Lifetime {
 Result<int> spawn_self(const std::vector<std::string>& arguments, const std::filesystem::path& log,
                        Lifetime lifetime);
 
+// Processes that this thread starts from now on have their code at one address, if the system
+// permits that. Those that share a core then share its branch predictions, and take an eighth less
+// CPU. They lose a defence against attack, so this is for benchmarks only.
+void start_children_at_one_address();
+
 // Whether a child has ended. If so, it is reaped, and its id must not be used again.
 bool child_has_ended(int process);
 

@@ -144,6 +144,7 @@ Result<> LocalProcesses::spawn(Member& member) {
   std::vector<std::string> arguments = member.arguments;
   arguments.insert(arguments.end(), {"--cluster", cluster_.path.string(), "--switches",
                                      switches_file_in(cluster_.folder()).string()});
+  start_children_at_one_address();
   member.id = TRY(spawn_self(arguments, log_of(member), Lifetime::with_parent));
   if (member.pauses > 0) ::kill(member.id, SIGSTOP);
   return {};
