@@ -70,7 +70,10 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
 
 Result<> Holdings::append(const Batch& batch) {
   bool in_ring = false;
-  const auto digested = batch.side || Ring::is_wide(batch) ? std::nullopt : digester_.digest(batch);
+  const std::deque<BatchRef>& earlier = index[batch.stream].batches;
+  const bool wide =
+      !batch.side && Ring::is_wide(batch, earlier.empty() ? batch.greatest : earlier.back().reach);
+  const auto digested = batch.side || wide ? std::nullopt : digester_.digest(batch);
   if (digested) {
     const BatchEntry entry{batch, digested->saved};
     BatchRef& added = index.add(entry, log.append(entry));
@@ -79,7 +82,7 @@ Result<> Holdings::append(const Batch& batch) {
   } else {
     const BatchContent& content = *TRY(reader.decode(batch));
     const BatchEntry entry = entry_for(batch, content);
-    in_ring = !batch.side && ring_.add(batch, content.saved);
+    in_ring = wide && ring_.add(batch, content.saved);
     index.add(entry, log.append(entry)).in_ring = in_ring;
     moves.insert(entry.moves.begin(), entry.moves.end());
   }

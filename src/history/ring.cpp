@@ -23,14 +23,17 @@ std::size_t bytes_of(const Records& records) {
 
 }  // namespace
 
-bool Ring::is_wide(const Batch& batch) {
+// While a seal stands still, long batches follow one another with no overlap. Copying those would
+// gain nothing, and would take fresh memory on every node just when it has a backlog.
+bool Ring::is_wide(const Batch& batch, Instant reached) {
   return batch.least <= batch.greatest && batch.seal != beginning_of_time &&
+         reached >= batch.least + timing::wide_batch_min / 2 &&
          batch.greatest - std::max(batch.least, batch.seal) >= timing::wide_batch_min &&
          batch.greatest - batch.least <= timing::wide_batch_max;
 }
 
 bool Ring::add(const Batch& batch, const Records& records) {
-  if (!is_wide(batch) || bytes_ > bytes_max_) return false;
+  if (bytes_ > bytes_max_) return false;
   const Instant first = table_of(batch.least);
   const std::size_t tables = ((batch.greatest - first).count() >> table_bits) + 1;
   if (rows_.size() < tables) rows_.resize(tables);

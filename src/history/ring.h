@@ -17,9 +17,10 @@ class Ring {
 
   explicit Ring(std::size_t bytes_max) : bytes_max_(bytes_max) {}
 
-  static bool is_wide(const Batch& batch);
+  // `reached` is the greatest stamp or seal of its stream before it.
+  static bool is_wide(const Batch& batch, Instant reached);
 
-  // Returns whether it took the records. It takes none of a narrow batch, or when it is full.
+  // For a wide batch. Returns whether it took the records, which it does unless it is full.
   bool add(const Batch& batch, const Records& records);
 
   // Between them these have all that it took up to `through`, but for what was dropped.
