@@ -3,7 +3,7 @@
 #include <fstream>
 
 #include "bench/run/coordinator.h"
-#include "bench/run/machine.h"
+#include "bench/run/forced_stop.h"
 #include "scenario_options.h"
 #include "text/time_text.h"
 
@@ -32,18 +32,17 @@ Result<bench::Report> run_once(const bench::Scenario& scenario, const Options& o
   fmt::print(stderr, "running {} groups at {:.4g} M records/s for {}, after a warm-up of {}\n",
              scenario.cluster.groups, scenario.records_per_second() / 1e6,
              format_duration(scenario.duration), format_duration(scenario.warmup));
-  if (!options.cluster_file.empty()) {
-    const Address address = TRY(parse_address(options.listen, default_port));
+  const bool here = options.listen.empty();
+  const auto scratch =
+      TRY(here ? bench::Scratch::create(options.folder, scenario) : bench::Scratch::create());
+  if (here && options.keep) scratch->keep();
+  const bench::ForcedStop forced_stop(interruptions, *scratch);
+  if (here) return bench::run_here(scenario, scratch->path(), context);
+  const Address address = TRY(parse_address(options.listen, default_port));
+  if (options.hosts == 0) {
     return bench::run_on_cluster(scenario, options.cluster_file, address, context);
   }
-  if (options.hosts > 0) {
-    const Address address = TRY(parse_address(options.listen, default_port));
-    return bench::run_on_hosts(scenario, options.hosts, address,
-                               TRY(bench::Scratch::create())->path(), context);
-  }
-  const auto scratch = TRY(bench::Scratch::create(options.folder, scenario));
-  if (options.keep) scratch->keep();
-  return bench::run_here(scenario, scratch->path(), context);
+  return bench::run_on_hosts(scenario, options.hosts, address, scratch->path(), context);
 }
 
 Result<> describe(const bench::Scenario& scenario) {

@@ -23,22 +23,11 @@ struct Child {
   int process;
 };
 
-bool is_listening(const Address& address) {
-  const Result<SocketAddress> target = address_to_listen_at(address);
-  if (!target) return false;
-  const Result<Descriptor> socket = begin_connect(*target);
-  if (!socket) return false;
-  pollfd connected{socket->get(), POLLOUT};
-  return ::poll(&connected, 1, 1000) == 1 && finish_connect(*socket, *target);
-}
-
-// `process` is the node's, if it is our child.
-Result<> wait_for(const ClusterFile& cluster, const NodeEntry& node, std::optional<int> process,
-                  Uptime deadline) {
+Result<> wait_for(const ClusterFile& cluster, const NodeEntry& node, int process, Uptime deadline) {
   const fs::path log = log_file_of(cluster, node.id);
   while (!is_listening(node.address)) {
     // A `local up` that runs beside this one may have been first to start it.
-    if (process && child_has_ended(*process) && !local_process_of(cluster, node.id)) {
+    if (child_has_ended(process) && !local_process_of(cluster, node.id)) {
       return fail(ErrorCode::failed, "{} could not start; {} ends with: {}", name_of(node.id),
                   log.native(), last_line_of(log));
     }
@@ -161,11 +150,13 @@ Result<std::vector<NodeId>> start_local_nodes(const ClusterFile& cluster, Lifeti
   return fail(result.error());
 }
 
-Result<> wait_until_listening(const ClusterFile& cluster, Duration patience) {
-  const Uptime deadline = steady_now() + patience;
-  for (const NodeEntry& node : cluster.servers())
-    TRY(wait_for(cluster, node, std::nullopt, deadline));
-  return {};
+bool is_listening(const Address& address) {
+  const Result<SocketAddress> target = address_to_listen_at(address);
+  if (!target) return false;
+  const Result<Descriptor> socket = begin_connect(*target);
+  if (!socket) return false;
+  pollfd connected{socket->get(), POLLOUT};
+  return ::poll(&connected, 1, 1000) == 1 && finish_connect(*socket, *target);
 }
 
 std::size_t stop_local_nodes(const ClusterFile& cluster) {

@@ -33,7 +33,7 @@ std::optional<int> local_process_of(const ClusterFile& cluster, NodeId node);
 Result<std::vector<NodeId>> start_local_nodes(const ClusterFile& cluster, Lifetime lifetime);
 
 // For callers that start the processes themselves.
-Result<> wait_until_listening(const ClusterFile& cluster, Duration patience);
+bool is_listening(const Address& address);
 
 // Returns how many were running. The data stays.
 std::size_t stop_local_nodes(const ClusterFile& cluster);

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 from operator import attrgetter
 from pathlib import Path
 from typing import Any
@@ -326,6 +327,38 @@ def test_an_interrupted_run_cleans_up(freezeframe: Program, tmp_path: Path) -> N
     run.send_signal(signal.SIGINT)
     assert run.wait(PATIENCE_S) == 1
     assert list(folder.iterdir()) == []
+
+
+def test_an_interrupted_run_ends_though_its_cluster_is_silent(cluster: Cluster,
+                                                              tmp_path: Path) -> None:
+    cluster.down()
+    run = cluster.spawn("bench", scenario(tmp_path), "--cluster", cluster.file,
+                        "--listen", f"{cluster.host}:7399")
+    eventually(lambda: len(os.listdir(f"/proc/{run.pid}/task")) > 2)
+    run.send_signal(signal.SIGTERM)
+    assert run.wait(PATIENCE_S) == 1
+
+
+def test_a_run_names_a_port_that_is_taken(freezeframe: Program, tmp_path: Path) -> None:
+    address = private_address()
+    port = int(address.split(":")[1]) + 1
+    with socket.create_server(("127.0.0.1", port)):
+        host = freezeframe.spawn("bench-host", "--join", address)
+        freezeframe.run("bench", scenario(tmp_path), "--hosts", 1, "--listen", address, expect=1)
+        assert f"another program listens at 127.0.0.1:{port}" in host.communicate()[1]
+
+
+@pytest.mark.parametrize("do, keys", [("pause", ""), ("slow_disk", 'delay = "2s"')])
+def test_only_an_outage_excuses_a_refusal(freezeframe: Program, tmp_path: Path, do: str,
+                                          keys: str) -> None:
+    path = scenario(tmp_path, rest=event(do, f'target = "group"\ncount = 3\n{keys}', "1500ms"))
+    path.write_text("must_answer = true" + path.read_text())
+    report = json.loads(freezeframe.spawn("bench", path, "--json").communicate()[0])
+    if do == "pause":
+        assert report["refused"] > report["refused_with_nothing_out"]
+    else:
+        assert report["refused"] == report["refused_with_nothing_out"] > 0
+        assert "refused with no group or gateway out" in str(report["failures"])
 
 
 def test_simulate_can_run_twice_into_one_dataset(cluster: Cluster) -> None:

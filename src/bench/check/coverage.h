@@ -43,6 +43,7 @@ class Coverage {
 
   // What is not settled counts as withheld.
   MissedReadBacks missed() const;
+  const MissedReadBacks& missed_so_far() const { return missed_; }
 
  private:
   struct Tally {

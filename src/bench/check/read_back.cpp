@@ -74,6 +74,11 @@ MissedReadBacks ReadBack::missed() const {
   return coverage_.missed();
 }
 
+MissedReadBacks ReadBack::missed_so_far() const {
+  const std::lock_guard lock(mutex_);
+  return coverage_.missed_so_far();
+}
+
 void ReadBack::run(const std::stop_token& stop) {
   const Duration spacing =
       std::max(task_spacing_min,

@@ -27,6 +27,7 @@ class ReadBack {
   bool done() const;
 
   MissedReadBacks missed() const;
+  MissedReadBacks missed_so_far() const;  // Without those that are under way.
 
  private:
   struct Task {

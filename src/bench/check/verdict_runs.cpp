@@ -115,7 +115,7 @@ void VerdictRuns::add_saved(SensorIndex sensor, Number of, Lift lift) {
   lifts.push_back(lift.bits());
 }
 
-[[gnu::flatten]] void VerdictRuns::add(const Verdicts& verdicts, const FleetIds& ids) {
+[[gnu::flatten]] void VerdictRuns::add(const Verdicts& verdicts, const IdTable& ids) {
   const Records& records = verdicts.records;
   for (std::size_t first = 0; first < verdicts.size();) {
     const SensorIndex sensor = ids.index_of(records.sensor[first]);

@@ -85,7 +85,7 @@ struct VerdictRuns {
     outcome.push_back(what);
   }
   void add_saved(SensorIndex sensor, Number of, Lift lift);
-  void add(const Verdicts& verdicts, const FleetIds& ids);
+  void add(const Verdicts& verdicts, const IdTable& ids);
 
   // Once chains have added records to most sensors, no two neighbours have the same number, and
   // runs are of one record. This puts such runs together by sensor, in a twentieth of the bytes.

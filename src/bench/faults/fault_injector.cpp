@@ -4,7 +4,9 @@
 
 #include "base/fail.h"
 #include "bench/faults/tampering.h"
+#include "runtime/clock.h"
 #include "runtime/local_cluster.h"
+#include "text/time_text.h"
 
 namespace freezeframe::bench {
 namespace {
@@ -26,7 +28,8 @@ void add_to_parties(std::array<std::atomic<int>, party_count>& counts, Counterpa
 FaultInjector::FaultInjector(Stage stage)
     : stage_(stage),
       strikes_(plan_faults(stage.fleet.scenario(), stage.fleet.gateways())),
-      groups_(stage.admin.cached()->find("live")->groups) {
+      groups_(stage.admin.cached()->find("live")->groups),
+      log_(stage.local.cluster().folder() / "faults.log") {
   for (const Strike& strike : strikes_) {
     if (event_of(strike).fault == Fault::old_disk) plan_backup(strike);
     stage_.schedule.at(strike.when.from, [this, &strike] { return begin(strike); });
@@ -98,12 +101,22 @@ Result<> FaultInjector::begin(const Strike& strike) {
     Elapsed& restart = damaged_[{groups_[seat.group], node_at(seat, event)}];
     restart = std::max(restart, strike.when.until);
   }
-  for (const ProcessIndex process : victims) inflict(strike, process);
+  for (const ProcessIndex process : victims) {
+    inflict(strike, process);
+    note(strike, process);
+  }
   stage_.schedule.at(strike.when.until, [this, &event, victims]() -> Result<> {
     for (const ProcessIndex process : victims) TRY(undo(event, process));
     return {};
   });
   return {};
+}
+
+void FaultInjector::note(const Strike& strike, ProcessIndex process) {
+  const std::chrono::duration<double> at = strike.when.from - stage_.fleet.scenario().warmup;
+  log_ << fmt::format("{} {:.3f} {} {}", format_instant(wall_now()), at.count(),
+                      name_of(event_of(strike).fault), stage_.local.name_of(process))
+       << std::endl;  // NOLINT(*-avoid-endl): it is read while the run goes on.
 }
 
 // Learns which damaged replicas have recovered, and which nodes a replacement has brought in.

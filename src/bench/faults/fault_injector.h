@@ -2,6 +2,8 @@
 // plan from the seed. Events on sensors need nobody: they are part of the fleet's script.
 #pragma once
 
+#include <fstream>
+
 #include "admin/admin.h"
 #include "bench/faults/fault_plan.h"
 #include "bench/run/local_processes.h"
@@ -29,6 +31,7 @@ class FaultInjector {
   Result<> begin(const Strike& strike);
   NodeId node_at(const Seat& seat, const Event& event) const;
   Victims victims_of(const Strike& strike) const;
+  void note(const Strike& strike, ProcessIndex process);
   void survey();
   void inflict(const Strike& strike, ProcessIndex process);
   Result<> undo(const Event& event, ProcessIndex process);
@@ -39,6 +42,7 @@ class FaultInjector {
   Stage stage_;
   const std::vector<Strike> strikes_;
   std::vector<GroupId> groups_;
+  std::ofstream log_;
 
   // Replicas whose disks were tampered with and that have not been seen to recover, and when each
   // restarts.

@@ -160,6 +160,7 @@ struct Scenario {
   Duration duration = 30s;
   std::optional<double> read_back_rate;  // Records a second from each position, away from faults.
   std::optional<Duration> stall_max;     // A longer stall fails the run.
+  bool must_answer = false;              // So does a refusal that no outage excuses.
   ClusterShape cluster;
   std::vector<SensorClass> sensors{1};
   std::vector<ChainClass> chains;

@@ -292,6 +292,7 @@ void read_scenario(Keys& keys, Scenario& scenario) {
   keys.get("duration", scenario.duration, positive);
   keys.get("read_back_rate", scenario.read_back_rate, Between<double>{0, 1e12});
   keys.get("stall_max", scenario.stall_max, positive);
+  keys.get("must_answer", scenario.must_answer);
   keys.table("cluster", scenario.cluster, read_cluster);
   keys.tables("sensors", scenario.sensors, read_sensors);
   keys.tables("chains", scenario.chains, read_chains);

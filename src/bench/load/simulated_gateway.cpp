@@ -6,6 +6,7 @@
 #include "admin/admin.h"
 #include "base/fail.h"
 #include "base/vectorised.h"
+#include "bench/check/downtime.h"
 #include "bench/load/run_length.h"
 
 namespace freezeframe::bench {
@@ -88,7 +89,7 @@ Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
   options.slot = fmt::format("{}-gateway-{}", fleet.scenario().sensors.front().name, index);
   if (cluster.batch_period) options.batch_period = options.unawaited_period = *cluster.batch_period;
   options.takeover_after = std::max(options.takeover_after, 4 * options.batch_period);
-  options.grace = std::max<Duration>(500ms, 4 * options.batch_period);
+  options.grace = std::max(gateway_grace, 4 * options.batch_period);
   options.on_verdicts = std::bind_front(&SimulatedGateway::on_verdicts, self.get());
   self->gateway_ = TRY(Gateway::open(cluster_file, std::move(options)));
 
@@ -102,13 +103,13 @@ Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
   return self;
 }
 
-Result<> SimulatedGateway::start(const FleetIds& ids, Elapsed until) {
+Result<> SimulatedGateway::start(Instant origin, Elapsed until) {
   {
     const std::lock_guard lock(mutex_);
-    ids_ = &ids;
+    start_.emplace(origin);
   }
   until_ = until;
-  next_arrival_ = std::max(clock_.now() - ids.origin(), Elapsed{});
+  next_arrival_ = std::max(clock_.now() - origin, Elapsed{});
   values_.resize(offers_.size() * values_size_max_);
   return gateway_->add_source(*this);
 }
@@ -122,7 +123,7 @@ Instant SimulatedGateway::true_time_of(Instant gateway_clock) {
 }
 
 Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
-  const Elapsed elapsed = true_time_of(now) - ids_->origin();
+  const Elapsed elapsed = true_time_of(now) - start_->origin();
   if (!feed_) feed_.emplace(fleet_, fleet_.sensors_of(index_), elapsed, until_);
 
   feed_->take(elapsed, [&](std::span<const Arrival> arrived) {
@@ -157,9 +158,9 @@ std::size_t SimulatedGateway::make_offers(std::span<const Arrival> arrived, std:
 
   const SimulatedSensor any(cohort, 0);
   const std::size_t size = cohort.kind.values_size();
-  const std::span<const SensorId> ids = ids_->all();
-  const std::uint32_t session = ids_->session();
-  const SensorTime origin = ids_->sensor_time(0s);
+  const std::span<const SensorId> ids = ids_.all();
+  const std::uint32_t session = start_->session();
+  const SensorTime origin = start_->sensor_time(0s);
   for (std::size_t index = 0, row = first; index < readings.count; ++index, ++row) {
     const Arrival& record = arrived[row];
     Offer& offer = offers_[row];
@@ -177,7 +178,7 @@ std::size_t SimulatedGateway::make_offers(std::span<const Arrival> arrived, std:
 std::span<const Token> SimulatedGateway::causes_of(const Arrival& record, Token& room) const {
   const Hop& hop = *fleet_[record.sensor].hop(record.number);
   if (!hop.has_cause) return {};
-  room = gateway_->token(ids_->key(hop.cause_sensor, hop.cause_number));
+  room = gateway_->token({ids_.all()[hop.cause_sensor], start_->session(), hop.cause_number});
   return {&room, 1};
 }
 
@@ -191,8 +192,8 @@ void SimulatedGateway::note_lost(std::span<const Arrival> lost) {
 
 void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
   const std::lock_guard lock(mutex_);
-  news_.runs.add(verdicts, indexes_);
-  if (ids_ == nullptr) return;  // `open` may not even have set `gateway_`.
+  news_.runs.add(verdicts, ids_);
+  if (!start_) return;  // `open` may not even have set `gateway_`.
   if (news_.rejection.empty() && verdicts.verdicts.front() != Verdict::saved) {
     news_.rejection = gateway_->explain(verdicts, 0);
   }
@@ -200,7 +201,7 @@ void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
 }
 
 void SimulatedGateway::time_acks(const Verdicts& verdicts) {
-  const Elapsed now = clock_.now() - ids_->origin();
+  const Elapsed now = clock_.now() - start_->origin();
   const std::span<const std::uint64_t> tickets = verdicts.tickets;
   for (std::size_t first = 0; first < tickets.size();) {
     const std::size_t length = equal_tickets(tickets.subspan(first));
@@ -223,7 +224,7 @@ SimulatedGateway::News SimulatedGateway::take_news() {
 }
 
 Duration SimulatedGateway::behind() const {
-  return std::max(clock_.now() - ids_->origin() - next_arrival_.load(), Duration{});
+  return std::max(clock_.now() - start_->origin() - next_arrival_.load(), Duration{});
 }
 
 }  // namespace freezeframe::bench

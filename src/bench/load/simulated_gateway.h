@@ -40,7 +40,7 @@ class SimulatedGateway : private Source {
                                                         const TrueClock& clock);
 
   // Offers what arrives from now on, of the records taken before `until`.
-  Result<> start(const FleetIds& ids, Elapsed until);
+  Result<> start(Instant origin, Elapsed until);
 
   News take_news();
   Gateway& gateway() { return *gateway_; }
@@ -52,10 +52,7 @@ class SimulatedGateway : private Source {
  private:
   SimulatedGateway(const Fleet& fleet, std::span<const SensorId> ids, std::uint32_t index,
                    const TrueClock& clock)
-      : fleet_(fleet),
-        index_(index),
-        clock_(clock),
-        indexes_({ids.begin(), ids.end()}, Instant{}) {}
+      : fleet_(fleet), index_(index), clock_(clock), ids_({ids.begin(), ids.end()}) {}
 
   Instant true_time_of(Instant gateway_clock);
   Progress poll(Instant now, Intake& intake) override;
@@ -68,9 +65,8 @@ class SimulatedGateway : private Source {
   const Fleet& fleet_;
   std::uint32_t index_;
   const TrueClock& clock_;
-  // The verdicts on a former self's spool can come before `start` tells the run's origin.
-  const FleetIds indexes_;
-  const FleetIds* ids_ = nullptr;
+  const IdTable ids_;
+  std::optional<RunStart> start_;  // The verdicts on a former self's spool can come before it.
   Elapsed until_{};
   std::size_t values_size_max_ = 0;
 

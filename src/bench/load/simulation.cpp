@@ -13,15 +13,15 @@ Result<std::unique_ptr<Simulation>> Simulation::start(Scenario scenario,
   std::unique_ptr<Simulation> self(new Simulation(std::move(scenario)));
   const Fleet& fleet = self->fleet_;
   TRY(fleet.check_globs());
-  std::vector<SensorId> ids =
+  const std::vector<SensorId> ids =
       TRY(register_fleet(*TRY(Admin::connect(cluster_file)), dataset, fleet));
   for (std::uint32_t index = 0; index < fleet.gateways(); ++index) {
     self->gateways_.push_back(TRY(SimulatedGateway::open(cluster_file, {.dataset = dataset}, fleet,
                                                          ids, index, self->clock_)));
   }
-  self->ids_.emplace(std::move(ids), choose_origin(fleet.scenario(), wall_now()));
+  self->origin_ = choose_origin(fleet.scenario(), wall_now());
   for (const auto& gateway : self->gateways_) {
-    TRY(gateway->start(*self->ids_, fleet.scenario().end()));
+    TRY(gateway->start(self->origin_, fleet.scenario().end()));
   }
   return self;
 }

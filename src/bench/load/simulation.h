@@ -13,7 +13,7 @@ class Simulation {
                                                    const std::string& dataset);
 
   const Fleet& fleet() const { return fleet_; }
-  Instant origin() const { return ids_->origin(); }
+  Instant origin() const { return origin_; }
 
   struct Totals {
     std::uint64_t saved = 0;
@@ -35,7 +35,7 @@ class Simulation {
 
   const Fleet fleet_;
   const TrueClock clock_;
-  std::optional<FleetIds> ids_;
+  Instant origin_;
   Totals totals_;
   std::vector<std::unique_ptr<SimulatedGateway>> gateways_;
 };

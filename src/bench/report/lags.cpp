@@ -1,18 +1,24 @@
 #include "bench/report/lags.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+
+#include "text/time_text.h"
 
 namespace freezeframe::bench {
 namespace {
 
 constexpr Duration near_a_fault = 100ms;
+constexpr Duration spells_apart = 1s;
 constexpr std::size_t samples_max = 50;
 
 void raise_to(Duration& worst, Duration value) { worst = std::max(worst, value); }
 
 }  // namespace
 
-Lags::Lags(const Scenario& scenario) : scenario_(scenario) {
+Lags::Lags(const Scenario& scenario, std::uint32_t gateways)
+    : scenario_(scenario), downtime_(scenario, plan_faults(scenario, gateways)) {
   for (const Occurrence& occurrence : scenario.occurrences()) {
     edges_.insert(edges_.end(), {occurrence.from, occurrence.until});
   }
@@ -57,6 +63,16 @@ void Lags::on_refusal(bool live, Elapsed due, Elapsed now, const Error& error) {
   const std::lock_guard lock(mutex_);
   ++figures_.refused[error.code];
   if (figures_.refusal.empty()) figures_.refusal = error.message;
+  if (!downtime_.excuses(due, now)) {
+    ++figures_.refused_with_nothing_out;
+    if (std::exchange(spell_ends_, now + spells_apart) < now &&
+        figures_.such_refusals.size() < samples_max) {
+      figures_.such_refusals.push_back(fmt::format(
+          "a read due at {} was refused with nothing out: {}",
+          format_duration(std::chrono::round<std::chrono::milliseconds>(due - scenario_.warmup)),
+          error.message));
+    }
+  }
   if (!live) return figures_.history.add_failure(now - due);
   figures_.answer.add_failure(now - due);
   figures_.stable.add_failure(now - due);

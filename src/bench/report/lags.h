@@ -4,7 +4,7 @@
 #include <map>
 #include <mutex>
 
-#include "bench/load/scenario.h"
+#include "bench/check/downtime.h"
 #include "bench/report/histogram.h"
 
 namespace freezeframe::bench {
@@ -21,6 +21,8 @@ struct LagFigures {
   std::uint64_t answered = 0;
   std::map<ErrorCode, std::uint64_t> refused;
   std::string refusal;  // The words of the first.
+  std::uint64_t refused_with_nothing_out = 0;
+  std::vector<std::string> such_refusals;  // The first of each spell.
   Histogram answer;
   Histogram stable;
   Histogram history;
@@ -40,7 +42,7 @@ struct LiveAnswer {
 // Thread-safe. It is told only of reads that were due after the warm-up.
 class Lags {
  public:
-  explicit Lags(const Scenario& scenario);
+  Lags(const Scenario& scenario, std::uint32_t gateways);
 
   void on_live_answer(const LiveAnswer& answer);
   void on_history_answer(ReadKind kind, Duration took);
@@ -55,12 +57,14 @@ class Lags {
   void note_live(Elapsed at, Duration lag);
 
   const Scenario& scenario_;
+  const Downtime downtime_;
   std::vector<Elapsed> edges_;  // When events start and end, in order.
   std::mutex mutex_;
   LagFigures figures_;
   std::vector<LiveAnswer> samples_;
   std::optional<Elapsed> stalled_since_;  // The first refused instant that no answer has passed.
   Elapsed latest_answered_{};
+  Elapsed spell_ends_{};
 };
 
 }  // namespace freezeframe::bench

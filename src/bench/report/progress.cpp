@@ -55,6 +55,7 @@ std::string Progress::describe(Elapsed now, const Report& so_far) {
       findings.lost_saved, findings.on_time_rejected, findings.rejected_in_outage,
       so_far.read_backs_owed());
   text += news_in(so_far.mishaps, last_.mishaps);
+  text += news_in(so_far.reads.such_refusals, last_.reads.such_refusals);
   text += news_in(findings.examples, last_.checks.findings.examples);
   last_ = so_far;
   return text;

@@ -165,6 +165,9 @@ std::string describe_reads(const Report& report) {
       "Reads    {} answered, {} refused{}; live ones are sent {} ahead\n", report.reads.answered,
       refused(report), itemise(refusals(report)), format_duration(sent_ahead(report.scenario)));
   if (refused(report) > 0) text += fmt::format("         such as: {}\n", report.reads.refusal);
+  if (const std::uint64_t count = report.reads.refused_with_nothing_out; count > 0) {
+    text += fmt::format("         {} of them with no group or gateway out\n", count);
+  }
   text += fmt::format("\n  {:<16}{:>9}{:>9}{:>9}{:>9}\n", "ms", "p50", "p99", "p99.9", "max");
   text += row("answer lag", report.reads.answer);
   for (std::size_t stage = 0; stage < stage_names.size(); ++stage) {
@@ -282,6 +285,9 @@ std::vector<std::string> Report::failures() const {
                                   describe_duration(longest_stall(*this)),
                                   format_duration(*scenario.stall_max)));
   }
+  if (scenario.must_answer) {
+    fail_on(reads.refused_with_nothing_out, "reads were refused with no group or gateway out");
+  }
   if (writes.interruptions == 0 && !may_strand_records(scenario) &&
       !(scenario.cluster.standby && strikes_gateways(scenario))) {
     fail_on(checks.digests_with_unacked_records, "digests count records that were never acked");
@@ -337,6 +343,7 @@ std::string as_json(const Report& report) {
                   {"pictures", report.reads.answered},
                   {"refused", refused(report)},
                   {"refused_as", refusals(report)},
+                  {"refused_with_nothing_out", report.reads.refused_with_nothing_out},
                   {"checked", report.checks.checked[raw(ReadPurpose::measured)]},
                   {"rechecked", report.checks.checked[raw(ReadPurpose::recheck)]},
                   {"records_checked", findings.records_checked},

@@ -81,6 +81,21 @@ Scenario with_collectors_for(std::uint32_t hosts, Scenario scenario) {
   return scenario;
 }
 
+Result<> wait_until_listening(const ClusterFile& cluster, Processes& processes,
+                              const Interruptions& interruptions) {
+  for (const NodeEntry& node : cluster.servers()) {
+    const bool up = TRY(interruptions.wait_for(start_patience, [&]() -> Result<bool> {
+      if (is_listening(node.address)) return true;
+      TRY(processes.check_alive(false));
+      return false;
+    }));
+    if (up) continue;
+    return fail(ErrorCode::unavailable, "{} does not listen at {} after {}", name_of(node.id),
+                node.address.text(), format_duration(start_patience));
+  }
+  return {};
+}
+
 // Who runs the nodes and gateways. With neither, it is somebody outside the run.
 struct Runners {
   LocalProcesses* local = nullptr;
@@ -101,7 +116,7 @@ class Coordinator {
         interruptions_(context.interruptions),
         progress_period_(context.progress_period),
         report_{.scenario = scenario_, .gateways = fleet.gateways(), .storage = "remote"},
-        lags_(scenario_) {}
+        lags_(scenario_, fleet.gateways()) {}
 
   ~Coordinator() { receiver_.reset(); }  // It calls the checker.
 
@@ -212,7 +227,7 @@ class Coordinator {
     so_far.reads = lags_.finish(schedule_->now());
     so_far.writes = receiver_->so_far();
     so_far.checks = checker_->so_far();
-    so_far.read_backs_missed = read_back_->missed();
+    so_far.read_backs_missed = read_back_->missed_so_far();
     if (processes_ != nullptr) so_far.memory = processes_->memory();
     fmt::print(stderr, "{}", progress_.describe(schedule_->now(), so_far));
     return {};
@@ -293,10 +308,7 @@ Result<Report> run_here(const Scenario& scenario, const std::filesystem::path& f
   const ClusterFile cluster = TRY(plan_local_cluster(folder, plan));
   const std::unique_ptr<LocalProcesses> local = TRY(LocalProcesses::assemble(fleet, cluster, {}));
   TRY(local->start_nodes());
-  if (const Result<> up = wait_until_listening(cluster, start_patience); !up) {
-    TRY(local->check_alive(false));
-    return fail(up.error());
-  }
+  TRY(wait_until_listening(cluster, *local, context.interruptions));
   const Address address{plan.host, static_cast<std::uint16_t>(plan.port - 1 - plan.collectors)};
   Result<Report> report =
       Coordinator(fleet, cluster.path, {.local = local.get()}, context).run(address);
@@ -323,10 +335,7 @@ Result<Report> run_on_hosts(const Scenario& scenario, std::uint32_t count, const
   if (!ready)
     return fail(ErrorCode::unavailable, "a host had not started its nodes after {}",
                 format_duration(start_patience));
-  if (const Result<> up = wait_until_listening(cluster, start_patience); !up) {
-    TRY(hosts->check_alive(false));
-    return fail(up.error());
-  }
+  TRY(wait_until_listening(cluster, *hosts, context.interruptions));
   Report report =
       TRY(Coordinator(fleet, cluster.path, {.hosts = hosts.get()}, context).run(address));
   report.hosts = count;

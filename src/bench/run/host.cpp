@@ -2,7 +2,7 @@
 
 #include "bench/faults/fault_injector.h"
 #include "bench/run/coordinator_link.h"
-#include "bench/run/machine.h"
+#include "bench/run/forced_stop.h"
 #include "bench/run/placement.h"
 
 namespace freezeframe::bench {
@@ -97,6 +97,7 @@ Result<> run_bench_host(const HostPart& part) {
   share.scale_to((share.cluster.groups + hosts - 1) / hosts);
   const auto scratch = TRY(Scratch::create(part.folder, share));
   if (part.keep) scratch->keep();
+  const ForcedStop forced_stop(interruptions, *scratch);
   const std::unique_ptr<LocalProcesses> local = TRY(LocalProcesses::assemble(
       fleet, TRY(write_cluster_file_of(assignment, fleet, scratch->path())),
       {.host = assignment.host, .hosts = hosts, .remote = true}));

@@ -51,6 +51,15 @@ void bury(int process, Duration patience) {
   ::waitpid(process, nullptr, 0);
 }
 
+// Or else the run would take a stranger for its node, and wait for that to answer.
+Result<> check_free(const Address& address) {
+  if (!is_listening(address)) return {};
+  return fail(ErrorCode::failed,
+              "another program listens at {}, which the run needs; a node that listens on all "
+              "addresses would, so stop it",
+              address.text());
+}
+
 std::filesystem::path switches_file_in(const std::filesystem::path& folder) {
   return folder / "switches";
 }
@@ -113,12 +122,14 @@ Result<> LocalProcesses::start_nodes() {
   for (ProcessIndex node = 0; node < nodes_; ++node) {
     Member& member = members_[node];
     member.name = fmt::format("node-{}", node);
+    if (member.here) TRY(check_free(cluster_.nodes[node].address));
     member.arguments = {"bench-node", "--id", std::to_string(node)};
     TRY(spawn(member));
   }
   for (std::uint32_t index = 0; index < cluster_.collectors.size(); ++index) {
     Member& member = members_[collector(index)];
     member.name = fmt::format("collector-{}", index);
+    if (member.here) TRY(check_free(cluster_.collectors[index].address));
     member.arguments = {"bench-collector", "--id", std::to_string(index), "--process",
                         std::to_string(collector(index))};
     TRY(spawn(member));

@@ -40,6 +40,8 @@ class LocalProcesses : public Processes {
   // The calls below that take a process are only for those that are here.
   bool has(ProcessIndex process) const { return members_[process].here; }
 
+  const std::string& name_of(ProcessIndex process) const { return members_[process].name; }
+
   Result<> start_nodes();  // And the collectors.
   Result<> start_gateways(const Address& coordinator, bool standby);
 

@@ -112,7 +112,7 @@ Result<std::unique_ptr<Scratch>> Scratch::create_in(const fs::path& place) {
   return std::unique_ptr<Scratch>(new Scratch(name));
 }
 
-Scratch::~Scratch() {
+void Scratch::remove() const {
   std::error_code ignored;
   if (!kept_) fs::remove_all(path_, ignored);
 }

@@ -20,10 +20,11 @@ class Scratch {
 
   // Among the temporary files, for a run whose nodes are elsewhere.
   static Result<std::unique_ptr<Scratch>> create();
-  ~Scratch();
+  ~Scratch() { remove(); }
 
   const std::filesystem::path& path() const { return path_; }
   void keep();  // And says where.
+  void remove() const;
 
  private:
   static Result<std::unique_ptr<Scratch>> create_in(const std::filesystem::path& place);

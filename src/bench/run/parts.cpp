@@ -163,7 +163,6 @@ Result<> run_bench_gateway(const GatewayPart& part) {
                                .patience = 24h,
                                .hooks = &hooks,
                                .spool = spool_folder(part)};
-  std::optional<FleetIds> ids;
   // A gateway that restarts while the directory is down keeps trying, as its supervisor would.
   Result<std::unique_ptr<SimulatedGateway>> opened;
   const Uptime deadline = steady_now() + CoordinatorLink::patience;
@@ -172,9 +171,9 @@ Result<> run_bench_gateway(const GatewayPart& part) {
         SimulatedGateway::open(part.cluster_file, options, fleet, welcome.ids, part.gateway, clock);
   } while (!opened && opened.error().code == ErrorCode::unavailable && steady_now() < deadline);
   const std::unique_ptr<SimulatedGateway> gateway = TRY(std::move(opened));
-  ids.emplace(welcome.ids, TRY(TRY(link->report_ready()).get()));
-  TRY(gateway->start(*ids, fleet.scenario().end() + run_on));
-  return serve({*link, clock, ids->origin(), board ? &(*board)[part.process] : nullptr}, *gateway);
+  const Instant origin = TRY(TRY(link->report_ready()).get());
+  TRY(gateway->start(origin, fleet.scenario().end() + run_on));
+  return serve({*link, clock, origin, board ? &(*board)[part.process] : nullptr}, *gateway);
 }
 
 }  // namespace freezeframe::bench

@@ -17,7 +17,15 @@ Result<> Interruptions::sleep(Duration span) const {
   span = std::max(span, 0ns);
   const timespec timeout{span / 1s, (span % 1s).count()};
   if (::sigtimedwait(&signals_, nullptr, &timeout) < 0) return {};
+  taken_ = true;
   return fail(ErrorCode::failed, "interrupted");
+}
+
+bool Interruptions::have_come() const {
+  sigset_t pending{};
+  ::sigpending(&pending);
+  ::sigandset(&pending, &pending, &signals_);
+  return taken_ || ::sigisemptyset(&pending) == 0;
 }
 
 Result<bool> Interruptions::wait_for(Duration patience,

@@ -1,6 +1,7 @@
 // Things for the main thread of the coordinator, or of a host, to do, each at its time.
 #pragma once
 
+#include <atomic>
 #include <csignal>
 #include <map>
 
@@ -19,12 +20,16 @@ class Interruptions {
   // Fails if one of those signals comes, or has come.
   Result<> sleep(Duration span) const;
 
+  // Any thread may ask.
+  bool have_come() const;
+
   // Whether `condition` came true within `patience`.
   Result<bool> wait_for(Duration patience, const std::function<Result<bool>()>& condition) const;
 
  private:
   sigset_t signals_{};
   sigset_t former_{};
+  mutable std::atomic<bool> taken_ = false;
 };
 
 class Schedule {

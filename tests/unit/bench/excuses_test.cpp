@@ -1,4 +1,5 @@
 // A run passes only on the excuses that the promises allow, and only if its check was complete.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "bench/report/report.h"
@@ -19,6 +20,41 @@ bool excuses(bool paired, const std::vector<Outage>& all, Elapsed arrival = 1550
 
 constexpr Outage long_pause{.from = 1s, .until = 2s};
 constexpr Outage death{.from = 1s, .until = 2s, .dead = true};
+
+Downtime downtime_of(std::string_view events) {
+  const Scenario scenario =
+      parse_scenario(fmt::format("warmup = '0s'\ncluster = {{groups = 1}}\nevents = [{}]", events),
+                     "test")
+          .value();
+  return {scenario, plan_faults(scenario, 1)};
+}
+
+TEST(Downtime, OnlyAMajorityThatIsOutExcusesARefusal) {
+  EXPECT_FALSE(downtime_of("").excuses(1s, 2s));
+  EXPECT_FALSE(downtime_of("{at = '1s', do = 'kill'}").excuses(1s, 2s));
+  EXPECT_FALSE(downtime_of("{at = '1s', do = 'slow_disk', target = 'all'}").excuses(1s, 2s));
+  EXPECT_TRUE(downtime_of("{at = '1s', do = 'kill', target = 'group', count = 2}").excuses(8s, 9s));
+}
+
+TEST(Downtime, AnOutageExcusesItselfAndCatchingUpAtThreeTimesRealTime) {
+  const Downtime out =
+      downtime_of("{at = '2s', for = '4s', do = 'pause', target = 'group', count = 3}");
+  EXPECT_FALSE(out.excuses(1s, 2s));
+  EXPECT_TRUE(out.excuses(2s, 3s));
+  EXPECT_TRUE(out.excuses(7500ms, 8500ms));
+  EXPECT_FALSE(out.excuses(7600ms, 8600ms));
+}
+
+TEST(Downtime, AShortOutageDoesNotExcuseALongWait) {
+  EXPECT_FALSE(
+      downtime_of("{at = '1s', for = '200ms', do = 'power_loss', target = 'all'}").excuses(1s, 2s));
+}
+
+TEST(Downtime, AGatewayIsOutOnlyForItsGrace) {
+  const Downtime out = downtime_of("{at = '1s', do = 'kill', target = 'gateway'}");
+  EXPECT_TRUE(out.excuses(1s, 2s));
+  EXPECT_FALSE(out.excuses(2s, 3s));
+}
 
 TEST(Outages, APauseWithinTheGraceExcusesNothing) {
   EXPECT_TRUE(excuses(false, {long_pause}));

@@ -163,7 +163,7 @@ TEST(VerdictRuns, TellEveryRowOfTheVerdictsAsItWas) {
   using Told = std::tuple<SensorIndex, Number, Outcome, std::int64_t>;
   std::vector<SensorId> ids;
   for (std::uint32_t id = 0; id < 50; ++id) ids.push_back(SensorId{id + id / 40 * 7});
-  const FleetIds fleet_ids(ids, Instant{});
+  const IdTable fleet_ids(ids);
   const Layout layout;
   Dice dice(1);
   for (int round = 0; round < 400; ++round) {

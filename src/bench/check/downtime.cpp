@@ -1,0 +1,56 @@
+#include "bench/check/downtime.h"
+
+#include <algorithm>
+#include <map>
+
+namespace freezeframe::bench {
+namespace {
+
+// A frontier must catch up at so many times real time.
+constexpr int catching_up_speed = 3;
+
+bool takes_out(Fault fault) {
+  return kills(fault) || fault == Fault::pause || fault == Fault::disk_full || fault == Fault::cut;
+}
+
+}  // namespace
+
+Downtime::Downtime(const Scenario& scenario, std::span<const Strike> strikes) {
+  std::map<Seat, Elapsed> out_until;
+  for (const Strike& strike : strikes) {
+    const Fault fault = scenario.events[strike.when.event].fault;
+    if (!takes_out(fault)) continue;
+    const auto [event, from, until] = strike.when;
+    if (!strike.gateways.empty()) add(from, std::min(until, from + gateway_grace));
+    // A replica that has restarted has no vote until it has caught up.
+    const Elapsed back = kills(fault) && until != forever ? until + recovery_allowed : until;
+    for (const Seat& seat : strike.seats) {
+      Elapsed others_back{};
+      for (auto other = out_until.lower_bound({seat.group, 0});
+           other != out_until.end() && other->first.group == seat.group; ++other) {
+        if (other->first != seat) others_back = std::max(others_back, other->second);
+      }
+      add(from, std::min(until, others_back));
+      out_until[seat] = std::max(out_until[seat], back);
+    }
+  }
+}
+
+void Downtime::add(Elapsed from, Elapsed until) {
+  if (until <= from) return;
+  const Duration catching_up = until == forever ? 0s : (until - from) / (catching_up_speed - 1);
+  spans_.push_back({from, until + catching_up});
+}
+
+bool Downtime::excuses(Elapsed from, Elapsed until) const {
+  Duration nothing_out{};
+  for (const Span& span : spans_) {
+    if (span.from >= until) break;
+    if (span.until <= from) continue;
+    nothing_out += std::max(span.from - from, 0ns);
+    from = span.until;
+  }
+  return nothing_out + std::max(until - from, 0ns) <= recovery_allowed;
+}
+
+}  // namespace freezeframe::bench
