@@ -182,6 +182,15 @@ void GroupChecker::on_turn_of(NodeId node, const Standing& replica) {
     if (!stream.closed) deliver(stream.id, replica.delivered(stream.id));
   }
   if (!replica.verified()) return;
+  // A search for keys covers only what the replica counts as delivered.
+  for (const Stream& stream : current->streams) {
+    if (!stream.holds_frontier() || stream.slot == clock_slot) continue;
+    const std::uint64_t count = replica.delivered(stream.id);
+    const Instant seal = count > 0 ? accounts_[stream.id].sent[count - 1].seal : stream.floor;
+    REQUIRE(replica.frontier() <= std::max(seal, current->bound),
+            "D6: {}'s frontier is {}, but it has delivered stream {} only to {}", show(node),
+            show(replica.frontier()), raw(stream.id), show(seal));
+  }
   stable_ = std::max(stable_, replica.frontier());
   late_stable_ = std::max(late_stable_, replica.late_frontier());
 }

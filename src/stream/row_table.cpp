@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 namespace freezeframe {
 namespace {
@@ -85,11 +86,16 @@ Value RowTable::on_any_two(const Term& term, Value none, Measure measure) const 
   return second;
 }
 
+// Of every term, so that whatever makes an instant `stable` is also counted here.
 std::uint64_t RowTable::delivered(StreamId stream) const {
-  if (pages_.empty()) return 0;
   const auto held = [stream](const Row& row) { return row.held(stream); };
-  return std::max(held_by_members(stream),
-                  on_any_two(pages_.back().epoch.term, std::uint64_t{0}, held));
+  std::uint64_t delivered = held_by_members(stream);
+  Term counted;
+  for (const Page& page : pages_) {
+    if (std::exchange(counted, page.epoch.term) == page.epoch.term) continue;
+    delivered = std::max(delivered, on_any_two(counted, std::uint64_t{0}, held));
+  }
+  return delivered;
 }
 
 std::uint64_t RowTable::held_by_members(StreamId stream) const {

@@ -81,6 +81,18 @@ TEST(RowTable, AMajorityFrontierNeedsTwoReplicasButAnAckNeedsEveryMember) {
   EXPECT_EQ(rows.held_by_members(stream), 1);
 }
 
+TEST(RowTable, WhatAMajorityMakesStableIsDeliveredThoughALaterTermHasBegun) {
+  RowTable rows;
+  Row later = any_two(row(a, without_c, 5, 5));
+  later.epoch = {Term{2}, all};
+  rows.add(later);
+  rows.add(any_two(row(a, all, 0, 5)));
+  rows.add(any_two(row(b, all, 0, 5)));
+  rows.add(any_two(row(c, all, 0, 1)));
+  EXPECT_EQ(rows.stable(term), seal_of(5));
+  EXPECT_EQ(rows.delivered(stream), 5);
+}
+
 TEST(RowTable, AMajorityMaySpanViewsButCountsNoReplicaTwice) {
   RowTable rows;
   rows.add(any_two(row(a, all, 0, 7)));
