@@ -1,5 +1,6 @@
 // Damage never changes an answer, and is mended from peers.
 #include "base/codec.h"
+#include "history/timing.h"
 #include "history/tree.h"
 #include "log/twin_file.h"
 #include "unit/history/traffic.h"
@@ -153,6 +154,22 @@ TEST_F(Damage, IsNotCopied) {
   empty->copy_base(peer.node);
   empty.run_with({&peer}, 5s);
   EXPECT_EQ(tree_of(empty), tree_of(peer));
+}
+
+// A copy that ends after its pin must start again, and would then always ask in the rest.
+TEST_F(Damage, NoBaseIsOfferedInTheRestBetweenTwoPins) {
+  fill(10);
+  const auto is_offered = [&] {
+    rig.sent.clear();
+    rig->on_message(peer_of(peer.node), AskChunk{1, current_base}, rig.now);
+    rig.run();
+    return !rig.sent.empty();
+  };
+  EXPECT_TRUE(is_offered());
+  rig.run(timing::pin_time + timing::pin_rest / 2);
+  EXPECT_FALSE(is_offered());
+  rig.run(timing::pin_rest);
+  EXPECT_TRUE(is_offered());
 }
 
 // The parameter is how far apart the damaged bytes of a file are.
