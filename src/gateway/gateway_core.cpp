@@ -290,6 +290,9 @@ void Core::on_message(Peer from, Message&& message, Now now) {
 void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message) {
   if (const auto* news = std::get_if<CauseNews>(&message)) causes_.on_news(from, group, *news);
   if (const auto* news = std::get_if<WriterNews>(&message)) causes_.on_news(from, group, *news);
+  if (const auto* frontier = std::get_if<Frontier>(&message); frontier && frontier->reading) {
+    clock_.hear_node(from, frontier->reading->clock, frontier->reading->asked_at);
+  }
   if (std::holds_alternative<FoundVerdicts>(message)) {
     // After a move, one group's writer asks another group.
     for (auto& [each, writer] : writers_) writer.on_message(from, group, message);

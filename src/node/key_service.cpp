@@ -31,14 +31,7 @@ void KeyService::on_message(Peer from, KeyMessage&& message, Now now) {
                  [&](AwaitCauses& ask) { causes_.await(from, ask, now); },
                  [&](AskWriter& ask) { causes_.pass_on(from, ask); },
                  [&](WriterNews& news) { causes_.pass_back(std::move(news)); },
-                 [&](AskFrontier& ask) {
-                   if (!context_.replica.verified()) return;
-                   const Instant frontier = context_.replica.frontier();
-                   const Frontier answer{frontier, ask.since,
-                                         context_.history.moves(ask.since, frontier),
-                                         context_.replica.current()->term};
-                   context_.network.send(from, {context_.group, KeyMessage{answer}});
-                 },
+                 [&](AskFrontier& ask) { frontier_asks_.emplace_back(from, ask); },
                  [](auto& /*answer*/) {},
              },
              message);
@@ -58,6 +51,9 @@ void KeyService::on_disconnect(Peer peer, Now /*now*/) {
 
 Uptime KeyService::on_turn(Now now) {
   causes_.on_turn(now);
+  // Only now has the clock been read since they came.
+  for (const auto& [from, ask] : frontier_asks_) tell_frontier(from, ask, now.wall);
+  frontier_asks_.clear();
   if (requests_.empty() && !paced_) return never;
   std::erase_if(requests_, [&](const auto& entry) {
     return !entry.second.started && entry.second.expires_at <= now.steady;
@@ -73,6 +69,15 @@ Uptime KeyService::on_turn(Now now) {
     std::visit([&](const auto& ask) { answer(entry.first, ask); }, entry.second);
   }
   return start_paced(now);
+}
+
+void KeyService::tell_frontier(Peer to, const AskFrontier& ask, Instant clock) {
+  if (!context_.replica.verified()) return;
+  const Instant frontier = context_.replica.frontier();
+  Frontier answer{frontier, ask.since, context_.history.moves(ask.since, frontier),
+                  context_.replica.current()->term};
+  if (ask.asked_at) answer.reading = {*ask.asked_at, clock};
+  context_.network.send(to, {context_.group, KeyMessage{std::move(answer)}});
 }
 
 // P12. One runs at a time, on a thread that gives way to others, and is followed by a rest as long
@@ -169,7 +174,9 @@ void KeyService::add_recent(RequestKey request, Tails tails, Instant after) {
   }
   if (range.sensors->empty()) return reply(request, std::move(tails));
   RARE_PATH("keys: a sensor has records past the new floor");
-  context_.history.query(PictureQuery{after, range.sensors},
+  // A picture far past the frontier waits for it, and the frontier may be waiting for these tails.
+  range.from = std::min(after, context_.replica.frontier());
+  context_.history.query(PictureQuery{range.from, range.sensors},
                          [this, request, tails, range](Result<QueryAnswer> answer) mutable {
                            if (!answer) return void(requests_.erase(request));
                            tails.recent.push_back(std::get<PictureAnswer>(answer->body).records);

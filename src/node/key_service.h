@@ -31,6 +31,7 @@ class KeyService {
 
   template <class Ask>
   void park(Peer from, Ask ask, bool paced, Now now);
+  void tell_frontier(Peer to, const AskFrontier& ask, Instant clock);
   Uptime start_paced(Now now);
   template <class Ask>
   bool has_reached(const Ask& ask);
@@ -47,6 +48,7 @@ class KeyService {
 
   ServiceContext context_;
   std::map<RequestKey, Request> requests_;
+  std::vector<std::pair<Peer, AskFrontier>> frontier_asks_;  // Since the last turn.
   std::uint64_t serial_ = 0;
   std::optional<RequestKey> paced_;  // The one that is under way, or has just ended.
   Uptime paced_at_ = long_ago;       // When that began; or else when the next may.

@@ -155,6 +155,7 @@ struct WriterNews {
 // A standby keeps only the records past the frontier.
 struct AskFrontier {
   Instant since = beginning_of_time;
+  std::optional<Uptime> asked_at;  // By the asker's clock. It only comes back with the answer.
 };
 
 struct Frontier {
@@ -162,6 +163,13 @@ struct Frontier {
   Instant since = beginning_of_time;  // As asked.
   std::vector<MovedSensor> moves;     // Out of the group, in [since, frontier).
   Term term;                          // No stream opened after this has raised the frontier.
+
+  // The replica's clock, read after that. A standby gets no rows, and sets its own by these.
+  struct Reading {
+    Uptime asked_at;
+    Instant clock;
+  };
+  std::optional<Reading> reading;
 };
 
 using KeyMessage = std::variant<AskTails, Tails, AskVerdicts, FoundVerdicts, AwaitCauses, CauseNews,

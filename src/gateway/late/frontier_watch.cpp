@@ -11,7 +11,7 @@ Uptime FrontierWatch::ask(bool urgently) {
     asked_at_ = context_.now.steady;
     const Nodes& replicas = writer->replicas();
     context_.network.send(peer_of(replicas[asks_++ % replicas.size()]),
-                          {group_.id, KeyMessage{AskFrontier{frontier_}}});
+                          {group_.id, KeyMessage{AskFrontier{frontier_, asked_at_}}});
   }
   return next_multiple(asked_at_, step);
 }

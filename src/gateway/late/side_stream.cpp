@@ -62,7 +62,7 @@ void SideStream::log(const Offer& offer, Instant base, std::uint32_t layout, con
   Draft& draft = drafts_.open();
   if (draft.empty()) draft.start(draft.number(), frontier);
   draft.include(arrival);
-  draft.set_seal_before(frontier);
+  draft.set_seal_before(frontier_ = frontier);
   Link unused;
   draft.reject(offer, base, Verdict::late, layout, unused);
   if (draft.bytes() >= Parcel::bytes_max) send_all();
@@ -72,17 +72,23 @@ void SideStream::log(Parcel& parcel, Instant frontier) {
   CHECK(is_open(), "a parcel is logged with no side stream");
   send_all();
   Draft& draft = drafts_.open();
-  draft.start(draft.number(), frontier);
+  draft.start(draft.number(), frontier_ = frontier);
   draft.include(parcel.arrival);
   draft.reject_all(*parcel.records, Verdict::late);
   send_all();
+}
+
+// The replicas would never take a batch that a wrong clock had stamped far ahead, and it cannot be
+// stamped again. They have taken the frontier.
+Instant SideStream::logging_time() const {
+  return std::min(context_.clock, frontier_ + context_.dataset->max_skew);
 }
 
 std::uint64_t SideStream::send_all() {
   if (!has_stream()) return 0;
   if (!drafts_.open().empty()) {
     RARE_PATH("gateway: a side stream logs records");
-    drafts_.cut(*writer_, std::nullopt);
+    drafts_.cut(*writer_, std::max(writer_->sent().seal, logging_time()));
     send_at_ = context_.now.steady + small_batch_every;
   }
   return writer_->sent().count;
@@ -93,7 +99,8 @@ Uptime SideStream::on_turn() {
   const bool due =
       context_.now.steady >= send_at_ || drafts_.open().bytes() >= Parcel::bytes_max / 2;
   if (due) send_all();
-  return std::min(writer_->on_turn(context_.now), drafts_.open().empty() ? never : send_at_);
+  return std::min(writer_->on_turn({logging_time(), context_.now.steady}),
+                  drafts_.open().empty() ? never : send_at_);
 }
 
 }  // namespace freezeframe::gateway

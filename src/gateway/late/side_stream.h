@@ -42,6 +42,7 @@ class SideStream {
   const Drafts& drafts() const { return drafts_; }
 
  private:
+  Instant logging_time() const;
   bool has_stream() const { return writer_ && writer_->state() == StreamWriter::State::open; }
 
   Context& context_;
@@ -49,6 +50,7 @@ class SideStream {
   std::optional<StreamWriter> writer_;
   Nonce nonce_{};
   Drafts drafts_;  // Not of the batches that the writer cuts by itself, which are empty.
+  Instant frontier_ = beginning_of_time;  // As last told.
   bool finishing_ = false;
   Uptime start_at_ = long_ago;
   Uptime send_at_ = long_ago;

@@ -80,14 +80,14 @@ std::size_t Draft::offers() const {
   return saved_.table.size() + rejected_.table.size() + repeats_.table.size();
 }
 
-void Draft::send(StreamWriter& writer, std::optional<Instant> seal) {
+void Draft::send(StreamWriter& writer, Instant seal) {
   sent_at_ = context_.now.steady;
   BatchContent& content = context_.scratch.content;
   saved_.table.lend(content.saved);
   rejected_.table.lend(content.rejected);
   content.reasons = rejected_.verdicts;
   content.notes = notes_;
-  seal ? writer.send(*seal, content, context_.now) : writer.log(content, context_.now);
+  writer.send(seal, content, context_.now);
   saved_.table.take_back(content.saved);
   rejected_.table.take_back(content.rejected);
 }
@@ -160,14 +160,14 @@ void Drafts::restart(Instant floor) {
   open_->start(1, floor);
 }
 
-void Drafts::cut(StreamWriter& writer, std::optional<Instant> seal) {
+void Drafts::cut(StreamWriter& writer, Instant seal) {
   open_->send(writer, seal);
   unacked_bytes_ += open_->bytes();
   sent_.push_back(std::move(open_));
   if (spare_.empty()) spare_.push_back(std::make_unique<Draft>(context_));
   open_ = std::move(spare_.back());
   spare_.pop_back();
-  open_->start(sent_.back()->number() + 1, seal.value_or(sent_.back()->seal_before()));
+  open_->start(sent_.back()->number() + 1, seal);
 }
 
 Draft& Drafts::ack() {

@@ -72,8 +72,8 @@ class Draft {
   void hurry() { urgent_ = true; }
   bool urgent() const { return urgent_; }
 
-  // Nothing may be added afterwards. A side stream has no seal to be given.
-  void send(StreamWriter& writer, std::optional<Instant> seal);
+  // Nothing may be added afterwards.
+  void send(StreamWriter& writer, Instant seal);
 
   // Gives the verdicts, in up to three calls of the listener.
   void report(GroupId group);
@@ -147,7 +147,7 @@ class Drafts {
   void restart(Instant floor);
 
   // Sends the open draft, and opens the next.
-  void cut(StreamWriter& writer, std::optional<Instant> seal);
+  void cut(StreamWriter& writer, Instant seal);
 
   // The oldest that was sent and not acked has been acked now.
   Draft& ack();

@@ -97,6 +97,7 @@ class Rig {
     bool archive = false;
     Duration lateness = 2ms;
     std::optional<Duration> retention;
+    HistoryShape shape;
     Instant start{std::chrono::sys_days{std::chrono::year{2030} / 1 / 1} + 12h};
   };
 

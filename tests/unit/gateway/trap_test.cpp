@@ -76,6 +76,44 @@ TEST_F(Pair, AnUntimedRecordThatTheStandbyLoggedKeepsThatVerdict) {
   EXPECT_TRUE(again.repeat);
 }
 
+TEST(Trap, AWildWallClockStopsNoSideStream) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  gateway.seat.clock_error = 5h;
+  rig.run_for(50ms);
+  for (std::uint64_t seq = 1; seq <= 2000; ++seq) gateway.send({sensor, seq, rig.now() - 20ms});
+  rig.run_for(300ms);
+  EXPECT_EQ(gateway.count(Verdict::late), 2000U);
+}
+
+TEST(Trap, AStandbyThatStartsWithAWildClockSetsItByTheNodes) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  rig.add_gateway({sensor}, paired);
+  rig.gateway_clock_error = 5h;
+  Station& standby = rig.add_gateway({sensor}, paired);
+  EXPECT_EQ(standby.write({sensor, 1, rig.now(), 0, {}, flag::unlocked}).verdict, Verdict::late);
+  EXPECT_LT(std::chrono::abs(standby.core().clock() - rig.now()), 20ms);
+}
+
+// The successor's floor is far past the frontier, which waits for what only it can tell.
+TEST(Trap, TailsComeWhileAnEffectOfTheirSensorHoldsTheFrontier) {
+  Rig rig({.shape = HistoryShape::tiny()});
+  const SensorId a = rig.add_sensor(0);
+  const SensorId b = rig.add_sensor(0);
+  Station& north = rig.add_gateway({a}, {.slot = "north"});
+  Station& south = rig.add_gateway({b}, {.slot = "south"});
+  south.per_poll = 0;
+  south.send({b, 1, rig.now(), 0, {rig.token({a, 1})}});
+  rig.run_rounds(1500, [&](std::uint64_t seq) { north.send({a, seq, rig.now()}); });
+  north.write({a, 1501, rig.now() + 50ms});
+  north.kill();
+  rig.add_gateway({a}, {.slot = "north"});
+  south.per_poll = SIZE_MAX;
+  EXPECT_EQ(south.answer(1).verdict, Verdict::saved);
+}
+
 TEST(Trap, ASideStreamLogsNothingThatASuccessorWithALowerFloorCouldSave) {
   Rig rig({});
   const SensorId sensor = rig.add_sensor(0);
