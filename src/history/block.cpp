@@ -9,6 +9,11 @@ std::size_t Block::slice_at(Instant at) const {
   return std::upper_bound(starts.begin() + 1, starts.end(), at) - starts.begin() - 1;
 }
 
+Instant Block::end_of_slice_at(Instant at) const {
+  const std::size_t next = slice_at(at) + 1;
+  return next < contents_.slice_starts.size() ? contents_.slice_starts[next] - 1ns : contents_.to;
+}
+
 Records Block::empty_table() const {
   Records records;
   records.layouts = contents_.layouts;

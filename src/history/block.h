@@ -26,6 +26,9 @@ class Block {
   Result<bool> scan(Instant after, Instant through, const Selection& selection, const Take& take,
                     std::size_t records_wanted = SIZE_MAX);
 
+  // The last instant whose records are all in the same slice as this one's, or in earlier ones.
+  Instant end_of_slice_at(Instant at) const;
+
   Result<> late(Records& records, std::vector<Verdict>& reasons);
   Result<ByteSpan> last_part();
 

@@ -36,7 +36,7 @@ std::size_t BlockWriter::slice_size() const {
 }
 
 Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches,
-                                BatchReader& reader) {
+                                BatchReader& reader, const Tell& tell) {
   RangeQuery query{checkpoint_.at, to};
   for (bool more = true; more;) {
     const std::size_t overlap =
@@ -48,6 +48,7 @@ Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches
     RangePage page = builder.finish();
     more = page.cut_short;
     if (more) query.after = position_of(page.records, page.records.size() - 1);
+    tell(page.records);
     add_slices(std::move(page.records));
     if (more && bytes_ >= 2 * shape_.block_bytes) {
       RARE_PATH("a block ends early");

@@ -13,8 +13,10 @@ class BlockWriter {
   BlockWriter(const HistoryShape& shape, Checkpoint& checkpoint);
 
   // Takes the records up to `to`, or up to an earlier instant if those would make it too large.
-  // `batches` are all that have such a record.
-  Result<> add_saved(Instant to, const std::vector<BatchRef>& batches, BatchReader& reader);
+  // `batches` are all that have such a record. It gives each record to `tell` too, in order.
+  using Tell = std::function<void(const Records&)>;
+  Result<> add_saved(Instant to, const std::vector<BatchRef>& batches, BatchReader& reader,
+                     const Tell& tell);
   Result<> add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader);
 
   Result<FileRef> save(const Folder& folder);

@@ -42,6 +42,7 @@ struct Work {
   Spans holds;
   Lapses lapses;
   bool has_revisions = false;  // So rejected records go to the files of the late log.
+  bool live = false;
 };
 
 // Nothing that has expired comes back, whatever holds are added.
@@ -68,6 +69,19 @@ Result<> index_roots(Tree& tree, const HistoryShape& shape, Compactor::Change& c
   return {};
 }
 
+// So that the first read of events or gaps is as quick as the next. An archive may never be read.
+void note_bounds(const Work& work, const std::vector<FileRef>& roots, FileName block,
+                 Bounds of_block) {
+  FileCache<Bounds>& cache = work.sources.caches->roots;
+  cache.keep_only(
+      [&](FileName name) { return std::ranges::count(roots, name, &FileRef::name) > 0; });
+  if (!work.live) return;
+  Tree tree = work.sources.tree;
+  const FileRef& newest = roots.back();
+  Result<Bounds> bounds = newest.name == block ? std::move(of_block) : read_bounds(tree, newest);
+  if (bounds) cache.add(newest.name, std::move(*bounds));
+}
+
 Result<> change_late_log(Work& work, Compactor::Change& change) {
   Base& next = change.base;
   LateWriter writer(work.shape, work.sources, next, [&](const LateEntries& expired) {
@@ -91,13 +105,17 @@ Result<Compactor::Change> make_change(Work& work) {
   if (work.step.rewrite) {
     change.checkpoint = *TRY(work.sources.before.load(true));
     BlockWriter block(work.shape, change.checkpoint);
-    TRY(block.add_saved(work.step.to, work.sources.batches, reader));
+    BoundsBuilder bounds;
+    TRY(block.add_saved(work.step.to, work.sources.batches, reader,
+                        [&](const Records& records) { bounds.add(records); }));
     std::erase_if(work.rejections,
                   [&](const BatchRef& batch) { return batch.reach > change.checkpoint.at; });
     if (!work.has_revisions) TRY(block.add_rejected(work.rejections, reader));
     change.base.roots.push_back(TRY(block.save(tree.folder())));
     change.base.tree_bytes += change.base.roots.back().size;
+    const FileName written = change.base.roots.back().name;
     TRY(index_roots(tree, work.shape, change));
+    note_bounds(work, change.base.roots, written, bounds.finish());
   } else {
     change.checkpoint = TRY(checkpoint_at(work.sources, reader, work.step.to));
     for (const BatchRef& batch : work.rejections) {
@@ -259,7 +277,8 @@ void Compactor::build(const Step& step) {
             {},
             holds_,
             {holdings_.sensor_tails, stamps_ahead_max_},
-            has_revisions_};
+            has_revisions_,
+            holdings_.frontier != end_of_time};
   work.sources.after.reset();
   if (step.to > base.at()) work.rejections = holdings_.index.with_rejections(step.to);
   Instant first_stamp = step.to;

@@ -48,10 +48,4 @@ std::size_t FirstEntries::bytes() const {
   return entries_.records.values.size() + entries_.size() * bytes_of_columns;
 }
 
-void RecentFirstEntries::keep(std::shared_ptr<const FirstEntries> entries) {
-  const std::lock_guard lock(mutex_);
-  bytes_ += kept_.emplace_back(std::move(entries))->bytes();
-  for (; bytes_ > bytes_max; kept_.pop_front()) bytes_ -= kept_.front()->bytes();
-}
-
 }  // namespace freezeframe::storage

@@ -1,9 +1,6 @@
 // The entries of one section of the log that are no repeats, decoded and by sensor.
 #pragma once
 
-#include <deque>
-#include <mutex>
-
 #include "history/late_entries.h"
 
 namespace freezeframe::storage {
@@ -23,20 +20,6 @@ class FirstEntries {
   LateEntries entries_;  // By sensor, and then by rank.
   std::vector<SensorId> sensors_;
   std::vector<std::uint32_t> ends_;  // Of each one's rows.
-};
-
-// Keeps the last few alive. Any thread may use it.
-class RecentFirstEntries {
- public:
-  void keep(std::shared_ptr<const FirstEntries> entries);
-
- private:
-  // What the log has at most, before it is rewritten, if all of it is late.
-  static constexpr std::size_t bytes_max = 64 << 20;
-
-  std::mutex mutex_;
-  std::deque<std::shared_ptr<const FirstEntries>> kept_;
-  std::size_t bytes_ = 0;
 };
 
 }  // namespace freezeframe::storage

@@ -163,6 +163,11 @@ Sources Holdings::sources_for_keys(TimeSpan span) {
   return sources;
 }
 
+SectionList Holdings::sections_in(TimeSpan span) const {
+  std::vector<BatchRef> newest;
+  return sections_.saved(index, span, newest);
+}
+
 SectionList Holdings::rejections() {
   index.deliver_through(below_frontier(), below_late_frontier());
   follow_delivery();

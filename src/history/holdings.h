@@ -72,6 +72,9 @@ class Holdings {
   Sources sources_at(Instant at) const;
   Sources sources_of(std::vector<BatchRef> batches) const;
 
+  // The sections of the log with saved records in this span, if they have been made.
+  SectionList sections_in(TimeSpan span) const;
+
   // For the keys of records in this span, and for the late log.
   Sources sources_for_keys(TimeSpan span);
   SectionList rejections();

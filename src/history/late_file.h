@@ -2,7 +2,8 @@
 // sensor by an instant costs one slice, as a picture does.
 #pragma once
 
-#include "history/first_entries.h"
+#include "history/caches.h"
+#include "history/late_entries.h"
 #include "history/shape.h"
 #include "history/tree.h"
 
@@ -21,12 +22,6 @@ struct LateDetails {
   Outline outline;
 
   std::size_t bytes() const { return tags.size() * sizeof(Tag) + outline.bytes(); }
-};
-
-struct Caches {
-  FileCache<Outline> tree;
-  FileCache<LateDetails> late;
-  RecentFirstEntries sections;
 };
 
 // Blocks. The entries are in the order of a range, and the view shows all of them or none.

@@ -231,7 +231,7 @@ Result<std::shared_ptr<const FirstEntries>> LateLog::first_entries(const Section
   const auto made = std::make_shared<const FirstEntries>(firsts);
   if (section.members().back().logged < late_frontier_) {
     section.note_first_entries(made);
-    caches_.sections.keep(made);
+    caches_.first_entries.keep(made);
   }
   return made;
 }

@@ -2,12 +2,8 @@
 // whose outlines say that it may find something there.
 #pragma once
 
-#include <map>
-#include <mutex>
-
 #include "history/key_set.h"
 #include "log/entry.h"
-#include "wire/copy_messages.h"
 
 namespace freezeframe::storage {
 
@@ -53,36 +49,6 @@ class OutlineBuilder {
 
   std::vector<Sensor> sensors_;  // By id.
   std::vector<Outline::Times> times_;
-};
-
-// What has been worked out from files, which never change. Any thread may use it.
-template <class T>
-class FileCache {
- public:
-  std::shared_ptr<const T> find(FileName name) const {
-    const std::lock_guard lock(mutex_);
-    const auto found = items_.find(name);
-    return found != items_.end() ? found->second : nullptr;
-  }
-
-  // Names are checksums, so the least is as good a choice to drop as one at random.
-  std::shared_ptr<const T> add(FileName name, T item) {
-    auto shared = std::make_shared<const T>(std::move(item));
-    const std::lock_guard lock(mutex_);
-    for (; bytes_ > bytes_max; items_.erase(items_.begin())) {
-      bytes_ -= items_.begin()->second->bytes();
-    }
-    if (items_.emplace(name, shared).second) bytes_ += shared->bytes();
-    return shared;
-  }
-
- private:
-  // A thousand files of 400 sensors: 250 million late records.
-  static constexpr std::size_t bytes_max = 32 << 20;
-
-  mutable std::mutex mutex_;
-  std::map<FileName, std::shared_ptr<const T>> items_;
-  std::size_t bytes_ = 0;
 };
 
 }  // namespace freezeframe::storage

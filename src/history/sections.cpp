@@ -2,6 +2,8 @@
 
 #include <boost/range/iterator_range.hpp>
 
+#include "base/check.h"
+
 namespace freezeframe::storage {
 namespace {
 
@@ -74,6 +76,22 @@ std::shared_ptr<const FirstEntries> Section::first_entries() const {
 void Section::note_first_entries(const std::shared_ptr<const FirstEntries>& entries) const {
   const std::lock_guard lock(mutex_);
   first_entries_ = entries;
+}
+
+std::shared_ptr<const Bounds> Section::known_bounds() const {
+  const std::lock_guard lock(mutex_);
+  return bounds_.lock();
+}
+
+Result<std::shared_ptr<const Bounds>> Section::read_bounds() const {
+  CHECK(!rejected_, "only saved records have bounds");
+  BatchReader reader;
+  BoundsBuilder builder;
+  for (const Member& member : members_) builder.add(TRY(read(member, reader))->saved);
+  const auto made = std::make_shared<const Bounds>(builder.finish());
+  const std::lock_guard lock(mutex_);
+  bounds_ = made;
+  return made;
 }
 
 SectionList undelivered_rejections(const BatchIndex& index) {

@@ -3,6 +3,9 @@
 // so costs the live path nothing.
 #pragma once
 
+#include <mutex>
+
+#include "history/bounds.h"
 #include "history/first_entries.h"
 #include "history/outline.h"
 #include "log/batch_reader.h"
@@ -34,6 +37,10 @@ class Section {
   std::shared_ptr<const FirstEntries> first_entries() const;
   void note_first_entries(const std::shared_ptr<const FirstEntries>& entries) const;
 
+  // Likewise, of its saved records. The second blocks, and works them out.
+  std::shared_ptr<const Bounds> known_bounds() const;
+  Result<std::shared_ptr<const Bounds>> read_bounds() const;
+
  private:
   StreamId stream_;
   bool rejected_;
@@ -42,6 +49,7 @@ class Section {
   mutable std::mutex mutex_;
   mutable std::shared_ptr<const Outline> outline_;
   mutable std::weak_ptr<const FirstEntries> first_entries_;
+  mutable std::weak_ptr<const Bounds> bounds_;
 };
 
 using SectionList = std::vector<std::shared_ptr<const Section>>;

@@ -6,6 +6,16 @@
 
 namespace freezeframe::storage {
 
+struct Caches {
+  FileCache<Outline> tree;
+  FileCache<LateDetails> late;
+  FileCache<Bounds> roots;
+  // What the log has at most, before it is rewritten, if all of it is late.
+  Recent<FirstEntries> first_entries{64 << 20};
+  // Half a minute of a group at full load.
+  Recent<Bounds> section_bounds{40 << 20};
+};
+
 // Nothing in it changes or is recycled while the query runs, so any thread may use it.
 struct Sources {
   Tree tree;
@@ -16,8 +26,8 @@ struct Sources {
   Instant through = end_of_time;   // `batches` may lack records stamped after this.
   Workers* workers = nullptr;      // For a query that is worth several threads.
   std::vector<MovedSensor> moves;  // For a range: those of its sensors.
-  SectionList saved;               // For a search of keys: in place of all but the newest batches.
-  SectionList rejected;            // For whatever reads the late log.
+  SectionList saved;     // For keys: in place of all but the newest batches. Or for bounds.
+  SectionList rejected;  // For whatever reads the late log.
   std::shared_ptr<Caches> caches;
   Instant late_frontier = beginning_of_time;  // As it was when those were listed.
 };

@@ -1,5 +1,6 @@
-// Pages of a range that has thresholds: only the records that may change one of them. A file in
-// which a sensor's least and greatest values leave each threshold as it stands is never opened.
+// Pages of a range that has thresholds: only the records that may change one of them. A file, or a
+// section of the log, in which a sensor's least and greatest values leave each threshold as it
+// stands is not read.
 //
 // A page knows nothing of those before it, so it also has each sensor's first values. The reader
 // works out the events, and any record too many does no harm.
@@ -10,6 +11,7 @@
 #include "history/index.h"
 #include "history/page.h"
 #include "query/answers.h"
+#include "query/bounded_parts.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
@@ -43,19 +45,23 @@ class ChangeScan {
     }
   }
 
-  Result<SharePage> in_tree() {
-    for (const FileRef& root : tree_.base().roots) TRY(add_file(root, query_.sensors));
+  Result<SharePage> in_tree(const std::vector<BoundedRoot>& roots) {
+    TRY(add_first_slice());
+    for (const BoundedRoot& root : roots) TRY(add_file(root.file, sensors_to_read(root)));
     return SharePage{builder_.finish(), through_};
   }
 
   // A sensor's records nearly always lie in the log in order. Those of any other are all given.
-  Result<SharePage> in_log(std::vector<BatchRef> batches, BatchReader& reader) {
-    std::ranges::stable_sort(batches, {}, [](const BatchRef& batch) { return batch.stamps.least; });
+  Result<SharePage> in_log(Sources& sources, BatchReader& reader) {
     Records kept;
-    for (const BatchRef& batch : batches) {
-      if (!batch.stamps.meets(start_, through_)) continue;
-      const Records& records = *TRY(reader.read_saved(batch, query_.sensors));
-      kept.append(records, changing_rows(records));
+    const std::vector<BoundedBatches> parts = TRY(bounded_batches(sources));
+    for (const BoundedBatches& part : parts) {
+      const Selection sensors = sensors_to_read(part);
+      for (const BatchRef& batch : part.batches) {
+        if (sensors->empty() || !batch.stamps.meets(start_, through_)) continue;
+        const Records& records = *TRY(reader.read_saved(batch, sensors));
+        kept.append(records, changing_rows(records));
+      }
     }
     RangeQuery whole = query_;
     std::erase_if(*whole.sensors, [this](SensorId sensor) { return tracks_.at(sensor).in_order; });
@@ -66,7 +72,7 @@ class ChangeScan {
     add_rows(kept, rows_);
     if (whole.sensors->empty()) return SharePage{builder_.finish(), through_};
     PageBuilder others(whole);
-    TRY(others.add_saved(batches, reader));
+    TRY(others.add_saved(sources.batches, reader));
     const RangePage rest = others.finish();
     builder_.add(rest.records);
     SharePage share{builder_.finish(), through_};
@@ -80,6 +86,7 @@ class ChangeScan {
     std::span<const Instant> interruptions;  // Those not yet passed.
     RangePosition last = position_through(beginning_of_time);
     bool in_order = true;
+    bool skipping = false;  // Through the section at hand.
 
     bool is_interrupted_by(Instant instant) const {
       return !interruptions.empty() && interruptions.front() <= instant;
@@ -96,6 +103,7 @@ class ChangeScan {
       }
       if (found == tracks_.end() || stamp <= start_ || stamp > through_) continue;
       Track& track = found->second;
+      if (track.skipping) continue;
       const RangePosition position = position_of(records, row);
       track.in_order &= std::exchange(track.last, position) < position;
       if (track.is_interrupted_by(stamp)) {
@@ -130,6 +138,64 @@ class ChangeScan {
   bool would_stand(const SensorTotals& totals, Instant through) const {
     const Track& track = tracks_.at(totals.sensor);
     return !track.is_interrupted_by(through) && track.states.would_stand(totals.channels);
+  }
+
+  // Of a part that ends by `end`.
+  bool would_stand(const Bounds& bounds, const SensorBounds& own, Instant end) {
+    const std::span<const ChannelBounds> channels = bounds.channels_of(own);
+    totals_.resize(channels.size());
+    for (std::size_t i = 0; i < channels.size(); ++i) {
+      totals_[i].count = channels[i].min <= channels[i].max ? 1 : 0;
+      totals_[i].min = channels[i].min;
+      totals_[i].max = channels[i].max;
+    }
+    const Track& track = tracks_.at(own.sensor);
+    return !track.is_interrupted_by(end) && track.states.would_stand(totals_);
+  }
+
+  Selection sensors_to_read(const BoundedRoot& root) {
+    Selection sensors = query_.sensors;
+    if (!root.bounds) return sensors;
+    std::erase_if(*sensors, [&](SensorId sensor) {
+      const SensorBounds* own = root.bounds->find(sensor);
+      return own == nullptr || would_stand(*root.bounds, *own, root.file.to);
+    });
+    return sensors;
+  }
+
+  // The others are taken to have reached their last stamp here, so that any record which is met
+  // later but lies among theirs is seen to be out of order.
+  Selection sensors_to_read(const BoundedBatches& part) {
+    Selection sensors = query_.sensors;
+    std::erase_if(*sensors, [&](SensorId sensor) {
+      Track& track = tracks_.at(sensor);
+      track.skipping = false;
+      if (!part.bounds) return false;
+      const SensorBounds* own = part.bounds->find(sensor);
+      if (own == nullptr) return true;
+      const TimeSpan stamps = own->coverage->stamps;
+      if (!stamps.meets(start_, through_)) return true;
+      track.skipping = stamps.least > track.last.stamp.instant &&
+                       would_stand(*part.bounds, *own, stamps.greatest);
+      if (track.skipping) track.last = position_through(stamps.greatest);
+      return track.skipping;
+    });
+    return sensors;
+  }
+
+  // No totals can settle a threshold whose state is not known. One slice tells most of them.
+  Result<> add_first_slice() {
+    const auto add = [this](const FileRef&, Block& block) -> Result<bool> {
+      const Instant end = std::min(block.end_of_slice_at(start_ + 1ns), through_);
+      TRY(block.scan(start_, end, query_.sensors, [this](const Records& records) {
+        add_records(records);
+        return true;
+      }));
+      start_ = end;
+      return false;
+    };
+    TRY(tree_.walk([this](const FileRef& ref) { return wants(ref); }, add));
+    return {};
   }
 
   void end_block(const FileRef& block) {
@@ -190,7 +256,7 @@ class ChangeScan {
 
   Tree& tree_;
   const RangeQuery& query_;
-  const Instant start_;
+  Instant start_;
   Instant through_;
   PageBuilder builder_;
   std::size_t allowance_;
@@ -198,15 +264,18 @@ class ChangeScan {
   std::vector<std::uint32_t> rows_;
   Records picked_;
   Records strip_;
+  std::vector<Aggregate> totals_;  // Only their bounds.
 };
 
 Result<SharePage> tree_page(Sources& sources, RangeQuery query,
                             const Interruptions& interruptions) {
+  const std::vector<BoundedRoot> roots =
+      TRY(bounded_roots(sources, start_of(query), query.to, query.sensors));
   const std::vector<SharePage> shares =
       TRY(in_sensor_shares<SharePage>(sources, *query.sensors, [&](Selection sensors, Tree& tree) {
         RangeQuery part = query;
         part.sensors = std::move(sensors);
-        return ChangeScan(tree, part, interruptions).in_tree();
+        return ChangeScan(tree, part, interruptions).in_tree(roots);
       }));
   for (const SharePage& share : shares) query.to = std::min(query.to, share.through);
   // A share that was cut short fills a page, so this one ends no later than that share does.
@@ -236,7 +305,7 @@ Result<RangeAnswer> changes_in(Sources& sources, BatchReader& reader, const Rang
   part.to = std::min(query.to, in_tree ? base : sources.through);
   const auto [page, through] =
       TRY(in_tree ? tree_page(sources, part, interruptions)
-                  : ChangeScan(sources.tree, part, interruptions).in_log(sources.batches, reader));
+                  : ChangeScan(sources.tree, part, interruptions).in_log(sources, reader));
   RangeAnswer answer{SharedBytes(encoded(page.records))};
   if (page.cut_short) {
     answer.next = position_of(page.records, page.records.size() - 1);

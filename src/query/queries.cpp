@@ -203,6 +203,9 @@ Result<Sources> Queries::gather(const RangeQuery& query) const {
   const Instant reached = start + 1ns;
   sources.through = holdings_.index.cut(reached, page_log_bytes_max).value_or(end_of_time);
   sources.batches = holdings_.index.overlapping(start, std::min(query.to, sources.through));
+  if (asks_for_changes(query) || !query.steps.empty()) {
+    sources.saved = holdings_.sections_in({start, std::min(query.to, sources.through)});
+  }
   return sources;
 }
 

@@ -1,10 +1,11 @@
-// A file in which a sensor's longest step is short enough is never opened: its index gives the
-// first and last stamps, which may lie outside the span.
+// A file, or a section of the log, in which a sensor's longest step is short enough is not read.
+// Its index or its bounds give the first and last stamps, which may lie outside the span.
 #include "query/stretches.h"
 
 #include "history/index.h"
 #include "history/page.h"
 #include "query/answers.h"
+#include "query/bounded_parts.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
@@ -20,13 +21,38 @@ struct Share {
   Instant through;  // It has all up to here.
 };
 
+// Takes in what the coverage of a part tells of a sensor. Returns whether that is all.
+bool add_known(Stretches& found, const StepPlan& plan, SensorId sensor,
+               const std::optional<Coverage>& known, Instant after, Instant through) {
+  if (!known) return false;
+  if (!known->stamps.meets(after, through)) return true;
+  if (known->longest_step > step_max_for(plan, sensor)) return false;
+  found.add({sensor, known->stamps.least, known->stamps.greatest});
+  return true;
+}
+
+// The same for each of the sensors. Returns those whose records must be read.
+Selection add_known(Stretches& found, const StepPlan& plan, const Selection& sensors,
+                    const Bounds* bounds, Instant after, Instant through) {
+  if (bounds == nullptr) return sensors;
+  Selection rest(std::in_place);
+  std::ranges::copy_if(*sensors, std::back_inserter(*rest), [&](SensorId sensor) {
+    const SensorBounds* own = bounds->find(sensor);
+    return own != nullptr && !add_known(found, plan, sensor, own->coverage, after, through);
+  });
+  return rest;
+}
+
 class TreeScan {
  public:
   TreeScan(Tree& tree, const RangeQuery& query, Instant through)
       : tree_(tree), plan_(query.steps), start_(start_of(query)), through_(through) {}
 
-  Result<Share> run(const Selection& sensors) {
-    for (const FileRef& root : tree_.base().roots) TRY(add_file(root, sensors));
+  Result<Share> run(const std::vector<BoundedRoot>& roots, const Selection& sensors) {
+    for (const auto& [file, bounds] : roots) {
+      if (!wants(file)) continue;
+      TRY(add_file(file, add_known(found_, plan_, sensors, bounds.get(), start_, through_)));
+    }
     return Share{found_.take(), through_};
   }
 
@@ -55,13 +81,8 @@ class TreeScan {
       if (!wants(children[i])) continue;
       std::vector<SensorId> deeper;
       for (const SensorTotals& totals : by_child[i]) {
-        const std::optional<Coverage>& known = totals.coverage;
-        if (known && !known->stamps.meets(start_, through_)) continue;
-        if (known && known->longest_step <= step_max_for(plan_, totals.sensor)) {
-          found_.add({totals.sensor, known->stamps.least, known->stamps.greatest});
-        } else if (deeper.empty() || deeper.back() != totals.sensor) {
-          deeper.push_back(totals.sensor);
-        }
+        if (add_known(found_, plan_, totals.sensor, totals.coverage, start_, through_)) continue;
+        if (deeper.empty() || deeper.back() != totals.sensor) deeper.push_back(totals.sensor);
       }
       TRY(add_file(children[i], std::move(deeper)));
     }
@@ -78,8 +99,10 @@ class TreeScan {
 
 Result<Share> in_tree(Sources& sources, const RangeQuery& query) {
   Share whole{.through = std::min(query.to, sources.tree.base().at())};
+  const std::vector<BoundedRoot> roots =
+      TRY(bounded_roots(sources, start_of(query), whole.through, query.sensors));
   const auto scan = [&, through = whole.through](const Selection& sensors, Tree& tree) {
-    return TreeScan(tree, query, through).run(sensors);
+    return TreeScan(tree, query, through).run(roots, sensors);
   };
   for (const Share& share : TRY(in_sensor_shares<Share>(sources, *query.sensors, scan))) {
     whole.stretches.insert(whole.stretches.end(), share.stretches.begin(), share.stretches.end());
@@ -91,13 +114,16 @@ Result<Share> in_tree(Sources& sources, const RangeQuery& query) {
 Result<Share> in_log(Sources& sources, BatchReader& reader, const RangeQuery& query) {
   const Instant start = start_of(query);
   Instant through = std::min(query.to, sources.through);
-  std::ranges::stable_sort(sources.batches, {},
-                           [](const BatchRef& one) { return one.stamps.least; });
   Stretches found(query.steps);
-  for (const BatchRef& batch : sources.batches) {
-    if (!batch.stamps.meets(start, through)) continue;
-    found.add(*TRY(reader.read_saved(batch, query.sensors)), start, through, *query.sensors);
-    if (found.size() > stretches_max) through = std::min(through, batch.stamps.greatest);
+  const std::vector<BoundedBatches> parts = TRY(bounded_batches(sources));
+  for (const auto& [batches, bounds] : parts) {
+    const Selection sensors =
+        add_known(found, query.steps, query.sensors, bounds.get(), start, through);
+    for (const BatchRef& batch : batches) {
+      if (sensors->empty() || !batch.stamps.meets(start, through)) continue;
+      found.add(*TRY(reader.read_saved(batch, sensors)), start, through, *sensors);
+      if (found.size() > stretches_max) through = std::min(through, batch.stamps.greatest);
+    }
   }
   return Share{found.take(), through};
 }
