@@ -81,11 +81,11 @@ Uptime Publisher::on_turn(bool ask, Awaited awaited, Now now) {
     epoch_told_ = row->epoch;
     waiting_since_ = now.steady;
   }
-  tell_writers(row, new_epoch, awaited.held, now);
+  tell_writers(row, new_epoch, awaited, now);
   return row != nullptr ? tell_peers(*row, ask || new_epoch, awaited.delivered, now) : never;
 }
 
-void Publisher::tell_writers(const Row* row, bool new_epoch, Instant awaited, Now now) {
+void Publisher::tell_writers(const Row* row, bool new_epoch, const Awaited& awaited, Now now) {
   std::erase_if(writers_, [&](const Writer& each) {
     return now.steady > each.heard_at + timing::writer_lifetime;
   });
@@ -99,10 +99,15 @@ void Publisher::tell_writers(const Row* row, bool new_epoch, Instant awaited, No
     const Instant sealed = state_.store.appended(writer.main.stream).seal;
     if (writer.main.told_awaited <= sealed) writer.main.told_awaited = end_of_time;
     const bool main_has_news =
-        writer.main.catch_up(*row, awaited > sealed ? awaited : end_of_time, new_epoch);
+        writer.main.catch_up(*row, awaited.held > sealed ? awaited.held : end_of_time, new_epoch) ||
+        (writer.main.stream != StreamId{} && awaited.held_next > sealed &&
+         awaited.held_next < writer.told_next);
     if (writer.side.catch_up(*row, revision, new_epoch) || main_has_news) {
-      state_.send(writer.peer,
-                  RowUpdate{.row = *row, .awaited = awaited, .revision_awaited = revision});
+      writer.told_next = awaited.held_next;
+      state_.send(writer.peer, RowUpdate{.row = *row,
+                                         .awaited = awaited.held,
+                                         .revision_awaited = revision,
+                                         .awaited_next = awaited.held_next});
     }
   }
 }

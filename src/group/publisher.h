@@ -30,6 +30,7 @@ class Publisher {
   struct Awaited {
     Instant delivered = end_of_time;
     Instant held = end_of_time;
+    Instant held_next = end_of_time;  // It may come before the writer has the ack for `held`.
   };
 
   // `ask` calls for a trade of rows at once.
@@ -49,12 +50,13 @@ class Publisher {
     Peer peer{};
     Followed main;
     Followed side;
+    Instant told_next = end_of_time;
     Uptime heard_at;
   };
 
   Writer* find_or_add(Peer writer, Now now);
   Instant revision_awaited_of(StreamId side) const;
-  void tell_writers(const Row* row, bool new_epoch, Instant awaited, Now now);
+  void tell_writers(const Row* row, bool new_epoch, const Awaited& awaited, Now now);
   Uptime tell_peers(const Row& row, bool ask, Instant wanted, Now now);
   bool has_relay() const;
 

@@ -179,7 +179,9 @@ void Replica::await_revision(Instant revision) {
 
 void Replica::expect(Instant at) {
   const Row* row = delivery_.row();
-  if (row != nullptr && at > row->sealed) awaited_.held = std::min(awaited_.held, at);
+  if (row == nullptr || at <= row->sealed || at == awaited_.held) return;
+  awaited_.held_next = std::min(awaited_.held_next, std::max(awaited_.held, at));
+  awaited_.held = std::min(awaited_.held, at);
 }
 
 ReplicaStatus Replica::status(Now now) const {

@@ -82,7 +82,10 @@ Uptime ReadService::on_turn(Now now) {
   if (!with_late_.empty()) context_.replica.await_revision(with_late_.begin()->first.at - 1ns);
   send_news(now);
   send_new_epoch();
-  if (const Instant next = next_expected(); next != end_of_time) context_.replica.expect(next);
+  if (const Instant next = expected_after(beginning_of_time); next != end_of_time) {
+    context_.replica.expect(next);
+    if (subscribers_.empty()) context_.replica.expect(expected_after(next));
+  }
   return parked_bytes_ == 0 ? never : next_expiry_;
 }
 
@@ -139,8 +142,8 @@ void ReadService::send_row(Peer to, Row row) {
   send(to, std::move(news));
 }
 
-// The seal that the next batch should have reached, for the sake of provisional reads.
-Instant ReadService::next_expected() const {
+// The seal that should follow `sealed`, for the sake of provisional reads.
+Instant ReadService::expected_after(Instant sealed) const {
   Instant expected = end_of_time;
   for (const Subscriber& subscriber : subscribers_) {
     if (subscriber.told == beginning_of_time) continue;
@@ -148,7 +151,7 @@ Instant ReadService::next_expected() const {
   }
   for (const auto& [ticket, parked] : provisional_) {
     if (ticket.at >= expected) break;
-    expected = std::min(expected, ticket.at + slack_of(parked.read));
+    if (ticket.at > sealed) expected = std::min(expected, ticket.at + slack_of(parked.read));
   }
   return expected;
 }

@@ -74,7 +74,7 @@ class ReadService {
   void note_combiner(Peer peer, const Row& told);
   void send_new_epoch();
   void send_row(Peer to, Row row);
-  Instant next_expected() const;
+  Instant expected_after(Instant sealed) const;
 
   ReadReply reply_to(const Ticket& ticket, ReadReply::Outcome outcome) const;
   void refuse(const Ticket& ticket, ErrorCode code, std::string why);

@@ -225,13 +225,13 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   follower->answered = held <= follower->held;
   follower->held = held;  // It falls if the replica lost its disk.
   follower->row_to_relay = row;
-  follower->awaited = update.awaited;
+  follower->awaited = {update.awaited, update.awaited_next};
 }
 
 Instant StreamWriter::awaited() const {
   Instant least = end_of_time;
   for (const Follower& follower : followers_) {
-    if (follower.awaited > sent_.seal) least = std::min(least, follower.awaited);
+    for (const Instant at : follower.awaited) least = at > sent_.seal ? std::min(least, at) : least;
   }
   return least;
 }

@@ -111,7 +111,7 @@ class StreamWriter {
     Duration patience{};  // Before those are sent yet again, unless they are known to be lost.
     std::uint64_t polls_before = 0;  // Them.
     std::optional<Row> row_to_relay;
-    Instant awaited = end_of_time;
+    std::array<Instant, 2> awaited{end_of_time, end_of_time};
     Duration slowest_ack{};  // Since the last batch.
   };
 

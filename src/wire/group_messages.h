@@ -92,6 +92,7 @@ struct RowUpdate {
   bool answer_wanted = false;
   Instant awaited = end_of_time;  // For a writer: someone waits for a seal that reaches this.
   Instant revision_awaited = end_of_time;  // For a side stream's: for a seal that is past this.
+  Instant awaited_next = end_of_time;      // The least after `awaited`.
 };
 
 struct Fetch {

@@ -12,8 +12,9 @@ constexpr double target_slack = 1.0 / 16;
 constexpr double urgent_wait = 1.0 / 8;
 
 // An awaited batch follows the last by at least this. Readers must not drive an overloaded group
-// harder, so each unacked batch adds as much again.
+// harder, so each unacked batch adds as much again, beyond those that any network has in flight.
 constexpr double awaited_wait = 2.0 / 5;
+constexpr std::size_t unacked_batches_usual = 2;
 
 // A batch cut just before an awaited one would hold it up. So it is cut this much sooner, or not at
 // all if the awaited one comes soon enough.
@@ -60,8 +61,10 @@ Uptime Pacer::overdue_at(const State& state) const {
 
 // From then on a batch may be cut for whoever waits.
 Uptime Pacer::free_at(const State& state) const {
-  const auto unacked = static_cast<double>(std::min(state.unacked_batches, unacked_batches_many));
-  return cut_at_ + times(context_.setup.options.batch_period, awaited_wait * (1 + unacked));
+  const auto excess = static_cast<double>(
+      std::clamp(state.unacked_batches, unacked_batches_usual, unacked_batches_many) -
+      unacked_batches_usual);
+  return cut_at_ + times(context_.setup.options.batch_period, awaited_wait * (1 + excess));
 }
 
 // As far as the clock goes. A record that waits may hold the seal for longer.
