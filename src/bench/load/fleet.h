@@ -58,6 +58,9 @@ class alignas(64) SimulatedSensor {
   bool always_locked() const { return kind().locked && script() == nullptr; }
   bool is_scripted() const { return script() != nullptr; }
   bool times_rise() const { return script() == nullptr || !script()->clock_steps_back(); }
+  bool evenly_spaced() const {
+    return kind().timing != Cadence::poisson && hops_ == nullptr && script() == nullptr;
+  }
 
   // Whether each regular record of the two is taken, and arrives, at the same time and just once.
   bool in_step_with(const SimulatedSensor& other) const;

@@ -90,6 +90,9 @@ Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
   if (cluster.batch_period) options.batch_period = options.unawaited_period = *cluster.batch_period;
   options.takeover_after = std::max(options.takeover_after, 4 * options.batch_period);
   options.grace = std::max(gateway_grace, 4 * options.batch_period);
+  // The `gateway` command promises this of its devices too.
+  options.evenly_spaced = std::ranges::all_of(
+      fleet.sensors_of(index), [&](SensorIndex sensor) { return fleet[sensor].evenly_spaced(); });
   options.on_verdicts = std::bind_front(&SimulatedGateway::on_verdicts, self.get());
   self->gateway_ = TRY(Gateway::open(cluster_file, std::move(options)));
 
