@@ -42,7 +42,7 @@ def measure(name: str, read: Callable[[], object], pids: list[int]) -> None:
 
 def main() -> None:
     program, seconds = sys.argv[1], int(sys.argv[2])
-    span = (f"now-{seconds + 2}s", "now-2s")
+    span = (f"now-{seconds}s", "now")
     sys.path.insert(0, str(Path(program).parent / "python"))
     import freezeframe
 

@@ -1,14 +1,16 @@
 #!/usr/bin/python3
-"""Usage: run PROGRAM [scans] [write] [archives] [backup]
+"""Usage: neighbours.py PROGRAM [scans] [events] [scripts] [write] [backup] [archives]
 
 The lag of live pictures beside a careless neighbour, on two groups at Tidewater's load for each.
 Everything shares the cores that this script may use, so choose them with `taskset`.
+Each neighbour comes three times, in turn with quiet spells.
 """
 
 import contextlib
 import json
 import os
 import random
+import shutil
 import struct
 import subprocess
 import sys
@@ -21,6 +23,7 @@ from typing import Any
 
 PERIOD_S = 0.005
 SPELL_S = 8
+ROUNDS = 3
 
 
 class Site:
@@ -59,6 +62,8 @@ class Site:
         time.sleep(SPELL_S)
 
     def _take_pictures(self, pipe: Any) -> None:
+        with contextlib.suppress(PermissionError):  # Or this thread's own waits would count as lag.
+            os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(1))
         with contextlib.suppress(ValueError):
             while len(head := pipe.read(8)) == 8:
                 pipe.read(struct.unpack("<Q", head)[0])
@@ -93,6 +98,34 @@ def scans(site: Site) -> None:
         time.sleep(SPELL_S)
 
 
+def events(site: Site) -> None:
+    with site.measuring("a loop of events"):
+        reads, until = 0, time.time() + SPELL_S
+        while time.time() < until:
+            site.run("events", "now-15s", "now", "--where", "va < 6000")
+            reads += 1
+    print(f"  {reads} reads")
+
+
+def scripts(site: Site) -> None:
+    with contextlib.ExitStack() as stack:
+        writers = [stack.enter_context(site.running("write", stdin=subprocess.PIPE, bufsize=0))
+                   for _ in range(100)]
+
+        def write_twice_a_second(seconds: int) -> None:
+            for turn in range(2 * seconds * len(writers)):
+                number = turn % len(writers)
+                writers[number].stdin.write(b'{"sensor":"script-%d","values":{"v":1}}\n' % number)
+                time.sleep(0.5 / len(writers))
+
+        write_twice_a_second(3)
+        with site.measuring("100 scripts"):
+            write_twice_a_second(SPELL_S)
+        for writer in writers:
+            writer.stdin.close()
+        assert all(writer.wait() == 0 for writer in writers)
+
+
 def write(site: Site) -> None:
     lines = site.folder / "lines.json"
     lines.write_text("".join(f'{{"sensor":"bulk-{n % 10}","values":{{"v":{n}}}}}\n'
@@ -108,25 +141,31 @@ def archives(site: Site) -> None:
     for number in range(1000):
         site.run("import", file, "--dataset", f"event-{number}")
     time.sleep(3)
-    with site.measuring("1,000 archives"):
-        time.sleep(SPELL_S)
+    for _ in range(ROUNDS):
+        with site.measuring("1,000 archives"):
+            time.sleep(SPELL_S)
 
 
 def backup(site: Site) -> None:
     for label in ("a first backup", "a second"):
         with site.measuring(label):
             print(site.run("backup", "--to", site.folder / "backup"), end="")
+    shutil.rmtree(site.folder / "backup")
 
 
 def main() -> None:
-    neighbours = {each.__name__: each for each in (scans, write, archives, backup)}
+    neighbours = {each.__name__: each for each in (scans, events, scripts, write, backup)}
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, contextlib.ExitStack() as stack:
         site = Site(sys.argv[1], Path(folder), stack)
         site.start_load()
-        with site.measuring("quiet"):
-            time.sleep(SPELL_S)
-        for name in sys.argv[2:]:
-            neighbours[name](site)
+        for _ in range(ROUNDS):
+            with site.measuring("quiet"):
+                time.sleep(SPELL_S)
+            for name in sys.argv[2:]:
+                if name != "archives":
+                    neighbours[name](site)
+        if "archives" in sys.argv[2:]:  # Last, since they stay.
+            archives(site)
 
 
 if __name__ == "__main__":

@@ -54,7 +54,8 @@ void keep_heaps_still() {
 
 // These may share a machine with nodes and gateways, and nothing live waits for them.
 bool is_bulk_work(std::string_view command) {
-  constexpr std::array bulk{"range", "summary", "export", "late", "import", "backup", "restore"};
+  constexpr std::array bulk{"range", "summary", "events", "gaps",   "export",
+                            "late",  "import",  "backup", "restore"};
   return std::ranges::count(bulk, command) != 0;
 }
 

@@ -11,17 +11,19 @@ void widen(ChannelBounds& bounds, double min, double max) {
   bounds.max = max > bounds.max ? max : bounds.max;
 }
 
-void widen(ChannelBounds* channel, const Layout& layout, const std::uint8_t* values) {
-  for (const Field& field : layout) {
-    if (field.type == ChannelType::float32) {  // Nearly all are.
-      const double value = load<float>(values);
-      widen(*channel, value, value);
-    } else if (!is_bytes(field.type)) {
-      const double value = number_at(values, field.type);
-      widen(*channel, value, value);
-    }
-    values += field.size;
-    ++channel;
+void add_floats(std::span<ChannelBounds> channels, const std::uint8_t* values) {
+  for (ChannelBounds& channel : channels) {
+    const double value = load<float>(std::exchange(values, values + sizeof(float)));
+    widen(channel, value, value);
+  }
+}
+
+void add_values(std::span<ChannelBounds> channels, const Layout& layout,
+                const std::uint8_t* values) {
+  for (std::size_t i = 0; i < layout.size(); values += layout[i++].size) {
+    if (is_bytes(layout[i].type)) continue;
+    const double value = number_at(values, layout[i].type);
+    widen(channels[i], value, value);
   }
 }
 
@@ -35,44 +37,48 @@ void cover(Coverage& coverage, Instant stamp) {
 }  // namespace
 
 const SensorBounds* Bounds::find(SensorId sensor) const {
-  const auto found = std::ranges::lower_bound(sensors, sensor, {}, &SensorBounds::sensor);
-  return found != sensors.end() && found->sensor == sensor ? &*found : nullptr;
+  const std::size_t place = place_of(sensors, sensor, 0, &SensorBounds::sensor);
+  return place < sensors.size() && sensors[place].sensor == sensor ? &sensors[place] : nullptr;
 }
 
-// Rows come by frame or by sensor, so the entry is nearly always the next one or the last.
-inline SensorBounds& BoundsBuilder::entry_of(SensorId sensor, std::uint32_t layout) {
+SensorBounds& BoundsBuilder::entry_of(SensorId sensor, std::uint32_t layout) {
   std::vector<SensorBounds>& all = bounds_.sensors;
-  const auto is_at = [&](std::size_t place) {
-    return place < all.size() && all[place].sensor == sensor;
-  };
-  if (is_at(last_place_ + 1)) {
-    ++last_place_;
-  } else if (!is_at(last_place_)) {
-    const auto place =
-        std::ranges::lower_bound(all, sensor, {}, &SensorBounds::sensor) - all.begin();
-    last_place_ = place;
-    if (!is_at(last_place_)) {
-      const auto first = static_cast<std::uint32_t>(bounds_.channels.size());
-      const auto channels = static_cast<std::uint32_t>(layouts_.layouts[layout].size());
-      all.insert(all.begin() + place, {sensor, first, channels, Coverage()});
-      layout_of_.insert(layout_of_.begin() + place, layout);
-      bounds_.channels.resize(first + channels);
-    }
+  const std::size_t place = place_of(all, sensor, 0, &SensorBounds::sensor);
+  if (place == all.size() || all[place].sensor != sensor) {
+    const auto first = static_cast<std::uint32_t>(bounds_.channels.size());
+    const auto channels = static_cast<std::uint32_t>(layouts_.layouts[layout].size());
+    all.insert(all.begin() + static_cast<std::ptrdiff_t>(place),
+               {sensor, layout, first, channels, Coverage()});
+    bounds_.channels.resize(first + channels);
   }
-  if (layout_of_[last_place_] != layout) all[last_place_].channels = 0;
-  return all[last_place_];
+  if (all[place].layout != layout) all[place].channels = 0;
+  return all[place];
 }
 
 void BoundsBuilder::add(const Records& records) {
   std::vector<std::uint32_t> own_layouts;
-  own_layouts.reserve(records.layouts.size());
-  for (const Layout& layout : records.layouts) own_layouts.push_back(layouts_.intern(layout));
+  std::vector<std::uint8_t> all_floats;
+  for (const Layout& layout : records.layouts) {
+    own_layouts.push_back(layouts_.intern(layout));
+    all_floats.push_back(
+        std::ranges::count(layout, ChannelType::float32, &Field::type) == std::ssize(layout) ? 1
+                                                                                             : 0);
+  }
+  SensorBounds* entry = nullptr;
   for (std::size_t row = 0; row < records.size(); ++row) {
-    SensorBounds& entry = entry_of(records.sensor[row], own_layouts[records.layout[row]]);
-    if (entry.coverage) cover(*entry.coverage, records.stamp[row]);
-    if (entry.channels == 0 || (records.flags[row] & flag::bad_data) != 0) continue;
-    widen(&bounds_.channels[entry.first_channel], records.layouts[records.layout[row]],
-          records.values.data() + records.offset[row]);
+    const SensorId sensor = records.sensor[row];
+    const std::uint32_t layout = records.layout[row];
+    // Rows come by sensor or by frame, so the entry is nearly always the last one or the next.
+    if (entry != nullptr && entry->sensor != sensor && entry != &bounds_.sensors.back()) ++entry;
+    if (entry == nullptr || entry->sensor != sensor || entry->layout != own_layouts[layout]) {
+      entry = &entry_of(sensor, own_layouts[layout]);
+    }
+    cover(*entry->coverage, records.stamp[row]);
+    if (entry->channels == 0 || (records.flags[row] & flag::bad_data) != 0) continue;
+    const std::span channels(&bounds_.channels[entry->first_channel], entry->channels);
+    const std::uint8_t* values = records.values.data() + records.offset[row];
+    all_floats[layout] != 0 ? add_floats(channels, values)
+                            : add_values(channels, records.layouts[layout], values);
   }
 }
 

@@ -17,6 +17,7 @@ struct ChannelBounds {
 
 struct SensorBounds {
   SensorId sensor{};
+  std::uint32_t layout = 0;  // Its first, by the builder's own count.
   std::uint32_t first_channel = 0;
   std::uint32_t channels = 0;        // None if it has two layouts here.
   std::optional<Coverage> coverage;  // An early index does not tell.
@@ -37,6 +38,7 @@ struct Bounds {
   }
 };
 
+// It takes either records or totals.
 class BoundsBuilder {
  public:
   // In any order; but a sensor's longest step is exact only if its records come in order of time.
@@ -49,9 +51,7 @@ class BoundsBuilder {
   SensorBounds& entry_of(SensorId sensor, std::uint32_t layout);
 
   Bounds bounds_;
-  Records layouts_;                       // Only its layouts.
-  std::vector<std::uint32_t> layout_of_;  // Each sensor's first.
-  std::size_t last_place_ = 0;
+  Records layouts_;  // Only its layouts.
 };
 
 // Blocks: it reads the whole of a block, or an index's totals.

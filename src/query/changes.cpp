@@ -6,8 +6,6 @@
 // works out the events, and any record too many does no harm.
 #include "query/changes.h"
 
-#include <unordered_map>
-
 #include "history/index.h"
 #include "history/page.h"
 #include "query/answers.h"
@@ -41,7 +39,7 @@ class ChangeScan {
       if (const auto found = interruptions.find(sensor); found != interruptions.end()) {
         track.interruptions = found->second;
       }
-      tracks_.emplace(sensor, std::move(track));
+      tracks_.push_back(std::move(track));
     }
   }
 
@@ -64,7 +62,7 @@ class ChangeScan {
       }
     }
     RangeQuery whole = query_;
-    std::erase_if(*whole.sensors, [this](SensorId sensor) { return tracks_.at(sensor).in_order; });
+    std::erase_if(*whole.sensors, [this](SensorId sensor) { return track_of(sensor).in_order; });
     rows_.clear();
     for (std::uint32_t row = 0; row < kept.size(); ++row) {
       if (!selects(whole.sensors, kept.sensor[row])) rows_.push_back(row);
@@ -93,16 +91,18 @@ class ChangeScan {
     }
   };
 
+  Track& track_of(SensorId sensor) { return tracks_.at(place_of(*query_.sensors, sensor, 0)); }
+
   std::span<const std::uint32_t> changing_rows(const Records& records) {
     rows_.clear();
-    auto found = tracks_.end();
+    const std::vector<SensorId>& sensors = *query_.sensors;
+    std::size_t place = 0;
     for (std::uint32_t row = 0; row < records.size(); ++row) {
       const Instant stamp = records.stamp[row];
-      if (found == tracks_.end() || found->first != records.sensor[row]) {
-        found = tracks_.find(records.sensor[row]);
-      }
-      if (found == tracks_.end() || stamp <= start_ || stamp > through_) continue;
-      Track& track = found->second;
+      place = place_of(sensors, records.sensor[row], place);
+      if (place == sensors.size() || sensors[place] != records.sensor[row]) continue;
+      if (stamp <= start_ || stamp > through_) continue;
+      Track& track = tracks_[place];
       if (track.skipping) continue;
       const RangePosition position = position_of(records, row);
       track.in_order &= std::exchange(track.last, position) < position;
@@ -135,8 +135,8 @@ class ChangeScan {
     return ref.to > start_ && ref.from < through_ && builder_.has_room_for(ref.from);
   }
 
-  bool would_stand(const SensorTotals& totals, Instant through) const {
-    const Track& track = tracks_.at(totals.sensor);
+  bool would_stand(const SensorTotals& totals, Instant through) {
+    const Track& track = track_of(totals.sensor);
     return !track.is_interrupted_by(through) && track.states.would_stand(totals.channels);
   }
 
@@ -149,7 +149,7 @@ class ChangeScan {
       totals_[i].min = channels[i].min;
       totals_[i].max = channels[i].max;
     }
-    const Track& track = tracks_.at(own.sensor);
+    const Track& track = track_of(own.sensor);
     return !track.is_interrupted_by(end) && track.states.would_stand(totals_);
   }
 
@@ -168,7 +168,7 @@ class ChangeScan {
   Selection sensors_to_read(const BoundedBatches& part) {
     Selection sensors = query_.sensors;
     std::erase_if(*sensors, [&](SensorId sensor) {
-      Track& track = tracks_.at(sensor);
+      Track& track = track_of(sensor);
       track.skipping = false;
       if (!part.bounds) return false;
       const SensorBounds* own = part.bounds->find(sensor);
@@ -260,7 +260,7 @@ class ChangeScan {
   Instant through_;
   PageBuilder builder_;
   std::size_t allowance_;
-  std::unordered_map<SensorId, Track> tracks_;
+  std::vector<Track> tracks_;  // For each of the query's sensors.
   std::vector<std::uint32_t> rows_;
   Records picked_;
   Records strip_;
