@@ -101,10 +101,12 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   watch.silent_for[from] = {};
   if (status.role != ReplicaStatus::Role::failed) watch.dead_for[from] = {};
   watch.news = true;
+  awake_.insert(group);
   due_ = long_ago;
 }
 
 void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
+  catalog_changed_ = true;
   for (const Edit& edit : entry.edits) {
     if (std::holds_alternative<SetRestoring>(edit)) due_ = long_ago;
     if (const auto* put = std::get_if<PutGroup>(&edit)) hasten(put->group.id);
@@ -141,7 +143,9 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
   if (now.steady >= drop_at_) send_drops(catalog, now);
   due_ = drop_at_;
   std::size_t archives_replaced = 0;
-  for (const auto& [id, group] : catalog.groups) {
+  for (const GroupId id : take_awake(catalog, now)) {
+    const Group& group = catalog.groups.at(id);
+    awake_.insert(id);
     if (catalog.restoring != 0 && id != directory_group) continue;
     if (group.replacement && is_finished(catalog, group) &&
         ++archives_replaced > archives_replaced_at_once) {
@@ -154,10 +158,28 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
       edits = review(catalog, group, watch, now);
     }
     if (ask_now) ask(catalog, group, watch, now);
-    due_ = std::min(due_, watch.ask_at);
+    if (watch.news || group.replacement) {
+      due_ = std::min(due_, watch.ask_at);
+    } else {
+      awake_.erase(id);
+      alarms_.emplace(watch.ask_at, id);
+    }
   }
+  if (!alarms_.empty()) due_ = std::min(due_, alarms_.begin()->first);
   if (!edits.empty()) due_ = long_ago;
   return edits;
+}
+
+std::set<GroupId> Reconciler::take_awake(const Catalog& catalog, Now now) {
+  if (std::exchange(catalog_changed_, false)) {
+    awake_.clear();
+    alarms_.clear();
+    for (const auto& [id, group] : catalog.groups) awake_.insert(awake_.end(), id);
+  }
+  for (; !alarms_.empty() && alarms_.begin()->first <= now.steady; alarms_.erase(alarms_.begin())) {
+    awake_.insert(alarms_.begin()->second);
+  }
+  return std::exchange(awake_, {});
 }
 
 Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watch, Now now) {

@@ -38,6 +38,7 @@ class Reconciler {
     bool news = false;
   };
 
+  std::set<GroupId> take_awake(const Catalog& catalog, Now now);
   Edits review(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   bool has_joined(const Dataset& dataset, const Group& group, Watch& watch);
   Edits review_dataset(const Catalog& catalog, const Dataset& dataset);
@@ -50,6 +51,10 @@ class Reconciler {
 
   Network& network_;
   std::map<GroupId, Watch> watches_;
+  // Only these groups are looked at, so that a thousand archives do not slow each turn.
+  std::set<GroupId> awake_;
+  std::set<std::pair<Uptime, GroupId>> alarms_;  // When each of the others is to be asked.
+  bool catalog_changed_ = true;
   Uptime due_ = long_ago;
   std::map<NodeId, Uptime> heard_at_;
   Uptime ask_spares_at_ = long_ago;

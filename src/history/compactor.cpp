@@ -252,13 +252,9 @@ bool Compactor::start_next(bool thorough) {
   const bool must_wait = step && step->to > std::max(limit, base.at());
   revision_wanted_ = must_wait ? step->to : end_of_time;
   if (must_wait) step = thorough ? plan_expiry(limit) : std::nullopt;
-  if (!step && thorough) {
-    Base same{{base.at()}, {}, {}, base.streams};
-    holdings_.describe_log(same);
-    if (kept_after(base, holds_, base.horizon) != base.kept ||
-        holdings_.log.could_release(same.first_ordinal)) {
-      step = Step{base.at(), false, base.horizon};
-    }
+  if (!step && thorough &&
+      (kept_after(base, holds_, base.horizon) != base.kept || holdings_.could_release_log())) {
+    step = Step{base.at(), false, base.horizon};
   }
   if (!step) return true;
   // The new base's sensor tails must cover all that goes beneath it.

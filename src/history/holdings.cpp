@@ -334,6 +334,17 @@ void Holdings::describe_log(Base& next) const {
   }
 }
 
+bool Holdings::could_release_log() const {
+  // Each stream's first batch nearly always settles it, with no walk through all the others.
+  for (const auto& [stream, state] : index.streams()) {
+    if (!state.batches.empty() && !log.could_release(state.batches.front().place.ordinal))
+      return false;
+  }
+  Base same{{base->at()}, {}, {}, base->streams};
+  describe_log(same);
+  return log.could_release(same.first_ordinal);
+}
+
 void Holdings::install(std::shared_ptr<const Base> next, Checkpoint checkpoint) {
   CHECK(!base || next->at() >= base->at(), "the base is falling");
   base = std::move(next);

@@ -104,6 +104,9 @@ class Holdings {
   // Fills in which part of this replica's log a base with these streams would still need.
   void describe_log(Base& next) const;
 
+  // Whether saving the base again, as it is, would free a segment.
+  bool could_release_log() const;
+
   // `next` is durable, and `checkpoint` is its own, decoded.
   void install(std::shared_ptr<const Base> next, Checkpoint checkpoint);
 

@@ -59,8 +59,8 @@ Config first_config(const Nodes& roster, const Settings& settings, Instant bound
 }
 
 std::uint64_t Row::held(StreamId stream) const {
-  const auto found = std::ranges::find(entries, stream, &Entry::stream);
-  return found != entries.end() ? found->held : 0;
+  const auto found = std::ranges::lower_bound(entries, stream, {}, &Entry::stream);
+  return found != entries.end() && found->stream == stream ? found->held : 0;
 }
 
 }  // namespace freezeframe
