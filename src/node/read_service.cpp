@@ -83,8 +83,10 @@ Uptime ReadService::on_turn(Now now) {
   send_news(now);
   send_new_epoch();
   if (const Instant next = expected_after(beginning_of_time); next != end_of_time) {
+    // A subscriber wants a batch in every `slack` anyway.
+    const Instant following = subscribers_.empty() ? expected_after(next) : end_of_time;
+    if (following != end_of_time) context_.replica.expect(following);
     context_.replica.expect(next);
-    if (subscribers_.empty()) context_.replica.expect(expected_after(next));
   }
   return parked_bytes_ == 0 ? never : next_expiry_;
 }
