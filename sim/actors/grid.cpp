@@ -8,8 +8,8 @@ namespace {
 constexpr Duration path_delay = 200us;
 constexpr Duration jitter_max = 300us;
 
-// A tracked clock is given this many records to be measured before they must all be on time.
-constexpr std::uint64_t first_spell = 40;
+// A tracked clock is given this many prompt records to be measured before all must be on time.
+constexpr std::uint64_t first_spell = 24;
 
 // Effects that wait for each other are on time, and hold the seal until their cycle is found.
 constexpr Duration cycle_time_max = 200ms;
@@ -192,7 +192,7 @@ void Grid::send(Device& device, Sample& sample) {
     device.spell = 0;
     device.spell_from = now;
   }
-  ++device.spell;
+  if (delay <= path_delay + jitter) ++device.spell;  // A clock cannot be measured by any other.
   const bool corrected =
       device.timing.clock == ClockKind::tracked || device.flags == flag::unlocked;
   sample.outages = &site.outages();

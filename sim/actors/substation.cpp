@@ -16,12 +16,18 @@ constexpr Duration unspooled = 200ms;
 // A longer gap between two turns of a gateway is a pause.
 constexpr Duration turn_gap_max = catalog_refresh + 1ms;
 
-gateway::Setup setup_of(const GatewayOptions& options, Process& process, std::uint64_t seed) {
+void trace(const World& world, const Process& process, const gateway::Event& event) {
+  constexpr std::array names{"opens a stream", "loses its stream", "stands by", "takes a sensor"};
+  if (event.kind > gateway::Event::Kind::sensor_moved) return;
+  world.note("{} {} in group {}", process.name(), names.at(raw(event.kind)), raw(*event.group));
+}
+
+gateway::Setup setup_of(const GatewayOptions& options, Process& process, World& world) {
   const bool spools = !options.spool.empty();
   return {options,
           process.name(),
-          seed,
-          {},
+          world.random().next(),
+          std::bind_front(trace, std::cref(world), std::cref(process)),
           spools ? &process.drive() : nullptr,
           spools ? &process : nullptr};
 }
@@ -36,8 +42,7 @@ class Substation::Station final : public Machine, private Source {
         world_(site.cluster_.world()),
         process_(process),
         index_(index),
-        core_(process, setup_of(site.options_, process, world_.random().next()), catalog,
-              process.now()) {
+        core_(process, setup_of(site.options_, process, world_), catalog, process.now()) {
     if (catalog != site.catalog_()) {
       const Duration away = world_.random().any_scale(10ms, 500ms);
       refresh_at_ = process.now().steady + away;
@@ -74,6 +79,8 @@ class Substation::Station final : public Machine, private Source {
       refresh_at_ = now.steady + catalog_refresh;
       core_.on_catalog_fetched(site_.catalog_());
     }
+    // However briefly it runs between two outages, it may be heard, and have a new grace.
+    if (std::exchange(site_.runs_[index_].was_paused, false)) site_.outages_.on_break(index_);
     site_.runs_[index_].running +=
         std::min(world_.now() - std::exchange(last_turn_, world_.now()), turn_gap_max);
     const Uptime due = core_.on_turn(now);
@@ -199,8 +206,13 @@ Instant Substation::watch(Instant sealed) {
     const Process& gateway = *gateways_[index];
     const std::vector<Fabric::BlockId> blocks = cluster_.fabric().blocks_of(gateway);
     if (std::exchange(runs_.at(index).blocks, blocks) != blocks) outages_.on_break(index);
+    runs_.at(index).was_paused = gateway.paused();
     if (gateway.up() && !gateway.paused() && !cluster_.fabric().blocks_what_it_sends(gateway)) {
       outages_.on_heard(index, sealed);
+    }
+    // To the replicas, a dead run whose request was held up is one that has only just died.
+    if (cluster_.fabric().take_word_of_the_dead(gateway)) {
+      outages_.on_out(index, now, Outages::Kind::dead);
     }
     if (!gateway.up() || gateway.paused() || !blocks.empty()) {
       outages_.on_out(index, now, gateway.up() ? Outages::Kind::silent : Outages::Kind::dead);

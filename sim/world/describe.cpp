@@ -90,7 +90,7 @@ std::string show(const Config& config) {
       config.next_roster.empty() ? "" : (config.joint ? "&" : "+") + show(config.next_roster),
       show(config.first_members), text_of(config.names), show(config.bound));
   for (const Stream& stream : config.streams) {
-    text += fmt::format(" s{}/{}:{}={}@{}", raw(stream.id), raw(stream.slot) % 1000,
+    text += fmt::format(" s{}/{}{}:{}={}@{}", raw(stream.id), stream.owner, stream.side ? "'" : "",
                         stream.closed ? "end" : "cut", stream.cut.count, show(stream.cut.seal));
   }
   return text + ">";

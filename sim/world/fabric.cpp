@@ -40,6 +40,7 @@ void Fabric::send(Process& from, Peer to, const Message& message) {
   } else {
     return;
   }
+  packet.sender_start = from.starts();
   packet.receiver_start = packet.to->starts();
   packet.is_batch = std::get_if<Append>(std::get_if<GroupMessage>(&message.body)) != nullptr;
 
@@ -128,7 +129,10 @@ void Fabric::lift(BlockId id) {
   const auto lifted = blocks_.extract(id);
   if (lifted.empty()) return;
   world_.note("block {} is lifted", id);
-  for (const Packet& packet : lifted.mapped().held) launch(packet);
+  for (const Packet& packet : lifted.mapped().held) {
+    if (packet.from->starts() != packet.sender_start) spoke_when_dead_.insert(packet.from);
+    launch(packet);
+  }
 }
 
 std::vector<Fabric::BlockId> Fabric::blocks_of(const Process& process) const {

@@ -1,6 +1,8 @@
 // The network between processes. Messages cross it as bytes, so the codec is tested too.
 #pragma once
 
+#include <set>
+
 #include "wire/message.h"
 #include "world/process.h"
 
@@ -44,6 +46,11 @@ class Fabric {
   std::vector<BlockId> blocks_of(const Process& process) const;  // Those that name it.
   bool blocks_what_it_sends(const Process& process) const;
 
+  // Whether something that an earlier run of the process sent has been let go since the last call.
+  bool take_word_of_the_dead(const Process& process) {
+    return spoke_when_dead_.erase(&process) > 0;
+  }
+
   Weather weather;
 
  private:
@@ -57,6 +64,7 @@ class Fabric {
     Process* from = nullptr;
     Process* to = nullptr;
     Peer sender{};  // As the receiver knows it.
+    std::uint64_t sender_start = 0;
     std::uint64_t receiver_start = 0;
     SharedBytes bytes;
     bool is_batch = false;
@@ -80,6 +88,7 @@ class Fabric {
   std::map<BlockId, ActiveBlock> blocks_;
   BlockId blocks_made_ = 0;
   std::map<std::pair<Process*, Process*>, Instant> last_arrival_;  // Looked up, never walked.
+  std::set<const Process*> spoke_when_dead_;                       // Likewise.
   std::vector<Tap> taps_;
 };
 
