@@ -1,6 +1,7 @@
 // What the parts of a gateway share.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <random>
 
 #include "base/fail.h"
@@ -106,6 +107,8 @@ struct Context {
   Layouts layouts;
   Scratch scratch;
   std::vector<std::unique_ptr<RunTable>> spare_tables;
+
+  boost::container::flat_map<NodeId, Uptime> heard_at;
 
   Now now;
   Instant clock;  // The gateway's own, as of the last turn.

@@ -271,6 +271,7 @@ bool Core::read_clock(Now now) {
 void Core::on_message(Peer from, Message&& message, Now now) {
   if (!is_node(from)) return;
   context_.now = now;
+  context_.heard_at[node_of(from)] = now.steady;
   if (const auto* keys = std::get_if<KeyMessage>(&message.body)) {
     on_key_message(node_of(from), message.group, *keys);
   }

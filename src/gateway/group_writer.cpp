@@ -193,7 +193,7 @@ bool GroupWriter::wants_stream() const {
   if (!is_quiet()) return true;
   if (finishing_) return false;
   // A successor may have to follow a sensor through other groups before it is back in this one.
-  if (!group_.sensors.any_present()) return awaits_a_sensor_ && group_.stream.opened();
+  if (!group_.sensors.any_present()) return group_.stream.opened() ? awaits_a_sensor_ : visiting_;
   return !context_.is_script() || context_.now.steady < active_at_ + script_idle_max;
 }
 
@@ -267,6 +267,7 @@ void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& messa
 }
 
 void GroupWriter::on_opened(const StreamWriter& writer) {
+  visiting_ = false;
   put_waiting_back();
   acked_seal_ = writer.sent().seal;
   group_.drafts.restart(acked_seal_);

@@ -76,6 +76,9 @@ class GroupWriter {
   // Opens a stream even with nothing to send; or closes it for good once all is acked.
   void wake() { active_at_ = context_.now.steady; }
   void finish() { finishing_ = true; }
+
+  // An earlier run may have died with a stream open here, which only a takeover closes at once.
+  void visit() { visiting_ = true; }
   void set_awaits_a_sensor(bool awaits) { awaits_a_sensor_ = awaits; }
 
   // Refuses all that has no verdict, and whatever comes later.
@@ -176,6 +179,7 @@ class GroupWriter {
   Uptime active_at_;
   bool finishing_ = false;
   bool awaits_a_sensor_ = false;
+  bool visiting_ = false;
 };
 
 }  // namespace freezeframe::gateway

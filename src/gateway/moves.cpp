@@ -20,6 +20,10 @@ void Core::plan_move(SensorId sensor) {
   if (context_.dataset->find(sensor)->group != places_[raw(sensor)].writer->group()) {
     moves_.try_emplace(sensor);
   }
+  if (context_.is_script() || context_.setup.options.standby || context_.dataset->archive) return;
+  for (const GroupId group : context_.groups_of(sensor)) {
+    if (!writers_.contains(group) && !context_.roster_of(group).empty()) writer_of(group).visit();
+  }
 }
 
 void Core::advance_moves() {

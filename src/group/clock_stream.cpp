@@ -17,10 +17,10 @@ Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Ins
     return stream->floor + static_cast<std::int64_t>(count) * timing::clock_step;
   };
 
-  // One wild clock seals nothing: some peer's clock must come within `max_skew` of agreeing.
-  const Settings& settings = state.current->settings;
+  // One wild clock seals nothing: some peer's clock must agree. Whatever one replica holds may
+  // become the next writer's floor, and make its first records late.
   const Instant limit =
-      std::min(now.wall - settings.lateness, peers.latest_clock(now) + settings.max_skew);
+      std::min(now.wall, peers.latest_clock(now)) - state.current->settings.lateness;
   const std::uint64_t allowed = count_by(limit);
   const std::uint64_t have = state.store.appended(stream->id).count;
   std::uint64_t due = have + timing::idle_clock_step / timing::clock_step;

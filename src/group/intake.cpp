@@ -48,17 +48,17 @@ Intake::Readiness Intake::readiness_of(const Batch& batch, Now now) const {
   const Stream* stream = state_.committed ? state_.committed->find(batch.stream) : nullptr;
   if (stream == nullptr || batch.number > next || !has_room()) return Readiness::early;
   if (stream->slot == clock_slot || !state_.in_roster()) return Readiness::useless;
-  if (is_sealed_too_far(batch, now)) {
+  if (is_sealed_too_far(batch, now.wall)) {
     RARE_PATH("intake: a seal waits for the clock");
     return Readiness::early;
   }
   return Readiness::ready;
 }
 
-bool Intake::is_sealed_too_far(const Batch& batch, Now now) const {
+bool Intake::is_sealed_too_far(const Batch& batch, Instant clock) const {
   if (!state_.committed) return false;
   const Settings& settings = state_.committed->settings;
-  return settings.kind == DatasetKind::live && batch.seal > now.wall + settings.max_skew;
+  return settings.kind == DatasetKind::live && batch.seal > clock + settings.max_skew;
 }
 
 bool Intake::is_past_end(const Batch& batch) const {

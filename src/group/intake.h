@@ -27,7 +27,7 @@ class Intake {
   std::optional<Lacking> gap_before(const Poll& poll) const;
 
   // Such a batch waits until this replica's clock has come near its seal.
-  bool is_sealed_too_far(const Batch& batch, Now now) const;
+  bool is_sealed_too_far(const Batch& batch, Instant clock) const;
 
  private:
   enum class Readiness { ready, early, useless };

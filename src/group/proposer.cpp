@@ -86,7 +86,7 @@ std::optional<Wedge> Proposer::on_turn(Now now) {
 }
 
 void Proposer::review(Now now) {
-  requests_.expire(now);
+  if (!proposal_ || now.steady >= promised_at_ + timeout()) requests_.expire(now);
   review_at_ = now.steady + timing::heartbeat;
   std::erase_if(overruled_until_, [&](const auto& entry) { return entry.second <= now.steady; });
   if (now.steady < barred_until_ || !may_try(now) || !needs_a_term(now)) {

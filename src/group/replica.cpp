@@ -35,7 +35,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  },
                  [&](Poll& poll) {
                    publisher_.follow(from, poll.stream, poll.side, now);
-                   if (poll.side) silence_.on_batch(poll.stream, false);
+                   if (poll.side) silence_.on_batch(poll.stream, false, 0ns);
                    publisher_.on_poll(from, poll);
                    if (const auto gap = intake_.gap_before(poll)) state_.send(from, *gap);
                  },
@@ -59,17 +59,26 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   // It may have missed a change of roster, and be sending to none of the others.
   if (publisher_.writer_of(stream) != from) publisher_.tell_config(from);
   publisher_.follow(from, stream, append.batch.side, now);
-  const bool too_early = intake_.is_sealed_too_far(append.batch, now);
+  // The writer is not to blame if it is this clock that is wrong.
+  const bool too_early =
+      intake_.is_sealed_too_far(append.batch, std::max(now.wall, peers_.latest_clock(now)));
+  // Any other is answered once it is synced. Unanswered, the writer would take itself for deaf.
+  if (append.batch.number != state_.store.appended(stream).count + 1 && row() != nullptr) {
+    state_.send(from, RowUpdate{*row()});
+  }
   const Result<> taken = intake_.offer(std::move(append.batch), now);
-  silence_.on_batch(stream, too_early || (!taken && taken.error().code == ErrorCode::invalid));
+  const bool unfit = too_early || (!taken && taken.error().code == ErrorCode::invalid);
+  silence_.on_batch(stream, unfit, append.deaf_for);
   if (!taken) state_.send(from, Refused{stream, taken.error()});
 }
 
-void Replica::on_congestion(const Stream& heard, bool of_this_group) {
+void Replica::on_congestion(const Stream& heard, Duration deaf_for) {
   if (!state_.current) return;
   for (const Stream& stream : state_.current->streams) {
-    if (stream.closed || stream.slot != heard.slot || stream.owner != heard.owner) continue;
-    if (!of_this_group || stream.id != heard.id) silence_.on_batch(stream.id, false);
+    if (!stream.closed && stream.owner == heard.owner && stream.nonce != heard.nonce &&
+        (heard.side || stream.slot == heard.slot)) {
+      silence_.on_batch(stream.id, false, deaf_for);
+    }
   }
 }
 

@@ -32,7 +32,7 @@ class Replica final : public Standing {
 
   // The link from the writer of `heard`, a stream of any group, is overloaded. So that writer is
   // not to blame if nothing comes of its other streams.
-  void on_congestion(const Stream& heard, bool of_this_group);
+  void on_congestion(const Stream& heard, Duration deaf_for);
 
   // For a replica that gets no turns while it rests. The answer, if wanted, wakes the peer too.
   void greet_peers(bool answer_wanted) const { peers_.greet_all(answer_wanted); }

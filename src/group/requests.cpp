@@ -176,15 +176,8 @@ void Requests::add(Open open, Now now) {
   if (open.slot == clock_slot || open.nonce == Nonce{}) return;
   if (opens_.size() >= opens_max && !opens_.contains(open.nonce)) return;
   if (std::ranges::adjacent_find(open.claims, std::greater_equal()) != open.claims.end()) return;
-  // Only two stand by for a slot, so one that has missed its turn to ask may well be dead.
-  std::erase_if(opens_, [&](const auto& entry) {
-    const auto& [other, until] = entry.second;
-    return other.after_silence && other.slot == open.slot &&
-           now.steady >= until - timing::request_lifetime + timing::standby_overdue;
-  });
   const Nonce nonce = open.nonce;
-  const Duration lifetime = open.after_silence ? timing::request_lifetime : timing::open_lifetime;
-  opens_[nonce] = {std::move(open), now.steady + lifetime};
+  opens_[nonce] = {std::move(open), now.steady + timing::open_lifetime};
 }
 
 void Requests::add(Finish finish, Now now) {

@@ -60,12 +60,16 @@ std::uint64_t Silence::most_shown(StreamId stream) const {
   return most;
 }
 
-void Silence::on_batch(StreamId stream, bool unfit) {
+void Silence::on_batch(StreamId stream, bool unfit, Duration deaf_for) {
   const auto found = streams_.find(stream);
   if (found == streams_.end()) return;
   Entry& entry = found->second;
   entry.stuck_by_own_fault |= unfit;
   if (entry.stuck_by_own_fault) return;
+  if (deaf_for > 0ns) {
+    if (deaf_for < entry.spell.length) entry.spell = {.length = deaf_for};
+    return;
+  }
   entry.spell = {};
   entry.heard_until = state_.running + timing::heartbeat;
 }
@@ -89,7 +93,9 @@ void Silence::on_heard_by_peer(StreamId stream) {
 // is silent. But they have nobody to answer, so they lose nothing by waiting.
 void Silence::Spell::lengthen(Duration elapsed, Duration out_of_touch_for, Duration grace) {
   length += elapsed;
-  witnessed = witnessed || length - out_of_touch_for >= witness_from(grace);
+  // While a partition shifts, each peer may have been heard at some time, and never all at once.
+  witnessed = witnessed || (length - out_of_touch_for >= witness_from(grace) &&
+                            out_of_touch_for <= witness_by(grace) - witness_from(grace));
   if (witnessed || length < witness_by(grace)) return;
   RARE_PATH("silence: the group may be cut off");
   excused = length;

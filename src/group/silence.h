@@ -22,7 +22,8 @@ class Silence {
   // A batch has come, so its writer is there. That holds even if the disk is full, or if all that
   // comes for a while is what an overloaded link had queued: repeats, and batches beyond a gap.
   // But one that sends a batch `unfit` to be stored is not heard again until its stream moves.
-  void on_batch(StreamId stream, bool unfit);
+  // And one that cannot hear will never fill a gap, so it counts only as of when it last could.
+  void on_batch(StreamId stream, bool unfit, Duration deaf_for);
 
   // Streams whose batches have come lately without moving them. A peer cannot see that from rows.
   std::vector<StreamId> heard_in_vain() const;

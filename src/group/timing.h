@@ -55,10 +55,10 @@ constexpr Duration fetch_timeout_max = 1s;
 constexpr Duration term_timeout_min = 10ms;
 constexpr Duration term_timeout_max = 2s;
 
-// Writers repeat a request every 20 ms, and operators about every 100 ms.
+// Writers repeat a request every 20 ms, and operators about every 100 ms. An Open must not outlive
+// its writer, or it would open a stream that nobody writes, which has a whole grace of its own.
 constexpr Duration request_lifetime = 300ms;
-constexpr Duration open_lifetime = 50ms;  // A dead writer's would open a stream that nobody writes.
-constexpr Duration standby_overdue = 110ms;  // It asks every 100 ms.
+constexpr Duration open_lifetime = 28ms;
 constexpr Duration trust_lifetime = 3s;
 
 // After a spell this long with no working epoch, gateways get their whole grace again.

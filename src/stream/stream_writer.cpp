@@ -16,8 +16,11 @@ constexpr Duration resend_after = 15ms;
 constexpr Duration patience_min = 60ms;
 constexpr Duration patience_max = 240ms;
 
-// A standby's request waits at the replicas for 300 ms, so it need only be renewed.
-constexpr Duration standby_asks_every = 100ms;
+// A writer that is cut off polls this often as its grace runs out, so that it can use all of it.
+constexpr Duration last_polls_every = 2ms;
+
+// A side stream waits for its group to be upgraded, which is in no hurry.
+constexpr Duration upgrade_asked_every = 100ms;
 
 // An idle side stream's writer shows that it is alive this many times in each grace.
 constexpr int polls_per_grace = 4;
@@ -49,6 +52,7 @@ StreamWriter::StreamWriter(Network& network, Options options)
 }
 
 void StreamWriter::on_message(NodeId from, const GroupMessage& message, Now now) {
+  on_heard(now.steady);
   if (const auto* update = std::get_if<RowUpdate>(&message)) {
     on_row(from, *update, now);
   } else if (const auto* committed = std::get_if<Committed>(&message)) {
@@ -65,9 +69,9 @@ Uptime StreamWriter::on_turn(Now now) {
   if (state_ == State::open && !finishing_ && seal_wanted_ > sent_.seal) log({}, now);
   Uptime next = never;
   if (has_request() || idles()) {
-    if (now.steady >= ask_at_) {
+    if (now.steady >= ask_at_ || (may_finish() && !finish_asked_)) {
+      finish_asked_ = may_finish();
       broadcast(request());
-      asked_at_ = now.steady;
       ask_at_ = now.steady + request_period();
     }
     next = ask_at_;
@@ -83,7 +87,7 @@ Uptime StreamWriter::on_turn(Now now) {
 bool StreamWriter::has_request() const {
   if (state_ == State::opening || !wanted_.empty()) return true;
   const Epoch* epoch = rows_.latest_epoch();
-  return (finishing_ && acked_ == sent_.count) || (epoch != nullptr && epoch->term > config_->term);
+  return may_finish() || (epoch != nullptr && epoch->term > config_->term);
 }
 
 // Such a stream may send no batch for long. Its replicas must still know where to find its writer.
@@ -96,10 +100,7 @@ bool StreamWriter::idles() const {
 
 Duration StreamWriter::request_period() const {
   if (idles()) return std::max<Duration>(open_.grace / polls_per_grace, 1ms);
-  if (state_ != State::opening || !config_) return ask_every;
-  const bool waits =
-      open_.side ? !config_->has_side_streams() : open_.after_silence && taken_over();
-  return waits ? standby_asks_every : ask_every;
+  return open_.side && config_ && !config_->has_side_streams() ? upgrade_asked_every : ask_every;
 }
 
 Poll StreamWriter::poll() const {
@@ -109,16 +110,14 @@ Poll StreamWriter::poll() const {
 GroupMessage StreamWriter::request() const {
   // L1: a replica that does not know of side streams would open an ordinary one.
   if (open_.side && !(config_ && config_->has_side_streams())) return poll();
+  if (may_finish()) return Finish{stream_};
   if (state_ == State::opening || !wanted_.empty()) return opening();
-  if (finishing_ && acked_ == sent_.count) return Finish{stream_};
   return poll();
 }
 
 void StreamWriter::take_over_after(Duration silence, Instant hears_from) {
   open_.hears_from = hears_from;
-  if (std::exchange(open_.after_silence, silence) != silence) {
-    ask_at_ = std::min(ask_at_, asked_at_ + ask_every);
-  }
+  open_.after_silence = silence;
 }
 
 Open StreamWriter::opening() const {
@@ -130,7 +129,7 @@ Open StreamWriter::opening() const {
 
 void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
   CHECK(state_ == State::open && !finishing_, "a batch needs an open stream");
-  Append append{encode_batch(stream_, sent_.count + 1, seal, content, open_.side)};
+  Append append = wrap(encode_batch(stream_, sent_.count + 1, seal, content, open_.side), now);
   CHECK(seal >= sent_.seal, "a seal fell");
   CHECK(append.batch.least > sent_.seal, "P7: a record is stamped beneath its stream's seal");
   sent_ = append.batch.prefix();
@@ -144,9 +143,22 @@ void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
     if (const Duration took = std::exchange(follower.slowest_ack, {}); took > 0ns && !open_.side) {
       append.ack_times.push_back({follower.node, took});
     }
-    follower.resend_at = std::min(follower.resend_at, now.steady + resend_after);
+    follower.resend_at = std::min(follower.resend_at, next_poll(now));
   }
   broadcast(std::move(append));
+}
+
+Append StreamWriter::wrap(Batch batch, Now now) const {
+  return {.batch = std::move(batch), .sent_at = now.wall, .deaf_for = deaf_for(now)};
+}
+
+Duration StreamWriter::deaf_for(Now now) const {
+  return std::max<Duration>(now.steady - heard_at_ - deaf_after, 0ns);
+}
+
+Uptime StreamWriter::next_poll(Now now) const {
+  const Duration to_the_end = std::chrono::abs(heard_at_ + open_.grace - now.steady);
+  return now.steady + std::clamp(to_the_end / 2, last_polls_every, resend_after);
 }
 
 void StreamWriter::log(const BatchContent& content, Now now) {
@@ -156,7 +168,7 @@ void StreamWriter::log(const BatchContent& content, Now now) {
 
 // Acked batches that a replica lacks are its own business: it fetches them from a peer (D2).
 void StreamWriter::resend_to(Follower& follower, Now now) {
-  follower.resend_at = now.steady + resend_after;
+  follower.resend_at = next_poll(now);
   // A replica that has not answered the last poll is down or paused, and needs no more bytes.
   if (std::exchange(follower.answered, false)) send_missing(follower, now);
   Poll numbered = poll();
@@ -196,7 +208,7 @@ void StreamWriter::send_after(std::uint64_t held, Follower& follower, Now now) {
     RARE_PATH("writer: batch sent again");
     bytes += batch.body.size() + sizeof batch;
     follower.resent = batch.number;
-    network_.send(peer_of(follower.node), {group_, Append{batch}});
+    network_.send(peer_of(follower.node), {group_, wrap(batch, now)});
   }
 }
 
@@ -322,10 +334,6 @@ const Stream* StreamWriter::rival(SensorId sensor) const {
   if (!config_ || std::ranges::binary_search(wanted_, sensor)) return nullptr;
   const Stream* claimant = claimant_of(*config_, sensor);
   return claimant != nullptr && claimant->slot != open_.slot ? claimant : nullptr;
-}
-
-void StreamWriter::finish() {
-  if (!std::exchange(finishing_, true)) ask_at_ = long_ago;
 }
 
 bool StreamWriter::taken_over() const {

@@ -42,6 +42,14 @@ class StreamWriter {
   void on_message(NodeId from, const GroupMessage& message, Now now);
   Uptime on_turn(Now now);
 
+  // A node of the roster has been heard, perhaps about another group, so the way back works.
+  void on_heard(Uptime at) { heard_at_ = std::max(heard_at_, at); }
+
+  // How far past `deaf_after` it is since then. Replicas count that as silence, unless the stream
+  // makes progress: a writer that cannot hear cannot learn what they lack.
+  static constexpr Duration deaf_after = 20ms;
+  Duration deaf_for(Now now) const;
+
   State state() const { return state_; }
 
   // The latest committed config heard of, or null. Never null while open or closed.
@@ -57,8 +65,8 @@ class StreamWriter {
   // Changes `after_silence` and `hears_from`, from the next request on.
   void take_over_after(Duration silence, Instant hears_from);
 
-  // Takes back the request to open, which would otherwise wait at the replicas and could open a
-  // stream that nobody writes. The writer is of no more use.
+  // Takes back the request to open, which could otherwise open a stream that nobody writes. The
+  // writer is of no more use.
   void withdraw() { broadcast(Finish{.withdrawn = open_.nonce}); }
 
   // ---- While open ----
@@ -97,7 +105,7 @@ class StreamWriter {
   std::uint64_t delivered(StreamId stream) const { return rows_.delivered(stream); }
 
   // Closes the stream once every batch is acked. Send nothing more.
-  void finish();
+  void finish() { finishing_ = true; }
 
  private:
   // What this writer knows of one replica.
@@ -121,11 +129,14 @@ class StreamWriter {
   void judge_opening();
   void judge_stream();
   void resend_to(Follower& follower, Now now);
+  bool may_finish() const { return state_ == State::open && finishing_ && acked_ == sent_.count; }
   bool has_request() const;
   GroupMessage request() const;
   Duration request_period() const;
   bool idles() const;
   Poll poll() const;
+  Uptime next_poll(Now now) const;
+  Append wrap(Batch batch, Now now) const;
   void send_missing(Follower& follower, Now now);
   void on_gap(NodeId from, const Lacking& gap, Now now);
   void send_after(std::uint64_t held, Follower& follower, Now now);
@@ -150,11 +161,12 @@ class StreamWriter {
   std::uint64_t polls_ = 0;
   std::deque<Batch> unacked_;
   std::size_t unacked_bytes_ = 0;
-  Uptime asked_at_ = long_ago;
+  Uptime heard_at_ = long_ago;
   Uptime ask_at_ = long_ago;
   std::vector<SensorId> wanted_;  // Sorted, and not yet held.
   Nodes witnesses_;               // Have shown `config_` since the last claim.
   bool finishing_ = false;
+  bool finish_asked_ = false;
 };
 
 }  // namespace freezeframe

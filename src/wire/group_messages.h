@@ -40,6 +40,9 @@ struct Append {
   Batch batch;
   std::vector<Row> rows;
   AckTimes ack_times;  // Each replica's slowest since the last batch.
+  // These two tell a slow link from a writer that cannot hear, when a stream makes no progress.
+  Instant sent_at = end_of_time;
+  Duration deaf_for{};
 };
 
 // Asks for the replica's row, or for a Committed if it has a later term or the stream is closed.

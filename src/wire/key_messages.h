@@ -117,6 +117,7 @@ struct AskWriter {
     bool repeated = false;  // Then the writer says so if it holds the cause.
     bool urgent = false;    // Then it reads on for the cause, even if it has no room.
     Uptime arrived;         // By the asker's clock. It only comes back with the answer.
+    bool holds_seal = false;
   };
 
   std::vector<Key> keys;

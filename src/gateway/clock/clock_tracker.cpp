@@ -1,6 +1,5 @@
 #include "gateway/clock/clock_tracker.h"
 
-#include <bit>
 #include <utility>
 
 #include "base/check.h"
@@ -154,16 +153,15 @@ bool ClockTracker::end_window(const ClockLimits& limits) {
   const Duration length = last_arrival_ - past_->first_arrival;
   const bool whole = count_ >= window_records_min && length >= window_length_min;
   if (acquiring_) {
+    // What came far slower than this record was a straggler, a repeat or a backlog.
+    if (last_time_ - past_->first_time > length + length / 4) {
+      past_->first_time = last_time_;
+      past_->first_arrival = last_arrival_;
+      count_ = 1;
+      return false;
+    }
     const bool spell = whole || (count_ >= spell_records && length >= spell_length_min);
-    // The first record may be a straggler or a repeat, so a later one is tried as the start too.
-    const Arrival later = past_->later_start;
-    const bool steady =
-        arrivals_are_steady({past_->first_time, past_->first_arrival}) ||
-        (count_ >= spell_records && last_arrival_ - later.arrival >= spell_length_min &&
-         arrivals_are_steady(later));
-    if (count_ <= 2 || (count_ >= spell_records && std::has_single_bit(count_)))
-      past_->later_start = {last_time_, last_arrival_};
-    return (spell && steady && estimate_afresh(limits)) || whole;
+    return (spell && arrivals_are_steady() && estimate_afresh(limits)) || whole;
   }
   if (count_ < window_records_min) return false;
   past_->spread = highest_ - lowest_;
@@ -190,17 +188,15 @@ Envelope::Point ClockTracker::least_sample() const {
 }
 
 // A backlog arrives far faster than it was taken.
-bool ClockTracker::arrivals_are_steady(Arrival start) const {
-  const Duration taken = last_time_ - start.time;
-  const Duration arrived = last_arrival_ - start.arrival;
+bool ClockTracker::arrivals_are_steady() const {
+  const Duration taken = last_time_ - past_->first_time;
+  const Duration arrived = last_arrival_ - past_->first_arrival;
   return std::chrono::abs(taken - arrived) <= arrived / 4;
 }
 
 void ClockTracker::follow(const ClockLimits& limits) {
   const bool late = lowest_ - path_delay() > limits.lateness / 2;
-  past_->late_windows = late && arrivals_are_steady({past_->first_time, past_->first_arrival})
-                            ? past_->late_windows + 1
-                            : 0;
+  past_->late_windows = late && arrivals_are_steady() ? past_->late_windows + 1 : 0;
   past_->in_doubt = past_->in_doubt && late;
   // While the sensor's times keep their rhythm its clock has not stepped: the path is slow.
   if (past_->late_windows >= late_windows_max && past_->in_doubt && estimate_afresh(limits)) {
@@ -214,6 +210,9 @@ void ClockTracker::follow(const ClockLimits& limits) {
     past_->last_lowest.reset();
     past_->in_doubt = true;
   }
+  // The least of a few records is too high, and would pass for a drift. So is one discounted to it.
+  if (past_->just_estimated && lowest_ <= path_delay()) past_->envelope.clear();
+  past_->just_estimated = past_->just_estimated && past_->last_lowest < lowest_;
   past_->envelope.add(least_sample());
   const Duration current = correction_at(last_time_);
   const Duration highest =
@@ -241,6 +240,7 @@ bool ClockTracker::estimate_afresh(const ClockLimits& limits) {
   past_->spread = highest_ - lowest_;
   past_->granted = granted;
   past_->jump = change;
+  past_->just_estimated = true;
   past_->late_windows = 0;
   past_->in_doubt = true;
   past_->last_lowest.reset();

@@ -80,18 +80,12 @@ class ClockTracker {
   std::optional<ClockReport> report(SensorId sensor) const;
 
  private:
-  struct Arrival {
-    SensorTime time;
-    Instant arrival;
-  };
-
   // What only the end of a window needs.
   struct Past {
     Timing timing;
     Duration window_length{};
     SensorTime first_time;
     Instant first_arrival;
-    Arrival later_start;
     Envelope envelope;  // Of arrival minus sensor time.
     std::optional<Duration> locked_delay;
     Duration path_error{};  // The most that `locked_delay` may be off.
@@ -102,6 +96,7 @@ class ClockTracker {
     bool in_doubt = false;  // The rhythm broke, or the line jumped, since a window was on time.
     std::optional<Duration> last_lowest;
     bool inherited = false;
+    bool just_estimated = false;
   };
 
   static constexpr Duration rhythm_slack = std::chrono::microseconds(250);
@@ -126,7 +121,7 @@ class ClockTracker {
   Duration noise(const ClockLine& envelope) const;
   bool knows_path() const;
   Duration path_delay() const;
-  bool arrivals_are_steady(Arrival start) const;
+  bool arrivals_are_steady() const;
   void consider_step(SensorTime time, std::uint64_t seq, Instant arrival,
                      const ClockLimits& limits);
   void turn_window(SensorTime time, ClockClaim claim, Instant arrival, const ClockLimits& limits);

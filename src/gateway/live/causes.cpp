@@ -96,6 +96,13 @@ void Causes::insist(std::span<const Token> causes) {
   }
 }
 
+void Causes::on_seal_held(std::span<const Token> causes) {
+  for (const Token& token : causes) {
+    const auto found = token.key ? waiting_.find(*token.key) : waiting_.end();
+    if (found != waiting_.end()) found->second.effect.holds_seal = true;
+  }
+}
+
 std::span<const Key> Causes::chain_of(std::span<const Token> causes) const {
   for (const Token& token : causes) {
     const auto found = token.key ? waiting_.find(*token.key) : waiting_.end();
@@ -286,7 +293,8 @@ Nodes Causes::replicas_to_ask(GroupId group, bool all) const {
 void Causes::ask(const Key& key, Inquiry& inquiry, Post& post) {
   const Uptime now = context_.now.steady;
   const AskWriter::Detail detail{now - inquiry.effect.arrived, inquiry.asks > 0,
-                                 now < inquiry.urgent_until, inquiry.effect.arrived};
+                                 now < inquiry.urgent_until, inquiry.effect.arrived,
+                                 inquiry.effect.holds_seal};
   bool all_answered = inquiry.asks++ > 0;
   for (auto& [group, evidence] : inquiry.groups) {
     if (evidence.ruled_out) continue;

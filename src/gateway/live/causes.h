@@ -47,6 +47,9 @@ class Causes {
   // These keep a whole line waiting that must not wait for room at their writers.
   void insist(std::span<const Token> causes);
 
+  // A seal waits for these, though perhaps behind an effect that holds none itself.
+  void on_seal_held(std::span<const Token> causes);
+
   // What a record that waits for these has last been told that it waits behind, nearest first.
   std::span<const Key> chain_of(std::span<const Token> causes) const;
 

@@ -11,7 +11,7 @@ using Presence = SensorState::Presence;
 
 constexpr Duration ask_every = 20ms;
 
-// A standby's request to open waits at the replicas, so its claims are in no hurry.
+// A standby's request to open is repeated anyway, so changes to its claims are in no hurry.
 constexpr Duration standby_asks_every = 100ms;
 
 // A rival may be a writer that has just died. Its stream closes within its grace and this.

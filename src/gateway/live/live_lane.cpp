@@ -250,6 +250,8 @@ Uptime LiveLane::on_turn() {
       in_doubt = true;
     } else if (line.wait == Wait::cause) {
       bytes_blocked_ += line.bytes();
+      if (context_.is_script() && Waiting::hold_of(&line) != end_of_time && !group_.archive)
+        causes_.on_seal_held(line.front().causes);
       if (oldest_effect == nullptr || line.front().arrival.latest < oldest_effect->arrival.latest)
         oldest_effect = &line.front();
     } else if (line.wait != Wait::sensor) {

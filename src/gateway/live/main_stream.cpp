@@ -44,7 +44,6 @@ bool MainStream::asks_the_wrong_nodes() const {
 
 MainStream::News MainStream::on_message(NodeId from, const GroupMessage& message) {
   writer_->on_message(from, message, context_.now);
-  heard_at_ = context_.now.steady;
   News news;
   const Config* config = writer_->config();
   news.config = config != nullptr && std::exchange(term_seen_, config->term) != config->term;
@@ -57,6 +56,15 @@ MainStream::News MainStream::on_message(NodeId from, const GroupMessage& message
     last_stream_ = writer_->stream();
   }
   return news;
+}
+
+bool MainStream::check_deaf() {
+  if (writer_->deaf_for(context_.now) == 0ns) return false;
+  for (const NodeId node : writer_->replicas()) {
+    const auto heard = context_.heard_at.find(node);
+    if (heard != context_.heard_at.end()) writer_->on_heard(heard->second);
+  }
+  return writer_->deaf_for(context_.now) > 0ns;
 }
 
 void MainStream::note_fatal() {

@@ -26,6 +26,9 @@ class MainStream {
 
   News on_message(NodeId from, const GroupMessage& message);
 
+  // Whether no node of the open stream has been heard for a while. Call it in each turn.
+  bool check_deaf();
+
   // Closes the open stream once all is acked.
   void finish();
 
@@ -47,7 +50,6 @@ class MainStream {
 
   // As last heard of, with those that the catalogue names.
   Nodes replicas() const;
-  Uptime heard_at() const { return heard_at_; }  // From any replica.
   Uptime asked_at() const { return asked_at_; }
   Duration lateness() const;
   std::optional<Error> trouble() const;
@@ -66,7 +68,6 @@ class MainStream {
   StreamId last_stream_{};
   Term term_seen_;
   Uptime asked_at_;  // For the latest stream.
-  Uptime heard_at_;
   Uptime start_at_ = long_ago;
   std::optional<Error> trouble_;
   std::optional<Error> fatal_;

@@ -59,8 +59,10 @@ Uptime Pacer::overdue_at(const State& state) const {
   return cut_at_ + (state.stalled ? longest : std::min(wait, longest));
 }
 
-// From then on a batch may be cut for whoever waits.
+// From then on a batch may be cut for whoever waits. Each link of a chain of causes takes a batch,
+// so with none on its way, one that has a cause goes at once.
 Uptime Pacer::free_at(const State& state) const {
+  if (state.wanted && state.unacked_batches == 0) return cut_at_;
   const auto excess = static_cast<double>(
       std::clamp(state.unacked_batches, unacked_batches_usual, unacked_batches_many) -
       unacked_batches_usual);

@@ -28,6 +28,7 @@ void Questions::add(NodeId via, const AskWriter& ask) {
     question.arrived = detail.arrived;
     question.repeated = detail.repeated;
     question.urgent = detail.urgent;
+    question.holds_seal = detail.holds_seal;
   }
 }
 
@@ -49,6 +50,8 @@ Uptime Questions::review() {
     each.stream = group_.stream.writer()->stream();
     each.term = group_.stream.writer()->config()->term;
     each.count = group_.drafts.count_with_open();
+    // The asker cannot rule a cause out until all of those are in the log.
+    if (!each.released.empty()) wanted_batch_ = std::max(wanted_batch_, each.count);
     each.stalled = group_.drafts.unacked_for(Causes::doubt_after);
     context_.network.send(peer_of(route.first), {group_.id, KeyMessage{std::move(each)}});
   }
@@ -85,6 +88,7 @@ bool Questions::answer(const Key& key, Question& question,
   if (line == nullptr || repeated || !is_new || ((overdue || passed) && !question.in_line)) {
     question.in_line = line != nullptr && line->has(key);
   }
+  if (question.holds_seal && question.in_line) causes_.on_seal_held(line->front().causes);
   if (question.urgent) {
     if (question.in_line) causes_.insist(line->front().causes);
     want_input_ = want_input_ || (question.in_line ? line->wait == Wait::gap : !overdue);

@@ -37,6 +37,7 @@ class Questions {
     Uptime expires_at;
     bool repeated = false;  // The asker wants a sign of life.
     bool urgent = false;
+    bool holds_seal = false;
     bool in_line = false;  // The record is known to wait here.
     std::optional<Judged> judged;
   };

@@ -28,8 +28,7 @@ void Sealer::on_opened() {
 Instant Sealer::safe_through(std::uint32_t index) const {
   if (!group_.backlog.empty()) return seal();
   const Instant reached = std::max(group_.sensors.reported(index), waited_out());
-  const Instant hold = Waiting::hold_of(group_.waiting.line_of(index));
-  return std::max(seal(), std::min(reached, hold - 1ns));
+  return std::max(seal(), std::min(reached, Waiting::seal_limit_of(group_.waiting.line_of(index))));
 }
 
 Instant Sealer::least_reported() {
@@ -39,10 +38,10 @@ Instant Sealer::least_reported() {
 Instant Sealer::furthest_seal() {
   if (group_.archive) return seal();
   const Instant reached = std::max(least_reported(), waited_out());
-  const Instant hold = group_.waiting.hold();
+  const Instant limit = group_.waiting.seal_limit();
   // Just past the floor, so that two groups with one floor do not wait for each other.
   const Instant guarded = guard_ ? *guard_ + 1ns : end_of_time;
-  return std::max(seal(), std::min({reached, context_.clock, hold - 1ns, pin_, guarded}));
+  return std::max(seal(), std::min({reached, context_.clock, limit, pin_, guarded}));
 }
 
 Pacer::State Sealer::pace(bool prompt) {
@@ -64,8 +63,8 @@ Uptime Sealer::cut_if_due(bool prompt) {
   const Instant reachable = furthest_seal();
   // A gateway that can send and not hear learns of no cause, and would hold the frontier for good.
   // So once its seal stands it falls silent, until a replica answers its writer's polls.
-  const bool deaf = group_.drafts.unacked_for(Causes::doubt_after) &&
-                    context_.now.steady >= group_.stream.heard_at() + Causes::doubt_after;
+  const bool deaf =
+      group_.stream.check_deaf() && group_.drafts.unacked_for(StreamWriter::deaf_after);
   if (deaf && reachable == seal() && !group_.archive)
     return context_.now.steady + context_.setup.options.batch_period;
   if (!pacer_.is_due(state, reachable)) return pacer_.next(state);

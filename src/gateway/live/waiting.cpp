@@ -6,6 +6,9 @@ namespace {
 // A record passes no more than this many of higher number: a second at 1,000 a second.
 constexpr std::size_t overtakes_max = 1024;
 
+// By about this much two gateways' corrections of one clock can differ.
+constexpr Duration correction_error = 1ms;
+
 // An empty line keeps room for this many.
 constexpr std::size_t room_kept = 64;
 
@@ -108,13 +111,22 @@ void Waiting::tidy() {
   }
 }
 
+// A successor may correct a record's time a little otherwise, and seals a nanosecond past its floor
+// before it has judged anything. So the seal keeps its distance.
+Instant Waiting::seal_limit_of(const Line* line) {
+  if (hold_of(line) == end_of_time) return end_of_time;
+  return line->hold_ - ((line->front().flags & flag::corrected) != 0 ? correction_error : 1us);
+}
+
 // A sensor that another writer has is in that writer's seal.
-Instant Waiting::hold() const {
-  Instant hold = end_of_time;
+Instant Waiting::seal_limit() const {
+  Instant limit = end_of_time;
   for (const Line& line : lines()) {
-    if (line.hold_ < hold && !sensors_[line.index].rival) hold = line.hold_;
+    if (line.hold_ - correction_error < limit && !sensors_[line.index].rival) {
+      limit = std::min(limit, seal_limit_of(&line));
+    }
   }
-  return hold;
+  return limit;
 }
 
 Uptime Waiting::oldest() const {

@@ -74,8 +74,11 @@ class Waiting {
     if (Line* line = line_of(index)) line->wait = Wait::nothing;
   }
 
-  // The seal has to stay below this.
-  Instant hold() const;
+  // The seal may go no further, for all lines or for one.
+  Instant seal_limit() const;
+  static Instant seal_limit_of(const Line* line);
+
+  // The least base time that holds the seal.
   static Instant hold_of(const Line* line) { return line != nullptr ? line->hold_ : end_of_time; }
 
   bool empty() const { return bytes_ == 0; }

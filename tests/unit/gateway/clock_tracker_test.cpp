@@ -110,6 +110,13 @@ TEST_F(Tracked, AStragglerAtTheStartDoesNotDelayTheFirstEstimate) {
   }
 }
 
+TEST_F(Tracked, TheFirstEstimateFollowsABacklogByEightRecords) {
+  offset = -5ms;
+  held_until = now + 70ms;
+  run(80ms);
+  EXPECT_LT(run(100ms), 300us);
+}
+
 TEST_F(Tracked, APauseBetweenTheClockAndThePollMovesNothing) {
   run(2s);
   delay = -7ms;

@@ -310,6 +310,56 @@ TEST(Trap, ADeafGatewayHoldsTheFrontierForNoMoreThanItsGrace) {
   }
 }
 
+TEST(Trap, AScriptIsNotPatientWithAnEffectThatAnotherSealWaitsFor) {
+  Rig rig({});
+  const std::array sensors{rig.add_sensor(0), rig.add_sensor(0), rig.add_sensor(0)};
+  Station& script = rig.add_gateway({sensors[0]}, {.grace = 400ms});
+  Station& gateway = rig.add_gateway({sensors[1]});
+  const Instant began = rig.now();
+  script.send({sensors[0], 1, {}, 0, {rig.token({sensors[2], 1})}});
+  gateway.send({sensors[1], 1, began, 0, {rig.token({sensors[0], 1})}});
+  rig.run_for(50ms);
+  EXPECT_GT(rig.frontier(), began);
+}
+
+// A successor's first seal is just past its floor.
+TEST(Trap, AnEffectThatWaitedThroughARestartIsNotLate) {
+  Rig rig({.groups = 3});
+  const std::vector sensors{rig.add_sensor(0), rig.add_sensor(1)};
+  const SensorId elsewhere = rig.add_sensor(2);
+  Station& other = rig.add_gateway({elsewhere}, {.slot = "south"});
+  Station& first = rig.add_gateway(sensors);
+  other.seat.paused = true;
+  other.send({elsewhere, 1, rig.now()});
+  const Reading effect{sensors[0], 1, rig.now(), 0, {rig.token({elsewhere, 1})}};
+  first.send(effect);
+  rig.run_for(20ms);
+  first.kill();
+  Station& second = rig.add_gateway(sensors, {.slot = "north"}, false);
+  second.send(effect);
+  rig.pause_group(1, true);
+  rig.run_for(20ms);
+  second.kill();
+  rig.pause_group(1, false);
+  other.seat.paused = false;
+  EXPECT_EQ(rig.add_gateway(sensors, {.slot = "north"}, false).write(effect).verdict,
+            Verdict::saved);
+}
+
+TEST(Trap, ASuccessorClosesWhatWasLeftOpenInAGroupThatItDoesNotNeed) {
+  Rig rig({.groups = 2});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& first = rig.add_gateway({sensor});
+  rig.move_sensor(sensor, 1);
+  rig.run_until([&] { return first.core().status().streams_opened == 2; });
+  first.kill();
+  rig.move_sensor(sensor, 0);
+  rig.add_gateway({sensor});
+  const Instant began = rig.now();
+  rig.run_for(150ms);
+  EXPECT_GT(rig.frontier(1), began);
+}
+
 TEST(Trap, AnIdleScriptCutsFewBatchesAndWritesAtOnce) {
   Rig rig({});
   rig.on_demand = true;

@@ -48,7 +48,8 @@ TEST_F(Takeover, TheOneThatHasHeardLongerGoesFirstThoughItIsMorePatient) {
 
 TEST_F(Takeover, AStandbyThatNoLongerAsksGivesWayToItsSuccessor) {
   ask(older, 0ms, 10ms, 0ms);
-  ask(newer, 120ms, 30ms, 150ms);
+  ask(newer, 30ms, 30ms, 150ms);
+  requests_.expire(Now{.steady = Uptime{30ms}});
   EXPECT_EQ(writer_after(10ms), writer);
   EXPECT_EQ(writer_after(30ms), newer);
 }
