@@ -66,11 +66,10 @@ void print_totals(const DeviceGateway::Totals& totals, bool json) {
 }
 
 Result<> run(const Arguments& arguments) {
-  auto settings =
-      TRY(devices::parse_settings(TRY(read_whole_file(arguments.file)), arguments.file));
+  auto settings = TRY(devices::parse_settings(TRY(read_whole_file(arguments.file)), arguments.file,
+                                              arguments.standby));
   if (settings.dataset.empty() || arguments.dataset_option->count() > 0)
     settings.dataset = arguments.dataset;
-  settings.standby = settings.standby || arguments.standby;
 
   const bench::Interruptions interruptions;
   start_logging();

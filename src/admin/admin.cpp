@@ -152,7 +152,8 @@ Error Admin::explain_silence(Error error) {
 
 Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset,
                                                       const std::vector<SensorSpec>& sensors,
-                                                      double dataset_rate) {
+                                                      double dataset_rate,
+                                                      std::optional<std::uint32_t> known) {
   const std::scoped_lock lock(registering_);
   if (cached()->find(dataset) == nullptr) TRY(catalog());
   if (cached()->find(dataset) == nullptr && stale()) TRY(catalog(patience_));
@@ -160,7 +161,7 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
   std::vector<GroupId>& used = groups_used_[dataset];
   for (auto& specs : requests_for(*TRY(before->dataset(dataset)), sensors)) {
     const std::string last = specs.back().name;
-    RegisterSensors request{dataset, std::move(specs), dataset_rate, used};
+    RegisterSensors request{dataset, std::move(specs), dataset_rate, used, known};
     TRY(ask_change(std::move(request)));
     // Only the group that was filled last can have room left.
     if (const std::optional<GroupId> group = link_->group_of(dataset, last)) used = {*group};

@@ -311,7 +311,9 @@ GatewayStatus Gateway::status() const {
 
 std::string Gateway::explain(const Verdicts& verdicts, std::size_t row) const {
   const CatalogPtr held = catalog();
-  return gateway::explain({verdicts, row}, impl_->dataset_in(held));
+  gateway::Rejection rejection(verdicts, row);
+  rejection.path_delay = impl_->thread().path_delay(rejection.key.sensor);
+  return gateway::explain(rejection, impl_->dataset_in(held));
 }
 
 }  // namespace freezeframe

@@ -12,6 +12,10 @@ constexpr std::size_t sensors_max = 1 << 16;
 
 std::string remedy_for_late(const Rejection& rejection, const Dataset& dataset) {
   const Duration behind = rejection.seal - rejection.base;
+  if (rejection.path_delay && *rejection.path_delay <= dataset.lateness) {
+    return "it is in the late log. Its path is within the lateness, so no setting needs a change: "
+           "its gateway was starting, or was held up";
+  }
   if ((rejection.flags & (flag::unlocked | flag::corrected)) == flag::unlocked) {
     return "its clock is unlocked, and is corrected only after a spell of steady arrivals and if "
            "it is off by less than the gateway's limit; if this goes on, set the clock";
@@ -20,8 +24,8 @@ std::string remedy_for_late(const Rejection& rejection, const Dataset& dataset) 
     return "set the sensor's clock, leave the time out, or load old records into an archive with "
            "`import`";
   }
-  const auto needed =
-      std::chrono::ceil<std::chrono::milliseconds>((dataset.lateness + behind) * 3 / 2);
+  const auto needed = std::chrono::ceil<std::chrono::milliseconds>(
+      rejection.path_delay.value_or(dataset.lateness + behind) * 3 / 2);
   return fmt::format("if its path is that slow, run `dataset set {} --lateness {}`{}", dataset.name,
                      format_duration(needed),
                      (rejection.flags & flag::corrected) != 0
@@ -99,12 +103,14 @@ void RejectionTally::add(const Verdicts& verdicts, Instant now) {
   }
 }
 
-std::vector<RejectionReport> RejectionTally::report(const Dataset& dataset) const {
+std::vector<RejectionReport> RejectionTally::report(const Dataset& dataset,
+                                                    const PathDelay& path_delay) const {
   std::vector<RejectionReport> reports;
   for (const auto& [sensor, entry] : sensors_) {
     if (dataset.find(sensor) == nullptr) continue;
-    reports.push_back(
-        {sensor, entry.latest.verdict, entry.count, entry.at, explain(entry.latest, dataset)});
+    Rejection latest = entry.latest;
+    latest.path_delay = path_delay(sensor);
+    reports.push_back({sensor, latest.verdict, entry.count, entry.at, explain(latest, dataset)});
   }
   std::ranges::sort(reports, {}, &RejectionReport::sensor);
   return reports;

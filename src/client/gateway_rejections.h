@@ -18,6 +18,7 @@ struct Rejection {
   Instant seal;
   std::uint32_t flags = 0;
   std::string why;
+  std::optional<Duration> path_delay;  // The greatest of its sensor lately, if that is known.
 
   Rejection() = default;
   Rejection(const Verdicts& verdicts, std::size_t row);
@@ -26,11 +27,13 @@ struct Rejection {
 // Names the sensor, the cause and the remedy.
 std::string explain(const Rejection& rejection, const Dataset& dataset);
 
+using PathDelay = std::function<std::optional<Duration>(SensorId)>;
+
 class RejectionTally {
  public:
   void add(const Verdicts& verdicts, Instant now);
   bool empty() const { return sensors_.empty(); }
-  std::vector<RejectionReport> report(const Dataset& dataset) const;
+  std::vector<RejectionReport> report(const Dataset& dataset, const PathDelay& path_delay) const;
 
  private:
   struct Entry {

@@ -4,12 +4,17 @@
 #include <sys/file.h>
 
 #include <cctype>
+#include <charconv>
 #include <mutex>
 
+#include "base/codec.h"
 #include "runtime/data_folder.h"
+#include "runtime/whole_file.h"
 
 namespace freezeframe::gateway {
 namespace {
+
+namespace fs = std::filesystem;
 
 // Both of a pair may share a machine, and so may a gateway and its former self.
 constexpr int folders_max = 16;
@@ -21,6 +26,73 @@ std::string file_name_of(std::string_view text) {
     name += plain ? std::string(1, static_cast<char>(each)) : fmt::format("%{:02x}", each);
   }
   return name;
+}
+
+std::string stem_of(const std::string& spool, std::string_view cluster, std::string_view dataset,
+                    std::string_view slot) {
+  return fmt::format("{}/{}-{}-{}", spool, file_name_of(cluster), file_name_of(dataset),
+                     file_name_of(slot));
+}
+
+// Not open if a gateway is using the folder.
+Result<Descriptor> lock_folder(const fs::path& folder) {
+  Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock) return fail_errno("open", folder.string());
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) return fail_errno("lock", folder.string());
+  return Descriptor();
+}
+
+// By serial number.
+std::map<std::uint64_t, std::string> record_files_in(const fs::path& folder) {
+  std::map<std::uint64_t, std::string> files;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(folder, error)) {
+    const std::string name = entry.path().filename();
+    std::uint64_t serial = 0;
+    const char* rest = std::from_chars(name.data(), name.data() + name.size(), serial).ptr;
+    if (*rest == '-' && name.ends_with(".spool")) files[serial] = name;
+  }
+  return files;
+}
+
+Result<> move_file(const fs::path& from, const fs::path& to) {
+  if (::rename(from.c_str(), to.c_str()) == 0) return sync_names_in(to.parent_path());
+  if (errno != EXDEV) return fail_errno("move", from.string());
+  TRY(replace_whole_file(to, TRY(read_whole_file(from)), Secrecy::owner_only));
+  if (::unlink(from.c_str()) != 0) return fail_errno("remove", from.string());
+  return {};
+}
+
+// The marker of a run that was killed. Among another run's files, the last entry no longer shows
+// until when it lived, so all from its start is in doubt.
+Result<> move_marker(const fs::path& from, const fs::path& to) {
+  const std::array markers{read_whole_file(from / "running"), read_whole_file(to / "running")};
+  if (!markers[0] && !markers[1]) return {};
+  std::string marker = markers[0].value_or("");
+  if (markers[1] || !record_files_in(to).empty()) {
+    Instant began = end_of_time;
+    for (const Result<std::string>& each : markers) {
+      if (each && each->size() >= sizeof began)
+        began = std::min(began, load<Instant>(reinterpret_cast<const std::uint8_t*>(each->data())));
+    }
+    const std::array both{began, began};
+    marker.assign(reinterpret_cast<const char*>(both.data()), sizeof both);
+  }
+  TRY(replace_whole_file(to / "running", marker, Secrecy::owner_only));
+  ::unlink((from / "running").c_str());
+  return {};
+}
+
+Result<> move_spool(const fs::path& from, const fs::path& to) {
+  std::error_code error;
+  if (!fs::is_empty(from, error)) TRY(move_marker(from, to));
+  const auto present = record_files_in(to);
+  std::uint64_t serial = present.empty() ? 0 : present.rbegin()->first + 1;
+  for (const auto& [former, name] : record_files_in(from))
+    TRY(move_file(from / name, to / fmt::format("{}{}", serial++, name.substr(name.find('-')))));
+  fs::remove(from, error);
+  return {};
 }
 
 // It takes its folder at the first use that can.
@@ -57,13 +129,8 @@ class SpoolDisk final : public Disk {
       std::unique_ptr<Disk> opened = TRY(open_disk(folder));
       // What an earlier run left is found only at the start, and must not be written over later.
       if (tried_ && !TRY(opened->list("")).empty()) continue;
-      Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-      if (!lock) return fail_errno("open", folder);
-      if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
-        std::tie(disk_, lock_) = std::pair(std::move(opened), std::move(lock));
-      } else if (errno != EWOULDBLOCK) {
-        return fail_errno("lock", folder);
-      }
+      lock_ = TRY(lock_folder(folder));
+      if (lock_) disk_ = std::move(opened);
     }
     if (!disk_) return fail(ErrorCode::unsafe, "{} gateways are using {}", folders_max, stem_);
     return disk_.get();
@@ -80,8 +147,36 @@ class SpoolDisk final : public Disk {
 
 std::unique_ptr<Disk> open_spool(const GatewayOptions& options, std::string_view cluster) {
   return std::make_unique<SpoolDisk>(
-      fmt::format("{}/{}-{}-{}", options.spool, file_name_of(cluster),
-                  file_name_of(options.dataset), file_name_of(options.slot)));
+      stem_of(options.spool, cluster, options.dataset, options.slot));
+}
+
+Result<> take_over_spool(const GatewayOptions& former, const GatewayOptions& options,
+                         std::string_view cluster) {
+  const auto folder_of = [&](const GatewayOptions& run, int number) {
+    return fmt::format("{}-{}", stem_of(run.spool, cluster, options.dataset, run.slot), number);
+  };
+  std::string own;
+  Descriptor own_lock;
+  for (int number = 0; !own_lock && number < folders_max; ++number) {
+    TRY(make_folders(own = folder_of(options, number)));
+    own_lock = TRY(lock_folder(own));
+  }
+  for (int number = 0; own_lock && number < folders_max; ++number) {
+    const std::string folder = folder_of(former, number);
+    if (const Result<Descriptor> lock = lock_folder(folder); lock && *lock)
+      TRY(move_spool(folder, own));
+  }
+  return {};
+}
+
+std::vector<fs::path> unused_spools(const fs::path& spool) {
+  std::vector<fs::path> folders;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(spool, error)) {
+    if (record_files_in(entry).empty()) continue;
+    if (const Result<Descriptor> lock = lock_folder(entry); lock && *lock) folders.push_back(entry);
+  }
+  return folders;
 }
 
 }  // namespace freezeframe::gateway

@@ -251,6 +251,10 @@ void CoreThread::remove_source(Source& source) {
   loop_->call([&] { drop(source); });
 }
 
+std::optional<Duration> CoreThread::path_delay(SensorId sensor) const {
+  return hooks_ != nullptr && hooks_->path_delay ? hooks_->path_delay(sensor) : std::nullopt;
+}
+
 // The gateway's thread only copies. The sentences are put together on the caller's.
 GatewayReport CoreThread::report(const Dataset& dataset) {
   GatewayReport report;
@@ -269,7 +273,8 @@ GatewayReport CoreThread::report(const Dataset& dataset) {
   }
   if (hooks_ != nullptr && hooks_->alarms)
     std::ranges::move(hooks_->alarms(), std::back_inserter(report.alarms));
-  report.rejections = rejections.report(dataset);
+  report.rejections =
+      rejections.report(dataset, [this](SensorId sensor) { return path_delay(sensor); });
   if (status.spool_trouble) {
     report.alarms.push_back(fmt::format(
         "its spool takes no records, so a kill would lose what waits: {}; make room, or raise "

@@ -40,6 +40,7 @@ class CoreThread final : private Machine {
   Result<> add_source(Source& source);
   void remove_source(Source& source);
   GatewayReport report(const Dataset& dataset);
+  std::optional<Duration> path_delay(SensorId sensor) const;
   Instant wall_clock() const { return loop_->now().wall; }
 
  private:

@@ -43,11 +43,16 @@ void log_wild_clock(const std::string& device, const Measurement& measured) {
 
 }  // namespace
 
-Admission::Admission(const GatewaySettings& settings, Feed& feed, Admin& admin, Gateway& gateway)
+Admission::Admission(const GatewaySettings& settings, std::set<std::string> names,
+                     std::string cluster_file, Feed& feed, Admin& admin, Gateway& gateway,
+                     SensorDelays& delays)
     : settings_(settings),
+      names_(std::move(names)),
       feed_(feed),
       admin_(admin),
       gateway_(gateway),
+      delays_(delays),
+      comparison_(std::move(cluster_file), settings.dataset, feed),
       fits_(settings.devices.size()) {}
 
 Duration Admission::lateness() const {
@@ -74,7 +79,7 @@ void Admission::reconcile() {
   std::vector<Request> requests = decide(**dataset, survey(**dataset));
   fit_lateness(**dataset, requests);
   adopt_known(requests);
-  register_new(requests);
+  register_new(**dataset, requests);
   // Until now an old sensor has held the seal, so that the first records of a new one are on time.
   release_unused();
 }
@@ -99,8 +104,11 @@ std::vector<Admission::Seen> Admission::survey(const Dataset& dataset) {
 std::vector<Admission::Request> Admission::decide(const Dataset& dataset,
                                                   const std::vector<Seen>& routes) {
   const auto undecided = [](const Seen& seen) { return seen.state != State::admitted; };
-  if (std::ranges::none_of(routes, undecided)) return {};
-  SensorChooser chooser(dataset, settings_.devices);
+  if (std::ranges::none_of(routes, undecided)) {
+    others_.clear();
+    return {};
+  }
+  SensorChooser chooser(dataset, settings_, names_);
   for (const Seen& seen : routes) {
     const Sensor* sensor = seen.state == State::admitted ? dataset.find(seen.sensor) : nullptr;
     if (sensor != nullptr) chooser.reserve(sensor->name, seen.route->pmu.device, seen.current);
@@ -108,16 +116,29 @@ std::vector<Admission::Request> Admission::decide(const Dataset& dataset,
   std::vector<Request> requests;
   for (const Seen& seen : routes) {
     if (!undecided(seen)) continue;
-    Request request{seen.route, chooser.choose(seen.route->pmu, seen.regular, seen.current)};
+    Request request{seen.route, chooser.choose(seen.route->pmu, seen.regular, seen.current,
+                                               others_[seen.route])};
     if (request.choice.retired) {
       shut(seen.route, State::retired, "it is retired; `sensors --restore` undoes that");
     } else if (!request.choice.refusal.empty()) {
       shut(seen.route, State::refused, request.choice.refusal);
-    } else if (!awaits_former_sender(request)) {
+    } else if (!awaits_comparison(request) && !awaits_former_sender(request)) {
       requests.push_back(std::move(request));
     }
   }
   return requests;
+}
+
+bool Admission::awaits_comparison(const Request& request) {
+  using enum Comparison::Finding;
+  if (!request.choice.foreign) return false;
+  const Sensor& sensor = *request.choice.known;
+  const Result<Comparison::Finding> finding = comparison_.compare(*request.route, sensor.id);
+  if (finding == same_source) return false;
+  if (!finding) try_again(finding.error());
+  if (finding == other_source) others_[request.route].insert(sensor.id);
+  retry_at_ = std::min(retry_at_, steady_now() + timing::retry_admission_after);
+  return true;
 }
 
 // Where any host may send, the one that a sensor came from keeps it for as long as it sends.
@@ -235,7 +256,7 @@ void Admission::adopt_known(std::vector<Request>& requests) {
   admit(known, sensors);
 }
 
-void Admission::register_new(std::span<const Request> requests) {
+void Admission::register_new(const Dataset& dataset, std::span<const Request> requests) {
   if (requests.empty()) return;
   // A route that has ended may share its sensor with a later one, which has the last word.
   std::vector<SensorSpec> specs;
@@ -245,17 +266,30 @@ void Admission::register_new(std::span<const Request> requests) {
     if (is_new) specs.emplace_back();
     specs[place->second] = request.choice.spec;
   }
-  const Result<std::vector<SensorId>> ids = admin_.register_sensors(settings_.dataset, specs);
+  const Result<std::vector<SensorId>> ids =
+      admin_.register_sensors(settings_.dataset, specs, 0, dataset.sensors.size());
   if (ids) {
+    const CatalogPtr catalog = admin_.cached();
+    std::vector<Request> granted;
     std::vector<SensorId> sensors;
-    for (const Request& request : requests)
-      sensors.push_back((*ids)[places[request.choice.spec.name]]);
-    admit(requests, sensors);
+    for (const Request& request : requests) {
+      const std::size_t place = places[request.choice.spec.name];
+      const Sensor& sensor = *catalog->find(dataset.name)->find((*ids)[place]);
+      // Another gateway may just have registered that name.
+      if (!same_source(sensor.tags, specs[place].tags) ||
+          sensor.schema->layout != layout_of(specs[place].channels)) {
+        retry_at_ = steady_now();
+        continue;
+      }
+      granted.push_back(request);
+      sensors.push_back(sensor.id);
+    }
+    admit(granted, sensors);
   } else if (ids.error().code != ErrorCode::invalid) {
     try_again(ids.error());
   } else if (requests.size() > 1) {
-    register_new(requests.first(requests.size() / 2));
-    register_new(requests.subspan(requests.size() / 2));
+    register_new(dataset, requests.first(requests.size() / 2));
+    register_new(dataset, requests.subspan(requests.size() / 2));
   } else if (requests.front().choice.known == nullptr) {
     shut(requests.front().route, State::refused, ids.error().message);
   } else {
@@ -272,8 +306,10 @@ void Admission::admit(std::span<const Request> requests, std::span<const SensorI
   feed_.visit([&](Feed::State& state) {
     for (std::size_t index = 0; index < requests.size(); ++index) {
       const Sensor& sensor = *dataset.find(sensors[index]);
-      requests[index].route->group = sensor.group;
-      state.router.admit(*requests[index].route, sensor.id, sensor.timing.rising);
+      const RoutePtr& route = requests[index].route;
+      route->group = sensor.group;
+      delays_.follow(sensor.id, {route, &route->delay});
+      state.router.admit(*route, sensor.id, sensor.timing.rising);
     }
   });
   for (std::size_t index = 0; index < requests.size(); ++index) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "admin/admin.h"
+#include "devices/comparison.h"
 #include "devices/feed.h"
 #include "devices/sensor_choice.h"
 #include "freezeframe/gateway.h"
@@ -11,8 +12,9 @@ namespace freezeframe::devices {
 
 class Admission {
  public:
-  // The arguments must outlive it.
-  Admission(const GatewaySettings& settings, Feed& feed, Admin& admin, Gateway& gateway);
+  // `names` are those that this gateway has had. The references must outlive it.
+  Admission(const GatewaySettings& settings, std::set<std::string> names, std::string cluster_file,
+            Feed& feed, Admin& admin, Gateway& gateway, SensorDelays& delays);
 
   // Call every few milliseconds. It may block on the directory.
   void step();
@@ -47,19 +49,25 @@ class Admission {
   void reconcile();
   std::vector<Seen> survey(const Dataset& dataset);
   std::vector<Request> decide(const Dataset& dataset, const std::vector<Seen>& routes);
+  bool awaits_comparison(const Request& request);
   bool awaits_former_sender(const Request& request);
   void shut(const RoutePtr& route, Route::State state, const std::string& why);
   void fit_lateness(const Dataset& dataset, const std::vector<Request>& requests);
   void adopt_known(std::vector<Request>& requests);
-  void register_new(std::span<const Request> requests);
+  void register_new(const Dataset& dataset, std::span<const Request> requests);
   void admit(std::span<const Request> requests, std::span<const SensorId> sensors);
   void release_unused();
   void try_again(const Error& error);
 
   const GatewaySettings& settings_;
+  const std::set<std::string> names_;
   Feed& feed_;
   Admin& admin_;
   Gateway& gateway_;
+  SensorDelays& delays_;
+  Comparison comparison_;
+  std::map<RoutePtr, std::set<SensorId>>
+      others_;  // Sensors that a comparison showed not to be its.
 
   std::set<SensorId> adopted_;
   std::vector<Fit> fits_;                                // By device.

@@ -24,8 +24,9 @@ PmuFacts Device::describe(const c37::Pmu& pmu) const {
   if (!settings.name.empty())
     spec.name = settings.name + (config->pmus.size() == 1 ? "" : "/" + spec.name);
   spec.tags.insert(spec.tags.end(), settings.tags.begin(), settings.tags.end());
-  if (std::ranges::count(spec.tags, origin_tag, &Tag::key) == 0)
-    spec.tags.push_back({std::string(origin_tag), settings.label_from(link.sender())});
+  const bool taken = std::ranges::count(spec.tags, origin_tag, &Tag::key) > 0;
+  spec.tags.push_back(
+      {std::string(taken ? spare_origin_tag : origin_tag), settings.label_from(link.sender())});
   spec.timing.clock = settings.clock;
   spec.timing.path_delay = settings.path_delay;
   return {std::move(spec), label, config->data_rate};

@@ -9,8 +9,10 @@
 
 namespace freezeframe::devices {
 
-// The tag that says which device a sensor was last heard from.
+// The tags that say which device a sensor was last heard from. The second serves where the settings
+// give the first a value of their own.
 constexpr std::string_view origin_tag = "device";
+constexpr std::string_view spare_origin_tag = "heard_from";
 
 class Device : public c37::StreamDecoder::Listener {
  public:

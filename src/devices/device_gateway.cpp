@@ -1,7 +1,6 @@
 #include "devices/device_gateway.h"
 
 #include "devices/timing.h"
-#include "formats/characters.h"
 #include "runtime/log.h"
 #include "runtime/whole_file.h"
 
@@ -10,11 +9,6 @@ namespace {
 
 // Records that wait for a sensor: a minute of 1,000 PMUs at 60 a second.
 constexpr std::size_t queued_bytes_max = 256 << 20;
-
-std::filesystem::path waiting_folder(const GatewaySettings& settings, const ClusterFile& cluster) {
-  const std::string owner = fmt::format("{}/{}/{}", cluster.id, settings.dataset, settings.slot);
-  return settings.spool / fmt::format("waiting-{:016x}", checksum(formats::as_bytes(owner)));
-}
 
 // A quiet run never writes there, so otherwise only an outage would show this.
 Result<> check_spool(const std::filesystem::path& folder) {
@@ -40,8 +34,8 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
   if (const Result<> usable = check_spool(settings.spool); !usable)
     log_event(Level::error, "spool_failed", {{"why", usable.error().message}});
   self->feed_ = TRY(Feed::open(settings.devices, {timing::measuring_time, queued_bytes_max}));
-  self->files_ = std::make_unique<WaitingFiles>(waiting_folder(settings, self->admin_->cluster()),
-                                                *self->feed_);
+  self->former_ = std::make_unique<FormerRuns>(settings, self->admin_->cluster().id);
+  self->files_ = std::make_unique<WaitingFiles>(self->former_->waiting_folders(), *self->feed_);
   self->cluster_file_ = cluster_file;
   self->settings_ = std::move(settings);
   self->opened_ = steady_now();
@@ -60,8 +54,11 @@ Result<> DeviceGateway::connect() {
     std::vector<std::string> alarms = alarms_of(report_devices(*feed_, settings_));
     if (const Result<> usable = check_spool(settings_.spool); !usable)
       alarms.push_back(usable.error().message);
+    if (polled_) std::ranges::move(former_->describe_unsent(), std::back_inserter(alarms));
     return alarms;
   };
+  hooks_.path_delay = [this](SensorId sensor) { return delays_.greatest_of(sensor); };
+  former_->take_over_spools();
   gateway_ = TRY(Gateway::open(
       cluster_file_, {.dataset = settings_.dataset,
                       .slot = settings_.slot,
@@ -81,7 +78,10 @@ Result<> DeviceGateway::connect() {
   }
   TRY(gateway_->add_source(*feed_));
   polled_ = true;
-  admission_ = std::make_unique<Admission>(settings_, *feed_, *admin_, *gateway_);
+  for (const std::string& why : former_->describe_unsent())
+    log_event(Level::error, "records_unsent", {{"why", why}});
+  admission_ = std::make_unique<Admission>(settings_, former_->gateways(), cluster_file_, *feed_,
+                                           *admin_, *gateway_, delays_);
   connected_ = steady_now();
   return {};
 }

@@ -6,6 +6,7 @@
 
 #include "devices/admission.h"
 #include "devices/device_report.h"
+#include "devices/former_runs.h"
 #include "devices/waiting_files.h"
 
 namespace freezeframe::devices {
@@ -52,6 +53,8 @@ class DeviceGateway {
   GatewaySettings settings_;
   std::unique_ptr<Admin> admin_;
   std::unique_ptr<Feed> feed_;
+  std::unique_ptr<FormerRuns> former_;
+  SensorDelays delays_;
   std::unique_ptr<WaitingFiles> files_;  // The keeper's, while it runs.
   bool storing_fails_ = false;           // Likewise.
   Hooks hooks_;

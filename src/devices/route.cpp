@@ -118,6 +118,7 @@ bool Router::drain() {
 
 std::uint8_t* Router::add(Route& route, const Reading& reading) {
   route.check_time(reading.time);
+  route.delay.add(reading.time, reading.arrival);
   if (route.state == Route::State::admitted && route.counted && !route.regular) [[unlikely]] {
     // Two of its frames could get one number, so its sensor has to be declared afresh.
     suspend(route);

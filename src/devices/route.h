@@ -1,6 +1,7 @@
 // The way from one PMU to its sensor. Records that cannot be offered yet wait on it, in order.
 #pragma once
 
+#include "devices/recent_delay.h"
 #include "freezeframe/catalog.h"
 #include "freezeframe/offer.h"
 
@@ -57,6 +58,7 @@ struct Route {
   std::size_t first = 0;   // The bytes before this have been offered.
   std::size_t stored = 0;  // And those before this are on disk.
 
+  RecentDelay delay;
   RouteLosses& losses;
   const PmuFacts pmu;
   std::string refusal;

@@ -8,6 +8,22 @@
 namespace freezeframe::devices {
 namespace {
 
+constexpr std::string_view gateway_tag = "gateway";
+
+std::string_view value_of(const std::vector<Tag>& tags, std::string_view key) {
+  const auto tag = std::ranges::find(tags, key, &Tag::key);
+  return tag != tags.end() ? std::string_view(tag->value) : std::string_view();
+}
+
+// A device that sends unasked is known by its host, since the rest of its label is the gateway's.
+bool same_address(std::string_view one, std::string_view other) {
+  const auto place = [](std::string_view label) {
+    const auto [own, sender] = split_label(label);
+    return sender.empty() ? own.substr(0, own.find('/', own.find("//") + 2)) : sender;
+  };
+  return place(one) == place(other);
+}
+
 bool has_same_id(const SensorSpec& spec, const std::vector<Tag>& tags) {
   return std::ranges::count(tags, spec.tags.front()) > 0;
 }
@@ -26,18 +42,29 @@ bool continues(const SensorSpec& spec, const Sensor& sensor) {
 }  // namespace
 
 std::string_view origin_of(const std::vector<Tag>& tags) {
-  const auto tag = std::ranges::find(tags, origin_tag, &Tag::key);
-  return tag != tags.end() ? std::string_view(tag->value) : std::string_view();
+  const std::string_view spare = value_of(tags, spare_origin_tag);
+  const std::string_view origin = spare.empty() ? value_of(tags, origin_tag) : spare;
+  return origin.starts_with("tcp://") || origin.starts_with("udp://") ? origin : "";
 }
 
-SensorChooser::SensorChooser(const Dataset& dataset, const std::vector<DeviceSettings>& devices)
-    : dataset_(dataset) {
-  for (const DeviceSettings& device : devices) devices_[device.label()] = &device;
+bool same_source(const std::vector<Tag>& one, const std::vector<Tag>& other) {
+  return origin_of(one) == origin_of(other) &&
+         value_of(one, gateway_tag) == value_of(other, gateway_tag);
+}
+
+SensorChooser::SensorChooser(const Dataset& dataset, const GatewaySettings& settings,
+                             const std::set<std::string>& gateways)
+    : dataset_(dataset), gateway_(settings.gateway), gateways_(gateways) {
+  for (const DeviceSettings& device : settings.devices) devices_[device.label()] = &device;
   for (std::uint32_t id = 0; id < dataset.sensors.size(); ++id) {
     const Sensor& sensor = *dataset.find(SensorId{id});
-    if (std::string device = device_of(sensor); !device.empty())
-      by_device_.emplace(std::move(device), &sensor);
+    if (sensor.retired || origin_of(sensor.tags).empty()) continue;
+    by_station_.insert({{sensor.installation.station, sensor.installation.device}, &sensor});
   }
+}
+
+bool SensorChooser::is_own(const Sensor& sensor) const {
+  return gateways_.contains(std::string(value_of(sensor.tags, gateway_tag)));
 }
 
 // Empty unless it was last heard from one of this gateway's devices.
@@ -48,14 +75,32 @@ std::string SensorChooser::device_of(const Sensor& sensor) const {
   return device != devices_.end() ? device->first : "";
 }
 
-void SensorChooser::reserve(const std::string& name, const std::string& device, bool current) {
-  Holder& holder = holders_.try_emplace(name, Holder{device}).first->second;
-  holder.current = holder.current || current;
+// A tag that a sensor lacks, as those of earlier versions do, is no reason to leave it.
+SensorChooser::Match SensorChooser::match(const PmuFacts& pmu, const Sensor& sensor) const {
+  const std::string_view origin = origin_of(sensor.tags);
+  const auto device = devices_.find(pmu.device);
+  if (origin.empty()) return Match::gateway;
+  if (device != devices_.end() && device->second->formerly == origin) return Match::operators_word;
+  const std::string_view gateway = value_of(sensor.tags, gateway_tag);
+  const bool own =
+      is_own(sensor) || (gateway.empty() ? !device_of(sensor).empty()
+                                         : gateway == value_of(pmu.spec.tags, gateway_tag));
+  if (own && device_of(sensor) == pmu.device) return Match::both;
+  if (own) return origin == origin_of(pmu.spec.tags) ? Match::both : Match::gateway;
+  return same_address(origin, origin_of(pmu.spec.tags)) ? Match::address : Match::nothing;
 }
 
-SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, bool current) {
-  Choice choice = find(pmu);
+void SensorChooser::reserve(const std::string& name, const std::string& device, bool current) {
+  Holder& holder = holders_.try_emplace(name, Holder{device}).first->second;
+  if (current) holder = {device, true};
+}
+
+SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, bool current,
+                                            const std::set<SensorId>& others) {
+  Choice choice = find(pmu, others);
   if (choice.retired) return choice;
+  if (value_of(choice.spec.tags, gateway_tag).empty())
+    choice.spec.tags.push_back({std::string(gateway_tag), gateway_});
   if (const std::string rival = rival_of(pmu, choice, current); !rival.empty()) {
     choice.refusal = fmt::format(
         "its PMU '{}' has the name, id and channels of one at {}, and is not recorded: {}",
@@ -73,55 +118,60 @@ SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, b
 }
 
 // Its sensors are STATION, STATION~2 and so on, since one sensor's channels never change.
-SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu) const {
-  Choice choice{pmu.spec, find_renamed(pmu)};
-  if (choice.known != nullptr) {
-    choice.spec.name = choice.known->name;
-    return choice;
-  }
+SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
+                                          const std::set<SensorId>& others) const {
+  Choice choice{pmu.spec};
+  Match best = Match::nothing;
+  const auto match_of = [&](const Sensor& sensor) {
+    return others.contains(sensor.id) ? Match::nothing : match(pmu, sensor);
+  };
+  const auto consider = [&](const Sensor& sensor, Match least) {
+    const Match found = match_of(sensor);
+    if (found < least || found <= best || !continues(pmu.spec, sensor)) return;
+    best = found;
+    choice.known = &sensor;
+  };
   bool same_retired = false;
   bool last_retired = false;
   for (std::size_t number = 1;; ++number) {
     choice.spec.name = c37::numbered_name(pmu.spec.name, number);
+    const Sensor* sensor = dataset_.find(choice.spec.name);
     const auto planned = planned_.find(choice.spec.name);
-    if (const Sensor* sensor = dataset_.find(choice.spec.name)) {
-      const bool same = continues(pmu.spec, *sensor);
-      if (same && !sensor->retired) return {choice.spec, sensor};
-      const std::string device = device_of(*sensor);
-      same_retired = same_retired || same;
-      if (has_same_id(pmu.spec, sensor->tags) && (device.empty() || device == pmu.device))
-        last_retired = sensor->retired;
-    } else if (planned == planned_.end()) {
-      choice.retired = same_retired || last_retired;
-      return choice;
-    } else if (const SensorSpec& other = planned->second;
-               continues(pmu.spec, other.channels, other.tags, other.timing)) {
-      return choice;
+    if (sensor == nullptr) {
+      if (planned == planned_.end()) break;
+      const SensorSpec& other = planned->second;
+      if (!continues(pmu.spec, other.channels, other.tags, other.timing)) continue;
+      same_retired = last_retired = false;
+      break;
     }
+    if (match_of(*sensor) == Match::nothing) continue;
+    if (!sensor->retired) consider(*sensor, Match::gateway);
+    const std::string device = device_of(*sensor);
+    same_retired = same_retired || continues(pmu.spec, *sensor);
+    if (has_same_id(pmu.spec, sensor->tags) && (device.empty() || device == pmu.device))
+      last_retired = sensor->retired;
   }
-}
-
-// A name in the settings is the operator's latest word. Otherwise a sensor keeps its PMU under
-// whatever name it has been given since.
-const Sensor* SensorChooser::find_renamed(const PmuFacts& pmu) const {
+  // A name in the settings is the operator's latest word. Otherwise a sensor keeps its PMU under
+  // whatever name it has been given since.
   const auto device = devices_.find(pmu.device);
-  if (device == devices_.end() || !device->second->name.empty()) return nullptr;
-  const Sensor* found = nullptr;
-  for (auto [each, end] = by_device_.equal_range(pmu.device); each != end; ++each) {
-    const Sensor& sensor = *each->second;
-    if (!sensor.retired && sensor.installation.station == pmu.spec.installation.station &&
-        continues(pmu.spec, sensor)) {
-      found = &sensor;
-    }
-  }
-  return found;
+  const bool named = device != devices_.end() && !device->second->name.empty();
+  const Installation& site = pmu.spec.installation;
+  for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end; ++each)
+    consider(*each->second, named ? Match::operators_word : Match::address);
+
+  if (choice.known != nullptr) choice.spec.name = choice.known->name;
+  choice.retired = choice.known == nullptr && (same_retired || last_retired);
+  choice.foreign = best == Match::address;
+  return choice;
 }
 
 // The device that the sensor was last heard from keeps it, whichever answers first this time.
 std::string SensorChooser::rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const {
   if (const auto holder = holders_.find(choice.spec.name); holder != holders_.end()) {
-    const bool shares = holder->second.device == pmu.device && !(current && holder->second.current);
-    return shares ? "" : holder->second.device;
+    const auto& [device, is_current] = holder->second;
+    const bool has_moved = current && !devices_.contains(device);
+    const bool shares = (device == pmu.device || has_moved) && !(current && is_current);
+    return shares ? "" : device;
   }
   const auto rival = devices_.find(choice.known != nullptr ? device_of(*choice.known) : "");
   if (rival == devices_.end() || rival->first == pmu.device) return "";

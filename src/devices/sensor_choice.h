@@ -1,7 +1,11 @@
 // Which sensor a PMU's records belong to.
+//
+// Stations and ids repeat, since devices leave the factory with the same ones. So a sensor is also
+// known by its device's address and by its gateway, and goes on only if one of those is the same.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "devices/route.h"
 #include "devices/settings.h"
@@ -11,6 +15,9 @@ namespace freezeframe::devices {
 // The value of the sensor's tag that names its device. Empty if it has none.
 std::string_view origin_of(const std::vector<Tag>& tags);
 
+// Whether both sets of tags name the same device and the same gateway.
+bool same_source(const std::vector<Tag>& one, const std::vector<Tag>& other);
+
 class SensorChooser {
  public:
   struct Choice {
@@ -18,31 +25,43 @@ class SensorChooser {
     const Sensor* known = nullptr;
     bool retired = false;
     std::string refusal;  // If it must not be recorded.
+    bool foreign =
+        false;  // Another gateway had it, from the same address on what may be another network.
   };
 
-  // `devices` are all those of this gateway. The arguments must outlive it.
-  SensorChooser(const Dataset& dataset, const std::vector<DeviceSettings>& devices);
+  // `gateways` are the names that this one has had. The arguments must outlive it.
+  SensorChooser(const Dataset& dataset, const GatewaySettings& settings,
+                const std::set<std::string>& gateways);
 
   // Notes that a route of this device writes the sensor. A `current` one shares it with no other.
   void reserve(const std::string& name, const std::string& device, bool current);
 
-  // Reserves the sensor that it chooses.
-  Choice choose(const PmuFacts& pmu, bool regular, bool current);
+  // Reserves the sensor that it chooses. `others` have been seen to be another source's.
+  Choice choose(const PmuFacts& pmu, bool regular, bool current,
+                const std::set<SensorId>& others = {});
 
  private:
+  // What a sensor has in common with a PMU, besides its station, id and channels. The more the
+  // better.
+  enum class Match { nothing, gateway, address, both, operators_word };
+
   struct Holder {
     std::string device;
     bool current = false;
   };
 
-  Choice find(const PmuFacts& pmu) const;
-  const Sensor* find_renamed(const PmuFacts& pmu) const;
+  Match match(const PmuFacts& pmu, const Sensor& sensor) const;
+  Choice find(const PmuFacts& pmu, const std::set<SensorId>& others) const;
   std::string rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const;
+  bool is_own(const Sensor& sensor) const;
   std::string device_of(const Sensor& sensor) const;
 
   const Dataset& dataset_;
+  const std::string& gateway_;
+  const std::set<std::string>& gateways_;
   std::map<std::string, const DeviceSettings*, std::less<>> devices_;  // By label.
-  std::multimap<std::string, const Sensor*> by_device_;
+  // Those that a device was heard for, by station and id.
+  std::multimap<std::pair<std::string_view, std::string_view>, const Sensor*> by_station_;
   std::map<std::string, SensorSpec> planned_;  // Those that are not in the catalogue.
   std::map<std::string, Holder> holders_;
 };

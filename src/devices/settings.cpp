@@ -76,6 +76,12 @@ std::filesystem::path default_spool(const std::filesystem::path& file) {
   return (state.empty() ? variable("HOME") + "/.local/state" : state) + "/freezeframe/spool";
 }
 
+std::string host_name() {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
 Result<ClockKind> parse_clock(std::string_view text) {
   if (text == "trusted" || text == "tracked")
     return text == "trusted" ? ClockKind::trusted : ClockKind::tracked;
@@ -109,7 +115,7 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
     return fail_at(entry.source(), "a device is an address in quotes, or a table");
   const toml::table& table = *entry.as_table();
   TRY(check_keys(table, {"address", "listen", "from", "interface", "id", "cfg", "name", "encoding",
-                         "tags", "clock", "path_delay"}));
+                         "tags", "clock", "path_delay", "formerly"}));
   DeviceSettings device =
       TRY(parsed<DeviceSettings>(table, "address", parse_device)).value_or(DeviceSettings());
   device.listen = TRY(parsed<Address>(
@@ -124,6 +130,8 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
     const auto id = TRY(field<std::int64_t>(table, "id"));
     if (!std::in_range<std::uint16_t>(id))
       return fail_at(table.get("id")->source(), "an IDCODE is from 0 to 65535");
+    if (device.id.value_or(id) != id)
+      return fail_at(table.get("id")->source(), "the address gives another IDCODE");
     device.id = id;
   }
   const auto frame = TRY(field<std::int64_t>(table, "cfg", 2));
@@ -134,6 +142,9 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
   device.tags = TRY(parse_tags(table));
   device.clock = TRY(parsed<ClockKind>(table, "clock", parse_clock)).value_or(ClockKind::trusted);
   device.path_delay = TRY(parsed<Duration>(table, "path_delay", parse_span));
+  device.formerly = TRY(field<std::string>(table, "formerly", ""));
+  if (const Result<DeviceSettings> former = parse_device(device.formerly))
+    device.formerly = former->label();
   return device;
 }
 
@@ -174,19 +185,22 @@ Result<DeviceSettings> parse_device(std::string_view text) {
   return device;
 }
 
-Result<GatewaySettings> parse_settings(std::string_view text, const std::string& path) {
+Result<GatewaySettings> parse_settings(std::string_view text, const std::string& path,
+                                       bool standby) {
   const toml::table top = TRY(toml_fields::parse_table(text, path));
   TRY(check_keys(top, {"devices", "dataset", "slot", "standby", "metrics", "correction_max",
                        "interface", "spool", "spool_bytes"}));
   GatewaySettings settings;
   settings.dataset = TRY(field<std::string>(top, "dataset", ""));
-  settings.standby = TRY(field<bool>(top, "standby", false));
+  settings.standby = TRY(field<bool>(top, "standby", false)) || standby;
   settings.metrics = TRY(field<std::string>(top, "metrics", ""));
   settings.correction_max = TRY(parsed<Duration>(top, "correction_max", parse_span));
   settings.spool_bytes = TRY(parse_spool_bytes(top));
   const auto spool = TRY(field<std::string>(top, "spool", ""));
+  settings.file = path;
+  settings.state_folder = default_spool(path);
   settings.spool =
-      spool.empty() ? default_spool(path) : std::filesystem::path(path).parent_path() / spool;
+      spool.empty() ? settings.state_folder : std::filesystem::path(path).parent_path() / spool;
   const auto interface = TRY(field<std::string>(top, "interface", ""));
 
   const toml::array* list = top["devices"].as_array();
@@ -212,6 +226,9 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
   settings.slot =
       TRY(field<std::string>(top, "slot", "devices-at-" + first.substr(first.find("//") + 2)));
   if (settings.slot.empty()) return fail_at(top.get("slot")->source(), "a slot needs a name");
+  // Two substations may well have the same private addresses, and so the same default.
+  const bool chosen = top.contains("slot") || settings.standby;
+  settings.gateway = chosen ? settings.slot : settings.slot + "@" + host_name();
   return settings;
 }
 

@@ -22,6 +22,7 @@ struct DeviceSettings {
   std::vector<Tag> tags;
   ClockKind clock = ClockKind::trusted;
   std::optional<Duration> path_delay;
+  std::string formerly;  // Its label before a move to both another address and another gateway.
 
   bool hears_any_host() const { return !address && !from; }
 
@@ -51,12 +52,19 @@ struct GatewaySettings {
   std::optional<std::uint64_t> spool_bytes;
   std::vector<DeviceSettings> devices;
   std::vector<BadDevice> bad_devices;
+
+  std::filesystem::path file;
+  std::filesystem::path state_folder;  // The default spool, which no setting moves.
+
+  // What its sensors know it by: the slot, and its machine's name if nobody chose that slot.
+  std::string gateway;
 };
 
 // "[tcp://|udp://]HOST[:PORT][/IDCODE]"
 Result<DeviceSettings> parse_device(std::string_view text);
 
-// `path` is for messages, and places the spool.
-Result<GatewaySettings> parse_settings(std::string_view text, const std::string& path);
+// `path` is for messages, and places the spool. `standby` sets that key, whatever the text says.
+Result<GatewaySettings> parse_settings(std::string_view text, const std::string& path,
+                                       bool standby = false);
 
 }  // namespace freezeframe::devices

@@ -13,6 +13,10 @@ constexpr Duration retry_admission_after = 200ms;
 // How long a new sender's frames wait, in case the host that its sensor came from still sends.
 constexpr Duration former_sender_wait = 2s;
 
+// --- comparison.cpp
+// A gateway that has stored nothing of a sensor for this long, and two periods, does not hear it.
+constexpr Duration compared_span = 1s;
+
 // --- device_gateway.cpp
 
 constexpr Duration measuring_time = 1s;
@@ -68,6 +72,10 @@ constexpr Duration accept_wait = 20ms;
 
 // Long enough for a replica to say that an instant has expired.
 constexpr Duration trial_wait = 1s;
+
+// --- recent_delay.h
+// At the least. It is as long as `status` shows a rejection.
+constexpr Duration delays_kept_for = 1min;
 
 // --- route.cpp
 

@@ -46,16 +46,38 @@ std::size_t read_entries(ByteSpan file, std::map<std::uint32_t, Entry>& routes) 
   return 0;
 }
 
+std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
+    if (entry.path().extension() == extension) paths.push_back(entry.path());
+  }
+  return paths;
+}
+
 }  // namespace
 
-WaitingFiles::WaitingFiles(std::filesystem::path folder, Feed& feed)
-    : folder_(std::move(folder)), feed_(feed) {
-  std::set<std::filesystem::path> paths;  // Oldest first.
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(folder_, error)) {
-    if (entry.path().extension() == extension) paths.insert(entry.path());
+WaitingFiles::WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed)
+    : folder_(folders.back()), feed_(feed) {
+  std::map<std::filesystem::path, std::filesystem::path> by_name;  // Oldest first.
+  for (const std::filesystem::path& folder : folders) {
+    for (const std::filesystem::path& path : files_in(folder)) by_name[path.filename()] = path;
   }
-  for (const std::filesystem::path& path : paths) take_up(path);
+  for (const auto& [name, path] : by_name) take_up(path);
+}
+
+std::vector<std::filesystem::path> WaitingFiles::unused_folders(
+    const std::filesystem::path& spool) {
+  const auto is_unused = [](const std::filesystem::path& path) {
+    const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    return file && ::flock(file.get(), LOCK_SH | LOCK_NB) == 0;
+  };
+  std::vector<std::filesystem::path> folders;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(spool, error)) {
+    if (std::ranges::any_of(files_in(entry), is_unused)) folders.push_back(entry);
+  }
+  return folders;
 }
 
 void WaitingFiles::take_up(const std::filesystem::path& path) {

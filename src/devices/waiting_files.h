@@ -12,8 +12,11 @@ namespace freezeframe::devices {
 
 class WaitingFiles {
  public:
-  // Puts on `feed` what runs that have ended left in `folder`.
-  WaitingFiles(std::filesystem::path folder, Feed& feed);
+  // Puts on `feed` what runs that have ended left in `folders`. It writes in the last of them.
+  WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed);
+
+  // The folders within `spool` that have such a file which no gateway has taken up.
+  static std::vector<std::filesystem::path> unused_folders(const std::filesystem::path& spool);
 
   // Writes and syncs the records of each route whose first has waited this long.
   Result<> store(Duration waited);

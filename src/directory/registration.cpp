@@ -72,6 +72,7 @@ Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset
       return fail(ErrorCode::invalid, "sensor '{}' is listed twice", spec.name);
     }
     if (const Sensor* sensor = dataset.find(spec.name)) {
+      if (change.known && raw(sensor->id) >= *change.known) continue;
       const SensorFacts facts = TRY(facts_after_registering(*sensor, spec));
       if (facts != facts_of(*sensor))
         edits.emplace_back(PutSensor{dataset.name, sensor->id, facts});

@@ -23,6 +23,8 @@ struct Hooks {
   std::function<int()> cpu;  // Where the loop's thread stays while it has real-time priority.
   std::function<void(Metrics&)> metrics;             // Gateways only.
   std::function<std::vector<std::string>()> alarms;  // Likewise. Any thread may call it.
+  // Likewise. The longest that a sensor's records have lately taken to reach the gateway.
+  std::function<std::optional<Duration>(SensorId)> path_delay;
 };
 
 }  // namespace freezeframe

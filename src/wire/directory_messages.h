@@ -63,6 +63,8 @@ struct RegisterSensors {
   // over all groups. Without it, a writer's sensors share as few groups as their load allows.
   double dataset_rate = 0;
   std::vector<GroupId> beside;  // Groups that this writer uses already.
+  // How many sensors the asker knows of. Later ones are another's, and are left as they are.
+  std::optional<std::uint32_t> known;
 };
 
 struct RenameSensor {

@@ -17,14 +17,15 @@ MakeDevice = Callable[..., Device]
 METRICS_PORT = 7499
 
 
-def settings(cluster: Cluster, text: str) -> Path:
-    path = cluster.dir / "gateway.toml"
+def settings(cluster: Cluster, text: str, file: str = "gateway.toml") -> Path:
+    path = cluster.dir / file
     path.write_text(text)
     return path
 
 
-def start(cluster: Cluster, text: str, **options: Any) -> subprocess.Popen[str]:
-    gateway = cluster.spawn("gateway", settings(cluster, text), "--json", **options)
+def start(cluster: Cluster, text: str, file: str = "gateway.toml",
+          **options: Any) -> subprocess.Popen[str]:
+    gateway = cluster.spawn("gateway", settings(cluster, text, file), "--json", **options)
     assert gateway.stdout and gateway.stderr
     assert "ready" in gateway.stdout.readline(), gateway.stderr.read()
     return gateway

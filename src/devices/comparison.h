@@ -1,0 +1,27 @@
+// Tells a device that has moved here from its twin on another network with the same addresses, by
+// comparing its frames with what the other gateway stores of the same instants.
+#pragma once
+
+#include "devices/feed.h"
+#include "freezeframe/reader.h"
+
+namespace freezeframe::devices {
+
+class Comparison {
+ public:
+  enum class Finding { pending, same_source, other_source };
+
+  Comparison(std::string cluster_file, std::string dataset, Feed& feed)
+      : cluster_file_(std::move(cluster_file)), dataset_(std::move(dataset)), feed_(feed) {}
+
+  // Of the frames that wait on the route. It does not wait for an instant to become stable.
+  Result<Finding> compare(const Route& route, SensorId sensor);
+
+ private:
+  std::string cluster_file_;
+  std::string dataset_;
+  Feed& feed_;
+  std::unique_ptr<Reader> reader_;  // Most runs never need it.
+};
+
+}  // namespace freezeframe::devices

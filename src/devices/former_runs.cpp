@@ -1,0 +1,125 @@
+#include "devices/former_runs.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "base/codec.h"
+#include "client/gateway_spool.h"
+#include "devices/waiting_files.h"
+#include "formats/characters.h"
+#include "runtime/log.h"
+#include "runtime/whole_file.h"
+
+namespace freezeframe::devices {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view extension = ".run";
+
+std::string full_path(const fs::path& path) {
+  std::error_code error;
+  const fs::path full = fs::weakly_canonical(fs::absolute(path, error), error);
+  return error ? path : full;
+}
+
+std::string hash_of(const std::string& text) {
+  return fmt::format("{:016x}", checksum(formats::as_bytes(text)));
+}
+
+void log_failure(const Result<>& done) {
+  if (!done) log_event(Level::error, "spool_failed", {{"why", done.error().message}});
+}
+
+}  // namespace
+
+fs::path FormerRuns::Run::waiting_folder() const {
+  return fs::path(spool) / ("waiting-" + hash_of(fmt::format("{}/{}/{}", cluster, dataset, slot)));
+}
+
+// A note is named by all but its file, so a slot that another file has used since is that file's.
+FormerRuns::FormerRuns(const GatewaySettings& settings, std::string cluster)
+    : own_{fs::absolute(settings.file).lexically_normal(),
+           full_path(settings.spool),
+           std::move(cluster),
+           settings.dataset,
+           settings.slot,
+           settings.gateway},
+      standby_(settings.standby) {
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(settings.state_folder, error)) {
+    if (entry.path().extension() != extension) continue;
+    const Descriptor note(::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
+    const std::string text = read_whole_file(entry).value_or("");
+    Result<Run> run = deserialize<Run>(formats::as_bytes(text));
+    if (run && run->file == own_.file && ::flock(note.get(), LOCK_EX | LOCK_NB) == 0)
+      former_.push_back(std::move(*run));
+  }
+  const std::string name = hash_of(own_.waiting_folder().string() + own_.gateway);
+  log_failure(leave_note(settings.state_folder / (name + std::string(extension))));
+}
+
+Result<> FormerRuns::leave_note(const fs::path& path) {
+  const Bytes note = serialize(own_);
+  if (read_whole_file(path).value_or("") != formats::as_text(note)) {
+    TRY(make_folders(path.parent_path()));
+    TRY(replace_whole_file(path, formats::as_text(note)));
+  }
+  lock_ = Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock_ || ::flock(lock_.get(), LOCK_SH) != 0) return fail_errno("lock", path.string());
+  return {};
+}
+
+bool FormerRuns::continues(const Run& former) const {
+  return former.cluster == own_.cluster && former.dataset == own_.dataset;
+}
+
+std::set<std::string> FormerRuns::gateways() const {
+  std::set<std::string> names{own_.gateway};
+  for (const Run& run : former_) {
+    if (continues(run)) names.insert(run.gateway);
+  }
+  return names;
+}
+
+std::vector<fs::path> FormerRuns::waiting_folders() const {
+  std::vector<fs::path> folders;
+  for (const Run& run : former_) {
+    if (continues(run)) folders.push_back(run.waiting_folder());
+  }
+  folders.push_back(own_.waiting_folder());
+  return folders;
+}
+
+// A slot has several folders if two runs overlapped. Those of a pair are left to the partner.
+void FormerRuns::take_over_spools() const {
+  const auto options_of = [](const Run& run) {
+    return GatewayOptions{.dataset = run.dataset, .slot = run.slot, .spool = run.spool};
+  };
+  const auto take_over = [&](const Run& run) {
+    log_failure(gateway::take_over_spool(options_of(run), options_of(own_), own_.cluster));
+  };
+  if (!standby_) take_over(own_);
+  for (const Run& run : former_) {
+    if (continues(run) && run.waiting_folder() != own_.waiting_folder()) take_over(run);
+  }
+}
+
+std::vector<std::string> FormerRuns::describe_unsent() const {
+  std::set<std::string> spools{own_.spool};
+  for (const Run& run : former_) spools.insert(run.spool);
+  std::vector<std::string> sentences;
+  for (const std::string& spool : spools) {
+    std::vector<fs::path> folders = gateway::unused_spools(spool);
+    std::ranges::copy(WaitingFiles::unused_folders(spool), std::back_inserter(folders));
+    for (const fs::path& folder : folders) {
+      sentences.push_back(fmt::format(
+          "{} holds records that no gateway is sending: run one with the cluster, dataset, slot "
+          "and spool that they were heard under, or remove it",
+          folder.string()));
+    }
+  }
+  return sentences;
+}
+
+}  // namespace freezeframe::devices
