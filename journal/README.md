@@ -45,6 +45,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Taking device streams](taking-device-streams.md) | What is a C37.118 frame's key? | Its report number since 1970, so that every gateway gives it the same one. |
 | [Keeping every frame](keeping-every-frame.md) | Where does a record wait that cannot be offered yet? | In one queue for each PMU, and on disk if that lasts. |
 | [A thousand connections](a-thousand-connections.md) | What does a frame cost, and what avoids that? | Its read and acknowledgement. Reading fast devices seldom helps only at high rates, and the goal was missed. |
+| [Whose sensor, and whose spool](whose-sensor.md) | How is a device that moved told from its twin, and an old spool found? | By address or gateway, and then by values. Each run leaves a note. |
 | [Publishing](publishing.md) | How does a client with no memory get every frame once? | It has a subscription of its own, and the store is its buffer. |
 | [Reading field files](reading-field-files.md) | What does an import do with a doubtful file? | It refuses and names the flag. Keys come from the contents, so a rerun is safe. |
 | [Meaning in files](meaning-in-files.md) | Why were odd files misread, and exports false? | Parsers ignored what they did not want. Every field is now used, refused or named. |

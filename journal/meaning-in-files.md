@@ -26,8 +26,8 @@ whole TCP segments missing from a capture, and a `write` in kV to a channel in V
 
 ## What it cost
 
-libpcap replaced our pcap and pcapng code, and is stricter in one way: it refuses a pcapng with interfaces of different kinds, which
-ours read. Its Debian archive needs D-Bus, which needs a libsystemd that has no archive, so the static program defines away the
+libpcap replaced our pcap and pcapng code. But it refuses a pcapng whose interfaces differ in kind or snapshot length, which is what `mergecap` writes, and
+Debian has no other library for it but Wireshark's. So pcapng's blocks are again walked by 40 lines of our own. libpcap's Debian archive needs D-Bus, which needs a libsystemd that has no archive, so the static program defines away the
 two functions that capture from it.
 
 python-comtrade read three real files and their exports to the same facts, values and times. It cannot read an empty field,

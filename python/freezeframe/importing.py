@@ -63,6 +63,12 @@ def _from_pandas(series: Any) -> _Column:
     return _Column(values, null)
 
 
+def _unit_in(heading: str) -> str:
+    """As in CSV: "Voltage [kV]" or "angle (deg)"."""
+    found = re.search(r"\[([^[]*)\]$|\(([^(]*)\)$", heading)
+    return (found[1] or found[2] or "").strip() if found else ""
+
+
 def _columns_of(table: Any, time: str) -> dict[str, _Column]:
     if isinstance(table, (str, os.PathLike)):
         import pyarrow.parquet
@@ -75,8 +81,9 @@ def _columns_of(table: Any, time: str) -> dict[str, _Column]:
         units = {f.name: (f.metadata or {}).get(b"unit", b"").decode() for f in table.schema}
     elif hasattr(table, "iloc"):
         units = table.attrs.get("units", {})
-        if time not in table.columns and time in table.index.names:
-            table = table.reset_index()
+        # The index may hold the time or the sensor.
+        if levels := [name for name in table.index.names if name and name not in table.columns]:
+            table = table.reset_index(levels)
         pairs = [(str(name), _from_pandas(series)) for name, series in table.items()]
     else:
         raise TypeError(f"expected a pandas or Arrow table, or a Parquet file, not {type(table)}")
@@ -98,7 +105,7 @@ def _check_nanoseconds(name: str, numbers: Array) -> None:
     """As nanoseconds, a recent time in a coarser unit would fall in January 1970."""
     for unit, per_second in (("s", 1), ("ms", 10**3), ("us", 10**6)):
         first, last = (int(number) / per_second for number in (numbers.min(), numbers.max()))
-        if _RECENT_SECONDS[0] < first < last < min(_RECENT_SECONDS[1], first + 10**8):
+        if _RECENT_SECONDS[0] < first <= last < min(_RECENT_SECONDS[1], first + 10**8):
             raise Invalid(f"column {name!r} seems to count {unit} since 1970, but whole numbers "
                           f"are nanoseconds: convert it, with pandas.to_datetime(unit={unit!r})")
 
@@ -194,7 +201,8 @@ def split_by_sensor(
             raise Invalid(f"sensor {name!r} has two columns for one channel, among {present}")
         typed = [channel_of(channel, column.dtype) for channel, column in values.items()]
         packed = pack(values, dtype_of(typed), len(times[rows]))
-        return SensorRecords(name, typed, [channels[h].unit for h in present], times[rows], packed,
+        units = [channels[h].unit or ("" if own else _unit_in(h)) for h in present]
+        return SensorRecords(name, typed, units, times[rows], packed,
                              stamps[rows] if own else stamps, flags[rows] if own else flags)
 
     if sensor not in columns or sensor == time:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import json
 import sys
 import threading
 from collections.abc import Callable, Mapping, Sequence
@@ -292,6 +293,21 @@ def read_events(
         "condition": condition,
         "flags": rows["flags"],
     }, source, span, options)
+
+
+def read_audit(cluster: str, dataset: str | None) -> Table:
+    changes = json.loads(_native.audit(cluster, dataset))["changes"]
+
+    def instants(key: str) -> Array:
+        return np.array([(each[key] or "NaT").rstrip("Z") for each in changes], "M8[ns]")
+
+    texts = ("who", "certificate", "dataset", "what", "subject", "before", "after")
+    rows = np.arange(len(changes))
+    return Table({
+        "when": instants("when"),
+        **{key: Labels(rows, np.array([each[key] for each in changes], object)) for key in texts},
+        "in_force_after": instants("in_force_after"),
+    })
 
 
 def read_rejected(source: Source, span: tuple[int, int], options: _native.ReadOptions) -> Table:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import os
 import threading
+import warnings
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Optional, TypeVar, Union, cast
 
@@ -13,8 +14,8 @@ from .errors import Invalid, Lost
 from .importing import split_by_sensor
 from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
 from .reads import (
-    Events, Picture, Range, Source, Subscription, Summary, read_events, read_gaps, read_rejected,
-    read_summary,
+    Events, Picture, Range, Source, Subscription, Summary, read_audit, read_events, read_gaps,
+    read_rejected, read_summary,
 )
 from .sensors import Extent, SensorList
 from .table import Path, Table
@@ -216,6 +217,10 @@ class Store:
         """The instants of a dataset's first and last records."""
         return Extent.of(*self._source(dataset).reader.extent(duration_to_nanos(wait)))
 
+    def audit(self, *, dataset: str | None = None) -> Table:
+        """Who changed a name, a rate, a retention or a hold, or forced a recovery, and when."""
+        return read_audit(self._cluster, dataset)
+
     def writer(self, *, dataset: str = "live") -> Writer:
         return Writer(self._cluster, dataset, self._zone)
 
@@ -231,7 +236,9 @@ class Store:
         columns are channels. The archive is created if need be, and finished unless `keep_open`.
         """
         sensors = split_by_sensor(table, time, sensor, dataset, tz or self._zone or "UTC")
-        _native.import_records(self._cluster, dataset, sensors, keep_open)
+        named = [records.name for records in sensors] == [sensor]
+        for note in _native.import_records(self._cluster, dataset, sensors, keep_open, named):
+            warnings.warn(note, stacklevel=2)
         return sum(len(records.times) for records in sensors)
 
     def close(self) -> None:

@@ -121,7 +121,7 @@ class Table:
         return list(self._columns)
 
     def __len__(self) -> int:
-        return len(self._columns["sensor"])
+        return len(next(iter(self._columns.values())))
 
     def __getitem__(self, name: str) -> Array:
         return _for_numpy(self._columns[name])

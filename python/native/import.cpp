@@ -1,6 +1,8 @@
 #include "import/import.h"
 
+#include "base/fail.h"
 #include "binding.h"
+#include "formats/mixed_sources.h"
 #include "import/namesakes.h"
 
 namespace freezeframe::python {
@@ -17,8 +19,10 @@ std::vector<T> copy_of(const py::buffer& buffer) {
   return {items.span().begin(), items.span().end()};
 }
 
-void import_records(const std::string& cluster, const std::string& dataset,
-                    const std::vector<SensorRecords>& sensors, bool keep_open) {
+// Gives the notes. `one_source` is the caller's word that the rows are all of one.
+std::vector<std::string> import_records(const std::string& cluster, const std::string& dataset,
+                                        const std::vector<SensorRecords>& sensors, bool keep_open,
+                                        bool one_source) {
   std::vector<formats::Recording> recordings;
   recordings.reserve(sensors.size());
   for (const auto& [name, channels, units, times, values, stamps, flags] : sensors) {
@@ -30,13 +34,27 @@ void import_records(const std::string& cluster, const std::string& dataset,
     for (std::size_t i = 0; i < channels.size(); ++i)
       recordings.back().sensor.channels[i].unit = units.at(i);
   }
-  without_gil([&] {
+  ImportReport report = without_gil([&]() -> Result<ImportReport> {
     const formats::Namesakes namesakes = namesakes_in(cluster, dataset);
     for (formats::Recording& recording : recordings) {
       if (!recording.stamps.empty()) adopt_namesake(recording, namesakes);
+      const Channel* channel =
+          one_source || !recording.stamps.empty() ? nullptr : find_source_channel(recording);
+      if (channel == nullptr) continue;
+      return fail(ErrorCode::invalid,
+                  "rows that share a time differ in column '{0}': give sensor='{0}' if it names "
+                  "their source, or a name of your own if they have only one",
+                  channel->name);
     }
     return import_recordings(cluster, std::move(recordings), {dataset, keep_open});
   });
+  for (const ImportReport::Part& part : report.parts) {
+    if (part.shared_times == 0) continue;
+    report.notes.push_back(
+        fmt::format("{} rows of '{}' share a time with an earlier row; all are kept",
+                    part.shared_times, part.sensor));
+  }
+  return report.notes;
 }
 
 }  // namespace

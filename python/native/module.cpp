@@ -1,3 +1,4 @@
+#include "admin/audit.h"
 #include "base/version.h"
 #include "binding.h"
 #include "freezeframe/token.h"
@@ -33,6 +34,9 @@ PYBIND11_MODULE(_native, module) {
   module.def("read_token",
              [](std::int64_t at) { return format_token(Token::of_read(instant(at))); });
 
+  module.def("audit", [](const std::string& cluster, const std::optional<std::string>& dataset) {
+    return audit_as_json(without_gil([&] { return read_audit(cluster, dataset); }));
+  });
   bind_catalog(module);
   bind_import(module);
   bind_reader(module);

@@ -148,7 +148,11 @@ void Link::close_sockets() {
 
 void Link::hang_up(std::string why) {
   report(std::move(why));
-  if (!settings_.address) return;
+  if (!settings_.address) {
+    // A change is announced for a minute, so a longer silence may have hidden one.
+    if (steady_now() - usable_at_ >= timing::config_period) decoder_->doubt();
+    return;
+  }
   close_tcp();
   segments_.end();
   while (const auto frame = segments_.next()) {

@@ -47,6 +47,14 @@ std::string_view origin_of(const std::vector<Tag>& tags) {
   return origin.starts_with("tcp://") || origin.starts_with("udp://") ? origin : "";
 }
 
+std::string numeric_host_of(const std::vector<Tag>& tags) {
+  const auto [label, sender] = split_label(origin_of(tags));
+  const Result<DeviceSettings> device = parse_device(label);
+  const std::string host(sender.empty() && device ? device->address->host : sender);
+  const auto address = resolve_numeric({host});
+  return address && !host.empty() ? host_of(*address) : "";
+}
+
 bool same_source(const std::vector<Tag>& one, const std::vector<Tag>& other) {
   return origin_of(one) == origin_of(other) &&
          value_of(one, gateway_tag) == value_of(other, gateway_tag);

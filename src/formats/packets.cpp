@@ -7,11 +7,11 @@
 #include <array>
 #include <boost/endian/conversion.hpp>
 #include <map>
-#include <memory>
 #include <optional>
 
 #include "base/fail.h"
 #include "formats/characters.h"
+#include "formats/packet_file.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -22,6 +22,8 @@ using boost::endian::load_big_u32;
 // Segments that may wait for an earlier one, before that is taken to be missing from the capture.
 constexpr std::size_t early_segments_max = 4096;
 
+constexpr int raw_in_files = 101;  // libpcap turns it into DLT_RAW.
+
 ByteSpan after(ByteSpan bytes, std::size_t size) {
   return bytes.subspan(std::min(size, bytes.size()));
 }
@@ -29,8 +31,9 @@ ByteSpan up_to(ByteSpan bytes, std::size_t size) {
   return bytes.first(std::min(size, bytes.size()));
 }
 
-// The IP packet inside a frame; or nothing, if it holds something else.
-Result<ByteSpan> strip_link(int link_type, ByteSpan frame) {
+// The IP packet inside a frame, which is empty if it holds something else. Nothing if the link is
+// of a kind that is not known.
+std::optional<ByteSpan> strip_link(int link_type, ByteSpan frame) {
   std::size_t type_at = 12;
   std::size_t size = 14;
   switch (link_type) {
@@ -38,6 +41,7 @@ Result<ByteSpan> strip_link(int link_type, ByteSpan frame) {
     case DLT_LOOP:
       return after(frame, 4);
     case DLT_RAW:
+    case raw_in_files:
     case DLT_IPV4:
     case DLT_IPV6:
       return frame;
@@ -52,8 +56,7 @@ Result<ByteSpan> strip_link(int link_type, ByteSpan frame) {
     case DLT_EN10MB:
       break;
     default:
-      return fail(ErrorCode::invalid, "its link type, {}, is not Ethernet, loopback or IP",
-                  pcap_datalink_val_to_description_or_dlt(link_type));
+      return std::nullopt;
   }
   for (; size <= frame.size(); type_at = size - 2) {
     const unsigned type = load_big_u16(&frame[type_at]);
@@ -239,52 +242,25 @@ class Flows {
   Datagrams datagrams_;
 };
 
-using Capture = std::unique_ptr<pcap_t, decltype(&pcap_close)>;
-
-Result<Capture> open_capture(ByteSpan file) {
-  FILE* stream = fmemopen(const_cast<std::uint8_t*>(file.data()), file.size(), "rb");
-  if (stream == nullptr) return fail(ErrorCode::failed, "there is no memory to read it");
-  std::array<char, PCAP_ERRBUF_SIZE> error{};
-  Capture capture(pcap_fopen_offline(stream, error.data()), pcap_close);  // It closes the stream.
-  if (capture) return capture;
-  std::fclose(stream);
-  return fail(ErrorCode::invalid, "it is not a sound pcap or pcapng file: {}", error.data());
-}
-
 }  // namespace
 
-// By its first word alone, so that a damaged capture is refused as one.
-bool is_packet_capture(ByteSpan file) {
-  if (file.size() < 4) return false;
-  const std::uint32_t magic = load_big_u32(file.data());
-  return std::ranges::any_of(
-      std::array{0x0A0D'0D0AU, 0xA1B2'C3D4U, 0xA1B2'3C4DU, 0xA1B2'CD34U}, [&](std::uint32_t known) {
-        return magic == known || magic == boost::endian::endian_reverse(known);
-      });
-}
-
-Result<> read_payloads(ByteSpan file, const std::function<void(const Payload&)>& each) {
-  const Capture capture = TRY(open_capture(file));
+Result<std::vector<std::string>> read_payloads(ByteSpan file,
+                                               const std::function<void(const Payload&)>& each) {
   Flows flows(each);
-  pcap_pkthdr* header = nullptr;
-  const std::uint8_t* frame = nullptr;
-  for (std::uint64_t packet = 1;; ++packet) {
-    const int status = pcap_next_ex(capture.get(), &header, &frame);
-    if (status == PCAP_ERROR_BREAK) break;
-    if (status != 1) {
-      const std::string_view why = pcap_geterr(capture.get());
-      return fail(ErrorCode::invalid, "packet {}: {} ({})", packet,
-                  why.find("first interface") != why.npos
-                      ? "its interfaces are of different kinds; `tshark -r IN -Y "
-                        "frame.interface_id==0 -F pcap -w OUT` takes one of them"
-                      : "the file is cut short or damaged here; `editcap IN OUT` keeps the "
-                        "packets before it",
-                  why);
-    }
-    flows.take_ip(TRY(strip_link(pcap_datalink(capture.get()), {frame, header->caplen})));
-  }
+  std::map<int, std::uint64_t> unknown;  // By link type.
+  TRY(read_packets(file, [&](int link_type, ByteSpan frame) {
+    const std::optional<ByteSpan> packet = strip_link(link_type, frame);
+    packet ? flows.take_ip(*packet) : void(++unknown[link_type]);
+  }));
   flows.finish();
-  return {};
+  std::vector<std::string> notes;
+  notes.reserve(unknown.size());
+  for (const auto& [link_type, count] : unknown) {
+    notes.push_back(
+        fmt::format("packets whose link type, {}, is not Ethernet, loopback or IP, left out: {}",
+                    pcap_datalink_val_to_description_or_dlt(link_type), count));
+  }
+  return notes;
 }
 
 }  // namespace freezeframe::formats

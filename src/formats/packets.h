@@ -9,8 +9,6 @@
 
 namespace freezeframe::formats {
 
-bool is_packet_capture(ByteSpan file);
-
 // Some bytes of one direction of one conversation.
 struct Payload {
   std::size_t flow = 0;     // Counts from zero.
@@ -22,7 +20,8 @@ struct Payload {
 
 // Gives each flow's bytes in order: fragments and TCP are put back together, less what was sent
 // twice. It knows Ethernet with VLANs or HSR, Linux's cooked captures, loopback and bare IP, of
-// versions 4 and 6. Fails, naming the packet, if the file is damaged.
-Result<> read_payloads(ByteSpan file, const std::function<void(const Payload&)>& each);
+// versions 4 and 6. Fails, naming the packet, if the file is damaged. Gives notes on the rest.
+Result<std::vector<std::string>> read_payloads(ByteSpan file,
+                                               const std::function<void(const Payload&)>& each);
 
 }  // namespace freezeframe::formats

@@ -140,7 +140,26 @@ Recording Recording::select(std::span<const std::uint32_t> rows) const {
           pick(times, rows),
           pick(flags, rows),
           pick(values, rows, row_size()),
-          pick(stamps, rows)};
+          pick(stamps, rows),
+          station};
+}
+
+ByteSpan Recording::values_of(std::size_t row) const {
+  const std::size_t width = values.size() / size();
+  return ByteSpan(values).subspan(row * width, width);
+}
+
+bool contradict(const Recording& one, const Recording& other) {
+  if (one.size() == 0 || other.size() == 0 || place_of(one, one.size() - 1) < place_of(other, 0) ||
+      place_of(other, other.size() - 1) < place_of(one, 0))
+    return false;
+  for (std::size_t i = 0, j = 0; i < one.size() && j < other.size();) {
+    const auto order = place_of(one, i) <=> place_of(other, j);
+    if (order == 0 && !std::ranges::equal(one.values_of(i), other.values_of(j))) return true;
+    i += order <= 0 ? 1 : 0;
+    j += order >= 0 ? 1 : 0;
+  }
+  return false;
 }
 
 bool may_follow_leap_second(Duration time) {
@@ -202,6 +221,17 @@ void take_facts(SensorSpec& spec, const Sensor& sensor) {
   spec.timing.rate = sensor.timing.rate;
   spec.installation = sensor.installation;
   spec.recordings = sensor.recordings;
+}
+
+Result<> merge_installation(Installation& known, const Installation& given) {
+  const auto merge = []<class Fact>(const char* what, Fact& fact, const Fact& other) -> Result<> {
+    if (fact == Fact()) fact = other;
+    if (other == Fact() || other == fact) return {};
+    return fail(ErrorCode::invalid, "its {} is '{}', not '{}'", what, other, fact);
+  };
+  TRY(merge("station", known.station, given.station));
+  TRY(merge("device", known.device, given.device));
+  return merge("line frequency", known.nominal_hertz, given.nominal_hertz);
 }
 
 void make_names_distinct(std::vector<Channel>& channels) {

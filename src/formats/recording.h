@@ -22,10 +22,14 @@ struct Recording {
   Bytes values;                      // Row after row, in the layout of the sensor's channels.
   std::vector<Instant> stamps;       // One for each row if they came from a store, or none at all.
 
+  // Of a PMU in a capture. Its name is this, with a number if another source has that already.
+  std::string station;
+
   std::size_t size() const { return times.size(); }
   std::size_t row_size() const { return size_of(layout_of(sensor.channels)); }
   std::uint32_t flags_of(std::size_t row) const { return flags.empty() ? 0 : flags[row]; }
   Instant stamp_of(std::size_t row) const;
+  ByteSpan values_of(std::size_t row) const;
 
   // Those rows alone, in that order.
   Recording select(std::span<const std::uint32_t> rows) const;
@@ -52,12 +56,18 @@ bool is_float32(double number);
 // Into the order in which they were measured. Rows that share a time keep their order.
 void sort_by_time(Recording& recording);
 
+// Whether two sorted recordings of one layout give different values for one time.
+bool contradict(const Recording& one, const Recording& other);
+
 // Of sorted rows: how many have the time of the one before, and the usual number in a second.
 std::size_t count_shared_times(const Recording& recording);
 double usual_rate(const Recording& recording);
 
 // All that describes the sensor but its name and channels.
 void take_facts(SensorSpec& spec, const Sensor& sensor);
+
+// Fills in what `known` lacks. Fails if they are two sources.
+Result<> merge_installation(Installation& known, const Installation& given);
 
 // Names blank channels by their position, and numbers repeats: "Off", "Off (2)".
 void make_names_distinct(std::vector<Channel>& channels);

@@ -6,6 +6,7 @@
 #include "admin/admin.h"
 #include "base/fail.h"
 #include "freezeframe/reader.h"
+#include "import/captured_names.h"
 #include "import/side_writers.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
@@ -84,7 +85,7 @@ class Amendment {
     for (std::size_t next = sources_kept_; next < sources_.size();) {
       std::vector<Recording> wave;
       while (next < sources_.size() && bytes_of(wave) < kept_bytes_max) {
-        std::ranges::move(TRY(load_checked(sources_[next++])).recordings, std::back_inserter(wave));
+        std::ranges::move(TRY(load(sources_[next++])).recordings, std::back_inserter(wave));
       }
       TRY(write(std::move(wave)));
     }
@@ -96,13 +97,35 @@ class Amendment {
  private:
   const Dataset& dataset() const { return *catalog_->find(options_.dataset); }
 
+  Result<formats::Contents> load(const ImportSource& source) {
+    formats::Contents contents = TRY(load_checked(source));
+    names_.assign(contents);
+    return contents;
+  }
+
+  // Only one row of a time can be logged, so the other would be lost.
+  Result<> check_agrees_with_earlier(const Recording& recording) const {
+    for (auto [each, end] = kept_by_name_.equal_range(recording.sensor.name); each != end; ++each) {
+      const Recording& earlier = kept_[each->second];
+      if (earlier.row_size() != recording.row_size() || !contradict(earlier, recording)) continue;
+      return fail(ErrorCode::invalid,
+                  "{} and {} have different rows for the same times of sensor '{}'. If they have "
+                  "two sources, import each by itself with --sensor NAME",
+                  earlier.origin, recording.origin, recording.sensor.name);
+    }
+    return {};
+  }
+
   Result<> survey() {
     for (const ImportSource& source : sources_) {
-      formats::Contents contents = TRY(load_checked(source));
+      formats::Contents contents = TRY(load(source));
       std::ranges::move(contents.notes, std::back_inserter(report_.notes));
       for (Recording& recording : contents.recordings) TRY(survey(recording));
       if (bytes_of(kept_) >= kept_bytes_max) continue;
-      std::ranges::move(contents.recordings, std::back_inserter(kept_));
+      for (Recording& recording : contents.recordings) {
+        kept_by_name_.emplace(recording.sensor.name, kept_.size());
+        kept_.push_back(std::move(recording));
+      }
       ++sources_kept_;
     }
     if (report_.parts.empty()) return fail(ErrorCode::invalid, "there is nothing to import");
@@ -125,6 +148,13 @@ class Amendment {
       if (!channels) return mismatch(channels.error());
       spec.channels = std::move(*channels);
     }
+    // A sensor that --sensor names is the user's word for what the file's source is.
+    const Sensor* known = dataset().find(name);
+    Installation site = known != nullptr ? known->installation : Installation();
+    const Result<> merged = formats::merge_installation(
+        known != nullptr ? site : new_sensors_[name].installation, recording.sensor.installation);
+    if (!merged && !options_.one_source) return mismatch(merged.error());
+    TRY(check_agrees_with_earlier(recording));
     const Instant first = recording.stamp_of(0);
     const Instant last = recording.stamp_of(recording.size() - 1);
     if (last > wall_now()) {
@@ -240,8 +270,11 @@ class Amendment {
   Admin& admin_;
   Reader& reader_;
   CatalogPtr catalog_ = admin_.cached();
+  const CatalogPtr first_catalog_ = catalog_;
+  CapturedNames names_{first_catalog_->find(options_.dataset)};
   std::map<std::string, SensorSpec> new_sensors_;
   std::vector<Recording> kept_;
+  std::multimap<std::string, std::size_t> kept_by_name_;
   std::size_t sources_kept_ = 0;
   std::unique_ptr<SideWriters> writers_;
   std::uint64_t done_ = 0;  // Rows.

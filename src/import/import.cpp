@@ -10,6 +10,7 @@
 #include "base/fail.h"
 #include "directory/names.h"
 #include "freezeframe/gateway.h"
+#include "import/captured_names.h"
 #include "import/pieces.h"
 #include "text/time_text.h"
 
@@ -66,28 +67,18 @@ void note_strays(const Recording& sorted, std::vector<std::string>& notes) {
       sorted.size() - (last - first)));
 }
 
-// Fills in what `known` lacks. Fails if they are two sources.
-Result<> merge_installation(Installation& known, const Installation& given) {
-  const auto merge = []<class Fact>(const char* what, Fact& fact, const Fact& other) -> Result<> {
-    if (fact == Fact()) fact = other;
-    if (other == Fact() || other == fact) return {};
-    return fail(ErrorCode::invalid, "its {} is '{}', not '{}'", what, other, fact);
-  };
-  TRY(merge("station", known.station, given.station));
-  TRY(merge("device", known.device, given.device));
-  return merge("line frequency", known.nominal_hertz, given.nominal_hertz);
-}
-
 class Import {
  public:
-  Import(const std::vector<ImportSource>& sources, const ImportOptions& options)
-      : sources_(sources), options_(options) {}
+  Import(const std::vector<ImportSource>& sources, const ImportOptions& options,
+         const Dataset* existing)
+      : sources_(sources), options_(options), names_(existing) {}
 
   // Reads and checks every input. `existing` is the archive, if there is one yet.
   Result<> survey(const Dataset* existing) {
     std::size_t kept_bytes = 0;
     for (const ImportSource& source : sources_) {
       formats::Contents contents = TRY(load_checked(source));
+      names_.assign(contents);
       std::ranges::move(contents.notes, std::back_inserter(report_.notes));
       Input& input = inputs_.emplace_back();
       for (Recording& recording : contents.recordings) {
@@ -245,7 +236,8 @@ class Import {
     if (common && registered != nullptr && layout_of(*common) != layout_of(sensor.channels)) {
       common = fail(ErrorCode::invalid, "some of its values need a wider type");
     }
-    if (const Result<> merged = merge_installation(sensor.installation, given.installation);
+    if (const Result<> merged =
+            formats::merge_installation(sensor.installation, given.installation);
         !merged)
       common = fail(merged.error());
     if (!common) {
@@ -278,6 +270,7 @@ class Import {
       return fail(ErrorCode::failed, "input {} changed while it was being imported", index + 1);
     };
     formats::Contents contents = TRY(load_checked(sources_[index]));
+    names_.assign(contents);
     std::vector<Recording> recordings;
     for (Recording& recording : contents.recordings) {
       const auto sensor = sensor_by_name_.find(recording.sensor.name);
@@ -334,6 +327,7 @@ class Import {
 
   const std::vector<ImportSource>& sources_;
   const ImportOptions& options_;
+  CapturedNames names_;
   std::vector<Input> inputs_;
   std::vector<SensorSpec> sensors_;
   std::unordered_map<std::string, std::size_t> sensor_by_name_;
@@ -355,7 +349,7 @@ Result<ImportReport> import_sources(const std::string& cluster_file,
   const Dataset* existing = catalog->find(options.dataset);
   if (existing != nullptr) TRY(check_open(*admin, *existing));
 
-  Import import(sources, options);
+  Import import(sources, options, existing);
   TRY(import.survey(existing));
   if (existing == nullptr) TRY(admin->create_dataset(options.dataset, true));
   ImportReport report = TRY(import.write(cluster_file, *admin));

@@ -1,4 +1,5 @@
 // The pages that say what a dataset holds.
+#include "admin/audit.h"
 #include "admin/sensor_listing.h"
 #include "text/extent_printer.h"
 #include "web/read_arguments.h"
@@ -34,6 +35,12 @@ Result<> serve_extent(Call& call) {
   const std::string name = call.take_dataset();
   TRY(call.query.finish());
   return call.response.write(print_extent(TRY(call.site.extent_of(name)), Notation::json));
+}
+
+Result<> serve_audit(Call& call) {
+  const std::optional<std::string> dataset = call.query.take("dataset");
+  TRY(call.query.finish());
+  return call.response.write(audit_as_json(TRY(read_audit(call.site.cluster_file(), dataset))));
 }
 
 }  // namespace freezeframe::web

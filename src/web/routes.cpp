@@ -28,6 +28,7 @@ constexpr std::array read_routes{
     Route{"/v1/verify", serve_verify},
     Route{"/v1/sensors", serve_sensors},
     Route{"/v1/extent", serve_extent},
+    Route{"/v1/audit", serve_audit},
 };
 // clang-format on
 

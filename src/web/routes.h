@@ -24,6 +24,7 @@ Result<> serve_watch(Call& call);
 // catalogue.cpp
 Result<> serve_sensors(Call& call);
 Result<> serve_extent(Call& call);
+Result<> serve_audit(Call& call);
 
 // health.cpp
 Result<> serve_status(Call& call);

@@ -14,6 +14,8 @@ class Site {
   Site(std::unique_ptr<Admin> admin, std::string dataset)
       : admin_(std::move(admin)), dataset_(std::move(dataset)) {}
 
+  std::string cluster_file() const { return admin_->cluster().path; }
+
   // For requests that name none.
   const std::string& default_dataset() const { return dataset_; }
 

@@ -174,12 +174,42 @@ def test_write_stamps_an_archives_leap_second_at_midnight(cluster: Cluster) -> N
     assert answer["stamp"] == "2017-01-01T00:00:00.000000000Z"
 
 
-def pcap_of(frames: list[bytes]) -> bytes:
+def pcap_of(frames: list[bytes], host: int = 1) -> bytes:
     """Each frame as a UDP datagram from the usual port, in bare IP."""
-    packets = [struct.pack(">BxH4xxB2x4B4BHHH2x", 0x45, 28 + len(each), 17, 127, 0, 0, 1, 127, 0,
-                           0, 2, 4713, 50_000, 8 + len(each)) + each for each in frames]
+    packets = [struct.pack(">BxH4xxB2x4B4BHHH2x", 0x45, 28 + len(each), 17, 127, 0, 0, host, 127,
+                           0, 0, 2, 4713, 50_000, 8 + len(each)) + each for each in frames]
     return struct.pack("<IHH8xII", 0xA1B2C3D4, 2, 4, 0xFFFF, 101) + b"".join(
         struct.pack("<8xII", len(packet), len(packet)) + packet for packet in packets)
+
+
+@pytest.mark.parametrize("way", ["together", "in steps", "amended"])
+def test_twins_keep_their_sensors_from_capture_to_capture(cluster: Cluster, tmp_path: Path,
+                                                          way: str) -> None:
+    files = []
+    for number, hosts in enumerate([(1, 3), (3, 1), (3,)], FIRST):
+        layouts = [(Layout(volts_per_bit=host), host) for host in hosts]
+        parts = [pcap_of([each.config(), each.data(number)], host) for each, host in layouts]
+        files.append(tmp_path / f"{number}.pcap")
+        files[-1].write_bytes(parts[0] + b"".join(part[24:] for part in parts[1:]))
+    target = ["--amend", "live"] if way == "amended" else ["--dataset", "a"]
+    if way != "together":
+        cluster("import", files.pop(0), *target, *(["--keep-open"] if way == "in steps" else []))
+    assert "from 127.0.0.3 is the sensor 'North~2'" in cluster("import", *files, *target).stdout
+    done = cluster("late", *ALL_TIME, "--json") if way == "amended" else None
+    rows = [json.loads(line) for line in done.stdout.splitlines()] if done else records(cluster, "a")
+    scales = [(row["sensor"], round(row["values"]["VA.mag"] / (FIRST % 0x10000))) for row in rows]
+    assert sorted(scales) == [("North", 1)] * 2 + [("North~2", 3)] * 3
+
+
+def test_an_amendment_never_joins_two_sources(cluster: Cluster, tmp_path: Path) -> None:
+    tables = [tmp_path / f"{folder}/log.csv" for folder in ("north", "south")]
+    for table, volts in zip(tables, (230, 69)):
+        table.parent.mkdir()
+        table.write_text(f"t,kV\n1617438615,{volts}\n1617438616,{volts}\n")
+    assert "two sources" in cluster("import", *tables, "--amend", "live", expect=1).stderr
+    cluster("import", relay(tmp_path / "a" / "fault.cfg"), "--amend", "live")
+    other = relay(tmp_path / "b" / "fault.cfg", RELAY.replace("North", "South"))
+    assert "station" in cluster("import", other, "--amend", "live", expect=1).stderr
 
 
 def every_format() -> list[bytes]:

@@ -82,3 +82,21 @@ def test_each_read_is_alike_in_all_three(cluster: Cluster) -> None:
             assert set(frame) >= set(rows[0]) - {"flags", "values", "units", "state"}, name
             for row, (_, other) in zip(rows, frame.iterrows()):
                 assert all(is_same(row[key], other[key]) for key in frame), (name, options, row)
+
+
+def test_the_audit_is_alike_in_all_three(cluster: Cluster) -> None:
+    site, store = Site(cluster), ff.connect(cluster.file)
+    cluster.run("sensors", "north", "--add", "amps")
+    cluster.run("sensors", "north", "--rename", "northern")
+    cluster.run("dataset", "create", "other")
+    for query in ({}, {"dataset": "live"}):
+        flags = [f"--dataset={name}" for name in query.values()]
+        body = site.get("audit", 200, **query)
+        assert body == cluster.run("audit", "--json", *flags, text=False).stdout
+        rows, frame = json.loads(body)["changes"], store.audit(**query).to_pandas()
+        assert ("other" in set(frame["dataset"])) == (not query)
+        assert len(frame) == len(rows) and "northern" in set(frame["after"])
+        for row, (_, other) in zip(rows, frame.iterrows()):
+            assert all(pd.isna(other[key]) if value is None else is_same(value, other[key])
+                       for key, value in row.items())
+    site.get("audit", 404, dataset="never")

@@ -197,3 +197,16 @@ def test_what_it_cannot_serve_is_refused_at_once(cluster: Cluster) -> None:
         client.command(CFG3, CFG2)
         indexes = [each[14:16] for each in iter(client.frame, b"")]
     assert indexes == [b"\x00\x01", b"\xFF\xFF"]
+
+
+def test_a_phasor_of_another_time_than_its_frames_is_marked(cluster: Cluster,
+                                                            tmp_path: Path) -> None:
+    (tmp_path / "pmu.csv").write_text("sensor,stamp,time,flags,V.re,V.im\n" + "".join(
+        f"pmu,{time},{time},,1,2\n" for time in (f"2021-04-03T08:30:15.{2 * n:02}Z"
+                                                 for n in range(11))))
+    cluster("import", tmp_path / "pmu.csv", "--dataset", "a")
+    with publishing(cluster, "--rate", 20, "--dataset", "a") as address:
+        client = Client(address)
+        client.command(START)
+        stats = [struct.unpack_from(">H", each, 14)[0] for each in iter(client.frame, b"")]
+    assert stats[:5] == [0, 0x1000, 0, 0x1000, 0]

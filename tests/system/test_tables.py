@@ -53,6 +53,22 @@ def test_seconds_are_not_taken_for_nanoseconds(cluster: Cluster) -> None:
         freezeframe.connect(cluster.file).import_table(frame, dataset="a")
 
 
+def test_a_table_keeps_its_sources_apart_and_its_units(cluster: Cluster) -> None:
+    pandas = pytest.importorskip("pandas")
+    store = freezeframe.connect(cluster.file)
+    times = pandas.date_range("2021-04-03T08:30:10Z", periods=4, freq="s").repeat(2)
+    frame = pandas.DataFrame({"time": times, "bay": ["east", "west"] * 4,
+                              "angle (deg)": [179.0, 10, -179, 10] * 2})
+    with pytest.raises(freezeframe.Invalid, match="sensor='bay'"):
+        store.import_table(frame, dataset="a")
+    with pytest.warns(UserWarning, match="4 rows of 'all' share a time"):
+        store.import_table(frame, dataset="a", sensor="all")
+    store.import_table(frame.rename(columns={"bay": "sensor"}).set_index("sensor"), dataset="b")
+    summary = store.summary(*SPAN, dataset="b", wait="60s")
+    assert list(summary["sensor"]) == ["east", "west"]
+    assert np.allclose(abs(summary["mean"]), [180, 10], atol=0.01)
+
+
 def test_gaps_are_a_table_and_a_field_beside_an_answer(cluster: Cluster, tmp_path: Path) -> None:
     (tmp_path / "north.csv").write_text("time,v\n" + "".join(
         f"2021-04-03T08:30:{second}Z,1\n" for second in (10, 11, 12, 13, 20, 21)))

@@ -13,6 +13,7 @@
 namespace freezeframe::devices {
 namespace {
 
+constexpr Duration same_report = 1ms;  // Devices round their times by no more.
 constexpr std::uint16_t id_max = 65'534;
 constexpr std::size_t config2_name_size = 16;
 constexpr std::size_t config3_name_size = 255;
@@ -268,8 +269,11 @@ void PictureFrames::append_data(Bytes& to, const TimedPicture& report) const {
     while (row < records.size() && records.sensor[row] < mapping.sensor) ++row;
     const bool present = row < records.size() && records.sensor[row] == mapping.sensor &&
                          report.picture.at - records.stamp[row] <= mapping.age_max;
-    const std::uint16_t stat =
+    std::uint16_t stat =
         present ? stat_of(records.flags[row], mapping.has_stat) : c37::stat::absent;
+    // An angle is true only of its own time, which is not the frame's if the rates do not fit.
+    if (present && !mapping.phasors.empty() && report.time - records.stamp[row] > same_report)
+      stat |= c37::stat::sorted_by_arrival;
     put_values(c37::store_big(part, stat), mapping, config_.pmus[index].polar,
                present ? records.values_of(row) : ByteSpan());
     part += config_.pmus[index].data_size();

@@ -10,6 +10,7 @@
 #include "formats/c37/data.h"
 #include "formats/c37/sources.h"
 #include "formats/c37/stream.h"
+#include "formats/packet_file.h"
 #include "formats/packets.h"
 
 namespace freezeframe::formats::c37 {
@@ -18,13 +19,12 @@ namespace {
 constexpr std::size_t bytes_at_once = 64 << 10;
 
 using HostStream = std::pair<std::string, std::uint16_t>;  // A sender, and an IDCODE.
-using ThirdConfigs = std::multimap<HostStream, ConfigPtr>;
+using ThirdConfigs = std::multimap<HostStream, Retelling>;
 
 // What all the streams of a capture add to.
 struct Findings {
   std::vector<Heard> heard;
   std::set<std::string> notes;
-  ThirdConfigs thirds;
   bool has_second_config = false;
 };
 
@@ -50,7 +50,6 @@ class CapturedStream : public StreamDecoder::Listener {
 
   void on_config(const ConfigPtr& config) override {
     config_ = config;
-    if (config->kind == FrameKind::config3) findings_.thirds.emplace(origin_, config);
     findings_.has_second_config |= config->kind == FrameKind::config2;
     targets_.clear();
     std::map<std::string, std::size_t> namesakes;
@@ -76,6 +75,8 @@ class CapturedStream : public StreamDecoder::Listener {
     }
   }
 
+  const HostStream& origin() const { return origin_; }
+
   StreamDecoder decoder;
 
  private:
@@ -97,15 +98,25 @@ class CaptureReader {
       : options_(options), thirds_(std::move(thirds)) {}
 
   Result<> read(ByteSpan file) {
-    if (is_packet_capture(file))
-      return read_payloads(file, [&](const Payload& payload) { take(payload); });
+    if (is_packet_capture(file)) {
+      packet_notes_ = TRY(read_payloads(file, [&](const Payload& payload) { take(payload); }));
+      return {};
+    }
     for (; file.size() > bytes_at_once; file = file.subspan(bytes_at_once))
       take({.bytes = file.first(bytes_at_once)});
     take({.bytes = file, .ends = true});
     return {};
   }
 
-  const Findings& findings() const { return findings_; }
+  // Empty unless some frames were read by a CFG-2.
+  ThirdConfigs thirds_to_apply() const {
+    ThirdConfigs thirds;
+    for (const auto& [key, stream] : streams_) {
+      for (const Retelling& third : stream.decoder.retellings())
+        thirds.emplace(stream.origin(), third);
+    }
+    return findings_.has_second_config ? thirds : ThirdConfigs();
+  }
 
   Result<Contents> finish() {
     std::uint64_t doubted = 0;
@@ -131,6 +142,7 @@ class CaptureReader {
     note(mistimed, "data frames whose fraction is a second or more, left out");
     note(undescribed, "data frames that no configuration describes, left out");
     note(doubted, "data frames read by an earlier configuration, though a change was announced");
+    std::ranges::move(packet_notes_, std::back_inserter(contents.notes));
     if (refusal_) contents.notes.push_back(*refusal_);
     if (!contents.recordings.empty()) {
       std::ranges::copy(findings_.notes, std::back_inserter(contents.notes));
@@ -194,14 +206,16 @@ class CaptureReader {
   std::map<HostStream, std::size_t> configuring_flows_;
   std::uint64_t frames_ = 0;
   std::optional<std::string> refusal_;
+  std::vector<std::string> packet_notes_;
 };
 
 Result<Contents> read_sensors(ByteSpan file, const FileOptions& options) {
   CaptureReader first(options, {});
   TRY(first.read(file));
-  if (!first.findings().has_second_config || first.findings().thirds.empty()) return first.finish();
+  ThirdConfigs thirds = first.thirds_to_apply();
+  if (thirds.empty()) return first.finish();
   // What only a CFG-3 says is also true of the frames before it.
-  CaptureReader second(options, first.findings().thirds);
+  CaptureReader second(options, std::move(thirds));
   TRY(second.read(file));
   return second.finish();
 }
@@ -221,8 +235,9 @@ Result<Contents> read_capture(ByteSpan file, const FileOptions& options) {
   Contents contents = TRY(read_sensors(file, options));
   if (options.sensor.empty()) return contents;
   for (Recording& recording : contents.recordings) {
-    recording.sensor.name =
-        options.sensor + (contents.recordings.size() == 1 ? "" : "/" + recording.sensor.name);
+    const bool alone = contents.recordings.size() == 1;
+    recording.sensor.name = options.sensor + (alone ? "" : "/" + recording.sensor.name);
+    recording.station = alone ? "" : options.sensor + "/" + recording.station;
   }
   return contents;
 }

@@ -6,6 +6,9 @@
 
 namespace freezeframe::formats::c37 {
 
+// The tag that says which host a capture has a PMU from.
+constexpr std::string_view host_tag = "host";
+
 // Also true of raw bytes that start in the middle of a frame.
 bool is_capture(ByteSpan file);
 

@@ -75,30 +75,9 @@ void drop_wild_times(Recording& recording, std::vector<std::string>& notes) {
   recording = recording.select(rows);
 }
 
-ByteSpan values_of(const Recording& recording, std::size_t row) {
-  const std::size_t size = recording.values.size() / recording.size();
-  return ByteSpan(recording.values).subspan(row * size, size);
-}
-
-auto moment_of(const Recording& recording, std::size_t row) {
-  return std::pair(recording.stamp_of(row), recording.times[row]);
-}
-
-// Whether two sorted recordings give different values for one time.
-bool contradict(const Recording& one, const Recording& other) {
-  for (std::size_t i = 0, j = 0; i < one.size() && j < other.size();) {
-    const auto order = moment_of(one, i) <=> moment_of(other, j);
-    if (order == 0 && !std::ranges::equal(values_of(one, i), values_of(other, j))) return true;
-    i += order <= 0 ? 1 : 0;
-    j += order >= 0 ? 1 : 0;
-  }
-  return false;
-}
-
 bool is_same_source(const Heard& known, const Heard& other) {
   const SensorSpec& sensor = known.recording.sensor;
-  return known.sender == other.sender && known.place == other.place &&
-         sensor.channels == other.recording.sensor.channels &&
+  return known.place == other.place && sensor.channels == other.recording.sensor.channels &&
          sensor.tags == other.recording.sensor.tags &&
          !contradict(known.recording, other.recording);
 }
@@ -119,7 +98,7 @@ std::size_t drop_copies(Recording& recording) {
       const std::uint32_t earlier = kept[kept.size() - back];
       return recording.times[earlier] == recording.times[row] &&
              recording.flags[earlier] == recording.flags[row] &&
-             std::ranges::equal(values_of(recording, earlier), values_of(recording, row));
+             std::ranges::equal(recording.values_of(earlier), recording.values_of(row));
     };
     if (!repeats(1) && !repeats(2)) kept.push_back(row);
   }
@@ -139,6 +118,9 @@ Contents sort_into_sensors(std::vector<Heard> heard) {
     if (part.recording.size() == 0) continue;
     sort_by_time(part.recording);
     std::string& name = part.recording.sensor.name;
+    part.recording.station = name;
+    if (!part.sender.empty())
+      part.recording.sensor.tags.push_back({std::string(host_tag), part.sender});
     std::vector<std::size_t>& namesakes = by_station[name];
     const auto same = std::ranges::find_if(
         namesakes, [&](std::size_t index) { return is_same_source(sources[index], part); });

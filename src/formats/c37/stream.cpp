@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint16_t last_fragment = 0xFFFF;
 constexpr std::size_t fragments_bytes_max = 4 << 20;
+constexpr std::size_t retellings_max = 64;
 constexpr std::chrono::seconds reordering_max{2};
 
 }  // namespace
@@ -27,6 +28,7 @@ std::size_t HeldFrames::add(const Frame& frame, Instant arrival) {
 
 Result<> StreamDecoder::take(const Frame& frame, Instant arrival) {
   if (frame.version != 1 && frame.version != 2) {
+    dropped_ += frame.kind == FrameKind::data ? 1 : 0;
     return fail(
         ErrorCode::invalid,
         "its frames are of version {}, and only 1 (C37.118-2005) and 2 (C37.118.2-2011) are known",
@@ -54,22 +56,37 @@ Result<> StreamDecoder::take_fragment(ByteSpan body) {
   return fragment_count_ == 0 ? take_config(FrameKind::config3, fragments_) : Result<>();
 }
 
+// Only a CFG-3 has every scale and whole names, so it prevails in whichever order they come.
+ConfigPtr StreamDecoder::fullest_telling(ConfigPtr config) {
+  if (config->kind == FrameKind::config3) {
+    const ConfigPtr second = std::exchange(second_, nullptr);
+    if (std::exchange(retold_, true) && *retellings_.back().third == *config) return config;
+    if (retellings_.size() == retellings_max) retellings_.erase(retellings_.begin());
+    retellings_.push_back({config, second && retells(*second, *config) ? second : nullptr});
+    return config;
+  }
+  retold_ = retold_ && retellings_.back().covers(*config);
+  if (retold_) {
+    retellings_.back().second = config;
+    return retellings_.back().third;
+  }
+  second_ = config;
+  const auto covers = [&](const Retelling& each) { return each.covers(*config); };
+  const auto expected = std::ranges::find_if(expected_, covers);
+  return expected != expected_.end() ? expected->third : config;
+}
+
 Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body) {
   in_doubt_ = true;
-  StreamConfig config = TRY(parse_config(kind, body, encoding_));
-  // Only a CFG-3 has every scale and whole names, so it prevails in whichever order they come.
-  if (kind == FrameKind::config2) {
-    if (config_ && retells(*config_, config)) config = *config_;
-    for (const ConfigPtr& fuller : expected_) {
-      if (retells(*fuller, config)) config = *fuller;
-    }
-  }
+  const ConfigPtr told = fullest_telling(
+      std::make_shared<const StreamConfig>(TRY(parse_config(kind, body, encoding_))));
+  const StreamConfig& config = *told;
   if (!config_ || config != *config_) {
     changed_ = config_ != nullptr && (changed_ || !retells(*config_, config));
     stat_offsets_ = {0};
     for (const Pmu& pmu : config.pmus)
       stat_offsets_.push_back(stat_offsets_.back() + pmu.data_size());
-    config_ = std::make_shared<const StreamConfig>(std::move(config));
+    config_ = told;
     just_configured_ = true;
     listener_.on_config(config_);
   }

@@ -10,6 +10,17 @@ namespace freezeframe::formats::c37 {
 
 using ConfigPtr = std::shared_ptr<const StreamConfig>;
 
+// A CFG-3, and the CFG-2 that it stands in for, once one has come. Many devices do not count their
+// changes, so only that CFG-2 shows that another is news.
+struct Retelling {
+  ConfigPtr third;
+  ConfigPtr second;
+
+  bool covers(const StreamConfig& config) const {
+    return second ? *second == config : retells(*third, config);
+  }
+};
+
 // Copies of frames that cannot be used yet.
 class HeldFrames {
  public:
@@ -61,8 +72,11 @@ class StreamDecoder {
   // Fails for a frame that makes no sense, which is then ignored.
   Result<> take(const Frame& frame, Instant arrival);
 
-  // A CFG-3 that is known to come. It stands in for any CFG-2 that it retells.
-  void expect(ConfigPtr third) { expected_.push_back(std::move(third)); }
+  // A CFG-3 that is known to come.
+  void expect(Retelling third) { expected_.push_back(std::move(third)); }
+
+  // The latest CFG-3s that have come, oldest first.
+  const std::vector<Retelling>& retellings() const { return retellings_; }
 
   // The configuration may have changed, as it may while a device is disconnected.
   void doubt() { in_doubt_ = true; }
@@ -86,6 +100,7 @@ class StreamDecoder {
  private:
   Result<> take_fragment(ByteSpan body);
   Result<> take_config(FrameKind kind, ByteSpan body);
+  ConfigPtr fullest_telling(ConfigPtr config);
   void take_data(const Frame& frame, Instant arrival);
   bool says_changing(const Frame& frame) const;
   void give(const Frame& frame, Instant arrival);
@@ -94,7 +109,10 @@ class StreamDecoder {
   std::string encoding_;
 
   ConfigPtr config_;
-  std::vector<ConfigPtr> expected_;
+  ConfigPtr second_;  // The last CFG-2, unless a CFG-3 has come since.
+  std::vector<Retelling> retellings_;
+  bool retold_ = false;  // The last of those is in force.
+  std::vector<Retelling> expected_;
   std::vector<std::size_t> stat_offsets_;  // Of each PMU, and then the size of them all.
   bool in_doubt_ = true;
   bool just_configured_ = false;  // No data frame has come since a new configuration did.

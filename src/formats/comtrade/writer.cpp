@@ -277,6 +277,9 @@ class Writer {
       quality = std::max(quality, stated == 0 && unlocked ? clock_failed : stated);
     }
     const RecordingFacts facts = facts_.empty() ? RecordingFacts() : facts_.front();
+    if (quality == 0 &&
+        std::ranges::any_of(facts_, [](const auto& each) { return !each.clock_quality; }))
+      note("its file did not say whether its clock was locked, and that is written as 0");
     constexpr unsigned cannot_tell = 3;
     const unsigned leap = facts.leap_second == cannot_tell ? cannot_tell : 0;
     line("0,{}\r\n{:X},{}", time_code(facts.site_utc_offset.value_or(0s)), quality,

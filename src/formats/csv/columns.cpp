@@ -94,10 +94,7 @@ Result<> find_sensor(const CsvHeader& header, const FileOptions& options, const 
         2 * count_distinct(header, {column}) > header.sample.size() ||
         !separates_rows(header, columns, column))
       continue;
-    return fail(ErrorCode::invalid,
-                "rows that share a time differ in {0}: give --sensor-column {1} if it names their "
-                "source, or --sensor NAME if they have only one",
-                describe_column(header, column), column + 1);
+    return fail_for_mixed_sources(header, column);
   }
   return {};
 }
@@ -221,6 +218,13 @@ Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& opti
   columns.style = options.decimal_mark ? NumberStyle{*options.decimal_mark, true}
                                        : TRY(find_style(header, columns));
   return columns;
+}
+
+tl::unexpected<Error> fail_for_mixed_sources(const CsvHeader& header, std::size_t column) {
+  return fail(ErrorCode::invalid,
+              "rows that share a time differ in {0}: give --sensor-column {1} if it names their "
+              "source, or --sensor NAME if they have only one",
+              describe_column(header, column), column + 1);
 }
 
 std::string describe_column(const CsvHeader& header, std::size_t column) {

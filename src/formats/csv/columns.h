@@ -26,6 +26,8 @@ struct CsvColumns {
 
 Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& options);
 
+tl::unexpected<Error> fail_for_mixed_sources(const CsvHeader& header, std::size_t column);
+
 // "column 'Voltage'", or "column 3" if it has no heading.
 std::string describe_column(const CsvHeader& header, std::size_t column);
 

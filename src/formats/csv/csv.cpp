@@ -10,6 +10,7 @@
 #include "formats/characters.h"
 #include "formats/csv/piece.h"
 #include "formats/csv/printed.h"
+#include "formats/mixed_sources.h"
 #include "formats/parallel.h"
 
 namespace freezeframe::formats {
@@ -263,6 +264,13 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   for (const auto& [sensor, rows] : sensors)
     contents.recordings.emplace_back(all.select(rows)).sensor.name = sensor;
   if (sensors.empty()) contents.recordings.push_back(std::move(all));
+  if (!options.sensor.empty()) return contents;
+  for (const Recording& recording : contents.recordings) {
+    const Channel* channel = find_source_channel(recording);
+    if (channel == nullptr) continue;
+    const std::size_t column = columns.values[channel - recording.sensor.channels.data()].column;
+    return fail_for_mixed_sources(header, column);
+  }
   return contents;
 }
 

@@ -74,6 +74,7 @@ std::optional<WrittenDate> take_date(std::string_view& text) {
   }
   if (widths[2] == 0 || widths[1] == 4 || widths[0] + widths[1] == 0) return std::nullopt;
   date.short_year = widths[0] != 4 && widths[2] != 4;
+  date.month_in_middle = widths[1] == 0;
   if (widths[0] == 4) date.order = DateOrder::ymd;
   if (widths[0] == 0) date.order = DateOrder::mdy;
   if (widths[1] == 0 && widths[2] == 4) date.order = DateOrder::dmy;
@@ -134,7 +135,8 @@ bool take_offset(std::string_view& text, WrittenTime& time) {
 }  // namespace
 
 std::optional<absl::CivilDay> WrittenDate::read_as(DateOrder assumed) const {
-  const DateOrder used = order.value_or(assumed);
+  const DateOrder used =
+      order.value_or(month_in_middle && assumed == DateOrder::mdy ? DateOrder::dmy : assumed);
   if (used == DateOrder::ymd && !order && !short_year) return std::nullopt;
   int year = parts[used == DateOrder::ymd ? 0 : 2];
   const int month = parts[used == DateOrder::mdy ? 0 : 1];

@@ -16,6 +16,7 @@ struct WrittenDate {
   std::array<int, 3> parts{};
   std::optional<DateOrder> order;  // If the spelling leaves no doubt.
   bool short_year = false;
+  bool month_in_middle = false;  // Its name stands there, as in 03-Apr-21.
 
   // Empty if there is no such date. A year of two digits is from 1969 to 2068.
   std::optional<absl::CivilDay> read_as(DateOrder assumed) const;

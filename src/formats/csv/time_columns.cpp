@@ -120,23 +120,34 @@ bool is_zone_abbreviation(std::string_view text) {
 
 // "Time (UTC)", "timestamp_utc", "Date Time, GMT-07:00" or "Time [Europe/Oslo]".
 Result<std::optional<Zone>> zone_in(const Heading& heading, const FileOptions& options) {
-  const std::string text = boost::to_lower_copy(heading.name + " " + heading.unit);
+  std::string text = boost::to_lower_copy(heading.name + " " + heading.unit);
+  for (const char* dash : {"\u2212", "\u2013"}) boost::replace_all(text, dash, "-");
   const std::size_t at = std::min(text.find("utc"), text.find("gmt"));
   if (at != std::string::npos) {
     std::string offset =
-        text.substr(at + 3, text.find_first_not_of("+-0123456789: ", at + 3) - at - 3);
+        text.substr(at + 3, text.find_first_not_of("+-0123456789:.,h ", at + 3) - at - 3);
+    offset.resize(offset.find_last_of("0123456789") + 1);
     std::erase(offset, ' ');
+    if (!offset.starts_with('+') && !offset.starts_with('-')) offset.clear();
+    std::ranges::replace(offset, 'h', ':');
     if (const auto time = scan_time("00:00Z" + offset); time && time->offset)
       return absl::FixedTimeZone(static_cast<int>(*time->offset / std::chrono::seconds(1)));
+    if (options.zone) return std::nullopt;
+    return fail(ErrorCode::invalid, "the heading {} gives no offset such as UTC+05:30: give --tz",
+                quote(heading.name));
   }
   if (heading.unit.find('/') != std::string::npos) {
     if (const Result<Zone> zone = parse_zone(heading.unit)) return *zone;
   }
-  if (!is_zone_abbreviation(heading.unit) || options.zone) return std::nullopt;
+  const std::size_t gap = heading.name.find_last_of(" _");
+  const std::string word = heading.unit.empty() && gap != std::string::npos
+                               ? heading.name.substr(gap + 1)
+                               : heading.unit;
+  if (!is_zone_abbreviation(word) || options.zone) return std::nullopt;
   return fail(ErrorCode::invalid,
               "its times are in {}, which more than one zone may be called: give --tz, with a name "
               "such as America/New_York or an offset",
-              heading.unit);
+              word);
 }
 
 // Rows that say their zone in a column of its own would otherwise be read as UTC.

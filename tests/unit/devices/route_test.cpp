@@ -109,7 +109,7 @@ class Waiting : public testing::Test {
   // What a run that started now would offer.
   std::vector<std::uint16_t> inherited() const {
     const auto feed = new_feed();
-    const WaitingFiles files(folder, *feed);
+    const WaitingFiles files({folder}, *feed);
     Taken taken;
     feed->visit([&](Feed::State& state) {
       for (const RoutePtr& route : state.router.routes()) state.router.admit(*route, {}, true);
@@ -121,7 +121,7 @@ class Waiting : public testing::Test {
   // One entry for each of two records.
   Bytes file_of_a_run() {
     const auto feed = new_feed();
-    WaitingFiles files(folder, *feed);
+    WaitingFiles files({folder}, *feed);
     const RoutePtr route = feed->visit(
         [](Feed::State& state) { return state.router.add_route(facts(), state.inherited); });
     for (const std::uint16_t report : {1, 2}) {

@@ -419,6 +419,80 @@ TEST(Pcap, JoinsIpv6FragmentsInAnyOrderAndCountsThoseThatAreLost) {
               Contains(says("capture lacks: " + std::to_string(datagram.size() - 24))));
 }
 
+// Blocks of 32-bit words, then a packet.
+void append_block(Bytes& to, std::uint32_t type, std::vector<std::uint32_t> words, bool big,
+                  Bytes packet = {}) {
+  packet.resize((packet.size() + 3) / 4 * 4);
+  const auto size = static_cast<std::uint32_t>(12 + 4 * words.size() + packet.size());
+  const auto put = [&](std::uint32_t word) {
+    append_big(to, big ? word : boost::endian::endian_reverse(word));
+  };
+  words.insert(words.begin(), {type, size});
+  std::ranges::for_each(words, put);
+  to.insert(to.end(), packet.begin(), packet.end());
+  put(size);
+}
+
+TEST(Pcap, ReadsInterfacesAndSectionsOfDifferentKinds) {
+  const auto packet = [](std::uint32_t number, std::size_t link_header_dropped) {
+    Pcap pcap;
+    pcap.add_udp(one_frame_of("000" + std::to_string(number), number));
+    return Bytes(pcap.bytes.begin() + 40 + link_header_dropped, pcap.bytes.end());
+  };
+  Bytes file;
+  std::uint32_t number = 0;
+  for (const bool big : {false, true}) {
+    append_block(file, 0x0A0D0D0A, {0x1A2B3C4D, big ? 0x10000U : 1U, ~0U, ~0U}, big);
+    for (const std::uint32_t link : {1U, 101U, 189U})
+      append_block(file, 1, {big ? link << 16 : link, 1000 * link}, big);
+    for (const std::uint32_t interface : {0U, 1U, 2U}) {
+      const Bytes frame = packet(++number, interface == 0 ? 0 : 18);
+      const auto size = static_cast<std::uint32_t>(frame.size());
+      append_block(file, 6, {interface, 0, 0, size, size}, big, frame);
+    }
+  }
+  const auto contents = read_capture(file, {});
+  ASSERT_THAT(rows_in(contents),
+              ElementsAre(says(" 0 1"), says(" 0 2"), says(" 0 4"), says(" 0 5")));
+  EXPECT_THAT(contents->notes, ElementsAre(says("USB", "left out: 2")));
+  for (std::size_t cut = 1; cut < 40; ++cut)
+    EXPECT_THAT(error_of(read_capture(ByteSpan(file).first(file.size() - cut), {})),
+                says("packet 6"));
+}
+
+TEST(C37, ACfg3StandsInOnlyForTheCfg2ThatItRetold) {
+  const auto second = [](std::string analog) {
+    StreamConfig config{.pmus = {small_pmu()}};
+    config.pmus[0].analogs[0].name = std::move(analog);
+    return config;
+  };
+  const auto third = [](double scale) {
+    return StreamConfig{.kind = FrameKind::config3, .pmus = {small_pmu(scale)}};
+  };
+  const std::string frame = "0000 0000 0000 0001";
+  EXPECT_THAT(rows_in(Capture()
+                          .config(second("v"))
+                          .data(frame)
+                          .config(third(2))
+                          .config(second("v"))
+                          .data(frame)
+                          .config(third(3))
+                          .config(second("v"))
+                          .data(frame)
+                          .read()),
+              ElementsAre(says(" 0 2"), says(" 0 2"), says(" 0 3")));
+  // The device is set up anew, and does not count the change.
+  const auto changed = Capture()
+                           .config(second("v"))
+                           .config(third(2))
+                           .data(frame)
+                           .config(second("w"))
+                           .data(frame)
+                           .read();
+  ASSERT_THAT(rows_in(changed), ElementsAre(says(" 0 2"), says(" 0 1")));
+  EXPECT_EQ(changed->recordings.back().sensor.channels.back().name, "w");
+}
+
 TEST(Pcap, CountsWholeFramesThatTcpSentAndTheCaptureMissed) {
   Capture capture;
   const std::size_t first = capture.config({.pmus = {small_pmu()}}).bytes.size();

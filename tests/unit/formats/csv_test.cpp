@@ -51,6 +51,37 @@ TEST(Csv, ARowBeneathTheHeaderGivesUnitsOrIsNamed) {
               ElementsAre(says("line 2")));
 }
 
+TEST(Csv, SourcesUnderAnyHeadingAndInAnyOrderAreNotMerged) {
+  std::string in_blocks = "time,Bay,v\n";
+  std::string in_turns = "HistorianID,time,v\n";
+  std::string one_source = "time,Mode,v\n";
+  for (int row = 0; row < 2000; ++row) {
+    in_blocks += fmt::format("{}.{},{},{}\n", 1509950000 + row % 1000, row / 1000,
+                             row < 1000 ? "east" : "west", row);
+    in_turns += fmt::format("{},{},{}\n", 70 + row % 4, 1509950000 + row / 4, row);
+    one_source +=
+        fmt::format("{},{},{}\n", 1509959000 - row / 3, row < 1000 ? "auto" : "hand", row);
+  }
+  EXPECT_THAT(error_of(read(in_blocks)), says("'Bay'", "--sensor-column 2"));
+  EXPECT_THAT(error_of(read(in_turns)), says("'HistorianID'", "--sensor-column 1"));
+  EXPECT_EQ(read(in_blocks, {.sensor_columns = {"2"}})->recordings.size(), 2);
+  EXPECT_EQ(read(in_turns, {.sensor = "all"})->recordings.size(), 1);
+  EXPECT_EQ(rows_in(read(one_source)).size(), 2000);
+}
+
+TEST(Csv, AMonthsNameAndAHeadingsZoneAreNeverOverruled) {
+  EXPECT_EQ(time_of("03-Apr-21 08:30", {.date_order = DateOrder::mdy}),
+            "2021-04-03T08:30:00.000000000Z");
+  const auto under = [](std::string_view heading) {
+    return rows_in(read(fmt::format("{};v\n2021-04-03 08:30;1\n", heading))).front();
+  };
+  EXPECT_THAT(under("Time (UTC\u22125)"), says("T13:30"));
+  EXPECT_THAT(under("Time (GMT+5h30)"), says("T03:00"));
+  EXPECT_THAT(under("Time, UTC, hh:mm"), says("T08:30"));
+  EXPECT_THAT(under("Time (UTC+5.5)"), says("give --tz"));
+  EXPECT_THAT(under("Time CEST"), says("CEST", "give --tz"));
+}
+
 TEST(Csv, ReadsUtf16AndNamedEncodings) {
   std::string utf16 = "\xFF\xFE";
   for (const char c : std::string("t\t\xB0\n1509950000\t1\n")) utf16 += {c, '\0'};

@@ -1,0 +1,107 @@
+#include "formats/packet_file.h"
+
+#include <pcap/pcap.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <memory>
+
+#include "base/fail.h"
+
+namespace freezeframe::formats {
+namespace {
+
+using boost::endian::endian_reverse;
+using boost::endian::load_big_u32;
+
+enum Block : std::uint32_t {
+  interface = 1,
+  old_packet = 2,
+  simple_packet = 3,
+  packet = 6,
+  section = 0x0A0D'0D0A
+};
+
+constexpr std::uint32_t byte_order_magic = 0x1A2B'3C4D;
+constexpr std::size_t block_overhead = 12;  // Its type, and its size before and after it.
+
+tl::unexpected<Error> fail_at(std::uint64_t number, std::string_view why) {
+  return fail(ErrorCode::invalid,
+              "packet {}: the file is cut short or damaged here; `editcap IN OUT` keeps the "
+              "packets before it ({})",
+              number, why);
+}
+
+Result<> read_pcap(ByteSpan file, const EachPacket& each) {
+  FILE* stream = fmemopen(const_cast<std::uint8_t*>(file.data()), file.size(), "rb");
+  if (stream == nullptr) return fail(ErrorCode::failed, "there is no memory to read it");
+  std::array<char, PCAP_ERRBUF_SIZE> error{};
+  const std::unique_ptr<pcap_t, decltype(&pcap_close)> capture(
+      pcap_fopen_offline(stream, error.data()), pcap_close);  // It closes the stream.
+  if (!capture) {
+    std::fclose(stream);
+    return fail(ErrorCode::invalid, "it is not a sound pcap file: {}", error.data());
+  }
+  pcap_pkthdr* header = nullptr;
+  const std::uint8_t* frame = nullptr;
+  for (std::uint64_t number = 1;; ++number) {
+    const int status = pcap_next_ex(capture.get(), &header, &frame);
+    if (status == PCAP_ERROR_BREAK) return {};
+    if (status != 1) return fail_at(number, pcap_geterr(capture.get()));
+    each(pcap_datalink(capture.get()), {frame, header->caplen});
+  }
+}
+
+// libpcap refuses a pcapng whose interfaces or sections differ in link type, snapshot length or
+// byte order, as those of `mergecap` and of a capture on several interfaces do.
+Result<> read_pcapng(ByteSpan file, const EachPacket& each) {
+  std::vector<int> link_types;  // Of the section's interfaces.
+  bool big = false;
+  const auto word = [&](std::size_t at) {
+    return big ? load_big_u32(&file[at]) : endian_reverse(load_big_u32(&file[at]));
+  };
+  const auto first_half = [&](std::size_t at) { return big ? word(at) >> 16 : word(at) & 0xFFFF; };
+  for (std::uint64_t number = 1; !file.empty(); file = file.subspan(word(4))) {
+    if (file.size() < block_overhead) return fail_at(number, "it ends in a block's header");
+    const std::uint32_t type = word(0);
+    if (type == section) {
+      big = load_big_u32(&file[8]) == byte_order_magic;
+      if (word(8) != byte_order_magic) return fail_at(number, "a section gives no byte order");
+      link_types.clear();
+    }
+    const std::size_t size = word(4);
+    if (size < block_overhead || size > file.size() || word(size - 4) != size)
+      return fail_at(number, "a block does not end where it says");
+    if (type == interface) link_types.push_back(static_cast<int>(first_half(8)));
+    if (type != packet && type != old_packet && type != simple_packet) continue;
+
+    const bool simple = type == simple_packet;
+    const std::size_t start = simple ? 12 : 28;
+    if (size < start + 4) return fail_at(number, "its block is too small");
+    const std::size_t room = size - start - 4;
+    const std::size_t captured = simple ? std::min<std::size_t>(word(8), room) : word(20);
+    const std::size_t link = simple ? 0 : type == packet ? word(8) : first_half(8);
+    if (captured > room) return fail_at(number, "it is longer than its block");
+    if (link >= link_types.size()) return fail_at(number, "its interface is not described");
+    each(link_types[link], file.subspan(start, captured));
+    ++number;
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_packet_capture(ByteSpan file) {
+  if (file.size() < 4) return false;
+  const std::uint32_t magic = load_big_u32(file.data());
+  return std::ranges::any_of(
+      std::array<std::uint32_t, 4>{section, 0xA1B2'C3D4, 0xA1B2'3C4D, 0xA1B2'CD34},
+      [&](std::uint32_t known) { return magic == known || magic == endian_reverse(known); });
+}
+
+Result<> read_packets(ByteSpan file, const EachPacket& each) {
+  return load_big_u32(file.data()) == section ? read_pcapng(file, each) : read_pcap(file, each);
+}
+
+}  // namespace freezeframe::formats

@@ -1,0 +1,70 @@
+#include "import/captured_names.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "devices/sensor_choice.h"
+#include "formats/c37/capture.h"
+
+namespace freezeframe {
+namespace {
+
+using formats::c37::host_tag;
+
+std::string_view host_of(const SensorSpec& sensor) {
+  const auto tag = std::ranges::find(sensor.tags, host_tag, &Tag::key);
+  return tag != sensor.tags.end() ? std::string_view(tag->value) : std::string_view();
+}
+
+}  // namespace
+
+std::optional<SensorSpec> CapturedNames::find(const std::string& name) const {
+  if (const auto planned = planned_.find(name); planned != planned_.end()) return planned->second;
+  const Sensor* sensor = dataset_ != nullptr ? dataset_->find(name) : nullptr;
+  if (sensor == nullptr) return std::nullopt;
+  SensorSpec spec{name, sensor->schema->channels};
+  formats::take_facts(spec, *sensor);
+  if (const std::string host = devices::numeric_host_of(sensor->tags); !host.empty())
+    spec.tags.push_back({std::string(host_tag), host});
+  return spec;
+}
+
+// That of its own host; or else the first whose host is not known; or else a new one.
+std::string CapturedNames::choose(const formats::Recording& recording,
+                                  const std::set<std::string>& taken) const {
+  const SensorSpec& given = recording.sensor;
+  std::string possible;
+  for (std::size_t number = 1;; ++number) {
+    const std::string name = formats::c37::numbered_name(recording.station, number);
+    const std::optional<SensorSpec> known = find(name);
+    if (!known) return possible.empty() ? name : possible;
+    const std::string& id = known->installation.device;
+    formats::Recording empty{given};
+    if (taken.contains(name) || (!id.empty() && id != given.installation.device) ||
+        !fit(empty, known->channels))
+      continue;
+    if (host_of(*known) == host_of(given)) return name;
+    if (possible.empty() && (host_of(*known).empty() || host_of(given).empty())) possible = name;
+  }
+}
+
+void CapturedNames::assign(formats::Contents& contents) {
+  std::set<std::string> taken;
+  for (formats::Recording& recording : contents.recordings) {
+    if (recording.station.empty()) continue;
+    SensorSpec& sensor = recording.sensor;
+    const std::string name = choose(recording, taken);
+    if (name != sensor.name) {
+      const std::string_view host = host_of(sensor);
+      contents.notes.push_back(fmt::format(
+          "{}: several sources or configurations are called '{}', and the one here{}{} is the "
+          "sensor '{}'",
+          recording.origin, recording.station, host.empty() ? "" : " from ", host, name));
+    }
+    taken.insert(sensor.name = name);
+    if (const auto known = find(name); !known || host_of(*known).empty()) planned_[name] = sensor;
+  }
+}
+
+}  // namespace freezeframe
