@@ -132,10 +132,16 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
     fast_ = fast_ && terms_.deadline > now.steady && at_ > link_.frontier();
     data_source_ = first_source_ = link_.favourite();
     leeway_ = link_.leeway();
+    last_progress_ = now.steady;
   }
 
   // After a pause of its own, the reader cannot blame the replicas for the silence.
   if (now.steady - timing::last_word_of_two > due_) last_progress_ = now.steady;
+  // Nor is a replica silent whose answers to earlier reads are still coming.
+  for (const Leg& leg : legs_) {
+    if (leg.on_its_way())
+      last_progress_ = std::max(last_progress_, link_.answered_earlier(leg.node, id_));
+  }
   due_ = never;
   if (terms_.replica) {
     if (*terms_.replica >= link_.roster().size()) {
@@ -204,9 +210,11 @@ bool GroupRead::reached(Uptime when, Now now) {
 void GroupRead::ask(Leg& leg, Request request, Now now) {
   const bool repeated = leg.state != Leg::State::idle && leg.request == request;
   if (repeated && (leg.state == Leg::State::replied || !reached(leg.repeat_at, now))) return;
-  if (repeated && leg.on_its_way() &&
-      !reached(link_.answered_earlier(leg.node, id_) + timing::backoff_max, now)) {
-    return;
+  if (repeated && leg.on_its_way()) {
+    // Each repeat brings the data again, and on a full link the data is what takes the time.
+    const Uptime sent = leg.notice_only() ? long_ago : leg.repeat_at - leg.backoff;
+    const Uptime since = std::max(link_.answered_earlier(leg.node, id_), sent);
+    if (!reached(since + timing::backoff_max, now)) return;
   }
 
   leg.request = request;

@@ -43,7 +43,11 @@ std::optional<ReadId> ReadWindow::release(Instant frontier, Now now) {
   }
   if (next == held_.begin() || overtaken_.size() >= overtaken_max) return std::nullopt;
   RARE_PATH("read: overtaken while it was held");
-  return overtaken_.emplace_back(held_.extract(--next).value()).id;
+  const bool new_backlog = held_.begin()->at > deepest_;
+  const Entry read = overtaken_.emplace_back(held_.extract(--next).value());
+  if (read.at < deepest_) gained_at_ = now.steady;
+  if (read.at < deepest_ || new_backlog) deepest_ = read.at;
+  return read.id;
 }
 
 void ReadWindow::remove(Entry read) {

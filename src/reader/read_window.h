@@ -34,6 +34,10 @@ class ReadWindow {
   // The group has answered for this instant, so reads up to it hold no others back.
   void move_past(Instant at, Now now);
 
+  // When a read was last sent that is older than all the overtaken ones before it. The newest go
+  // first, so that shows a backlog to be shrinking.
+  Uptime gained_at() const { return gained_at_; }
+
   bool holds_any() const { return !held_.empty() || !held_past_.empty(); }
 
  private:
@@ -43,6 +47,8 @@ class ReadWindow {
   std::vector<Entry> awaited_;    // Sent in their turn, and later than any that was answered.
   std::vector<Entry> overtaken_;  // Sent out of turn, and not yet over.
   Uptime moved_at_ = long_ago;
+  Instant deepest_ = beginning_of_time;  // The oldest of those, in the present backlog.
+  Uptime gained_at_ = long_ago;
   std::set<Entry> held_past_;
   std::vector<Entry> sent_past_;
 };

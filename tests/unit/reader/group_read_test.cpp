@@ -260,6 +260,21 @@ TEST_F(OneGroup, AReadIsNotRepeatedWhileEarlierAnswersAreStillComing) {
   EXPECT_EQ(total(&FakeCluster::Replica::answers), reads);
 }
 
+TEST_F(OneGroup, AReplicaWhoseEarlierAnswersAreStillComingIsNotSilent) {
+  constexpr std::size_t reads = 20;
+  cluster.data_takes = 100ms;
+  ReadTerms terms = cluster.within(0s);
+  terms.replica = 0;
+  std::size_t answered = 0;
+  for (std::size_t read = 0; read < reads; ++read) {
+    cluster.reader().gatherer().gather(RangeQuery{past - 1s, past}, terms,
+                                       [&](const auto& parts) { answered += parts ? 1 : 0; });
+  }
+  cluster.run(3s);
+  EXPECT_EQ(answered, reads);
+  EXPECT_EQ(total(&FakeCluster::Replica::answers), reads);
+}
+
 // A picture of ten groups each millisecond, asked 3 ms ahead.
 class BusyReader : public testing::Test {
  protected:

@@ -58,6 +58,14 @@ TEST_F(GroupBehind, ShedsOvertakenReadsWhoseTurnDoesNotCome) {
   EXPECT_GE(std::ranges::count(refused, ErrorCode::overloaded), reads - 5);
 }
 
+TEST_F(GroupBehind, ShedsNothingWhileItsBacklogShrinks) {
+  pile_up(600ms);
+  cluster.data_takes = 8ms;
+  catch_up();
+  cluster.run(3s);
+  EXPECT_EQ(answered.size(), reads);
+}
+
 TEST_F(GroupBehind, GetsAFloodOfPastReadsAFewAtATime) {
   cluster.add(0, 0, 1, FakeCluster::start - 1s);
   for (int index = 0; index < 1000; ++index) {
