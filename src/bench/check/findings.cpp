@@ -2,6 +2,7 @@
 
 #include "base/fail.h"
 #include "bench/check/answer_checker.h"
+#include "text/time_text.h"
 
 namespace freezeframe::bench {
 
@@ -45,9 +46,10 @@ void Links::post(const Fleet& fleet, SensorIndex cause_sensor, Number cause_numb
   if (effect.cause_rejected && cause.stamp &&
       cause.arrival <= effect.arrival + fleet.scenario().cluster.lateness &&
       ++findings.effects_wrongly_rejected == 1) {
-    findings.note(
-        fmt::format("record {} of {} came in time and is saved, but its effect is cause_rejected",
-                    cause_number, fleet.name(cause_sensor)));
+    findings.note(fmt::format(
+        "record {} of {} came in time, at {}, and is saved, but its effect is cause_rejected",
+        cause_number, fleet.name(cause_sensor),
+        format_duration(cause.arrival - fleet.scenario().warmup)));
   }
   if (!effect.stamp || (cause.stamp && *cause.stamp < *effect.stamp)) return;
   ++findings.effects_without_cause;

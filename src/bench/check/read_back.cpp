@@ -102,7 +102,8 @@ void ReadBack::run(const std::stop_token& stop) {
   }
 }
 
-// First tries go first: asking a dead replica over and over must not keep the others waiting.
+// First tries go first: asking a dead replica over and over must not keep the others waiting. A
+// replica that has yet to answer is not asked again, since that may only lengthen its queue.
 std::optional<ReadBack::Task> ReadBack::next_task(Elapsed now) {
   const Elapsed end = context_.fleet.scenario().end() + slot_;
   const std::lock_guard lock(mutex_);
@@ -112,8 +113,13 @@ std::optional<ReadBack::Task> ReadBack::next_task(Elapsed now) {
     fresh_.pop_front();
     return task;
   }
-  if (retries_.empty() || retries_.begin()->first > now) return {};
-  return retries_.extract(retries_.begin()).mapped();
+  for (auto retry = retries_.begin(); retry != retries_.end() && retry->first <= now;) {
+    if (in_flight_[retry->second.seat()] == 0) return retries_.extract(retry).mapped();
+    const bool too_old = is_too_old(retry->second, now);
+    if (too_old) give_up(retry->second);
+    retry = too_old ? retries_.erase(retry) : std::next(retry);
+  }
+  return {};
 }
 
 void ReadBack::plan_slot() {
@@ -150,6 +156,10 @@ Duration ReadBack::spacing_for_the_link() const {
 
 void ReadBack::send(Task task) {
   task.sent = context_.now();
+  {
+    const std::lock_guard lock(mutex_);
+    ++in_flight_[task.seat()];
+  }
   const Answer answer{.sensors = groups_[task.slot.group],
                       .from = task.slot.from,
                       .through = task.slot.from + slot_,
@@ -166,6 +176,10 @@ void ReadBack::send(Task task) {
 
 void ReadBack::on_result(const Task& task, Answer answer, Result<Records> records) {
   const Elapsed now = context_.now();
+  {
+    const std::lock_guard lock(mutex_);
+    --in_flight_[task.seat()];
+  }
   // Refusals count too, or a pace that lets everything expire would never recover.
   if (records || records.error().code == ErrorCode::expired) note_round_trip(now - task.sent);
   if (!records) {
@@ -181,16 +195,21 @@ void ReadBack::on_result(const Task& task, Answer answer, Result<Records> record
 }
 
 void ReadBack::retry_or_give_up(const Task& task, bool gone) {
-  using Outcome = Coverage::Outcome;
   const Elapsed now = context_.now();
   const std::lock_guard lock(mutex_);
+  if (gone || is_too_old(task, now)) return give_up(task);
+  retries_.emplace(now + retry_pause, task);
+}
+
+bool ReadBack::is_too_old(const Task& task, Elapsed now) const {
   const bool may_do_without = task.asked && coverage_.majority_gave(task.slot);
   const Duration patience = may_do_without ? std::min(age_max, retention()) : unchecked_age_max;
-  if (!gone && now - task.slot.from < patience) {
-    retries_.emplace(now + retry_pause, task);
-  } else {
-    coverage_.settle(task.slot, task.asked ? Outcome::withheld : Outcome::not_asked);
-  }
+  return now - task.slot.from >= patience;
+}
+
+void ReadBack::give_up(const Task& task) {
+  using Outcome = Coverage::Outcome;
+  coverage_.settle(task.slot, task.asked ? Outcome::withheld : Outcome::not_asked);
 }
 
 Duration ReadBack::retention() const {

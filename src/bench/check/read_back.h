@@ -35,6 +35,8 @@ class ReadBack {
     unsigned replica = 0;
     bool asked = false;  // While the records were retained, and not put off since.
     Elapsed sent{};
+
+    std::pair<std::size_t, unsigned> seat() const { return {slot.group, replica}; }
   };
 
   void run(const std::stop_token& stop);
@@ -45,6 +47,8 @@ class ReadBack {
   void send(Task task);
   void on_result(const Task& task, Answer answer, Result<Records> records);
   void retry_or_give_up(const Task& task, bool gone);
+  bool is_too_old(const Task& task, Elapsed now) const;
+  void give_up(const Task& task);
   Duration retention() const;
 
   std::vector<Selection> groups_;
@@ -57,7 +61,8 @@ class ReadBack {
   Elapsed planned_until_{};
   std::multimap<Elapsed, std::size_t> faults_;
   std::deque<Task> fresh_;
-  std::multimap<Elapsed, Task> retries_;  // By when they are due.
+  std::multimap<Elapsed, Task> retries_;                       // By when they are due.
+  std::map<std::pair<std::size_t, unsigned>, int> in_flight_;  // By seat.
   Coverage coverage_;
   std::array<Duration, 16> took_{};  // The last that were answered.
 

@@ -5,27 +5,29 @@
 namespace freezeframe::bench {
 namespace {
 
-// At 20 samples a second: a memory of 3 s, in which a crystal drifts some 100 us, and a slew of
-// 200 ppm, which outruns it.
-constexpr std::size_t samples_max = 64;
+// Two crystals drift apart by up to 33 ppm. At 20 samples a second, the slew is 200 ppm.
+constexpr int drift_one_in = 30'000;
 constexpr Duration slew_max = 10us;
 
 }  // namespace
 
-const TrueClock::Sample& TrueClock::best() const {
-  return *std::ranges::min_element(samples_, {}, &Sample::round_trip);
+Duration TrueClock::Sample::error_bound(Uptime now) const {
+  return round_trip / 2 + (now - taken) / drift_one_in;
 }
 
+// A full link delays one direction only. So however long that lasts, a quick round trip from before
+// it stands until the drift since could be the greater error.
 void TrueClock::observe(Uptime sent, Instant told, Uptime received) {
   const Duration round_trip = received - sent;
-  samples_.push_back(
-      {round_trip, told.time_since_epoch() - sent.time_since_epoch() - round_trip / 2});
-  if (samples_.size() > samples_max) samples_.pop_front();
+  const Sample sample{round_trip,
+                      told.time_since_epoch() - sent.time_since_epoch() - round_trip / 2, received};
+  if (!best_ || sample.error_bound(received) <= best_->error_bound(received)) best_ = sample;
+  error_bound_ = best_->error_bound(received);
   if (const Duration offset = *offset_; offset != Duration{}) {
-    *offset_ = std::clamp(best().offset, offset - slew_max, offset + slew_max);
+    *offset_ = std::clamp(best_->offset, offset - slew_max, offset + slew_max);
   }
 }
 
-void TrueClock::settle() { *offset_ = best().offset; }
+void TrueClock::settle() { *offset_ = best_.value().offset; }
 
 }  // namespace freezeframe::bench

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <memory>
+#include <optional>
 
 #include "runtime/clock.h"
 
@@ -31,18 +31,20 @@ class TrueClock {
   // Jumps to the best estimate. From then on the clock only slews.
   void settle();
 
-  // The most that the estimate can be wrong: half of the quickest recent round trip.
-  Duration error_bound() const { return samples_.empty() ? Duration{} : best().round_trip / 2; }
+  // The most that the estimate can be wrong: half of its round trip, and the drift since.
+  Duration error_bound() const { return error_bound_; }
 
  private:
   struct Sample {
     Duration round_trip;
     Duration offset;
+    Uptime taken;
+
+    Duration error_bound(Uptime now) const;
   };
 
-  const Sample& best() const;
-
-  std::deque<Sample> samples_;
+  std::optional<Sample> best_;
+  Duration error_bound_{};
   std::shared_ptr<Offset> offset_ = std::make_shared<Offset>();
 };
 

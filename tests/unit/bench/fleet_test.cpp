@@ -208,6 +208,17 @@ TEST(Histogram, QuantilesAreWithinOnePercentAndFailuresAreSlowest) {
   EXPECT_EQ(histogram.quantile(0.99), 9800us);
 }
 
+TEST(TrueClock, IsNotLedAstrayByALinkThatIsFullOneWay) {
+  TrueClock clock;
+  const Uptime start = steady_now();
+  const Instant truth = wall_now();
+  clock.observe(start, truth + 1ms, start + 2ms);
+  for (Duration sent = 50ms; sent < 1min; sent += 50ms) {
+    clock.observe(start + sent, truth + sent + 49ms, start + sent + 50ms);
+  }
+  EXPECT_LT(clock.error_bound(), 4ms);
+}
+
 TEST(TrueClock, TakesItsOffsetFromTheQuickestRoundTrip) {
   TrueClock clock;
   const Uptime start = steady_now();
