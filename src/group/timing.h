@@ -17,7 +17,7 @@ static_assert(presence > 3 * heartbeat, "two lost Hellos leave a peer present");
 
 // Rows come back inside the next batch, within 5 ms. Past this and the group's patience, ask the
 // peers directly.
-constexpr Duration relay_overdue = 4ms;
+constexpr Duration relay_overdue = 8ms;
 
 // A member that trails the majority for the group's patience is evicted. That is twice the time in
 // which a majority usually acks a batch, which covers a round trip, a sync and their spread.
