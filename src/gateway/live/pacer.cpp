@@ -32,16 +32,30 @@ constexpr int batches_per_grace_min = 3;
 constexpr int unawaited_steps = 16;
 constexpr int unawaited_choices = 8;
 
+// Acks are slow when cores, disks or links are short, and most of their work is for each batch. So
+// the unawaited period is then this many times the usual wait for one, up to twice its setting.
+constexpr int period_per_ack_time = 8;
+constexpr int stretch_max = 2;
+constexpr int acks_averaged = 8;
+
 Duration times(Duration span, double factor) { return std::chrono::round<Duration>(span * factor); }
 
 }  // namespace
+
+// The other of a pair takes a longer silence for a death.
+Duration Pacer::unawaited_period() const {
+  const GatewayOptions& options = context_.setup.options;
+  const Duration set = std::max(options.batch_period, options.unawaited_period);
+  if (options.standby) return set;
+  return std::clamp(period_per_ack_time * usual_ack_time_, set, stretch_max * set);
+}
 
 Duration Pacer::period(const State& state) const {
   const GatewayOptions& options = context_.setup.options;
   if (state.unacked_batches >= unacked_batches_many)
     return times(options.batch_period, slow_period);
   if (state.prompt) return options.batch_period;
-  const Duration longest = std::max(options.batch_period, options.unawaited_period);
+  const Duration longest = unawaited_period();
   const Duration drawn = times(longest, unawaited_share_);
   if (state.awaited <= state.seal + longest) return longest;
   const Instant latest = state.awaited - times(options.batch_period, awaited_clearance);
@@ -95,7 +109,16 @@ Uptime Pacer::next(const State& state) const {
   return due;
 }
 
+void Pacer::stop_timing() {
+  if (!std::exchange(timing_, false)) return;
+  const Duration took =
+      std::min(context_.now.steady - cut_at_, context_.setup.options.unawaited_period);
+  usual_ack_time_ += (took - usual_ack_time_) / acks_averaged;
+}
+
 void Pacer::on_cut() {
+  stop_timing();
+  timing_ = true;
   cut_at_ = context_.now.steady;
   const auto shorter_by = static_cast<double>(context_.random() % unawaited_choices);
   unawaited_share_ = 1 - shorter_by / unawaited_steps;

@@ -32,13 +32,19 @@ class Pacer {
   Uptime next(const State& state) const;
 
   void on_cut();
-  void on_opened() { cut_at_ = long_ago; }
+  void on_all_acked() { stop_timing(); }
+  void on_opened() {
+    cut_at_ = long_ago;
+    timing_ = false;
+  }
 
   // Cuts nothing for a while, but not more often than once in a grace.
   void fall_silent(Duration silence);
   Uptime silent_until() const { return silent_until_; }
 
  private:
+  void stop_timing();
+  Duration unawaited_period() const;
   Duration period(const State& state) const;
   Instant regular_target(const State& state) const;
   Uptime overdue_at(const State& state) const;
@@ -48,6 +54,8 @@ class Pacer {
   Context& context_;
   Uptime cut_at_ = long_ago;
   Uptime silent_until_ = long_ago;
+  bool timing_ = false;  // The last batch, until its ack or the next.
+  Duration usual_ack_time_{};
   double unawaited_share_ = 1;  // Of the unawaited period, until the next batch.
 };
 

@@ -45,6 +45,7 @@ Instant Sealer::furthest_seal() {
 }
 
 Pacer::State Sealer::pace(bool prompt) {
+  prompt = prompt || group_.drafts.open().large();
   return {seal(),
           group_.stream.writer()->awaited(),
           group_.archive ? beginning_of_time : least_reported(),
@@ -57,6 +58,7 @@ Pacer::State Sealer::pace(bool prompt) {
 }
 
 Uptime Sealer::cut_if_due(bool prompt) {
+  if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
   if (group_.archive && group_.drafts.open().empty()) return never;
   const Pacer::State state = pace(prompt);

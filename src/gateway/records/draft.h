@@ -88,6 +88,9 @@ class Draft {
   std::size_t unsaved_bytes() const { return other_bytes_; }
   bool full() const { return bytes() >= bytes_max; }
 
+  // A longer batch would save nothing more, and might fill in the middle of its sensors' round.
+  bool large() const { return bytes() >= bytes_max / 2; }
+
   // The record at `link` if it has this key. Otherwise moves `link` to the one before.
   std::optional<Judged> match(Link& link, const Key& key) const;
 
@@ -98,8 +101,6 @@ class Draft {
 
  private:
   // With one more record of the largest size, a draft still encodes within `batch_size_max`.
-  // A cut for size falls in mid-round, so this holds the rounds that 6,000 sensors make between the
-  // cuts for time.
   static constexpr std::size_t bytes_max = 2 << 20;
 
   // The columns beside the table have an entry for each of its rows, or are not used.

@@ -62,6 +62,25 @@ TEST(Seal, BatchesAreFewerWhileNobodyWaits) {
   EXPECT_GE(gateway.count(Verdict::saved), 395U);
 }
 
+TEST(Seal, BatchesAreFewerStillWhileAcksAreSlowButNotAPairs) {
+  for (const bool standby : {false, true}) {
+    Rig rig({});
+    rig.on_demand = true;
+    const SensorId sensor = rig.add_sensor(0, rising);
+    Station& gateway = rig.add_gateway({sensor}, {.slot = "north", .standby = standby});
+    const auto batches_in_400_ms = [&](std::uint64_t nodes_run_every_ms) {
+      const std::uint64_t before = gateway.core().status().batches;
+      rig.run_rounds(400, [&](std::uint64_t seq) {
+        rig.pause_group(0, seq % nodes_run_every_ms != 0);
+        gateway.send({sensor, seq, rig.now()});
+      });
+      return static_cast<double>(gateway.core().status().batches - before);
+    };
+    EXPECT_NEAR(batches_in_400_ms(5), standby ? 115 : 62, 15);
+    EXPECT_NEAR(batches_in_400_ms(1), 115, 15);
+  }
+}
+
 TEST(Seal, AGapHoldsTheSealUntilItIsFilledOrLatenessHasPassed) {
   Rig rig({.lateness = 20ms});
   const SensorId sensor = rig.add_sensor(0, rising);
