@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "group/timing.h"
+#include "group/heartbeat.h"
 
 namespace freezeframe::protocol {
 
@@ -30,12 +30,15 @@ Uptime PeerTable::on_turn(Duration answers_wanted_in, Now now) {
   if (wanted && !answers_wanted_) greet_all_now();
   answers_wanted_ = wanted;
   const bool urgent = !state_.working() || wanted;
-  const Duration period = urgent ? timing::urgent_heartbeat : timing::heartbeat;
-  if (now.steady >= greeted_at_ + period) {
+  const auto next = [&] {
+    const Uptime soon = greeted_at_ + timing::urgent_heartbeat;
+    return urgent ? Heartbeat{soon, soon} : Heartbeat::after(greeted_at_, state_.group);
+  };
+  if (now.steady >= next().due) {
     greeted_at_ = now.steady;
     greet_all(urgent);
   }
-  return std::min(greeted_at_ + period, wanted ? never : now.steady + answers_wanted_in);
+  return std::min(next().overdue, wanted ? never : now.steady + answers_wanted_in);
 }
 
 void PeerTable::greet(NodeId node, bool answer_wanted) const {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "group/timing.h"
+#include "group/heartbeat.h"
 #include "stream/opening.h"
 
 namespace freezeframe::protocol {
@@ -148,7 +148,7 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
     direct_until_ = now.steady + delivery_.patience();
   }
   const bool untold = row_changes_told_ != delivery_.row_changes();
-  if (ask || now.steady >= told_peers_at_ + timing::heartbeat ||
+  if (ask || now.steady >= Heartbeat::after(told_peers_at_, state_.group).due ||
       (untold && (now.steady < direct_until_ || !has_relay()))) {
     state_.send_to_others(state_.vote.accepted->replicas(), RowUpdate{row, ask});
     row_changes_told_ = delivery_.row_changes();
@@ -157,7 +157,7 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
     state_.send_to_others(owed_an_answer_, RowUpdate{row});
   }
   owed_an_answer_.clear();
-  return std::min(ask_at(), told_peers_at_ + timing::heartbeat);
+  return std::min(ask_at(), Heartbeat::after(told_peers_at_, state_.group).overdue);
 }
 
 // Only a live gateway can be counted on to send another batch soon.

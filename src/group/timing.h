@@ -9,13 +9,14 @@ namespace freezeframe::protocol::timing {
 // Hellos and rows between peers while nothing is wrong, and Hellos while a term is awaited.
 constexpr Duration heartbeat = 100ms;
 constexpr Duration urgent_heartbeat = 10ms;
+constexpr Duration heartbeat_slack = 10ms;  // Longer than the time between batches.
 
 // A peer counts as up for this long after a Hello. It is below the default grace, so that a group
 // which is cut into pieces sees an outage before it sees a silent gateway.
 constexpr Duration presence = 350ms;
 static_assert(presence > 3 * heartbeat, "two lost Hellos leave a peer present");
 
-// Rows come back inside the next batch, within 5 ms. Past this and the group's patience, ask the
+// Rows come back inside the next batch, within 9 ms. Past this and the group's patience, ask the
 // peers directly.
 constexpr Duration relay_overdue = 8ms;
 

@@ -225,7 +225,8 @@ class StoredHistory final : public History {
       upkeep_is_due_ =
           copier_.copying() || source_.pins_base(now) || !compactor_.start_next(thorough);
     }
-    if (upkeep_is_due_) return std::min(next_tick_, next_slow_tick_);
+    // While batches come, one of their turns will do.
+    if (upkeep_is_due_) return std::min(next_tick_ + tick, next_slow_tick_);
     return is_finished() ? never : next_slow_tick_;  // Its chores can wait for a turn to come.
   }
 
