@@ -10,8 +10,8 @@
 namespace freezeframe::storage {
 namespace {
 
-// 20 kB, which stays in the first level of cache.
-constexpr std::size_t chunk_rows = 256;
+// Sensors are marked this many at a time, which is quick if they follow one another.
+constexpr std::size_t chunk_rows = 128;
 
 // Sensors with ids further apart are not tracked.
 constexpr std::size_t sensor_span_max = 1 << 16;
@@ -28,32 +28,28 @@ VECTORISED void clear_marks(std::span<std::uint8_t> marks, const std::uint8_t* _
   for (std::size_t i = 0; i < marks.size(); ++i) marks[i] &= ~cleared[i];
 }
 
-VECTORISED TimeSpan span_of(const std::vector<Instant>& stamps) {
-  auto least = Duration::max().count();
-  auto greatest = Duration::min().count();
-  for (const Instant& stamp : stamps) {  // A copy of each would keep it from being vectorised.
-    least = std::min(least, stamp.time_since_epoch().count());
-    greatest = std::max(greatest, stamp.time_since_epoch().count());
+// Counted from the table's least sensor.
+VECTORISED void mark(const TableView& table, std::vector<std::uint8_t>& has) {
+  std::array<std::uint32_t, chunk_rows> room;  // NOLINT(*-member-init)
+  for (std::size_t first = 0; first < table.size(); first += chunk_rows) {
+    const std::span places(room.data(), std::min(chunk_rows, table.size() - first));
+    table.sensors().unpack(first, places, [least = table.sensors().base](std::size_t, auto id) {
+      return static_cast<std::uint32_t>(id - least);
+    });
+    std::uint32_t greatest = 0;
+    std::uint32_t strays = 0;
+    for (std::uint32_t next = places.front(); const std::uint32_t place : places) {
+      greatest = std::max(greatest, place);
+      strays |= place ^ next++;
+    }
+    if (greatest >= has.size()) has.resize(greatest + 1);
+    std::uint8_t* __restrict marks = has.data();
+    if (strays == 0) {
+      std::fill_n(marks + places.front(), places.size(), 1);
+    } else {
+      for (const std::uint32_t place : places) marks[place] = 1;
+    }
   }
-  return {Instant{Duration{least}}, Instant{Duration{greatest}}};
-}
-
-VECTORISED void mark(const std::vector<SensorId>& sensors, std::uint32_t least,
-                     std::vector<std::uint8_t>& has) {
-  const std::uint32_t first = raw(sensors.front()) - least;
-  std::uint32_t greatest = 0;
-  std::uint32_t strays = 0;
-  for (std::uint32_t next = first; const SensorId sensor : sensors) {
-    greatest = std::max(greatest, raw(sensor) - least);
-    strays |= (raw(sensor) - least) ^ next++;
-  }
-  if (greatest >= has.size()) has.resize(greatest + 1);
-  std::uint8_t* __restrict marks = has.data();
-  if (strays == 0) {
-    std::fill_n(marks + first, sensors.size(), 1);
-    return;
-  }
-  for (const SensorId sensor : sensors) marks[raw(sensor) - least] = 1;
 }
 
 }  // namespace
@@ -101,17 +97,14 @@ std::optional<BatchDigester::Digested> BatchDigester::digest(const Batch& batch)
   next_.least_sensor = static_cast<std::uint32_t>(table->sensors().base);
   next_.has.clear();
 
-  Digested digested{static_cast<std::uint32_t>(table->size())};
   TimeSpan stamps;
-  for (std::size_t first = 0; first < table->size(); first += chunk_rows) {
-    table->get_rows(first, std::min(chunk_rows, table->size() - first), rows_);
-    stamps.cover(span_of(rows_.stamp));
-    digested.digest += digest_of(rows_, Instant::min(), Instant::max());
-    if (tracked) mark(rows_.sensor, next_.least_sensor, next_.has);
-  }
+  Digested digested{static_cast<std::uint32_t>(table->size()), digest_of(*table, stamps)};
   if (stamps != TimeSpan{batch.least, batch.greatest}) return {};
 
-  if (tracked) supersede(batch, streams_[batch.stream], digested);
+  if (tracked) {
+    mark(*table, next_.has);
+    supersede(batch, streams_[batch.stream], digested);
+  }
   return digested;
 }
 

@@ -54,7 +54,6 @@ class BatchDigester {
 
   std::map<StreamId, Waiting> streams_;
   Coverage next_;
-  Records rows_;
 };
 
 }  // namespace freezeframe::storage

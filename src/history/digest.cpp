@@ -79,20 +79,18 @@ struct Hashes {
   }
 };
 
+using ValueColumns = std::array<Column, value_words>;
+
 // The usual table has one layout of whole words, end to end, which can be read a column at a time.
 template <std::size_t words = value_words>
-[[gnu::always_inline]] inline bool get_even_words(const Records& records, std::size_t first,
-                                                  const LayoutFacts& facts, Hashes& hashes,
-                                                  std::array<Column, value_words>& values) {
+[[gnu::always_inline]] inline bool start_even_rows(const std::uint8_t* __restrict from,
+                                                   const LayoutFacts& facts, Hashes& hashes,
+                                                   ValueColumns& values) {
   constexpr std::size_t size = words * sizeof(std::uint64_t);
   if (facts.size != size) {
-    if constexpr (words > 1)
-      return get_even_words<words - 1>(records, first, facts, hashes, values);
+    if constexpr (words > 1) return start_even_rows<words - 1>(from, facts, hashes, values);
     return false;
   }
-  const std::size_t span = records.offset[first + hashes.count - 1] - records.offset[first];
-  if (records.layouts.size() != 1 || span != (hashes.count - 1) * size) return false;
-  const std::uint8_t* __restrict from = &records.values[records.offset[first]];
   for (std::size_t i = 0; i < hashes.count; ++i) {
     hashes.low[i] = facts.seed;
     hashes.high[i] = ~facts.seed;
@@ -102,6 +100,33 @@ template <std::size_t words = value_words>
     }
   }
   return true;
+}
+
+void start_row(std::size_t i, ByteSpan from, const LayoutFacts& facts, Hashes& hashes,
+               ValueColumns& values) {
+  hashes.low[i] = facts.seed;
+  hashes.high[i] = ~facts.seed;
+  ValueWords words;
+  get_words(from, facts, words);
+  for (std::size_t word = 0; word < value_words; ++word) values[word][i] = words[word];
+}
+
+auto plain(const std::uint64_t* words) {
+  return [words](std::size_t i) { return words[i]; };
+}
+
+auto pair(const auto* low, const auto* high) {
+  return [low, high](std::size_t i) {
+    return std::uint64_t{static_cast<std::uint32_t>(low[i])} | std::uint64_t{high[i]} << 32;
+  };
+}
+
+void absorb_rows(Hashes& hashes, auto sensor_and_session, auto seq, auto stamp,
+                 auto logical_and_flags, auto time, const ValueColumns& values) {
+  hashes.absorb(sensor_and_session, seq);
+  hashes.absorb(stamp, logical_and_flags, time);
+  hashes.absorb(plain(values[0].data()), plain(values[1].data()));
+  hashes.absorb(plain(values[2].data()), plain(values[3].data()));
 }
 
 // The low halves are added in two parts, which need no carry and so can be added in vectors.
@@ -123,39 +148,71 @@ VECTORISED DigestSum digest_rows(const Records& records, std::size_t first,
                                  const LayoutFacts* layouts, Instant after, Instant through) {
   Hashes hashes;  // NOLINT(*-member-init): it is filled below.
   hashes.count = std::min(chunk_rows, records.size() - first);
-  std::array<Column, value_words> values;
-  if (!get_even_words(records, first, layouts[0], hashes, values)) {
+  ValueColumns values;
+  const std::size_t* offsets = &records.offset[first];
+  const bool even = records.layouts.size() == 1 &&
+                    offsets[hashes.count - 1] - offsets[0] == (hashes.count - 1) * layouts[0].size;
+  if (!even || !start_even_rows(records.values.data() + offsets[0], layouts[0], hashes, values)) {
     for (std::size_t i = 0; i < hashes.count; ++i) {
-      const LayoutFacts& facts = layouts[records.layout[first + i]];
-      hashes.low[i] = facts.seed;
-      hashes.high[i] = ~facts.seed;
-      ValueWords words;
-      get_words(ByteSpan(records.values).subspan(records.offset[first + i]), facts, words);
-      for (std::size_t word = 0; word < value_words; ++word) values[word][i] = words[word];
+      start_row(i, ByteSpan(records.values).subspan(offsets[i]), layouts[records.layout[first + i]],
+                hashes, values);
     }
   }
-  const auto pair = [first](const auto& low, const auto& high) {
-    return [low = &low[first], high = &high[first]](std::size_t i) {
-      return static_cast<std::uint64_t>(low[i]) | std::uint64_t{high[i]} << 32;
-    };
-  };
   const auto ticks = [first](const auto& times) {
     return [times = &times[first]](std::size_t i) { return times[i].time_since_epoch().count(); };
   };
-  const auto plain = [](const std::uint64_t* words) {
-    return [words](std::size_t i) { return words[i]; };
-  };
-  hashes.absorb(pair(records.sensor, records.session), plain(&records.seq[first]));
-  hashes.absorb(ticks(records.stamp), pair(records.logical, records.flags), ticks(records.time));
-  hashes.absorb(plain(values[0].data()), plain(values[1].data()));
-  hashes.absorb(plain(values[2].data()), plain(values[3].data()));
+  absorb_rows(hashes, pair(&records.sensor[first], &records.session[first]),
+              plain(&records.seq[first]), ticks(records.stamp),
+              pair(&records.logical[first], &records.flags[first]), ticks(records.time), values);
   return sum_of(hashes, [stamp = ticks(records.stamp), after = after.time_since_epoch().count(),
                          through = through.time_since_epoch().count()](std::size_t i) {
     return (stamp(i) > after) & (stamp(i) <= through);
   });
 }
 
+VECTORISED DigestSum digest_table(const TableView& table, TimeSpan& stamps) {
+  const LayoutFacts facts = facts_of(table.layout());
+  std::array<Column, 7> columns;  // NOLINT(*-member-init): these are filled below.
+  Hashes hashes;                  // NOLINT(*-member-init)
+  ValueColumns values;
+  const auto& [sensor, session, seq, stamp, logical, lead, flags] = columns;
+  auto least = Duration::max().count();
+  auto greatest = Duration::min().count();
+  DigestSum sum;
+  for (std::size_t first = 0; first < table.size(); first += chunk_rows) {
+    hashes.count = std::min(chunk_rows, table.size() - first);
+    for (std::size_t each = 0; each < columns.size(); ++each) {
+      const TableView::Column& packed = table.columns()[each];
+      if (packed.width == 0 && first > 0) continue;  // It is the same throughout.
+      packed.unpack(first, std::span(columns[each].data(), hashes.count),
+                    [](std::size_t, std::uint64_t entry) { return entry; });
+    }
+    for (std::size_t i = 0; i < hashes.count; ++i) {
+      least = std::min(least, static_cast<Duration::rep>(stamp[i]));
+      greatest = std::max(greatest, static_cast<Duration::rep>(stamp[i]));
+    }
+    const ByteSpan from = table.values().subspan(first * facts.size);
+    if (!start_even_rows(from.data(), facts, hashes, values)) {
+      for (std::size_t i = 0; i < hashes.count; ++i) {
+        start_row(i, from.subspan(i * facts.size), facts, hashes, values);
+      }
+    }
+    const auto time = [one = stamp.data(), other = lead.data()](std::size_t i) {
+      return one[i] + other[i];
+    };
+    absorb_rows(hashes, pair(sensor.data(), session.data()), plain(seq.data()), plain(stamp.data()),
+                pair(logical.data(), flags.data()), time, values);
+    sum += sum_of(hashes, [](std::size_t) { return true; });
+  }
+  stamps.cover({Instant{Duration{least}}, Instant{Duration{greatest}}});
+  return sum;
+}
+
 }  // namespace
+
+DigestSum digest_of(const TableView& table, TimeSpan& stamps) {
+  return digest_table(table, stamps);
+}
 
 DigestSum digest_of(const Records& records, Instant after, Instant through) {
   boost::container::small_vector<LayoutFacts, 4> layouts;

@@ -9,28 +9,13 @@
 namespace freezeframe {
 namespace {
 
-// Sensor, session, seq, stamp, logical, time and flags.
 constexpr std::array<std::uint8_t, 7> widths_max{4, 4, 8, 8, 4, 8, 4};
-
-template <class Packed, class T, class Make>
-void unpack_as(const TableView::Column& column, std::size_t first, std::span<T> into, Make make) {
-  const std::uint8_t* __restrict from = column.distances + first * sizeof(Packed);
-  T* __restrict to = into.data();
-  for (std::size_t i = 0, base = column.base; i < into.size(); ++i) {
-    to[i] = make(i, base + load<Packed>(from + i * sizeof(Packed)));
-  }
-}
 
 template <class T, class Make>
 void unpack(const TableView::Column& column, std::size_t first, std::size_t count,
             std::vector<T>& into, Make make) {
   into.resize(count);
-  const std::span<T> to(into);
-  if (column.width == 1) return unpack_as<std::uint8_t>(column, first, to, make);
-  if (column.width == 2) return unpack_as<std::uint16_t>(column, first, to, make);
-  if (column.width == 4) return unpack_as<std::uint32_t>(column, first, to, make);
-  if (column.width == 8) return unpack_as<std::uint64_t>(column, first, to, make);
-  for (std::size_t i = 0, base = column.base; i < count; ++i) to[i] = make(i, base);
+  column.unpack(first, std::span(into), make);
 }
 
 VECTORISED void unpack_all(const std::array<TableView::Column, 7>& columns, std::size_t first,

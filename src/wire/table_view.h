@@ -33,9 +33,32 @@ class TableView {
     std::uint8_t width = 0;
     std::uint64_t base = 0;
     const std::uint8_t* distances = nullptr;
+
+    // Sets each `into[i]` to `make(i, entry)`, with the entry of row `first + i`.
+    template <class T, class Make>
+    void unpack(std::size_t first, std::span<T> into, Make make) const {
+      const auto as = [&, least = base]<class Packed>(Packed) {
+        const std::uint8_t* __restrict from = distances + first * sizeof(Packed);
+        T* __restrict to = into.data();
+        for (std::size_t i = 0; i < into.size(); ++i) {
+          to[i] = make(i, least + load<Packed>(from + i * sizeof(Packed)));
+        }
+      };
+      if (width == 1) return as(std::uint8_t{});
+      if (width == 2) return as(std::uint16_t{});
+      if (width == 4) return as(std::uint32_t{});
+      if (width == 8) return as(std::uint64_t{});
+      for (std::size_t i = 0, least = base; i < into.size(); ++i) into[i] = make(i, least);
+    }
   };
+
+  // Sensor, session, seq, stamp, logical, time less stamp, and flags.
+  const std::array<Column, 7>& columns() const { return columns_; }
   const Column& sensors() const { return columns_[0]; }
   const Column& sessions() const { return columns_[1]; }
+
+  const Layout& layout() const { return layout_; }
+  ByteSpan values() const { return values_; }
 
  private:
   std::size_t count_ = 0;

@@ -3,7 +3,11 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <random>
+
 #include "base/host.h"
+#include "history/digest.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -47,6 +51,36 @@ TEST_F(Digesting, OnlyLaterStampsCountAndTheLatestOfThemDecidesWhen) {
   EXPECT_EQ(next(9ms, {1}), Found{});
   EXPECT_EQ(next(4ms, {2}), Found{});
   EXPECT_EQ(next(6ms, {2}), (Found{{3, 6ms}, {1, 9ms}}));
+}
+
+TEST(DigestInPlace, IsThatOfTheDecodedRecordsWhateverTheWidthsOfColumnsAndValues) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 500; ++round) {
+    const Layout layout{field_of(ChannelType::blob, random() % 41)};
+    // Each column gets a least value, and distances of 0, 1, 2, 4 or nearly 8 bytes.
+    const auto column = [&] {
+      const int bits = std::array{0, 7, 15, 30, 58}.at(random() % 5);
+      return [&, bits, least = random() >> 6] { return least + random() % (1ULL << bits); };
+    };
+    const auto sensor = column(), session = column(), seq = column(), stamp = column();
+    const auto logical = column(), lead = column(), flags = column();
+    BatchContent content;
+    Bytes values(size_of(layout));
+    for (std::size_t rows = 1 + random() % 300; rows > 0; --rows) {
+      std::ranges::generate(values, std::ref(random));
+      const Duration at(stamp());
+      content.saved.push_back(
+          {{static_cast<SensorId>(sensor()), static_cast<std::uint32_t>(session()), seq()},
+           {Instant{at}, static_cast<std::uint32_t>(logical())},
+           SensorTime{at - Duration(lead())},
+           static_cast<std::uint32_t>(flags()),
+           &layout,
+           values});
+    }
+    const auto digested = BatchDigester().digest(encode_batch(StreamId{1}, 1, Instant{}, content));
+    ASSERT_TRUE(digested) << round;
+    ASSERT_EQ(digested->digest, digest_of(content.saved, Instant::min(), Instant::max())) << round;
+  }
 }
 
 }  // namespace
