@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <set>
 #include <thread>
 
 #include "admin/admin.h"
@@ -144,6 +145,7 @@ class Gateway::Impl {
     std::mutex mutex;
     std::vector<bool> counted;  // By id.
     double rate = 0;
+    std::set<GroupId> groups;
     std::size_t carriers = 0;
   };
 
@@ -165,9 +167,10 @@ class Gateway::Impl {
       if (sensor == nullptr || load_.counted[raw(id)]) continue;
       load_.counted[raw(id)] = true;
       load_.rate += sensor->timing.rate;
+      load_.groups.insert(sensor->group);
     }
-    const std::size_t wanted =
-        gateway::Carriers::wanted_for(load_.rate, std::thread::hardware_concurrency());
+    const std::size_t wanted = gateway::Carriers::wanted_for(load_.rate, load_.groups.size(),
+                                                             std::thread::hardware_concurrency());
     for (; load_.carriers < wanted; ++load_.carriers) {
       thread_.add_carrier(TRY(EventLoop::create(cluster_, {.role = Role::writer})));
     }

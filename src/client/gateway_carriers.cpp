@@ -10,6 +10,10 @@ namespace {
 // Sending this many records a second takes a fifth of a core.
 constexpr double rate_per_carrier = 3e6;
 
+// Waking a carrier for each batch and ack costs about as much as sending one or two groups'
+// batches.
+constexpr std::size_t groups_per_carrier = 3;
+
 // By then the core's own thread is full.
 constexpr std::size_t carriers_max = 4;
 constexpr unsigned cores_per_carrier = 4;
@@ -82,8 +86,9 @@ class Carriers::Carrier final : private Machine {
 Carriers::Carriers(EventLoop& home) : home_(home) { network = &home.network(); }
 Carriers::~Carriers() = default;
 
-std::size_t Carriers::wanted_for(double rate, unsigned cores) {
-  const std::size_t most = std::min<std::size_t>(carriers_max, cores / cores_per_carrier);
+std::size_t Carriers::wanted_for(double rate, std::size_t groups, unsigned cores) {
+  const std::size_t most =
+      std::min<std::size_t>({carriers_max, cores / cores_per_carrier, groups / groups_per_carrier});
   return static_cast<std::size_t>(std::min(rate / rate_per_carrier, static_cast<double>(most)));
 }
 

@@ -15,7 +15,7 @@ class Carriers final : public Interposer {
   ~Carriers() override;
 
   // How many a gateway should have, for sensors with these nominal records a second in all.
-  static std::size_t wanted_for(double rate, unsigned cores);
+  static std::size_t wanted_for(double rate, std::size_t groups, unsigned cores);
 
   // Some groups then change connections, which may reorder their messages as any network may.
   void add(std::unique_ptr<EventLoop> loop);
