@@ -151,7 +151,7 @@ void Grid::report(Device& device) {
                     !device.timing.rising && random_.one_in(10 * mishap_odds_);
   if (wild) sample.time += random_.between(80ms, 140ms);
   sample.stamped_by_own_time = device.flags != flag::untimed;
-  sample.may_be_late = device.flags != flag::untimed || sites_[device.site].is_pair();
+  sample.may_be_late = device.flags != flag::untimed;
   sample.causes = std::move(causes);
   sample.taken = now;
   send(device, sample);

@@ -260,11 +260,11 @@ void Substation::on_verdicts(const Verdicts& verdicts) {
   }
 }
 
-// A standby gives no verdict for what the group has, and nor need a run that was not offered it.
+// A standby gives no verdict for what the group has.
 std::optional<Key> Substation::unanswered_before(Instant instant) const {
   std::uint64_t unreadable = runs_[0].counted_lost + runs_[1].counted_lost;
   for (const auto& [key, heard] : unanswered_) {
-    const bool owed = (replays_ && !is_pair()) || cluster_.truth().find(key) == nullptr;
+    const bool owed = !is_pair() || cluster_.truth().find(key) == nullptr;
     if (heard.at < instant && owed && unreadable-- == 0) return key;
   }
   return std::nullopt;

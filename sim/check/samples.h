@@ -14,7 +14,7 @@ struct Sample {
   Bytes values;
   std::vector<Token> causes;
   bool stamped_by_own_time = true;  // Neither corrected nor untimed.
-  bool may_be_late = true;          // An untimed one may not, unless a standby logs it.
+  bool may_be_late = true;          // An untimed one may not.
   Instant taken;
 
   // Set if clocks are right, its site's outages are known, and it reached all the site's gateways.

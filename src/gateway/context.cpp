@@ -67,7 +67,7 @@ void Context::report(const Verdicts& verdicts) {
 void Context::refuse(const Offer& offer, Verdict verdict, std::string_view why) {
   const Layout no_channels;
   Records records;
-  records.push_back({offer.key, {clock}, offer.time, offer.flags, &no_channels});
+  records.push_back({offer.key, {clock}, offer.time, offer.flags & ~came_early, &no_channels});
   report({records, {&verdict, 1}, {&offer.ticket, 1}, GroupId{}, beginning_of_time, false, why});
 }
 
@@ -76,6 +76,7 @@ void Context::refuse(RunTable& offers, Verdict verdict, std::string_view why) {
   Records& records = scratch.content.saved;
   offers.list_tickets(scratch.tickets);
   offers.lend(records);
+  drop_own_flags(records);
   report({records, verdicts, scratch.tickets, GroupId{}, beginning_of_time, false, why});
   offers.take_back(records);
 }

@@ -7,7 +7,6 @@
 #include "base/fail.h"
 #include "base/host.h"
 #include "freezeframe/gateway.h"
-#include "gateway/clock/arrival_times.h"
 #include "gateway/clock/clock_tracker.h"
 #include "gateway/records/parcel.h"
 #include "wire/message.h"
@@ -81,6 +80,10 @@ struct Context {
   // What the clock showed then, had it never been moved.
   Instant clock_at(Uptime then) const { return clock - (clock_read_at - then); }
 
+  bool is_ahead(std::uint32_t flags, Instant base, Instant of) const {
+    return base > of + dataset->max_skew + ((flags & flag::leap_second) != 0 ? 1s : 0s);
+  }
+
   // Records that were further ahead than this when they came would have been `future`.
   Instant greatest_base_of(const Parcel& parcel) const {
     return std::min(parcel.greatest_base, clock_at(parcel.arrival.latest) + dataset->max_skew);
@@ -113,12 +116,16 @@ struct Context {
   Now now;
   Instant clock;  // The gateway's own, as of the last turn.
   Uptime clock_read_at;
-  ArrivalTimes arrival_times;
+  Uptime clock_raised_at = long_ago;    // By so much that sound records may have seemed early.
   Instant drained = beginning_of_time;  // Every record that had arrived by then has been offered.
   bool input_ended = false;
   std::optional<Instant> leap_midnight;
 
   Spool* spool = nullptr;
+
+  // Records that seem `future`, until the next turn. The process may have been paused between
+  // reading its clock and taking them.
+  std::vector<Held> early;
 
   // Takes a record that was kept for one group, whose sensor has since gone to another.
   std::function<void(Held)> reroute;

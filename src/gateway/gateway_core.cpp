@@ -70,12 +70,7 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
 void Core::recover() {
   context_.spool = &spool_.emplace(context_, *context_.setup.spool_disk, *context_.setup.workers);
   Spool::Remains remains = spool_->recover();
-  for (const SensorId id : remains.sensors) {
-    const Sensor* sensor = context_.dataset->find(id);
-    if (sensor == nullptr) continue;
-    place(*sensor);
-    release({&id, 1});
-  }
+  for (const SensorId id : remains.sensors) place_for_leftovers(id);
   for (auto& [group, parcels] : remains.parcels) writer_of(group).take(std::move(parcels));
 }
 
@@ -125,6 +120,16 @@ void Core::place(const Sensor& sensor) {
   GroupWriter& writer = writer_of(sensor.home());
   places_[raw(sensor.id)] = {&writer, writer.add(sensor, SensorState::Presence::here)};
   plan_move(sensor.id);
+}
+
+// For records that no source of this gateway has offered, and that no more need follow.
+const Core::Place* Core::place_for_leftovers(SensorId id) {
+  const Sensor* sensor = context_.dataset->find(id);
+  if (sensor != nullptr && place_of(id) == nullptr) {
+    place(*sensor);
+    release({&id, 1});
+  }
+  return place_of(id);
 }
 
 void Core::release(std::span<const SensorId> sensors) {
@@ -225,7 +230,7 @@ void Core::refuse(const Offer& offer) {
 }
 
 GroupWriter::Memory Core::memory() const {
-  GroupWriter::Memory memory;
+  GroupWriter::Memory memory{.live = context_.early.size() * sizeof(Held)};
   for (const auto& [group, writer] : writers_) memory += writer.memory();
   return memory;
 }
@@ -257,10 +262,10 @@ bool Core::read_clock(Now now) {
   context_.now = now;
   context_.clock = reading.instant;
   context_.clock_read_at = now.steady;
-  context_.arrival_times.on_reading(now.steady, context_.clock, context_.counts.offered);
   context_.leap_midnight = clock_.leap_midnight();
   if (reading.moved == Duration::zero()) return false;
   context_.log({.kind = Event::Kind::own_clock_moved, .by = reading.moved});
+  if (reading.moved > context_.dataset->max_skew / 2) context_.clock_raised_at = now.steady;
   context_.drained = std::min(context_.drained, context_.clock);
   for (Polled& polled : sources_) polled.drained = std::min(polled.drained, context_.clock);
   if (reading.moved < 0ns && reading.moved > -drained_move_max) return true;
@@ -294,6 +299,14 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && frontier->reading) {
     clock_.hear_node(from, frontier->reading->clock, frontier->reading->asked_at);
   }
+  if (const auto* ask = std::get_if<AskWriter>(&message)) {
+    for (const AskWriter::Handed& each : ask->handed) {
+      const Place* place = place_for_leftovers(each.key.sensor);
+      if (place == nullptr || place->writer->group() != group || !is_in_span(each.time)) continue;
+      place->writer->take_handed(place->index,
+                                 {each.key, each.time, each.flags, each.values, each.causes});
+    }
+  }
   if (std::holds_alternative<FoundVerdicts>(message)) {
     // After a move, one group's writer asks another group.
     for (auto& [each, writer] : writers_) writer.on_message(from, group, message);
@@ -305,6 +318,7 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
 Uptime Core::on_turn(Now now) {
   // Sealing by a clock that was read after the sources would make late what came in between.
   const bool clock_moved = read_clock(now);
+  judge_early();
   // And work done between the two would make arrivals seem earlier than they were.
   Uptime next = poll_sources();
   const bool news = causes_.take_news();
@@ -327,7 +341,16 @@ Uptime Core::on_turn(Now now) {
   next = std::min({next, causes_.on_turn(), drain_late()});
   for (auto& [group, writer] : writers_) next = std::min(next, writer.on_turn(guarded));
   if (spool_) next = std::min(next, tend_spool());
-  return std::exchange(rerouted_, false) ? now.steady : next;
+  return std::exchange(rerouted_, false) || !context_.early.empty() ? now.steady : next;
+}
+
+void Core::judge_early() {
+  for (const Held& held : std::exchange(context_.early, {})) {
+    Offer offer = held.offer();
+    if (context_.is_ahead(offer.flags, held.base, context_.clock)) offer.flags |= came_early;
+    const Place* place = place_of(held.key.sensor);
+    place->writer->take_observed(place->index, offer, held.base);
+  }
 }
 
 Uptime Core::poll_sources() {
@@ -389,6 +412,7 @@ Uptime Core::tend_spool() {
   const Uptime now = context_.now.steady;
   if (fatal_) spool_->close();
   if (now < spool_at_ && !spool_->closing()) return spool_at_;
+  if (spool_->closing()) judge_early();  // There may be no next turn.
   spool_at_ = now + Spool::review_every;
   for (auto& [group, writer] : writers_)
     writer.spool(spool_->closing() ? now : now - Spool::patience);
@@ -422,7 +446,7 @@ bool Core::finished() const {
 }
 
 Uptime Core::oldest_pending() const {
-  Uptime oldest = never;
+  Uptime oldest = context_.early.empty() ? never : context_.early.front().arrival.earliest;
   for (const auto& [group, writer] : writers_) oldest = std::min(oldest, writer.oldest_pending());
   return oldest;
 }

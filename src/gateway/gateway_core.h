@@ -99,6 +99,8 @@ class Core final : public Machine, private Intake {
   void refuse(const Offer& offer);
   void recover();
   void place(const Sensor& sensor);
+  const Place* place_for_leftovers(SensorId id);
+  void judge_early();
   bool read_clock(Now now);
   Uptime poll_sources();
   Uptime drain_late();

@@ -30,12 +30,9 @@ struct GroupState {
     return base <= std::max(drafts.seal(), sensors[index].arrived_after) && !is_untimed(flags);
   }
 
-  // Whether the door's memory shows that the key has no verdict. It does not show what the other
-  // of a pair has logged, which matters only if this gateway would not call the record late too.
-  bool is_new(std::uint32_t index, const Offer& offer) const {
-    return sensors.is_new(index, offer.key) &&
-           (!is_untimed(offer.flags) || !context.setup.options.standby ||
-            sensors.fits(index, offer.key, drafts.seal()));
+  // Whether this base time is too far past the clock, as it was last read.
+  bool is_ahead(std::uint32_t flags, Instant base) const {
+    return !archive && context.is_ahead(flags, base, context.clock);
   }
 
   Context& context;

@@ -42,7 +42,10 @@ GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
 
 std::size_t GroupWriter::take(std::uint32_t index, Frame frame) {
   const Offer& first = frame.front();
-  if (!door_.is_usual(index, first) || (first.flags & flag::unlocked) != 0) return 0;
+  if (!door_.is_usual(index, first) || (first.flags & flag::unlocked) != 0 ||
+      group_.is_ahead(first.flags, instant_of(first.time))) {
+    return 0;
+  }
   frame = frame.first(group_.sensors.observe(index, frame));
   if (frame.empty()) return 0;
   touched_ = true;
@@ -71,6 +74,26 @@ void GroupWriter::take_slowly(std::uint32_t index, Offer offer, std::uint32_t fl
     offer.flags |= flag::leap_second;
     base = *context_.leap_midnight;
   }
+  if (group_.is_ahead(offer.flags, base)) {
+    context_.early.emplace_back(offer, base, context_.arrival());
+  } else {
+    take_observed(index, offer, base);
+  }
+}
+
+void GroupWriter::take_handed(std::uint32_t index, const Offer& offer) {
+  if (!flowing_ || !group_.sensors.is_ready(index) || group_.waiting.has(index, offer.key) ||
+      !door_.has_right_size(index, offer)) {
+    return;
+  }
+  ++context_.counts.offered;
+  Arrival arrival = context_.arrival();
+  arrival.origin = Origin::lacking;
+  const Instant base = is_untimed(offer.flags) ? context_.clock : instant_of(offer.time);
+  take(index, Held(offer, base, arrival));
+}
+
+void GroupWriter::take_observed(std::uint32_t index, const Offer& offer, Instant base) {
   // The records of a sensor that is leaving must all be at hand when it goes.
   if (flowing_ ||
       (group_.sensors.hot(index).apart && group_.sensors[index].presence == Presence::leaving)) {
@@ -126,9 +149,9 @@ bool GroupWriter::replay() {
       const std::optional<std::uint32_t> index = sensors.find_here(offer.key.sensor);
       if (!index) return context_.reroute(Held(offer, stamp, parcel.arrival));
       if (!door_.check_size(*index, offer)) return;
-      const Instant base = sensors.base_again(*index, offer, stamp);
-      if ((offer.flags & (flag::untimed | flag::leap_second)) != 0 ||
-          !live_.save_if_plain(*index, offer, base, parcel.arrival)) {
+      const Instant base = sensors.base_again(*index, offer, stamp, parcel.arrival);
+      if ((offer.flags & (flag::untimed | flag::leap_second | came_early)) != 0 ||
+          !live_.save_if_plain(*index, offer, offer.flags, base)) {
         return let_in(*index, offer, base, parcel.arrival);
       }
       group_.drafts.open().include(parcel.arrival);
@@ -440,8 +463,9 @@ void GroupWriter::note_move(std::uint32_t index, SensorNote::Move move) {
   Sensors& sensors = group_.sensors;
   CHECK(sensors.holds(index) && move.after >= group_.drafts.seal(),
         "a move must be noted above the seal");
-  // Notes from an earlier release list no groups.
-  include(sensors[index].former_groups, context_.groups_of(sensors[index].id));
+  sensors[index].stays = sensors.stays(index);
+  stay_in(sensors[index].stays, group_.id).last = {group_.stream.writer()->stream(),
+                                                   group_.drafts.open().number()};
   sealer_.write_note(index, move);
   sensors[index].presence = Presence::leaving;
   sensors.close_window(index);
@@ -460,7 +484,7 @@ Migrant GroupWriter::release(const Departure& departure) {
   SensorState& sensor = migrant.state;
   sensor.moved_away = false;
   sensor.arrived_after = departure.move.after;
-  include(sensor.former_groups, {group_.id});
+  stay_in(sensor.stays, group_.id);
   sensor.carried = migrant.stamper.tail(sensor.id);
   return migrant;
 }

@@ -59,6 +59,12 @@ class GroupWriter {
   void take(std::uint32_t index, Held held) { group_.waiting.push(index, std::move(held)); }
   void take(std::vector<Parcel> parcels) { group_.backlog.push_front(std::move(parcels)); }
 
+  // From the other of a pair, which hands it over again for as long as the group lacks it.
+  void take_handed(std::uint32_t index, const Offer& offer);
+
+  // One that has its base time, and is not `future` unless its flags say so.
+  void take_observed(std::uint32_t index, const Offer& offer, Instant base);
+
   // ---- Events ----
 
   void on_message(NodeId from, const GroupMessage& message);

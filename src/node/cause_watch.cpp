@@ -33,6 +33,11 @@ void CauseWatch::pass_on(Peer from, const AskWriter& ask) {
     (writer ? asks[*writer].keys : news.unknown).push_back(key);
     if (writer && nth < ask.details.size()) asks[*writer].details.push_back(ask.details[nth]);
   }
+  if (const Stream* stream = context_.replica.current()->latest_in(ask.slot);
+      !ask.handed.empty() && stream != nullptr && !stream->closed) {
+    if (const auto writer = context_.replica.writer_of(stream->id))
+      asks[*writer].handed = ask.handed;
+  }
   for (auto& [writer, part] : asks) {
     part.asker = from;
     context_.network.send(writer, {context_.group, KeyMessage{std::move(part)}});

@@ -124,6 +124,15 @@ bool KeyService::has_reached(const Ask& ask) {
 }
 
 bool KeyService::can_answer(const AskVerdicts& ask) {
+  const auto is_delivered = [this](const BatchId& batch) {
+    const Config& config = *context_.replica.current();
+    const bool forgotten = raw(batch.stream) <= config.streams_opened && !config.find(batch.stream);
+    return forgotten || context_.replica.delivered(batch.stream) >= batch.number;
+  };
+  if (ask.or_delivered && context_.replica.verified() &&
+      std::ranges::all_of(*ask.or_delivered, is_delivered)) {
+    return true;
+  }
   if (!has_reached(ask)) return false;
   if (ask.revision == beginning_of_time || context_.replica.late_frontier() > ask.revision)
     return true;

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/host.h"
+#include "freezeframe/token.h"
 #include "wire/epoch.h"
 #include "wire/key_runs.h"
 #include "wire/query.h"
@@ -26,6 +27,12 @@ struct Tails {
   std::vector<SharedBytes> recent;
 };
 
+struct BatchId {
+  StreamId stream{};
+  std::uint64_t number = 0;
+  bool operator==(const BatchId&) const = default;
+};
+
 // The verdicts of keys that may be retries. It is answered once `term` is current, the first
 // `count` batches of the asker's stream are delivered and the frontier has reached `frontier`. Then
 // "not found" means "never judged here".
@@ -45,6 +52,7 @@ struct AskVerdicts {
   Instant revision = beginning_of_time;
   StreamId side_stream{};  // The asker's other stream, which is waited for as the first is.
   std::uint64_t side_count = 0;
+  std::optional<std::vector<BatchId>> or_delivered;  // These will do in place of all that.
 };
 
 struct FoundVerdicts {
@@ -120,9 +128,20 @@ struct AskWriter {
     bool holds_seal = false;
   };
 
+  // A record that a standby has and the group lacks, and that only a writer can judge.
+  struct Handed {
+    Key key;
+    SensorTime time;
+    std::uint32_t flags = 0;
+    Bytes values;
+    std::vector<Token> causes;
+  };
+
   std::vector<Key> keys;
   Peer asker{};                 // As that replica knows it.
   std::vector<Detail> details;  // One for each key, or none.
+  std::vector<Handed> handed;   // For whoever writes in `slot`. They get no answer.
+  Slot slot{};
 };
 
 struct WriterNews {

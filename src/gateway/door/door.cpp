@@ -24,6 +24,7 @@ bool Door::check_size(std::uint32_t index, const Offer& offer) {
 }
 
 Instant Door::observe_unusual(std::uint32_t index, Offer& offer) {
+  offer.flags &= ~came_early;
   if (group_.archive && (!is_untimed(offer.flags) || offer.time != SensorTime())) {
     return instant_of(offer.time) + offer.stamp_offset;
   }
@@ -42,10 +43,10 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
   }
   if (!sensors.is_ready(index)) return false;
   const bool late = group_.is_late(index, offer.flags, base);
-  const bool is_new = group_.is_new(index, offer);
+  const bool is_new = sensors.is_new(index, offer.key);
   if (is_new && !late) return false;
   if (is_new ? reject_at_once(index, offer, base)
-             : arrival.origin == Origin::own && repeat_at_once(index, offer)) {
+             : is_owed_a_verdict(arrival.origin) && repeat_at_once(index, offer)) {
     group_.drafts.open().include(arrival);
     return true;
   }

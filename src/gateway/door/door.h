@@ -14,8 +14,12 @@ class Door {
   // Whether the record's flags can stay as they are, and its values are of the right size.
   bool is_usual(std::uint32_t index, const Offer& offer) {
     constexpr std::uint32_t unusual =
-        flag::corrected | flag::lifted | flag::untimed | flag::leap_second;
+        flag::corrected | flag::lifted | flag::untimed | flag::leap_second | came_early;
     return (offer.flags & unusual) == 0 && !group_.archive && has_right_size(index, offer);
+  }
+
+  bool has_right_size(std::uint32_t index, const Offer& offer) {
+    return offer.values.size() == context_.layouts.values_size(group_.sensors.hot(index).layout);
   }
 
   // Refuses the record if its values are not.
@@ -34,9 +38,6 @@ class Door {
   bool sees_repeats() const;
 
  private:
-  bool has_right_size(std::uint32_t index, const Offer& offer) {
-    return offer.values.size() == context_.layouts.values_size(group_.sensors.hot(index).layout);
-  }
   bool has_room() const;
   bool reject_at_once(std::uint32_t index, const Offer& offer, Instant base);
   bool repeat_at_once(std::uint32_t index, const Offer& offer);

@@ -2,9 +2,21 @@
 #pragma once
 
 #include "gateway/records/held.h"
-#include "wire/query.h"
+#include "wire/key_messages.h"
 
 namespace freezeframe::gateway {
+
+// A sensor's time in a group that it has left.
+struct Stay {
+  GroupId group{};
+  std::optional<BatchId> last;  // With the note of its move. An earlier release did not say.
+};
+
+// Adds the group if it is not there already.
+inline Stay& stay_in(std::vector<Stay>& stays, GroupId group) {
+  const auto found = std::ranges::find(stays, group, &Stay::group);
+  return found != stays.end() ? *found : stays.emplace_back(group);
+}
 
 struct SensorState {
   enum class Claim {
@@ -50,18 +62,11 @@ struct SensorState {
 
   std::optional<GroupId> gone_to;
 
-  // Every group that it has left. This gateway's catalogue may be too old to show them all.
-  std::vector<GroupId> former_groups;
+  // This gateway's catalogue may be too old to show them all.
+  std::vector<Stay> stays;
 
   // Whether its records belong in this group.
   bool is_here() const { return presence == Presence::here || presence == Presence::leaving; }
 };
-
-// Adds those that are not there already.
-inline void include(std::vector<GroupId>& groups, const std::vector<GroupId>& more) {
-  for (const GroupId group : more) {
-    if (std::ranges::find(groups, group) == groups.end()) groups.push_back(group);
-  }
-}
 
 }  // namespace freezeframe::gateway

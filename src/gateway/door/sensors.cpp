@@ -77,6 +77,15 @@ void Sensors::shift_clocks(Duration by) {
   for (ClockTracker& clock : clocks_) clock.shift(by);
 }
 
+// A note from an earlier release may list no groups, and then only the catalogue does.
+std::vector<Stay> Sensors::stays(std::uint32_t index) const {
+  std::vector<Stay> stays = states_[index].stays;
+  if (std::ranges::all_of(stays, [](const Stay& stay) { return stay.last.has_value(); }))
+    return stays;
+  for (const GroupId group : context_.groups_of(ids_[index])) stay_in(stays, group);
+  return stays;
+}
+
 // ---- Keys ----
 
 bool Sensors::fits(std::uint32_t index, const Key& key, Instant seal) const {

@@ -72,6 +72,9 @@ class Sensors {
     return stampers_[index];
   }
 
+  // Every group that it may have left.
+  std::vector<Stay> stays(std::uint32_t index) const;
+
   // ---- Keys. Those that are behind the count leave the window open ----
 
   // False if the key may have a verdict already.
@@ -154,9 +157,17 @@ class Sensors {
 
   // The base time of a record that was kept with this stamp: less any lift, and with any correction
   // that has been inherited since.
-  Instant base_again(std::uint32_t index, Offer& offer, Instant stamp) const {
+  Instant base_again(std::uint32_t index, Offer& offer, Instant stamp,
+                     const Arrival& arrival) const {
     const bool stands = hot_[index].trusted && (offer.flags & flag::lifted) == 0;
-    return stands ? stamp : work_out_base(index, offer, stamp);
+    const Instant base = stands ? stamp : work_out_base(index, offer, stamp);
+    if ((offer.flags & came_early) != 0) [[unlikely]] {
+      // It only seemed early if its own clock, or the gateway's, has since been set right.
+      const bool doubtful = base < stamp || arrival.earliest < context_.clock_raised_at;
+      if (doubtful && !context_.is_ahead(offer.flags, base, context_.clock_at(arrival.latest)))
+        offer.flags &= ~came_early;
+    }
+    return base;
   }
 
   // True if the key is the next, and `base`, which is above the seal, can be its stamp as it is.

@@ -1,6 +1,7 @@
 #include "gateway/late/late_lane.h"
 
 #include "base/check.h"
+#include "stream/opening.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -17,12 +18,8 @@ constexpr Duration standby_lookup_every = 20ms;
 // In this time the other of a pair has logged what reached it late.
 constexpr Duration retry_after = 100ms;
 
-// The writer would save an untimed record however long after the standby it got it. So the standby
-// leaves it this long, which no path should take.
-constexpr Duration untimed_kept = 2 * path_delay_max;
-
-// A standby keeps a record from the far future this long, in case its own clock is wrong.
-constexpr Duration far_ahead_kept = 1min;
+// A record that only its sensor's writer can judge is kept this long while that is a rival.
+constexpr Duration rival_outwaited = 1min;
 
 // A standby asks about a sensor's keys as one run, across gaps of up to this many.
 constexpr std::uint64_t run_gap_max = 16;
@@ -102,7 +99,8 @@ std::size_t LateLane::unpack(Parcel parcel, Take take) {
   parcel.records->for_each([&](Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
     const std::optional<std::uint32_t> index = sensors.find_here(offer.key.sensor);
     if (!index) return context_.reroute(Held(offer, stamp, parcel.arrival));
-    take(Item{*index, offer, sensors.base_again(*index, offer, stamp), parcel.arrival});
+    take(Item{*index, offer, sensors.base_again(*index, offer, stamp, parcel.arrival),
+              parcel.arrival});
   });
   context_.give_back(std::move(parcel.records));
   return parcel.count;
@@ -153,7 +151,7 @@ std::size_t LateLane::sort(Parcel parcel) {
       sensors.refuse(item.index, item.offer);
     } else if (!ready && !denied) {
       defer(item);
-    } else if (ready && group_.is_new(item.index, item.offer)) {
+    } else if (ready && sensors.is_new(item.index, item.offer.key)) {
       place(item, Held::Search::none, watch_.frontier());
     } else {
       doubtful_.add(item.offer, item.base, sensors.hot(item.index).layout, item.arrival);
@@ -163,14 +161,20 @@ std::size_t LateLane::sort(Parcel parcel) {
 
 std::size_t LateLane::resolve(Parcel parcel) {
   const Origin origin = parcel.arrival.origin;
-  if (lookup_.found_all()) {
+  if (lookup_.found_all() && !is_owed_a_verdict(origin)) {
     context_.answered += parcel.count;
     context_.give_back(std::move(parcel.records));
     return 0;
   }
   const std::size_t count = unpack(std::move(parcel), [&](const Item& item) {
     const Key& key = item.offer.key;
-    if (lookup_.settle(item.offer, group_.sensors.hot(item.index).layout, origin)) return;
+    const std::uint32_t layout = group_.sensors.hot(item.index).layout;
+    if (origin == Origin::recovered && lookup_.found(key)) {
+      Arrival arrival = item.arrival;
+      arrival.origin = Origin::own;  // So the next look-up asks what its verdict is.
+      return doubtful_.add(item.offer, item.base, layout, arrival);
+    }
+    if (lookup_.settle(item.offer, layout, origin)) return;
     // A short search proves nothing, and the live lane may be about to judge another copy.
     if (origin == Origin::overheard || group_.waiting.has(item.index, key) ||
         group_.sensors[item.index].unsure_until >= lookup_.asked_at() ||
@@ -180,6 +184,10 @@ std::size_t LateLane::resolve(Parcel parcel) {
     place(item, Held::Search::found_nothing, lookup_.scope().frontier);
   });
   lookup_.report();
+  if (!handed_.empty()) {
+    const AskWriter ask{.handed = std::exchange(handed_, {}), .slot = context_.slot};
+    context_.network.send(peer_of(lookup_.replica()), {group_.id, KeyMessage{ask}});
+  }
   return count;
 }
 
@@ -192,15 +200,34 @@ void LateLane::place(const Item& item, Held::Search search, Instant frontier) {
     held.search = search;
     group_.drafts.open().hurry();
     group_.waiting.push(item.index, std::move(held));
-  } else if (!ready && item.arrival.latest + far_ahead_kept < context_.now.steady &&
-             item.base > std::max(frontier, context_.clock) + context_.dataset->max_skew) {
-    context_.refuse(item.offer, Verdict::unknown,
-                    "its time is far ahead, and only the sensor's writer can judge that");
+  } else if (!ready &&
+             (is_untimed(item.offer.flags) || item.base > frontier + context_.dataset->max_skew)) {
+    hand_to_writer(item);
   } else if (!log(item, frontier)) {
     defer(item);
   } else if (ready) {
     group_.sensors.pass(item.index, item.offer.key);
   }
+}
+
+// No frontier shows that a writer will not save such a record, so it is the writer's to judge.
+// This gateway keeps it, and hands it over again, until a look-up finds its key.
+void LateLane::hand_to_writer(const Item& item) {
+  const Offer& offer = item.offer;
+  const Stream* claimant = claimant_of(*group_.stream.writer()->config(), offer.key.sensor);
+  if (claimant != nullptr && claimant->slot != context_.slot &&
+      item.arrival.latest + rival_outwaited < context_.now.steady) {
+    return context_.refuse(offer, Verdict::unknown,
+                           fmt::format("it is being written by {}", claimant->owner));
+  }
+  defer(item);
+  if (!group_.stream.standing_by()) return;
+  RARE_PATH("gateway: a standby hands a record to the writer");
+  handed_.push_back({offer.key,
+                     offer.time,
+                     offer.flags & ~flag::corrected,
+                     {offer.values.begin(), offer.values.end()},
+                     {offer.causes.begin(), offer.causes.end()}});
 }
 
 bool LateLane::log(const Item& item, Instant frontier) {
@@ -215,16 +242,9 @@ bool LateLane::log(const Item& item, Instant frontier) {
   // Another gateway may give the record another base time, and must find that one late too.
   const bool shared = (item.offer.flags & own_base) == 0 &&
                       group_.sensors.clock(item.index).timing().clock != ClockKind::tracked;
-  Duration margin = shared ? 0ns : 2 * context_.limits.correction_max;
-  if (is_untimed(item.offer.flags)) margin = untimed_kept;
+  const Duration margin = shared ? 0ns : 2 * context_.limits.correction_max;
   if (item.base + margin > frontier) return false;
-  if (!group_.sensors.is_ready(item.index)) {
-    // A writer saves an untimed record however old, but it has done so by the time that it seals.
-    const Stream* writer = group_.stream.writer()->config()->latest_in(context_.slot);
-    if (is_untimed(item.offer.flags) && writer != nullptr && frontier <= writer->floor + 1ns)
-      return false;
-    RARE_PATH("gateway: a standby logs a record");
-  }
+  if (!group_.sensors.is_ready(item.index)) RARE_PATH("gateway: a standby logs a record");
   group_.side.log(item.offer, item.base, layout, item.arrival, frontier);
   return true;
 }
@@ -301,7 +321,7 @@ KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& 
   }
   any_moved = std::ranges::any_of(runs, [&](const KeyRun& run) {
     const std::optional<std::uint32_t> index = group_.sensors.find(run.first.sensor);
-    return index && !group_.sensors[*index].former_groups.empty();
+    return index && !group_.sensors[*index].stays.empty();
   });
   return joined(std::move(runs));
 }

@@ -1,6 +1,6 @@
 // Deals with the records that the door has turned away, a parcel at a time and behind the present.
-// Each is found to have a verdict already, or is logged as late, or rejoins the live lane, which
-// alone may save a record or reject it for any other reason.
+// Each is found to have a verdict already, or is logged as late, or goes to the live lane of its
+// sensor's writer, which alone may save a record or reject it for any other reason.
 //
 //   queue -> sort -> doubtful -> look up -> place -> the side stream, or the live lane
 //              `------- surely new ---------'  `---> deferred, until the frontier has passed it
@@ -55,6 +55,7 @@ class LateLane {
   KeyRuns runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved);
   std::size_t resolve(Parcel parcel);
   void place(const Item& item, Held::Search search, Instant frontier);
+  void hand_to_writer(const Item& item);
   bool log(const Item& item, Instant frontier);
   void defer(const Item& item);
 
@@ -66,6 +67,7 @@ class LateLane {
   Lookup lookup_;
   std::size_t asked_ = 0;  // How many of the doubtful parcels the look-up is for.
   std::set<Key> placed_;   // Of their keys.
+  std::vector<AskWriter::Handed> handed_;
   Uptime ask_at_ = long_ago;
   Uptime retry_at_ = long_ago;
 };

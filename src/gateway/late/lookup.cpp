@@ -44,20 +44,22 @@ void Lookup::ask(std::vector<Key> keys, const Scope& scope) {
       start(AskVerdicts{.keys = std::move(keys), .paced = scope.paced}, scope);
   for (const Key& key : here.keys) {
     const std::optional<std::uint32_t> index = group_.sensors.find(key.sensor);
-    if (!index || group_.sensors[*index].former_groups.empty()) continue;
-    const SensorState& sensor = group_.sensors[*index];
-    std::vector<GroupId> groups = context_.groups_of(key.sensor);
-    include(groups, sensor.former_groups);
-    std::erase(groups, group_.id);
-    for (const GroupId former : groups) {
+    if (!index) continue;
+    for (const Stay& stay : group_.sensors.stays(*index)) {
+      if (stay.group == group_.id) continue;
       const AskVerdicts blank{.request = here.request,
                               .since = scope.since,
                               .until = scope.until,
-                              .paced = scope.paced};
+                              .paced = scope.paced,
+                              .or_delivered = std::vector<BatchId>()};
       auto& ask =
-          std::get<AskVerdicts>(round_->unanswered.try_emplace(former, blank).first->second);
-      // A frontier past the move shows that all the sensor's batches there are delivered.
-      ask.frontier = std::max(ask.frontier, sensor.arrived_after + 1ns);
+          std::get<AskVerdicts>(round_->unanswered.try_emplace(stay.group, blank).first->second);
+      // Either shows that all the sensor's batches there are delivered. But the frontier may be
+      // held by an effect that waits for this very key.
+      ask.frontier = std::max(ask.frontier, group_.sensors[*index].arrived_after + 1ns);
+      if (!stay.last) ask.or_delivered.reset();
+      if (ask.or_delivered && std::ranges::count(*ask.or_delivered, *stay.last) == 0)
+        ask.or_delivered->push_back(*stay.last);
       ask.keys.push_back(key);
     }
   }
@@ -75,7 +77,9 @@ Uptime Lookup::on_turn() {
     const StreamWriter* writer = group == group_.id ? group_.stream.writer() : nullptr;
     const Nodes roster = writer != nullptr ? writer->replicas() : context_.roster_of(group);
     if (roster.empty()) continue;
-    context_.network.send(peer_of(roster[replica_ % roster.size()]), {group, ask});
+    const NodeId replica = roster[replica_ % roster.size()];
+    if (group == group_.id) round_->replica = replica;
+    context_.network.send(peer_of(replica), {group, ask});
   }
   return round_->ask_at;
 }
@@ -118,12 +122,12 @@ bool Lookup::take(const FoundVerdicts& found) {
 bool Lookup::settle(const Offer& offer, std::uint32_t layout, Origin origin) {
   CHECK(answered(), "a look-up is used before its answer");
   const auto found = round_->verdicts.find(offer.key);
-  if (found != round_->verdicts.end() && origin == Origin::own) {
+  if (found != round_->verdicts.end() && is_owed_a_verdict(origin)) {
     const auto [verdict, row] = found->second;
     const Records& table = verdict == Verdict::saved ? round_->saved : round_->rejected;
     repeats_.repeat(offer, {table[row], verdict}, layout);
   } else if (found != round_->verdicts.end() || contains(round_->known, offer.key)) {
-    CHECK(origin != Origin::own, "a record is dropped that is owed a verdict");
+    CHECK(!is_owed_a_verdict(origin), "a record is dropped that is owed a verdict");
     ++context_.answered;
   } else if (contains(round_->expired, offer.key)) {
     context_.refuse(offer, Verdict::unknown, "its key is older than the dataset's retention");

@@ -36,7 +36,9 @@ class Lookup {
   // ---- Once it is answered ----
 
   Uptime asked_at() const { return round_->asked_at; }
+  NodeId replica() const { return round_->replica; }  // Of this group, that was asked last.
   const Scope& scope() const { return round_->scope; }
+  bool found(const Key& key) const { return contains(round_->known, key); }  // Among runs.
   bool found_all() const { return !round_->runs.empty() && round_->known == round_->runs; }
 
   // False if the key has no verdict. Otherwise the offer is answered, by the next `report`.
@@ -51,6 +53,7 @@ class Lookup {
     std::map<GroupId, KeyMessage> unanswered;
     std::size_t attempts = 0;
     Uptime ask_at = long_ago;
+    NodeId replica{};
 
     KeyRuns runs;
     KeyRuns known;

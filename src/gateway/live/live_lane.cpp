@@ -30,8 +30,7 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
                        const Arrival& arrival) {
   Window& window = group_.sensors.hot(index).window;
   if (!window.is_before(offer.key) || !offer.causes.empty() || base <= group_.drafts.seal() ||
-      (offer.flags & (flag::untimed | flag::leap_second)) != 0 ||
-      is_future(offer.flags, base, arrival)) {
+      (offer.flags & (flag::untimed | flag::leap_second)) != 0 || is_future(offer.flags, base)) {
     return false;
   }
   Waiting::Line* line = nullptr;
@@ -45,7 +44,7 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
     group_.drafts.open().include(arrival);
     for (; !line->empty() && !group_.drafts.open().full(); group_.waiting.pop_front(*line)) {
       const Held& held = line->front();
-      if (!save_if_plain(index, held.offer(), held.base, held.arrival)) break;
+      if (!save_if_plain(index, held.offer(), held.flags, held.base)) break;
       group_.drafts.open().include(held.arrival);
     }
     line->wait = Wait::nothing;
@@ -86,8 +85,7 @@ bool LiveLane::release(bool cause_news) {
   const Instant drained = group_.backlog.drained();
   const bool for_causes = std::exchange(effect_judged_, false) || cause_news;
   for (Waiting::Line& line : group_.waiting.lines()) {
-    if (line.wait == Wait::nothing || line.wait == Wait::clock ||
-        (line.wait == Wait::gap && line.gap_until <= drained) ||
+    if (line.wait == Wait::nothing || (line.wait == Wait::gap && line.gap_until <= drained) ||
         (line.wait == Wait::cause && for_causes)) {
       release(line);
     }
@@ -102,7 +100,7 @@ void LiveLane::release(Waiting::Line& line) {
   while (!line.empty() && !group_.drafts.open().full()) {
     Held& held = line.front();
     Offer offer = held.offer();
-    held.base = group_.sensors.base_again(index, offer, held.base);
+    held.base = group_.sensors.base_again(index, offer, held.base, held.arrival);
     held.flags = offer.flags;
     const bool ready = group_.sensors.is_ready(index);
     const bool gone = (held.search == Search::none || !ready) &&
@@ -132,9 +130,7 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
   }
   if (group_.is_late(index, offer.flags, base)) {
     reject(index, offer, base, Verdict::late);
-  } else if (!is_untimed(offer.flags) && is_future(offer.flags, base, arrival)) {
-    // The process may have been paused between reading its clock and taking the record.
-    if (arrival.latest >= context_.clock_read_at) return Wait::clock;
+  } else if (!is_untimed(offer.flags) && is_future(offer.flags, base)) {
     reject(index, offer, base, Verdict::future);
   } else {
     const Causes::Outcome causes = outcome_of(offer, arrival, true);

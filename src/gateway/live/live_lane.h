@@ -22,18 +22,11 @@ class LiveLane {
     if (!offer.causes.empty() || base <= draft.seal_before()) return false;
     Hot& hot = group_.sensors.hot(index);
     // A clock that is ahead may be set right at any moment, so it does not count as a report.
-    const bool fits =
-        base <= context_.clock + ahead_slack
-            ? group_.sensors.save(index, offer.key, base)
-            : !is_future(flags, base, context_.clock) && hot.window.save(offer.key, base);
+    const bool fits = base <= context_.clock + ahead_slack
+                          ? group_.sensors.save(index, offer.key, base)
+                          : !group_.is_ahead(flags, base) && hot.window.save(offer.key, base);
     if (fits) draft.save(offer, flags, {base}, hot.layout, hot.latest);
     return fits;
-  }
-
-  // The same for a record that has waited.
-  bool save_if_plain(std::uint32_t index, const Offer& offer, Instant base,
-                     const Arrival& arrival) {
-    return !is_future(offer.flags, base, arrival) && save_if_plain(index, offer, offer.flags, base);
   }
 
   // The same for as many of an observed frame as can be. Gives their number.
@@ -63,14 +56,8 @@ class LiveLane {
   std::size_t bytes_blocked() const { return bytes_blocked_; }
 
  private:
-  bool is_future(std::uint32_t flags, Instant base, Instant clock) const {
-    const Duration leap = (flags & flag::leap_second) != 0 ? 1s : 0s;
-    return base > clock + context_.dataset->max_skew + leap && !group_.archive;
-  }
-  // Waiting does not make a wild time right. Saved, it would put those that follow out of order.
-  bool is_future(std::uint32_t flags, Instant base, const Arrival& arrival) const {
-    return is_future(flags, base, context_.clock_at(arrival.latest)) &&
-           is_future(flags, base, context_.arrival_times.clock_by(arrival.latest));
+  bool is_future(std::uint32_t flags, Instant base) const {
+    return (flags & came_early) != 0 || group_.is_ahead(flags, base);
   }
   void release(Waiting::Line& line);
   void set_wait(Waiting::Line& line, Wait wait) const;

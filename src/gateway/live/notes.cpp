@@ -9,7 +9,8 @@ namespace freezeframe::gateway {
 struct Inheritance {
   std::optional<ClockTracker::Memory> correction;
   std::optional<SensorTail> tail;      // With a move: the next writer may not visit every group.
-  std::vector<GroupId> former_groups;  // Likewise.
+  std::vector<GroupId> former_groups;  // Those of `stays`, as the last release reads them.
+  std::vector<Stay> stays;
 };
 
 namespace {
@@ -32,7 +33,8 @@ SensorNote note_of(Sensors& sensors, std::uint32_t index, std::optional<SensorNo
   if (sensors.clock(index).corrects()) left.correction = sensors.clock(index).memory();
   if (move) {
     left.tail = sensors.stamper(index).tail(id);
-    left.former_groups = sensors[index].former_groups;
+    left.stays = sensors[index].stays;
+    for (const Stay& stay : left.stays) left.former_groups.push_back(stay.group);
   }
   return {id, move, serialize(left)};
 }
@@ -64,7 +66,10 @@ void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail)
   for (const auto& each : {sensors[index].carried, left.tail, std::optional(tail)}) {
     if (each) stamper.inherit(*each);
   }
-  include(sensors[index].former_groups, left.former_groups);
+  std::vector<Stay>& stays = sensors[index].stays;
+  for (Stay& stay : stays) stay.last.reset();  // It may have been back since.
+  for (const GroupId group : left.former_groups) stay_in(stays, group);
+  if (!left.stays.empty()) stays = left.stays;
   inherit_correction(sensors, index, left);
 }
 

@@ -10,7 +10,6 @@ enum class Wait : std::uint8_t {
   nothing,
   sensor,   // To be taken on, or to move.
   look_up,  // Of its key, which may have a verdict.
-  clock,    // To be read again, since it seems `future`.
   gap,      // For a record of lower number.
   cause,
 };

@@ -85,6 +85,7 @@ void Draft::send(StreamWriter& writer, Instant seal) {
   BatchContent& content = context_.scratch.content;
   saved_.table.lend(content.saved);
   rejected_.table.lend(content.rejected);
+  drop_own_flags(content.rejected);
   content.reasons = rejected_.verdicts;
   content.notes = notes_;
   writer.send(seal, content, context_.now);
@@ -100,6 +101,7 @@ void Draft::report(GroupId group) {
     if (part == &saved_) scratch.all_saved.resize(part->table.size(), Verdict::saved);
     part->table.list_tickets(scratch.tickets);
     part->table.lend(records);
+    if (part != &saved_) drop_own_flags(records);
     context_.report({records, part == &saved_ ? scratch.all_saved : part->verdicts, scratch.tickets,
                      group, seal_before_, part == &repeats_});
     part->table.take_back(records);

@@ -8,15 +8,27 @@
 
 namespace freezeframe::gateway {
 
+// A flag of the gateway's own: the record was `future` by the clock as it came. Waiting does not
+// make a wild time right, so this goes with it, into the spool too. It is in no batch and no
+// verdict.
+constexpr std::uint32_t came_early = 1U << 11;
+
+inline void drop_own_flags(Records& records) {
+  for (std::uint32_t& flags : records.flags) flags &= ~came_early;
+}
+
 constexpr bool is_untimed(std::uint32_t flags) { return (flags & flag::untimed) != 0; }
 constexpr Instant instant_of(SensorTime time) { return Instant{time.time_since_epoch()}; }
 
 enum class Origin : std::uint8_t {
   own,
-  // Another gateway, or an earlier run, had it too. If its key has a verdict, nobody is owed that.
+  recovered,  // From an earlier run's spool. It is owed a verdict too, but few such have one yet.
+  // The other of a pair had it too. If its key has a verdict, nobody is owed that.
   overheard,
   lacking,  // The same, but the group may well lack it, so it is worth a whole search.
 };
+
+constexpr bool is_owed_a_verdict(Origin origin) { return origin <= Origin::recovered; }
 
 // Of one record, or of several that are kept together.
 struct Arrival {

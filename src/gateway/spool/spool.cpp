@@ -87,7 +87,7 @@ Spool::Remains Spool::recover() {
   std::map<const SpoolFile*, Uptime> newest;
   Uptime order = long_ago;
   for (auto& [arrived, parcel] : parcels) {
-    parcel.arrival = {order += 1ns, started_at_, never, Origin::lacking};
+    parcel.arrival = {order += 1ns, started_at_, never, Origin::recovered};
     newest[parcel.extent->file.get()] = order;
     context_.counts.offered += parcel.count;
     remains.parcels[parse_name(parcel.extent->file->path)->second].push_back(std::move(parcel));
@@ -119,7 +119,8 @@ Result<> Spool::recover_file(const std::string& path,
                              std::set<SensorId>& sensors) {
   const std::shared_ptr<File> opened = TRY(disk_.open(path));
   const std::uint64_t size = TRY(opened->size());
-  const FilePtr& file = files_.emplace_back(new SpoolFile{path, size, size, false, long_ago});
+  const FilePtr& file =
+      files_.emplace_back(new SpoolFile{path, size, size, false, false, long_ago});
   bytes_ += size;
   for (std::uint64_t offset = 0; offset < size;) {
     const std::uint64_t start = offset;
@@ -216,14 +217,14 @@ void Spool::flush(Uptime oldest_pending) {
   forget_before(oldest_pending);
   if (!syncing_ && !unsynced_.empty()) start_sync();
   const Uptime calm_at = std::max(retry_at_, closing_ ? long_ago : troubled_at_ + rest);
-  if (trouble_ && !refused && context_.now.steady > calm_at) {
+  if (trouble_ && !refused && !any_torn() && context_.now.steady > calm_at) {
     trouble_.reset();
     write_marker(end_of_time);
     context_.log({Event::Kind::spool_recovered});
   }
   if (closing_ && !marked_closed_ && jobs_ == 0) {
     marked_closed_ = true;
-    if (trouble_ && oldest_pending != never) return;
+    if (trouble_ && oldest_pending != never) return write_marker(unspooled_from_);
     run(write_lane, [&disk = disk_]() -> Result<> {
       TRY(disk.remove(marker_path));
       return disk.sync_folder("");
@@ -249,14 +250,25 @@ void Spool::start_write(const FilePtr& file) {
 
 void Spool::start_sync() {
   syncing_ = true;
-  const auto job = [&disk = disk_, paths = std::exchange(unsynced_, {})]() -> Result<> {
+  const std::set<std::string> paths = std::exchange(unsynced_, {});
+  const auto job = [&disk = disk_, paths]() -> Result<> {
     for (const std::string& path : paths) {
       const Result<std::shared_ptr<File>> file = disk.open(path);  // It may have been removed.
       if (file) TRY((*file)->sync());
     }
     return disk.sync_folder("");
   };
-  run(sync_lane, job, [this](bool /*ok*/) { syncing_ = false; });
+  run(sync_lane, job, [this, paths](bool ok) {
+    syncing_ = false;
+    if (ok) return;
+    // What is still in memory is written again. The rest stays in doubt until it has its verdicts.
+    for (const FilePtr& file : files_) {
+      if (!paths.contains(file->path)) continue;
+      file->failed = file->torn = rewriting_ = true;
+      file->written = 0;
+    }
+    if (trouble_) write_marker(unspooled_from_);
+  });
 }
 
 void Spool::forget_before(Uptime oldest_pending) {
@@ -276,6 +288,7 @@ void Spool::forget_before(Uptime oldest_pending) {
 
 void Spool::write_marker(Instant unspooled_from) {
   if (owes_lost_span_) return;  // The marker already says more.
+  if (any_torn()) unspooled_from = started_;
   run(sync_lane, [&disk = disk_, started = started_, unspooled_from] {
     return put_marker(disk, started, unspooled_from);
   });
@@ -338,7 +351,7 @@ void Spool::on_trouble(Error error) {
   troubled_at_ = context_.now.steady;
   if (std::exchange(trouble_, std::move(error))) return;
   ++context_.counts.spool_failures;
-  write_marker(context_.clock);
+  write_marker(unspooled_from_ = context_.clock);
   context_.log({.kind = Event::Kind::spool_failed, .why = trouble_->message});
 }
 

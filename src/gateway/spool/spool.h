@@ -19,6 +19,7 @@ struct SpoolFile {
   std::uint64_t size = 0;     // With what is still to be written.
   std::uint64_t written = 0;  // This much can be read back.
   bool failed = false;        // No more will be.
+  bool torn = false;          // A sync has failed, which may have undone writes.
   Uptime begun;
   Uptime newest = long_ago;  // None of its records arrived after this.
   Bytes pending;
@@ -81,6 +82,7 @@ class Spool {
   Result<> recover_marker();
   Result<> recover_file(const std::string& path, std::vector<std::pair<Instant, Parcel>>& parcels,
                         std::set<SensorId>& sensors);
+  bool any_torn() const { return std::ranges::any_of(files_, &SpoolFile::torn); }
   void write_marker(Instant unspooled_from);
   const FilePtr& file_for(GroupId group);
   void start_write(const FilePtr& file);
@@ -106,6 +108,7 @@ class Spool {
   Instant unspooled_before_ = end_of_time;  // The last run may have lost all from then on.
   bool owes_lost_span_ = false;
   std::optional<Error> trouble_;
+  Instant unspooled_from_;  // When that began.
   Uptime troubled_at_ = long_ago;
   Uptime retry_at_ = long_ago;
   bool rewriting_ = false;

@@ -124,6 +124,24 @@ TEST_F(Outage, AStopWritesAgainWhatTheSpoolFailedToTake) {
   EXPECT_EQ(rig.stored().size(), last * sensors.size());
 }
 
+TEST_F(Outage, AStopAfterAFailedSyncSaysWhatMayBeLost) {
+  start();
+  run(100);
+  rig.pause_group(0, true);
+  const Instant paused = rig.now();
+  run(400);
+  disk.fail_after(1);  // The next write succeeds, and its sync fails.
+  run(60);
+  disk.heal();
+  gateway->core().spool_all();
+  ASSERT_TRUE(rig.run_until([&] { return gateway->core().spooled_all(); }));
+  EXPECT_TRUE(status().spool_trouble);
+  gateway->kill();
+  start();
+  ASSERT_TRUE(status().lost_span);
+  EXPECT_LE(status().lost_span->from, paused);
+}
+
 TEST_F(Outage, AKillLosesOnlyItsLastMomentsAndSaysWhich) {
   start();
   run(100);
@@ -174,6 +192,20 @@ TEST_F(Outage, ARestartInTheMiddleOfTheDrainGoesOnWithIt) {
   start();
   drain();
   EXPECT_EQ(rounds_kept(), last);
+}
+
+TEST_F(Outage, WhatAGatewayThatCouldNotHearHadStoredGetsItsVerdictFromTheNextRun) {
+  start();
+  run(50);
+  gateway->seat.deaf = true;
+  run(300);
+  const std::size_t unanswered = status().pending;
+  rig.run_for(200ms);
+  gateway->kill();
+  start();
+  drain();
+  EXPECT_GE(unanswered, 300U);
+  EXPECT_EQ(gateway->recovered.size(), unanswered);
 }
 
 TEST_F(Outage, AFullOrFailingSpoolIsReportedAndStopsNoRecord) {

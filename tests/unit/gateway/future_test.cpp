@@ -51,20 +51,60 @@ TEST_F(Future, AJumpBehindAnEffectPutsNoLaterRecordOutOfOrder) {
   EXPECT_EQ(gateway.count(Verdict::saved), 299U);
 }
 
-TEST(ArrivalTimes, APauseOrAStepBackNeverMakesAnArrivalSeemEarly) {
-  const Uptime start{1h};
-  const Instant noon{12h};
-  ArrivalTimes times;
-  times.on_reading(start, noon, 0);
-  times.on_reading(start + 1s, noon + 1s, 1);
-  times.on_reading(start + 1001ms, noon + 1001ms, 2);
-  times.on_reading(start + 5s, noon + 5s, 2);
-  for (const Uptime noted : {start, start + 1s}) {
-    EXPECT_GE(times.clock_by(noted), noon + 1s);
-    EXPECT_LT(times.clock_by(noted), noon + 1020ms);
+TEST_F(Future, AJumpWhoseVerdictsWereLostWithTheirStreamIsStillFuture) {
+  const SensorId slow = rig.add_sensor(0);
+  Station& laggard = rig.add_gateway({slow}, {.slot = "south"});
+  laggard.per_poll = 0;  // So the next stream's floor is beneath all of these.
+  laggard.send({slow, 1, rig.now()});
+  rig.run_for(1ms);
+  rig.pause_group(0, true);
+  gateway.seat.cut_off_from = GroupId{0};
+  gateway.seat.paused = true;
+  rig.pause_group(0, false);
+  rig.run_for(700ms);
+  gateway.seat.paused = false;
+  rig.run_for(4500ms);  // Its batches fill their window, and the rest waits in long parcels.
+  run_with_a_jump(400, 150ms);
+  gateway.seat.cut_off_from.reset();
+  drain();
+  EXPECT_EQ(gateway.count(Verdict::future), 10U);
+  EXPECT_EQ(gateway.count(Verdict::saved), 390U);
+}
+
+TEST(FutureInASpool, IsStillFutureAfterARestart) {
+  Rig rig({});
+  MemoryDisk spool;
+  rig.spool = &spool;
+  const SensorId sensor = rig.add_sensor(0);
+  Station& first = rig.add_gateway({sensor});
+  rig.pause_group(0, true);
+  first.seat.cut_off_from = GroupId{0};
+  rig.run_rounds(30, [&](std::uint64_t seq) {
+    first.send({sensor, seq, rig.now() + (seq == 10 ? 200ms : 0ms)});
+  });
+  rig.run_for(400ms);
+  first.kill();
+  rig.pause_group(0, false);
+  Station& second = rig.add_gateway({sensor});
+  rig.run_for(100ms);
+  ASSERT_EQ(second.recovered.size(), 30U);
+  for (const auto& [key, verdict] : second.recovered) {
+    EXPECT_EQ(verdict, key.seq == 10 ? Verdict::future : Verdict::saved) << key.seq;
   }
-  times.on_reading(start + 6s, noon + 5s, 2);
-  EXPECT_GE(times.clock_by(start + 1s), noon + 1001ms);
+}
+
+TEST_F(Future, APauseAfterTheClockIsReadMakesNoRecordFuture) {
+  const Now read = gateway.seat.now();
+  gateway.seat.paused = true;
+  rig.run_for(300ms);
+  const double value = 0;
+  const Offer offer{.key = {sensor, 1, 1},
+                    .time = SensorTime{rig.now().time_since_epoch()},
+                    .values = {reinterpret_cast<const std::uint8_t*>(&value), sizeof value},
+                    .ticket = 1};
+  gateway.core().offer({&offer, 1}, read);
+  gateway.seat.paused = false;
+  EXPECT_EQ(gateway.answer(1).verdict, Verdict::saved);
 }
 
 }  // namespace

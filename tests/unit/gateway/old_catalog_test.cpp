@@ -60,6 +60,19 @@ TEST_F(OldCatalog, AWriterPassesOnGroupsThatItsOwnCatalogueLacks) {
   for (const std::uint64_t seq : {1, 2, 3}) expect_repeat(next, next.send({sensor, seq}), seq);
 }
 
+TEST_F(OldCatalog, AKeyIsFoundInAGroupWhoseFrontierIsHeldBeneathTheMove) {
+  const SensorId slow = rig.add_sensor(0);
+  Station& laggard = rig.add_gateway({slow}, {.slot = "south"});
+  laggard.per_poll = 0;
+  laggard.send({slow, 1, rig.now()});
+  const Instant held = rig.now();
+  wander({0, 1});
+  Station& next = succeed();
+  ASSERT_EQ(rig.stored(1).size(), 1U);
+  ASSERT_LT(rig.frontier(0), held);
+  expect_repeat(next, next.send({sensor, 1}), 1);
+}
+
 TEST_F(OldCatalog, ARetryWaitsUntilEachOfItsSensorsGroupsIsKnown) {
   old.groups.erase(GroupId{1});
   wander({1, 0, 2});

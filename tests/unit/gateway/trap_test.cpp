@@ -53,27 +53,41 @@ TEST_F(Pair, AStandbyDoesNotLogWhatTheWriterMayStillSave) {
   EXPECT_TRUE(standby.answers.empty());
 }
 
-TEST_F(Pair, WhatOnlyTheStandbyHearsIsLoggedWithNoTakeover) {
+TEST_F(Pair, WhatOnlyTheStandbyHearsIsLoggedOrHandedOverWithNoTakeover) {
   run(100);
   const std::uint64_t timed = standby.send({other, 1, rig.now()});
-  const std::uint64_t untimed = standby.send({other, 2});
-  run(300);
+  standby.send({other, 2});
+  standby.send({other, 3, rig.now() + 1h});
+  run(600);
   EXPECT_EQ(standby.answers.at(timed).verdict, Verdict::late);
-  EXPECT_FALSE(standby.answers.contains(untimed));
-  run(4200);
-  EXPECT_EQ(standby.answers.at(untimed).verdict, Verdict::late);
-  EXPECT_EQ(standby.answers.size(), 2U);
+  EXPECT_EQ(standby.answers.size(), 1U);
   EXPECT_EQ(standby.core().status().streams_opened, 0U);
   EXPECT_EQ(rig.verdict_in_group({other, 1, 1}), Verdict::late);
+  EXPECT_EQ(rig.verdict_in_group({other, 1, 2}), Verdict::saved);
+  EXPECT_EQ(rig.verdict_in_group({other, 1, 3}), Verdict::future);
+  rig.run_for(300ms);
+  EXPECT_EQ(standby.core().status().pending, 0U);
 }
 
-TEST_F(Pair, AnUntimedRecordThatTheStandbyLoggedKeepsThatVerdict) {
+TEST_F(Pair, AnUntimedRecordHasOneVerdictHoweverLateItReachesTheWriter) {
   standby.send({other, 1});
-  for (Station* gateway : {&writer, &standby}) gateway->send({other, 2});
   run(4500);
   const Answer again = writer.write({other, 1});
-  EXPECT_EQ(again.verdict, Verdict::late);
+  EXPECT_EQ(again.verdict, Verdict::saved);
   EXPECT_TRUE(again.repeat);
+  EXPECT_TRUE(standby.answers.empty());
+}
+
+TEST(Trap, AWriterTakesOnTheSensorOfARecordThatItIsHanded) {
+  Rig rig({});
+  const SensorId north = rig.add_sensor(0);
+  const SensorId south = rig.add_sensor(0);
+  rig.add_gateway({north}, paired);
+  Station& standby = rig.add_gateway({south}, paired);
+  standby.send({south, 1});
+  rig.run_for(1s);
+  EXPECT_EQ(rig.verdict_in_group({south, 1, 1}), Verdict::saved);
+  EXPECT_EQ(standby.core().status().pending, 0U);
 }
 
 TEST(Trap, AWildWallClockStopsNoSideStream) {
