@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "stream/opening.h"
+
 namespace freezeframe::sim {
 namespace {
 
@@ -35,8 +37,7 @@ Grid::Grid(Cluster& cluster, Faults::Reach reach)
       lateness_(cluster.checker(GroupId{0}).latest().settings.lateness),
       batch_period_max_(random_.any_scale(2ms, 32ms)),
       stall_max_(2 * lateness_ + 30ms + batch_period_max_),
-      samples_(cluster.truth(),
-               {lateness_, stall_max_, std::bind_front(may_have_expired, std::ref(cluster))}),
+      samples_(cluster.truth(), {lateness_, std::bind_front(may_have_expired, std::ref(cluster))}),
       cause_odds_(random_.pick<std::uint64_t>({0, 3, 20})),
       mishap_odds_(random_.pick<std::uint64_t>({0, 10, 100})) {
   cluster.truth().on_added = [this](const BatchContent& content) {
@@ -209,6 +210,13 @@ void Grid::watch_gateways() {
   Instant sealed = world_.now();
   for (const auto& each : cluster_.checkers()) sealed = std::min(sealed, each.second.sealed());
   for (Substation& site : sites_) held_until = std::max(held_until, site.watch(sealed));
+  for (const Sensor& sensor : dataset().sensors) {
+    const auto lacks_it = [&](GroupId group) {
+      return claimant_of(cluster_.checker(group).latest(), sensor.id) == nullptr;
+    };
+    if (lacks_it(sensor.group) || std::ranges::any_of(sensor.former_groups, lacks_it))
+      samples_.on_unclaimed(sensor.id, world_.now());
+  }
   if (dataset().archive) return;
   for (const auto& [group, checker] : cluster_.checkers()) {
     // The clock stream steps seldom while nobody reads, so a first writer's floor may be old.

@@ -48,11 +48,21 @@ void Samples::check_rejected(const Record& record, Verdict reason) {
   }
   REQUIRE(std::ranges::any_of(sample.causes, [](const Token& cause) { return !!cause.key; }),
           "{} is cause_rejected, but names no record", show(key));
-  const auto has_expired = [this](const Token& cause) {
+  const auto excuses = [&](const Token& cause) {
     return cause.key && samples_.contains(*cause.key) &&
-           rules_.may_have_expired(at(*cause.key).taken);
+           (rules_.may_have_expired(at(*cause.key).taken) || has_lapsed(cause, sample));
   };
-  if (std::ranges::none_of(sample.causes, has_expired)) rejected_effects_.push_back(key);
+  if (std::ranges::none_of(sample.causes, excuses)) rejected_effects_.push_back(key);
+}
+
+// The effect found its cause with no writer, because of an outage of that cause's gateway. It may
+// not hold the frontier until the gateway is back (P12), though that may then save the cause.
+bool Samples::has_lapsed(const Token& cause, const Sample& effect) const {
+  const Sample& sample = at(*cause.key);
+  const auto unclaimed = unclaimed_at_.find(cause.key->sensor);
+  return unclaimed != unclaimed_at_.end() && unclaimed->second >= effect.arrival &&
+         sample.outages != nullptr &&
+         sample.outages->excuse(sample.arrival, std::max(unclaimed->second - sample.arrival, 0ns));
 }
 
 bool Samples::came_in_time(const Token& cause, const Sample& effect) const {
@@ -60,8 +70,7 @@ bool Samples::came_in_time(const Token& cause, const Sample& effect) const {
   const Truth::Entry* entry = truth_.find(*cause.key);
   if (entry == nullptr || entry->verdict != Verdict::saved) return false;
   const Sample& sample = at(*cause.key);
-  return sample.arrival < effect.arrival + rules_.lateness && sample.outages != nullptr &&
-         !sample.outages->excuse(sample.arrival, rules_.stall_max);
+  return sample.arrival < effect.arrival + rules_.lateness && sample.outages != nullptr;
 }
 
 void Samples::check_rejected_effects() const {

@@ -29,7 +29,6 @@ class Samples {
  public:
   struct Rules {
     Duration lateness{};
-    Duration stall_max{};  // How long an instant may take to be sealed, outages apart.
     std::function<bool(Instant)> may_have_expired;
   };
 
@@ -47,6 +46,9 @@ class Samples {
   // It died with its gateway, so a copy that comes later is not on time.
   void on_lost(const Key& key) { samples_.at(key).outages = nullptr; }
 
+  // A group that the sensor has been in has no stream for it now.
+  void on_unclaimed(SensorId sensor, Instant now) { unclaimed_at_[sensor] = now; }
+
   // Some effect names a record that has yet to be taken, so effects may wait for each other.
   void allow_cycles() { cycles_ = true; }
 
@@ -56,6 +58,7 @@ class Samples {
  private:
   bool must_be_saved(const Sample& sample) const;
   bool came_in_time(const Token& cause, const Sample& effect) const;
+  bool has_lapsed(const Token& cause, const Sample& effect) const;
   void check_saved(const Record& record) const;
   void check_rejected(const Record& record, Verdict reason);
   void check_causes(const Record& record, const Sample& sample) const;
@@ -63,7 +66,8 @@ class Samples {
   const Truth& truth_;
   Rules rules_;
   std::map<Key, Sample> samples_;
-  std::vector<Key> rejected_effects_;  // Those whose causes were all within retention.
+  std::vector<Key> rejected_effects_;  // Those with no cause that had expired or lapsed.
+  std::map<SensorId, Instant> unclaimed_at_;
   bool cycles_ = false;
 };
 
