@@ -60,6 +60,12 @@ std::size_t GroupWriter::take(std::uint32_t index, Frame frame) {
   return frame.size();
 }
 
+void GroupWriter::take(std::vector<Parcel> parcels) {
+  group_.backlog.push_front(std::move(parcels));
+  flowing_ = flowing_ && group_.backlog.empty();
+  if (loaded_) pass_beneath_seal();
+}
+
 void GroupWriter::take_unusual(std::uint32_t index, Offer offer) {
   if (!door_.check_size(index, offer)) return;
   const Instant base = door_.observe_unusual(index, offer);
@@ -310,10 +316,15 @@ void GroupWriter::on_opened(const StreamWriter& writer) {
   context_.log({Event::Kind::stream_opened, group_.id});
 }
 
-// The floor decides: what is above it is on time, and the rest drains behind the present.
 void GroupWriter::on_loaded() {
   loaded_ = true;
   standby_.end();
+  group_.backlog.push_front(late_.take_untimed());
+  pass_beneath_seal();
+}
+
+// The floor decides: what is above it is on time, and the rest drains behind the present.
+void GroupWriter::pass_beneath_seal() {
   for (Parcel& parcel : group_.backlog.take_beneath(group_.drafts.seal())) {
     RARE_PATH("gateway: a backlog is beneath the floor");
     group_.late.push_back(std::move(parcel));

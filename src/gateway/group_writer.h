@@ -57,7 +57,7 @@ class GroupWriter {
 
   // Records that were kept elsewhere: for the group that their sensor has left, or in the spool.
   void take(std::uint32_t index, Held held) { group_.waiting.push(index, std::move(held)); }
-  void take(std::vector<Parcel> parcels) { group_.backlog.push_front(std::move(parcels)); }
+  void take(std::vector<Parcel> parcels);
 
   // From the other of a pair, which hands it over again for as long as the group lacks it.
   void take_handed(std::uint32_t index, const Offer& offer);
@@ -103,7 +103,9 @@ class GroupWriter {
   void note_move(std::uint32_t index, SensorNote::Move move);
   std::vector<Departure> take_departures() { return std::exchange(departures_, {}); }
   Migrant release(const Departure& departure);
-  void pass_on_departed() { group_.backlog.pass_on_departed(); }
+  std::vector<Parcel> release(std::set<SensorId> sensors) {
+    return group_.backlog.take_sensors(std::move(sensors));
+  }
   void receive(std::uint32_t index, Migrant migrant);
   void give_up(std::uint32_t index);
 
@@ -158,6 +160,7 @@ class GroupWriter {
   void start_or_end_streams();
   void on_opened(const StreamWriter& writer);
   void on_loaded();
+  void pass_beneath_seal();
   void on_closed();
   void take_acks();
   Uptime tend_claims();

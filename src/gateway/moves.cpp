@@ -115,8 +115,8 @@ bool Core::lift_guards() {
 }
 
 void Core::hand_over(GroupWriter& from) {
-  const std::vector<GroupWriter::Departure> departures = from.take_departures();
-  for (const GroupWriter::Departure& departure : departures) {
+  std::map<GroupId, std::set<SensorId>> moved;
+  for (const GroupWriter::Departure& departure : from.take_departures()) {
     RARE_PATH("gateway: a sensor moved");
     Migrant sensor = from.release(departure);
     const SensorId id = sensor.state.id;
@@ -132,8 +132,9 @@ void Core::hand_over(GroupWriter& from) {
     to.receive(places_[raw(id)].index, std::move(sensor));
     context_.log({Event::Kind::sensor_moved, to.group(), id});
     plan_move(id);
+    moved[to.group()].insert(id);
   }
-  if (!departures.empty()) from.pass_on_departed();
+  for (auto& [group, sensors] : moved) writer_of(group).take(from.release(std::move(sensors)));
 }
 
 }  // namespace freezeframe::gateway

@@ -63,21 +63,42 @@ std::vector<Parcel> Backlog::take_beneath(Instant floor) {
   });
 }
 
-void Backlog::pass_on_departed() {
+std::vector<Parcel> Backlog::take_sensors(std::set<SensorId> sensors) {
+  const auto leaving = std::make_shared<const std::set<SensorId>>(std::move(sensors));
+  std::vector<Parcel> taken;
   take_if([&](Parcel& parcel) {
-    if (!parcel.records) return false;
+    Parcel part{.arrival = parcel.arrival,
+                .drained = parcel.drained,
+                .greatest_base = parcel.greatest_base,
+                .has_untimed = parcel.has_untimed,
+                .all_untimed = parcel.all_untimed};
+    if (!parcel.records) {
+      const auto those = [&](bool that_leave) {
+        return [had = parcel.has, leaving, that_leave](SensorId sensor) {
+          return (!had || had(sensor)) && leaving->contains(sensor) == that_leave;
+        };
+      };
+      part.extent = parcel.extent;
+      part.has = those(true);
+      parcel.has = those(false);
+      taken.push_back(std::move(part));
+      return false;
+    }
+    part.records = context_.new_table();
     std::unique_ptr<RunTable> staying = context_.new_table();
     parcel.records->for_each([&](const Offer& offer, Instant base, std::uint32_t layout) {
-      if (!sensors_.find_here(offer.key.sensor)) {
-        return context_.reroute(Held(offer, base, parcel.arrival));
-      }
-      staying->add(offer, offer.flags, {base}, layout);
+      RunTable& table = leaving->contains(offer.key.sensor) ? *part.records : *staying;
+      table.add(offer, offer.flags, {base}, layout);
     });
-    if (staying->size() != parcel.count) parcel.extent.reset();
-    parcel.count = staying->size();
     context_.give_back(std::exchange(parcel.records, std::move(staying)));
+    part.count = part.records->size();
+    parcel.count -= part.count;
+    if (part.count == 0) return false;
+    parcel.extent.reset();
+    taken.push_back(std::move(part));
     return parcel.count == 0;
   });
+  return taken;
 }
 
 }  // namespace freezeframe::gateway

@@ -6,6 +6,8 @@
 // the late lane unread.
 #pragma once
 
+#include <set>
+
 #include "gateway/door/sensors.h"
 #include "gateway/spool/parcel_queue.h"
 
@@ -35,9 +37,9 @@ class Backlog : public ParcelQueue {
   // The parcels of which no record can be saved any more.
   std::vector<Parcel> take_beneath(Instant floor);
 
-  // Reroutes the records of sensors that have left. Those that are only in the spool follow when
-  // they are read.
-  void pass_on_departed();
+  // Their records, in order. What is only in the spool is shared unread, so that the group which
+  // they have moved to judges none of their later records first.
+  std::vector<Parcel> take_sensors(std::set<SensorId> sensors);
 
  private:
   Sensors& sensors_;

@@ -65,6 +65,13 @@ void LateLane::restart() {
   retry_at_ = long_ago;
 }
 
+std::vector<Parcel> LateLane::take_untimed() {
+  std::vector<Parcel> taken = deferred_.take_if(&Parcel::has_untimed);
+  std::ranges::move(group_.late.take_if(&Parcel::has_untimed), std::back_inserter(taken));
+  std::ranges::stable_sort(taken, {}, [](const Parcel& parcel) { return parcel.arrival.earliest; });
+  return taken;
+}
+
 // ---- Steps ----
 
 // With no side stream, as for a script or on nodes of the last release, the live batches take them.

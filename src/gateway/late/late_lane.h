@@ -27,6 +27,9 @@ class LateLane {
   // A stream has opened or closed, so what was sorted or asked must be again.
   void restart();
 
+  // In order of arrival. A gateway that takes over can save these, but not after later ones.
+  std::vector<Parcel> take_untimed();
+
   void spool(Uptime arrived_by);
   void shed(std::size_t bytes);
 

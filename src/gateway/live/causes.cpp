@@ -271,7 +271,7 @@ void Causes::on_missing(NodeId from, const CauseNews::Missing& cause, const Inqu
       std::ranges::none_of(inquiry.groups, [](const auto& each) { return each.second.had_writer; });
   Duration patience = patient ? context_.grace() : 0ns;
   if (has_writer) patience = context_.dataset->archive ? absent_writer_patience : context_.grace();
-  if (span >= context_.limits.lateness + patience) evidence.ruled_out = true;
+  if (span >= inquiry.effect.lateness + patience) evidence.ruled_out = true;
 }
 
 // ---- Asking ----

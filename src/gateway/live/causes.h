@@ -31,6 +31,7 @@ class Causes {
     Uptime arrived;  // No later than this.
     bool holds_seal = false;
     bool first_in_line = false;
+    Duration lateness{};  // As its group has it, which the catalogue may not show yet.
   };
 
   // An asker repeats a question within this, and a writer keeps one for twice as long.

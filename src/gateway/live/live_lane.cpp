@@ -183,7 +183,8 @@ Causes::Outcome LiveLane::outcome_of(const Offer& offer, const Arrival& arrival,
             : std::nullopt;
     const Causes::Outcome outcome =
         near ? Causes::Outcome::of(near->verdict, near->record.stamp)
-             : causes_.outcome_of(token, {offer.key, arrival.latest, holds_seal, first_in_line});
+             : causes_.outcome_of(token, {offer.key, arrival.latest, holds_seal, first_in_line,
+                                          group_.stream.lateness()});
     if (outcome.state == CauseState::failed) return outcome;
     if (outcome.state == CauseState::waiting) all.state = CauseState::waiting;
     all.least = std::max(all.least, outcome.least);

@@ -2,6 +2,7 @@
 // moved, spooled or dropped unread.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "gateway/records/held.h"
@@ -33,7 +34,8 @@ struct Parcel {
   bool all_untimed = false;
 
   std::optional<SpoolExtent> extent;
-  std::shared_ptr<SpoolRead> read;  // While the records are being brought back.
+  std::function<bool(SensorId)> has;  // Which of its sensors, if it is shared with another group.
+  std::shared_ptr<SpoolRead> read;    // While the records are being brought back.
 };
 
 }  // namespace freezeframe::gateway

@@ -81,7 +81,8 @@ Result<SpoolBody> read_entry(File& file, std::uint64_t& offset) {
   return body;
 }
 
-void SpoolBody::add_to(RunTable& table, Layouts& layouts, bool with_tickets) const {
+void SpoolBody::add_to(RunTable& table, Layouts& layouts, bool with_tickets,
+                       const std::function<bool(SensorId)>& only) const {
   std::vector<std::uint32_t> numbers;
   numbers.reserve(records.layouts.size());
   for (const Layout& layout : records.layouts) numbers.push_back(layouts.intern(layout));
@@ -90,6 +91,7 @@ void SpoolBody::add_to(RunTable& table, Layouts& layouts, bool with_tickets) con
     const std::size_t first_cause = cause;
     while (cause < effects.size() && effects[cause] == row) ++cause;
     const Record record = records[row];
+    if (only && !only(record.key.sensor)) continue;
     table.add({record.key, record.time, record.flags, record.values,
                std::span(causes).subspan(first_cause, cause - first_cause),
                with_tickets ? tickets[row] : 0},

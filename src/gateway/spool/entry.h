@@ -25,7 +25,8 @@ struct SpoolBody {
   std::vector<Token> causes;
   std::vector<std::uint32_t> effects;  // For each cause, its row.
 
-  void add_to(RunTable& table, Layouts& layouts, bool with_tickets) const;
+  void add_to(RunTable& table, Layouts& layouts, bool with_tickets,
+              const std::function<bool(SensorId)>& only) const;
 };
 
 // Fills in the label's fields for the body. `scratch` is borrowed.

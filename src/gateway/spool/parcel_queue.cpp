@@ -18,7 +18,7 @@ constexpr std::size_t read_ahead = 8;
 constexpr std::size_t joined_count_max = 4096;
 
 bool may_join(const Parcel& first, const Parcel& next) {
-  return !first.records && !next.records && !first.read && !next.read &&
+  return !first.records && !next.records && !first.read && !next.read && !first.has && !next.has &&
          first.extent->file == next.extent->file &&
          first.extent->offset + first.extent->size == next.extent->offset &&
          first.extent->size + next.extent->size <= Parcel::bytes_max &&

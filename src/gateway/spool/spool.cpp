@@ -320,12 +320,13 @@ bool Spool::read(Parcel& parcel) {
   if (!parcel.read->done) return false;
   parcel.records = context_.new_table();
   const bool of_this_run = parcel.extent->file->begun != long_ago;
+  std::size_t lost = parcel.count;
   for (const SpoolBody& body : parcel.read->bodies) {
-    body.add_to(*parcel.records, context_.layouts, of_this_run);
+    body.add_to(*parcel.records, context_.layouts, of_this_run, parcel.has);
+    lost -= std::min(lost, body.records.size());
   }
   parcel.read.reset();
-  const std::size_t lost = parcel.count - parcel.records->size();
-  parcel.count -= lost;
+  parcel.count = parcel.records->size();
   context_.answered += lost;
   context_.counts.lost += lost;
   return true;

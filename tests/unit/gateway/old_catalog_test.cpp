@@ -69,12 +69,11 @@ TEST_F(OldCatalog, AKeyIsFoundInAGroupWhoseFrontierIsHeldBeneathTheMove) {
   wander({0, 1});
   Station& next = succeed();
   ASSERT_EQ(rig.stored(1).size(), 1U);
-  ASSERT_LT(rig.frontier(0), held);
   expect_repeat(next, next.send({sensor, 1}), 1);
+  EXPECT_LT(rig.frontier(0), held);
 }
 
 TEST_F(OldCatalog, ARetryWaitsUntilEachOfItsSensorsGroupsIsKnown) {
-  old.groups.erase(GroupId{1});
   wander({1, 0, 2});
   Station& next = succeed();
   const std::uint64_t ticket = next.send({sensor, 1});

@@ -78,6 +78,46 @@ TEST_F(Pair, AnUntimedRecordHasOneVerdictHoweverLateItReachesTheWriter) {
   EXPECT_TRUE(standby.answers.empty());
 }
 
+TEST_F(Pair, AnUntimedRecordThatTheFrontierHasPassedIsSavedFirstAtATakeover) {
+  rig.loses = [](const KeyMessage& each) { return std::holds_alternative<AskKeys>(each); };
+  for (Station* gateway : {&writer, &standby}) gateway->send({other, 1});
+  standby.send({other, 2});
+  run(300);
+  writer.kill();
+  standby.send({other, 3});
+  rig.run_for(100ms);
+  rig.loses = {};
+  rig.run_for(500ms);
+  EXPECT_EQ(rig.verdict_in_group({other, 1, 2}), Verdict::saved);
+}
+
+TEST(Trap, WhatAStandbyHasSpooledFollowsItsSensorToAnotherGroupInOrder) {
+  Rig rig({.groups = 2});
+  const SensorId sensor = rig.add_sensor(0);
+  const SensorId staying = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor, staying}, paired);
+  MemoryDisk spool;
+  rig.spool = &spool;
+  Station& standby = rig.add_gateway({sensor, staying}, paired);
+  for (Station* gateway : {&writer, &standby}) gateway->send({sensor, 1});
+  rig.run_for(300ms);
+  standby.seat.cut_off_from = GroupId{0};
+  rig.move_sensor(sensor, 1);
+  rig.run_for(100ms);
+  rig.run_rounds(400, [&](std::uint64_t seq) {
+    for (const SensorId each : {sensor, staying}) standby.send({each, seq + 1});
+  });
+  writer.kill();
+  standby.seat.cut_off_from.reset();
+  standby.seat.stalled = true;  // Its spool is slow to read.
+  rig.run_for(700ms);
+  standby.seat.stalled = false;
+  rig.run_for(700ms);
+  EXPECT_EQ(rig.stored(1).size(), 400U);
+  EXPECT_EQ(standby.count(Verdict::saved), 800U);
+  EXPECT_EQ(standby.core().status().pending, 0U);
+}
+
 TEST(Trap, AWriterTakesOnTheSensorOfARecordThatItIsHanded) {
   Rig rig({});
   const SensorId north = rig.add_sensor(0);
