@@ -10,7 +10,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr Duration ask_every = 100ms;
+constexpr Duration ask_every = directory::timing::repeat_every;
 constexpr int rounds_max = 300;
 
 // A group that has just restarted looks stuck for a moment, and must not be forced.
@@ -58,7 +58,7 @@ Result<> get_consent(const Options& options, const Waits& waits) {
 Result<> trust(Admin& admin, std::map<GroupId, Nodes> waiting) {
   for (int round = 0; round < rounds_max; ++round) {
     for (const auto& [id, status] :
-         admin.ask_replicas(waiting, Amend{.trust_disks = true}, 500ms)) {
+         admin.ask_replicas(waiting, Amend{.trust_disks = true}, timing::answer_wait)) {
       const auto verified = [](const auto& each) { return is_verified(each.second); };
       if (std::ranges::count_if(status, verified) >= 2) waiting.erase(id);
     }

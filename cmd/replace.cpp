@@ -29,8 +29,8 @@ Result<> set_wait(const Options& options, Admin& admin) {
 }
 
 void tell_progress(Admin& admin, const Group& group) {
-  GroupStatus status =
-      admin.ask_replicas({{group.id, replicas_of(group)}}, AskStatus{}, 500ms)[group.id];
+  GroupStatus status = admin.ask_replicas({{group.id, replicas_of(group)}}, AskStatus{},
+                                          timing::answer_wait)[group.id];
   const ReplicaStatus* best = best_informed(status);
   fmt::print(stderr, "{}: node {} has copied {} of about {} MB\n", describe_group(group.id),
              raw(group.replacement->joining),

@@ -68,9 +68,9 @@ Duration time_digest(LoneReplica& replica, const Readings& readings, Instant at)
   return time;
 }
 
-Duration time_range(LoneReplica& replica, const Readings& readings, RangeQuery query) {
-  const std::uint64_t sensors = query.sensors ? query.sensors->size() : readings.sensors();
-  std::uint64_t expected = sensors * ((query.to - query.from) / 1ms);
+// Only the replica's work is timed. Each page is checked, and then given to `take`.
+template <class Take>
+Duration time_pages(LoneReplica& replica, const Readings& readings, RangeQuery query, Take take) {
   Duration time{};
   Records page;
   for (bool more = true; more; more = query.after.has_value()) {
@@ -78,9 +78,17 @@ Duration time_range(LoneReplica& replica, const Readings& readings, RangeQuery q
     time += timed([&] { answer = replica.ask(query); });
     CHECK(decode_records(std::get<RangeAnswer>(answer.body).records.span(), page), "no table");
     readings.check(page);
-    expected -= page.size();
+    take(page);
     query.after = std::get<RangeAnswer>(answer.body).next;
   }
+  return time;
+}
+
+Duration time_range(LoneReplica& replica, const Readings& readings, const RangeQuery& query) {
+  const std::uint64_t sensors = query.sensors ? query.sensors->size() : readings.sensors();
+  std::uint64_t expected = sensors * ((query.to - query.from) / 1ms);
+  const Duration time =
+      time_pages(replica, readings, query, [&](const Records& page) { expected -= page.size(); });
   CHECK(expected == 0, "a range has too many records, or too few");
   return time;
 }
@@ -118,13 +126,7 @@ Duration time_events(LoneReplica& replica, const Readings& readings, Instant end
       expected += Readings::sags(id, number) != Readings::sags(id, number - 1) ? 1 : 0;
     }
   }
-  Duration time{};
-  Records page;
-  for (bool more = true; more; more = query.after.has_value()) {
-    QueryAnswer answer;
-    time += timed([&] { answer = replica.ask(query); });
-    CHECK(decode_records(std::get<RangeAnswer>(answer.body).records.span(), page), "no table");
-    readings.check(page);
+  const Duration time = time_pages(replica, readings, query, [&](const Records& page) {
     for (std::size_t row = 0; row < page.size(); ++row) {
       const std::uint32_t id = raw(page.sensor[row]);
       states[id].take(page, row, [&](std::size_t, std::optional<bool> before, double) {
@@ -133,8 +135,7 @@ Duration time_events(LoneReplica& replica, const Readings& readings, Instant end
         --expected;
       });
     }
-    query.after = std::get<RangeAnswer>(answer.body).next;
-  }
+  });
   CHECK(expected == 0, "there are too many events, or too few");
   return time;
 }

@@ -139,12 +139,13 @@ Result<> Admin::change_for_certain(Change change) {
 }
 
 Error Admin::explain_silence(Error error) {
-  if (cached()->version == 0) std::ignore = link_->refresh(500ms);
+  if (cached()->version == 0) std::ignore = link_->refresh(timing::answer_wait);
   const CatalogPtr catalog = link_->publish();
   const Group* group = catalog->find(directory_group);
   if (group == nullptr || error.code != ErrorCode::unavailable) return error;
   Survey survey{.catalog = catalog};
-  survey.status = link_->poll({{directory_group, replicas_of(*group)}}, AskStatus{}, 500ms);
+  survey.status =
+      link_->poll({{directory_group, replicas_of(*group)}}, AskStatus{}, timing::answer_wait);
   if (survey.status[directory_group].empty()) return error;
   if (const std::optional<Holdup> holdup = holdup_of(survey, *group)) error.message = holdup->why;
   return error;
@@ -194,7 +195,8 @@ Result<> Admin::set_dataset(const std::string& name, const DatasetOptions& optio
 Result<> Admin::drop_dataset(const DatasetHead& dataset) {
   const CatalogPtr before = cached();
   const Nodes directory = replicas_of(before->groups.at(directory_group));
-  ClusterStatus versions = link_->poll({{directory_group, directory}}, AskStatus{}, 500ms);
+  ClusterStatus versions =
+      link_->poll({{directory_group, directory}}, AskStatus{}, timing::answer_wait);
   for (const auto& [node, status] : versions[directory_group]) {
     if (!status.version.empty()) continue;
     return fail(ErrorCode::unsafe, "node {} runs {}; upgrade the nodes first", raw(node),
@@ -207,7 +209,7 @@ Result<> Admin::drop_dataset(const DatasetHead& dataset) {
   for (;; std::this_thread::sleep_for(timing::poll_pause)) {
     std::set<NodeId> left;
     bool deleting = false;
-    for (const auto& [id, status] : link_->poll(replicas, AskStatus{}, 500ms)) {
+    for (const auto& [id, status] : link_->poll(replicas, AskStatus{}, timing::answer_wait)) {
       for (const NodeId node : replicas[id]) {
         if (status.contains(node) && status.at(node).dropped) continue;
         left.insert(node);
@@ -295,7 +297,8 @@ Result<> Admin::await_settings(const std::string& dataset,
   }
   if (behind.empty()) return {};
   return await_catalog(fmt::format("telling the groups of '{}'", dataset), [&](const Catalog&) {
-    for (const auto& [id, status] : link_->poll(behind, AskStatus{}, 200ms)) {
+    for (const auto& [id, status] :
+         link_->poll(behind, AskStatus{}, directory::timing::brief_wait)) {
       const ReplicaStatus* best = best_informed(status);
       if (best != nullptr &&
           directory::settings_agree(best->config->settings, directory::settings_for(wanted, id))) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "admin/timing.h"
 #include "directory/health.h"
 #include "runtime/event_loop.h"
 #include "wire/message.h"
@@ -106,14 +107,14 @@ class Admin {
   // ---- Health ----
 
   // Asks every replica of every group in the cached catalogue, and waits up to `wait` for them.
-  ClusterStatus status(Duration wait = 500ms);
+  ClusterStatus status(Duration wait = timing::answer_wait);
 
   // Sends `request`, whose answer is a ReplicaStatus, to the nodes listed for each group.
   ClusterStatus ask_replicas(const std::map<GroupId, Nodes>& replicas, const GroupMessage& request,
                              Duration wait);
 
   // Those of `nodes` that answer within `wait`.
-  std::set<NodeId> running(const std::set<NodeId>& nodes, Duration wait = 500ms);
+  std::set<NodeId> running(const std::set<NodeId>& nodes, Duration wait = timing::answer_wait);
 
   // As the node last gave it to this client.
   std::optional<int> process_of(NodeId node);
@@ -124,10 +125,10 @@ class Admin {
   Error explain(Error error) const;
 
   // For gateways, about once a second while there is something to say. Waits up to `wait`.
-  Result<> report(const GatewayReport& report, Duration wait = 200ms);
+  Result<> report(const GatewayReport& report, Duration wait = directory::timing::brief_wait);
 
   // The latest report of each gateway that made one in the last minute.
-  Result<std::vector<GatewayReport>> reports(Duration wait = 500ms);
+  Result<std::vector<GatewayReport>> reports(Duration wait = timing::answer_wait);
 
  private:
   explicit Admin(std::unique_ptr<DirectoryLink> link);

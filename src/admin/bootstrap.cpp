@@ -96,7 +96,7 @@ Result<> Admin::make_directory() {
   }
   const Uptime deadline = link_->now().steady + patience_.load();
   while (true) {
-    ClusterStatus status = link_->poll(asked, AskStatus{}, timing::round_wait);
+    ClusterStatus status = link_->poll(asked, AskStatus{}, timing::answer_wait);
     if (has_formed(status[directory_group])) return {};
     const auto silent = std::ranges::find_if(
         asked, [&](const auto& each) { return status[each.first].size() < each.second.size(); });
@@ -108,19 +108,19 @@ Result<> Admin::make_directory() {
       const Nodes roster(nodes.begin(), nodes.begin() + roster_size);
       const Create create{first_config(roster, {.version = 1, .kind = DatasetKind::archive})};
       const ClusterStatus made =
-          link_->poll({{directory_group, roster}}, create, timing::round_wait);
+          link_->poll({{directory_group, roster}}, create, timing::answer_wait);
       if (made.at(directory_group).size() == roster_size) return {};
     } else if (link_->now().steady >= deadline) {
       return fail(link_->explain(silence_of(silent->second, status[silent->first])));
     }
-    std::this_thread::sleep_for(timing::round_pause);
+    std::this_thread::sleep_for(timing::poll_pause);
   }
 }
 
 Error Admin::explain_no_catalog(Error error) {
   const std::set<NodeId> ids = nodes_in(cluster());
   const GroupStatus status = link_->poll({{directory_group, Nodes(ids.begin(), ids.end())}},
-                                         AskStatus{}, timing::round_wait)[directory_group];
+                                         AskStatus{}, timing::answer_wait)[directory_group];
   const auto has_none = [](const auto& each) {
     return each.second.role == ReplicaStatus::Role::absent;
   };
@@ -137,9 +137,9 @@ void Admin::await_replicas() {
       return is_verified(each.second) || each.second.role == ReplicaStatus::Role::retired;
     });
   };
-  while (!std::ranges::all_of(status(timing::round_wait), all_verified) &&
+  while (!std::ranges::all_of(status(timing::answer_wait), all_verified) &&
          link_->now().steady < deadline) {
-    std::this_thread::sleep_for(timing::round_pause);
+    std::this_thread::sleep_for(timing::poll_pause);
   }
 }
 

@@ -36,7 +36,7 @@ Result<std::vector<Nodes>> Admin::pick_rosters(std::set<NodeId> candidates, std:
     std::vector<Nodes> rosters = choose_rosters(*cached(), candidates, count);
     std::set<NodeId> chosen;
     for (const Nodes& roster : rosters) chosen.insert(roster.begin(), roster.end());
-    const std::set<NodeId> answered = running(chosen, timing::round_wait);
+    const std::set<NodeId> answered = running(chosen, timing::answer_wait);
     if (answered == chosen) return rosters;
     std::erase_if(candidates,
                   [&](NodeId node) { return chosen.contains(node) && !answered.contains(node); });
@@ -114,14 +114,14 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
   if (affected.empty()) {
     return fail(ErrorCode::not_found, "node {} has no replica to replace", raw(leaving));
   }
-  for (const auto& [id, status] : link_->poll(affected, AskStatus{}, 2 * timing::round_wait)) {
+  for (const auto& [id, status] : link_->poll(affected, AskStatus{}, 2 * timing::answer_wait)) {
     TRY(check_can_replace(known->groups.at(id), status, leaving));
   }
   TRY(learn_nodes());
   std::set<NodeId> candidates = joining ? std::set{*joining} : spares_of(*cached());
   if (known->successors.contains(leaving)) candidates.insert(known->successors.at(leaving));
   candidates.erase(leaving);
-  candidates = running(candidates, timing::round_wait);
+  candidates = running(candidates, timing::answer_wait);
   if (joining && !candidates.contains(*joining)) {
     return fail(ErrorCode::unsafe, "node {} cannot take its place: it is not another running node",
                 raw(*joining));

@@ -1,57 +1,44 @@
 // Every delay of the operator's commands.
 #pragma once
 
-#include "base/host.h"
+#include "directory/timing.h"
+#include "history/timing.h"
 
 namespace freezeframe::timing {
 
-// --- admin.cpp
+// A replica that takes longer to give its status counts as silent, as it does for the directory.
+constexpr Duration answer_wait = directory::timing::status_life;
 
-constexpr Duration poll_pause = 3ms;
-
-// --- backup/node_calls.cpp
-
-constexpr Duration repeat_call_after = 250ms;
-constexpr Duration status_patience = 2s;
-constexpr Duration digest_patience = 60s;
-
-// --- backup/restore.cpp
-
-constexpr Duration restore_patience = 60s;
-constexpr Duration restore_poll_pause = 10ms;
-
-// --- bootstrap.cpp
-
-constexpr Duration round_wait = 500ms;
-constexpr Duration round_pause = 5ms;
+// Between two looks at something that takes a term or two.
+constexpr Duration poll_pause = protocol::timing::term_timeout_min / 2;
 
 // A replica that takes longer is copying, or waits for an operator. `status` shows which.
 constexpr Duration verify_wait = 5s;
+static_assert(verify_wait > 2 * protocol::timing::term_timeout_max);
 
-// --- diagnosis.cpp
+// As long as the report of a gateway that has gone is kept.
+constexpr Duration rejections_shown_for = directory::timing::report_life;
 
-constexpr Duration rejections_shown_for = 60s;
+// --- backup/
 
-// --- survey.cpp
+constexpr Duration repeat_call_after = directory::timing::resend_after;
+constexpr Duration status_patience = 4 * answer_wait;
 
-constexpr Duration answer_wait = 500ms;
-
-// --- backup/backup.cpp
+// For a digest, or a step of a restore: either may wait for much of a disk's work.
+constexpr Duration disk_patience = 60s;
 
 // For the frontier to pass the backup's start. A stalled one is then taken as it is.
-constexpr Duration frontier_patience = 5s;
-constexpr Duration agreement_pause = 20ms;
-
-// --- backup/group_copier.cpp
+constexpr Duration frontier_patience = verify_wait;
+constexpr Duration agreement_pause = 4 * poll_pause;
 
 // A node's disk may be busy, but another replica can be asked instead.
 constexpr Duration chunk_patience = 10s;
 
 // For a group to get a replica that answers.
-constexpr Duration replica_patience = 20s;
-constexpr Duration retry_copy_after = 50ms;
+constexpr Duration replica_patience = 2 * chunk_patience;
+constexpr Duration retry_copy_after = 10 * poll_pause;
 
-// A replica keeps its base still for a second after giving it.
-constexpr Duration base_stays_fresh = 300ms;
+// A replica keeps its base still for a while after giving it. The rest of that is for its log.
+constexpr Duration base_stays_fresh = storage::timing::pin_time * 3 / 10;
 
 }  // namespace freezeframe::timing

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "reader/timing.h"
+#include "client/timing.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
 
@@ -20,11 +20,11 @@ Result<> DatasetReads::fetch(Duration wait) {
 }
 
 void DatasetReads::refresh() {
-  const Uptime deadline = steady_now() + timing::fixing_wait;
-  while (fetch(timing::catalog_wait) && !admin_->stale() && steady_now() < deadline) {
+  const Uptime deadline = steady_now() + freezeframe::timing::fixing_wait;
+  while (fetch(directory::timing::brief_wait) && !admin_->stale() && steady_now() < deadline) {
     const DatasetPtr known = dataset();
     if (known->knows_labels(std::min(labels_heard(), known->settings_version))) return;
-    std::this_thread::sleep_for(timing::fixing_pause);
+    std::this_thread::sleep_for(freezeframe::timing::fixing_pause);
   }
 }
 

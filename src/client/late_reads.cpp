@@ -1,7 +1,7 @@
 // The steps that choose a revision, and read the view with late records at it.
 #include "client/dataset_reads.h"
+#include "client/timing.h"
 #include "reader/late.h"
-#include "reader/timing.h"
 #include "runtime/clock.h"
 
 namespace freezeframe::reads {
@@ -51,8 +51,8 @@ void DatasetReads::pin(Instant to, ReadOptions options, Done<ReadOptions> done) 
   Selection asked = wanted_by(options).ids;
   if (!asked && known->has_names(options.filter)) asked = known->select({options.filter.globs});
   const ReadTerms terms = terms_of(options);
-  options.wait =
-      std::min<Duration>(options.wait, for_ever) + known->lateness + timing::revision_slack;
+  options.wait = std::min<Duration>(options.wait, for_ever) + known->lateness +
+                 freezeframe::timing::revision_slack;
   find_revision(gatherer, to, std::move(asked), terms,
                 [options, done = std::move(done)](Result<Instant> revision) mutable {
                   if (!revision) return done(fail(std::move(revision.error())));

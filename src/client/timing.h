@@ -1,16 +1,27 @@
 // Every delay of the public Gateway and Reader.
 #pragma once
 
-#include "base/host.h"
+#include "directory/timing.h"
 
 namespace freezeframe::timing {
+
+// --- dataset_reads.cpp
+
+// A change of labels is fixed as soon as the directory has asked its group again.
+constexpr Duration fixing_wait = 5 * directory::timing::brief_wait;
+constexpr Duration fixing_pause = directory::timing::busy_interval_min;
+
+// --- late_reads.cpp
+
+// Beyond the dataset's lateness, for the side streams to seal the newest revision.
+constexpr Duration revision_slack = 250ms;
 
 // --- gateway.cpp
 
 constexpr Duration refresh_every = 1s;
 
 // With the directory down, a refresh gives up quickly so as not to hold up a registration.
-constexpr Duration refresh_wait = 200ms;
+constexpr Duration refresh_wait = directory::timing::brief_wait;
 
 // --- gateway_thread.cpp
 
@@ -20,7 +31,7 @@ constexpr Duration wall_error_max = 1ms;
 // With a spool, a gateway that stops waits this long for verdicts. A stream that cannot be closed
 // within the second span closes after its grace.
 constexpr Duration spooling_finish_waits = 1s;
-constexpr Duration closing_waits = 2s;
+constexpr Duration closing_waits = protocol::timing::term_timeout_max;
 
 constexpr Duration lost_span_shown_for = 1h;
 

@@ -72,7 +72,8 @@ void Admission::step() {
 }
 
 void Admission::reconcile() {
-  const Result<CatalogPtr> catalog = admin_.catalog(admin_.stale() ? 0s : timing::catalog_wait);
+  const Result<CatalogPtr> catalog =
+      admin_.catalog(admin_.stale() ? 0s : directory::timing::brief_wait);
   if (!catalog) return try_again(catalog.error());
   const Result<const Dataset*> dataset = (*catalog)->dataset(settings_.dataset);
   if (!dataset) return try_again(dataset.error());

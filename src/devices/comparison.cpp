@@ -10,7 +10,7 @@ Result<Comparison::Finding> Comparison::compare(const Route& route, SensorId sen
   });
   if (!began) return Finding::pending;
   if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, dataset_, 1));
-  const ReadOptions options{.sensors = {{sensor}}, .wait = timing::catalog_wait};
+  const ReadOptions options{.sensors = {{sensor}}, .wait = directory::timing::brief_wait};
   const Duration span =
       timing::compared_span + 2 * c37::StreamConfig{.data_rate = route.pmu.data_rate}.period();
   const Instant stable = TRY(reader_->stable(options));

@@ -1,14 +1,14 @@
 // Every delay of the device gateway and the publisher.
 #pragma once
 
-#include "base/host.h"
+#include "directory/timing.h"
+#include "gateway/spool/spool.h"
 
 namespace freezeframe::devices::timing {
 
 // --- admission.cpp
 
-constexpr Duration catalog_wait = 200ms;
-constexpr Duration retry_admission_after = 200ms;
+constexpr Duration retry_admission_after = directory::timing::brief_wait;
 
 // How long a new sender's frames wait, in case the host that its sensor came from still sends.
 constexpr Duration former_sender_wait = 2s;
@@ -20,20 +20,26 @@ constexpr Duration compared_span = 1s;
 // --- device_gateway.cpp
 
 constexpr Duration measuring_time = 1s;
-constexpr Duration start_wait_max = 4s;  // For devices that say nothing. They may join later.
+
+// A device that sends nothing for this long, beyond its period, is dialled again.
+constexpr Duration silence_max = 3s;
+
+// For devices that say nothing. They may join later.
+constexpr Duration start_wait_max = silence_max + measuring_time;
 
 // Devices that answer together are admitted together, so their sensors are in the file's order.
 constexpr Duration first_frames_wait = 150ms;
 
 // A slow directory delays the next device's admission by no more than this.
 constexpr Duration directory_patience = 2s;
+static_assert(directory_patience > 2 * directory::timing::sweep_after, "a new writer is found");
 
-// Together these keep what a kill can lose within 200 ms, as the gateway's own spool does.
-constexpr Duration store_after = 100ms;
-constexpr Duration store_every = 50ms;
+// Frames that wait go to disk when the gateway's own spool would have taken them.
+constexpr Duration store_after = gateway::Spool::patience;
+constexpr Duration store_every = gateway::Spool::review_every;
 
 // By then that spool has whatever has left its route and has no verdict.
-constexpr Duration handed_over_after = 1s;
+constexpr Duration handed_over_after = 5 * gateway::Spool::loss_max;
 
 // The metrics of 1,000 devices take 20 ms to write, which would stall the gateway's thread. So they
 // are written ahead, with a hundredth of a core.
@@ -49,13 +55,13 @@ constexpr Duration tick_period = 20ms;
 constexpr Duration plan_period = 500ms;
 
 // After a pause every socket is full, and a gateway that read them in one turn would seem silent.
-constexpr Duration reading_time_max = 1ms;
+constexpr Duration reading_time_max = poll_period;
 
 // --- link.cpp
 
 constexpr Duration ask_again_after = 500ms;
+static_assert(silence_max > 2 * ask_again_after, "a device is asked again before it is given up");
 constexpr Duration config_period = 1min;  // Of a device that sends unasked.
-constexpr Duration silence_max = 3s;
 constexpr Duration redial_after_min = 20ms;
 constexpr Duration redial_after_max = 1s;
 constexpr Duration config3_follows_within = 40ms;
@@ -81,12 +87,13 @@ constexpr Duration delays_kept_for = 1min;
 
 // The gateway judges a record by the clock that it read before the turn. If the process is paused
 // within the turn, what arrives meanwhile would seem to come from the future.
-constexpr Duration turn_length_max = 2ms;
+constexpr Duration turn_length_max = 2 * reading_time_max;
 
 // --- read_plan.cpp
 
 // Frames in a socket are lost with the process, so this counts towards what a kill can lose.
 constexpr Duration gathering_max = 40ms;
+static_assert(gathering_max + store_after + store_every < gateway::Spool::loss_max, "P11");
 
 // Even the slowest devices gather for this long at a million frames a second, and less in
 // proportion. Reading each as it came would take several cores, and delay pictures more.

@@ -71,7 +71,7 @@ class DirectoryService::Impl {
     for (const NodeId node : config.replicas()) {
       if (node != node_) send(peer_of(node), {}, StillWriting{});
     }
-    return heartbeat_at_ = now.steady + directory::timing::heartbeat_every;
+    return heartbeat_at_ = now.steady + directory::timing::repeat_every;
   }
 
   // A writer that was paused may have been replaced, and must not call its entries the newest.

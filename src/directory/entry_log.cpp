@@ -26,7 +26,7 @@ Uptime EntryLog::follow(Now now) {
   if (now.steady < read_at_) return read_at_;
 
   reading_ = true;
-  read_at_ = now.steady + timing::retry_page_after;
+  read_at_ = now.steady + timing::repeat_every;
   store_.read_batches(stream_, taken_ + 1, page_size,
                       [this, delivered, alive = std::weak_ptr(alive_)](const auto& batches) {
                         if (alive.expired()) return;

@@ -342,7 +342,7 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
     watch.interval = interval - interval / 1024 * (raw(group.id) % 256);
   } else {
     watch.interval =
-        std::clamp(watch.interval * 3 / 2, timing::busy_interval_min, timing::busy_interval_max);
+        std::clamp(watch.interval * 3 / 2, timing::busy_interval_min, timing::repeat_every);
   }
   watch.asked_at = now.steady;
   watch.ask_at = now.steady + watch.interval;

@@ -30,7 +30,7 @@ void StatusPoll::on_disconnect(Peer peer, Now /*now*/) {
 Uptime StatusPoll::on_turn(Now now) {
   if (now.steady >= ask_at_) {
     for (const auto& [node, group] : awaited_) network_.send(peer_of(node), {group, request_});
-    ask_at_ = now.steady + timing::ask_status_every;
+    ask_at_ = now.steady + timing::repeat_every;
   }
   return ask_at_;
 }

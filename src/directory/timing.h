@@ -1,49 +1,49 @@
 // Every delay of the directory. None affects what it decides (P9).
 #pragma once
 
-#include "base/host.h"
+#include "group/timing.h"
 
 namespace freezeframe::directory::timing {
+
+// Heartbeats, and a request that got no answer, are sent this often.
+constexpr Duration repeat_every = protocol::timing::heartbeat;
+static_assert(2 * repeat_every < protocol::timing::request_lifetime,
+              "an Amend stands at the replicas although one repeat of it is lost");
+
+// --- directory_service.cpp
+
+// These decide only who writes. The group's one slot keeps two writers from both succeeding.
+constexpr Duration writer_lost_after = 5 * repeat_every;
+constexpr Duration writer_stagger = repeat_every * 3 / 2;  // The next hears the first's heartbeat.
+
+// A writer that no other replica answers for this long gives way to one that they can reach.
+constexpr Duration give_way_after = 4 * writer_lost_after;
 
 // --- directory_client.cpp
 
 // Surveys are tiny, so they begin soon. Requests and pages may be large, and are seldom lost.
 constexpr Duration survey_interval_min = 5ms;
-constexpr Duration survey_interval_max = 50ms;
-constexpr Duration resend_after = 250ms;
+constexpr Duration survey_interval_max = repeat_every / 2;
+constexpr Duration resend_after = 5 * survey_interval_max;
 
-// A sweep dials every node. It waits longer than a new writer takes to step in.
-constexpr Duration sweep_after = 750ms;
-constexpr Duration sweep_every = 2s;
+// A sweep dials every node. It waits until a new writer would have stepped in, and been found.
+constexpr Duration sweep_after = writer_lost_after + writer_stagger + 2 * survey_interval_max;
+constexpr Duration sweep_every = give_way_after;
 
-// --- directory_service.cpp
-
-// These decide only who writes. The group's one slot keeps two writers from both succeeding.
-constexpr Duration heartbeat_every = 100ms;
-constexpr Duration writer_lost_after = 500ms;
-constexpr Duration writer_stagger = 150ms;
-static_assert(writer_lost_after > 2 * heartbeat_every, "one lost heartbeat changes no writer");
-static_assert(sweep_after > writer_lost_after + writer_stagger);
-
-// A writer that no other replica answers for this long gives way to one that they can reach.
-constexpr Duration give_way_after = 2s;
-
-// --- entry_log.cpp
-
-constexpr Duration retry_page_after = 100ms;
+// What reads and ingest wait for the catalogue, since they go on while the directory is down.
+constexpr Duration brief_wait = 4 * survey_interval_max;
 
 // --- reconciler.cpp
 
-// A group with something to do is asked at once, then less and less often.
+// A group with something to do is asked at once, then less and less often, down to `repeat_every`.
 constexpr Duration busy_interval_min = 2ms;
-constexpr Duration busy_interval_max = 100ms;
 
-// A thousand quiet replicas then cost the writer 500 small messages a second.
+// A thousand quiet replicas then cost the writer 500 small messages a second. It is less where
+// the catalogue's `replace_after` needs that.
 constexpr Duration quiet_interval_max = 2s;
 
 // A status older than this says nothing of the present.
-constexpr Duration status_life = 500ms;
-static_assert(status_life > busy_interval_max, "a busy group's status is always fresh");
+constexpr Duration status_life = 5 * repeat_every;
 
 // Finished archives that are well are asked in turn, so that their number does not matter.
 constexpr Duration between_archives = 250ms;
@@ -51,9 +51,5 @@ constexpr Duration between_archives = 250ms;
 // --- report_board.cpp
 
 constexpr Duration report_life = 60s;
-
-// --- status_poll.cpp
-
-constexpr Duration ask_status_every = 100ms;
 
 }  // namespace freezeframe::directory::timing

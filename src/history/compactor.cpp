@@ -4,16 +4,18 @@
 #include "history/block_writer.h"
 #include "history/index.h"
 #include "history/late_writer.h"
+#include "history/timing.h"
 #include "log/twin_file.h"
 
 namespace freezeframe::storage {
 namespace {
 
-constexpr Duration brief_retention = 1min;
 constexpr Duration leap_second = 1s;
 
 // The horizon moves in steps, so data outlives its retention by up to this.
-Duration stride_of(Duration retention) { return std::clamp<Duration>(retention / 8, 1ns, 1min); }
+Duration stride_of(Duration retention) {
+  return std::clamp<Duration>(retention / 8, 1ns, timing::brief_retention);
+}
 
 // Notes the keys of rejections that expire. Each stands for all lower keys of its sensor too. So
 // one is left out if the sensor has since gone back to lower keys, or they would be refused for
@@ -229,7 +231,7 @@ std::optional<Compactor::Step> Compactor::plan_rewrite(Instant limit) const {
   const HistoryShape& shape = holdings_.shape;
   const Base& base = *holdings_.base;
   if (limit <= base.at()) return {};
-  const bool brief = retention_ && *retention_ <= brief_retention;
+  const bool brief = retention_ && *retention_ <= timing::brief_retention;
   const std::size_t budget = brief ? shape.brief_log_bytes : shape.log_bytes;
   const bool finished = limit == end_of_time;
   // An idle group's skips fill the log behind a few batches, which would never make a block.

@@ -124,7 +124,7 @@ void Copier::start_repair_step(Now now) {
   if (damaged_.empty() || peers_.empty() || now.steady < next_repair_) return;
   if (peers_asked_ < peers_.size()) {
     return download(peers_[peers_asked_++], damaged_.front().name, damaged_.front().size,
-                    chunk_pause);
+                    timing::chunk_pause);
   }
   RARE_PATH("no peer has a damaged file, so a whole base is copied");
   peers_asked_ = 0;
@@ -157,7 +157,8 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
   offer->horizon = std::max(offer->horizon, holdings_.base->horizon);
   offer->kept = common(offer->kept, holdings_.base->kept);
   // The copy must gain on the ingest, however fast that is, so each further round is less polite.
-  if (copy_->offer_outdated) copy_->pause = copy_->pause == chunk_pause ? chunk_pause / 4 : 0ns;
+  if (copy_->offer_outdated)
+    copy_->pause = copy_->pause == timing::chunk_pause ? timing::chunk_pause / 4 : 0ns;
   copy_->offer = std::make_shared<Base>(std::move(*offer));
   copy_->offered = now.steady;
   copy_->offer_outdated = false;

@@ -3,6 +3,7 @@
 
 #include "history/copy_source.h"
 #include "history/download.h"
+#include "history/timing.h"
 
 namespace freezeframe::storage {
 
@@ -29,8 +30,6 @@ class Copier {
   Uptime on_turn(Now now);
 
  private:
-  static constexpr Duration chunk_pause = 4ms;
-
   struct Copy {
     NodeId peer{};
     std::shared_ptr<Base> offer;
@@ -38,7 +37,7 @@ class Copier {
     bool offer_outdated = false;  // Files were fetched since, which may have taken long.
     std::vector<FileRef> lacking;
     std::shared_ptr<std::set<FileName>> complete;  // Files that are here with all beneath them.
-    Duration pause = chunk_pause;
+    Duration pause = timing::chunk_pause;
     unsigned setbacks = 0;
     bool adopting = false;
   };

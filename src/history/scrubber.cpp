@@ -1,6 +1,7 @@
 #include "history/scrubber.h"
 
 #include "base/check.h"
+#include "history/timing.h"
 #include "log/twin_file.h"
 
 namespace freezeframe::storage {
@@ -54,7 +55,7 @@ Result<> check_small_files(const Folder& folder) {
 Uptime Scrubber::on_turn(Now now) {
   if (job_) return never;
   // The log has only just been read, and a restart has more pressing work.
-  if (!due_) pause_ = 1s;
+  if (!due_) pause_ = timing::slow_tick;
   if (pause_ > 0ns) due_ = now.steady + std::exchange(pause_, 0ns);
   if (now.steady < *due_) return *due_;
 

@@ -3,15 +3,13 @@
 #include <boost/range/iterator_range.hpp>
 
 #include "base/check.h"
+#include "history/timing.h"
 
 namespace freezeframe::storage {
 namespace {
 
 // A trickle of rejections has a few in each batch, and each batch is a read of its own.
 constexpr std::size_t rejecting_batches_max = 64;
-
-// A stream that delivers nothing while others move on by this much has closed, or may as well have.
-constexpr Duration ended_after = 1s;
 
 bool overlap(TimeSpan a, TimeSpan b) { return a.least <= b.greatest && b.least <= a.greatest; }
 
@@ -122,7 +120,7 @@ void Sections::follow(const BatchIndex& index, std::size_t bytes) {
   }
   // Or each look-up would read the last batches of every stream that has ended.
   for (auto& [stream, own] : streams_) {
-    if (own.saved_through != own.rejected_through && own.grew_at + ended_after < newest_) {
+    if (own.saved_through != own.rejected_through && own.grew_at + timing::ended_after < newest_) {
       follow_saved(index[stream], bytes, 0, own);
     }
   }

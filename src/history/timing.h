@@ -5,22 +5,35 @@
 
 namespace freezeframe::storage::timing {
 
+// How often the compactor is considered, and how often the chores that walk the whole index are.
+constexpr Duration tick = 20ms;
+constexpr Duration slow_tick = 1s;
+
+// --- compactor.cpp
+
+// With no more retention than this, data is not worth rewriting. The horizon also moves in steps of
+// an eighth of the retention, up to this.
+constexpr Duration brief_retention = 1min;
+
 // --- copier.cpp, copy_source.cpp
 
-constexpr Duration repair_pause = 1s;
+constexpr Duration chunk_pause = 4ms;
+constexpr Duration repair_pause = slow_tick;
 
 // Fetching outruns ingest many times over, so this head start is plenty.
 constexpr Duration pin_time = 1s;
 constexpr Duration offer_life = pin_time / 2;
 
 // Between two pins, so that a peer which keeps asking cannot stop retention.
-constexpr Duration pin_rest = 200ms;
+constexpr Duration pin_rest = 10 * tick;
 
 // --- download.cpp
 
 // Counting asks rather than time means that a pause of our own is not blamed on the peer.
 constexpr Duration retry_download_after = 100ms;
 constexpr unsigned unanswered_max = 10;
+static_assert(pin_rest < unanswered_max * retry_download_after / 2,
+              "a peer that is between two pins is not given up");
 
 // --- ring.cpp
 
@@ -29,5 +42,10 @@ constexpr Duration wide_batch_min = 5ms;
 
 // A wider batch is a backlog or part of an archive.
 constexpr Duration wide_batch_max = 500ms;
+
+// --- sections.cpp
+
+// A stream that delivers nothing while others move on by this much has closed, or may as well have.
+constexpr Duration ended_after = 1s;
 
 }  // namespace freezeframe::storage::timing

@@ -41,13 +41,16 @@ Node::Node(Host host) : host_(host) {}
 Node::~Node() = default;
 
 void Node::host(GroupId group, bool dropped, Now now) {
-  if (groups_.contains(group) || groups_.size() >= groups_max) return;
+  if (find(group) != nullptr || groups_.size() >= groups_max) return;
   const auto on_job_done = [this, group] { schedule_.notify(group); };
   groups_.emplace(group, std::make_unique<HostedGroup>(host_, group, dropped, on_job_done, now));
   schedule_.notify(group);
 }
 
 HostedGroup* Node::find(GroupId group) {
+  // Nearly every message is for one of these few, and the others may be thousands.
+  const auto active = schedule_.active().find(group);
+  if (active != schedule_.active().end()) return active->second;
   const auto found = groups_.find(group);
   return found != groups_.end() ? found->second.get() : nullptr;
 }

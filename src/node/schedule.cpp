@@ -21,7 +21,9 @@ auto next_after(const Sorted& sorted, GroupId id) {
 }  // namespace
 
 void Schedule::notify(GroupId group) {
-  if (!active_.contains(group)) active_.emplace(group, groups_.at(group).get());
+  if (active_.contains(group)) return;
+  active_.emplace(group, groups_.at(group).get());
+  woken_.insert(group);
 }
 
 Uptime Schedule::on_turn(Now now) {
@@ -35,12 +37,13 @@ Uptime Schedule::on_turn(Now now) {
   for (auto each = active_.begin(); each != active_.end();) {
     const auto [id, group] = *each;
     const Uptime due = group->on_turn(now);
+    const bool was_woken = woken_.erase(id) != 0;
     if (group->may_rest()) {
       set_aside(id, *group, due, now);
       each = active_.erase(each);
       continue;
     }
-    if (alarm_of_.erase(id) != 0) {
+    if (was_woken && alarm_of_.erase(id) != 0) {
       unwell_.erase(id);
       recovering_.erase(id);
     }

@@ -36,6 +36,7 @@ class Schedule {
 
   const Groups& groups_;
   std::map<GroupId, HostedGroup*> active_;
+  std::set<GroupId> woken_;  // Since the last turn. No other active one has an alarm to look for.
   std::map<GroupId, Uptime> alarm_of_;
   std::set<std::pair<Uptime, GroupId>> alarms_;
 

@@ -1,7 +1,7 @@
 // Every delay of a node's services. None affects what an answer holds (P9).
 #pragma once
 
-#include "group/timing.h"
+#include "reader/timing.h"
 
 namespace freezeframe::timing {
 
@@ -36,17 +36,24 @@ constexpr Duration awake_for = protocol::timing::presence + protocol::timing::he
 constexpr Duration between_visits = 1s;
 constexpr Duration between_quick_visits = 50ms;
 
+// One that has not caught up rests for longer than it tried.
 constexpr Duration between_recoveries = 1s;
+static_assert(between_recoveries > 2 * awake_for);
 
 // --- read_service.cpp
 
 // A reader that waits for longer repeats its read, so one that vanished is soon forgotten.
 constexpr Duration parked_read_lasts = 10s;
+static_assert(parked_read_lasts > 2 * reads::timing::backoff_max);
 
+// The most that a reader is granted. Those of this release ask for less.
 constexpr Duration subscription_max = 1s;
 constexpr Duration slack_max = 10ms;
+static_assert(subscription_max >= reads::timing::subscription_lasts &&
+              slack_max >= reads::timing::busy_slack);
 
 // A reader that has waited this long for the other rows has taken the plain path.
 constexpr Duration combining_lasts = 10ms;
+static_assert(combining_lasts > reads::timing::majority_overdue + reads::timing::straggle_min);
 
 }  // namespace freezeframe::timing

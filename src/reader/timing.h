@@ -1,7 +1,7 @@
 // Every delay of a reader. None affects what an answer holds (P9).
 #pragma once
 
-#include "base/host.h"
+#include "group/timing.h"
 
 namespace freezeframe::reads::timing {
 
@@ -15,32 +15,27 @@ constexpr Duration live_lasts = 10s;
 // evictions are commoner than below. A reader that hears 300 replicas itself has a queue, which
 // makes sound members seem late, so it is the more patient.
 constexpr Duration straggle_min = 600us;
-constexpr Duration straggle_max = 25ms;
+constexpr Duration straggle_max = protocol::timing::patience_max;
 constexpr int collector_evicts_one_in = 50;
 constexpr int reader_evicts_one_in = 500;
 
 // A live read that one replica has answered gives the others this long, and then takes the plain
 // path. It is more than an eviction takes, since that path is slower.
 constexpr Duration majority_overdue = 8ms;
+static_assert(majority_overdue > protocol::timing::patience_min);
+
+// Any message may be lost, so a request is repeated, at intervals that double. No wait for one
+// replica or collector grows past the longest of those.
+constexpr Duration backoff_min = 20ms;
+constexpr Duration backoff_max = 250ms;
 
 // Once a collector's twin is ready, it gets at least this long before the twin is asked.
 constexpr Duration twin_wait_min = 500us;
-constexpr Duration twin_wait_max = 250ms;
+constexpr Duration twin_wait_max = backoff_max;
 
-// Beyond twice a share's usual lag, its collectors get this long before the replicas are asked.
-constexpr Duration collectors_overdue = 25ms;
-
-// --- The catalogue and revisions
-
-// Reads go on while the directory is down, so they wait only briefly for it.
-constexpr Duration catalog_wait = 200ms;
-
-// A change of labels is fixed a few milliseconds after its group has heard of it.
-constexpr Duration fixing_wait = 5 * catalog_wait;
-constexpr Duration fixing_pause = 2ms;
-
-// The newest revision is final once the frontier has passed it and the side streams have sealed it.
-constexpr Duration revision_slack = 250ms;
+// Beyond twice a share's usual lag, its collectors get time to pass a straggler before the replicas
+// are asked.
+constexpr Duration collectors_overdue = straggle_max;
 
 // --- asker.cpp
 
@@ -49,18 +44,20 @@ constexpr Duration revision_slack = 250ms;
 constexpr Duration busy_window = 20ms;
 constexpr std::size_t busy_starts_in_window = 100;
 
-// A busy reader holds questions whose instant is yet to come, so that several share a system call.
-constexpr Duration hold_max = 4ms;
-
-// And it lets a gateway put several of its instants in one batch, whose replies share one too. With
-// this much, it causes no batch that a gateway would not have cut anyway.
+// A busy reader lets a gateway put several of its instants in one batch, whose replies share one
+// too. With this much, it causes no batch that a gateway would not have cut anyway.
 constexpr Duration busy_slack = 4ms;
+static_assert(busy_window % busy_slack == 0ns, "a window has a whole number of batches");
+
+// For as long, it holds questions whose instant is yet to come, so that several share a system
+// call.
+constexpr Duration hold_max = busy_slack;
 
 // However short its wait, a held read of a stable instant gets this long for its turn to come.
-constexpr Duration shed_after = 250ms;
+constexpr Duration shed_after = backoff_max;
 
 // While older reads are parked, a frontier that was heard this recently still stands.
-constexpr Duration frontier_lasts = 100ms;
+constexpr Duration frontier_lasts = protocol::timing::heartbeat;
 
 // --- events.cpp
 
@@ -74,7 +71,7 @@ constexpr Duration hedge_delay_max = 100ms;
 
 // Doubling against a sixteenth settles where about one read in twelve wastes a hedge.
 constexpr Duration leeway_step = 500us;
-constexpr Duration leeway_max = 250ms;
+constexpr Duration leeway_max = backoff_max;
 constexpr int leeway_decay = 16;
 
 constexpr Duration subscription_lasts = 200ms;
@@ -82,30 +79,26 @@ constexpr Duration renew_after = subscription_lasts / 2;
 
 // News comes with each batch. Without it the gateway is late, or the subscription was not taken.
 constexpr Duration news_overdue = 10ms;
+static_assert(news_overdue > 2 * busy_slack && news_overdue < renew_after);
 
 // --- group_read.cpp
 
-// Any message may be lost, so a request is repeated, at intervals that double.
-constexpr Duration backoff_min = 20ms;
-constexpr Duration backoff_max = 250ms;
-
 // How long silent replicas get to do better, once a majority has had its say, or a minority.
-constexpr Duration last_word = 25ms;
-constexpr Duration last_word_of_two = 100ms;
+constexpr Duration last_word = straggle_max;
+constexpr Duration last_word_of_two = hedge_delay_max;
+static_assert(last_word > backoff_min, "they are asked once more meanwhile");
 
-// However short the caller's wait, silence alone fails no read before this.
-constexpr Duration silence_patience = 1s;
-static_assert(silence_patience > 2 * backoff_max,
-              "a lost request is repeated before the read fails");
+// However short the caller's wait, silence alone fails no read before several repeats.
+constexpr Duration silence_patience = 4 * backoff_max;
 
 // --- read_window.cpp
 
 // How far past the oldest unanswered instant reads are sent. It covers a read that is asked ahead,
 // and an eviction.
-constexpr Duration window_span = 16ms;
+constexpr Duration window_span = 2 * majority_overdue;
 
 // A read whose instant is stable may be waiting for a slow disk, which newer reads do not need.
-constexpr Duration stuck_after = 50ms;
+constexpr Duration stuck_after = live_age_max;
 
 // --- schedule.cpp
 

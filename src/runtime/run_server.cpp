@@ -60,7 +60,8 @@ void keep_tending_ballast(EventLoop& loop, const std::filesystem::path& folder) 
   loop.workers().run(
       Lane::upkeep, [folder] { tend_ballast(folder, HistoryShape().reserve_bytes); },
       [&loop, folder] {
-        loop.at(steady_now() + 1s, [&loop, folder] { keep_tending_ballast(loop, folder); });
+        loop.at(steady_now() + timing::tend_ballast_every,
+                [&loop, folder] { keep_tending_ballast(loop, folder); });
       });
 }
 

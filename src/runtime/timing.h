@@ -8,13 +8,14 @@ namespace freezeframe::timing {
 // --- dialler.cpp
 
 constexpr Duration dial_patience = 1s;
-constexpr Duration look_up_every = 1s;
+constexpr Duration look_up_every = dial_patience;
 constexpr Duration first_look_after = 250us;
 
 // --- endpoint.cpp
 
 constexpr Duration refresh_pause = 100ms;
 constexpr Duration refresh_under_tls_every = 1s;
+static_assert(refresh_under_tls_every > refresh_pause, "or a timed refresh could be skipped");
 
 constexpr Duration bad_credential_shown_for = 1min;
 
@@ -28,9 +29,10 @@ constexpr Duration pause_suspected = 1ms;
 // A kernel may hold back an acknowledgement for 40 ms, and its timer may be a tick or two late.
 constexpr Duration ack_patience = 70ms;
 constexpr Duration check_acks_every = 10ms;
+static_assert(4 * check_acks_every < ack_patience);
 
 // Long, since the node may only be paused, and each new connection waits in its backlog.
-constexpr Duration greeting_patience = 3s;
+constexpr Duration greeting_patience = 3 * dial_patience;
 
 // --- listener.cpp
 
@@ -56,6 +58,8 @@ constexpr Duration patience_after_kill = 30s;
 // come and go in between.
 constexpr Duration log_changes_every = 500ms;
 
+constexpr Duration tend_ballast_every = 1s;
+
 // --- scheduling.cpp
 
 constexpr Duration review_load_every = 100ms;
@@ -64,7 +68,7 @@ constexpr Duration review_load_every = 100ms;
 
 // A loop that is held up for much more than a batch period answers its peers and readers late.
 constexpr Duration slow_log_job = 2ms;
-constexpr Duration quick_log_job = 1ms;
+constexpr Duration quick_log_job = slow_log_job / 2;
 
 constexpr Duration scan_rest_max = 100ms;
 

@@ -4,26 +4,11 @@
 
 #include "base/check.h"
 #include "stream/opening.h"
+#include "stream/timing.h"
 #include "wire/message.h"
 
 namespace freezeframe {
 namespace {
-
-// Requests and batches are repeated only if something was lost or a replica is down, so these
-// need not be tight. They must stay well under the shortest grace.
-constexpr Duration ask_every = 20ms;
-constexpr Duration resend_after = 15ms;
-constexpr Duration patience_min = 60ms;
-constexpr Duration patience_max = 240ms;
-
-// A writer that is cut off polls this often as its grace runs out, so that it can use all of it.
-constexpr Duration last_polls_every = 2ms;
-
-// A side stream waits for its group to be upgraded, which is in no hurry.
-constexpr Duration upgrade_asked_every = 100ms;
-
-// An idle side stream's writer shows that it is alive this many times in each grace.
-constexpr int polls_per_grace = 4;
 
 // A resend that fills the replica's queue would only be dropped again.
 constexpr std::size_t resend_bytes_max = 2 << 20;
@@ -99,8 +84,9 @@ bool StreamWriter::idles() const {
 }
 
 Duration StreamWriter::request_period() const {
-  if (idles()) return std::max<Duration>(open_.grace / polls_per_grace, 1ms);
-  return open_.side && config_ && !config_->has_side_streams() ? upgrade_asked_every : ask_every;
+  if (idles()) return std::max<Duration>(open_.grace / timing::polls_per_grace, 1ms);
+  return open_.side && config_ && !config_->has_side_streams() ? timing::upgrade_asked_every
+                                                               : timing::ask_every;
 }
 
 Poll StreamWriter::poll() const {
@@ -158,7 +144,7 @@ Duration StreamWriter::deaf_for(Now now) const {
 
 Uptime StreamWriter::next_poll(Now now) const {
   const Duration to_the_end = std::chrono::abs(heard_at_ + open_.grace - now.steady);
-  return now.steady + std::clamp(to_the_end / 2, last_polls_every, resend_after);
+  return now.steady + std::clamp(to_the_end / 2, timing::last_polls_every, timing::resend_after);
 }
 
 void StreamWriter::log(const BatchContent& content, Now now) {
@@ -183,7 +169,8 @@ void StreamWriter::send_missing(Follower& follower, Now now) {
   const std::uint64_t held = std::max(follower.held, acked_);
   const bool on_their_way = follower.resent > held;
   if (on_their_way && now.steady < follower.resent_at + follower.patience) return;
-  follower.patience = on_their_way ? std::min(2 * follower.patience, patience_max) : patience_min;
+  follower.patience =
+      on_their_way ? std::min(2 * follower.patience, timing::patience_max) : timing::patience_min;
   send_after(held, follower, now);
 }
 
@@ -194,7 +181,7 @@ void StreamWriter::on_gap(NodeId from, const Lacking& gap, Now now) {
       gap.serial <= follower->polls_before || gap.taken < acked_ || trouble_) {
     return;
   }
-  follower->patience = std::max(follower->patience, patience_min);
+  follower->patience = std::max(follower->patience, timing::patience_min);
   send_after(gap.taken, *follower, now);
 }
 
@@ -229,7 +216,7 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   if (follower == followers_.end() || from != row.from) return;
   const std::uint64_t held = row.held(stream_);
   if (held > follower->held) {
-    follower->resend_at = now.steady + resend_after;
+    follower->resend_at = now.steady + timing::resend_after;
     follower->slowest_ack =
         std::max(follower->slowest_ack, ack_timer_.age_of(follower->held + 1, now.steady));
   }

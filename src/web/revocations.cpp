@@ -1,7 +1,7 @@
 #include "web/revocations.h"
 
 #include "runtime/clock.h"
-#include "web/timing.h"
+#include "runtime/timing.h"
 
 namespace freezeframe::web {
 
@@ -10,7 +10,7 @@ Result<> Revocations::check(const Identity& identity) {
   if (steady_now() >= read_at_) {
     Result<ClusterFile> fresh = read_cluster_file(cluster_.path);
     if (fresh && fresh->id == cluster_.id) cluster_ = std::move(*fresh);
-    read_at_ = steady_now() + timing::read_revocations_every;
+    read_at_ = steady_now() + freezeframe::timing::refresh_under_tls_every;
   }
   return check_not_revoked(cluster_, identity);
 }

@@ -7,10 +7,10 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "runtime/socket.h"
+#include "runtime/timing.h"
 #include "runtime/tls.h"
 #include "web/connection.h"
 #include "web/revocations.h"
-#include "web/timing.h"
 
 namespace freezeframe::web {
 namespace {
@@ -128,7 +128,7 @@ class Server::Impl {
   void accept() {
     acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
       if (error) {
-        pause_.expires_after(timing::accept_retry);
+        pause_.expires_after(freezeframe::timing::accept_retry);
         return pause_.async_wait([this](boost::system::error_code) { accept(); });
       }
       admit(std::move(socket));

@@ -1,7 +1,7 @@
 // Every delay of the HTTP server.
 #pragma once
 
-#include "base/host.h"
+#include "directory/timing.h"
 
 namespace freezeframe::web::timing {
 
@@ -12,16 +12,9 @@ constexpr Duration request_wait_max = 60s;
 
 // --- health.cpp
 
-// A frontier this far behind is no hiccup, whatever holds it.
+// A frontier this far behind the dataset's lateness is no hiccup, whatever holds it.
 constexpr Duration stalled_after = 5s;
-
-// --- revocations.cpp
-
-constexpr Duration read_revocations_every = 1s;
-
-// --- server.cpp
-
-constexpr Duration accept_retry = 10ms;
+static_assert(stalled_after > 2 * protocol::timing::term_timeout_max);
 
 // --- site.cpp
 
@@ -30,6 +23,6 @@ constexpr Duration survey_every = 250ms;
 
 // This process may outlive a sensor's name. While the directory is down, only one request in this
 // long waits for it.
-constexpr Duration names_every = 1s;
+constexpr Duration names_every = 5 * directory::timing::brief_wait;
 
 }  // namespace freezeframe::web::timing

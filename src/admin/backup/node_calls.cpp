@@ -42,9 +42,9 @@ Result<ReplicaStatus> NodeCalls::status(NodeId node, GroupId group, const GroupM
 
 Result<DigestSum> NodeCalls::digest(NodeId node, GroupId group, Instant at) {
   using enum ReadReply::Outcome;
-  const Read read{ReadId{random_seed()}, DigestQuery{at}, timing::digest_patience};
+  const Read read{ReadId{random_seed()}, DigestQuery{at}, timing::disk_patience};
   const ReadReply reply = TRY(call<ReadMessage, ReadReply>(
-      node, {group, read}, timing::digest_patience, [&](const ReadReply& each) {
+      node, {group, read}, timing::disk_patience, [&](const ReadReply& each) {
         return each.id == read.id && (each.outcome == final || each.outcome == refused);
       }));
   if (const auto* sum = reply.answer ? std::get_if<DigestSum>(&reply.answer->body) : nullptr) {

@@ -169,7 +169,7 @@ class Restore {
         const ByteSpan part = bytes.subspan(offset, std::min(chunk_bytes, bytes.size() - offset));
         const Seed chunk{calls_.next_serial(), file, offset, bytes.size(), SharedBytes(part)};
         const Seeded seeded = TRY(calls_.call<CopyMessage, Seeded>(
-            node, {renumber_(group.id), chunk}, timing::restore_patience,
+            node, {renumber_(group.id), chunk}, timing::disk_patience,
             [&](const Seeded& each) { return each.serial == chunk.serial; }));
         if (seeded.error)
           return fail(seeded.error->code, "{}: {}", name_of(node), seeded.error->message);
@@ -197,9 +197,9 @@ class Restore {
   Result<> start(const GroupCopy& group) {
     const GroupId id = renumber_(group.id);
     const Create create{first_config_of(group)};
-    const Uptime deadline = steady_now() + timing::restore_patience;
+    const Uptime deadline = steady_now() + timing::disk_patience;
     for (Nodes waiting = create.config.roster; !waiting.empty();
-         std::this_thread::sleep_for(timing::restore_poll_pause)) {
+         std::this_thread::sleep_for(timing::poll_pause)) {
       for (const NodeId node : std::exchange(waiting, {})) {
         const Result<ReplicaStatus> status = calls_.status(node, id, create);
         if (status && is_verified(*status)) continue;

@@ -1,0 +1,24 @@
+// Every delay of a stream's writer. None affects safety (P9).
+#pragma once
+
+#include "base/host.h"
+
+namespace freezeframe::timing {
+
+// Requests and batches are repeated only if something was lost or a replica is down, so these
+// need not be tight. They must stay well under the shortest grace.
+constexpr Duration ask_every = 20ms;
+constexpr Duration resend_after = 15ms;
+constexpr Duration patience_min = 4 * resend_after;
+constexpr Duration patience_max = 4 * patience_min;
+
+// A writer that is cut off polls this often as its grace runs out, so that it can use all of it.
+constexpr Duration last_polls_every = ask_every / 10;
+
+// A side stream waits for its group to be upgraded, which is in no hurry.
+constexpr Duration upgrade_asked_every = 5 * ask_every;
+
+// An idle side stream's writer shows that it is alive this many times in each grace.
+constexpr int polls_per_grace = 4;
+
+}  // namespace freezeframe::timing
