@@ -170,3 +170,11 @@ def test_probe_says_why_it_hears_nothing(freezeframe: Program, make_device: Make
     device = make_device()
     device.only_own_id = True
     assert "IDCODE" in freezeframe("probe", device.address, expect=5).stderr
+
+
+def test_a_second_signal_does_not_cut_a_stop_short(cluster: Cluster,
+                                                   make_device: MakeDevice) -> None:
+    gateway = start(cluster, f'devices = ["{make_device().address}"]')
+    for each in (signal.SIGSTOP, signal.SIGINT, signal.SIGTERM, signal.SIGCONT):
+        gateway.send_signal(each)
+    assert json.loads(gateway.communicate()[0])["state"] == "stopped" and gateway.returncode == 0

@@ -196,7 +196,7 @@ def test_twins_keep_their_sensors_from_capture_to_capture(cluster: Cluster, tmp_
         cluster("import", files.pop(0), *target, *(["--keep-open"] if way == "in steps" else []))
     assert "from 127.0.0.3 is the sensor 'North~2'" in cluster("import", *files, *target).stdout
     done = cluster("late", *ALL_TIME, "--json") if way == "amended" else None
-    rows = [json.loads(line) for line in done.stdout.splitlines()] if done else records(cluster, "a")
+    rows = list(map(json.loads, done.stdout.splitlines())) if done else records(cluster, "a")
     scales = [(row["sensor"], round(row["values"]["VA.mag"] / (FIRST % 0x10000))) for row in rows]
     assert sorted(scales) == [("North", 1)] * 2 + [("North~2", 3)] * 3
 

@@ -1,13 +1,20 @@
 """The Debian packages, unpacked outside the checkout, run the main job."""
 
+import contextlib
 import json
+import os
+import re
 import shutil
 import subprocess
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from harness import PROGRAM, ROOT, private_host
+from gateways import MakeDevice, listing
+from harness import PATIENCE_S, PROGRAM, ROOT, eventually, private_host
+
+NOBODY = 65534
 
 
 def output_of(*command: object, input: str = "") -> str:
@@ -65,3 +72,56 @@ def test_the_program_gets_the_system_s_fixes(root: Path) -> None:
     assert "libssl.so" in libraries and "libc.so" in libraries
     needs = output_of("dpkg-deb", "--field", next(root.parent.glob("freezeframe_*.deb")), "Depends")
     assert "libssl3" in needs and "libc6" in needs
+
+
+def start_unit(root: Path, machine: Path, kind: str, instance: object) -> subprocess.Popen[bytes]:
+    """Runs its command as systemd would, as a user who can write only its state."""
+    units = root / "usr/lib/systemd/system"
+    text = (units / f"freezeframe-{kind}@.service").read_text()
+    text += (units / "freezeframe-.service.d/shared.conf").read_text()
+    text = re.sub(r"(?<=[ =])/(?=etc|var|usr)", f"{machine}/", text.replace("%i", str(instance)))
+    keys = dict(re.findall(r"(?m)^(\w+)=(.*)", text))
+    env = dict([keys["Environment"].split("=")], FREEZEFRAME_REALTIME="0")
+    if "StateDirectory" in keys:
+        state = machine / "var/lib" / keys["StateDirectory"]
+        state.mkdir(int(keys["StateDirectoryMode"], 8), parents=True)
+        os.chown(state, NOBODY, NOBODY)
+        env["STATE_DIRECTORY"] = str(state)
+    return subprocess.Popen(keys["ExecStart"].split(), env=env, cwd="/", user=NOBODY, group=NOBODY,
+                            extra_groups=[], stdout=subprocess.DEVNULL)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
+def test_the_units_commands_record_a_device_as_their_user(root: Path,
+                                                          make_device: MakeDevice) -> None:
+    with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
+        machine, host, device = Path(name), private_host(), make_device()
+        machine.chmod(0o755)
+        shutil.copytree(root / "usr/bin", machine / "usr/bin")
+        program, hosts = machine / "usr/bin/freezeframe", machine / "hosts.txt"
+        cluster = ("--cluster", machine / "operator/cluster.toml")
+        hosts.write_text(f"{host}\n" * 3 + f"[collectors]\n{host}:7500\n")
+        output_of(program, "init", hosts, *cluster)
+
+        settings = machine / "etc/freezeframe"
+        (settings / "certs").mkdir(parents=True)
+        (settings / "gateway-north.toml").write_text(listing(device))
+        output_of("install", "-m", 644, cluster[1], settings)
+        output_of("install", "-m", 644, machine / "operator/certs/ca.pem", settings / "certs")
+        for each in ("node-0", "node-1", "node-2", "collector-0", "writer"):
+            output_of("install", "-m", 600, "-o", NOBODY, machine / f"operator/certs/{each}.pem",
+                      settings / "certs")
+
+        def start(kind: str, instance: object) -> subprocess.Popen[bytes]:
+            process = stack.enter_context(start_unit(root, machine, kind, instance))
+            stack.callback(process.kill)
+            return process
+
+        running = [start("collector", 0), *(start("node", number) for number in range(3))]
+        eventually(lambda: output_of(program, "init", hosts, *cluster, "--create"))
+        running.insert(0, start("gateway", "north"))
+        eventually(lambda: "North" in output_of(program, "at", "now", "--wait", "60s", *cluster))
+        assert "spool" not in output_of(program, "status", *cluster)
+        for process in running:
+            process.terminate()
+            assert process.wait(PATIENCE_S) == 0

@@ -11,7 +11,12 @@ Interruptions::Interruptions() {
   ::pthread_sigmask(SIG_BLOCK, &signals_, &former_);
 }
 
-Interruptions::~Interruptions() { ::pthread_sigmask(SIG_SETMASK, &former_, nullptr); }
+// `timeout` sends its signal twice, and the second must not end a stop before its report is out.
+Interruptions::~Interruptions() {
+  while (taken_ && !sleep(0ns)) {
+  }
+  ::pthread_sigmask(SIG_SETMASK, &former_, nullptr);
+}
 
 Result<> Interruptions::sleep(Duration span) const {
   span = std::max(span, 0ns);

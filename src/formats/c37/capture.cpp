@@ -151,8 +151,11 @@ class CaptureReader {
     if (!refusal_ && undescribed > 0) {
       return fail(ErrorCode::invalid,
                   "it has no CFG-2 or CFG-3 frame, without which its data cannot be read: start "
-                  "the capture before the connection");
+                  "the capture before the connection, or join its parts with `mergecap -a`");
     }
+    if (frames_ == 0 &&
+        std::ranges::any_of(flows_, [](const auto& each) { return each.second.lost > 0; }))
+      contents.notes.emplace_back("its packets are not whole, as with a short snapshot length");
     return fail(ErrorCode::invalid, "it has no C37.118 data frames that can be used{}{}",
                 contents.notes.empty() ? "" : ": ", fmt::join(contents.notes, "; "));
   }

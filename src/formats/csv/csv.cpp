@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <boost/algorithm/string.hpp>
 #include <numeric>
 
 #include "base/bytes.h"
@@ -41,6 +42,19 @@ Result<std::vector<CsvPiece>> parse_body(std::string_view text, const CsvHeader&
   return pieces;
 }
 
+// Nothing unless the heading names an angle. Then its unit, as in "angle_deg", which may be empty.
+std::optional<std::string> unit_of_angle(const Heading& heading) {
+  std::vector<std::string> words;
+  boost::split(words, boost::to_lower_copy(heading.name), !boost::is_alpha());
+  const auto is_angle = [](const std::string& word) {
+    return word == "ang" || word.ends_with("angle");
+  };
+  if (std::ranges::none_of(words, is_angle)) return std::nullopt;
+  const Channel channel{.field = field_of(ChannelType::float64), .unit = words.back()};
+  return heading.unit.empty() && channel.angle_unit() != AngleUnit::none ? channel.unit
+                                                                         : heading.unit;
+}
+
 Result<std::vector<Channel>> choose_channels(std::string_view text, const CsvHeader& header,
                                              const CsvColumns& columns,
                                              const std::vector<CsvPiece>& pieces) {
@@ -65,8 +79,9 @@ Result<std::vector<Channel>> choose_channels(std::string_view text, const CsvHea
     // Room to spare, so that a later file of the same sensor is likely to fit.
     const std::size_t room = std::bit_ceil(std::max<std::size_t>(whole.word_size, 16));
     const auto& [name, unit] = header.headings[column];
-    channels.push_back(
-        {name.empty() ? fmt::format("column {}", column + 1) : name, field_of(type, room), unit});
+    channels.push_back({name.empty() ? fmt::format("column {}", column + 1) : name,
+                        field_of(type, room),
+                        unit_of_angle(header.headings[column]).value_or(unit)});
   }
   make_names_distinct(channels);
   return channels;
@@ -219,6 +234,11 @@ std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header
   for (const auto [column, words] : columns.values) {
     if (words)
       notes.push_back(describe_column(header, column) + " holds words, and is kept as text");
+    if (!words && unit_of_angle(header.headings[column]) == "") {
+      notes.push_back(describe_column(header, column) +
+                      " has no unit, so summaries do not average it as an angle: end its heading "
+                      "with [deg] or [rad]");
+    }
   }
   return notes;
 }

@@ -101,6 +101,11 @@ std::optional<std::size_t> choose_header(const std::vector<Row>& rows, std::size
 
 // "V" of "Voltage [V]" or of "(V)".
 std::string_view bracketed_end(std::string_view text) {
+  constexpr std::string_view wide_open = "\uFF08";
+  constexpr std::string_view wide_close = "\uFF09";
+  if (const std::size_t open = text.rfind(wide_open);
+      open != text.npos && text.ends_with(wide_close))
+    return trim({text.begin() + open + wide_open.size(), text.end() - wide_close.size()});
   if (!text.ends_with(']') && !text.ends_with(')')) return {};
   const std::size_t open = text.rfind(text.ends_with(']') ? '[' : '(');
   return open == std::string_view::npos ? "" : trim(text.substr(open + 1, text.size() - open - 2));
