@@ -66,7 +66,7 @@ TEST_F(OldCatalog, AKeyIsFoundInAGroupWhoseFrontierIsHeldBeneathTheMove) {
   laggard.per_poll = 0;
   laggard.send({slow, 1, rig.now()});
   const Instant held = rig.now();
-  wander({0, 1});
+  wander({0, 0, 0, 0, 0, 1});
   Station& next = succeed();
   ASSERT_EQ(rig.stored(1).size(), 1U);
   expect_repeat(next, next.send({sensor, 1}), 1);
@@ -74,6 +74,7 @@ TEST_F(OldCatalog, AKeyIsFoundInAGroupWhoseFrontierIsHeldBeneathTheMove) {
 }
 
 TEST_F(OldCatalog, ARetryWaitsUntilEachOfItsSensorsGroupsIsKnown) {
+  old.groups.erase(GroupId{1});
   wander({1, 0, 2});
   Station& next = succeed();
   const std::uint64_t ticket = next.send({sensor, 1});
