@@ -66,7 +66,8 @@ TEST_F(OldCatalog, AKeyIsFoundInAGroupWhoseFrontierIsHeldBeneathTheMove) {
   laggard.per_poll = 0;
   laggard.send({slow, 1, rig.now()});
   const Instant held = rig.now();
-  wander({0, 0, 0, 0, 0, 1});
+  wander({0, 1});
+  old = *rig.catalog();  // Or the next writer would move it back.
   Station& next = succeed();
   ASSERT_EQ(rig.stored(1).size(), 1U);
   expect_repeat(next, next.send({sensor, 1}), 1);
