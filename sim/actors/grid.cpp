@@ -41,7 +41,7 @@ Grid::Grid(Cluster& cluster, Faults::Reach reach)
       cause_odds_(random_.pick<std::uint64_t>({0, 3, 20})),
       mishap_odds_(random_.pick<std::uint64_t>({0, 10, 100})) {
   cluster.truth().on_added = [this](const BatchContent& content) {
-    samples_.on_delivered(content);
+    samples_.on_delivered(content, world_.now());
   };
   dataset().name = "live";
   dataset().state = Dataset::State::open;

@@ -21,8 +21,11 @@ Sample& Samples::add(Sample sample) {
   return samples_[key] = std::move(sample);
 }
 
-void Samples::on_delivered(const BatchContent& content) {
-  for (std::size_t row = 0; row < content.saved.size(); ++row) check_saved(content.saved[row]);
+void Samples::on_delivered(const BatchContent& content, Instant now) {
+  for (std::size_t row = 0; row < content.saved.size(); ++row) {
+    check_saved(content.saved[row]);
+    samples_.at(content.saved[row].key).saved_at = now;
+  }
   for (std::size_t row = 0; row < content.rejected.size(); ++row) {
     check_rejected(content.rejected[row], content.reasons[row]);
   }
@@ -61,7 +64,7 @@ bool Samples::has_lapsed(const Token& cause, const Sample& effect) const {
   const Sample& sample = at(*cause.key);
   const auto unclaimed = unclaimed_at_.find(cause.key->sensor);
   return unclaimed != unclaimed_at_.end() && unclaimed->second >= effect.arrival &&
-         sample.outages != nullptr &&
+         sample.saved_at > effect.arrival && sample.outages != nullptr &&
          sample.outages->excuse(sample.arrival, std::max(unclaimed->second - sample.arrival, 0ns));
 }
 

@@ -16,6 +16,7 @@ struct Sample {
   bool stamped_by_own_time = true;  // Neither corrected nor untimed.
   bool may_be_late = true;          // An untimed one may not.
   Instant taken;
+  Instant saved_at = end_of_time;
 
   // Set if clocks are right, its site's outages are known, and it reached all the site's gateways.
   const Outages* outages = nullptr;
@@ -38,7 +39,7 @@ class Samples {
   const Sample& at(const Key& key) const { return samples_.at(key); }
 
   // The truth already has this batch.
-  void on_delivered(const BatchContent& content);
+  void on_delivered(const BatchContent& content, Instant now);
 
   // What a gateway tells its caller.
   void on_verdict(const Record& record, Verdict verdict) const;
