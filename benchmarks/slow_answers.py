@@ -18,7 +18,8 @@ from typing import NamedTuple
 MS = 1_000_000
 STEPS = ["woke", "received", "sent", "flushed"]
 KINDS = {"b": "batch", "r": "row", "q": "read", "p": "plain read", "e": "eviction", "d": "data",
-         "n": "notice", "a": "request for a share", "s": "share", " ": "message"}
+         "n": "notice", "a": "request for a share", "s": "share", "y": "twin's notice",
+         " ": "message"}
 
 
 class Event(NamedTuple):

@@ -69,6 +69,11 @@ void Collector::on_request(Peer from, AskShare&& ask, Now now) {
   const auto [share, is_new] = shares_.try_emplace(identity_of(ask.questions));
   if (is_new) gather(share, std::move(ask), now);
   if (share->second.missing == 0) return reply(share->second, {&request, 1});
+  for (Request& earlier : share->second.requests) {
+    if (earlier.reader != from || earlier.id != request.id) continue;
+    earlier = request;  // The reader has swapped its two collectors.
+    return;
+  }
   share->second.requests.push_back(request);
   ++counts_.waiting;
 }

@@ -8,6 +8,7 @@
 #include "node/timing.h"
 #include "query/history.h"
 #include "wire/message.h"
+#include "wire/picture_part.h"
 
 namespace freezeframe {
 namespace {
@@ -220,8 +221,10 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     if (const auto* range = std::get_if<RangeQuery>(&read.query);
         range != nullptr && !range->steps.empty() && range->sensors && !range->after)
       absences = absences_in(*context_.replica.current(), *range->sensors);
-    auto done = [this, job, labels, omissions, first, shareable = std::move(shareable),
-                 absences = std::move(absences),
+    const auto* picture = std::get_if<PictureQuery>(&read.query);
+    const bool may_compress = picture != nullptr && picture->may_compress;
+    auto done = [this, job, may_compress, labels, omissions, first,
+                 shareable = std::move(shareable), absences = std::move(absences),
                  reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
       if (!answer) {
@@ -229,6 +232,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
         return refuse(job.first, code == ErrorCode::unavailable ? ErrorCode::damaged : code,
                       std::move(answer.error().message));
       }
+      if (may_compress) compress(std::get<PictureAnswer>(answer->body));
       answer->labels_version = labels;
       answer->omissions_version = omissions;
       if (answer->revision) answer->revision = std::max(answer->revision, first);

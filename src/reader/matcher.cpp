@@ -2,7 +2,7 @@
 
 #include "base/fail.h"
 #include "base/glob.h"
-#include "wire/records_encoding.h"
+#include "wire/picture_part.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -18,7 +18,7 @@ Result<Needs> needs_in(const Parts& parts) {
   Records last;
   for (const auto& [question, answer] : parts) {
     const auto* picture = std::get_if<PictureAnswer>(&answer.content.body);
-    if (picture == nullptr || !decode_records(picture->records.span(), last)) {
+    if (picture == nullptr || !decode_part(*picture, last)) {
       return malformed(answer);
     }
     if (!last.empty()) needs.sensors = std::max(needs.sensors, raw(last.sensor.back()) + 1UL);

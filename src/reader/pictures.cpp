@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
-#include "wire/records_encoding.h"
+#include "wire/picture_part.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -26,9 +26,9 @@ std::size_t bytes_in(const Parts& parts) {
   return bytes;
 }
 
-Result<> decode_part(const Answer& answer, Records& records) {
+Result<> decode(const Answer& answer, Records& records) {
   const auto* picture = std::get_if<PictureAnswer>(&answer.content.body);
-  if (picture == nullptr || !decode_records(picture->records.span(), records)) {
+  if (picture == nullptr || !decode_part(*picture, records)) {
     return malformed(answer);
   }
   return {};
@@ -92,7 +92,7 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
 
   Result<> place(std::size_t part, const Answer& answer) {
     thread_local Records decoded;
-    TRY(decode_part(answer, decoded));
+    TRY(decode(answer, decoded));
     if (guess_->fits(part, decoded)) {
       guess_->place(part, decoded, *picture_);
       placed_[part] = 1;
@@ -108,7 +108,7 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
 
     std::vector<Records> decoded(parts.size());
     for (std::size_t part = 0; part < parts.size(); ++part) {
-      TRY(decode_part(parts[part].answer, decoded[part]));
+      TRY(decode(parts[part].answer, decoded[part]));
     }
     const auto shape = std::make_shared<const PictureShape>(decoded);
     picture_.reset();
@@ -134,7 +134,7 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
     thread_local Records decoded;
     for (std::size_t part = 0; part < parts.size(); ++part) {
       if (!guess_->has_outdated(part)) continue;
-      TRY(decode_part(parts[part].answer, decoded));
+      TRY(decode(parts[part].answer, decoded));
       if (!guess_->still_outdated(part, decoded, *picture_)) return false;
     }
     return true;

@@ -50,20 +50,18 @@ void Router::on_message(Peer from, Message&& message, Now now) {
 void Router::on_disconnect(Peer peer, Now now) {
   now_ = now.steady;
   if (!is_node(peer) || !is_collector(node_of(peer))) return asker_.on_disconnect(peer, now);
-  std::vector<ReadId> hopeless;
   for (const auto& [id, read] : sent_) {
-    Nodes& awaited = read->awaited;
-    awaited.erase(std::remove(awaited.begin(), awaited.end(), node_of(peer)), awaited.end());
-    if (read->ready && !read->twin_asked) set_alarm(id, *read, now.steady);
-    if (read->awaited.empty()) hopeless.push_back(id);
+    Nodes& connected = read->connected;
+    connected.erase(std::remove(connected.begin(), connected.end(), node_of(peer)),
+                    connected.end());
+    set_alarm(*read);
   }
-  for (const ReadId id : hopeless) give_up(id);
 }
 
 Uptime Router::on_turn(Now now) {
   now_ = now.steady;
   while (!alarms_.empty() && alarms_.begin()->first <= now.steady)
-    on_alarm(alarms_.begin()->second);
+    on_alarm(sent_.at(alarms_.begin()->second));
   route_waiting(now);
   const Uptime due = asker_.on_turn(now);
   if (!waiting_.empty()) return now.steady;
@@ -90,11 +88,14 @@ void Router::route_waiting(Now now) {
     const std::size_t share = share_of(task.question.group, shares_.size());
     const Instant at = instant_needed(task.question.query);
     ShareRead*& read = latest[share];
-    if (read == nullptr || read->at != at ||
-        read->tasks.back().terms.deadline != task.terms.deadline ||
+    if (read == nullptr || read->at != at || read->deadline() != task.terms.deadline ||
         read->tasks.back().question.group >= task.question.group) {
-      read = reads.emplace_back(std::make_shared<ShareRead>(ShareRead{&shares_[share], at})).get();
+      // The id tells the share, so that a reply which comes too late is still a sign of life.
+      const ReadId id{next_id_++ * shares_.size() + share};
+      read = reads.emplace_back(new ShareRead{id, &shares_[share], at}).get();
     }
+    // Where there are collectors, the picture's bytes take longer than compressing them does.
+    std::get<PictureQuery>(task.question.query).may_compress = true;
     read->tasks.push_back(std::move(task));
   }
   for (const ShareReadPtr& read : reads) send(read, now);
@@ -103,112 +104,133 @@ void Router::route_waiting(Now now) {
 void Router::send(const ShareReadPtr& read, Now now) {
   CHECK(!read->tasks.empty(), "a share has at least one group");
   live_until_ = now.steady + timing::live_lasts;
-  read->awaited = read->share->collectors;
+  read->connected = read->share->collectors;
   read->answerable_at = now.steady + std::max(read->at - now.wall, Duration{});
-  read->give_up_at = std::min(read->answerable_at + patience_after(read->share->usual_lag),
-                              read->tasks.front().terms.deadline);
-  // The id tells the share, so that a reply which comes too late is still a sign of life.
-  const ReadId id{next_id_++ * shares_.size() + (read->share - shares_.data())};
-  sent_.emplace(id, read);
-  set_alarm(id, *read, read->give_up_at);
-  for (const NodeId collector : read->awaited) {
-    ask_collector(id, *read, collector, read->share->failing || collector != read->awaited.front());
+  sent_.emplace(read->id, read);
+  const bool failing = read->share->failing_from != never;
+  for (const NodeId collector : read->connected) {
+    ask_collector(*read, collector, failing || collector != read->connected.front());
   }
-  if (read->share->failing) ask_replicas(read);
+  if (failing) ask_replicas(read);
+  set_alarm(*read);
 }
 
-void Router::ask_collector(ReadId id, const ShareRead& read, NodeId collector, bool spare) {
-  AskShare ask{.id = id, .wait = read.give_up_at - now_, .spare = spare};
+void Router::ask_collector(const ShareRead& read, NodeId collector, bool spare) {
+  AskShare ask{.id = read.id, .wait = read.deadline() - now_, .spare = spare};
   for (const Asker::Task& task : read.tasks) ask.questions.push_back(task.question);
   network_.send(peer_of(collector), {GroupId{}, ReadMessage(std::move(ask))});
 }
 
-void Router::set_alarm(ReadId id, ShareRead& read, Uptime when) {
-  alarms_.erase({read.alarm, id});
-  read.alarm = std::min(when, read.give_up_at);
-  alarms_.emplace(read.alarm, id);
+Uptime Router::ShareRead::twin_due() const {
+  if (twin_ready_at == never || twin_asked_at != never || replicas_asked_at != never) return never;
+  if (!contains(connected, share->collectors.front())) return long_ago;
+  return std::max(twin_ready_at, may_be_queued() ? share->answered_at : long_ago) +
+         share->twin_wait;
 }
 
-void Router::on_alarm(ReadId id) {
-  ShareRead& read = *sent_.at(id);
-  // While earlier answers are still coming this one is in a queue, which asking again would
-  // lengthen.
-  if (const Share& share = *read.share; now_ >= read.give_up_at && share.last_answered < id) {
-    read.give_up_at = std::min(share.heard_at + patience_after(share.usual_lag),
-                               read.tasks.front().terms.deadline);
-    if (now_ < read.give_up_at) return set_alarm(id, read, read.give_up_at);
-  }
-  if (!read.ready || now_ >= read.give_up_at) return give_up(id);
-  RARE_PATH("read: asked a collector's twin for its copy");
-  read.twin_asked = true;
-  read.share->twin_wait = std::min(2 * read.share->twin_wait, timing::twin_wait_max);
-  ask_collector(id, read, *read.ready, false);
-  set_alarm(id, read, read.give_up_at);
+// Only the replicas can refuse, so they are asked at the deadline, unless answers are so far behind
+// that this one's will come all the same.
+Uptime Router::ShareRead::replicas_due() const {
+  if (replicas_asked_at != never) return never;
+  if (connected.empty()) return long_ago;
+  const Uptime overdue = std::max(answerable_at, may_be_queued() ? share->heard_at : long_ago) +
+                         patience_after(share->usual_lag);
+  const Uptime latest = share->behind ? std::max(deadline(), overdue) : deadline();
+  const bool on_trial = share->trial || share->failing_from != never;
+  return std::min(latest, on_trial ? share->failing_from : overdue);
 }
 
-// If what is slow is this reader's own link, a second copy only lengthens the queue. Doubling
-// against a thirty-second settles where one read in 23 asks for one.
-void Router::note_winner(const ShareRead& read, NodeId winner) {
-  Share& share = *read.share;
-  share.twin_wait = std::max(share.twin_wait - share.twin_wait / 32, timing::twin_wait_min);
-  if (read.twin_asked && winner == read.ready && winner != share.collectors.front()) {
-    std::ranges::reverse(share.collectors);
+// What puts a read's time off does not move its alarm, which then rings early.
+void Router::set_alarm(ShareRead& read) {
+  alarms_.erase({read.alarm, read.id});
+  read.alarm = std::min(read.twin_due(), read.replicas_due());
+  alarms_.emplace(read.alarm, read.id);
+}
+
+void Router::on_alarm(const ShareReadPtr& read) {
+  Share& share = *read->share;
+  if (now_ >= read->replicas_due()) {
+    RARE_PATH("read: no collector answered in time");
+    if (!share.trial && share.failing_from == never) share.trial = read->id;
+    ask_replicas(read);
+  } else if (now_ >= read->twin_due()) {
+    RARE_PATH("read: asked a collector's twin for its copy");
+    read->twin_asked_at = now_;
+    // Doubling against a thirty-second settles where one read in 23 is fetched twice.
+    share.twin_wait = std::min(2 * share.twin_wait, timing::twin_wait_max);
+    ask_collector(*read, share.collectors.back(), false);
   }
+  set_alarm(*read);
 }
 
 void Router::on_share(NodeId from, ShareReply&& reply) {
   if (shares_.empty()) return;
   Share& share = shares_[raw(reply.id) % shares_.size()];
-  share.heard_at = now_;
-  share.failing = false;
   const auto found = sent_.find(reply.id);
-  if (found == sent_.end() || !contains(found->second->awaited, from)) return;
-  if (ShareRead& read = *found->second; read.tasks.size() != reply.answers.size()) {
-    if (read.replicas_asked) return static_cast<void>(take(reply.id));
-    if (read.ready) return;
-    read.ready = from;
-    return set_alarm(reply.id, read,
-                     now_ + (read.awaited.size() > 1 ? read.share->twin_wait : 0ns));
+  const ShareReadPtr read = found != sent_.end() ? found->second : nullptr;
+  const bool from_twin = from != share.collectors.front();
+  share.heard_at = now_;
+  share.failing_from = never;
+  if (reply.answers.empty()) {
+    if (!read || !from_twin) return;
+    read->twin_ready_at = std::min(read->twin_ready_at, now_);
+    return set_alarm(*read);
   }
-  const ShareReadPtr read = take(reply.id);
+
+  const Uptime answered_before = std::exchange(share.answered_at, now_);
+  share.last_answered = reply.id;
+  share.behind = !read || now_ > read->deadline();
+  if (!read || read->tasks.size() != reply.answers.size()) return;
   RARE_PATH("read: a share from a collector");
-  read->share->last_answered = reply.id;
-  note_winner(*read, from);
-  note_lag(*read);
+  share.twin_wait = std::max(share.twin_wait - share.twin_wait / 32, timing::twin_wait_min);
+  end(*read);
+  if (from_twin && read->twin_asked_at != never && answered_before <= read->twin_asked_at)
+    swap_collectors(share);
   for (std::size_t i = 0; i < reply.answers.size(); ++i) {
     finish(read->tasks[i], std::move(reply.answers[i]));
   }
 }
 
-Router::ShareReadPtr Router::take(ReadId id) {
-  auto sent = sent_.extract(id);
-  CHECK(!sent.empty(), "a share is answered or given up once");
-  ShareReadPtr read = std::move(sent.mapped());
-  alarms_.erase({read->alarm, id});
-  return read;
-}
-
-void Router::give_up(ReadId id) {
-  RARE_PATH("read: no collector answered in time");
-  const ShareReadPtr read = take(id);
-  read->share->failing = true;
-  ask_replicas(read);
+// The twin's copy has come, and nothing from the first meanwhile.
+void Router::swap_collectors(Share& share) {
+  std::ranges::reverse(share.collectors);
+  for (const auto& [id, read] : sent_) {
+    if (read->share != &share || read->replicas_asked_at != never) continue;
+    if (read->twin_asked_at == never) ask_collector(*read, share.collectors.front(), false);
+    ask_collector(*read, share.collectors.back(), true);
+    read->twin_ready_at = read->twin_asked_at = never;
+  }
 }
 
 void Router::ask_replicas(const ShareReadPtr& read) {
-  if (std::exchange(read->replicas_asked, true)) return;
+  read->replicas_asked_at = now_;
   for (std::size_t i = 0; i < read->tasks.size(); ++i) {
     asker_.ask({read->tasks[i].question, read->tasks[i].terms, [this, read, i](auto answer) {
-                  if (answer && i == 0) note_lag(*read);
                   finish(read->tasks[i], std::move(answer));
+                  const auto is_over = [](const Asker::Task& task) { return !task.done; };
+                  if (sent_.contains(read->id) && std::ranges::all_of(read->tasks, is_over))
+                    end(*read);
                 }});
   }
 }
 
-// The lag includes the dataset's `lateness`, which may be long. A stall must not teach much.
-void Router::note_lag(const ShareRead& read) const {
-  Duration& usual = read.share->usual_lag;
-  usual += (std::clamp(now_ - read.answerable_at, Duration{}, patience_after(usual)) - usual) / 8;
+void Router::end(const ShareRead& read) {
+  Share& share = *read.share;
+  alarms_.erase({read.alarm, read.id});
+  const bool was_sent = sent_.erase(read.id) == 1;
+  CHECK(was_sent, "a share's read ends once");
+
+  // The lag includes the dataset's `lateness`, which may be long. A stall must not teach much.
+  const Duration patience = patience_after(share.usual_lag);
+  share.usual_lag += (std::clamp(now_ - read.answerable_at, 0ns, patience) - share.usual_lag) / 8;
+
+  if (share.trial != read.id) return;
+  share.trial.reset();
+  // If the frontier had stalled, the collectors' answers are only a hop behind the replicas'.
+  if (share.heard_at < read.replicas_asked_at) share.failing_from = now_ + patience;
+  for (const auto& [id, other] : sent_) {
+    if (other->share == &share) set_alarm(*other);
+  }
 }
 
 }  // namespace freezeframe::reads

@@ -1,10 +1,12 @@
 // Sends a live picture's questions to the collectors, a share at a time, and all other questions
 // to the replicas.
 //
-// Both of a share's collectors gather it. The first sends it, and the second says that it could,
-// and does if the first is late. If both fall silent the replicas are asked. So a collector is
-// never needed for an answer, and every refusal comes from the replicas. A share is seldom fetched
-// twice, since a reader whose link has filled would then never catch up.
+// Both of a share's collectors gather it. The first sends it, and the second says that it could.
+// If the first falls silent the second is asked, and if both do, the replicas. So a collector is
+// never needed for an answer, and every refusal comes from the replicas.
+//
+// A full link looks like silence too, and a reader that fetched each late share again would never
+// catch up. So one read tries the other way, and the rest follow only if that one shows it better.
 #pragma once
 
 #include <set>
@@ -32,41 +34,54 @@ class Router final : public Machine {
 
  private:
   struct Share {
-    Nodes collectors;  // The first sends its answer. The second may only say that it is ready.
-    Duration twin_wait = timing::twin_wait_min;  // From then until it is asked for its copy.
+    Nodes collectors;  // The first sends its answer. The second only says that it is ready.
+    Duration twin_wait = timing::twin_wait_min;  // For the first, once the second is ready.
     Duration usual_lag{};                        // From when an answer could first have come.
+
+    // These count reads that are already over.
     ReadId last_answered{};
-    Uptime heard_at = long_ago;  // Of any read of this share, even one that was given up.
-    bool failing = false;  // Nothing is heard since a read gave up. They are only asked if ready.
+    Uptime answered_at = long_ago;
+    Uptime heard_at = long_ago;
+    bool behind = false;  // The last answer came after its deadline.
+
+    std::optional<ReadId> trial;  // The overdue read that the replicas have been asked.
+    // The replicas have ended it, with nothing from the collectors. New reads go to the replicas, and
+    // from this time so do those that wait. Any reply undoes this.
+    Uptime failing_from = never;
   };
 
   // One picture's questions to one share. A task's `done` is null once it has run.
   struct ShareRead {
+    ReadId id{};
     Share* share = nullptr;
     Instant at;
     std::vector<Asker::Task> tasks;
-    Nodes awaited;
+    Nodes connected;
     Uptime answerable_at;
-    Uptime give_up_at;
     Uptime alarm;
-    std::optional<NodeId> ready;  // The twin that has said so.
-    bool twin_asked = false;
-    bool replicas_asked = false;
+    Uptime twin_ready_at = never;
+    Uptime twin_asked_at = never;
+    Uptime replicas_asked_at = never;
+
+    Uptime deadline() const { return tasks.front().terms.deadline; }
+
+    // Whether it may be in a queue behind the answers that have been coming.
+    bool may_be_queued() const { return share->last_answered < id; }
+    Uptime twin_due() const;
+    Uptime replicas_due() const;
   };
   using ShareReadPtr = std::shared_ptr<ShareRead>;
 
   bool suits_collectors(const Asker::Task& task, Now now) const;
   void route_waiting(Now now);
   void send(const ShareReadPtr& read, Now now);
-  void ask_collector(ReadId id, const ShareRead& read, NodeId collector, bool spare);
-  void set_alarm(ReadId id, ShareRead& read, Uptime when);
-  void on_alarm(ReadId id);
-  void note_winner(const ShareRead& read, NodeId winner);
+  void ask_collector(const ShareRead& read, NodeId collector, bool spare);
+  void set_alarm(ShareRead& read);
+  void on_alarm(const ShareReadPtr& read);
   void on_share(NodeId from, ShareReply&& reply);
-  ShareReadPtr take(ReadId id);
-  void give_up(ReadId id);
+  void swap_collectors(Share& share);
   void ask_replicas(const ShareReadPtr& read);
-  void note_lag(const ShareRead& read) const;
+  void end(const ShareRead& read);
 
   Network& network_;
   Asker asker_;

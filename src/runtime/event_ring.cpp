@@ -36,7 +36,7 @@ void describe(const Message& message, EventRing::Event& event) {
       [&](const AskShare& ask) {
         if (!ask.questions.empty()) is('a', instant_needed(ask.questions[0].query), raw(ask.id));
       },
-      [&](const ShareReply& reply) { is('s', {}, raw(reply.id)); },
+      [&](const ShareReply& reply) { is(reply.answers.empty() ? 'y' : 's', {}, raw(reply.id)); },
       [](const auto& /*other*/) {},
   };
   if (const auto* body = std::get_if<GroupMessage>(&message.body)) std::visit(on_body, *body);

@@ -55,6 +55,7 @@ struct PictureQuery {
   Revision revision;
   ChannelPlan channels;
   std::vector<Omission> omissions;  // By sensor.
+  bool may_compress = false;
 };
 
 // One page of the saved records stamped in (from, to].
@@ -121,7 +122,8 @@ const ChannelPlan& channels_of(const Query& query);
 // ---- Answers ----
 
 struct PictureAnswer {
-  SharedBytes records;  // By sensor.
+  SharedBytes records;          // By sensor.
+  std::uint32_t row_bytes = 0;  // Unless this is zero, they are compressed: see picture_part.h.
 };
 
 // A page may be short, or even empty, and yet not the last.

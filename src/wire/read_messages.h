@@ -82,7 +82,8 @@ struct Answer {
 
 constexpr Duration share_wait_max = std::chrono::seconds(10);
 
-// A collector replies only if it gets every answer within `wait`.
+// A collector replies only if it gets every answer within `wait`. A repeat replaces a request that
+// is still waiting.
 struct AskShare {
   ReadId id{};
   std::vector<Question> questions;  // For a picture.

@@ -65,11 +65,12 @@ TEST_F(Collectors, OneThatFailsCostsARoundTripOnce) {
 }
 
 TEST_F(Collectors, ATwinSendsItsCopyOnlyIfTheFirstIsLate) {
-  const auto crowd_reads = [this] {
+  std::size_t right = 0;
+  const auto crowd_reads = [&] {
     const Instant at = report();
-    std::size_t right = 0;
+    right = 0;
     for (int reader = 0; reader < 10; ++reader) {
-      cluster.reader().pictures().read({at}, cluster.within(1s), [&](auto picture) {
+      cluster.reader().pictures().read({at}, cluster.within(1s), [&, at](auto picture) {
         right += picture && encoded(**picture) == cluster.expected_picture({at}) ? 1 : 0;
       });
     }
@@ -79,7 +80,10 @@ TEST_F(Collectors, ATwinSendsItsCopyOnlyIfTheFirstIsLate) {
   EXPECT_EQ(crowd_reads(), 10);
   EXPECT_EQ(cluster.shares_sent, 10 * 3);
   cluster.collector(1).paused = true;
-  EXPECT_EQ(crowd_reads(), 10);
+  EXPECT_GE(crowd_reads(), 1);
+  cluster.run(100us);  // The rest follow the first, by one round trip.
+  EXPECT_EQ(right, 10);
+  EXPECT_EQ(cluster.shares_sent, 2 * 10 * 3);
   EXPECT_EQ(cluster.requests_by_reader, 0);
 }
 
@@ -115,6 +119,47 @@ TEST_F(Collectors, AReaderWhoseLinkHasFilledCatchesUp) {
   EXPECT_LT(lag, 15ms);
   EXPECT_EQ(cluster.requests_by_reader, 0);
   EXPECT_LT(cluster.shares_sent, 3 * 225 * 9 / 8);
+}
+
+// The same link passes nothing for a while, and then has that much of a queue.
+TEST_F(Collectors, AReaderWhoseLinkStoodStillCatchesUp) {
+  for (const Duration stood_for : {40ms, 300ms, 900ms}) {
+    const std::size_t shares_before = cluster.shares_sent;
+    const std::size_t requests_before = cluster.requests_by_reader;
+    cluster.share_takes = 8ms / 3;
+    cluster.data_takes = cluster.share_takes;
+    cluster.link_stands_until = cluster.now().steady + stood_for;
+    Duration lag{};
+    std::size_t answered = 0;
+    for (int picture = 0; picture < 600; ++picture, cluster.run(9ms)) {
+      const Instant at = report();
+      cluster.reader().pictures().read({at}, cluster.within(1s), [&, at](auto read) {
+        answered += read ? 1 : 0;
+        lag = cluster.now().wall - at;
+      });
+    }
+    cluster.run(20ms);
+    EXPECT_EQ(answered, 600);
+    EXPECT_LT(lag, 15ms);
+    EXPECT_LT(cluster.requests_by_reader - requests_before, 200);
+    EXPECT_LT(cluster.shares_sent - shares_before, 3 * 600 * 17 / 16);
+  }
+}
+
+TEST_F(Collectors, ReadsThatWereAskedAheadMoveToTheTwinTogether) {
+  cluster.collector(1).paused = true;
+  Duration worst{};
+  std::size_t answered = 0;
+  for (int ahead = 1; ahead <= 10; ++ahead) {
+    const Instant at = cluster.now().wall + ahead * 10ms;
+    cluster.reader().pictures().read({at}, cluster.within(1s), [&, at](auto picture) {
+      worst = std::max(worst, answered > 0 ? cluster.now().wall - at : 0ns);
+      answered += picture ? 1 : 0;
+    });
+  }
+  for (int tick = 0; tick < 101; ++tick) report();
+  EXPECT_EQ(answered, 10);
+  EXPECT_LE(worst, 250us);
 }
 
 TEST_F(Collectors, AreNotWaitedForOnceTheirConnectionsHaveDropped) {

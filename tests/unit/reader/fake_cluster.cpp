@@ -134,9 +134,10 @@ void FakeCluster::run(Duration duration) {
     for (Letter& letter : std::exchange(letters_, {})) {
       const auto* reply = std::get_if<ReadReply>(&std::get<ReadMessage>(letter.message.body));
       const auto* share = std::get_if<ShareReply>(&std::get<ReadMessage>(letter.message.body));
-      Duration takes = reply != nullptr && reply->answer ? data_takes : 0ns;
+      Duration takes =
+          reply != nullptr && reply->answer && letter.to == &reader_ ? data_takes : 0ns;
       if (share != nullptr && !share->answers.empty()) takes = share_takes;
-      if (is_paused(letter.to)) {
+      if (is_paused(letter.to) || (letter.to == &reader_ && now_.steady < link_stands_until)) {
         letters_.push_back(std::move(letter));
       } else if (takes == 0ns) {
         letter.to->on_message(letter.from, std::move(letter.message), now_);

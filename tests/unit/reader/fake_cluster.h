@@ -96,7 +96,8 @@ class FakeCluster final : public Network {
 
   // For so long each answer has the link to itself. Replies with no data do not wait for it.
   Duration data_takes{};
-  Duration share_takes{};  // The same for a collector's.
+  Duration share_takes{};    // The same for a collector's.
+  Uptime link_stands_until;  // Nothing reaches the reader before then.
 
  private:
   struct Letter {
