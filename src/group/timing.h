@@ -30,11 +30,10 @@ constexpr Duration evict_from_archive_after = 250ms;  // Nobody waits for an arc
 // does, and by at least this.
 constexpr Duration tolerance_min = 1ms;
 
-// A penalty wears off as time passes. So a replica is kept out if it is late thirty times a second,
-// or is evicted fifteen times, since that makes it late too. Less often, an eviction costs too
-// little.
+// A penalty wears off as time passes. So a replica is kept out if it is late thirty times a second.
+// An eviction adds little, since a collector asks for one whenever that is quicker than waiting.
 constexpr Duration penalty_for_lateness = 33ms;
-constexpr Duration penalty_for_a_stall = 33ms;
+constexpr Duration penalty_for_a_stall = 5ms;
 constexpr Duration penalty_to_readmit = 100ms;
 constexpr Duration penalty_to_evict = 200ms;
 constexpr Duration penalty_max = 400ms;

@@ -16,7 +16,7 @@ constexpr Duration live_lasts = 10s;
 // makes sound members seem late, so it is the more patient.
 constexpr Duration straggle_min = 600us;
 constexpr Duration straggle_max = protocol::timing::patience_max;
-constexpr int collector_evicts_one_in = 50;
+constexpr int collector_evicts_one_in = 20;
 constexpr int reader_evicts_one_in = 500;
 
 // A live read that one replica has answered gives the others this long, and then takes the plain

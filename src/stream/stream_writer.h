@@ -79,6 +79,12 @@ class StreamWriter {
   // The least instant past that seal for which someone waits at a replica, or `end_of_time`.
   Instant awaited() const;
 
+  // Whether a replica waits for a seal, though that may be on its way to it.
+  bool is_awaited() const {
+    return std::ranges::any_of(followers_,
+                               [](auto& each) { return each.awaited[0] < end_of_time; });
+  }
+
   // Encodes the next batch, sends it to the whole roster, and keeps it until it is acked. The
   // owner bounds `unacked_bytes`, and keeps the body within `batch_size_max`.
   void send(Instant seal, const BatchContent& content, Now now);

@@ -5,9 +5,9 @@
 namespace freezeframe::bench {
 namespace {
 
-// Two crystals drift apart by up to 33 ppm. At 20 samples a second, the slew is 200 ppm.
+// Two crystals drift apart by up to 33 ppm. At five samples a second, the slew is 200 ppm.
 constexpr int drift_one_in = 30'000;
-constexpr Duration slew_max = 10us;
+constexpr Duration slew_max = 40us;
 
 }  // namespace
 

@@ -4,7 +4,7 @@ namespace freezeframe::bench {
 namespace {
 
 constexpr int first_samples = 64;
-constexpr Duration time_check_period = 50ms;
+constexpr Duration time_check_period = 200ms;  // It shares the readers' link.
 
 }  // namespace
 

@@ -38,15 +38,23 @@ constexpr int period_per_ack_time = 8;
 constexpr int stretch_max = 2;
 constexpr int acks_averaged = 8;
 
+// If even the quickest ack takes a batch period, the replicas are far away, and word of an awaited
+// instant comes too late. Then the unawaited period is halved for this long after each such word.
+constexpr Duration readers_last = 1s;
+constexpr int acks_to_forget_quickest = 4096;
+
 Duration times(Duration span, double factor) { return std::chrono::round<Duration>(span * factor); }
 
 }  // namespace
 
-// The other of a pair takes a longer silence for a death.
-Duration Pacer::unawaited_period() const {
+Duration Pacer::unawaited_period(const State& state) const {
   const GatewayOptions& options = context_.setup.options;
   const Duration set = std::max(options.batch_period, options.unawaited_period);
-  if (options.standby) return set;
+  if (quickest_ack_time_ >= options.batch_period && context_.now.steady < read_at_ + readers_last &&
+      state.unacked_batches <= unacked_batches_usual) {
+    return std::max(options.batch_period, set / 2);
+  }
+  if (options.standby) return set;  // The other of a pair takes a longer silence for a death.
   return std::clamp(period_per_ack_time * usual_ack_time_, set, stretch_max * set);
 }
 
@@ -55,7 +63,7 @@ Duration Pacer::period(const State& state) const {
   if (state.unacked_batches >= unacked_batches_many)
     return times(options.batch_period, slow_period);
   if (state.prompt) return options.batch_period;
-  const Duration longest = unawaited_period();
+  const Duration longest = unawaited_period(state);
   const Duration drawn = times(longest, unawaited_share_);
   if (state.awaited <= state.seal + longest) return longest;
   const Instant latest = state.awaited - times(options.batch_period, awaited_clearance);
@@ -114,6 +122,14 @@ void Pacer::stop_timing() {
   const Duration took =
       std::min(context_.now.steady - cut_at_, context_.setup.options.unawaited_period);
   usual_ack_time_ += (took - usual_ack_time_) / acks_averaged;
+}
+
+void Pacer::on_all_acked() {
+  if (!timing_) return;
+  const Duration took = context_.now.steady - cut_at_;
+  const Duration least = quickest_ack_time_.value_or(took);
+  quickest_ack_time_ = std::min(took, least + least / acks_to_forget_quickest);
+  stop_timing();
 }
 
 void Pacer::on_cut() {

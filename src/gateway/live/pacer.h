@@ -32,7 +32,8 @@ class Pacer {
   Uptime next(const State& state) const;
 
   void on_cut();
-  void on_all_acked() { stop_timing(); }
+  void on_all_acked();
+  void on_awaited() { read_at_ = context_.now.steady; }
   void on_opened() {
     cut_at_ = long_ago;
     timing_ = false;
@@ -44,7 +45,7 @@ class Pacer {
 
  private:
   void stop_timing();
-  Duration unawaited_period() const;
+  Duration unawaited_period(const State& state) const;
   Duration period(const State& state) const;
   Instant regular_target(const State& state) const;
   Uptime overdue_at(const State& state) const;
@@ -56,6 +57,8 @@ class Pacer {
   Uptime silent_until_ = long_ago;
   bool timing_ = false;  // The last batch, until its ack or the next.
   Duration usual_ack_time_{};
+  std::optional<Duration> quickest_ack_time_;
+  Uptime read_at_ = long_ago;
   double unawaited_share_ = 1;  // Of the unawaited period, until the next batch.
 };
 

@@ -59,6 +59,7 @@ Pacer::State Sealer::pace(bool prompt) {
 
 Uptime Sealer::cut_if_due(bool prompt) {
   if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
+  if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
   if (group_.archive && group_.drafts.open().empty()) return never;
   const Pacer::State state = pace(prompt);

@@ -143,11 +143,15 @@ void Rig::carry(Peer from, Peer to, const Message& message) {
   const auto* keys = std::get_if<KeyMessage>(&message.body);
   if (keys != nullptr) ++carried_.at(keys->index());
   if (keys != nullptr && loses && loses(*keys)) return;
-  in_flight_.push_back({from, to, message});
+  in_flight_.push_back({from, to, message, now_ + hop});
 }
 
 void Rig::step() {
   for (Flight& flight : std::exchange(in_flight_, {})) {
+    if (flight.arrives > now_) {
+      in_flight_.push_back(std::move(flight));
+      continue;
+    }
     const auto seat = seat_of_.find(flight.to);
     if (seat == seat_of_.end() || !seat->second->machine) continue;
     if (seat->second->deaf || seat->second->cut_off_from == flight.message.group) continue;

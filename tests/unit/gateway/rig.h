@@ -135,6 +135,7 @@ class Rig {
     return carried_.at(KeyMessage{Kind{}}.index());
   }
   std::function<bool(const KeyMessage&)> loses;
+  Duration hop{};  // If set, every message takes this long.
 
   void carry(Peer from, Peer to, const Message& message);
 
@@ -149,6 +150,7 @@ class Rig {
     Peer from{};
     Peer to{};
     Message message;
+    Instant arrives;
   };
 
   Dataset& dataset() { return catalog_.datasets["live"]; }

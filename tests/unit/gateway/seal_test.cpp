@@ -266,6 +266,60 @@ TEST(Backlog, TheSealFollowsASourceThatIsCatchingUp) {
   EXPECT_EQ(gateway.count(Verdict::saved), 400U);
 }
 
+// A reporting sensor and its gateway, whose replicas are `hop` away.
+struct Paced {
+  explicit Paced(Duration hop) {
+    rig.on_demand = true;
+    rig.hop = hop;
+    gateway = &rig.add_gateway({sensor});
+  }
+
+  // Gives how many batches were cut.
+  std::uint64_t run(int rounds, const std::function<void(std::uint64_t)>& also = {}) {
+    const std::uint64_t before = gateway->core().status().batches;
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      gateway->send({sensor, seq, rig.now()});
+      if (also) also(seq);
+    });
+    return gateway->core().status().batches - before;
+  }
+
+  void ask(Instant at) {
+    const Read read{ReadId(++reads), PictureQuery{at}, 1s, true, true};
+    rig.carry(client_peer(99), peer_of(NodeId{0}), {GroupId{}, ReadMessage(read)});
+  }
+
+  Rig rig{{}};
+  SensorId sensor = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  Station* gateway = nullptr;
+  std::uint64_t reads = 0;
+};
+
+TEST(Pace, BatchesComeSoonerForReadersOnlyIfWordOfThemIsSlow) {
+  for (const Duration hop : {0us, 700us}) {
+    Paced paced(hop);
+    const auto read = [&](std::uint64_t seq) {
+      if (seq % 10 == 0) paced.ask(paced.rig.now());
+    };
+    paced.run(100, read);
+    const std::uint64_t while_read = paced.run(1000, read);
+    EXPECT_EQ(while_read >= 500, hop > 0us) << while_read;
+    paced.run(1100);
+    EXPECT_LT(paced.run(1000), 350U);
+  }
+}
+
+TEST(Pace, TwoInstantsWithinARoundTripAreEachSealedAsTheyCome) {
+  Paced paced(1ms);
+  paced.run(100);
+  const Instant first = paced.rig.now() + 10ms;
+  paced.ask(first);
+  paced.ask(first + 1ms);
+  paced.run(10);
+  EXPECT_EQ(paced.run(1), 1U);
+  EXPECT_EQ(paced.run(1), 1U);
+}
+
 TEST(Pace, AStreamWithLongPeriodsNeverSeemsSilent) {
   Rig rig({});
   rig.on_demand = true;
