@@ -45,8 +45,8 @@ class Router final : public Machine {
     bool behind = false;  // The last answer came after its deadline.
 
     std::optional<ReadId> trial;  // The overdue read that the replicas have been asked.
-    // The replicas have ended it, with nothing from the collectors. New reads go to the replicas, and
-    // from this time so do those that wait. Any reply undoes this.
+    // The replicas have ended it, with nothing from the collectors. New reads go to the replicas,
+    // and from this time so do those that wait. Any reply undoes this.
     Uptime failing_from = never;
   };
 
