@@ -80,7 +80,10 @@ class Substation::Station final : public Machine, private Source {
       core_.on_catalog_fetched(site_.catalog_());
     }
     // However briefly it runs between two outages, it may be heard, and have a new grace.
-    if (std::exchange(site_.runs_[index_].was_paused, false)) site_.outages_.on_break(index_);
+    if (std::exchange(site_.runs_[index_].was_paused, false) &&
+        !site_.cluster_.fabric().blocks_what_it_sends(process_)) {
+      site_.outages_.on_break(index_);
+    }
     site_.runs_[index_].running +=
         std::min(world_.now() - std::exchange(last_turn_, world_.now()), turn_gap_max);
     const Uptime due = core_.on_turn(now);

@@ -222,7 +222,8 @@ bool GroupWriter::wants_stream() const {
   if (!is_quiet()) return true;
   if (finishing_) return false;
   // A successor may have to follow a sensor through other groups before it is back in this one.
-  if (!group_.sensors.any_present()) return group_.stream.opened() ? awaits_a_sensor_ : visiting_;
+  if (!group_.sensors.any_present())
+    return visiting_ || (awaits_a_sensor_ && group_.stream.opened());
   return !context_.is_script() || context_.now.steady < active_at_ + script_idle_max;
 }
 
@@ -296,7 +297,6 @@ void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& messa
 }
 
 void GroupWriter::on_opened(const StreamWriter& writer) {
-  visiting_ = false;
   put_waiting_back();
   acked_seal_ = writer.sent().seal;
   group_.drafts.restart(acked_seal_);
@@ -374,6 +374,10 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
     return context_.now.steady < stream.may_start_at() ? std::min(next, stream.may_start_at())
                                                        : next;
   }
+  stream.pass_on_hearing();
+  // Until the guard is lifted, a sensor may turn out to be here after all.
+  if (stream.opened() && !sealer_.guard() && std::exchange(visiting_, false))
+    next = context_.now.steady;
   if (!stream.closing()) next = std::min(next, tend_claims());
   if (context_.setup.options.standby && !stream.opened()) {
     writer->take_over_after(standby_.patience(), standby_.hears_from());

@@ -15,7 +15,12 @@ class PeerTable {
   void on_hello(NodeId from, const Hello& hello, Now now);
   void on_clock(NodeId from, Instant clock, Now now);
   void on_any_message(NodeId from, Now now);
-  void on_client_heard(Now now) { client_heard_at_ = now.steady; }
+  void on_client_heard(Now now) {
+    if (now.steady >= clients_lag_until_) client_heard_at_ = now.steady;
+  }
+
+  // What comes out of a queue does not show that clients can reach this replica now.
+  void on_client_lagging(Uptime until) { clients_lag_until_ = until; }
 
   // `answers_wanted_in` is how soon it must hear from every peer.
   Uptime on_turn(Duration answers_wanted_in, Now now);
@@ -70,6 +75,7 @@ class PeerTable {
   std::map<NodeId, Entry> entries_;
   Nodes rumoured_;
   Uptime greeted_at_ = long_ago;
+  Uptime clients_lag_until_ = long_ago;
   Uptime client_heard_at_ = long_ago;
   bool answers_wanted_ = false;
 };

@@ -35,7 +35,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  },
                  [&](Poll& poll) {
                    publisher_.follow(from, poll.stream, poll.side, now);
-                   if (poll.side) silence_.on_batch(poll.stream, false, 0ns);
+                   if (poll.side) silence_.on_batch(poll.stream, Silence::Sign::alive);
                    publisher_.on_poll(from, poll);
                    if (const auto gap = intake_.gap_before(poll)) state_.send(from, *gap);
                  },
@@ -66,18 +66,43 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   if (append.batch.number != state_.store.appended(stream).count + 1 && row() != nullptr) {
     state_.send(from, RowUpdate{*row()});
   }
+  // What an old batch says of its writer's hearing is no news of the present.
+  const bool deaf = append.deaf && !is_old(append, now);
   const Result<> taken = intake_.offer(std::move(append.batch), now);
   const bool unfit = too_early || (!taken && taken.error().code == ErrorCode::invalid);
-  silence_.on_batch(stream, unfit, append.deaf_for);
+  const Silence::Sign sign = deaf ? Silence::Sign::deaf : Silence::Sign::alive;
+  silence_.on_batch(stream, unfit ? Silence::Sign::unfit : sign);
   if (!taken) state_.send(from, Refused{stream, taken.error()});
 }
 
-void Replica::on_congestion(const Stream& heard, Duration deaf_for) {
-  if (!state_.current) return;
+// By two clocks, since one may be wild.
+bool Replica::is_old(const Append& append, Now now) const {
+  const Stream* stream = state_.current ? state_.current->find(append.batch.stream) : nullptr;
+  const Instant before = now.wall - (stream != nullptr ? stream->grace / 8 : timing::patience_min);
+  if (append.sent_at >= before) return false;
+  const Instant peers = peers_.latest_clock(now);
+  return peers == beginning_of_time || append.sent_at < peers - (now.wall - before);
+}
+
+std::optional<Replica::Congestion> Replica::congestion(Peer from, const Append& append,
+                                                       Now now) const {
+  const Stream* stream = state_.current ? state_.current->find(append.batch.stream) : nullptr;
+  const bool in_turn = append.batch.number == state_.store.appended(append.batch.stream).count + 1;
+  const bool old = is_old(append, now);
+  if (!old && (stream == nullptr || (!stream->closed && in_turn))) return std::nullopt;
+  return Congestion{from, stream, old, append.deaf && !old};
+}
+
+// A stream that has just opened, perhaps for the writer's next run, has had no batch yet.
+void Replica::on_congestion(const Congestion& congestion, Now now) {
+  if (congestion.old) peers_.on_client_lagging(now.steady + timing::outage);
+  if (!state_.current || congestion.deaf) return;
+  const Stream* heard = congestion.stream;
   for (const Stream& stream : state_.current->streams) {
-    if (!stream.closed && stream.owner == heard.owner && stream.nonce != heard.nonce &&
-        (heard.side || stream.slot == heard.slot)) {
-      silence_.on_batch(stream.id, false, deaf_for);
+    if (stream.closed) continue;
+    if (publisher_.writer_of(stream.id) == congestion.writer ||
+        (heard != nullptr && stream.slot == heard->slot && stream.owner == heard->owner)) {
+      silence_.on_batch(stream.id, Silence::Sign::alive);
     }
   }
 }
@@ -137,7 +162,8 @@ void Replica::advance(Now now) {
   advice_ = delivery_.advance();
   CHECK(!state_.verified || state_.current, "D7: a verified replica holds a committed config");
   state_.store.set_clock(peers_.middle_clock(now));
-  silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now));
+  silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now),
+                 now.wall);
   state_.heard_in_vain = silence_.heard_in_vain();
 }
 

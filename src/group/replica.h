@@ -30,9 +30,16 @@ class Replica final : public Standing {
   // but still answers for all that is beneath its frontier.
   void stop(const Error& why) { stopped_ = why; }
 
-  // The link from the writer of `heard`, a stream of any group, is overloaded. So that writer is
-  // not to blame if nothing comes of its other streams.
-  void on_congestion(const Stream& heard, Duration deaf_for);
+  // A batch shows that its writer's link is overloaded. So that writer is not to blame if nothing
+  // comes of its other streams, in any group.
+  struct Congestion {
+    Peer writer{};
+    const Stream* stream = nullptr;  // Of the batch, if it is known.
+    bool old = false;
+    bool deaf = false;
+  };
+  std::optional<Congestion> congestion(Peer from, const Append& append, Now now) const;
+  void on_congestion(const Congestion& congestion, Now now);
 
   // For a replica that gets no turns while it rests. The answer, if wanted, wakes the peer too.
   void greet_peers(bool answer_wanted) const { peers_.greet_all(answer_wanted); }
@@ -60,6 +67,9 @@ class Replica final : public Standing {
   bool epoch_in_force() const override {
     return row() != nullptr && state_.rows.in_force(row()->epoch);
   }
+  void on_writer_asked(StreamId stream, Duration age) override {
+    silence_.on_question(stream, age);
+  }
   void move_to(const Epoch& wanted) override;
   void hurry(Instant at) override;
   void expect(Instant at) override;
@@ -70,6 +80,7 @@ class Replica final : public Standing {
   void on_peer_message(NodeId from, GroupMessage& message, Now now);
   void on_message_while_stopped(Peer from, const GroupMessage& message);
   void on_append(Peer from, Append& append, Now now);
+  bool is_old(const Append& append, Now now) const;
   ReplicaStatus::Role role() const;
   void describe_wait(ReplicaStatus& status, Now now) const;
 

@@ -5,16 +5,17 @@
 namespace freezeframe::protocol {
 namespace {
 
-// A writer sends at least three times in its grace. So if the replica is still in touch this far
-// into a silence, that began with the writer. A fifth of the grace is then left for showing it.
-Duration witness_from(Duration grace) { return grace * 2 / 5; }
-Duration witness_by(Duration grace) { return grace * 3 / 5; }
+// Two replicas that are cut off from everyone else are a working majority, and to them every writer
+// is silent. So a silence counts only this soon after a sign that they are not. A writer sends at
+// least three times in its grace, and so still has its turn when they are reached again.
+Duration touch_lasts(Duration grace) { return grace / 5; }
 
 }  // namespace
 
-void Silence::count(bool reachable, Duration out_of_touch_for) {
+void Silence::count(bool reachable, Duration out_of_touch_for, Instant clock) {
   witness_needed_in_ = timing::heartbeat;
   const Duration elapsed = state_.running - std::exchange(counted_to_, state_.running);
+  const Duration was_out_of_touch_for = std::exchange(out_of_touch_for_, out_of_touch_for);
   if (!state_.current) return;
   const bool working = reachable && state_.working() && state_.rows.in_force(state_.current->term);
   // An idle replica has few turns, and was working up to this one.
@@ -27,12 +28,17 @@ void Silence::count(bool reachable, Duration out_of_touch_for) {
   });
   for (const Stream& stream : state_.current->streams) {
     if (stream.closed) continue;
-    const std::uint64_t batches = state_.store.appended(stream.id).count;
-    const auto [found, added] = streams_.try_emplace(stream.id, Entry{batches});
-    Entry& entry = found->second;
+    const auto [batches, seal] = state_.store.appended(stream.id);
+    Entry& entry = streams_.try_emplace(stream.id, Entry{UINT64_MAX}).first->second;
+    const Duration in_touch =
+        std::clamp<Duration>(touch_lasts(stream.grace) - was_out_of_touch_for, 0ns, elapsed);
     const std::uint64_t shown = most_shown(stream.id);
-    if (added || batches != entry.batches) {
-      entry = {batches, shown};
+    if (batches != entry.batches) {
+      const bool fetched = entry.spell.length > 0ns;  // It says nothing of the writer's hearing.
+      entry = {.batches = batches,
+               .shown = shown,
+               .deaf_for = fetched ? std::nullopt : entry.deaf_for,
+               .question_age = entry.question_age};
     } else if (shown > std::max(entry.shown, batches)) {
       entry.shown = shown;  // The writer has reached a peer, if not this replica.
       entry.spell = {};
@@ -41,12 +47,17 @@ void Silence::count(bool reachable, Duration out_of_touch_for) {
       // The group is behind, not the writer, whose buffer may be full because of it.
       entry.spell = {};
     } else if (working) {
-      entry.spell.lengthen(elapsed, out_of_touch_for, stream.grace);
+      if (in_touch < elapsed) RARE_PATH("silence: the group may be cut off");
+      entry.spell = {entry.spell.length + elapsed, entry.spell.in_touch + in_touch};
     }
-    if (working && !entry.spell.witnessed && stream.slot != clock_slot &&
+    if (entry.deaf_for && working) {
+      *entry.deaf_for += in_touch;
+      entry.seal_age = clock - std::max({seal, stream.floor, clock - 1h});
+    }
+    if (working && stream.holds_frontier() && stream.slot != clock_slot &&
         state_.current->settings.kind == DatasetKind::live) {
       witness_needed_in_ =
-          std::min(witness_needed_in_, witness_from(stream.grace) - entry.spell.length);
+          std::min(witness_needed_in_, touch_lasts(stream.grace) / 2 - out_of_touch_for);
     }
   }
 }
@@ -60,18 +71,29 @@ std::uint64_t Silence::most_shown(StreamId stream) const {
   return most;
 }
 
-void Silence::on_batch(StreamId stream, bool unfit, Duration deaf_for) {
+void Silence::on_batch(StreamId stream, Sign sign) {
   const auto found = streams_.find(stream);
   if (found == streams_.end()) return;
   Entry& entry = found->second;
-  entry.stuck_by_own_fault |= unfit;
+  entry.stuck_by_own_fault |= sign == Sign::unfit;
   if (entry.stuck_by_own_fault) return;
-  if (deaf_for > 0ns) {
-    if (deaf_for < entry.spell.length) entry.spell = {.length = deaf_for};
-    return;
-  }
   entry.spell = {};
-  entry.heard_until = state_.running + timing::heartbeat;
+  if (sign == Sign::alive) {
+    entry.heard_until = state_.running + timing::heartbeat;
+    entry.deaf_for.reset();
+    entry.question_age = {};
+  } else if (!entry.deaf_for) {
+    // It took a while to say so.
+    const Stream* open = state_.current->find(stream);
+    const Duration grace = open != nullptr ? open->grace : 0ns;
+    entry.deaf_for = std::min(deaf_after, grace / 3);
+  }
+}
+
+void Silence::on_question(StreamId stream, Duration age) {
+  const auto found = streams_.find(stream);
+  if (found == streams_.end() || !found->second.deaf_for) return;
+  found->second.question_age = std::max(found->second.question_age, age);
 }
 
 std::vector<StreamId> Silence::heard_in_vain() const {
@@ -86,29 +108,22 @@ std::vector<StreamId> Silence::heard_in_vain() const {
 void Silence::on_heard_by_peer(StreamId stream) {
   const auto found = streams_.find(stream);
   if (found == streams_.end() || found->second.stuck_by_own_fault) return;
-  if (found->second.spell.length > 2 * timing::heartbeat) found->second.spell = {};
-}
-
-// Two replicas that are cut off from everyone else are a working majority, and to them every writer
-// is silent. But they have nobody to answer, so they lose nothing by waiting.
-void Silence::Spell::lengthen(Duration elapsed, Duration out_of_touch_for, Duration grace) {
-  length += elapsed;
-  // While a partition shifts, each peer may have been heard at some time, and never all at once.
-  witnessed = witnessed || (length - out_of_touch_for >= witness_from(grace) &&
-                            out_of_touch_for <= witness_by(grace) - witness_from(grace));
-  if (witnessed || length < witness_by(grace)) return;
-  RARE_PATH("silence: the group may be cut off");
-  excused = length;
-}
-
-Silence::Spell Silence::spell_of(StreamId stream) const {
-  const auto found = streams_.find(stream);
-  return found != streams_.end() ? found->second.spell : Spell{};
+  if (found->second.spell.length <= 2 * timing::heartbeat) return;
+  found->second.spell = {};
+  found->second.deaf_for.reset();
 }
 
 Duration Silence::of(StreamId stream) const {
-  const Spell spell = spell_of(stream);
-  return spell.length - spell.excused;
+  const auto found = streams_.find(stream);
+  if (found == streams_.end()) return {};
+  const Entry& entry = found->second;
+  const Duration in_the_way = std::max(entry.seal_age, entry.question_age);
+  return std::max(entry.spell.in_touch, std::min(entry.deaf_for.value_or(0ns), in_the_way));
+}
+
+Duration Silence::unheard_for(StreamId stream) const {
+  const auto found = streams_.find(stream);
+  return std::max(of(stream), found != streams_.end() ? found->second.spell.length : 0ns);
 }
 
 }  // namespace freezeframe::protocol

@@ -10,20 +10,28 @@ namespace freezeframe::protocol {
 
 class Silence {
  public:
+  // What a batch shows of its writer.
+  enum class Sign {
+    alive,
+    deaf,   // It will never learn what is lacking, or be asked about a cause.
+    unfit,  // To be stored. Its writer is not heard again until its stream moves.
+  };
+
   explicit Silence(const ReplicaState& state) : state_(state) {}
 
   // Call on each turn. `reachable` says whether a majority of the group is up, and
   // `out_of_touch_for` how long ago all of it, or any client, was last heard.
-  void count(bool reachable, Duration out_of_touch_for);
+  void count(bool reachable, Duration out_of_touch_for, Instant clock);
 
   // How soon the peers must be asked for a Hello, to show that a silence is the writer's own.
   Duration witness_needed_in() const { return witness_needed_in_; }
 
   // A batch has come, so its writer is there. That holds even if the disk is full, or if all that
   // comes for a while is what an overloaded link had queued: repeats, and batches beyond a gap.
-  // But one that sends a batch `unfit` to be stored is not heard again until its stream moves.
-  // And one that cannot hear will never fill a gap, so it counts only as of when it last could.
-  void on_batch(StreamId stream, bool unfit, Duration deaf_for);
+  void on_batch(StreamId stream, Sign sign);
+
+  // An effect has waited this long for the writer's word on its cause.
+  void on_question(StreamId stream, Duration age);
 
   // Streams whose batches have come lately without moving them. A peer cannot see that from rows.
   std::vector<StreamId> heard_in_vain() const;
@@ -32,15 +40,12 @@ class Silence {
   Duration of(StreamId stream) const;
 
   // Includes time in which this replica was out of touch. It backs up a proposer that was not.
-  Duration unheard_for(StreamId stream) const { return spell_of(stream).length; }
+  Duration unheard_for(StreamId stream) const;
 
  private:
   struct Spell {
     Duration length{};
-    Duration excused{};
-    bool witnessed = false;  // The replica has been in touch since well after the spell began.
-
-    void lengthen(Duration elapsed, Duration out_of_touch_for, Duration grace);
+    Duration in_touch{};
   };
 
   struct Entry {
@@ -50,9 +55,13 @@ class Silence {
     Duration undelivered_for{};
     bool stuck_by_own_fault = false;
     Duration heard_until{};  // In running time.
+
+    // A deaf writer is silent for as long as it has also held the frontier, or an effect.
+    std::optional<Duration> deaf_for;
+    Duration seal_age{};
+    Duration question_age{};
   };
 
-  Spell spell_of(StreamId stream) const;
   std::uint64_t most_shown(StreamId stream) const;
 
   const ReplicaState& state_;
@@ -60,6 +69,7 @@ class Silence {
   Duration counted_to_{};
   Duration worked_at_{};
   bool was_working_ = false;
+  Duration out_of_touch_for_{};  // As last counted.
   Duration witness_needed_in_ = timing::heartbeat;
 };
 

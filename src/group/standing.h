@@ -31,6 +31,9 @@ class Standing {
   // The gateway that was last heard writing the stream, while it is connected.
   virtual std::optional<Peer> writer_of(StreamId stream) const = 0;
 
+  // That gateway is being asked about the cause of an effect that has waited this long.
+  virtual void on_writer_asked(StreamId stream, Duration age) = 0;
+
   // Its row, if it is verified, active in its current term, and holds everything up to `at`. An
   // answer built now is final as soon as that term is stable at `at` (RowTable::stable).
   virtual std::optional<Row> provisional_row(Instant at) const = 0;

@@ -31,7 +31,9 @@ void CauseWatch::pass_on(Peer from, const AskWriter& ask) {
     const Stream* stream = claimant_of(*context_.replica.current(), key.sensor);
     const auto writer = stream != nullptr ? context_.replica.writer_of(stream->id) : std::nullopt;
     (writer ? asks[*writer].keys : news.unknown).push_back(key);
-    if (writer && nth < ask.details.size()) asks[*writer].details.push_back(ask.details[nth]);
+    if (!writer || nth >= ask.details.size()) continue;
+    asks[*writer].details.push_back(ask.details[nth]);
+    context_.replica.on_writer_asked(stream->id, ask.details[nth].age);
   }
   if (const Stream* stream = context_.replica.current()->latest_in(ask.slot);
       !ask.handed.empty() && stream != nullptr && !stream->closed) {

@@ -84,8 +84,8 @@ void Node::on_group_message(Peer from, GroupId group, GroupMessage&& message, No
   }
   const bool wants_status = is_one_of<Create, Amend, AskStatus, Drop>(message);
   HostedGroup* hosted = find(group);
-  auto* append = std::get_if<Append>(&message);
-  if (append != nullptr && hosted != nullptr) look_for_congestion(*hosted, *append, now);
+  const auto* append = std::get_if<Append>(&message);
+  if (append != nullptr && hosted != nullptr) look_for_congestion(*hosted, from, *append, now);
   if (hosted != nullptr) {
     schedule_.notify(group);
     hosted->on_group_message(from, std::move(message), now);
@@ -100,18 +100,13 @@ void Node::on_group_message(Peer from, GroupId group, GroupMessage&& message, No
 // P10. All a writer's streams share its link to this node. A batch that is out of turn, or old,
 // shows that the link has been dropping or is far behind, and then those of another stream may not
 // come.
-void Node::look_for_congestion(HostedGroup& hosted, Append& append, Now now) {
+void Node::look_for_congestion(HostedGroup& hosted, Peer from, const Append& append, Now now) {
   const protocol::Replica* receiver = hosted.replica();
-  if (receiver == nullptr || receiver->current() == nullptr) return;
-  const Stream* stream = receiver->current()->find(append.batch.stream);
-  if (stream == nullptr) return;
-  const bool in_turn = append.batch.number == hosted.history()->appended(stream->id).count + 1;
-  const bool old = append.sent_at < now.wall - stream->grace / 8;
-  if (old) append.deaf_for = {};  // It may have been, but that is no news of the present.
-  if (!stream->closed && in_turn && !old) return;
+  const auto congestion =
+      receiver != nullptr ? receiver->congestion(from, append, now) : std::nullopt;
+  if (!congestion) return;
   for (const auto& [id, other] : schedule_.active()) {
-    if (protocol::Replica* replica = other->replica())
-      replica->on_congestion(*stream, append.deaf_for);
+    if (protocol::Replica* replica = other->replica()) replica->on_congestion(*congestion, now);
   }
 }
 

@@ -50,7 +50,7 @@ class Node final : public Machine {
  private:
   void on_group_message(Peer from, GroupId group, GroupMessage&& message, Now now);
   void host(GroupId group, bool dropped, Now now);
-  void look_for_congestion(HostedGroup& hosted, Append& append, Now now);
+  void look_for_congestion(HostedGroup& hosted, Peer from, const Append& append, Now now);
 
   Host host_;
   Schedule::Groups groups_;

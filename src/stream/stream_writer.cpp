@@ -38,6 +38,7 @@ StreamWriter::StreamWriter(Network& network, Options options)
 
 void StreamWriter::on_message(NodeId from, const GroupMessage& message, Now now) {
   on_heard(now.steady);
+  if (std::exchange(polled_instead_, false)) ask_at_ = long_ago;
   if (const auto* update = std::get_if<RowUpdate>(&message)) {
     on_row(from, *update, now);
   } else if (const auto* committed = std::get_if<Committed>(&message)) {
@@ -56,7 +57,10 @@ Uptime StreamWriter::on_turn(Now now) {
   if (has_request() || idles()) {
     if (now.steady >= ask_at_ || (may_finish() && !finish_asked_)) {
       finish_asked_ = may_finish();
-      broadcast(request());
+      // A stream that opened for a writer who cannot hear of it would only hold the frontier.
+      polled_instead_ = state_ == State::opening && !open_.side && heard_at_ < spoke_at_;
+      broadcast(polled_instead_ ? poll() : request());
+      if (state_ == State::opening) on_spoken(now.steady);
       ask_at_ = now.steady + request_period();
     }
     next = ask_at_;
@@ -120,6 +124,7 @@ void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
   CHECK(append.batch.least > sent_.seal, "P7: a record is stamped beneath its stream's seal");
   sent_ = append.batch.prefix();
   ack_timer_.on_sent(now.steady);
+  on_spoken(now.steady);
   unacked_.push_back(append.batch);
   unacked_bytes_ += append.batch.body.size();
   append.rows.reserve(followers_.size());
@@ -135,11 +140,7 @@ void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
 }
 
 Append StreamWriter::wrap(Batch batch, Now now) const {
-  return {.batch = std::move(batch), .sent_at = now.wall, .deaf_for = deaf_for(now)};
-}
-
-Duration StreamWriter::deaf_for(Now now) const {
-  return std::max<Duration>(now.steady - heard_at_ - deaf_after, 0ns);
+  return {.batch = std::move(batch), .sent_at = now.wall, .deaf = is_deaf(now.steady)};
 }
 
 Uptime StreamWriter::next_poll(Now now) const {
@@ -149,7 +150,7 @@ Uptime StreamWriter::next_poll(Now now) const {
 
 void StreamWriter::log(const BatchContent& content, Now now) {
   CHECK(open_.side && content.is_only_rejections(), "only a side stream logs, and only rejections");
-  send(std::max({sent_.seal, seal_wanted_, now.wall}), content, now);
+  send(std::max({sent_.seal, seal_wanted_, logging_time_.value_or(now.wall)}), content, now);
 }
 
 // Acked batches that a replica lacks are its own business: it fetches them from a peer (D2).

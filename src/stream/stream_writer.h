@@ -45,10 +45,7 @@ class StreamWriter {
   // A node of the roster has been heard, perhaps about another group, so the way back works.
   void on_heard(Uptime at) { heard_at_ = std::max(heard_at_, at); }
 
-  // How far past `deaf_after` it is since then. Replicas count that as silence, unless the stream
-  // makes progress: a writer that cannot hear cannot learn what they lack.
-  static constexpr Duration deaf_after = 20ms;
-  Duration deaf_for(Now now) const;
+  bool is_deaf(Uptime now) const { return heard_at_ < spoke_at_ && now >= spoke_at_ + deaf_after; }
 
   State state() const { return state_; }
 
@@ -92,6 +89,7 @@ class StreamWriter {
   // The same for a side stream, whose content is rejected records. The batch's seal is their
   // logging stamp. The writer also sends empty batches by itself, when a revision is awaited.
   void log(const BatchContent& content, Now now);
+  void set_logging_time(Instant time) { logging_time_ = time; }  // In place of the wall clock.
 
   // The oldest batch that is acked and not yet taken.
   std::optional<Batch> take_acked();
@@ -141,6 +139,7 @@ class StreamWriter {
   Duration request_period() const;
   bool idles() const;
   Poll poll() const;
+  void on_spoken(Uptime now) { spoke_at_ = heard_at_ >= spoke_at_ ? now + 1ns : spoke_at_; }
   Uptime next_poll(Now now) const;
   Append wrap(Batch batch, Now now) const;
   void send_missing(Follower& follower, Now now);
@@ -168,6 +167,9 @@ class StreamWriter {
   std::deque<Batch> unacked_;
   std::size_t unacked_bytes_ = 0;
   Uptime heard_at_ = long_ago;
+  Uptime spoke_at_ = long_ago;   // The first batch or Open since it last heard.
+  bool polled_instead_ = false;  // Of asking to open.
+  std::optional<Instant> logging_time_;
   Uptime ask_at_ = long_ago;
   std::vector<SensorId> wanted_;  // Sorted, and not yet held.
   Nodes witnesses_;               // Have shown `config_` since the last claim.

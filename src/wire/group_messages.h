@@ -35,6 +35,8 @@ struct AckTime {
 };
 using AckTimes = boost::container::small_vector<AckTime, 4>;
 
+constexpr Duration deaf_after = std::chrono::milliseconds(20);
+
 // A batch, with the rows that the writer has heard since its last, for replicas to share.
 struct Append {
   Batch batch;
@@ -42,7 +44,7 @@ struct Append {
   AckTimes ack_times;  // Each replica's slowest since the last batch.
   // These two tell a slow link from a writer that cannot hear, when a stream makes no progress.
   Instant sent_at = end_of_time;
-  Duration deaf_for{};
+  bool deaf = false;  // It has heard none of the roster for `deaf_after`.
 };
 
 // Asks for the replica's row, or for a Committed if it has a later term or the stream is closed.

@@ -99,8 +99,8 @@ Uptime SideStream::on_turn() {
   const bool due =
       context_.now.steady >= send_at_ || drafts_.open().bytes() >= Parcel::bytes_max / 2;
   if (due) send_all();
-  return std::min(writer_->on_turn({logging_time(), context_.now.steady}),
-                  drafts_.open().empty() ? never : send_at_);
+  writer_->set_logging_time(logging_time());
+  return std::min(writer_->on_turn(context_.now), drafts_.open().empty() ? never : send_at_);
 }
 
 }  // namespace freezeframe::gateway

@@ -58,13 +58,12 @@ MainStream::News MainStream::on_message(NodeId from, const GroupMessage& message
   return news;
 }
 
-bool MainStream::check_deaf() {
-  if (writer_->deaf_for(context_.now) == 0ns) return false;
+void MainStream::pass_on_hearing() {
+  if (opened_ && !writer_->is_deaf(context_.now.steady + deaf_after / 2)) return;
   for (const NodeId node : writer_->replicas()) {
     const auto heard = context_.heard_at.find(node);
     if (heard != context_.heard_at.end()) writer_->on_heard(heard->second);
   }
-  return writer_->deaf_for(context_.now) > 0ns;
 }
 
 void MainStream::note_fatal() {

@@ -26,8 +26,8 @@ class MainStream {
 
   News on_message(NodeId from, const GroupMessage& message);
 
-  // Whether no node of the open stream has been heard for a while. Call it in each turn.
-  bool check_deaf();
+  // Tells the writer when its nodes were last heard, about any group. Call it in each turn.
+  void pass_on_hearing();
 
   // Closes the open stream once all is acked.
   void finish();

@@ -1,6 +1,7 @@
 #include "gateway/live/sealer.h"
 
 #include "gateway/live/notes.h"
+#include "gateway/spool/spool.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -28,7 +29,8 @@ void Sealer::on_opened() {
 Instant Sealer::safe_through(std::uint32_t index) const {
   if (!group_.backlog.empty()) return seal();
   const Instant reached = std::max(group_.sensors.reported(index), waited_out());
-  return std::max(seal(), std::min(reached, Waiting::seal_limit_of(group_.waiting.line_of(index))));
+  return std::max(seal(),
+                  std::min(reached, group_.waiting.seal_limit_of(group_.waiting.line_of(index))));
 }
 
 Instant Sealer::least_reported() {
@@ -36,7 +38,10 @@ Instant Sealer::least_reported() {
 }
 
 Instant Sealer::furthest_seal() {
-  if (group_.archive) return seal();
+  // The other of a pair hears what comes once this one has stopped listening.
+  const bool stopping =
+      context_.input_ended || (context_.spool != nullptr && context_.spool->closing());
+  if (group_.archive || (stopping && context_.setup.options.standby)) return seal();
   const Instant reached = std::max(least_reported(), waited_out());
   const Instant limit = group_.waiting.seal_limit();
   // Just past the floor, so that two groups with one floor do not wait for each other.
@@ -66,8 +71,7 @@ Uptime Sealer::cut_if_due(bool prompt) {
   const Instant reachable = furthest_seal();
   // A gateway that can send and not hear learns of no cause, and would hold the frontier for good.
   // So once its seal stands it falls silent, until a replica answers its writer's polls.
-  const bool deaf =
-      group_.stream.check_deaf() && group_.drafts.unacked_for(StreamWriter::deaf_after);
+  const bool deaf = group_.stream.writer()->is_deaf(context_.now.steady);
   if (deaf && reachable == seal() && !group_.archive)
     return context_.now.steady + context_.setup.options.batch_period;
   if (!pacer_.is_due(state, reachable)) return pacer_.next(state);

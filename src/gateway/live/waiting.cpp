@@ -113,8 +113,9 @@ void Waiting::tidy() {
 
 // A successor may correct a record's time a little otherwise, and seals a nanosecond past its floor
 // before it has judged anything. So the seal keeps its distance.
-Instant Waiting::seal_limit_of(const Line* line) {
+Instant Waiting::seal_limit_of(const Line* line) const {
   if (hold_of(line) == end_of_time) return end_of_time;
+  if (!sensors_.holds(line->index)) return drafts_.seal();  // It may yet inherit a correction.
   return line->hold_ - ((line->front().flags & flag::corrected) != 0 ? correction_error : 1us);
 }
 
@@ -122,9 +123,7 @@ Instant Waiting::seal_limit_of(const Line* line) {
 Instant Waiting::seal_limit() const {
   Instant limit = end_of_time;
   for (const Line& line : lines()) {
-    if (line.hold_ - correction_error < limit && !sensors_[line.index].rival) {
-      limit = std::min(limit, seal_limit_of(&line));
-    }
+    if (!sensors_[line.index].rival) limit = std::min(limit, seal_limit_of(&line));
   }
   return limit;
 }

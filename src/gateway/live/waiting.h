@@ -75,7 +75,7 @@ class Waiting {
 
   // The seal may go no further, for all lines or for one.
   Instant seal_limit() const;
-  static Instant seal_limit_of(const Line* line);
+  Instant seal_limit_of(const Line* line) const;
 
   // The least base time that holds the seal.
   static Instant hold_of(const Line* line) { return line != nullptr ? line->hold_ : end_of_time; }

@@ -9,6 +9,7 @@ namespace freezeframe::gateway {
 
 struct SpoolRead {
   bool done = false;
+  bool damaged = false;
   bool failed = false;
   int tries = 1;
   Uptime begun;
@@ -308,13 +309,16 @@ bool Spool::read(Parcel& parcel) {
                       end = extent.offset + extent.size]() -> Result<> {
       const std::shared_ptr<File> file = TRY(disk.open(path));
       for (std::uint64_t offset = start; offset < end;) {
-        read->bodies.push_back(TRY(read_entry(*file, offset)));
+        Result<SpoolBody> body = read_entry(*file, offset);
+        // What a power loss has torn will read no better later, and the seal may be waiting.
+        read->damaged = !body && body.error().code == ErrorCode::damaged;
+        read->bodies.push_back(TRY(std::move(body)));
       }
       return {};
     };
     run(read_lane, job, [read](bool ok) {
       read->done = true;
-      read->failed = !ok;
+      read->failed = !ok && !read->damaged;
     });
   }
   if (!parcel.read->done) return false;

@@ -364,6 +364,28 @@ TEST(Trap, ADeafGatewayHoldsTheFrontierForNoMoreThanItsGrace) {
   }
 }
 
+TEST(Trap, ADeafGatewayKeepsAnEffectWaitingForNoMoreThanItsGrace) {
+  Rig rig({});
+  const SensorId cause = rig.add_sensor(0);
+  const SensorId effect = rig.add_sensor(0);
+  Station& deaf = rig.add_gateway({cause}, {.slot = "north", .grace = 100ms});
+  Station& other = rig.add_gateway({effect}, {.slot = "south"});
+  deaf.seat.deaf = true;
+  const Instant began = rig.now();
+  other.send({effect, 1, began, 0, {rig.token({cause, 1})}});
+  rig.run_for(140ms);
+  EXPECT_GT(rig.frontier(), began);
+}
+
+TEST_F(Pair, WhatTheStandbyHearsWhileTheWriterStopsIsSaved) {
+  run(100);
+  writer.core().end_input();
+  const std::uint64_t ticket = standby.send({other, 1, rig.now()});
+  rig.run_for(8ms);
+  writer.kill();
+  EXPECT_EQ(standby.answer(ticket).verdict, Verdict::saved);
+}
+
 TEST(Trap, AScriptIsNotPatientWithAnEffectThatAnotherSealWaitsFor) {
   Rig rig({});
   const std::array sensors{rig.add_sensor(0), rig.add_sensor(0), rig.add_sensor(0)};
