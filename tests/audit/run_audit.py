@@ -15,6 +15,8 @@ from collections import Counter
 from pathlib import Path
 
 from audit.checker import check
+from audit.drills import run_drills
+from audit.lag import check_lags, describe_lags
 from audit.power import PoweredSite
 from audit.record import Record
 from audit.site import Client, Site
@@ -22,6 +24,7 @@ from audit.trial import NODES, WRITERS, Trial, visit
 
 # Whatever a run starts or mounts ends with it, and none of its packets can leave.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+CALM_S = 2
 
 
 def parse_options() -> argparse.Namespace:
@@ -38,6 +41,12 @@ def parse_options() -> argparse.Namespace:
                         help="start with this release, and keep it for scripts and readers")
     parser.add_argument("--power-loss", action="store_true",
                         help="a killed node loses what it had not synced; needs loop devices")
+    parser.add_argument("--timed", action="store_true",
+                        help="also judge lag and stalls (P8, P12); needs cores to spare")
+    parser.add_argument("--only", nargs="+", default=[], metavar="FAULT",
+                        help="draw only these, by their names in the folder's events.log")
+    parser.add_argument("--drills", action="store_true",
+                        help="play the fixed sequences instead of drawn faults; needs root")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -48,9 +57,12 @@ def make_record(options: argparse.Namespace, folder: Path) -> Record:
         return visit(client, options.seed, options.seconds, options.period)
     kind = PoweredSite if options.power_loss else Site
     site = kind(options.upgrade_from or options.program, folder, NODES, WRITERS, options.isolated)
-    trial = Trial(site, options.seed)
+    trial = Trial(site, options.seed, CALM_S if options.timed else 0, options.only)
     try:
-        trial.run(options.seconds, options.period, options.upgrade_from and options.program)
+        if options.drills:
+            run_drills(site, trial.record)
+        else:
+            trial.run(options.seconds, options.period, options.upgrade_from and options.program)
     finally:
         site.close()
     trial.record.troubles += site.crashes
@@ -62,12 +74,12 @@ def main() -> int:
     if not options.cluster and not options.isolated:
         if subprocess.run([*UNSHARE, "true"]).returncode == 0:
             os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv, "--isolated"])
-        if options.power_loss:
-            sys.exit("--power-loss needs root, for a mount namespace")
+        if options.power_loss or options.drills:
+            sys.exit("--power-loss and --drills need root, for namespaces")
         print("With no namespaces, no link is cut and no disk is filled.")
     folder = Path(tempfile.mkdtemp(prefix=f"audit-{options.seed}-", dir=options.dir))
     record = make_record(options, folder)
-    breaches = check(record)
+    breaches = [*check(record), *(check_lags(record.lags) if options.timed else ())]
     print("writes:", dict(Counter(write.status for write in record.writes)))
     print("reads, by exit code:", dict(Counter(read.code for read in record.reads)))
     for fleet in record.fleets:
@@ -76,8 +88,9 @@ def main() -> int:
     late = [len(read.late) for read in record.reads if read.revision]
     late += [len(read.late) for fleet in record.fleets for read in fleet.reads if read.revision]
     print(f"with late records: {len(late)} reads, of which {sum(map(bool, late))} had some")
+    print(*describe_lags(record.lags), sep="\n")
     for promise, count in Counter(breach.promise for breach in breaches).items():
-        for breach in [breach for breach in breaches if breach.promise == promise][:3]:
+        for breach in [breach for breach in breaches if breach.promise == promise][:5]:
             print(f"BROKEN {promise} ({count} times): {breach.what}")
     if breaches:
         record.save(folder / "record.pickle")

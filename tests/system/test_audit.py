@@ -5,6 +5,7 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+import numpy as np
 import pytest
 from harness import PROGRAM, ROOT
 
@@ -12,7 +13,8 @@ AUDIT = ROOT / "tests" / "audit"
 sys.path.insert(0, str(AUDIT))
 from audit.checker import check  # noqa: E402
 from audit.frames import Subscription  # noqa: E402
-from audit.record import Read, Record, Row, Write  # noqa: E402
+from audit.lag import check_lags  # noqa: E402
+from audit.record import Lags, Read, Record, Row, Write  # noqa: E402
 
 
 @pytest.mark.parametrize("seed", ["1", "6"])  # The second has a retention, and replaces unasked.
@@ -51,8 +53,10 @@ class Example(Record):
                               late=[self.late_row])
         self.older_view = Read("picture", 9, revision=30, ended=9)
         self.newer_view = Read("picture", 9, revision=50, ended=9, late=[self.late_row])
+        self.noticing = Read("range", 9, began=8, ended=9, noticed=1)
         self.reads = [self.picture, self.all, self.again, self.digest, self.summary, self.late_log,
-                      self.refused, self.view, self.same_view, self.older_view, self.newer_view]
+                      self.noticing, self.refused, self.view, self.same_view, self.older_view,
+                      self.newer_view]
         self.reports = [200_250_000, 300_250_000, 400_250_000]
         self.subscriptions = [Subscription(10, 100_250_000, self.reports)]
 
@@ -115,6 +119,7 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("in place of", lambda r: r.reports.pop(0)),
     ("in place of", lambda r: r.reports.pop(1)),
     ("in place of", lambda r: r.reports.append(r.reports[-1])),
+    ("told of 0", lambda r: change(r.noticing, noticed=0)),
     ("printed", lambda r: change(r.refused, printed=1)),
     ("refused before", lambda r: change(r.refused, ended=1.5)),
     ("exited 3", lambda r: change(r.refused, final=True)),
@@ -134,3 +139,20 @@ def test_the_checker_passes_a_sound_record() -> None:
 def test_the_checker_notices(words: str, plant: Callable[[Example], object]) -> None:
     plant(record := Example())
     assert any(words in breach.what for breach in check(record)), check(record)
+
+
+@pytest.mark.parametrize("asked, answered, broken", [
+    (21, 24, []),  # An outage, and the recovery from it.
+    (19.5, 25.5, []),
+    (18, 24, ["P12"]),
+    (21, 27, ["P12"]),
+    (30, 30.9, []),  # A gateway's grace.
+    (30, 31.1, ["P12"]),
+    (2, 2.01, []),
+    (2, 2.02, ["P8"]),
+])
+def test_only_a_fault_excuses_a_wait(asked: float, answered: float, broken: list[str]) -> None:
+    answers = np.array([(1, 1.004), (asked, answered)]) * 10**9
+    lags = Lags({"arrays": answers.astype(np.int64)}, outages=[(20 * 10**9, 23 * 10**9)],
+                calms=[(0, 10 * 10**9)])
+    assert [breach.promise for breach in check_lags(lags)] == broken

@@ -75,6 +75,7 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("after a later one", lambda r: change(r, stored=whole(0, 1, 3, 2))),
     ("out of order", lambda r: put(r.stored, "stamp", -1, 4 * S - 1)),
     ("stable already", lambda r: change(r.frames[1], sent=2 * S + 2)),
+    ("from the future", lambda r: change(r.frames[3], sent=3 * S)),
     ("came on time", lambda r: r.failures.clear()),
     ("came on time", lambda r: r.failures.pop()),
     ("came on time", lambda r: change(r, failures=[Failure(n, S, 2 * S) for n in range(2)])),

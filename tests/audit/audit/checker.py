@@ -54,7 +54,8 @@ def check(record: Record) -> list[Breach]:
         *check_verdicts(history), *check_reasons(record, history), *check_causes(history),
         *check_stamps(history), *check_lateness(record, history), *check_refusals(record),
         *check_same_bytes(record), *check_late_log(record, history),
-        *check_late_view(record, history), *check_subscriptions(record.subscriptions),
+        *check_late_view(record, history), *check_notices(record),
+        *check_subscriptions(record.subscriptions),
         *(breach for read in record.reads for breach in check_answer(read, history)),
         *(breach for fleet in record.fleets for breach in check_frames(fleet)),
     ]
@@ -195,9 +196,11 @@ def check_late_view(record: Record, history: History) -> Breaches:
                 yield Breach("late view", f"{read} has {row}, which is no late record")
         if len({row.number for row in read.late}) < len(read.late):
             yield Breach("late view", f"{read} has a late record twice")
-    # A read that names no revision takes one with every late record so far that it could show.
+    # A read that names no revision takes one with every late record so far that it could show,
+    # unless it may ask only one replica.
     logged_by: dict[tuple[str, LateRow], int] = {}
-    chosen = [(read.revision or 0, read) for read in reads if read.chose_revision]
+    chosen = [(read.revision or 0, read) for read in reads
+              if read.chose_revision and read.replica is None]
     for write in record.writes:
         if write.time and write.status in REJECTIONS and write.status != "future":
             for revision, read in chosen:
@@ -211,6 +214,20 @@ def check_late_view(record: Record, history: History) -> Breaches:
              {LateRow(row.stamp, row.number) for row in read.late if row.sensor == sensor},
              max((row.stamp for row in read.rows if row.sensor == sensor), default=0))
         for read in reads for sensor in sensors if sensor.startswith(read.prefix)], logged_by)
+
+
+def check_notices(record: Record) -> Breaches:
+    """A final range tells of each sensor that was known to have a late record in its span."""
+    late = sorted((write.time, write.answered, write.sensor) for write in record.writes
+                  if write.status == "late" and write.time)
+    for read in record.reads:
+        if read.kind != "range" or read.code or read.with_late or read.noticed is None:
+            continue
+        first, last = (bisect_right(late, (at + 1,)) for at in (read.start, read.end))
+        sensors = {sensor for _, answered, sensor in late[first:last]
+                   if answered < read.began and sensor.startswith(read.prefix)}
+        if read.noticed < len(sensors) and read.replica is None:
+            yield Breach("notice", f"{read} told of {read.noticed} of {sorted(sensors)}")
 
 
 def check_answer(read: Read, history: History) -> Breaches:

@@ -11,7 +11,7 @@ from multiprocessing.synchronize import Event
 
 import numpy as np
 
-from .frames import BOTH, CHANNELS, WIDTH, Frame, check_value, name_of
+from .frames import BOTH, CHANNELS, FAR_AHEAD, WIDTH, Frame, check_value, name_of
 from .jobs import SPAWN
 
 DATA, CONFIG = 0, 3
@@ -61,6 +61,7 @@ class Switch:
     def __init__(self) -> None:
         self.sends_to = SPAWN.Value("i", BOTH, lock=False)
         self.silent = SPAWN.Event()  # It sends to neither, and all before has left.
+        self.jumps = SPAWN.Event()  # It sends one frame long before its time.
 
 
 class Concentrator:
@@ -74,10 +75,15 @@ class Concentrator:
     def run(self, stopping: Event) -> list[Frame]:
         period = 10**9 // self._rate
         due = time.time_ns() // period * period
+        sent_early = 0
         while not stopping.is_set():
             self._serve(max(due - time.time_ns(), 0) / 1e9)
+            if self._switch.jumps.is_set():
+                self._switch.jumps.clear()
+                self._send(sent_early := due + FAR_AHEAD)
             if time.time_ns() >= due:
-                self._send(due)
+                if due != sent_early:
+                    self._send(due)
                 due += period
         deadline = time.monotonic() + 1
         while time.monotonic() < deadline:

@@ -2,62 +2,22 @@
 
 import contextlib
 import os
-import random
 import shutil
 import signal
 import time
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable
 from pathlib import Path
 
-from .concentrator import AT_RANDOM, SPOOLED_WITHIN_S
-from .fleet import Fleet
+from . import pair_faults
 from .frames import ARRAYS, PMUS
 from .jobs import wait_for
-from .record import Record
-from .site import DISK_BYTES, GATEWAYS, HUB, Client, Site, is_release_one
-from .writers import MS, Writer
-
-
-@dataclass
-class ClientScene:
-    """What a fault may act on in any cluster."""
-
-    site: Client
-    record: Record
-    writers: list[Writer]
-    fleet: Fleet
-    groups: dict[str, list[int]]  # Of each dataset.
-    draw: random.Random
-
-    def lasts(self, what: str) -> None:
-        seconds = self.draw.choice([0.01, 0.05, 0.2, 0.6, 1.5, 3]) * self.draw.uniform(0.7, 1.3)
-        self.site.note(f"{what}, for {seconds:.3f} s")
-        time.sleep(seconds)
-
-
-@dataclass
-class Scene(ClientScene):
-    """And in our own. The faults of one round aim at one group, so that they meet."""
-
-    site: Site
-    roster: list[str]
-
-    def node(self) -> str:
-        return self.draw.choice(self.roster)
-
-
-@contextlib.contextmanager
-def _paused(scene: Scene, hosts: list[str]) -> Iterator[None]:
-    for host in hosts:
-        scene.site.signal(host, signal.SIGSTOP)
-    yield
-    for host in hosts:
-        scene.site.signal(host, signal.SIGCONT)
+from .scene import ClientScene, Scene, fill, paused, set_clock_wrong
+from .site import GATEWAYS, HUB, Site, is_release_one
+from .writers import MS
 
 
 def _pause(scene: Scene, hosts: list[str]) -> None:
-    with _paused(scene, hosts):
+    with paused(scene, hosts):
         scene.lasts(f"{hosts} are paused")
 
 
@@ -76,8 +36,12 @@ def _kill(scene: Scene, nodes: list[str]) -> None:
         time.sleep(scene.draw.choice([0, 0, 0.1]))
 
 
+def kill_node(scene: Scene) -> None:
+    _kill(scene, [scene.node()])
+
+
 def kill_nodes(scene: Scene) -> None:
-    _kill(scene, scene.draw.sample(scene.roster, scene.draw.choice([1, 1, 2, 3])))
+    _kill(scene, scene.draw.sample(scene.roster, scene.draw.choice([2, 3])))
 
 
 def kill_cluster(scene: Scene) -> None:
@@ -120,91 +84,6 @@ def pause_array_writer(scene: ClientScene) -> None:
     os.kill(pid, signal.SIGSTOP)
     scene.lasts("the writer of arrays is paused")
     os.kill(pid, signal.SIGCONT)
-
-
-def kill_gateway(scene: ClientScene) -> None:
-    with (pair := scene.fleet.pair).turn():
-        scene.site.note(f"{(host := scene.draw.choice(GATEWAYS))} is killed")
-        pair.end([host])
-
-
-def kill_gateway_twice(scene: ClientScene) -> None:
-    """It alone has the last frames, and its successor dies before it has reported their span."""
-    gateway = scene.draw.randrange(len(GATEWAYS))
-    with (pair := scene.fleet.pair).turn(), pair.failing(GATEWAYS):
-        with pair.sending_to(1 << gateway):
-            scene.site.note(f"frames go only to {GATEWAYS[gateway]}, which is then killed twice")
-            time.sleep(0.05)
-            killed = pair.processes[GATEWAYS[gateway]]
-            with pair.sending_to(0):
-                pair.end([GATEWAYS[gateway]])
-        wait_for(scene.record, "a successor", lambda: killed not in pair.processes.values())
-        time.sleep(scene.draw.uniform(0.3, 0.9))
-        pair.end([GATEWAYS[gateway]])
-
-
-def _end_both_gateways(scene: ClientScene) -> None:
-    """The device is silent meanwhile, so that it is known what they have heard."""
-    how, idle_s = scene.draw.choice([(signal.SIGTERM, 0), (signal.SIGKILL, 0),
-                                     (signal.SIGKILL, SPOOLED_WITHIN_S + 0.1)])
-    with (pair := scene.fleet.pair).sending_to(0):
-        time.sleep(idle_s)
-        scene.site.note(f"both gateways get {how.name}, {idle_s} s after their last frame")
-        pair.end(GATEWAYS, how)
-        time.sleep(0.1)  # For the concentrator to see that they are gone.
-
-
-def end_both_gateways(scene: ClientScene) -> None:
-    with scene.fleet.pair.turn():
-        _end_both_gateways(scene)
-
-
-def end_both_gateways_in_an_outage(scene: Scene) -> None:
-    """So that only their spools have the frames, and their successors start with no cluster."""
-    with scene.fleet.pair.turn(), _paused(scene, scene.site.nodes):
-        scene.lasts("every node is paused")
-        _end_both_gateways(scene)
-        scene.lasts("the outage goes on")
-
-
-def pause_gateways(scene: ClientScene) -> None:
-    hosts = scene.draw.sample(GATEWAYS, scene.draw.choice([1, 1, 2]))
-    with (pair := scene.fleet.pair).turn():
-        with pair.failing(hosts):
-            for host in hosts:
-                pair.processes[host].send_signal(signal.SIGSTOP)
-            scene.lasts(f"{hosts} are paused")
-            for host in hosts:
-                pair.processes[host].send_signal(signal.SIGCONT)
-        time.sleep(SPOOLED_WITHIN_S)  # What is still in its socket has not been heard.
-
-
-def split_frames(scene: ClientScene) -> None:
-    """Frames reach only one of the pair, which may be the standby."""
-    gateways = scene.draw.choice([0b01, 0b10, AT_RANDOM])
-    with (pair := scene.fleet.pair).turn(), pair.failing(GATEWAYS), pair.sending_to(gateways):
-        scene.site.note(f"frames go to gateways {gateways:02b}")
-        time.sleep(scene.draw.choice([0.01, 0.3, 1.5]))  # After 3 s a gateway would hang up.
-
-
-def stutter_while_gateway_starts(scene: ClientScene) -> None:
-    """The one that has just started may then take over, with less than the other has heard."""
-    with (pair := scene.fleet.pair).turn():
-        starting, other = scene.draw.sample(GATEWAYS, 2)
-        scene.site.note(f"{starting} is killed, and {other} stutters")
-        pair.end([starting])
-        with pair.failing([other]):
-            for _ in range(20):
-                pair.processes[other].send_signal(signal.SIGSTOP)
-                time.sleep(0.03)
-                pair.processes[other].send_signal(signal.SIGCONT)
-                time.sleep(0.05)
-
-
-def fill_spools(scene: Scene) -> None:
-    with scene.fleet.pair.turn():
-        _fill(scene, scene.draw.sample(GATEWAYS, scene.draw.choice([1, 2])))
-        time.sleep(SPOOLED_WITHIN_S)
 
 
 def _collectors(scene: Scene) -> list[str]:
@@ -278,17 +157,7 @@ def damage_disk(scene: Scene) -> None:
 
 
 def fill_disks(scene: Scene) -> None:
-    _fill(scene, scene.draw.sample(scene.roster, scene.draw.choice([1, 1, 2, 3])))
-
-
-def _fill(scene: Scene, nodes: list[str]) -> None:
-    room = scene.draw.choice([0, 0, 1 << 20, 65 << 20])
-    for node in nodes:
-        disk = os.statvfs(scene.site.disk(node))
-        scene.site.resize_disk(node, (disk.f_blocks - disk.f_bfree + 8) * disk.f_frsize + room)
-    scene.lasts(f"{nodes} have {room} bytes free")
-    for node in nodes:
-        scene.site.resize_disk(node, DISK_BYTES)
+    fill(scene, scene.draw.sample(scene.roster, scene.draw.choice([1, 1, 2, 3])))
 
 
 def cut_links(scene: Scene) -> None:
@@ -310,27 +179,20 @@ def cut_links(scene: Scene) -> None:
         scene.lasts(f"{percent}% is lost, in (to, from) {ways}")
 
 
+def leave_replica_behind(scene: Scene) -> None:
+    """Only readers reach it, so what it knows grows old."""
+    with scene.site.deaf(node := scene.node(), scene.site.hosts):
+        scene.site.note(f"{node} hears only readers")
+        time.sleep(3)
+
+
 def _is_device_link(*ends: str) -> bool:
     return HUB in ends and any(end in GATEWAYS for end in ends)
 
 
 def step_clock(scene: Scene) -> None:
     hosts = [scene.node(), scene.draw.choice(scene.writers).host, *scene.site.collectors[:1]]
-    _step_clock(scene, scene.draw.choice(hosts))
-
-
-def step_gateway_clock(scene: Scene) -> None:
-    with (pair := scene.fleet.pair).turn(), pair.failing([host := scene.draw.choice(GATEWAYS)]):
-        _step_clock(scene, host)
-        time.sleep(1)
-
-
-def _step_clock(scene: Scene, host: str) -> None:
-    offset = scene.draw.choice([0.005, 0.02, 0.09, 0.5, 30, 86400]) * scene.draw.choice([-1, 1])
-    scene.site.set_clock(host, offset)
-    time.sleep(1)  # A process looks at its offset once a second.
-    scene.lasts(f"the clock of {host} is {offset} s off")
-    scene.site.set_clock(host, 0)
+    set_clock_wrong(scene, scene.draw.choice(hosts))
 
 
 def replace_node(scene: Scene) -> None:
@@ -367,24 +229,40 @@ Fault = Callable[[Scene], None]
 # A group survives one of these at a time, so each is followed by a wait for the repair.
 BAD_DISKS: list[Fault] = [wipe_disk, roll_back_disk, damage_disk]
 
-GATEWAY_FAULTS: list[Callable[[ClientScene], None]] = [
-    kill_gateway, kill_gateway_twice, end_both_gateways, pause_gateways, split_frames,
-    stutter_while_gateway_starts]
+# A group goes on through one of these. Two before it is whole again may make it wait.
+ONE_REPLICA: list[Fault] = [
+    *BAD_DISKS, pause_node, kill_node, leave_replica_behind, replace_node, step_clock]
+
+PAIR_IN_OUTAGES: list[Fault] = [
+    pair_faults.end_both_gateways_in_an_outage, pair_faults.kill_gateways_with_backlogs,
+    pair_faults.hold_a_frame_from_the_future]
+
+# Only these may stop pictures for longer than a gateway's grace.
+OUTAGES: list[Fault] = [
+    *PAIR_IN_OUTAGES, kill_nodes, kill_cluster, kill_cluster_as_writers_start, fill_disks,
+    cut_links]
+
+PAIR_FAULTS: list[Callable[[ClientScene], None]] = [
+    pair_faults.kill_gateway, pair_faults.kill_gateway_twice, pair_faults.end_both_gateways,
+    pair_faults.pause_gateways, pair_faults.split_frames, pair_faults.stutter_while_gateway_starts]
 
 CLIENT_FAULTS: list[Callable[[ClientScene], None]] = [
-    *GATEWAY_FAULTS, kill_writer, pause_writer, revive_writer, pause_array_writer, move_sensors,
+    *PAIR_FAULTS, kill_writer, pause_writer, revive_writer, pause_array_writer, move_sensors,
     change_lateness, add_hold]
 
 
 def possible_faults(site: Site) -> list[Fault]:
     faults: list[Fault] = [
-        *BAD_DISKS, *CLIENT_FAULTS, pause_node, kill_nodes, kill_cluster,
-        kill_cluster_as_writers_start, replace_node, rebalance]
+        *BAD_DISKS, *CLIENT_FAULTS, *PAIR_IN_OUTAGES, pause_node, kill_node, kill_nodes,
+        kill_cluster, kill_cluster_as_writers_start, replace_node, rebalance]
     faults += [pause_collectors, kill_collectors] if site.collectors else []
-    faults += [step_clock, step_gateway_clock] if site.steps_clocks(site.nodes[0]) else []
+    if site.steps_clocks(site.nodes[0]):
+        faults += [step_clock, pair_faults.step_gateway_clock]
     faults += [fill_disks] if site.isolated and site.fills_disks else []
-    faults += [fill_spools] if site.isolated else []
-    faults += [cut_links] * 3 if site.isolated and shutil.which("nft") else []
+    faults += [pair_faults.fill_spools] if site.isolated else []
+    if site.isolated and shutil.which("nft"):
+        faults += [cut_links] * 3 + [leave_replica_behind]
+        faults += [pair_faults.deafen_gateways, pair_faults.cut_off_gateway]
     if is_release_one(site.programs[GATEWAYS[-1]]):  # It did not promise to keep all it hears.
-        return [each for each in faults if each not in (*GATEWAY_FAULTS, step_gateway_clock)]
-    return [*faults, end_both_gateways_in_an_outage]
+        return [each for each in faults if each.__module__ != pair_faults.__name__]
+    return faults

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .frames import (LATE_SENSORS, MANGLED, NEVER, PMU_LATENESS, Array, FrameRead, FrameRecord,
-                     name_of)
+from .frames import (FAR_AHEAD, LATE_SENSORS, MANGLED, NEVER, PMU_LATENESS, Array, FrameRead,
+                     FrameRecord, name_of)
 from .record import Breach
 from .view_checker import LateRow, View, check_subscriptions, check_views
 
@@ -98,6 +98,12 @@ def check_stamps(record: FrameRecord, stored: Stored) -> Breaches:
                       rows[rows["stamp"] <= final[rows["frame"]]])
     times = np.array([frame.time or 0 for frame in record.frames])[rows["frame"]]
     yield from any_of("P7", "records were moved", rows[(times > 0) & (rows["stamp"] != times)])
+    yield from any_of("P10", "records from the future were saved",
+                      rows[from_the_future(record)[rows["frame"]]])
+
+
+def from_the_future(record: FrameRecord) -> Array:
+    return np.array([(frame.time or 0) > frame.sent + FAR_AHEAD // 2 for frame in record.frames])
 
 
 def check_rejections(record: FrameRecord) -> Breaches:
@@ -110,6 +116,7 @@ def check_rejections(record: FrameRecord) -> Breaches:
         held_up = (times > stable.at(began)) & (times < ended + PMU_LATENESS)
         in_sound_hands[held_up] &= ~(1 << gateway)
     excused = (times > 0) & ((sent - times > PMU_LATENESS // 2) | (in_sound_hands == 0))
+    excused |= from_the_future(record)
     yield from any_of("P10", "records that came on time were rejected",
                       record.rejected[~excused[record.rejected["frame"]]])
 

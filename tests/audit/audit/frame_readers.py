@@ -17,8 +17,8 @@ from typing import Any
 
 import numpy as np
 
-from .frames import (LATE_SENSORS, MANGLED, PMUS, WIDTH, WINDOW, Array, FrameRead, FrameRecord,
-                     Subscription, may_be_renamed, name_of, rows_of)
+from .frames import (LATE_SENSORS, MANGLED, PMU_LATENESS, PMUS, WIDTH, WINDOW, Array, FrameRead,
+                     FrameRecord, Subscription, may_be_renamed, name_of, rows_of)
 from .raw import pictures_in
 from .site import HUB, PATIENCE_S, Client, is_release_one
 from .writers import MS
@@ -75,7 +75,7 @@ class FrameReaders:
         self._alike: dict[str, Array] = {}
 
     def run(self, seed: int, rate: int, stopping: Event) -> FrameRecord:
-        with ThreadPoolExecutor(PACERS + 6) as pool:
+        with ThreadPoolExecutor(PACERS + 7) as pool:
             jobs = [pool.submit(self._pace, stopping, PACERS * 10**9 // rate, n)
                     for n in range(PACERS)]
             jobs += [pool.submit(self._ask, stopping, f"{seed} {n}", 5 / rate) for n in range(2)]
@@ -84,7 +84,8 @@ class FrameReaders:
             if not self._old:
                 jobs += [pool.submit(self._subscribe, stopping, seed, rate // 5)]
             if not self._old and self.record.dataset == PMUS:
-                jobs += [pool.submit(self._ask_with_late, stopping, seed, 25 / rate)]
+                jobs += [pool.submit(self._ask_with_late, stopping, seed, 25 / rate),
+                         pool.submit(self._await_revisions, stopping)]
         for job in jobs:
             job.result()
         self.record.refusals = dict(self._refusals)
@@ -172,6 +173,20 @@ class FrameReaders:
                                        replica=draw.choice([None, 0, 1, 2]))
             with self._counting_refusals():
                 answered.append(self._perform(read, 0.3, with_late=True))
+
+    def _await_revisions(self, stopping: Event) -> None:
+        """Is answered just as each becomes final, and asks again once nothing is on its way."""
+        answered: list[FrameRead] = []
+
+        def ask(now: int) -> None:
+            read = FrameRead("range", now, now - 3 * LATE_SPAN, name_of(0), revision=now)
+            with self._counting_refusals():
+                answered.append(self._perform(read, 1.5 * PMU_LATENESS / 1e9, with_late=True))
+
+        with ThreadPoolExecutor(BURST) as pool:
+            list(pool.map(ask, (time.time_ns() for _ in iter(lambda: stopping.wait(0.05), True))))
+        for read in answered:
+            self._perform(read, PATIENCE_S / 3, with_late=True)
 
     def _subscribe(self, stopping: Event, seed: int, rate: int) -> None:
         """It now and then gives up, falls behind and resumes."""

@@ -15,6 +15,7 @@ Array = npt.NDArray[Any]
 PMUS, ARRAYS = "pmus", "arrays"  # The datasets of the gateway pair, and of the Python writer.
 WIDTH = 200  # Sensors in a frame, at first.
 PMU_LATENESS = 10**9
+FAR_AHEAD = 15 * 10**8  # Of a frame from the future.
 NEVER = 2**62
 BOTH = 0b11  # A set of gateways has a bit for each.
 LATE_SENSORS = (0, 77, 158, 199)  # Those that are read with late records while faults last.

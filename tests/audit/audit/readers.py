@@ -39,9 +39,16 @@ def perform(client: Client, read: Read) -> Read:
         chose_revision=read.with_late and not read.revision)
     if read.chose_revision and (said := re.search(r"at revision (\S+)", done.stderr.decode())):
         read.revision = nanos(said[1])
+    if not is_release_one(client.program):
+        read.noticed = noticed_in(done.stderr.decode())
     for line in done.stdout.splitlines() if read.kind != "raw" else ():
         take_line(read, line)
     return read
+
+
+def noticed_in(said: str) -> int | None:
+    count = re.search(r"(\d+) sensors? had late records", said)
+    return None if "not checked for late" in said else int(count[1]) if count else 0
 
 
 def take_row(read: Read, printed: Any) -> None:
@@ -92,6 +99,8 @@ class Readers:
         end = draw.choice([now + draw.randint(-10 * MS, 50 * MS), draw.randint(self._began, now)])
         start = end - draw.randint(1, 300 * MS) if kind in ("range", "summary") else 0
         prefix = draw.choice(self._prefixes) if kind != "digest" and draw.random() < 0.3 else ""
+        if kind == "range" and self._tokens.late_time and draw.random() < 0.5:
+            start, end = self._tokens.late_time - 1, self._tokens.late_time
         with_late = kind in ("picture", "range") and not self._old and draw.random() < 0.4
         return Read(kind, end, start, prefix, with_late=with_late)
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from .frames import FrameRecord, Subscription
+from .frames import Array, FrameRecord, Subscription
 
 REJECTIONS = ("late", "future", "out_of_order", "cause_rejected")
 UNSTABLE, EXPIRED, UNAVAILABLE, UNSAFE = 3, 4, 5, 8
@@ -70,11 +70,21 @@ class Read:
     token: str = ""
     rows: list[Row] = field(default_factory=list)
     late: list[Row] = field(default_factory=list)  # Those flagged so, which `rows` lacks.
+    noticed: int | None = None  # Sensors said to have late records. None if it did not know.
     counts: dict[str, int] = field(default_factory=dict)  # By sensor; a digest has only "".
 
     def __str__(self) -> str:
         return (f"{self.kind} of ({self.start}, {self.end}] for '{self.prefix}*' "
                 f"from replica {self.replica}, at revision {self.revision}")
+
+
+@dataclass
+class Lags:
+    """How long pictures of the present took, and what might explain it."""
+
+    answers: dict[str, Array] = field(default_factory=dict)  # By dataset: (instant, when read).
+    outages: list[tuple[int, int]] = field(default_factory=list)
+    calms: list[tuple[int, int]] = field(default_factory=list)  # With no fault at all.
 
 
 @dataclass
@@ -86,6 +96,7 @@ class Record:
     retention: int | None = None
     holds: list[tuple[int, int]] = field(default_factory=list)
     upgrades: list[tuple[float, float]] = field(default_factory=list)  # Steps with no other fault.
+    lags: Lags = field(default_factory=Lags)
     troubles: list[str] = field(default_factory=list)  # Crashes, hangs and failures to recover.
 
     def save(self, path: Path) -> None:

@@ -276,6 +276,16 @@ class Site(Client):
         finally:
             shell(f"{self._enter(host)} nft delete table {table}")
 
+    @contextlib.contextmanager
+    def throttled(self, host: str, megabits: int) -> Iterator[None]:
+        """Caps what it sends each second."""
+        shell(f"{self._enter(host)} tc qdisc add dev wire root tbf rate {megabits}mbit "
+              "burst 4k latency 400ms")
+        try:
+            yield
+        finally:
+            shell(f"{self._enter(host)} tc qdisc delete dev wire root")
+
     def close(self) -> None:
         for node in *self.nodes, *self.collectors:
             self.kill(node)

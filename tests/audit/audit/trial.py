@@ -11,12 +11,14 @@ from pathlib import Path
 from typing import Any
 
 from .chains import write_chains
-from .faults import BAD_DISKS, CLIENT_FAULTS, ClientScene, Fault, Scene, possible_faults
+from .faults import BAD_DISKS, CLIENT_FAULTS, ONE_REPLICA, OUTAGES, Fault, possible_faults
 from .fleet import Fleet
 from .frames import ARRAYS, NEVER, PMUS, Failure
-from .jobs import start, wait_for
+from .jobs import Worker, start, wait_for
+from .lag import time_pictures
 from .readers import Readers
 from .record import Record
+from .scene import ClientScene, Scene
 from .site import GATEWAYS, PATIENCE_S, Client, Site, is_release_one
 from .writers import Tokens, Writer
 
@@ -44,9 +46,11 @@ def load(client: Client, record: Record, seed: int, period_s: float) -> Iterator
     if not is_release_one(client.program):
         threads += [start(record, readers.subscribe, stopping, 20)]
     threads += [start(record, readers.follow, stopping)] if record.retention else []
+    timer = Worker(record, client.folder, time_pictures, client, DATASETS, 4 * period_s)
     try:
         yield writers, fleet
     finally:
+        record.lags.answers = timer.finish() or {}
         stopping.set()
     record.fleets = fleet.finish()
     for thread in threads:
@@ -88,11 +92,13 @@ def is_whole(status: Any) -> bool:
 
 
 class Trial:
-    def __init__(self, site: Site, seed: int) -> None:
+    def __init__(self, site: Site, seed: int, calm_s: float, only: list[str]) -> None:
         self.site = site
         self.record = Record()
         self._seed = seed
         self._draw = random.Random(seed)
+        self._calm_s, self._only = calm_s, only
+        self._replica_faults = 0  # Since the cluster was last whole.
         self._deck: list[Fault] = []
         self._statuses: dict[str, Any] = {}
 
@@ -108,12 +114,12 @@ class Trial:
         if self._seed % 2 == 0:
             site.run("replace", "--after", "2s").check_returncode()
         with load(site, record, self._seed, period_s) as clients:
-            self._wait_until_whole()
+            self._rest()
             if upgrade_to:
                 self._upgrade(upgrade_to, clients)
             for dataset in DATASETS if self._seed % 4 >= 2 and not upgrade_to else ():
                 site.run("dataset", "set", dataset, "--frontier", "majority").check_returncode()
-            untried, deadline = set(possible_faults(site)), time.monotonic() + seconds
+            untried, deadline = set(self._possible()), time.monotonic() + seconds
             while (untried or time.monotonic() < deadline) and not record.troubles:
                 untried -= set(self._round(clients))
             if not record.troubles:
@@ -121,11 +127,21 @@ class Trial:
                 wait_for(record, "pictures through each collector",
                          lambda: all(map(site.shares_gathered, site.collectors)))
 
+    def _possible(self) -> list[Fault]:
+        return [fault for fault in possible_faults(self.site)
+                if not self._only or fault.__name__ in self._only]
+
     def _round(self, clients: Clients) -> list[Fault]:
         self._play(faults := self._deal(), clients)
         if set(faults) & set(BAD_DISKS) or self._draw.random() < 0.3:
-            self._wait_until_whole()
+            self._rest()
         return faults
+
+    def _rest(self) -> None:
+        self._wait_until_whole()
+        began = time.time_ns()
+        time.sleep(self._calm_s)
+        self.record.lags.calms.append((began, time.time_ns()))
 
     def _upgrade(self, program: Path, clients: Clients) -> None:
         """As docs/deploy.md says, with faults between the steps. The old clients all stay."""
@@ -159,7 +175,7 @@ class Trial:
         faults: list[Fault] = []
         for _ in range(self._draw.randint(2, 4)):
             if not self._deck:
-                self._deck = possible_faults(self.site)
+                self._deck = self._possible()
                 self._draw.shuffle(self._deck)
             if self._deck[-1] not in BAD_DISKS or not set(faults) & set(BAD_DISKS):
                 faults.append(self._deck.pop())
@@ -170,7 +186,7 @@ class Trial:
         group = self._draw.choice([*groups, self._statuses["live"]["directory"]])
         roster = [self.site.nodes[node] for node in roster_of(group)]
         self.site.note(f"---- {[fault.__name__ for fault in faults]} on {roster}")
-        threads = []
+        threads, began = [], time.time_ns()
         for fault in faults:
             draw = random.Random(self._draw.random())
             scene = Scene(self.site, self.record, *clients, groups_of(self._statuses), draw, roster)
@@ -178,6 +194,11 @@ class Trial:
             time.sleep(self._draw.choice([0, 0.005, 0.05, 0.4]))
         for thread in threads:
             thread.join()
+        self._replica_faults += (on_replicas := sum(fault in ONE_REPLICA for fault in faults))
+        if set(faults) & set(OUTAGES):
+            self._replica_faults += 1  # Some replica may be left catching up.
+        if set(faults) & set(OUTAGES) or (on_replicas and self._replica_faults > 1):
+            self.record.lags.outages.append((began, time.time_ns()))
 
     def _wait_until_whole(self) -> None:
         def whole() -> bool:
@@ -190,4 +211,5 @@ class Trial:
             return all(map(self.site.is_healthy, self.site.nodes + self.site.collectors))
 
         wait_for(self.record, "every replica to catch up", whole)
+        self._replica_faults = 0
         self.site.note("whole")

@@ -20,12 +20,13 @@ MS = 1_000_000
 
 
 class Tokens:
-    """What any writer may name as a cause."""
+    """What clients pass to each other, such as what a writer may name as a cause."""
 
     def __init__(self) -> None:
         self.numbers = itertools.count(1)
         self.of_records: deque[tuple[int, str]] = deque(maxlen=50)
         self.of_read: tuple[int, str] | None = None
+        self.late_time: int | None = None  # Of the last record that came very late.
 
 
 class Pipe:
@@ -70,6 +71,8 @@ class Pipe:
             if write.status in ("saved", *REJECTIONS):
                 self.answered.append((write, line))
                 self._tokens.of_records.append((write.number, answer["token"]))
+            if write.status == "late" and (write.time or 0) < time.time_ns() - 500 * MS:
+                self._tokens.late_time = write.time
         # Exit 5 is a writer that gave up, 9 one with rejections, and -9 our own doing.
         if self.process.wait() not in (0, 5, 9, -9):
             self._record.troubles.append(f"`write` exited {self.process.returncode}")

@@ -1,0 +1,69 @@
+"""What a fault may act on, and the harms that several kinds share."""
+
+import contextlib
+import os
+import random
+import signal
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from .fleet import Fleet
+from .record import Record
+from .site import DISK_BYTES, Client, Site
+from .writers import Writer
+
+
+@dataclass
+class ClientScene:
+    """What a fault may act on in any cluster."""
+
+    site: Client
+    record: Record
+    writers: list[Writer]
+    fleet: Fleet
+    groups: dict[str, list[int]]  # Of each dataset.
+    draw: random.Random
+
+    def lasts(self, what: str) -> None:
+        seconds = self.draw.choice([0.01, 0.05, 0.2, 0.6, 1.5, 3]) * self.draw.uniform(0.7, 1.3)
+        self.site.note(f"{what}, for {seconds:.3f} s")
+        time.sleep(seconds)
+
+
+@dataclass
+class Scene(ClientScene):
+    """And in our own. The faults of one round aim at one group, so that they meet."""
+
+    site: Site
+    roster: list[str]
+
+    def node(self) -> str:
+        return self.draw.choice(self.roster)
+
+
+@contextlib.contextmanager
+def paused(scene: Scene, hosts: list[str]) -> Iterator[None]:
+    for host in hosts:
+        scene.site.signal(host, signal.SIGSTOP)
+    yield
+    for host in hosts:
+        scene.site.signal(host, signal.SIGCONT)
+
+
+def fill(scene: Scene, nodes: list[str]) -> None:
+    room = scene.draw.choice([0, 0, 1 << 20, 65 << 20])
+    for node in nodes:
+        disk = os.statvfs(scene.site.disk(node))
+        scene.site.resize_disk(node, (disk.f_blocks - disk.f_bfree + 8) * disk.f_frsize + room)
+    scene.lasts(f"{nodes} have {room} bytes free")
+    for node in nodes:
+        scene.site.resize_disk(node, DISK_BYTES)
+
+
+def set_clock_wrong(scene: Scene, host: str) -> None:
+    offset = scene.draw.choice([0.005, 0.02, 0.09, 0.5, 30, 86400]) * scene.draw.choice([-1, 1])
+    scene.site.set_clock(host, offset)
+    time.sleep(1)  # A process looks at its offset once a second.
+    scene.lasts(f"the clock of {host} is {offset} s off")
+    scene.site.set_clock(host, 0)
