@@ -30,6 +30,7 @@ class Fleet:
         self._client, self._record, self._seed = client, record, seed
         self._stopping = threading.Event()
         self._renames: dict[int, Rename] = {}
+        self._renamer: threading.Thread | None = None
         self._readers: list[Worker] = []
         client.run("dataset", "create", ARRAYS, "--groups", GROUPS).check_returncode()
         client.run("dataset", "create", PMUS, "--groups", GROUPS,
@@ -57,8 +58,9 @@ class Fleet:
         self._client = client
         self._readers += [Worker(self._record, client.folder, read_frames, client, name,
                                  self._began, self._seed, self._rate) for name in self.writers]
-        if not is_release_one(client.program):
-            self._threads.append(start(self._record, self._rename))
+        if not is_release_one(client.program) and not self._renamer:
+            self._threads.append(renamer := start(self._record, self._rename))
+            self._renamer = renamer
 
     def _rename(self) -> None:
         for sensor in filter(may_be_renamed, range(WIDTH)):

@@ -106,7 +106,7 @@ class Trial:
         """Goes on for that long, and until it has tried every kind of fault."""
         site, record = self.site, self.record
         site.create(SPARES)
-        if not upgrade_to:
+        if not is_release_one(site.program):
             site.add_collectors(site.program)
         if self._seed % 3 == 0:
             site.run("dataset", "set", "live", "--retention", f"{RETENTION_S}s").check_returncode()
@@ -153,11 +153,15 @@ class Trial:
                         site.programs[node] = program
             for _ in range(3):
                 self._round(clients)
+        for host in site.collectors:
+            with self._step(f"{host} is upgraded"), site.stopped(host):
+                site.programs[host] = program
         for host in GATEWAYS:
             with self._step(f"{host} is upgraded"), fleet.pair.turn():
                 site.programs[host] = program
                 fleet.pair.end([host], signal.SIGTERM)
-        fleet.add_readers(Client(program, site.add_collectors(program), site.folder))
+        cluster_file = site.cluster_file if site.collectors else site.add_collectors(program)
+        fleet.add_readers(Client(program, cluster_file, site.folder))
         self._deck.clear()
 
     @contextlib.contextmanager
