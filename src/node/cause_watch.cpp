@@ -62,6 +62,7 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
     }
   }
   CauseNews news;
+  std::optional<std::vector<MovedSensor>> moves;
   for (const AwaitCauses::Cause& cause : request.causes) {
     if (awaited_.size() >= awaited_max && !awaited_.contains(cause.key)) continue;
     const auto [entry, is_new] = awaited_.try_emplace(cause.key, Awaited{{}, cause.not_before});
@@ -74,8 +75,13 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
       fresh_.push_back(cause.key);
     }
     if (repeated && awaited.searched && scans_under_way_ == 0) {
-      news.missing.push_back(missing(cause.key, now));
-      news.missing.back().term = context_.replica.current()->term;
+      CauseNews::Missing& said = news.missing.emplace_back(missing(cause.key, now));
+      said.term = context_.replica.current()->term;
+      // Even if it has come back, since the asker's catalogue may show none of this.
+      if (!moves) moves = context_.history.moves(beginning_of_time, end_of_time);
+      for (const MovedSensor& move : *moves) {
+        if (move.sensor == cause.key.sensor) said.moved_to.push_back(move.group);
+      }
     }
   }
   if (!news.missing.empty()) context_.network.send(from, {context_.group, KeyMessage{news}});
@@ -105,11 +111,7 @@ CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
   // that it keeps up, since the effect may be what holds it.
   auto progress = static_cast<std::uint64_t>(replica.frontier().time_since_epoch().count());
   for (const Stream& stream : config.streams) progress += replica.delivered(stream.id);
-  CauseNews::Missing missing{key, progress};
-  for (const MovedSensor& move : context_.history.moves(beginning_of_time, end_of_time)) {
-    if (move.sensor == key.sensor) missing.moved_to.push_back(move.group);
-  }
-  return missing;
+  return {key, progress};
 }
 
 void CauseWatch::on_turn(Now now) {

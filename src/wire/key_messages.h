@@ -108,7 +108,7 @@ struct CauseNews {
     std::uint64_t progress = 0;     // It changes while the sensor's writer, or else any, gets acks.
     Instant seal = end_of_time;     // That writer's.
     StreamId stream{};              // Of which `progress` batches have been searched.
-    std::vector<GroupId> moved_to;  // If it has no writer: where it has ever gone from here.
+    std::vector<GroupId> moved_to;  // Where its sensor has ever gone from here.
     bool writer_answers = false;    // Not if it, or this replica, is of the last release.
     Term term;                      // Of the config that shows the writer, or none.
   };

@@ -88,7 +88,9 @@ void ClockTracker::consider_step(SensorTime time, std::uint64_t seq, Instant arr
 
 void ClockTracker::turn_window(SensorTime time, ClockClaim claim, Instant arrival,
                                const ClockLimits& limits) {
-  if (count_ > 0 && end_window(limits)) count_ = 0;
+  // In the middle of a backlog, the quickest record is still to come.
+  const bool rushed = acquiring_ && (arrival - last_arrival_) * 2 < time - last_time_;
+  if (count_ > 0 && !rushed && end_window(limits)) count_ = 0;
   if (claim != claim_ || past_->inherited) take_claim(time, claim, limits);
   if (corrects_ && !acquiring_ && arrival - last_arrival_ > silence_max) {
     acquiring_ = true;

@@ -122,15 +122,17 @@ void Causes::settle(Key key, Outcome outcome, Uptime for_arrivals_by) {
 }
 
 // A record may pass from one of its sensor's groups to another between their answers. So of a
-// sensor that has moved, they must all say so twice.
+// sensor that has moved, they must all say so twice, and not all that the sensor is elsewhere.
 bool Causes::settle_if_ruled_out(const Key& key, Inquiry& inquiry) {
   const auto is_ruled_out = [](const auto& each) { return each.second.ruled_out; };
   if (!std::ranges::all_of(inquiry.groups, is_ruled_out)) return false;
   for (const GroupId group : context_.groups_of(key.sensor)) include(inquiry, group);
   if (!std::ranges::all_of(inquiry.groups, is_ruled_out)) return false;
-  if (inquiry.groups.size() > 1 && !std::exchange(inquiry.ruled_out_once, true)) {
+  const auto is_elsewhere = [](const auto& each) { return each.second.elsewhere; };
+  if (inquiry.groups.size() > 1 && (std::ranges::all_of(inquiry.groups, is_elsewhere) ||
+                                    !std::exchange(inquiry.ruled_out_once, true))) {
     for (auto& [group, evidence] : inquiry.groups) {
-      evidence.ruled_out = false;
+      evidence.ruled_out = evidence.elsewhere = false;
       evidence.released.reset();
     }
     return false;
@@ -212,6 +214,7 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
       if (released.arrived < inquiry.effect.arrived) return;
       if (!evidence.released || evidence.released->first < news.stream) {
         evidence.released = {news.stream, news.count};
+        evidence.elsewhere = released.arrived == never;
       }
       evidence.had_writer = evidence.had_writer || !released.moved_to;
       if (released.moved_to) include(inquiry, *released.moved_to);

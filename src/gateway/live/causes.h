@@ -79,6 +79,7 @@ class Causes {
     Uptime heard_at;
     // The writer does not hold it. If it ever did, it is within so many batches of this stream.
     std::optional<std::pair<StreamId, std::uint64_t>> released;
+    bool elsewhere = false;  // It said so only because the sensor was not with it just then.
     // For how long the group has been seen to deliver without it: with no writer of its sensor, and
     // with one of the last release, which does not answer such questions, or an archive's that has
     // gone.

@@ -110,6 +110,14 @@ TEST_F(Tracked, AStragglerAtTheStartDoesNotDelayTheFirstEstimate) {
   }
 }
 
+TEST_F(Tracked, AStragglerBeforeABacklogDoesNotMakeItSeemSteady) {
+  tracker.observe(SensorTime{(now - 90ms).time_since_epoch()}, 0, ClockClaim(flags), now,
+                  {lateness, 100ms});
+  held_until = now + 90ms;
+  run(110ms);
+  EXPECT_LT(moved, 1ms);
+}
+
 TEST_F(Tracked, TheFirstEstimateFollowsABacklogByEightRecords) {
   offset = -5ms;
   held_until = now + 70ms;

@@ -74,6 +74,18 @@ TEST_F(OldCatalog, AKeyIsFoundInAGroupWhoseFrontierIsHeldBeneathTheMove) {
   EXPECT_LT(rig.frontier(0), held);
 }
 
+TEST_F(OldCatalog, ACauseIsFoundInAGroupThatItsSensorHasComeBackFrom) {
+  const SensorId relay = rig.add_sensor(2);
+  old = *rig.catalog();
+  wander({1, 0});
+  rig.add_gateway({sensor});
+  rig.first_catalog = std::make_shared<Catalog>(old);
+  Station& effects = rig.add_gateway({relay}, {.slot = "south"});
+  effects.hears_catalog = false;
+  const std::uint64_t ticket = effects.send({relay, 1, {}, 0, {rig.token({sensor, 1})}});
+  EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
+}
+
 TEST_F(OldCatalog, ARetryWaitsUntilEachOfItsSensorsGroupsIsKnown) {
   old.groups.erase(GroupId{1});
   wander({1, 0, 2});
