@@ -63,6 +63,7 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
   }
   for (Cursor& cursor : cursors_) start(cursor);
   std::ranges::stable_sort(cursors_, {}, &Cursor::due);
+  for (const Cursor& cursor : cursors_) firsts_.emplace_back(cohort(cursor.cohort), cursor.sensor);
   for (std::size_t first = 0; first < cursors_.size(); first += block_size) {
     block_due_.push_back(cursors_[first].due);
   }
@@ -131,9 +132,12 @@ void Feed::step() {
 [[gnu::flatten]] Elapsed Feed::advance(std::span<Cursor> block) {
   Elapsed due = forever;
   for (Cursor& cursor : block) {
-    __builtin_prefetch(&fleet_[std::min(&cursor + cursors_ahead, &cursors_.back())->sensor]);
+    const std::size_t place = &cursor - cursors_.data();
+    const std::size_t soon = std::min(place + cursors_ahead, cursors_.size() - 1);
+    __builtin_prefetch(&firsts_[soon]);
+    __builtin_prefetch(&hops_taken_[cursors_[soon].sensor]);
+    const SimulatedSensor& first = firsts_[place];
     for (std::size_t turn = 0; cursor.due <= horizon_ && turn < turns_max_; ++turn) {
-      const SimulatedSensor& first = fleet_[cursor.sensor];
       send_next(cursor, first);
       aim(cursor, first);
     }

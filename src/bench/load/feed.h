@@ -85,6 +85,7 @@ class Feed {
   std::vector<const Cohort*> cohorts_;
   // In order of their phases, so that a step can pass over most blocks of them unseen.
   std::vector<Cursor> cursors_;
+  std::vector<SimulatedSensor> firsts_;  // Of each cursor. The fleet's would each miss the cache.
   std::vector<Elapsed> block_due_;
   Elapsed next_due_ = forever;
   std::size_t turns_max_;  // Of each cursor, in one step.
