@@ -174,13 +174,17 @@ std::span<const Offer> Core::take_some(std::span<const Offer> offers) {
   boost::container::static_vector<Placed, frames_at_once> frames;
   while (!offers.empty() && frames.size() < frames_at_once) {
     const Frame frame = frame_at(offers);
-    const Place* place = place_of(frame.front().key.sensor);
-    if (place != nullptr) place->writer->sensors().prefetch_hot(place->index);
-    frames.push_back({frame, place});
+    const std::size_t id = raw(frame.front().key.sensor);
+    if (id < places_.size()) __builtin_prefetch(&places_[id]);
+    frames.push_back({frame});
     offers = offers.subspan(frame.size());
   }
+  for (auto& [frame, place] : frames) {
+    place = place_of(frame.front().key.sensor);
+    if (place != nullptr) place->writer->sensors().prefetch_hot(place->index);
+  }
   for (const auto& [frame, place] : frames) {
-    if (place != nullptr) place->writer->sensors().prefetch_clock(place->index, frame.front().time);
+    if (place != nullptr) place->writer->prefetch(place->index, frame.front().time);
   }
   for (const auto& [frame, place] : frames) {
     if (frame.size() == 1) {

@@ -145,29 +145,47 @@ Uptime GroupWriter::judge(bool cause_news) {
 
 // The seal follows, since it goes by the first parcel that is left.
 bool GroupWriter::replay() {
-  Sensors& sensors = group_.sensors;
   // What a gateway that has stopped has in its spool is left for its next run.
   const bool refusing = group_.claims.stopped() && context_.spool == nullptr;
   for (std::size_t done = 0; (may_judge() || refusing) && group_.backlog.fetch();) {
     if (done >= replayed_per_turn) return true;
     Parcel parcel = group_.backlog.pop_front();
-    parcel.records->for_each([&](Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
-      const std::optional<std::uint32_t> index = sensors.find_here(offer.key.sensor);
-      if (!index) return context_.reroute(Held(offer, stamp, parcel.arrival));
-      if (!door_.check_size(*index, offer)) return;
-      const Instant base = sensors.base_again(*index, offer, stamp, parcel.arrival);
-      if ((offer.flags & (flag::untimed | flag::leap_second | came_early)) != 0 ||
-          !live_.save_if_plain(*index, offer, offer.flags, base)) {
-        return let_in(*index, offer, base, parcel.arrival);
+    parcel.records->for_each_frame([&](std::span<Offer> frame, Instant stamp) {
+      for (Offer& offer : frame.subspan(replay_plain(frame, stamp, parcel.arrival))) {
+        replay(offer, stamp, parcel.arrival);
       }
-      group_.drafts.open().include(parcel.arrival);
-      cut_if_full();
     });
     done += parcel.count + 1;
     context_.give_back(std::move(parcel.records));
     if (group_.backlog.empty()) group_.drafts.open().hurry();
   }
   return false;
+}
+
+// Were a backlog much dearer than the present, a busy gateway would never catch up.
+std::size_t GroupWriter::replay_plain(Frame frame, Instant stamp, const Arrival& arrival) {
+  const Offer& first = frame.front();
+  if (frame.size() == 1 || stamp != instant_of(first.time)) return 0;
+  const std::optional<std::uint32_t> index = group_.sensors.find_here(first.key.sensor);
+  if (!index || !door_.is_usual(*index, first)) return 0;
+  frame = frame.first(group_.sensors.count_trusted(*index, frame));
+  const std::size_t saved = frame.empty() ? 0 : live_.save_plain(*index, frame);
+  if (saved > 0) group_.drafts.open().include(arrival);
+  cut_if_full();
+  return saved;
+}
+
+void GroupWriter::replay(Offer& offer, Instant stamp, const Arrival& arrival) {
+  const std::optional<std::uint32_t> index = group_.sensors.find_here(offer.key.sensor);
+  if (!index) return context_.reroute(Held(offer, stamp, arrival));
+  if (!door_.check_size(*index, offer)) return;
+  const Instant base = group_.sensors.base_again(*index, offer, stamp, arrival);
+  if ((offer.flags & (flag::untimed | flag::leap_second | came_early)) != 0 ||
+      !live_.save_if_plain(*index, offer, offer.flags, base)) {
+    return let_in(*index, offer, base, arrival);
+  }
+  group_.drafts.open().include(arrival);
+  cut_if_full();
 }
 
 // Only an open stream has a seal for them to hold.

@@ -39,6 +39,12 @@ class GroupWriter {
 
   // ---- Records ----
 
+  // Fetches the rest of what a record will need, once its sensor's `Hot` has come.
+  [[gnu::always_inline]] void prefetch(std::uint32_t index, SensorTime time) const {
+    group_.sensors.prefetch_clock(index, time);
+    group_.waiting.prefetch(index);
+  }
+
   // The hot path. `time` must be within the span of instants.
   [[gnu::always_inline]] void take(std::uint32_t index, const Offer& offer) {
     touched_ = true;
@@ -152,6 +158,8 @@ class GroupWriter {
   void cut();
   bool may_judge() const;
   bool replay();
+  std::size_t replay_plain(Frame frame, Instant stamp, const Arrival& arrival);
+  void replay(Offer& offer, Instant stamp, const Arrival& arrival);
   void put_waiting_back();
 
   bool is_quiet() const;

@@ -126,11 +126,8 @@ Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uin
                                      context_.clock - offer.waited, context_.limits);
   Hot& hot = hot_[index];
   const bool trusted = !unlocked && !clock.corrects() && clock.steady() && !hot.apart;
-  // A tracked sensor comes here for every record, and reading these back would stall on the stores.
-  if (trusted || hot.trusted) {
-    hot.spell = spell_of(index, offer.time);
-    hot.trusted = trusted;
-  }
+  hot.spell = spell_of(index, offer.time);
+  hot.trusted = trusted;
   if (!clock.steady()) close_window(index);
   if (clock.corrects()) flags |= flag::corrected;
   return base;
@@ -140,18 +137,22 @@ std::size_t Sensors::observe(std::uint32_t index, Frame frame) {
   const SensorTime time = frame.front().time;
   const std::size_t most = std::min<std::size_t>(frame.size(), size() - index);
   const Hot* hot = &hot_[index];
-  const SensorId* ids = &ids_[index];
-  const std::uint32_t layout = hot->layout;
   for (std::uint32_t nth = 0; nth < most; ++nth) {
     __builtin_prefetch(hot + nth + sensors_ahead, 1);
-    const Hot& each = hot[nth];
-    if (ids[nth] != frame[nth].key.sensor || !each.trusted || each.layout != layout) return nth;
-    if (each.spell == spell_of(index + nth, time)) [[likely]]
+    if (!goes_on(index, frame, nth)) return nth;
+    if (hot[nth].spell == spell_of(index + nth, time)) [[likely]]
       continue;
     std::uint32_t flags = frame[nth].flags;
     observe_clock(index + nth, frame[nth], flags);
   }
   return most;
+}
+
+std::size_t Sensors::count_trusted(std::uint32_t index, Frame frame) const {
+  const std::size_t most = std::min<std::size_t>(frame.size(), size() - index);
+  std::uint32_t count = 0;
+  while (count < most && goes_on(index, frame, count)) ++count;
+  return count;
 }
 
 Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp) const {

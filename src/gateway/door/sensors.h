@@ -15,12 +15,15 @@ namespace freezeframe::gateway {
 // The clock is read before the sources, so a record may seem this much ahead and not be.
 constexpr Duration ahead_slack = 500us;
 
+// What is often written has bytes of its own: reading a word of which part was just stored would
+// wait for every store before it.
 struct alignas(32) Hot {
-  Window window;  // Open only while the sensor is ready, and waits for nothing but a gap.
+  // Open only while the sensor is ready, and waits for nothing but a gap.
+  [[no_unique_address]] Window window;
+  std::uint8_t spell = 0;  // In which its clock was last observed.
+  bool trusted = false;    // Its times needed no correction then, and it is not `apart`.
   Link latest;
-  std::uint32_t layout : 21 = 0;
-  std::uint32_t spell : 8 = 0;    // In which its clock was last observed.
-  std::uint32_t trusted : 1 = 0;  // Its times needed no correction then, and it is not `apart`.
+  std::uint32_t layout : 30 = 0;
   std::uint32_t reports : 1 = 0;  // It is rising.
   std::uint32_t apart : 1 = 0;    // It has had an untimed record, or is moving: see `Backlog`.
 };
@@ -155,6 +158,9 @@ class Sensors {
   // sensors here and need no correction. Gives their number.
   std::size_t observe(std::uint32_t index, Frame frame);
 
+  // The same number, for a frame that has been observed already.
+  std::size_t count_trusted(std::uint32_t index, Frame frame) const;
+
   // The base time of a record that was kept with this stamp: less any lift, and with any correction
   // that has been inherited since.
   Instant base_again(std::uint32_t index, Offer& offer, Instant stamp,
@@ -214,6 +220,13 @@ class Sensors {
   bool is_watched_enough(std::uint32_t index, SensorTime time) const {
     const Hot& hot = hot_[index];
     return hot.trusted && static_cast<std::uint8_t>(hot.spell - spell_of(index, time)) <= 1;
+  }
+
+  // Whether the frame's nth record is of the nth sensor from `index`, which is like that one.
+  bool goes_on(std::uint32_t index, Frame frame, std::uint32_t nth) const {
+    const Hot& each = hot_[index + nth];
+    return ids_[index + nth] == frame[nth].key.sensor && each.trusted &&
+           each.layout == hot_[index].layout;
   }
 
   void note_rate(double rate);

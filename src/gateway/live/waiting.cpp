@@ -12,6 +12,9 @@ constexpr Duration correction_error = 1ms;
 // An empty line keeps room for this many.
 constexpr std::size_t room_kept = 64;
 
+// That room is fetched so many new lines before it is needed.
+constexpr std::size_t lines_ahead = 2;
+
 }  // namespace
 
 // The other of a pair lets go of what the frontier has passed, so there an untimed record holds it.
@@ -24,6 +27,7 @@ Waiting::Line& Waiting::line_for(std::uint32_t index) {
   if (index >= places_.size()) places_.resize(sensors_.size());
   if (places_[index] == 0) {
     if (count_ == lines_.size()) lines_.emplace_back();
+    if (count_ + lines_ahead < lines_.size()) prefetch(lines_[count_ + lines_ahead].held_.data());
     lines_[count_].index = index;
     places_[index] = static_cast<std::uint32_t>(++count_);
   }

@@ -63,6 +63,14 @@ class Waiting {
     return line_of(index) != nullptr && line_of(index)->has(key);
   }
 
+  // Fetches the sensor's line, and its first record. Whether it has one cannot be foreseen, so in
+  // place of a branch this may fetch another's.
+  [[gnu::always_inline]] void prefetch(std::uint32_t index) const {
+    if (count_ == 0 || index >= places_.size()) return;
+    const Line& line = lines_[std::max(places_[index], 1U) - 1];
+    prefetch(line.held_.data() + line.first_);
+  }
+
   // Until `tidy`, some may be empty.
   std::span<Line> lines() { return std::span(lines_).first(count_); }
   std::span<const Line> lines() const { return std::span(lines_).first(count_); }
@@ -85,6 +93,12 @@ class Waiting {
   Uptime oldest() const;
 
  private:
+  [[gnu::always_inline]] static void prefetch(const Held* held) {
+    for (std::size_t at = 0; at <= sizeof(Held) + 32; at += 64) {
+      __builtin_prefetch(reinterpret_cast<const char*>(held) + at, 1);
+    }
+  }
+
   Instant own_hold(const Held& held) const;
   Line& line_for(std::uint32_t index);
 

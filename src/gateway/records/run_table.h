@@ -4,6 +4,7 @@
 // too.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <cstring>
 #include <tuple>
 
@@ -70,20 +71,25 @@ class RunTable {
   template <class Visit>
   void for_each(Visit visit) const {
     std::size_t cause = 0;
+    for (const Run& run : runs()) for_each_of(run, cause, visit);
+  }
+
+  // The same, but calls `visit(offers, stamp)`, with several at once if they make a frame.
+  template <class Visit>
+  void for_each_frame(Visit visit) const {
+    boost::container::static_vector<Offer, frame_offers_max / 2> frame;
+    std::size_t cause = 0;
     for (const Run& run : runs()) {
-      const std::size_t size = layouts_->values_size(run.layout);
-      for (std::uint32_t nth = 0, row = run.first_row; nth < run.count; ++nth, ++row) {
-        const Difference difference = run.ragged ? differences_[row] : Difference{};
-        const std::size_t first_cause = cause;
-        while (cause < effects_.size() && effects_[cause] == row) ++cause;
-        Offer offer{{run.sensor(nth), run.key.session, run.key.seq + difference.seq},
-                    run.time + Duration{difference.time_ns},
-                    run.flags,
-                    {values_.data() + run.first_byte + nth * size, size},
-                    {causes_.data() + first_cause, cause - first_cause},
-                    run.ticket};
-        visit(offer, run.stamp + Duration{difference.stamp_ns}, run.layout);
-      }
+      const bool alike = !run.ragged && effects_.empty() &&
+                         layouts_->values_size(run.layout) <= frame_values_size_max;
+      const std::size_t most = alike ? frame.capacity() : 1;
+      std::size_t left = run.count;
+      for_each_of(run, cause, [&](const Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
+        frame.push_back(offer);
+        if (--left > 0 && frame.size() < most) return;
+        visit(std::span(frame.data(), frame.size()), stamp);
+        frame.clear();
+      });
     }
   }
 
@@ -100,6 +106,24 @@ class RunTable {
  private:
   static constexpr std::uint32_t run_rows_max = 0xFFFF;
   static constexpr std::size_t row_bytes = sizeof(Run) + sizeof(std::uint32_t);
+
+  // `cause` is the index of the first cause that is not of an earlier row, and is moved on.
+  template <class Visit>
+  void for_each_of(const Run& run, std::size_t& cause, Visit&& visit) const {
+    const std::size_t size = layouts_->values_size(run.layout);
+    for (std::uint32_t nth = 0, row = run.first_row; nth < run.count; ++nth, ++row) {
+      const Difference difference = run.ragged ? differences_[row] : Difference{};
+      const std::size_t first_cause = cause;
+      while (cause < effects_.size() && effects_[cause] == row) ++cause;
+      Offer offer{{run.sensor(nth), run.key.session, run.key.seq + difference.seq},
+                  run.time + Duration{difference.time_ns},
+                  run.flags,
+                  {values_.data() + run.first_byte + nth * size, size},
+                  {causes_.data() + first_cause, cause - first_cause},
+                  run.ticket};
+      visit(offer, run.stamp + Duration{difference.stamp_ns}, run.layout);
+    }
+  }
 
   // The last run, if these records could follow on from it but for their numbers, stamps and times.
   [[gnu::always_inline]] Run* run_before(const Offer& first, std::uint32_t flags, Stamp stamp,

@@ -72,23 +72,29 @@ TEST(Window, GivesTheVerdictsAndStampsOfItsStamper) {
 // Twelve sensors of two groups and two layouts, which are mostly in step.
 class Concentrator {
  public:
-  Concentrator(std::uint64_t seed, bool in_frames) : random_(seed), in_frames_(in_frames) {
+  // With `backlog`, the first rounds come before the groups have opened its streams.
+  Concentrator(std::uint64_t seed, bool in_frames, bool backlog = false)
+      : random_(seed),
+        in_frames_(in_frames),
+        backlog_(backlog),
+        rig_({.groups = 2, .lateness = backlog ? 100ms : 2ms}) {
     const Layout whole{field_of(ChannelType::int64)};
     for (std::uint32_t each = 0; each < 12; ++each) {
       const Timing timing{.rate = 1000, .rising = each != 3};
       sensors_.push_back(rig_.add_sensor(each / 7, timing, each == 9 ? whole : Layout{Field{}}));
     }
-    station_ = &rig_.add_gateway(sensors_);
+    station_ = &rig_.add_gateway(sensors_, {.slot = "north"}, !backlog);
     station_->shares_tickets = true;
   }
 
   // All that was stored and answered.
   auto run() {
     rig_.run_rounds(120, [&](std::uint64_t seq) {
+      for (const std::uint32_t group : {0, 1}) rig_.pause_group(group, backlog_ && seq < 40);
       if (seq == 60) rig_.move_sensor(sensors_[4], 1);
       offer_round(seq);
     });
-    rig_.run_for(50ms);
+    rig_.run_for(250ms);
     std::vector<std::tuple<Key, Stamp, SensorTime, std::uint32_t, Layout, Bytes>> stored;
     for (const std::uint32_t group : {0, 1}) {
       const Records records = rig_.stored(group);
@@ -117,6 +123,7 @@ class Concentrator {
                         SensorTime{time.time_since_epoch()},
                         one_in(50) ? flag::trigger : 0,
                         values[raw(sensor)]});
+      if (!in_frames_) offers.back().ticket = raw(sensor);  // Or a backlog would join them again.
     }
     if (one_in(10)) std::ranges::copy(std::vector(offers), std::back_inserter(offers));
     const std::size_t step = in_frames_ ? offers.size() : 1;
@@ -128,7 +135,8 @@ class Concentrator {
 
   std::mt19937_64 random_;
   bool in_frames_;
-  Rig rig_{{.groups = 2}};
+  bool backlog_;
+  Rig rig_;
   std::vector<SensorId> sensors_;
   Station* station_ = nullptr;
 };
@@ -136,6 +144,13 @@ class Concentrator {
 TEST(Frame, IsStoredAndAnsweredAsItsRecordsAreOneByOne) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     EXPECT_TRUE(Concentrator(seed, true).run() == Concentrator(seed, false).run()) << seed;
+  }
+}
+
+TEST(Frame, InABacklogIsStoredAndAnsweredAsItsRecordsAreOneByOne) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    EXPECT_TRUE(Concentrator(seed, true, true).run() == Concentrator(seed, false, true).run())
+        << seed;
   }
 }
 
