@@ -1,11 +1,39 @@
 #include "frontend/report_stream.h"
+#include "reader/timing.h"
 #include "reading.h"
 #include "runtime/clock.h"
+#include "runtime/scheduling.h"
 #include "text/picture_series.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
 namespace {
+
+// An ordinary thread would wait behind any scan on this machine, for up to a time slice. But a
+// replay, or a picture that is slow to print, must not hold up batches.
+class LivePrinter {
+ public:
+  explicit LivePrinter(PictureSeries& series) : series_(series) { priority_.set_needed(false); }
+
+  Result<> show(const Picture& picture) {
+    const Uptime began = steady_now();
+    TRY(emit(TRY(series_.print(picture))));
+    const Uptime ended = steady_now();
+    usual_time_ += (ended - began - usual_time_) / pictures_averaged;
+    priority_.set_needed(usual_time_ < quick_print &&
+                         picture.at > wall_now() - reads::timing::live_age_max);
+    priority_.review(ended);
+    return {};
+  }
+
+ private:
+  static constexpr Duration quick_print = 1ms;
+  static constexpr int pictures_averaged = 8;
+
+  PictureSeries& series_;
+  runtime::LivePriority priority_;
+  Duration usual_time_{};
+};
 
 struct Watch {
   std::shared_ptr<Reading> reading;
@@ -27,7 +55,7 @@ struct Watch {
     }
   }
 
-  Result<> show_periods(PictureSeries& series) const {
+  Result<> show_periods(LivePrinter& printer) const {
     const Result<Duration> period = parse_duration(every);
     if (!period) return fail(ErrorCode::usage, "--every: {}", period.error().message);
     if (*period <= Duration{}) return fail(ErrorCode::usage, "--every must be more than zero");
@@ -38,12 +66,12 @@ struct Watch {
     const Instant start = wall_now();
     Instant at = start - start.time_since_epoch() % *period;
     for (std::uint64_t shown = 0; shown < count; ++shown, at += *period) {
-      TRY(emit(TRY(series.print(TRY(await(at))))));
+      TRY(printer.show(TRY(await(at))));
     }
     return {};
   }
 
-  Result<> show_reports(PictureSeries& series, std::optional<Instant> from) const {
+  Result<> show_reports(LivePrinter& printer, std::optional<Instant> from) const {
     const ReportStream::Options options{*rate, from, reading->options(), !wait->empty()};
     ReportStream stream = TRY(ReportStream::open(reading->reader(), options));
     for (std::uint64_t shown = 0; shown < count; ++shown) {
@@ -55,7 +83,7 @@ struct Watch {
         return {};
       }));
       if (!report) break;
-      TRY(emit(TRY(series.print(report->picture))));
+      TRY(printer.show(report->picture));
     }
     return {};
   }
@@ -64,8 +92,9 @@ struct Watch {
     const std::vector<Instant> from = TRY(reading->open());
     PictureSeries series(reading->reader(), reading->options(),
                          reading->raw() ? std::nullopt : std::optional(reading->notation()));
-    if (!rate) return show_periods(series);
-    return show_reports(series, from.empty() ? std::nullopt : std::optional(from.front()));
+    LivePrinter printer(series);
+    if (!rate) return show_periods(printer);
+    return show_reports(printer, from.empty() ? std::nullopt : std::optional(from.front()));
   }
 };
 
