@@ -2,19 +2,18 @@
 // against wasted work.
 #pragma once
 
-#include "base/host.h"
+#include "stream/timing.h"
 
 namespace freezeframe::protocol::timing {
 
 // Hellos and rows between peers while nothing is wrong, and Hellos while a term is awaited.
 constexpr Duration heartbeat = 100ms;
-constexpr Duration urgent_heartbeat = 10ms;
+constexpr Duration urgent_heartbeat = heartbeat / 10;
 constexpr Duration heartbeat_slack = 10ms;  // Longer than the time between batches.
 
 // A peer counts as up for this long after a Hello. It is below the default grace, so that a group
 // which is cut into pieces sees an outage before it sees a silent gateway.
-constexpr Duration presence = 350ms;
-static_assert(presence > 3 * heartbeat, "two lost Hellos leave a peer present");
+constexpr Duration presence = 3 * heartbeat + heartbeat / 2;  // Two may be lost.
 
 // Rows come back inside the next batch, within 9 ms. Past this and the group's patience, ask the
 // peers directly.
@@ -24,20 +23,23 @@ constexpr Duration relay_overdue = 8ms;
 // which a majority usually acks a batch, which covers a round trip, a sync and their spread.
 constexpr Duration patience_min = 3ms;
 constexpr Duration patience_max = 25ms;
-constexpr Duration evict_from_archive_after = 250ms;  // Nobody waits for an archive's frontier.
+constexpr Duration evict_from_archive_after =
+    10 * patience_max;  // Nobody waits for an archive's frontier.
 
 // An ack is late if it trails the majority's by more than the second worst replica's hardly ever
 // does, and by at least this.
 constexpr Duration tolerance_min = 1ms;
+static_assert(tolerance_min < patience_min, "a member is late before it is evicted");
 
 // A penalty wears off as time passes. So a replica is kept out if it is late thirty times a second.
 // An eviction adds little, since a collector asks for one whenever that is quicker than waiting.
 constexpr Duration penalty_for_lateness = 33ms;
 constexpr Duration penalty_for_a_stall = 5ms;
 constexpr Duration penalty_to_readmit = 100ms;
-constexpr Duration penalty_to_evict = 200ms;
-constexpr Duration penalty_max = 400ms;
-static_assert(penalty_to_readmit < penalty_to_evict && penalty_to_evict < penalty_max);
+constexpr Duration penalty_to_evict = 2 * penalty_to_readmit;
+constexpr Duration penalty_max = 2 * penalty_to_evict;
+static_assert(penalty_for_lateness + penalty_for_a_stall < penalty_to_evict,
+              "one stall keeps nobody out");
 
 // A learner catches up this many times faster than the stream was written, resting at most this
 // long between fetches. Flat out, a rack that comes back would take every core from the live path.
@@ -45,7 +47,7 @@ constexpr int catch_up_speed = 3;
 constexpr Duration fetch_rest_max = 8ms;
 
 // A learner that trails the frontier by more than this has much to fetch.
-constexpr Duration far_behind = 50ms;
+constexpr Duration far_behind = 2 * patience_max;
 
 constexpr Duration fetch_timeout_min = 20ms;
 constexpr Duration fetch_timeout_max = 1s;
@@ -55,18 +57,19 @@ constexpr Duration fetch_timeout_max = 1s;
 constexpr Duration term_timeout_min = 10ms;
 constexpr Duration term_timeout_max = 2s;
 
-// Writers repeat a request every 20 ms, and operators about every 100 ms. An Open must not outlive
+// A request stands until its sender would have repeated it twice. But an Open must not outlive
 // its writer, or it would open a stream that nobody writes, which has a whole grace of its own.
-constexpr Duration request_lifetime = 300ms;
+constexpr Duration request_lifetime = 3 * heartbeat;
 constexpr Duration open_lifetime = 28ms;
-constexpr Duration trust_lifetime = 3s;
+static_assert(open_lifetime > freezeframe::timing::ask_every, "a live writer's Open never lapses");
+constexpr Duration trust_lifetime = term_timeout_max * 3 / 2;  // It outlasts a term that fails.
 
 // After a spell this long with no working epoch, gateways get their whole grace again.
-constexpr Duration outage = 20ms;
+constexpr Duration outage = 2 * term_timeout_min;
 
 // The clock stream's step, and how far it moves at once while nobody reads.
 constexpr Duration clock_step = 1ms;
-constexpr Duration idle_clock_step = 100ms;
+constexpr Duration idle_clock_step = 100 * clock_step;
 
 // A turn that comes later than it was due by more than this means that the process was paused.
 constexpr Duration turn_slack = 300us;

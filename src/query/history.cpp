@@ -4,6 +4,7 @@
 #include "history/copier.h"
 #include "history/log_cleaner.h"
 #include "history/scrubber.h"
+#include "history/timing.h"
 #include "log/twin_file.h"
 #include "query/queries.h"
 #include "wire/message.h"
@@ -11,10 +12,6 @@
 namespace freezeframe {
 namespace storage {
 namespace {
-
-// How often the compactor is considered, and how often the chores that walk the whole index are.
-constexpr Duration tick = 20ms;
-constexpr Duration slow_tick = 1s;
 
 struct Recovered {
   Base base;
@@ -210,7 +207,7 @@ class StoredHistory final : public History {
   Uptime keep_up(Now now) {
     const bool thorough = now.steady >= next_slow_tick_;
     if (thorough) {
-      next_slow_tick_ = now.steady + slow_tick;
+      next_slow_tick_ = now.steady + timing::slow_tick;
       holdings_.reader.shrink();
       const bool short_of_room = free_bytes_ < 2 * reserve_bytes_;
       holdings_.log.keep_spares(!short_of_room && !is_finished());
@@ -221,12 +218,12 @@ class StoredHistory final : public History {
       measure_free_bytes();
     }
     if (thorough || (upkeep_is_due_ && now.steady >= next_tick_)) {
-      next_tick_ = now.steady + tick;
+      next_tick_ = now.steady + timing::tick;
       upkeep_is_due_ =
           copier_.copying() || source_.pins_base(now) || !compactor_.start_next(thorough);
     }
     // While batches come, one of their turns will do.
-    if (upkeep_is_due_) return std::min(next_tick_ + tick, next_slow_tick_);
+    if (upkeep_is_due_) return std::min(next_tick_ + timing::tick, next_slow_tick_);
     return is_finished() ? never : next_slow_tick_;  // Its chores can wait for a turn to come.
   }
 
