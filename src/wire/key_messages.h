@@ -126,6 +126,7 @@ struct AskWriter {
     bool urgent = false;    // Then it reads on for the cause, even if it has no room.
     Uptime arrived;         // By the asker's clock. It only comes back with the answer.
     bool holds_seal = false;
+    bool behind_others = false;  // Then the effect closes no cycle yet, and needs no chain.
   };
 
   // A record that a standby has and the group lacks, and that only a writer can judge.

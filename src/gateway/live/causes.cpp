@@ -25,6 +25,8 @@ bool closes_a_cycle(const Key& effect, std::span<const Key> chain) {
 
 }  // namespace
 
+Causes::Causes(Context& context) : context_(context), post_(context, step, ask_every_max) {}
+
 Causes::Outcome Causes::Outcome::of(Verdict verdict, Stamp stamp) {
   return {verdict == Verdict::saved ? State::delivered : State::failed, successor_of(stamp)};
 }
@@ -186,6 +188,7 @@ void Causes::on_delivered(NodeId from, GroupId group,
 }
 
 void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
+  post_.on_answer(group, from);
   on_delivered(from, group, news.acked);
   // An answer may be to the question of an earlier effect, for which the cause was due sooner.
   for (std::size_t nth = 0; nth < news.lost.size(); ++nth) {
@@ -231,6 +234,7 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
 }
 
 void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
+  post_.on_answer(group, from);
   on_delivered(from, group, news.delivered);
   for (const CauseNews::Missing& cause : news.missing) {
     with_evidence(cause.key, group, [&](Inquiry& inquiry, Evidence& evidence) {
@@ -293,11 +297,11 @@ Nodes Causes::replicas_to_ask(GroupId group, bool all) const {
   return {roster[raw(context_.slot) / 2 % roster.size()]};  // Gateways spread over the three.
 }
 
-void Causes::ask(const Key& key, Inquiry& inquiry, Post& post) {
+void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
   const Uptime now = context_.now.steady;
   const AskWriter::Detail detail{now - inquiry.effect.arrived, inquiry.asks > 0,
-                                 now < inquiry.urgent_until, inquiry.effect.arrived,
-                                 inquiry.effect.holds_seal};
+                                 now < inquiry.urgent_until,   inquiry.effect.arrived,
+                                 inquiry.effect.holds_seal,    !inquiry.effect.first_in_line};
   bool all_answered = inquiry.asks++ > 0;
   for (auto& [group, evidence] : inquiry.groups) {
     if (evidence.ruled_out) continue;
@@ -310,10 +314,8 @@ void Causes::ask(const Key& key, Inquiry& inquiry, Post& post) {
       if (!evidence.ruled_out) context_.log({Event::Kind::catalog_needed});  // It may be new.
     }
     for (const NodeId node : replicas) {
-      Requests& requests = post[{group, node}];
-      if (evidence.in_log) requests.of_log.causes.push_back({key, inquiry.not_before});
-      requests.of_writer.keys.push_back(key);
-      requests.of_writer.details.push_back(detail);
+      const auto of_log = evidence.in_log ? std::optional(inquiry.not_before) : std::nullopt;
+      post_.add(group, node, key, {detail, of_log}, is_repeat);
     }
   }
   Duration period = all_answered ? 2 * step : step;
@@ -323,22 +325,15 @@ void Causes::ask(const Key& key, Inquiry& inquiry, Post& post) {
 }
 
 Uptime Causes::on_turn() {
-  Post post;
   while (!to_ask_.empty() && to_ask_.begin()->first <= context_.now.steady) {
     const Key key = to_ask_.extract(to_ask_.begin()).value().second;
     Inquiry& inquiry = waiting_.at(key);
-    inquiry.ask_at = never;
-    if (!settle_if_ruled_out(key, inquiry)) ask(key, inquiry, post);
+    const bool is_repeat = std::exchange(inquiry.ask_at, never) != long_ago;
+    if (!settle_if_ruled_out(key, inquiry)) ask(key, inquiry, is_repeat);
   }
-  for (auto& [place, requests] : post) {
-    const auto send = [this, &to = place](KeyMessage message) {
-      context_.network.send(peer_of(to.second), {to.first, std::move(message)});
-    };
-    send(std::move(requests.of_writer));
-    if (!requests.of_log.causes.empty()) send(std::move(requests.of_log));
-  }
+  const Uptime next = post_.send([this](const Key& key) { return waiting_.contains(key); });
   if (news_) return context_.now.steady + 1ns;
-  return to_ask_.empty() ? never : to_ask_.begin()->first;
+  return std::min(next, to_ask_.empty() ? never : to_ask_.begin()->first);
 }
 
 }  // namespace freezeframe::gateway

@@ -12,7 +12,7 @@
 #include <set>
 #include <utility>
 
-#include "gateway/context.h"
+#include "gateway/live/cause_post.h"
 
 namespace freezeframe::gateway {
 
@@ -40,7 +40,7 @@ class Causes {
   // A writer that has no ack for this long, or gives no answer, may have lost its stream.
   static constexpr Duration doubt_after = 20ms;
 
-  explicit Causes(Context& context) : context_(context) {}
+  explicit Causes(Context& context);
 
   // The first call about a record starts the inquiry.
   Outcome outcome_of(const Token& token, const Effect& effect);
@@ -109,13 +109,6 @@ class Causes {
     Uptime for_arrivals_by;  // A cause that was absent for one effect may have come for the next.
   };
 
-  // What goes to one replica in this turn.
-  struct Requests {
-    AskWriter of_writer;
-    AwaitCauses of_log;
-  };
-  using Post = std::map<std::pair<GroupId, NodeId>, Requests>;
-
   struct NodeClock {
     Instant shown;
     Uptime heard_at;
@@ -125,7 +118,7 @@ class Causes {
   Inquiry& start(const Token& token, const Effect& effect);
   void include(Inquiry& inquiry, GroupId group) const;
   void ask_by(const Key& key, Inquiry& inquiry, Uptime at);
-  void ask(const Key& key, Inquiry& inquiry, Post& post);
+  void ask(const Key& key, Inquiry& inquiry, bool is_repeat);
   Nodes replicas_to_ask(GroupId group, bool all) const;
   template <class Use>
   void with_evidence(const Key& key, GroupId group, Use use);
@@ -138,6 +131,7 @@ class Causes {
   void hasten_all();
 
   Context& context_;
+  CausePost post_;
   std::map<Key, Inquiry> waiting_;
   std::set<std::pair<Uptime, Key>> to_ask_;
   std::map<GroupId, NodeId> quickest_;  // The replica that last brought news first.

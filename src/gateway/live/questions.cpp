@@ -8,6 +8,10 @@ namespace {
 // The askers of any more repeat them.
 constexpr std::size_t questions_max = 1 << 14;
 
+// A stall leaves thousands. Reviewing those in every turn would leave little time to end it.
+constexpr std::size_t questions_few = 256;
+constexpr Duration rest_per_question = 500ns;
+
 }  // namespace
 
 // The effect's age is by its own gateway's steady clock, so no two clocks need agree.
@@ -29,10 +33,14 @@ void Questions::add(NodeId via, const AskWriter& ask) {
     question.repeated = detail.repeated;
     question.urgent = detail.urgent;
     question.holds_seal = detail.holds_seal;
+    question.behind_others = detail.behind_others;
   }
 }
 
 Uptime Questions::review() {
+  if (context_.now.steady < rests_until_) return rests_until_;
+  if (questions_.size() > questions_few)
+    rests_until_ = context_.now.steady + rest_per_question * questions_.size();
   wanted_batch_ = 0;
   want_input_ = false;
   Uptime next = never;
@@ -94,7 +102,8 @@ bool Questions::answer(const Key& key, Question& question,
     want_input_ = want_input_ || (question.in_line ? line->wait == Wait::gap : !overdue);
   }
   if (question.in_line || !sensors.is_ready(*index) || (is_new && !overdue && !passed)) {
-    if (repeated) news().held.push_back(held(key, question.in_line ? line : nullptr));
+    const bool with_chain = question.in_line && !question.behind_others;
+    if (repeated) news().held.push_back(held(key, with_chain ? line : nullptr));
     return false;
   }
   if (is_new) {

@@ -38,6 +38,7 @@ class Questions {
     bool repeated = false;  // The asker wants a sign of life.
     bool urgent = false;
     bool holds_seal = false;
+    bool behind_others = false;
     bool in_line = false;  // The record is known to wait here.
     std::optional<Judged> judged;
   };
@@ -52,6 +53,7 @@ class Questions {
   std::uint64_t wanted_batch_ = 0;
   bool want_input_ = false;
   Uptime asked_at_ = long_ago;
+  Uptime rests_until_ = long_ago;
 };
 
 }  // namespace freezeframe::gateway

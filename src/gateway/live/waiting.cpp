@@ -1,5 +1,7 @@
 #include "gateway/live/waiting.h"
 
+#include <bit>
+
 namespace freezeframe::gateway {
 namespace {
 
@@ -23,6 +25,19 @@ Instant Waiting::own_hold(const Held& held) const {
   return context_.setup.options.standby ? std::max(held.base, drafts_.seal() + 1ns) : end_of_time;
 }
 
+// A line is nearly always in order of its keys, and after a stall it is long.
+bool Waiting::Line::has(const Key& key) const {
+  if (key > greatest_) return false;
+  const std::span<const Held> all = records();
+  std::size_t first = 0;
+  for (std::size_t stride = std::bit_floor(all.size()); stride > 0; stride /= 2) {
+    if (first + stride < all.size() && all[first + stride].key <= key) first += stride;
+  }
+  const auto is_it = [&](const Held& held) { return held.key == key; };
+  return std::ranges::any_of(all.subspan(first), is_it) ||
+         std::ranges::any_of(all.first(first), is_it);
+}
+
 Waiting::Line& Waiting::line_for(std::uint32_t index) {
   if (index >= places_.size()) places_.resize(sensors_.size());
   if (places_[index] == 0) {
@@ -41,6 +56,7 @@ Waiting::Line& Waiting::insert(std::uint32_t index, Held&& held) {
   const auto passes = [&](const Held& other) {
     return other.key.session == held.key.session && other.key.seq > held.key.seq;
   };
+  line.greatest_ = line.empty() ? held.key : std::max(line.greatest_, held.key);
   std::size_t place = all.size();
   if (!line.empty() && passes(line.front())) {
     // Room is made at the front as it is at the back, for a count that runs down.
@@ -55,6 +71,10 @@ Waiting::Line& Waiting::insert(std::uint32_t index, Held&& held) {
   held.hold = std::min(own_hold(held), place < all.size() ? all[place].hold : end_of_time);
   for (std::size_t at = place; at > line.first_ && all[at - 1].hold > held.hold; --at) {
     all[at - 1].hold = held.hold;
+  }
+  held.oldest = std::min(held.arrival.earliest, place < all.size() ? all[place].oldest : never);
+  for (std::size_t at = place; at > line.first_ && all[at - 1].oldest > held.oldest; --at) {
+    all[at - 1].oldest = held.oldest;
   }
   line.bytes_ += held.bytes();
   bytes_ += held.bytes();
@@ -135,7 +155,7 @@ Instant Waiting::seal_limit() const {
 Uptime Waiting::oldest() const {
   Uptime oldest = never;
   for (const Line& line : lines()) {
-    for (const Held& held : line.records()) oldest = std::min(oldest, held.arrival.earliest);
+    if (!line.empty()) oldest = std::min(oldest, line.front().oldest);
   }
   return oldest;
 }

@@ -28,12 +28,13 @@ class Waiting {
     std::span<const Held> records() const { return std::span(held_).subspan(first_); }
     Held& front() { return held_[first_]; }
     const Held& front() const { return held_[first_]; }
-    bool has(const Key& key) const { return std::ranges::count(records(), key, &Held::key) > 0; }
+    bool has(const Key& key) const;
     std::size_t bytes() const { return bytes_; }
 
    private:
     friend Waiting;
     Instant hold_ = end_of_time;
+    Key greatest_;  // Since it was last empty.
     std::size_t bytes_ = 0;
     std::size_t first_ = 0;
     std::vector<Held> held_;

@@ -50,8 +50,9 @@ struct Held {
 
   Key key;
   SensorTime time;
-  Instant base;  // For a record with no time, its arrival.
-  Instant hold;  // The seal must stay below this, for it and those queued behind it.
+  Instant base;   // For a record with no time, its arrival.
+  Instant hold;   // The seal must stay below this, for it and those queued behind it.
+  Uptime oldest;  // The earliest arrival among those.
   std::uint64_t ticket = 0;
   Arrival arrival;
   std::uint32_t flags = 0;

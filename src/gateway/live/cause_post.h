@@ -1,0 +1,55 @@
+// Sends questions about causes to the replicas, no faster than each answers.
+//
+// When one gateway stalls, every other asks its groups. If they all repeated at a fixed pace, that
+// would fill the links, more causes would be slow, and the questions would outlast the stall.
+#pragma once
+
+#include <map>
+
+#include "gateway/context.h"
+
+namespace freezeframe::gateway {
+
+class CausePost {
+ public:
+  struct Question {
+    AskWriter::Detail of_writer;
+    std::optional<Instant> of_log;  // If it is sought there too: not before this.
+  };
+
+  // An unanswered replica is asked again after a wait that doubles between these.
+  CausePost(Context& context, Duration wait_min, Duration wait_max)
+      : context_(context), wait_min_(wait_min), wait_max_(wait_max) {}
+
+  // A repeat waits for the replica's turn. Anything else goes with the next `send`.
+  void add(GroupId group, NodeId node, const Key& key, Question question, bool is_repeat);
+  void on_answer(GroupId group, NodeId node);
+
+  // Gives when more is due.
+  Uptime send(const std::function<bool(const Key&)>& still_wanted);
+
+ private:
+  using Place = std::pair<GroupId, NodeId>;
+
+  struct Replica {
+    Uptime asked_at = long_ago;
+    Uptime free_at = long_ago;
+    Duration wait{};        // Zero once it has answered.
+    bool repeated = false;  // It was last asked something that is answered at once.
+  };
+
+  struct Letter {
+    std::map<Key, Question> questions;
+    bool only_repeats = true;
+  };
+
+  void send(const Place& to, const Letter& letter);
+
+  Context& context_;
+  Duration wait_min_;
+  Duration wait_max_;
+  std::map<Place, Replica> replicas_;
+  std::map<Place, Letter> letters_;
+};
+
+}  // namespace freezeframe::gateway
