@@ -123,8 +123,10 @@ std::size_t collectors_advised(const std::vector<NodeEntry>& nodes) {
   constexpr std::size_t nodes_per_collector = 30;
   std::set<std::string> machines;
   for (const NodeEntry& node : nodes) machines.insert(node.address.host);
-  if (machines.size() <= nodes_per_collector) return 0;
-  return std::min<std::size_t>((nodes.size() - 1) / nodes_per_collector + 1, collectors_max);
+  if (nodes.size() <= nodes_per_collector) return 0;
+  const std::size_t wanted =
+      std::min<std::size_t>((nodes.size() - 1) / nodes_per_collector + 1, collectors_max);
+  return machines.size() >= std::min(wanted, nodes_per_collector) ? wanted : 0;
 }
 
 }  // namespace freezeframe

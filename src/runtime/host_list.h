@@ -17,8 +17,8 @@ Result<std::vector<NodeEntry>> parse_host_list(std::string_view text, std::strin
 // the directory, share none if that can be helped.
 void add_listed_nodes(ClusterFile& cluster, std::vector<NodeEntry> listed);
 
-// One for every ten groups, once a reader would have to hear from over thirty machines. On fewer,
-// the extra hop costs more than it saves.
+// One for every ten groups, once a reader would have to hear over thirty nodes across the network.
+// With fewer, or with no machine for each collector, the extra hop costs more than it saves.
 std::size_t collectors_advised(const std::vector<NodeEntry>& nodes);
 
 }  // namespace freezeframe
