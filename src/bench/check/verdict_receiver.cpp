@@ -86,6 +86,7 @@ Result<> VerdictReceiver::on_report(Caller& caller, VerdictReport report) {
   if (checker_ == nullptr || !report.news.runs.well_formed()) {
     return fail(ErrorCode::invalid, "malformed report of verdicts");
   }
+  report.news.runs.undo_differences();
   if (!caller.reported_at) on_successor(*caller.who, report.now);
   caller.reported_at = report.now;
   caller.unreported = report.unreported;

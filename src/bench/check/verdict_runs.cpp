@@ -1,8 +1,10 @@
 #include "bench/check/verdict_runs.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <limits>
 #include <numeric>
+#include <utility>
 
 #include "base/vectorised.h"
 #include "bench/load/run_length.h"
@@ -97,7 +99,35 @@ void add_row(VerdictRuns& runs, SensorIndex sensor, InARow row) {
   runs.row_lengths.push_back(row.length);
 }
 
+// Calls `change(correction, last)`, with room for what it keeps of that sensor's last.
+template <class Change>
+void change_corrections(VerdictRuns& runs, Change change) {
+  boost::unordered_flat_map<SensorIndex, std::int64_t> last;
+  auto correction = runs.corrections.begin();
+  for (std::size_t run = 0; run < runs.outcome.size(); ++run) {
+    if (runs.outcome[run] != Outcome::saved_and_corrected) continue;
+    for (SensorIndex offset = 0; offset < runs.sensor_count[run]; ++offset) {
+      change(*correction++, last[runs.first_sensor[run] + offset]);
+    }
+  }
+}
+
 }  // namespace
+
+void VerdictRuns::take_differences() {
+  has_differences = true;
+  change_corrections(*this, [](std::int32_t& correction, std::int64_t& last) {
+    correction =
+        static_cast<std::int32_t>(std::int64_t{correction} - std::exchange(last, correction));
+  });
+}
+
+void VerdictRuns::undo_differences() {
+  if (!std::exchange(has_differences, false)) return;
+  change_corrections(*this, [](std::int32_t& correction, std::int64_t& last) {
+    last = correction = static_cast<std::int32_t>(correction + last);
+  });
+}
 
 VerdictRuns VerdictRuns::with_room(Size size) {
   VerdictRuns runs;

@@ -75,6 +75,8 @@ struct VerdictRuns {
   std::vector<std::int16_t> row_leads;
   std::vector<std::uint8_t> row_lengths;
 
+  bool has_differences = false;
+
   static VerdictRuns with_room(Size size);
   Size size() const { return {outcome.size(), corrections.size()}; }
 
@@ -90,6 +92,11 @@ struct VerdictRuns {
   // Once chains have added records to most sensors, no two neighbours have the same number, and
   // runs are of one record. This puts such runs together by sensor, in a twentieth of the bytes.
   void fold();  // Once, and last.
+
+  // Puts each correction as its difference from its sensor's last, which compresses far better.
+  // Nothing may be visited until that is undone.
+  void take_differences();
+  void undo_differences();
 
   // Whether the columns agree, as those from another process might not.
   bool well_formed() const;

@@ -25,6 +25,8 @@ class TrueClock {
     return offset == Duration{} ? wall_now() : Instant{steady_now().time_since_epoch() + offset};
   }
 
+  bool is_of_another_machine() const { return offset_->load() != Duration{}; }
+
   // A question left at `sent` and its answer, `told`, came at `received`.
   void observe(Uptime sent, Instant told, Uptime received);
 

@@ -77,7 +77,7 @@ class Line {
   // Tries until somebody listens or `patience` runs out.
   static Result<std::unique_ptr<Line>> dial(const Address& address, Duration patience);
 
-  Result<> send(const Note& note);
+  Result<> send(const Note& note, bool compress = false);
   Result<Note> receive();
 
   // Makes `receive` fail, on whichever thread.
@@ -90,6 +90,8 @@ class Line {
   std::mutex sending_;
   Bytes outgoing_;
   Bytes incoming_;
+  Bytes plain_outgoing_;
+  Bytes plain_incoming_;
 };
 
 }  // namespace freezeframe::bench

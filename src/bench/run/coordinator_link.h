@@ -33,7 +33,7 @@ class CoordinatorLink {
   // Says that this process is ready. The future gives the origin of the run.
   Result<std::future<Result<Instant>>> report_ready();
 
-  Result<> tell(const Note& note) { return line_->send(note); }
+  Result<> tell(const Note& note, bool compress = false) { return line_->send(note, compress); }
   bool dismissed() const { return dismissed_; }
   Duration clock_error_bound() const { return clock_error_bound_; }
 

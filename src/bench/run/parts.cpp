@@ -77,6 +77,8 @@ class Reporter {
     const std::uint64_t unreported = news.ack.max > unspooled ? 4 * news.ack.count : 0;
     acks_.merge(std::exchange(news.ack, {}));
     if (last || ++reports_ % reports_per_histogram == 0) std::swap(news.ack, acks_);
+    const bool shares_the_readers_link = clock_.is_of_another_machine();
+    if (shares_the_readers_link) news.runs.take_differences();
     return link_.tell(VerdictReport{.news = std::move(news),
                                     .pending = status.pending,
                                     .unreported = unreported,
@@ -86,7 +88,8 @@ class Reporter {
                                     .frozen_for = std::exchange(frozen_for_, {}),
                                     .now = now,
                                     .clock_error_bound = link_.clock_error_bound(),
-                                    .last = last});
+                                    .last = last},
+                      shares_the_readers_link);
   }
 
  private:
