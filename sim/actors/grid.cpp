@@ -211,11 +211,14 @@ void Grid::watch_gateways() {
   for (const auto& each : cluster_.checkers()) sealed = std::min(sealed, each.second.sealed());
   for (Substation& site : sites_) held_until = std::max(held_until, site.watch(sealed));
   for (const Sensor& sensor : dataset().sensors) {
-    const auto lacks_it = [&](GroupId group) {
-      return claimant_of(cluster_.checker(group).latest(), sensor.id) == nullptr;
-    };
-    if (lacks_it(sensor.group) || std::ranges::any_of(sensor.former_groups, lacks_it))
-      samples_.on_unclaimed(sensor.id, world_.now());
+    std::set<GroupId> groups(sensor.former_groups.begin(), sensor.former_groups.end());
+    groups.insert(sensor.group);
+    for (const GroupId group : groups) {
+      const Stream* claimant = claimant_of(cluster_.checker(group).latest(), sensor.id);
+      const StreamId stream = claimant != nullptr ? claimant->id : StreamId{};
+      if (std::exchange(claimants_[{sensor.id, group}], stream) != stream || claimant == nullptr)
+        samples_.on_lapse(sensor.id, world_.now());
+    }
   }
   if (dataset().archive) return;
   for (const auto& [group, checker] : cluster_.checkers()) {

@@ -59,6 +59,7 @@ class Grid final : public Workload {
   std::uint64_t mishap_odds_;                     // Of each thing that can go wrong with a record.
   bool names_later_records_ = random_.one_in(8);  // As causes, which may then form cycles.
   bool checks_stalls_ = reach_ == Faults::Reach::gateways_only;
+  std::map<std::pair<SensorId, GroupId>, StreamId> claimants_;
   std::map<GroupId, Instant> no_writer_at_;  // The last time.
 };
 

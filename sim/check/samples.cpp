@@ -58,14 +58,15 @@ void Samples::check_rejected(const Record& record, Verdict reason) {
   if (std::ranges::none_of(sample.causes, excuses)) rejected_effects_.push_back(key);
 }
 
-// The effect found its cause with no writer, because of an outage of that cause's gateway. It may
-// not hold the frontier until the gateway is back (P12), though that may then save the cause.
+// An outage of the cause's gateway has left it with no writer, or with a successor that may lack
+// it. The effect may not hold the frontier until that gateway is back (P12), though that may then
+// save the cause.
 bool Samples::has_lapsed(const Token& cause, const Sample& effect) const {
   const Sample& sample = at(*cause.key);
-  const auto unclaimed = unclaimed_at_.find(cause.key->sensor);
-  return unclaimed != unclaimed_at_.end() && unclaimed->second >= effect.arrival &&
+  const auto lapsed = lapsed_at_.find(cause.key->sensor);
+  return lapsed != lapsed_at_.end() && lapsed->second >= std::min(sample.arrival, effect.arrival) &&
          sample.saved_at > effect.arrival && sample.outages != nullptr &&
-         sample.outages->excuse(sample.arrival, std::max(unclaimed->second - sample.arrival, 0ns));
+         sample.outages->excuse(sample.arrival, std::max(lapsed->second - sample.arrival, 0ns));
 }
 
 bool Samples::came_in_time(const Token& cause, const Sample& effect) const {

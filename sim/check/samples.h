@@ -47,8 +47,8 @@ class Samples {
   // It died with its gateway, so a copy that comes later is not on time.
   void on_lost(const Key& key) { samples_.at(key).outages = nullptr; }
 
-  // A group that the sensor has been in has no stream for it now.
-  void on_unclaimed(SensorId sensor, Instant now) { unclaimed_at_[sensor] = now; }
+  // In a group that the sensor has been in, its stream has just ended, or it has none.
+  void on_lapse(SensorId sensor, Instant now) { lapsed_at_[sensor] = now; }
 
   // Some effect names a record that has yet to be taken, so effects may wait for each other.
   void allow_cycles() { cycles_ = true; }
@@ -68,7 +68,7 @@ class Samples {
   Rules rules_;
   std::map<Key, Sample> samples_;
   std::vector<Key> rejected_effects_;  // Those with no cause that had expired or lapsed.
-  std::map<SensorId, Instant> unclaimed_at_;
+  std::map<SensorId, Instant> lapsed_at_;
   bool cycles_ = false;
 };
 
