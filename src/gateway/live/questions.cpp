@@ -1,6 +1,7 @@
 #include "gateway/live/questions.h"
 
 #include "base/check.h"
+#include "gateway/spool/spool.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -91,7 +92,9 @@ bool Questions::answer(const Key& key, Question& question,
   }
 
   const Waiting::Line* line = group_.waiting.line_of(*index);
-  const bool overdue = group_.backlog.drained() >= context_.clock_at(question.due_by);
+  // One that is stopping reads its sources no more, and its successor may be offered the cause.
+  const bool overdue = group_.backlog.drained() >= context_.clock_at(question.due_by) &&
+                       (context_.spool == nullptr || !context_.spool->closing());
   const bool passed = is_new && !group_.archive && !sensors.fits(*index, key, group_.drafts.seal());
   if (line == nullptr || repeated || !is_new || ((overdue || passed) && !question.in_line)) {
     question.in_line = line != nullptr && line->has(key);

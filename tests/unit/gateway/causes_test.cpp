@@ -27,5 +27,23 @@ TEST(Causes, GroupsThatEachSayItsSensorIsElsewhereDoNotRuleItOut) {
   EXPECT_EQ(state_after_answers(Uptime{}), Causes::Outcome::State::failed);
 }
 
+TEST(Causes, AGatewayThatIsStoppingGivesNoneUpForLost) {
+  Rig rig({.groups = 2});
+  const SensorId breaker = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(1);
+  Station& effects = rig.add_gateway({relay}, {.slot = "south"});
+  MemoryDisk spool;
+  rig.spool = &spool;
+  Station& first = rig.add_gateway({breaker});
+  first.seat.stalled = true;  // Its spool is slow to close.
+  first.core().remove_source(first);
+  first.core().spool_all();
+  const std::uint64_t ticket = effects.send({relay, 1, rig.now(), 0, {rig.token({breaker, 1})}});
+  rig.run_for(50ms);
+  first.kill();
+  rig.add_gateway({breaker}, {.slot = "north"}, false).send({breaker, 1});
+  EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
