@@ -70,7 +70,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Building a live picture](building-a-picture.md) | Is a picture kept ready or built on request? | One checkpoint trails the frontier, and most batches are only skimmed. |
 | [Assembling answers](assembling-answers.md) | How do 100 parts become one picture in time? | Each part is copied, as it arrives, to where it went in the last picture. |
 | [A thousand pictures a second](many-pictures.md) | How does a busy reader send fewer messages? | It allows some slack, so that one batch serves several instants, and subscribes to the rows. |
-| [Collectors](collectors.md) | How does a reader avoid hearing 300 machines? | Twin collectors gather each share once. One copy of each part was enough. The p99 on 300 machines is 23 ms. |
+| [Collectors](collectors.md) | How does a reader avoid hearing 300 machines? | Twin collectors gather each share once. One copy of each part was enough. |
 | [A slow link to the reader](a-slow-link-to-the-reader.md) | Why did a reader fall behind on a link that the floor fitted? | It fetched late shares again. Now one read tries the other way first, and parts are compressed. |
 | [The sequence of events](sequence-of-events.md) | Who works out an event? | The reader, from a range that the nodes thin by their indexes. |
 | [Finding gaps](finding-gaps.md) | How does an answer say cheaply what it lacks? | Indexes keep each sensor's longest step, and nodes answer with stretches. |

@@ -41,7 +41,7 @@ So **the benchmark flatters this by a quarter**. Packing each column's changing 
 
 We joined the rings of all machines on one clock, by their quickest messages each way. At 50 pictures a second, so that the link had room, in ms after the instant:
 
-| 300 machines, before these changes | p50 | p99 |
+| 300 machines, one run of 15 s | p50 | p99 |
 |---|---|---|
 | The collectors have been asked | −1.1 | 1.5 |
 | The last gateway has sent its batch | 2.5 | 3.8 |
@@ -51,7 +51,8 @@ We joined the rings of all machines on one clock, by their quickest messages eac
 | The picture is whole | 10.2 | 18.2 |
 
 **The gateways were late because they heard late.** We had blamed drifting clocks. A reader asks 3 ms ahead, and the word takes three hops of over a millisecond.
-So most instants were sealed by a regular batch, and those came only every 2 to 4 ms. Four changes brought the second row of the table to 1.7 and 2.1:
+So most instants were sealed by a regular batch, and those came only every 2 to 4 ms. The table already has the last three of these changes, which on 30 machines gained less than like runs differ.
+The first brought its second row to 1.7 and 2.1.
 
 - Where even the quickest ack takes a millisecond, regular batches come twice as often while anybody reads. On 30 machines that took a reader that asks only at the instant from 8.0 and 11.7 to 6.2 and 9.8.
 - A replica names the next two awaited instants. The second used to wait for the first one's ack.

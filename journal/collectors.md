@@ -111,4 +111,4 @@ So of 12 ms, 5.6 pass before any design could answer, about 2.4 go to the third 
 with single collectors stayed at a median of 7.5 throughout, so the network alone does not explain why we went from 8.5 to 12. The gateways sealing 1.4 ms later is part of it.
 Their clocks had been left to drift against the nodes' for half an hour by then, which we suspect and did not test.
 
-[A slow link to the reader](a-slow-link-to-the-reader.md) takes it from there. The clocks were not the cause.
+[A slow link to the reader](a-slow-link-to-the-reader.md) takes it from there, and finds another reason for late seals.
