@@ -54,7 +54,7 @@ bool Outages::excuse_no_verdict(Elapsed arrival) const {
   std::array<bool, 2> dead{false, !paired_};
   for (const Death& death : deaths_) {
     if (arrival < death.from - unspooled - unacked_) continue;
-    if (arrival <= death.from + unacked_) return true;
+    if (arrival <= std::max(death.from + unacked_, death.dead_by)) return true;
     if (arrival <= death.until) dead.at(death.standby ? 1 : 0) = true;
   }
   return dead[0] && dead[1];

@@ -37,6 +37,7 @@ struct Death {
   bool standby = false;
   Elapsed from{};
   Elapsed until = forever;
+  Elapsed dead_by{};  // It may have stored records until then that it never reported.
 };
 
 // Those of one gateway.

@@ -62,6 +62,17 @@ void ReadBack::on_fault(std::size_t group, Elapsed time) {
   coverage_.on_fault(group);
 }
 
+void ReadBack::on_death(const Death& death) {
+  const auto is_its = [&](SensorIndex sensor) {
+    return context_.fleet[sensor].gateway() == death.gateway;
+  };
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    if (std::ranges::none_of(*groups_[group], is_its)) continue;
+    on_fault(group, death.from);
+    on_fault(group, death.dead_by);
+  }
+}
+
 Elapsed ReadBack::oldest_wanted() const {
   const std::lock_guard lock(mutex_);
   return coverage_.oldest().value_or(planned_until_);

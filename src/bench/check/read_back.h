@@ -22,6 +22,9 @@ class ReadBack {
   // Thread-safe. Call it when the fault starts or ends.
   void on_fault(std::size_t group, Elapsed time);
 
+  // Thread-safe. For a death that no event planned: reads back what that gateway never reported.
+  void on_death(const Death& death);
+
   // It may yet read from here on.
   Elapsed oldest_wanted() const;
   bool done() const;

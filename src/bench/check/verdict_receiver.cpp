@@ -124,7 +124,12 @@ void VerdictReceiver::on_gone(Caller& caller) {
   if (caller.ready && !caller.done) ++figures_.interruptions;
   // One that the run hangs up on has lived, and owes its verdicts.
   if (caller.reported_at && !caller.done && !hanging_up_) {
-    deaths_.push_back({caller.who->gateway, caller.who->standby, *caller.reported_at});
+    // Its line closes as it dies, unless its machine went with it. Then one more report was due.
+    const Elapsed dead_by =
+        std::min(wall_now() - *origin_, *caller.reported_at + remote_report_period);
+    deaths_.push_back(
+        {caller.who->gateway, caller.who->standby, *caller.reported_at, forever, dead_by});
+    if (tell_of_death_) tell_of_death_(deaths_.back());
     figures_.unreported += caller.unreported;
   }
   if (!fleet_.scenario().cluster.standby) figures_.unanswered += caller.pending;
@@ -148,6 +153,11 @@ void VerdictReceiver::start(Instant origin, Checker& checker) {
   for (const Caller& caller : callers_) {
     if (caller.line && caller.ready) std::ignore = caller.line->send(Start{origin});
   }
+}
+
+void VerdictReceiver::tell_of_deaths(std::function<void(const Death&)> listener) {
+  const std::lock_guard lock(mutex_);
+  tell_of_death_ = std::move(listener);
 }
 
 bool VerdictReceiver::standby_writes(std::uint32_t gateway) const {

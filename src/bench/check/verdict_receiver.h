@@ -44,6 +44,9 @@ class VerdictReceiver {
 
   GatewayFigures so_far() const;
 
+  // It is called as a gateway's line closes, until it is replaced.
+  void tell_of_deaths(std::function<void(const Death&)> listener);
+
   // Hangs up on all.
   GatewayFigures finish();
 
@@ -82,6 +85,7 @@ class VerdictReceiver {
   bool hanging_up_ = false;
   GatewayFigures figures_;
   std::list<Caller> callers_;
+  std::function<void(const Death&)> tell_of_death_;
   std::vector<Death> deaths_;  // Of processes that have no successor yet.
   std::jthread acceptor_;
 };

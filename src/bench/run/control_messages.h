@@ -66,6 +66,9 @@ struct Assignment {
 using Note = std::variant<Join, Welcome, AskTime, TellTime, Ready, Start, VerdictReport, Enlist,
                           Assignment, ProcessStats>;
 
+constexpr Duration report_period = 10ms;
+constexpr Duration remote_report_period = 50ms;  // For a gateway that somebody else has started.
+
 // Sensors run this long past the end, so that the last reads see the same load as the rest.
 constexpr Duration run_on = 100ms;
 

@@ -194,6 +194,9 @@ class Coordinator {
     }
     read_back_.emplace(std::move(for_read_back),
                        sensors_by_group(*admin_->cached()->find(dataset), *ids_), context);
+    if (processes_ == nullptr) {
+      receiver_->tell_of_deaths([this](const Death& death) { read_back_->on_death(death); });
+    }
     sampler_.emplace(scenario_, ids_->origin(), *admin_, lags_, processes_, local_);
     schedule_.emplace(interruptions_, ids_->origin());
     schedule_->every(housekeeping_period, [this] { return housekeeping(); });
@@ -259,6 +262,7 @@ class Coordinator {
     if (operator_) report_.refused_operations = operator_->finish();
     readers_.clear();
     report_.read_backs_missed = read_back_->missed();
+    receiver_->tell_of_deaths({});
     read_back_.reset();
     report_.reads = lags_.finish(scenario_.end());
     report_.writes = receiver_->finish();

@@ -14,8 +14,6 @@
 namespace freezeframe::bench {
 namespace {
 
-constexpr Duration report_period = 10ms;
-constexpr Duration remote_report_period = 50ms;      // It shares the readers' link.
 constexpr std::uint64_t reports_per_histogram = 25;  // It is larger than the verdicts.
 
 // Long enough for a batch or two to be written and never synced.

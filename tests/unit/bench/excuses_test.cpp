@@ -86,6 +86,13 @@ TEST(Outages, OnlyADeathExcusesAMissingVerdict) {
   EXPECT_TRUE(pair.excuse_no_verdict(1500ms));
 }
 
+TEST(Outages, TheSurvivorOfAPairOwesWhatArrivesAfterTheDeath) {
+  Outages pair({.standby = true});
+  pair.add(Death{.from = 1s, .dead_by = 1048ms});
+  EXPECT_TRUE(pair.excuse_no_verdict(1048ms));
+  EXPECT_FALSE(pair.excuse_no_verdict(1049ms));
+}
+
 TEST(Outages, ARestartExcusesNothingThatArrivesAfterTheDeath) {
   EXPECT_FALSE(excuses(false, {death}));
   EXPECT_FALSE(excuses(true, {death, {.standby = true, .from = 1s, .until = 2s, .dead = true}}));
