@@ -45,8 +45,8 @@ void Samples::check_rejected(const Record& record, Verdict reason) {
   REQUIRE(reason != Verdict::late || sample.may_be_late, "P10: {} has no time, and is late",
           show(key));
   if (reason != Verdict::cause_rejected) {
-    REQUIRE(!must_be_saved(sample), "P10: {} was on time at {}, and is {}", show(key),
-            show(sample.arrival), name_of(reason));
+    REQUIRE(!must_be_saved(sample), "P10: {} was on time at {}, and is {} at {}", show(key),
+            show(sample.arrival), name_of(reason), show(record.stamp.instant));
     return;
   }
   REQUIRE(std::ranges::any_of(sample.causes, [](const Token& cause) { return !!cause.key; }),

@@ -241,7 +241,7 @@ bool GroupWriter::wants_stream() const {
   if (finishing_) return false;
   // A successor may have to follow a sensor through other groups before it is back in this one.
   if (!group_.sensors.any_present())
-    return visiting_ || (awaits_a_sensor_ && group_.stream.opened());
+    return group_.stream.opened() ? awaits_a_sensor_ || sealer_.guard() : visiting_;
   return !context_.is_script() || context_.now.steady < active_at_ + script_idle_max;
 }
 
@@ -315,6 +315,7 @@ void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& messa
 }
 
 void GroupWriter::on_opened(const StreamWriter& writer) {
+  visiting_ = false;
   put_waiting_back();
   acked_seal_ = writer.sent().seal;
   group_.drafts.restart(acked_seal_);
@@ -393,9 +394,6 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
                                                        : next;
   }
   stream.pass_on_hearing();
-  // Until the guard is lifted, a sensor may turn out to be here after all.
-  if (stream.opened() && !sealer_.guard() && std::exchange(visiting_, false))
-    next = context_.now.steady;
   if (!stream.closing()) next = std::min(next, tend_claims());
   if (context_.setup.options.standby && !stream.opened()) {
     writer->take_over_after(standby_.patience(), standby_.hears_from());

@@ -43,10 +43,12 @@ Uptime PeerTable::on_turn(Duration answers_wanted_in, Now now) {
 
 void PeerTable::greet(NodeId node, bool answer_wanted) const {
   const bool proposes = state_.latest() != nullptr && may_propose(*state_.latest(), state_.self);
-  state_.send(
-      peer_of(node),
-      Hello{state_.incarnation, state_.committed_term(), state_.verified, state_.intact(),
-            answer_wanted, proposes ? Term{} : state_.vote.promised, state_.heard_in_vain, true});
+  Hello hello{state_.incarnation, state_.committed_term(),
+              state_.verified,    state_.intact(),
+              answer_wanted,      proposes ? Term{} : state_.vote.promised};
+  hello.knows_side_streams = true;
+  silence_.tell(hello);
+  state_.send(peer_of(node), std::move(hello));
 }
 
 void PeerTable::greet_all(bool answer_wanted) const {

@@ -4,13 +4,13 @@
 #include <map>
 
 #include "group/quorum.h"
-#include "group/state.h"
+#include "group/silence.h"
 
 namespace freezeframe::protocol {
 
 class PeerTable {
  public:
-  explicit PeerTable(const ReplicaState& state) : state_(state) {}
+  PeerTable(const ReplicaState& state, const Silence& silence) : state_(state), silence_(silence) {}
 
   void on_hello(NodeId from, const Hello& hello, Now now);
   void on_clock(NodeId from, Instant clock, Now now);
@@ -72,6 +72,7 @@ class PeerTable {
   };
 
   const ReplicaState& state_;
+  const Silence& silence_;
   std::map<NodeId, Entry> entries_;
   Nodes rumoured_;
   Uptime greeted_at_ = long_ago;

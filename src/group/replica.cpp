@@ -127,7 +127,7 @@ void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
                  },
                  [&](Hello& hello) {
                    peers_.on_hello(from, hello, now);
-                   for (const StreamId stream : hello.heard) silence_.on_heard_by_peer(stream);
+                   silence_.on_hello(hello);
                    proposer_.review_soon();
                  },
                  [&](Fetched& fetched) { fetcher_.on_fetched(from, fetched, now); },
@@ -164,7 +164,6 @@ void Replica::advance(Now now) {
   state_.store.set_clock(peers_.middle_clock(now));
   silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now),
                  now.wall);
-  state_.heard_in_vain = silence_.heard_in_vain();
 }
 
 Uptime Replica::on_turn(Now now) {

@@ -85,8 +85,8 @@ class Replica final : public Standing {
   void describe_wait(ReplicaStatus& status, Now now) const;
 
   ReplicaState state_;
-  PeerTable peers_{state_};
   Silence silence_{state_};
+  PeerTable peers_{state_, silence_};
   Proposer proposer_;
   Terms terms_{state_, peers_, silence_, proposer_};
   Intake intake_{state_};

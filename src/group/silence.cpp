@@ -57,7 +57,8 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Instant clock) {
     if (working && stream.holds_frontier() && stream.slot != clock_slot &&
         state_.current->settings.kind == DatasetKind::live) {
       witness_needed_in_ =
-          std::min(witness_needed_in_, touch_lasts(stream.grace) / 2 - out_of_touch_for);
+          std::min({witness_needed_in_, touch_lasts(stream.grace) / 2 - out_of_touch_for,
+                    stream.grace / 2 - entry.spell.length});
     }
   }
 }
@@ -79,7 +80,7 @@ void Silence::on_batch(StreamId stream, Sign sign) {
   if (entry.stuck_by_own_fault) return;
   entry.spell = {};
   if (sign == Sign::alive) {
-    entry.heard_until = state_.running + timing::heartbeat;
+    entry.heard_at = state_.running;
     entry.deaf_for.reset();
     entry.question_age = {};
   } else if (!entry.deaf_for) {
@@ -96,21 +97,23 @@ void Silence::on_question(StreamId stream, Duration age) {
   found->second.question_age = std::max(found->second.question_age, age);
 }
 
-std::vector<StreamId> Silence::heard_in_vain() const {
-  std::vector<StreamId> heard;
+void Silence::tell(Hello& hello) const {
   for (const auto& [stream, entry] : streams_) {
-    if (state_.running < entry.heard_until) heard.push_back(stream);
+    if (!entry.heard_at || state_.running > *entry.heard_at + 2 * timing::heartbeat) continue;
+    hello.heard.push_back(stream);
+    hello.heard_ago.push_back(state_.running - *entry.heard_at);
   }
-  return heard;
 }
 
-// The news may be a heartbeat old, and must not put off the close of a writer that has just died.
-void Silence::on_heard_by_peer(StreamId stream) {
-  const auto found = streams_.find(stream);
-  if (found == streams_.end() || found->second.stuck_by_own_fault) return;
-  if (found->second.spell.length <= 2 * timing::heartbeat) return;
-  found->second.spell = {};
-  found->second.deaf_for.reset();
+void Silence::on_hello(const Hello& hello) {
+  for (std::size_t nth = 0; nth < hello.heard.size(); ++nth) {
+    const auto found = streams_.find(hello.heard[nth]);
+    if (found == streams_.end() || found->second.stuck_by_own_fault) continue;
+    const Duration ago = nth < hello.heard_ago.size() ? hello.heard_ago[nth] : timing::heartbeat;
+    Entry& entry = found->second;
+    entry.spell = {std::min(entry.spell.length, ago), std::min(entry.spell.in_touch, ago)};
+    if (entry.deaf_for) entry.deaf_for = std::min(*entry.deaf_for, ago);
+  }
 }
 
 Duration Silence::of(StreamId stream) const {

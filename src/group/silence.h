@@ -5,6 +5,7 @@
 
 #include "group/state.h"
 #include "group/timing.h"
+#include "wire/group_messages.h"
 
 namespace freezeframe::protocol {
 
@@ -23,7 +24,8 @@ class Silence {
   // `out_of_touch_for` how long ago all of it, or any client, was last heard.
   void count(bool reachable, Duration out_of_touch_for, Instant clock);
 
-  // How soon the peers must be asked for a Hello, to show that a silence is the writer's own.
+  // How soon the peers must be asked for a Hello, to show that a silence is the writer's own,
+  // and that they do not hear it either.
   Duration witness_needed_in() const { return witness_needed_in_; }
 
   // A batch has come, so its writer is there. That holds even if the disk is full, or if all that
@@ -33,9 +35,9 @@ class Silence {
   // An effect has waited this long for the writer's word on its cause.
   void on_question(StreamId stream, Duration age);
 
-  // Streams whose batches have come lately without moving them. A peer cannot see that from rows.
-  std::vector<StreamId> heard_in_vain() const;
-  void on_heard_by_peer(StreamId stream);
+  // Streams whose batches have come lately. Rows do not show those that could not be stored.
+  void tell(Hello& hello) const;
+  void on_hello(const Hello& hello);
 
   Duration of(StreamId stream) const;
 
@@ -54,7 +56,7 @@ class Silence {
     Spell spell;
     Duration undelivered_for{};
     bool stuck_by_own_fault = false;
-    Duration heard_until{};  // In running time.
+    std::optional<Duration> heard_at;  // In running time.
 
     // A deaf writer is silent for as long as it has also held the frontier, or an effect.
     std::optional<Duration> deaf_for;

@@ -32,7 +32,6 @@ struct ReplicaState {
   std::optional<Config> current;    // The highest committed one whose cuts are held.
   Term retired_in;                  // R2. It outlasts the data that was deleted then.
   RowTable rows;
-  std::vector<StreamId> heard_in_vain;      // From `Silence`, for the next Hello.
   std::optional<Instant> revision_awaited;  // Someone here waits for side streams to seal past it.
 
   // Time for which this process has been running. Its own pauses are left out, so that it never

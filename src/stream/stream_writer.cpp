@@ -58,9 +58,9 @@ Uptime StreamWriter::on_turn(Now now) {
     if (now.steady >= ask_at_ || (may_finish() && !finish_asked_)) {
       finish_asked_ = may_finish();
       // A stream that opened for a writer who cannot hear of it would only hold the frontier.
-      polled_instead_ = state_ == State::opening && !open_.side && heard_at_ < spoke_at_;
+      polled_instead_ =
+          state_ == State::opening && !open_.side && heard_at_ < now.steady - timing::ask_every;
       broadcast(polled_instead_ ? poll() : request());
-      if (state_ == State::opening) on_spoken(now.steady);
       ask_at_ = now.steady + request_period();
     }
     next = ask_at_;
@@ -124,7 +124,7 @@ void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
   CHECK(append.batch.least > sent_.seal, "P7: a record is stamped beneath its stream's seal");
   sent_ = append.batch.prefix();
   ack_timer_.on_sent(now.steady);
-  on_spoken(now.steady);
+  if (heard_at_ >= spoke_at_) spoke_at_ = now.steady + 1ns;
   unacked_.push_back(append.batch);
   unacked_bytes_ += append.batch.body.size();
   append.rows.reserve(followers_.size());

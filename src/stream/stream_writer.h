@@ -139,7 +139,6 @@ class StreamWriter {
   Duration request_period() const;
   bool idles() const;
   Poll poll() const;
-  void on_spoken(Uptime now) { spoke_at_ = heard_at_ >= spoke_at_ ? now + 1ns : spoke_at_; }
   Uptime next_poll(Now now) const;
   Append wrap(Batch batch, Now now) const;
   void send_missing(Follower& follower, Now now);
@@ -167,7 +166,7 @@ class StreamWriter {
   std::deque<Batch> unacked_;
   std::size_t unacked_bytes_ = 0;
   Uptime heard_at_ = long_ago;
-  Uptime spoke_at_ = long_ago;   // The first batch or Open since it last heard.
+  Uptime spoke_at_ = long_ago;   // The first batch since it last heard.
   bool polled_instead_ = false;  // Of asking to open.
   std::optional<Instant> logging_time_;
   Uptime ask_at_ = long_ago;

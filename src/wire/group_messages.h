@@ -87,8 +87,9 @@ struct Hello {
   bool answer_wanted = false;
   // Its promise, if it may not propose. Should that term have died, another must start the next.
   Term awaited;
-  std::vector<StreamId> heard;  // Their writers are sending it batches that it cannot store yet.
+  std::vector<StreamId> heard;  // Their writers have sent it batches lately.
   bool knows_side_streams = false;
+  std::vector<Duration> heard_ago;  // For each of those.
 };
 
 // Also a replica's ack to a writer.

@@ -125,7 +125,7 @@ void Causes::settle(Key key, Outcome outcome, Uptime for_arrivals_by) {
 
 // A record may pass from one of its sensor's groups to another between their answers. So of a
 // sensor that has moved, they must all say so twice, and not all that the sensor is elsewhere.
-bool Causes::settle_if_ruled_out(const Key& key, Inquiry& inquiry) {
+bool Causes::settle_if_ruled_out(Key key, Inquiry& inquiry) {
   const auto is_ruled_out = [](const auto& each) { return each.second.ruled_out; };
   if (!std::ranges::all_of(inquiry.groups, is_ruled_out)) return false;
   for (const GroupId group : context_.groups_of(key.sensor)) include(inquiry, group);
@@ -140,18 +140,23 @@ bool Causes::settle_if_ruled_out(const Key& key, Inquiry& inquiry) {
     return false;
   }
   RARE_PATH("gateway: a cause is in no log");
-  settle(key, {State::failed}, inquiry.effect.arrived);
-  hasten_all();
+  Uptime for_arrivals_by = never;
+  for (const auto& [group, evidence] : inquiry.groups) {
+    const bool by_absence = !evidence.released && evidence.with_no_writer > 0ns;
+    for_arrivals_by = std::min(for_arrivals_by, by_absence ? evidence.no_writer_from : long_ago);
+  }
+  settle(key, {State::failed}, std::max(for_arrivals_by, inquiry.effect.arrived));
+  hasten_all(key.sensor);
   return true;
 }
 
 // A writer that has gone leaves many effects in each line, which must not find that out in turn.
-void Causes::hasten_all() {
+void Causes::hasten_all(SensorId sensor) {
   if (context_.now.steady < hastened_at_ + step) return;
   hastened_at_ = context_.now.steady;
   for (auto& [key, inquiry] : waiting_) {
     const auto in_log = [](const auto& each) { return each.second.in_log; };
-    if (std::ranges::any_of(inquiry.groups, in_log) &&
+    if ((key.sensor == sensor || std::ranges::any_of(inquiry.groups, in_log)) &&
         !std::exchange(inquiry.effect.first_in_line, true)) {
       ask_by(key, inquiry, long_ago);
     }
@@ -269,6 +274,8 @@ void Causes::on_missing(NodeId from, const CauseNews::Missing& cause, const Inqu
   const Witness before = std::exchange(entry->second, {cause, now});
   if (before.said.progress == cause.progress || before.said.stream != cause.stream) return;
   Duration& span = has_writer ? evidence.with_a_mute_writer : evidence.with_no_writer;
+  if (!has_writer && span == 0ns)
+    evidence.no_writer_from = std::max(before.at, evidence.counted_to);
   span += std::min(now - std::max(before.at, evidence.counted_to), 2 * step);
   evidence.counted_to = now;
   // A script's token may outrun the opening of its stream. Another script waits for that, if it

@@ -85,6 +85,7 @@ class Causes {
     // gone.
     Duration with_no_writer{};
     Duration with_a_mute_writer{};
+    Uptime no_writer_from;  // So the cause is absent for every effect that had come by then.
     Uptime counted_to;
     std::map<NodeId, Witness> witnesses;
     Term written_in;  // The latest in which its sensor is known to have had a writer.
@@ -127,8 +128,8 @@ class Causes {
   void on_missing(NodeId from, const CauseNews::Missing& cause, const Inquiry& inquiry,
                   Evidence& evidence) const;
   void settle(Key key, Outcome outcome, Uptime for_arrivals_by);
-  bool settle_if_ruled_out(const Key& key, Inquiry& inquiry);
-  void hasten_all();
+  bool settle_if_ruled_out(Key key, Inquiry& inquiry);
+  void hasten_all(SensorId sensor);
 
   Context& context_;
   CausePost post_;

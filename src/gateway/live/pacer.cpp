@@ -24,6 +24,9 @@ constexpr double awaited_clearance = 1.5;
 constexpr std::size_t unacked_batches_many = 64;
 constexpr double slow_period = 8;
 
+// As often as an effect asks about its cause.
+constexpr Duration held_period = 4ms;
+
 // Whatever its periods, a stream must not seem silent.
 constexpr int batches_per_grace_min = 3;
 
@@ -78,7 +81,9 @@ Uptime Pacer::overdue_at(const State& state) const {
   const Duration shortest = context_.setup.options.batch_period;
   const Duration wait = state.urgent ? times(shortest, urgent_wait) : period(state) + shortest;
   const Duration longest = context_.grace() / batches_per_grace_min;
-  return cut_at_ + (state.stalled ? longest : std::min(wait, longest));
+  if (state.stalled) return cut_at_ + longest;
+  const bool pressed = state.held && state.unacked_batches == 0;
+  return cut_at_ + std::min({wait, longest, pressed ? held_period : longest});
 }
 
 // From then on a batch may be cut for whoever waits. Each link of a chain of causes takes a batch,

@@ -22,6 +22,7 @@ class Pacer {
     bool urgent = false;   // The open draft has something that has held the seal already.
     bool wanted = false;   // It has a cause, whose effect waits. Any seal will do for that.
     bool stalled = false;  // Nothing more is judged until there are acks.
+    bool held = false;     // By an effect, whose cause is ruled out only as batches are delivered.
   };
 
   explicit Pacer(Context& context) : context_(context) {}

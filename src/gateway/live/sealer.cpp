@@ -37,11 +37,14 @@ Instant Sealer::least_reported() {
   return group_.sensors.least_reported(std::max(seal(), waited_out()));
 }
 
+// The other of a pair hears what comes once this one has stopped listening, and should take over.
+bool Sealer::hands_over() const {
+  return context_.setup.options.standby &&
+         (context_.input_ended || (context_.spool != nullptr && context_.spool->closing()));
+}
+
 Instant Sealer::furthest_seal() {
-  // The other of a pair hears what comes once this one has stopped listening.
-  const bool stopping =
-      context_.input_ended || (context_.spool != nullptr && context_.spool->closing());
-  if (group_.archive || (stopping && context_.setup.options.standby)) return seal();
+  if (group_.archive || hands_over()) return seal();
   const Instant reached = std::max(least_reported(), waited_out());
   const Instant limit = group_.waiting.seal_limit();
   // Just past the floor, so that two groups with one floor do not wait for each other.
@@ -59,14 +62,15 @@ Pacer::State Sealer::pace(bool prompt) {
           prompt || group_.archive || (context_.is_script() && !group_.drafts.open().empty()),
           group_.drafts.open().urgent(),
           questions_.want_a_batch(),
-          group_.drafts.is_saturated() && group_.drafts.open().empty()};
+          group_.drafts.is_saturated() && group_.drafts.open().empty(),
+          group_.waiting.seal_limit() <= seal()};
 }
 
 Uptime Sealer::cut_if_due(bool prompt) {
   if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
   if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
-  if (group_.archive && group_.drafts.open().empty()) return never;
+  if ((group_.archive || hands_over()) && group_.drafts.open().empty()) return never;
   const Pacer::State state = pace(prompt);
   const Instant reachable = furthest_seal();
   // A gateway that can send and not hear learns of no cause, and would hold the frontier for good.

@@ -45,6 +45,7 @@ class Sealer {
  private:
   Instant seal() const { return group_.drafts.seal(); }
   Instant waited_out() const { return group_.backlog.timed_drained() - group_.stream.lateness(); }
+  bool hands_over() const;
   Instant least_reported();
   Instant furthest_seal();
   Pacer::State pace(bool prompt);

@@ -125,6 +125,17 @@ TEST_F(Tracked, TheFirstEstimateFollowsABacklogByEightRecords) {
   EXPECT_LT(run(100ms), 300us);
 }
 
+TEST_F(Tracked, ABacklogBehindStragglersIsNoFirstEstimate) {
+  delay = 80ms;
+  run(4ms);
+  now += 50ms;
+  seq += 50;
+  delay = 0ms;
+  held_until = now + 90ms;
+  run(110ms);
+  EXPECT_LT(moved, 1ms);
+}
+
 TEST_F(Tracked, APauseBetweenTheClockAndThePollMovesNothing) {
   run(2s);
   delay = -7ms;
