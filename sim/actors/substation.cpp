@@ -48,6 +48,8 @@ class Substation::Station final : public Machine, private Source {
       refresh_at_ = process.now().steady + away;
       site.outages_.on_directory_away(index, world_.now(), world_.now() + away);
     }
+    // The shortest death may fall between two watches.
+    if (process.starts() > 1) site.outages_.on_out(index, world_.now(), Outages::Kind::dead);
     REQUIRE(core_.adopt(site.sensors_, process.now()), "a gateway refuses its sensors");
     core_.add_source(*this);
     if (!site.replays_) {
@@ -209,7 +211,7 @@ Instant Substation::watch(Instant sealed) {
     const Process& gateway = *gateways_[index];
     const std::vector<Fabric::BlockId> blocks = cluster_.fabric().blocks_of(gateway);
     if (std::exchange(runs_.at(index).blocks, blocks) != blocks) outages_.on_break(index);
-    runs_.at(index).was_paused = gateway.paused();
+    runs_.at(index).was_paused |= gateway.paused();
     if (gateway.up() && !gateway.paused() && !cluster_.fabric().blocks_what_it_sends(gateway)) {
       outages_.on_heard(index, sealed);
     }
