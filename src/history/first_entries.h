@@ -1,4 +1,4 @@
-// The entries of one section of the log that are no repeats, decoded and by sensor.
+// The entries of one section of the log that are no repeats, decoded and in the order of a range.
 #pragma once
 
 #include "history/late_entries.h"
@@ -17,9 +17,7 @@ class FirstEntries {
   std::size_t bytes() const;
 
  private:
-  LateEntries entries_;  // By sensor, and then by rank.
-  std::vector<SensorId> sensors_;
-  std::vector<std::uint32_t> ends_;  // Of each one's rows.
+  LateEntries entries_;
 };
 
 }  // namespace freezeframe::storage
