@@ -37,6 +37,7 @@ std::size_t BlockWriter::slice_size() const {
 
 Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches,
                                 BatchReader& reader, const Tell& tell) {
+  CHECK(to >= checkpoint_.at && slices_.empty(), "a block is one span, from its checkpoint on");
   RangeQuery query{checkpoint_.at, to};
   for (bool more = true; more;) {
     const std::size_t overlap =

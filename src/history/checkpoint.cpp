@@ -1,5 +1,7 @@
 #include "history/checkpoint.h"
 
+#include "base/check.h"
+
 #include "history/in_step.h"
 #include "wire/records_encoding.h"
 
@@ -19,6 +21,7 @@ CheckpointEntry Checkpoint::entry() const {
 
 Result<> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
                              const Ring::Tables& tables, BatchReader& reader) {
+  CHECK(to >= at, "a checkpoint cannot go back");
   for (const BatchRef& batch : batches) {
     if (batch.has_digest_for(at, to)) digest += *batch.digest;
     if (!batch.matters_for(at, to)) continue;

@@ -2,6 +2,7 @@
 // taking over a peer's base. One change is under way at a time.
 #pragma once
 
+#include "history/base_change.h"
 #include "history/holdings.h"
 
 namespace freezeframe::storage {
@@ -29,21 +30,6 @@ class Compactor {
   // How many bytes a second the latest blocks have added. Zero until there is one.
   double growth() const;
 
-  struct Step {
-    Instant to;            // The new base; but a block may end sooner.
-    bool rewrite = false;  // Otherwise the records up to there are dropped.
-    Instant horizon;       // Or the new base, if that is earlier.
-  };
-
-  // What a job makes.
-  struct Change {
-    Base base;
-    Checkpoint checkpoint;
-    std::optional<FileRef> damaged;
-    std::vector<FileRef> dropped;  // Of the late log.
-    bool postponed = false;        // Nothing can be done until the damaged file is repaired.
-  };
-
  private:
   struct Rewrite {
     Duration span{};
@@ -52,12 +38,12 @@ class Compactor {
   };
 
   void note_rewrite(const Base& next, Instant first_stamp);
-  std::optional<Step> plan(Instant limit) const;
-  std::optional<Step> plan_expiry(Instant limit) const;
-  std::optional<Step> plan_rewrite(Instant limit) const;
-  void build(const Step& step);
-  void commit(Change change, bool adopted);
-  void tidy(std::vector<FileRef> doomed);
+  std::optional<BaseStep> plan(Instant limit) const;
+  std::optional<BaseStep> plan_expiry(Instant limit) const;
+  std::optional<BaseStep> plan_rewrite(Instant limit) const;
+  void build(const BaseStep& step);
+  void commit(BaseChange change, bool adopted);
+  void tidy(std::vector<FileRef> expired);
   void stop(const Error& error);
   void rest(std::string trouble);  // Until the next thorough look.
 

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "base/check.h"
+
 namespace freezeframe::storage {
 namespace {
 
@@ -182,6 +184,8 @@ Result<std::vector<std::vector<SensorTotals>>> read_totals_by_child(TreeFile& in
 
 Result<FileRef> write_index(Tree& tree, std::span<const FileRef> children,
                             std::size_t strip_records) {
+  CHECK(!children.empty() && std::ranges::is_sorted(children, {}, &FileRef::from),
+        "an index lists its children in order of time");
   TotalsBySensor all;
   TimeSpan rejected;
   for (std::uint32_t child = 0; child < children.size(); ++child) {

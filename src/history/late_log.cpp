@@ -34,9 +34,9 @@ Result<> take_wanted(const LateEntries& entries, const LateLog::Scan& scan,
 }  // namespace
 
 // The latest entries found so far, and the sensors for which a later one may yet be found.
-class LateLog::Contest {
+class LateLog::LatestSearch {
  public:
-  Contest(const Records& picture, const Selection& selection, Instant at, Instant revision)
+  LatestSearch(const Records& picture, const Selection& selection, Instant at, Instant revision)
       : at(at), revision(revision), picture_(picture), selection_(selection) {
     known_ = selection ? *selection : picture.sensor;
     open_ = known_;
@@ -45,7 +45,7 @@ class LateLog::Contest {
   const Instant at;
   const Instant revision;
 
-  // An entry wins only if its base time is after this.
+  // An entry counts only if its base time is after this.
   Instant floor_of(SensorId sensor) const {
     Instant floor = beginning_of_time;
     for (const Records* rows : {&picture_, &best_.rows()}) {
@@ -76,7 +76,7 @@ class LateLog::Contest {
     return open_.empty();
   }
 
-  std::vector<SensorId> contenders_in(const Outline& outline) const {
+  std::vector<SensorId> candidates_in(const Outline& outline) const {
     std::vector<SensorId> sensors;
     std::ranges::copy_if(open_, std::back_inserter(sensors), [&](SensorId sensor) {
       return outline.times_of(sensor).meets(floor_of(sensor), at);
@@ -92,17 +92,18 @@ class LateLog::Contest {
 
   void offer(const Records& records) { best_.offer(records, at); }
 
-  Records winners() const {
+  Records later_than_picture() const {
     const Records& best = best_.rows();
     std::vector<std::uint32_t> rows;
     for (std::uint32_t row = 0; row < best.size(); ++row) {
       const std::size_t place = place_of(picture_.sensor, best.sensor[row], row);
-      const bool has_rival = place < picture_.size() && picture_.sensor[place] == best.sensor[row];
-      if (!has_rival || best.rank(row) > picture_.rank(place)) rows.push_back(row);
+      const bool is_pictured =
+          place < picture_.size() && picture_.sensor[place] == best.sensor[row];
+      if (!is_pictured || best.rank(row) > picture_.rank(place)) rows.push_back(row);
     }
-    Records won;
-    won.append(best, rows);
-    return won;
+    Records later;
+    later.append(best, rows);
+    return later;
   }
 
  private:
@@ -280,36 +281,36 @@ Result<Records> LateLog::latest(const Records& picture, Instant at, const Select
   std::vector<Part> parts = parts_in(beginning_of_time, at, revision);
   if (parts.empty()) return Records();
   if (!reader_.may_block() && parts.size() > spans_at_a_glance) return would_block();
-  Contest contest(picture, sensors, at, revision);
-  contest.enter(tree_.base().late.times);
+  LatestSearch search(picture, sensors, at, revision);
+  search.enter(tree_.base().late.times);
   for (const Part& part : parts) {
-    if (part.section != nullptr && !sensors) contest.enter(TRY(outline_of(part))->times);
+    if (part.section != nullptr && !sensors) search.enter(TRY(outline_of(part))->times);
   }
   std::ranges::stable_sort(parts, std::greater(), [](const Part& p) { return p.times.greatest; });
   for (const Part& part : parts) {
-    if (contest.is_settled_by(std::min(part.times.greatest, at))) break;
-    const Selection contenders = contest.contenders_in(*TRY(outline_of(part)));
-    if (contenders->empty()) continue;
+    if (search.is_settled_by(std::min(part.times.greatest, at))) break;
+    const Selection candidates = search.candidates_in(*TRY(outline_of(part)));
+    if (candidates->empty()) continue;
     if (part.section != nullptr) {
-      contest.offer(TRY(first_entries(*part.section))->latest(at, *contenders, revision));
+      search.offer(TRY(first_entries(*part.section))->latest(at, *candidates, revision));
     } else if (reader_.may_block()) {
-      TRY(offer_file(*part.file, contenders, contest));
+      TRY(offer_file(*part.file, candidates, search));
     } else {
       return would_block();
     }
   }
-  return contest.winners();
+  return search.later_than_picture();
 }
 
-Result<> LateLog::offer_file(const LateRef& file, const Selection& sensors, Contest& contest) {
-  if (file.logged.greatest <= contest.revision) {
-    contest.offer(TRY(LateFile(tree_, file, caches_.late).latest(contest.at, sensors)).records);
+Result<> LateLog::offer_file(const LateRef& file, const Selection& sensors, LatestSearch& search) {
+  if (file.logged.greatest <= search.revision) {
+    search.offer(TRY(LateFile(tree_, file, caches_.late).latest(search.at, sensors)).records);
     return {};
   }
   RARE_PATH("late: a revision cuts through a file");
-  const Scan scan{contest.least_floor(*sensors), contest.at, sensors, contest.revision};
+  const Scan scan{search.least_floor(*sensors), search.at, sensors, search.revision};
   return scan_file(file, scan, [&](const LateEntries& entries, auto rows) -> Result<> {
-    contest.offer(entries.only(rows).records);
+    search.offer(entries.only(rows).records);
     return {};
   });
 }

@@ -62,7 +62,7 @@ class LateLog {
     const LateRef* file = nullptr;
     const Section* section = nullptr;
   };
-  class Contest;
+  class LatestSearch;
 
   std::vector<Part> parts_in(Instant after, Instant through, Revision revision) const;
   Result<std::shared_ptr<const Outline>> outline_of(const Part& part);
@@ -73,7 +73,7 @@ class LateLog {
   Result<std::shared_ptr<const FirstEntries>> first_entries(const Section& section);
   Result<> scan_file(const LateRef& file, const Scan& scan, const Take& take);
   Result<> scan_part(const Part& part, const Scan& scan, const Take& take);
-  Result<> offer_file(const LateRef& file, const Selection& sensors, Contest& contest);
+  Result<> offer_file(const LateRef& file, const Selection& sensors, LatestSearch& search);
 
   const SectionList& sections_;
   Caches& caches_;

@@ -46,7 +46,7 @@ void Latest::offer(const Records& records, Instant through, const Selection& sel
   boost::container::small_vector<std::uint32_t, 8> layouts;
   for (const Layout& layout : records.layouts) layouts.push_back(rows_.intern(layout));
 
-  std::vector<std::uint32_t> strangers;
+  std::vector<std::uint32_t> unplaced;
   std::size_t guess = 0;
   // Backwards, so that a sensor's newest record is copied and the others lose at a glance.
   for (std::uint32_t row = records.size(); row-- > 0;) {
@@ -55,7 +55,7 @@ void Latest::offer(const Records& records, Instant through, const Selection& sel
     const SensorId sensor = records.sensor[row];
     const std::size_t place = place_of(rows_.sensor, sensor, guess);
     if (place == rows_.size() || rows_.sensor[place] != sensor) {
-      if (selects(selection, sensor)) strangers.push_back(row);
+      if (selects(selection, sensor)) unplaced.push_back(row);
       continue;
     }
     guess = place - 1;
@@ -64,10 +64,10 @@ void Latest::offer(const Records& records, Instant through, const Selection& sel
     if (layouts[records.layout[row]] == rows_.layout[place]) {
       overwrite(place, records, row);
     } else {
-      strangers.push_back(row);
+      unplaced.push_back(row);
     }
   }
-  if (!strangers.empty()) admit(records, strangers);
+  if (!unplaced.empty()) admit(records, unplaced);
 }
 
 void Latest::offer_newest_first(std::span<const std::shared_ptr<const Records>> tables,

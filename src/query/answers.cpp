@@ -1,5 +1,6 @@
 #include "query/answers.h"
 
+#include "base/check.h"
 #include "history/in_step.h"
 #include "query/late_view.h"
 #include "wire/records_encoding.h"
@@ -46,6 +47,8 @@ Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQ
     }));
     return picture;
   }
+  CHECK(sources.before.at <= query.at && (!sources.after || sources.after->at >= query.at),
+        "P3: a picture is built from the checkpoints around it");
   std::erase_if(sources.batches,
                 [&](const BatchRef& batch) { return batch.superseded_at <= query.at; });
   // Newest first, so that most records of the other batches lose at a glance.

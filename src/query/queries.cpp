@@ -1,11 +1,11 @@
 #include "query/queries.h"
 
 #include "base/check.h"
-#include "base/overloaded.h"
 #include "history/late_log.h"
 #include "history/page.h"
 #include "query/key_search.h"
 #include "query/late_view.h"
+#include "query/query_kinds.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -21,64 +21,6 @@ constexpr std::size_t started_max = 2;
 
 // The most of the log that one page of a range looks at.
 constexpr std::size_t page_log_bytes_max = 16 << 20;
-
-const Selection& selection_of(const Query& query) {
-  static const Selection everything;
-  return std::visit(
-      Overloaded{[](const DigestQuery&) -> const Selection& { return everything; },
-                 [](const LateQuery& late) -> const Selection& { return late.range.sensors; },
-                 [](const auto& other) -> const Selection& { return other.sensors; }},
-      query);
-}
-
-LateQuery::Want late_want_of(const Query& query) {
-  const auto* late = std::get_if<LateQuery>(&query);
-  return late != nullptr ? late->want : LateQuery::Want::entries;
-}
-
-bool is_of_an_instant(const Query& query) {
-  if (late_want_of(query) == LateQuery::Want::sensors_in_picture) return true;
-  return std::holds_alternative<PictureQuery>(query) || std::holds_alternative<DigestQuery>(query);
-}
-
-// Queries come from the network, so they may hold any numbers.
-Result<> make_safe(Query& query) {
-  const auto clamp = [](Instant& instant) {
-    instant = std::clamp(instant, beginning_of_time, end_of_time);
-  };
-  const auto clamp_span = [&](auto& span) -> Result<> {
-    clamp(span.from);
-    clamp(span.to);
-    if (span.from > span.to) return fail(ErrorCode::usage, "the span ends before it starts");
-    return {};
-  };
-  const auto clamp_range = [&](RangeQuery& range) {
-    range.records_max = std::clamp(range.records_max, 1U, page_records_max);
-    if (range.after) clamp(range.after->stamp.instant);
-    return clamp_span(range);
-  };
-  if (const Selection& sensors = selection_of(query);
-      sensors && std::ranges::adjacent_find(*sensors, std::greater_equal()) != sensors->end()) {
-    return fail(ErrorCode::usage, "the sensors of a query must be sorted and distinct");
-  }
-  if (!std::ranges::is_sorted(channels_of(query), {}, &ChannelRun::first)) {
-    return fail(ErrorCode::usage, "the channels of a query must be sorted by sensor");
-  }
-  return std::visit(Overloaded{[&](RangeQuery& range) { return clamp_range(range); },
-                               [&](LateQuery& late) {
-                                 late.range.revision.reset();
-                                 return clamp_range(late.range);
-                               },
-                               [&](SummaryQuery& summary) -> Result<> {
-                                 if (summary.points > 0) return clamp_span(summary);
-                                 return fail(ErrorCode::usage, "a summary needs at least 1 point");
-                               },
-                               [&](auto& instant) -> Result<> {
-                                 clamp(instant.at);
-                                 return {};
-                               }},
-                    query);
-}
 
 std::vector<SensorTail> tails_in(const SensorTails& sensor_tails,
                                  const std::vector<SensorId>& sensors) {
@@ -202,6 +144,7 @@ Result<Sources> Queries::gather(const RangeQuery& query) const {
   // Past the instant of the cursor, so that each page gets somewhere.
   const Instant reached = start + 1ns;
   sources.through = holdings_.index.cut(reached, page_log_bytes_max).value_or(end_of_time);
+  CHECK(sources.through > start || start == end_of_time, "a page of the log gets somewhere");
   sources.batches = holdings_.index.overlapping(start, std::min(query.to, sources.through));
   if (asks_for_changes(query) || !query.steps.empty()) {
     sources.saved = holdings_.sections_in({start, std::min(query.to, sources.through)});

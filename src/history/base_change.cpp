@@ -1,0 +1,163 @@
+#include "history/base_change.h"
+
+#include <set>
+
+#include "history/block_writer.h"
+#include "history/index.h"
+#include "history/late_writer.h"
+
+namespace freezeframe::storage {
+namespace {
+
+// Puts an index over each full set of roots of one level. A damaged child only postpones that.
+Result<> index_roots(Tree& tree, const HistoryShape& shape, BaseChange& change) {
+  const std::size_t fanout = shape.fanout;
+  std::vector<FileRef>& roots = change.base.roots;
+  for (std::size_t first = 0; first + fanout <= roots.size(); ++first) {
+    const std::span<const FileRef> children = std::span(roots).subspan(first, fanout);
+    if (children.front().level != children.back().level) continue;
+    const Result<FileRef> index = write_index(tree, children, shape.slice_records);
+    change.damaged = tree.damaged();
+    if (!index) return change.damaged ? Result<>() : fail(index.error());
+    change.base.tree_bytes += index->size;
+    roots[first] = *index;
+    roots.erase(roots.begin() + first + 1, roots.begin() + first + fanout);
+    return index_roots(tree, shape, change);
+  }
+  return {};
+}
+
+// So that the first read of events or gaps is as quick as the next. An archive may never be read.
+void note_bounds(const ChangeInputs& inputs, const std::vector<FileRef>& roots, FileName block,
+                 Bounds of_block) {
+  FileCache<Bounds>& cache = inputs.sources.caches->roots;
+  cache.keep_only(
+      [&](FileName name) { return std::ranges::count(roots, name, &FileRef::name) > 0; });
+  if (!inputs.live) return;
+  Tree tree = inputs.sources.tree;
+  const FileRef& newest = roots.back();
+  Result<Bounds> bounds = newest.name == block ? std::move(of_block) : read_bounds(tree, newest);
+  if (bounds) cache.add(newest.name, std::move(*bounds));
+}
+
+Result<> change_late_log(ChangeInputs& inputs, BaseChange& change) {
+  Base& next = change.base;
+  LateWriter writer(inputs.shape, inputs.sources, next, [&](const LateEntries& expired) {
+    inputs.lapses.note(expired.records, std::ranges::max(expired.logged), next);
+  });
+  if (next.late.through < inputs.sources.tree.base().at()) {
+    TRY(writer.add_from_blocks());
+  } else {
+    TRY(writer.add(std::move(inputs.rejections)));
+    next.late.through = next.at();
+  }
+  TRY(writer.sift());
+  change.dropped = writer.dropped();
+  return {};
+}
+
+// A block that cannot be read has expired all the same.
+void note_lapsed(Tree& tree, const FileRef& ref, const Lapses& lapses, Base& next) {
+  if (ref.level > 0 || ref.rejected == TimeSpan() || ref.to <= next.late.through) return;
+  std::ignore = tree.open(ref, [&](TreeFile& file) -> Result<> {
+    Records rejected;
+    std::vector<Verdict> reasons;
+    TRY(Block(file).late(rejected, reasons));
+    lapses.note(rejected, ref.to, next);
+    return {};
+  });
+}
+
+// The files of `tree` that are not kept by `next`.
+Result<std::vector<FileRef>> expired_in(const Base& next, Tree& tree) {
+  const Spans& kept = tree.base().kept;
+  std::vector<FileRef> files = TRY(tree.list([&](const FileRef& ref) {
+    const Spans span{{ref.from, ref.to}};
+    return common(span, kept) != common(span, next.kept);
+  }));
+  std::erase_if(files, [&](const FileRef& ref) { return next.keeps(ref); });
+  return files;
+}
+
+}  // namespace
+
+void Lapses::note(const Records& rejected, Instant reach, Base& base) const {
+  for (std::size_t row = 0; row < rejected.size(); ++row) {
+    const Key key = position_of(rejected, row).key;
+    if (is_amendment(key) || base.has_lapsed(key)) continue;
+    const auto latest = sensor_tails->tail(key.sensor).value_or(SensorTail()).latest;
+    if (latest && latest->key < key && latest->stamp.instant - stamps_ahead_max > reach) continue;
+    base.add_lapsed(key);
+  }
+}
+
+Spans kept_after(const Base& base, Spans holds, Instant horizon) {
+  holds.push_back({horizon, end_of_time});
+  return common(base.kept, merged(std::move(holds)));
+}
+
+Result<BaseChange> make_change(ChangeInputs& inputs) {
+  Tree& tree = inputs.sources.tree;
+  BaseChange change{tree.base()};
+  BatchReader reader;
+  if (inputs.step.rewrite) {
+    change.checkpoint = *TRY(inputs.sources.before.load(true));
+    BlockWriter block(inputs.shape, change.checkpoint);
+    BoundsBuilder bounds;
+    TRY(block.add_saved(inputs.step.to, inputs.sources.batches, reader,
+                        [&](const Records& records) { bounds.add(records); }));
+    std::erase_if(inputs.rejections,
+                  [&](const BatchRef& batch) { return batch.reach > change.checkpoint.at; });
+    if (!inputs.has_revisions) TRY(block.add_rejected(inputs.rejections, reader));
+    change.base.roots.push_back(TRY(block.save(tree.folder())));
+    change.base.tree_bytes += change.base.roots.back().size;
+    const FileName written = change.base.roots.back().name;
+    TRY(index_roots(tree, inputs.shape, change));
+    note_bounds(inputs, change.base.roots, written, bounds.finish());
+  } else {
+    change.checkpoint = TRY(checkpoint_at(inputs.sources, reader, inputs.step.to));
+    for (const BatchRef& batch : inputs.rejections) {
+      if (inputs.has_revisions) break;
+      inputs.lapses.note(TRY(reader.read(batch))->rejected, batch.reach, change.base);
+    }
+  }
+  change.base.checkpoint = change.checkpoint.entry();
+  change.base.horizon = std::min(inputs.step.horizon, change.checkpoint.at);
+  change.base.kept = kept_after(tree.base(), inputs.holds, change.base.horizon);
+  if (!inputs.has_revisions) return change;
+  tree.forget_damage();
+  const Result<> changed = change_late_log(inputs, change);
+  if (!changed && !tree.damaged()) return fail(changed.error());
+  if (!changed) return BaseChange{.damaged = tree.damaged(), .postponed = true};
+  return change;
+}
+
+Result<std::vector<FileRef>> drop_expired(Base& next, Tree& tree, const Lapses& lapses) {
+  Result<std::vector<FileRef>> expired = expired_in(next, tree);
+  for (const FileRef& ref : expired.value_or(std::vector<FileRef>())) {
+    note_lapsed(tree, ref, lapses, next);
+    next.tree_bytes -= std::min(next.tree_bytes, ref.size);
+  }
+  std::erase_if(next.roots, [&](const FileRef& ref) { return !next.keeps(ref); });
+  return expired;
+}
+
+Result<> sweep(Tree tree) {
+  std::set<std::string> wanted;
+  const std::vector<FileRef> files = TRY(tree.list([](const FileRef&) { return true; }));
+  for (const FileRef& ref : files) wanted.insert(file_name(ref.name));
+  for (const FileRef& ref : tree.base().late.refs()) wanted.insert(file_name(ref.name));
+  const Folder& folder = tree.folder();
+  const std::vector<std::string> names = TRY(folder.disk->list(folder.path));
+  for (const std::string& name : names) {
+    if (!wanted.contains(name)) TRY(folder.disk->remove(folder.path_of(name)));
+  }
+  return {};
+}
+
+Result<> remove_all(const Folder& folder, const std::vector<FileRef>& files) {
+  for (const FileRef& ref : files) TRY(folder.disk->remove(folder.path_of(file_name(ref.name))));
+  return {};
+}
+
+}  // namespace freezeframe::storage

@@ -1,0 +1,67 @@
+#include "query/query_kinds.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+#include "base/overloaded.h"
+
+namespace freezeframe::storage {
+
+const Selection& selection_of(const Query& query) {
+  static const Selection everything;
+  return std::visit(
+      Overloaded{[](const DigestQuery&) -> const Selection& { return everything; },
+                 [](const LateQuery& late) -> const Selection& { return late.range.sensors; },
+                 [](const auto& other) -> const Selection& { return other.sensors; }},
+      query);
+}
+
+LateQuery::Want late_want_of(const Query& query) {
+  const auto* late = std::get_if<LateQuery>(&query);
+  return late != nullptr ? late->want : LateQuery::Want::entries;
+}
+
+bool is_of_an_instant(const Query& query) {
+  if (late_want_of(query) == LateQuery::Want::sensors_in_picture) return true;
+  return std::holds_alternative<PictureQuery>(query) || std::holds_alternative<DigestQuery>(query);
+}
+
+Result<> make_safe(Query& query) {
+  const auto clamp = [](Instant& instant) {
+    instant = std::clamp(instant, beginning_of_time, end_of_time);
+  };
+  const auto clamp_span = [&](auto& span) -> Result<> {
+    clamp(span.from);
+    clamp(span.to);
+    if (span.from > span.to) return fail(ErrorCode::usage, "the span ends before it starts");
+    return {};
+  };
+  const auto clamp_range = [&](RangeQuery& range) {
+    range.records_max = std::clamp(range.records_max, 1U, page_records_max);
+    if (range.after) clamp(range.after->stamp.instant);
+    return clamp_span(range);
+  };
+  if (const Selection& sensors = selection_of(query);
+      sensors && std::ranges::adjacent_find(*sensors, std::greater_equal()) != sensors->end()) {
+    return fail(ErrorCode::usage, "the sensors of a query must be sorted and distinct");
+  }
+  if (!std::ranges::is_sorted(channels_of(query), {}, &ChannelRun::first)) {
+    return fail(ErrorCode::usage, "the channels of a query must be sorted by sensor");
+  }
+  return std::visit(Overloaded{[&](RangeQuery& range) { return clamp_range(range); },
+                               [&](LateQuery& late) {
+                                 late.range.revision.reset();
+                                 return clamp_range(late.range);
+                               },
+                               [&](SummaryQuery& summary) -> Result<> {
+                                 if (summary.points > 0) return clamp_span(summary);
+                                 return fail(ErrorCode::usage, "a summary needs at least 1 point");
+                               },
+                               [&](auto& instant) -> Result<> {
+                                 clamp(instant.at);
+                                 return {};
+                               }},
+                    query);
+}
+
+}  // namespace freezeframe::storage
