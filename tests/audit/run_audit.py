@@ -48,21 +48,26 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--drills", action="store_true",
                         help="play the fixed sequences instead of drawn faults; needs root")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.cluster and options.timed:
+        parser.error("with --cluster the outages are not known, so judge the printed waits")
+    return options
 
 
 def make_record(options: argparse.Namespace, folder: Path) -> Record:
+    program = options.upgrade_from or options.program
+    upgrade_to = options.upgrade_from and options.program
     if options.cluster:
-        client = Client(options.program, options.cluster, folder)
-        return visit(client, options.seed, options.seconds, options.period)
+        client = Client(program, options.cluster, folder)
+        return visit(client, options.seed, options.seconds, options.period, upgrade_to)
     kind = PoweredSite if options.power_loss else Site
-    site = kind(options.upgrade_from or options.program, folder, NODES, WRITERS, options.isolated)
+    site = kind(program, folder, NODES, WRITERS, options.isolated)
     trial = Trial(site, options.seed, CALM_S if options.timed else 0, options.only)
     try:
         if options.drills:
             run_drills(site, trial.record)
         else:
-            trial.run(options.seconds, options.period, options.upgrade_from and options.program)
+            trial.run(options.seconds, options.period, upgrade_to)
     finally:
         site.close()
     trial.record.troubles += site.crashes

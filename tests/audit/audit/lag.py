@@ -20,6 +20,7 @@ LAG_PROMISED = 10 * MS
 GRACE = 500 * MS
 SLACK = 500 * MS
 RECOVERY = 2000 * MS  # After an outage: to connect again, agree on a term and send the backlog.
+STALLS_SHOWN = 6
 LATENESS_MAX = {"live": 300 * MS, PMUS: PMU_LATENESS, ARRAYS: 2 * MS}
 
 
@@ -66,9 +67,9 @@ def in_calms(answers: Array, calms: list[tuple[int, int]]) -> Array:
 def describe_lags(lags: Lags) -> Iterator[str]:
     for dataset, answers in lags.answers.items():
         stalls, calm = unexplained(answers, lags.outages), in_calms(answers, lags.calms)
-        if len(stalls):
-            yield (f"{dataset}: the longest stall outside outages was {stalls.max() // MS} ms, "
-                   f"at {answers[stalls.argmax(), 0]}")
+        longest = sorted(np.argsort(-stalls)[:STALLS_SHOWN])
+        yield f"{dataset}: the longest waits outside known outages, in ms: " + ", ".join(
+            f"{stalls[n] // MS} at {answers[n, 0] / 1e9:.1f}" for n in longest)
         if len(calm):
             p50, p99 = np.percentile(calm, [50, 99]) / MS
             yield f"{dataset}: {len(calm)} pictures with no fault, p50 {p50:.1f} ms, p99 {p99:.1f}"

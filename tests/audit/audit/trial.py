@@ -11,7 +11,8 @@ from pathlib import Path
 from typing import Any
 
 from .chains import write_chains
-from .faults import BAD_DISKS, CLIENT_FAULTS, ONE_REPLICA, OUTAGES, Fault, possible_faults
+from .faults import (BAD_DISKS, CLIENT_FAULTS, ONE_REPLICA, OUTAGES, PAIR_FAULTS, Fault,
+                     possible_faults)
 from .fleet import Fleet
 from .frames import ARRAYS, NEVER, PMUS, Failure
 from .jobs import Worker, start, wait_for
@@ -25,6 +26,7 @@ from .writers import Tokens, Writer
 WRITERS = 3
 NODES, SPARES = 10, 4  # Two groups, and enough spares for a third and for a replacement.
 RETENTION_S = 12
+FIRST_CALM_S = 5
 DATASETS = ["live", PMUS, ARRAYS]
 
 Clients = tuple[list[Writer], Fleet]
@@ -64,17 +66,31 @@ def groups_of(statuses: dict[str, Any]) -> dict[str, list[int]]:
     return {name: [group["id"] for group in status["groups"]] for name, status in statuses.items()}
 
 
-def visit(client: Client, seed: int, seconds: float, period_s: float) -> Record:
+def rest(record: Record, calm_s: float) -> None:
+    began = time.time_ns()
+    time.sleep(calm_s)
+    record.lags.calms.append((began, time.time_ns()))
+
+
+def visit(client: Client, seed: int, seconds: float, period_s: float,
+          upgrade_to: Path | None) -> Record:
     """Loads a cluster whose machines are someone else's to fail. Only the clients fail here."""
     record, draw = Record(), random.Random(seed)
     with load(client, record, seed, period_s) as (writers, fleet):
         fleet.pair.failures += [Failure(n, 0, NEVER) for n in range(2)]  # Their links may be cut.
         groups = groups_of({name: client.status(name) for name in DATASETS})
+        faults = [fault for fault in CLIENT_FAULTS
+                  if fault not in PAIR_FAULTS or not is_release_one(client.program)]
+        rest(record, FIRST_CALM_S)
+        client.note("the machines may fail from now on")
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
             scene = ClientScene(client, record, writers, fleet, groups, draw)
-            start(record, draw.choice(CLIENT_FAULTS), scene).join()
+            start(record, draw.choice(faults), scene).join()
             time.sleep(draw.uniform(0, 2))
+        if upgrade_to:  # The caller has upgraded the nodes by now.
+            fleet.add_readers(Client(upgrade_to, client.cluster_file, client.folder))
+            time.sleep(FIRST_CALM_S)
     return record
 
 
@@ -139,9 +155,7 @@ class Trial:
 
     def _rest(self) -> None:
         self._wait_until_whole()
-        began = time.time_ns()
-        time.sleep(self._calm_s)
-        self.record.lags.calms.append((began, time.time_ns()))
+        rest(self.record, self._calm_s)
 
     def _upgrade(self, program: Path, clients: Clients) -> None:
         """As docs/deploy.md says, with faults between the steps. The old clients all stay."""
