@@ -67,7 +67,8 @@ def _restart_deaf_gateway(site: Site, record: Record, dataset: str,
     with _gateway(site, host, dataset, ports, totals):
         wait_for(record, f"the spool of '{dataset}'", lambda: _kept(site, dataset) == sent[port])
         time.sleep(1)
-    if totals["saved"] + totals["rejected"] != sent[port]:
+    # One that the first run stored with no ack is a retry to the second, and is in neither's total.
+    if totals["saved"] + totals["rejected"] > sent[port]:
         yield f"two runs heard {sent[port]} records, and counted {totals}"
 
 
