@@ -61,9 +61,12 @@ std::size_t GroupWriter::take(std::uint32_t index, Frame frame) {
 }
 
 void GroupWriter::take(std::vector<Parcel> parcels) {
+  // The seal goes by the first parcel, and must not pass older ones behind these.
+  for (Parcel& parcel : parcels)
+    parcel.drained = std::min(parcel.drained, group_.backlog.drained());
   group_.backlog.push_front(std::move(parcels));
   flowing_ = flowing_ && group_.backlog.empty();
-  if (loaded_) pass_beneath_seal();
+  loaded_ = loaded_ && group_.backlog.empty();  // This floor may not be the one that decides.
 }
 
 void GroupWriter::take_unusual(std::uint32_t index, Offer offer) {

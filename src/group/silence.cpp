@@ -78,7 +78,7 @@ void Silence::on_batch(StreamId stream, Sign sign) {
   Entry& entry = found->second;
   entry.stuck_by_own_fault |= sign == Sign::unfit;
   if (entry.stuck_by_own_fault) return;
-  entry.spell = {};
+  const Duration silent_for = std::exchange(entry.spell, {}).in_touch;
   if (sign == Sign::alive) {
     entry.heard_at = state_.running;
     entry.deaf_for.reset();
@@ -87,7 +87,7 @@ void Silence::on_batch(StreamId stream, Sign sign) {
     // It took a while to say so.
     const Stream* open = state_.current->find(stream);
     const Duration grace = open != nullptr ? open->grace : 0ns;
-    entry.deaf_for = std::min(deaf_after, grace / 3);
+    entry.deaf_for = std::max(silent_for, std::min(deaf_after, grace / 3));
   }
 }
 

@@ -62,6 +62,10 @@ Uptime StreamWriter::on_turn(Now now) {
           state_ == State::opening && !open_.side && heard_at_ < now.steady - timing::ask_every;
       broadcast(polled_instead_ ? poll() : request());
       ask_at_ = now.steady + request_period();
+      if (polled_instead_ && !config_) {
+        first_polls_every_ = std::min<Duration>(2 * first_polls_every_, timing::ask_every);
+        ask_at_ = now.steady + first_polls_every_;
+      }
     }
     next = ask_at_;
   }
@@ -122,6 +126,8 @@ void StreamWriter::send(Instant seal, const BatchContent& content, Now now) {
   Append append = wrap(encode_batch(stream_, sent_.count + 1, seal, content, open_.side), now);
   CHECK(seal >= sent_.seal, "a seal fell");
   CHECK(append.batch.least > sent_.seal, "P7: a record is stamped beneath its stream's seal");
+  if (acked_ == sent_.count) waits_since_ = sent_at_;
+  sent_at_ = now.steady;
   sent_ = append.batch.prefix();
   ack_timer_.on_sent(now.steady);
   if (heard_at_ >= spoke_at_) spoke_at_ = now.steady + 1ns;
@@ -144,7 +150,7 @@ Append StreamWriter::wrap(Batch batch, Now now) const {
 }
 
 Uptime StreamWriter::next_poll(Now now) const {
-  const Duration to_the_end = std::chrono::abs(heard_at_ + open_.grace - now.steady);
+  const Duration to_the_end = std::chrono::abs(waits_since_ + open_.grace - now.steady);
   return now.steady + std::clamp(to_the_end / 2, timing::last_polls_every, timing::resend_after);
 }
 
@@ -211,6 +217,7 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   const std::uint64_t delivered = std::min(rows_.held_by_members(stream_), sent_.count);
   if (delivered > acked_) {
     acked_ = delivered;
+    waits_since_ = now.steady;
     trouble_.reset();
   }
   const auto follower = std::ranges::find(followers_, row.from, &Follower::node);

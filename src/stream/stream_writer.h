@@ -166,8 +166,11 @@ class StreamWriter {
   std::deque<Batch> unacked_;
   std::size_t unacked_bytes_ = 0;
   Uptime heard_at_ = long_ago;
-  Uptime spoke_at_ = long_ago;   // The first batch since it last heard.
-  bool polled_instead_ = false;  // Of asking to open.
+  Uptime spoke_at_ = long_ago;  // The first batch since it last heard.
+  Uptime sent_at_ = long_ago;
+  Uptime waits_since_ = long_ago;  // The replicas' silence began about then, if they hear no more.
+  Duration first_polls_every_ = 500us;  // Doubles, until a replica has answered.
+  bool polled_instead_ = false;         // Of asking to open.
   std::optional<Instant> logging_time_;
   Uptime ask_at_ = long_ago;
   std::vector<SensorId> wanted_;  // Sorted, and not yet held.

@@ -118,6 +118,7 @@ std::span<const Key> Causes::chain_of(std::span<const Token> causes) const {
 void Causes::settle(Key key, Outcome outcome, Uptime for_arrivals_by) {
   to_ask_.erase({waiting_.at(key).ask_at, key});
   waiting_.erase(key);
+  if (waiting_.empty()) absences_.clear();
   settled_[key] = {outcome, for_arrivals_by};
   settled_order_.emplace_back(context_.now.steady, key);
   news_ = true;
@@ -150,7 +151,7 @@ bool Causes::settle_if_ruled_out(Key key, Inquiry& inquiry) {
   return true;
 }
 
-// A writer that has gone leaves many effects in each line, which must not find that out in turn.
+// The effects further back in each line need not wait for their turns to find that out.
 void Causes::hasten_all(SensorId sensor) {
   if (context_.now.steady < hastened_at_ + step) return;
   hastened_at_ = context_.now.steady;
@@ -243,7 +244,7 @@ void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
   on_delivered(from, group, news.delivered);
   for (const CauseNews::Missing& cause : news.missing) {
     with_evidence(cause.key, group, [&](Inquiry& inquiry, Evidence& evidence) {
-      on_missing(from, cause, inquiry, evidence);
+      on_missing(from, group, cause, inquiry, evidence);
       for (const GroupId next : cause.moved_to) include(inquiry, next);
       settle_if_ruled_out(cause.key, inquiry);
     });
@@ -259,8 +260,8 @@ void Causes::see_writer_in(const Term& term, Evidence& evidence) {
 
 // A replica that is cut off may not have heard of the writer. So its word counts only while it is
 // seen to keep up, and an outage is no part of any wait.
-void Causes::on_missing(NodeId from, const CauseNews::Missing& cause, const Inquiry& inquiry,
-                        Evidence& evidence) const {
+void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& cause,
+                        const Inquiry& inquiry, Evidence& evidence) {
   const Uptime now = context_.now.steady;
   const bool has_writer = cause.seal != end_of_time;
   if (has_writer && evidence.released && cause.stream == evidence.released->first &&
@@ -272,12 +273,14 @@ void Causes::on_missing(NodeId from, const CauseNews::Missing& cause, const Inqu
   if (cause.writer_answers || outdated) return;
   const auto [entry, is_first] = evidence.witnesses.try_emplace(from, Witness{cause, now});
   const Witness before = std::exchange(entry->second, {cause, now});
-  if (before.said.progress == cause.progress || before.said.stream != cause.stream) return;
   Duration& span = has_writer ? evidence.with_a_mute_writer : evidence.with_no_writer;
-  if (!has_writer && span == 0ns)
-    evidence.no_writer_from = std::max(before.at, evidence.counted_to);
-  span += std::min(now - std::max(before.at, evidence.counted_to), 2 * step);
-  evidence.counted_to = now;
+  if (before.said.progress != cause.progress && before.said.stream == cause.stream) {
+    const Uptime since = std::max(before.at, std::exchange(evidence.counted_to, now));
+    if (!has_writer && span == 0ns) evidence.no_writer_from = since;
+    span += std::min(now - since, 2 * step);
+  }
+  if (!has_writer) share_absence(group, cause, inquiry.effect.arrived, evidence);
+  if (span == 0ns) return;
   // A script's token may outrun the opening of its stream. Another script waits for that, if it
   // delays nobody and no other group has the writer.
   const bool patient =
@@ -286,6 +289,25 @@ void Causes::on_missing(NodeId from, const CauseNews::Missing& cause, const Inqu
   Duration patience = patient ? context_.grace() : 0ns;
   if (has_writer) patience = context_.dataset->archive ? absent_writer_patience : context_.grace();
   if (span >= inquiry.effect.lateness + patience) evidence.ruled_out = true;
+}
+
+// A writer that has gone leaves many effects in each line, which must not each wait `lateness` in
+// turn. Within one term, what was seen for one of its records holds for all.
+void Causes::share_absence(GroupId group, const CauseNews::Missing& cause, Uptime arrived,
+                           Evidence& evidence) {
+  Absence& known = absences_[{group, cause.key.sensor}];
+  if (known.term == cause.term && known.term != Term{}) {
+    const Uptime from = std::max(known.from, arrived);
+    const Duration span = known.span - (from - known.from);
+    if (span > evidence.with_no_writer) {
+      evidence.with_no_writer = span;
+      evidence.no_writer_from = from;
+      return;
+    }
+  }
+  if (evidence.with_no_writer > 0ns) {
+    known = {cause.term, evidence.no_writer_from, evidence.with_no_writer};
+  }
 }
 
 // ---- Asking ----

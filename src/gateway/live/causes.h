@@ -105,6 +105,13 @@ class Causes {
     bool ruled_out_once = false;
   };
 
+  // Of a sensor's writer from a group, as last seen.
+  struct Absence {
+    Term term;
+    Uptime from;
+    Duration span{};
+  };
+
   struct Settled {
     Outcome outcome;
     Uptime for_arrivals_by;  // A cause that was absent for one effect may have come for the next.
@@ -125,8 +132,10 @@ class Causes {
   void with_evidence(const Key& key, GroupId group, Use use);
   void on_delivered(NodeId from, GroupId group, std::span<const CauseNews::Delivered> causes);
   static void see_writer_in(const Term& term, Evidence& evidence);
-  void on_missing(NodeId from, const CauseNews::Missing& cause, const Inquiry& inquiry,
-                  Evidence& evidence) const;
+  void on_missing(NodeId from, GroupId group, const CauseNews::Missing& cause,
+                  const Inquiry& inquiry, Evidence& evidence);
+  void share_absence(GroupId group, const CauseNews::Missing& cause, Uptime arrived,
+                     Evidence& evidence);
   void settle(Key key, Outcome outcome, Uptime for_arrivals_by);
   bool settle_if_ruled_out(Key key, Inquiry& inquiry);
   void hasten_all(SensorId sensor);
@@ -136,6 +145,7 @@ class Causes {
   std::map<Key, Inquiry> waiting_;
   std::set<std::pair<Uptime, Key>> to_ask_;
   std::map<GroupId, NodeId> quickest_;  // The replica that last brought news first.
+  std::map<std::pair<GroupId, SensorId>, Absence> absences_;
   std::map<Key, Settled> settled_;
   std::deque<std::pair<Uptime, Key>> settled_order_;
   boost::container::flat_map<NodeId, NodeClock> node_clocks_;

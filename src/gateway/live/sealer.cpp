@@ -73,11 +73,12 @@ Uptime Sealer::cut_if_due(bool prompt) {
   if ((group_.archive || hands_over()) && group_.drafts.open().empty()) return never;
   const Pacer::State state = pace(prompt);
   const Instant reachable = furthest_seal();
-  // A gateway that can send and not hear learns of no cause, and would hold the frontier for good.
-  // So once its seal stands it falls silent, until a replica answers its writer's polls.
-  const bool deaf = group_.stream.writer()->is_deaf(context_.now.steady);
-  if (deaf && reachable == seal() && !group_.archive)
+  // Replicas close the stream of a writer that cannot hear and holds the frontier, but only those
+  // that its batches reach can know of that. So after a whole grace it falls silent.
+  if (reachable == seal() && !group_.archive &&
+      group_.stream.writer()->is_deaf(context_.now.steady - context_.grace())) {
     return context_.now.steady + context_.setup.options.batch_period;
+  }
   if (!pacer_.is_due(state, reachable)) return pacer_.next(state);
   cut(reachable);
   return pacer_.next(pace(prompt));

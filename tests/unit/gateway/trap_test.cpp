@@ -386,6 +386,36 @@ TEST_F(Pair, WhatTheStandbyHearsWhileTheWriterStopsIsSaved) {
   EXPECT_EQ(standby.answer(ticket).verdict, Verdict::saved);
 }
 
+TEST(Trap, EffectsOfAWriterThatHasGoneDoNotEachWaitOutTheLateness) {
+  Rig rig({.lateness = 30ms});
+  const SensorId cause = rig.add_sensor(0);
+  const SensorId effect = rig.add_sensor(0);
+  Station& gone = rig.add_gateway({cause}, {.slot = "north", .grace = 100ms});
+  Station& gateway = rig.add_gateway({effect}, {.slot = "south"});
+  gone.kill();
+  rig.run_rounds(90, [&](std::uint64_t seq) {
+    gateway.send({effect, seq, rig.now(), 0, {rig.token({cause, 1 + seq / 10})}});
+  });
+  rig.run_for(60ms);
+  EXPECT_EQ(gateway.count(Verdict::cause_rejected), 90U);
+}
+
+// The first group's note is old, and the second's leads back.
+TEST(Trap, ASuccessorKeepsOpenTheGroupThatItsSensorMayComeBackTo) {
+  Rig rig({.groups = 2});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& first = rig.add_gateway({sensor});
+  for (const std::uint32_t group : {1, 0}) {
+    rig.move_sensor(sensor, group);
+    rig.run_for(30ms);
+  }
+  first.kill();
+  const Reading reading{sensor, 1, rig.now()};
+  rig.run_for(150ms);
+  Station& next = rig.add_gateway({sensor}, {.slot = "north"}, false);
+  EXPECT_EQ(next.write(reading).verdict, Verdict::saved);
+}
+
 TEST(Trap, AScriptIsNotPatientWithAnEffectThatAnotherSealWaitsFor) {
   Rig rig({});
   const std::array sensors{rig.add_sensor(0), rig.add_sensor(0), rig.add_sensor(0)};
