@@ -16,6 +16,10 @@ constexpr std::uint64_t first_spell = 24;
 // Effects that wait for each other are on time, and hold the seal until their cycle is found.
 constexpr Duration cycle_time_max = 200ms;
 
+// An outage leaves chains of causes, and P5 lets each link go only once the last is delivered. That
+// takes a question, a batch, a sync and their answers.
+constexpr Duration link_time = 1ms;
+
 // What a tracked clock's correction may be off by.
 constexpr Duration tracking_error = 1ms;
 
@@ -225,10 +229,12 @@ void Grid::watch_gateways() {
     // The clock stream steps seldom while nobody reads, so a first writer's floor may be old.
     if (checker.sealed() == end_of_time) no_writer_at_[group] = world_.now();
     const Instant since = std::max({checker.sealed(), held_until, no_writer_at_[group]});
-    REQUIRE(since >= world_.now() - stall_max_ - (names_later_records_ ? cycle_time_max : 0ns),
-            "P12: at {}, group {} is sealed only to {}, and outages account for it up to {}\n{}",
-            show(world_.now()), raw(group), show(checker.sealed()), show(held_until),
-            cluster_.survey());
+    const Instant least = world_.now() - stall_max_ - (names_later_records_ ? cycle_time_max : 0ns);
+    REQUIRE(
+        since >= least || held_until + samples_.links_pending_at(held_until) * link_time >= least,
+        "P12: at {}, group {} is sealed only to {}, and outages account for it up to {}\n{}",
+        show(world_.now()), raw(group), show(checker.sealed()), show(held_until),
+        cluster_.survey());
   }
 }
 

@@ -25,10 +25,33 @@ void Samples::on_delivered(const BatchContent& content, Instant now) {
   for (std::size_t row = 0; row < content.saved.size(); ++row) {
     check_saved(content.saved[row]);
     samples_.at(content.saved[row].key).saved_at = now;
+    samples_.at(content.saved[row].key).logged_at = now;
   }
   for (std::size_t row = 0; row < content.rejected.size(); ++row) {
     check_rejected(content.rejected[row], content.reasons[row]);
+    samples_.at(content.rejected[row].key).logged_at = now;
   }
+}
+
+int Samples::links_pending_at(Instant then) const {
+  std::vector<const Sample*> pending;
+  for (const auto& [key, sample] : samples_) {
+    if (sample.taken <= then && sample.logged_at > then) pending.push_back(&sample);
+  }
+  std::ranges::stable_sort(pending, {}, &Sample::taken);
+  std::map<Key, int> links;
+  std::map<SensorId, int> links_of_line;
+  int longest = 0;
+  for (const Sample* sample : pending) {
+    int& line = links_of_line[sample->key.sensor];
+    const int before = line;
+    for (const Token& cause : sample->causes) {
+      if (!cause.key) continue;
+      line = std::max(line, 1 + (links.contains(*cause.key) ? links.at(*cause.key) : before));
+    }
+    longest = std::max(longest, links[sample->key] = line);
+  }
+  return longest;
 }
 
 // Until it is in a log, any outage that has begun may have kept it from there. That it had not

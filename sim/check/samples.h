@@ -17,6 +17,7 @@ struct Sample {
   bool may_be_late = true;          // An untimed one may not.
   Instant taken;
   Instant saved_at = end_of_time;
+  Instant logged_at = end_of_time;  // Saved or rejected.
 
   // Set if clocks are right, its site's outages are known, and it reached all the site's gateways.
   const Outages* outages = nullptr;
@@ -52,6 +53,10 @@ class Samples {
 
   // Some effect names a record that has yet to be taken, so effects may wait for each other.
   void allow_cycles() { cycles_ = true; }
+
+  // The longest chain of effects, of those taken by then, that were in no log yet. Each link waits
+  // for the one before to be delivered.
+  int links_pending_at(Instant then) const;
 
   // Fails if an effect was rejected for causes that were all saved, by now, and had come in time.
   void check_rejected_effects() const;
