@@ -23,7 +23,7 @@ straight from the replicas. We had met this twice and had rules against it, but 
 We thought of a budget of second fetches. But routine hedges would spend it before a real fault came, and a burst large enough for a subscription's
 reads doubles a hiccup's backlog. A full link and a dead collector can be told apart, though, by one experiment: fetch *one* share the other way. If the link is
 full, the original comes first or close behind, and the wait doubles. If the collector is dead, the copy comes alone, and all the share's reads move at once.
-A simultaneous crowd of reads pays one more round trip at a fault. `AReaderWhoseLinkStoodStillCatchesUp` has a link with a quarter to spare stand still for up to 900 ms.
+A simultaneous crowd of reads pays one more round trip at a fault. `AReaderWhoseLinkStoodStillCatchesUp` has a link with a quarter to spare stand still for up to 900 ms. The old rules never catch up there.
 
 ## Compressing the parts
 
@@ -32,7 +32,7 @@ built once, on one of 300 idle machines, and then all queue at one. So a replica
 
 | 400 sensors | Size |
 |---|---|
-| The benchmark's, which all read near one level | about 0.6 |
+| The benchmark's, which all read near one level | 0.62, in 27 µs, and 13 to decode |
 | Rows drawn at random from three micro-PMUs (LBNL), as float32: six channels; twelve | 0.78; 0.82 |
 
 So **the benchmark flatters this by a quarter**. Packing each column's changing bits would have been quicker and given 0.56 here, and nothing where signs and exponents differ, so we left it.

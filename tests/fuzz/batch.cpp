@@ -2,6 +2,7 @@
 #include "wire/batch.h"
 
 #include "base/check.h"
+#include "wire/picture_part.h"
 #include "wire/records_encoding.h"
 
 using namespace freezeframe;
@@ -23,6 +24,9 @@ void try_as_table(ByteSpan bytes) {
   Bytes second;
   encode_records(records, second);
   CHECK(first == second, "the encoding is canonical");
+  PictureAnswer part{SharedBytes(std::move(second))};
+  compress(part);
+  CHECK(decode_part(part, records) && encoded(records) == first, "a compressed part is the same");
 }
 
 void try_as_body(ByteSpan bytes) {
