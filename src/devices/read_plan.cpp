@@ -9,7 +9,7 @@
 namespace freezeframe::devices {
 namespace {
 
-constexpr double rate_for_allowance_max = 240e3;
+constexpr double rate_for_allowance_max = 1e6;
 
 }  // namespace
 

@@ -95,8 +95,8 @@ constexpr Duration turn_length_max = 2 * reading_time_max;
 constexpr Duration gathering_max = 40ms;
 static_assert(gathering_max + store_after + store_every < gateway::Spool::loss_max, "P11");
 
-// Even the slowest devices gather for this long at 240,000 frames a second, and less in
+// Even the slowest devices gather for this long at a million frames a second, and less in
 // proportion. Reading each as it came would take several cores, and delay pictures more.
-constexpr Duration allowance_max = 16ms;
+constexpr Duration allowance_max = 4ms;
 
 }  // namespace freezeframe::devices::timing

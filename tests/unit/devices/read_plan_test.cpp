@@ -22,7 +22,7 @@ TEST(ReadPlan, FramesGatherOnlyWhileASlowerDeviceOfTheirGroupIsAwaited) {
 
 TEST(ReadPlan, EvenTheSlowestGatherAtAMillionFramesASecondButNeverUntilTheyAreLate) {
   const std::vector<Pace> devices(1000, {{first}, 20ms, 1ms});
-  EXPECT_THAT(plan_reads(devices, 120ms), testing::Each(16ms));
+  EXPECT_THAT(plan_reads(devices, 120ms), testing::Each(4ms));
   EXPECT_THAT(plan_reads(devices, 22ms), testing::Each(0s));
 }
 
