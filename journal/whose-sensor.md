@@ -29,6 +29,13 @@ has been stored for a second, it does not wait. A twin at the same address whose
 
 Two gateways that start together both see the name free. A registration now says how many sensors its asker knows, and leaves later ones alone.
 
+## Handing a sensor over
+
+We then moved a device between two gateways after an outage, and the new one lost every record: 304 in six seconds, counted. The old one had claimed the sensor to
+send its spool, and a stream keeps its claims until it closes. Taking a claim back would be a new step in the protocol. Closing and opening is one that exists, and
+frames wait on their routes meanwhile. So a gateway does that when it holds a sensor that has left it. The new gateway still lost 86 records while the old one heard
+the news, so it now asks the group who has the sensor, and keeps the frames until nobody does.
+
 ## The same fault in files
 
 Reading the importer for this kind found it four more times.

@@ -2,6 +2,7 @@
 
 #include "devices/timing.h"
 #include "runtime/log.h"
+#include "stream/opening.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {
@@ -65,7 +66,8 @@ void Admission::step() {
   const bool news = feed_.visit([](Feed::State& state) { return state.router.take_news(); });
   // A sensor may have been retired or restored, or the lateness set.
   const std::uint64_t version = gateway_.catalog()->version;
-  if (std::exchange(catalog_version_, version) == version && !news && steady_now() < retry_at_)
+  if (std::exchange(catalog_version_, version) == version && !news &&
+      steady_now() < std::min(retry_at_, look_at_))
     return;
   retry_at_ = never;
   reconcile();
@@ -79,10 +81,11 @@ void Admission::reconcile() {
   if (!dataset) return try_again(dataset.error());
   std::vector<Request> requests = decide(**dataset, survey(**dataset));
   fit_lateness(**dataset, requests);
+  look_for_former_writers(**catalog, requests);
   adopt_known(requests);
   register_new(**dataset, requests);
   // Until now an old sensor has held the seal, so that the first records of a new one are on time.
-  release_unused();
+  release_unused(**dataset);
 }
 
 // Also forgets the routes that have no more to give, and shuts those of retired sensors.
@@ -242,6 +245,37 @@ void Admission::fit_lateness(const Dataset& dataset, const std::vector<Request>&
   for (const Measured& each : all) fits_[each.device] = each.fit;
 }
 
+// The gateway would refuse the records of a sensor that another still writes, so they stay on their
+// route.
+void Admission::look_for_former_writers(const Catalog& catalog, std::span<const Request> requests) {
+  const std::map<SensorId, std::string> before = std::exchange(former_writers_, {});
+  std::map<GroupId, Nodes> groups;
+  std::vector<const Request*> doubtful;
+  for (const Request& request : requests) {
+    const Sensor* sensor = request.choice.known;
+    if (sensor == nullptr || (!request.choice.taken_over && !before.contains(sensor->id))) continue;
+    groups.try_emplace(sensor->group, replicas_of(*catalog.find(sensor->group)));
+    doubtful.push_back(&request);
+  }
+  ClusterStatus statuses =
+      groups.empty() ? ClusterStatus()
+                     : admin_.ask_replicas(groups, AskStatus{}, directory::timing::brief_wait);
+  for (const Request* request : doubtful) {
+    const Sensor& sensor = *request->choice.known;
+    for (const auto& [node, status] : statuses[sensor.group]) {
+      const Stream* writer = status.config ? claimant_of(*status.config, sensor.id) : nullptr;
+      if (writer != nullptr && !writer->owner.starts_with(settings_.slot + " ("))
+        former_writers_[sensor.id] = writer->owner;
+    }
+    const auto former = former_writers_.find(sensor.id);
+    if (former == former_writers_.end()) continue;
+    const std::string why =
+        fmt::format("its frames wait until {} stops writing '{}'", former->second, sensor.name);
+    feed_.visit([&](Feed::State&) { request->route->refusal = why; });
+  }
+  look_at_ = former_writers_.empty() ? never : steady_now() + timing::retry_admission_after;
+}
+
 // These need no directory. Leaves in `requests` those that have something to register.
 void Admission::adopt_known(std::vector<Request>& requests) {
   std::vector<Request> known;
@@ -299,30 +333,37 @@ void Admission::register_new(const Dataset& dataset, std::span<const Request> re
   }
 }
 
-void Admission::admit(std::span<const Request> requests, std::span<const SensorId> sensors) {
-  if (requests.empty()) return;
+void Admission::admit(std::span<const Request> requests, std::span<const SensorId> all) {
+  std::vector<const Request*> free;
+  std::vector<SensorId> sensors;
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    if (former_writers_.contains(all[index])) continue;
+    free.push_back(&requests[index]);
+    sensors.push_back(all[index]);
+  }
+  if (free.empty()) return;
   if (const Result<> adopted = gateway_.adopt(sensors); !adopted) return try_again(adopted.error());
   const CatalogPtr catalog = admin_.cached();
   const Dataset& dataset = *catalog->find(settings_.dataset);
   feed_.visit([&](Feed::State& state) {
-    for (std::size_t index = 0; index < requests.size(); ++index) {
+    for (std::size_t index = 0; index < free.size(); ++index) {
       const Sensor& sensor = *dataset.find(sensors[index]);
-      const RoutePtr& route = requests[index].route;
+      const RoutePtr& route = free[index]->route;
       route->group = sensor.group;
       delays_.follow(sensor.id, {route, &route->delay});
       state.router.admit(*route, sensor.id, sensor.timing.rising);
     }
   });
-  for (std::size_t index = 0; index < requests.size(); ++index) {
+  for (std::size_t index = 0; index < free.size(); ++index) {
     if (!adopted_.insert(sensors[index]).second) continue;
-    log_event(Level::info, "sensor_admitted",
-              {{"device", requests[index].route->pmu.device},
-               {"sensor", requests[index].choice.spec.name}});
+    log_event(
+        Level::info, "sensor_admitted",
+        {{"device", free[index]->route->pmu.device}, {"sensor", free[index]->choice.spec.name}});
   }
 }
 
 // A sensor that will never report again would make every answer wait out the lateness.
-void Admission::release_unused() {
+void Admission::release_unused(const Dataset& dataset) {
   std::vector<SensorId> used;
   feed_.visit([&](Feed::State& state) {
     for (const RoutePtr& route : state.router.routes()) {
@@ -334,6 +375,20 @@ void Admission::release_unused() {
   std::ranges::set_difference(adopted_, used, std::back_inserter(unused));
   for (const SensorId sensor : unused) adopted_.erase(sensor);
   if (!unused.empty()) gateway_.release(unused);
+
+  idle_.insert(unused.begin(), unused.end());
+  std::erase_if(idle_, [&](SensorId sensor) { return adopted_.contains(sensor); });
+  if (idle_.empty()) return void(holds_departed_ = false);
+  const SensorChooser chooser(dataset, settings_, names_);
+  holds_departed_ = std::ranges::any_of(idle_, [&](SensorId id) {
+    const Sensor* sensor = dataset.find(id);
+    return sensor != nullptr && !sensor->retired && chooser.has_left(*sensor);
+  });
+}
+
+void Admission::note_inherited(std::span<const SensorId> sensors) {
+  idle_.insert(sensors.begin(), sensors.end());
+  retry_at_ = std::min(retry_at_, steady_now());
 }
 
 void Admission::try_again(const Error& error) {

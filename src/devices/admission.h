@@ -25,6 +25,12 @@ class Admission {
   // Frames that arrive from then on are stamped after the frontier that its sensors began with.
   Uptime on_time_from() const { return on_time_from_; }
 
+  // Notes sensors that the gateway has taken on for records in its spool.
+  void note_inherited(std::span<const SensorId> sensors);
+
+  // Whether the gateway still has a sensor that another may need.
+  bool holds_departed() const { return holds_departed_; }
+
   std::size_t sensors() const { return adopted_.size(); }
   Duration lateness() const;
 
@@ -53,10 +59,11 @@ class Admission {
   bool awaits_former_sender(const Request& request);
   void shut(const RoutePtr& route, Route::State state, const std::string& why);
   void fit_lateness(const Dataset& dataset, const std::vector<Request>& requests);
+  void look_for_former_writers(const Catalog& catalog, std::span<const Request> requests);
   void adopt_known(std::vector<Request>& requests);
   void register_new(const Dataset& dataset, std::span<const Request> requests);
   void admit(std::span<const Request> requests, std::span<const SensorId> sensors);
-  void release_unused();
+  void release_unused(const Dataset& dataset);
   void try_again(const Error& error);
 
   const GatewaySettings& settings_;
@@ -70,6 +77,10 @@ class Admission {
       others_;  // Sensors that a comparison showed not to be its.
 
   std::set<SensorId> adopted_;
+  std::map<SensorId, std::string> former_writers_;  // That still have sensors which are now ours.
+  Uptime look_at_ = never;                          // For those.
+  std::set<SensorId> idle_;                         // The gateway has them, but no route does.
+  bool holds_departed_ = false;
   std::vector<Fit> fits_;                                // By device.
   std::map<std::string, Uptime> awaiting_sender_since_;  // By device.
   std::uint64_t catalog_version_ = 0;

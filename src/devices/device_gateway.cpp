@@ -19,6 +19,13 @@ Result<> check_spool(const std::filesystem::path& folder) {
       folder.string());
 }
 
+GatewayStatus added(const GatewayStatus& earlier, GatewayStatus status) {
+  status.saved += earlier.saved;
+  status.rejected += earlier.rejected;
+  status.lost += earlier.lost;
+  return status;
+}
+
 void add(LinkLosses& sum, const LinkLosses& more) {
   sum = {sum.damaged + more.damaged, sum.undescribed + more.undescribed, sum.foreign + more.foreign,
          sum.kernel + more.kernel};
@@ -59,12 +66,17 @@ Result<> DeviceGateway::connect() {
   };
   hooks_.path_delay = [this](SensorId sensor) { return delays_.greatest_of(sensor); };
   former_->take_over_spools();
+  inherited_.emplace();
   gateway_ = TRY(Gateway::open(
       cluster_file_, {.dataset = settings_.dataset,
                       .slot = settings_.slot,
                       .standby = settings_.standby,
                       .correction_max = settings_.correction_max,
-                      .on_verdicts = [this](const Verdicts& verdicts) { log_rejections(verdicts); },
+                      .on_verdicts =
+                          [this](const Verdicts& verdicts) {
+                            note_inherited(verdicts);
+                            log_rejections(verdicts);
+                          },
                       .metrics_address = settings_.metrics,
                       .hooks = &hooks_,
                       .spool = settings_.spool,
@@ -100,6 +112,9 @@ Result<> DeviceGateway::step() {
                 "true on both",
                 settings_.slot);
   }
+  TRY(let_go_of_departed(status));
+  if (!admission_) return {};
+
   const Uptime now = steady_now();
   if (now - opened_ < timing::first_frames_wait &&
       !all_devices([](const Device& device) { return device.frames > 0; })) {
@@ -113,6 +128,38 @@ Result<> DeviceGateway::step() {
                        status.groups_writing + status.groups_standing_by == status.groups;
   ready_ = ready_ || (admission_->settled() && now >= admission_->on_time_from() &&
                       ((measured && writing) || now - connected_ >= timing::start_wait_max));
+  return {};
+}
+
+void DeviceGateway::note_inherited(const Verdicts& verdicts) {
+  const std::lock_guard lock(inherited_mutex_);
+  if (inherited_)
+    inherited_->insert(verdicts.records.sensor.begin(), verdicts.records.sensor.end());
+}
+
+// A stream keeps its sensors until it closes, and meanwhile no other gateway can write them. So
+// this one starts afresh, once its spool has nothing more of theirs. Frames wait on their routes.
+Result<> DeviceGateway::let_go_of_departed(const GatewayStatus& status) {
+  if (status.spooled_bytes > 0) return {};
+  if (const std::lock_guard lock(inherited_mutex_); inherited_) {
+    admission_->note_inherited(std::vector(inherited_->begin(), inherited_->end()));
+    inherited_.reset();
+  }
+  if (!ready_ || !admission_->settled() || !admission_->holds_departed() || status.spool_trouble)
+    return {};
+  log_event(Level::info, "reopening", {{"why", "to let go of sensors that it no longer hears"}});
+  gateway_->remove_source(*feed_);
+  feed_->visit([](Feed::State& state) {
+    for (const RoutePtr& route : state.router.routes()) {
+      if (route->state == Route::State::admitted) state.router.suspend(*route);
+    }
+  });
+  polled_ = false;
+  TRY(gateway_->finish());
+  earlier_ = added(earlier_, gateway_->status());
+  admission_.reset();
+  explainer_ = nullptr;
+  gateway_.reset();
   return {};
 }
 
@@ -183,7 +230,7 @@ void DeviceGateway::log_rejections(const Verdicts& verdicts) {
 
 DeviceGateway::Totals DeviceGateway::finish() {
   feed_->close();
-  Totals totals;
+  Totals totals{.records = earlier_};
   if (admission_) {
     if (!gateway_->status().stopped) admission_->step();
     const auto drained = [](Feed::State& state) { return state.router.drained(); };
@@ -191,9 +238,9 @@ DeviceGateway::Totals DeviceGateway::finish() {
     while (!feed_->visit(drained) && steady_now() < give_up_at)
       std::this_thread::sleep_for(timing::listen_every);
     totals.finished = gateway_->finish();
-    totals.records = gateway_->status();
-    if (!totals.records.spool_trouble) totals.kept = totals.records.pending;
+    totals.records = added(earlier_, gateway_->status());
   }
+  if (!totals.records.spool_trouble) totals.kept = totals.records.pending;
   stop_keeper();
   if (totals.finished && files_->spent()) files_->remove();
   store_waiting(0s);

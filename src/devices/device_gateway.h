@@ -2,6 +2,7 @@
 // until the cluster takes it.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <thread>
 
 #include "devices/admission.h"
@@ -43,6 +44,8 @@ class DeviceGateway {
 
  private:
   Result<> connect();
+  Result<> let_go_of_departed(const GatewayStatus& status);
+  void note_inherited(const Verdicts& verdicts);
   bool all_devices(bool (*test)(const Device&));
   void keep(const std::stop_token& stop);
   void store_waiting(Duration waited);
@@ -65,6 +68,10 @@ class DeviceGateway {
   Uptime connected_ = never;
   bool ready_ = false;
   std::map<std::pair<SensorId, Verdict>, Uptime> quiet_until_;  // The gateway's thread owns it.
+  std::mutex inherited_mutex_;
+  // The sensors of its verdicts, for as long as it is sending what an earlier run left.
+  std::optional<boost::unordered_flat_set<SensorId>> inherited_;
+  GatewayStatus earlier_;  // The counts of the gateways that this run has closed.
   std::atomic<const Gateway*> explainer_ = nullptr;
 
   std::unique_ptr<Gateway> gateway_;  // Its thread uses all of the above until it is destroyed.

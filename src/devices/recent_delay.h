@@ -40,10 +40,11 @@ class SensorDelays {
     delays_[sensor] = std::move(delay);
   }
 
-  std::optional<Duration> greatest_of(SensorId sensor) {
+  // Zero for a sensor that only the spool has.
+  Duration greatest_of(SensorId sensor) {
     const std::lock_guard lock(mutex_);
     const auto found = delays_.find(sensor);
-    return found != delays_.end() ? std::optional(found->second->greatest()) : std::nullopt;
+    return found != delays_.end() ? found->second->greatest() : Duration();
   }
 
  private:

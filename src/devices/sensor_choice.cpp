@@ -169,6 +169,8 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
 
   if (choice.known != nullptr) choice.spec.name = choice.known->name;
   choice.retired = choice.known == nullptr && (same_retired || last_retired);
+  choice.taken_over = choice.known != nullptr && !is_own(*choice.known) &&
+                      !value_of(choice.known->tags, gateway_tag).empty();
   choice.foreign = best == Match::address;
   return choice;
 }

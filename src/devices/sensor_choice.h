@@ -27,7 +27,8 @@ class SensorChooser {
     SensorSpec spec;  // To register it with.
     const Sensor* known = nullptr;
     bool retired = false;
-    std::string refusal;  // If it must not be recorded.
+    std::string refusal;      // If it must not be recorded.
+    bool taken_over = false;  // Another gateway had it last.
     bool foreign =
         false;  // Another gateway had it, from the same address on what may be another network.
   };
@@ -35,6 +36,9 @@ class SensorChooser {
   // `gateways` are the names that this one has had. The arguments must outlive it.
   SensorChooser(const Dataset& dataset, const GatewaySettings& settings,
                 const std::set<std::string>& gateways);
+
+  // Whether it has been given to another gateway, or its device is no longer one of this gateway's.
+  bool has_left(const Sensor& sensor) const { return !is_own(sensor) || device_of(sensor).empty(); }
 
   // Notes that a route of this device writes the sensor. A `current` one shares it with no other.
   void reserve(const std::string& name, const std::string& device, bool current);

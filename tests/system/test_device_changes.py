@@ -87,6 +87,37 @@ def test_records_of_another_dataset_or_file_are_reported_until_they_are_sent(
     assert "records_unsent" not in stop(gateway)[1]
 
 
+def test_a_gateway_lets_go_of_a_sensor_that_only_its_spool_had(cluster: Cluster,
+                                                               make_device: MakeDevice) -> None:
+    moved, staying = make_device(), make_device(station="South")
+    until = leave_records(cluster, listing(moved, staying), moved, signal.SIGTERM)
+    since = len(staying.sent)
+    former = start(cluster, listing(staying))
+    assert former.stderr and any("reopening" in line for line in former.stderr)
+    later = start(cluster, 'slot = "later"\n' + listing(moved), "later.toml")
+    wait_until_stored(cluster, "North", moved)
+    wait_until_stored(cluster, "South", staying)
+    heard = staying.sent[since:-1]
+    (first, log), (second, _) = stop(former), stop(later)
+    assert first["lost"] == second["lost"] == 0 and "reopening" not in log
+    assert first["saved"] + first["rejected"] >= len(heard) + 2 * RATE - 2
+    assert_all_kept(cluster, moved, until)
+    assert set(heard) <= set(kept(cluster, "South"))
+
+
+def test_a_pmu_moves_between_the_devices_of_two_running_gateways(cluster: Cluster,
+                                                                 make_device: MakeDevice) -> None:
+    old, new = make_device(), make_device(station="South")
+    entry = f'devices = [{{ address = "{new.address}", formerly = "{old.address}" }}]'
+    running = [start(cluster, listing(old), "a.toml"), start(cluster, entry, "b.toml")]
+    old.state, new.state = (Layout("East", analogs=1), 0), (Layout(), 0)
+    new.hang_up = True
+    wait_for_frames(new, RATE)
+    wait_until_stored(cluster, "North", new)
+    wait_until_stored(cluster, "East", old)
+    assert [stop(each)[0]["lost"] for each in running] == [0, 0]
+
+
 @pytest.mark.parametrize("together", [True, False])
 def test_twins_at_two_gateways_never_share_a_sensor(cluster: Cluster, make_device: MakeDevice,
                                                     together: bool) -> None:
@@ -122,11 +153,13 @@ def test_one_address_at_two_running_gateways_is_judged_by_its_values(
         former = start(cluster, texts[0], "a.toml")
         wait_until_stored(cluster, "North", first)
         later = start(cluster, texts[1], "b.toml")
+        if volts_per_bit == 1:
+            eventually(lambda: "stops writing" in cluster("status", expect=None).stdout)
         stop(former)
         name = "North" if volts_per_bit == 1 else "North~2"
         wait_for_frames(second, 2 * RATE)
         wait_until_stored(cluster, name, second)
-        stop(later)
+        assert stop(later)[0]["lost"] == 0
         stop(start(cluster, texts[1], "b.toml"))
     finally:
         second.close()
