@@ -36,6 +36,9 @@ send its spool, and a stream keeps its claims until it closes. Taking a claim ba
 frames wait on their routes meanwhile. So a gateway does that when it holds a sensor that has left it. The new gateway still lost 86 records while the old one heard
 the news, so it now asks the group who has the sensor, and keeps the frames until nobody does.
 
+Under load that was not enough. With 600 PMUs split between two gateways that started together after an outage, whichever lost the race for a sensor had its
+records refused: 103,000 from the spool, or 57,000 live ones. A standby already logs what the writer lacks, so any gateway with a spool now does.
+
 ## The same fault in files
 
 Reading the importer for this kind found it four more times.

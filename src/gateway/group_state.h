@@ -35,6 +35,12 @@ struct GroupState {
     return !archive && context.is_ahead(flags, base, context.clock);
   }
 
+  // P11. What a gateway with a spool has heard cannot be offered again. So while another writer has
+  // the sensor, the record is logged unless that one has its key.
+  bool logs_when_denied(std::uint32_t flags) const {
+    return context.spool != nullptr && !archive && !claims.stopped() && !is_untimed(flags);
+  }
+
   Context& context;
   const GroupId id;
   const bool archive;

@@ -105,6 +105,23 @@ def test_a_gateway_lets_go_of_a_sensor_that_only_its_spool_had(cluster: Cluster,
     assert set(heard) <= set(kept(cluster, "South"))
 
 
+def test_frames_of_a_sensor_that_another_gateway_writes_are_logged(cluster: Cluster,
+                                                                   make_device: MakeDevice) -> None:
+    old, new = make_device(), make_device()
+    entry = f'devices = [{{ address = "{new.address}", formerly = "{old.address}" }}]'
+    former = start(cluster, listing(old), "a.toml")
+    old.skip = 10**9
+    for run in range(2):  # The second run finds the sensor its own, and so does not wait for it.
+        later = start(cluster, entry, "b.toml")
+        since = len(new.sent)
+        wait_for_frames(new, 2 * RATE)
+        heard = set(new.sent[since:-1])
+        if run > 0:
+            eventually(lambda: heard <= set(kept(cluster, "North")))
+        assert stop(later)[0]["lost"] == 0
+    stop(former)
+
+
 def test_a_pmu_moves_between_the_devices_of_two_running_gateways(cluster: Cluster,
                                                                  make_device: MakeDevice) -> None:
     old, new = make_device(), make_device(station="South")

@@ -38,7 +38,11 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
                      const Arrival& arrival) {
   Sensors& sensors = group_.sensors;
   if (group_.claims.is_denied(index)) {
-    sensors.refuse(index, offer);
+    if (group_.logs_when_denied(offer.flags)) {
+      group_.late.add(offer, base, sensors.hot(index).layout, arrival);
+    } else {
+      sensors.refuse(index, offer);
+    }
     return true;
   }
   if (!sensors.is_ready(index)) return false;

@@ -153,7 +153,7 @@ std::size_t LateLane::sort(Parcel parcel) {
     }
     const bool ready = sensors.is_ready(item.index);
     const bool denied = !ready && group_.claims.is_denied(item.index);
-    if (denied &&
+    if (denied && !group_.logs_when_denied(item.offer.flags) &&
         (item.arrival.origin == Origin::own || group_.claims.stopped() || !group_.side.is_open())) {
       sensors.refuse(item.index, item.offer);
     } else if (!ready && !denied) {
