@@ -52,7 +52,7 @@ target_sources(outer PRIVATE src/base/check.cpp)
 file(GLOB command_sources CONFIGURE_DEPENDS cmd/*.cpp)
 add_executable(freezeframe ${command_sources})
 target_link_libraries(freezeframe PRIVATE outer)
-target_precompile_headers(freezeframe PRIVATE <CLI/CLI.hpp> <fmt/format.h> <nlohmann/json.hpp>)
+target_precompile_headers(freezeframe PRIVATE <CLI/App.hpp> <fmt/format.h> <nlohmann/json.hpp>)
 
 # The same program as one file to copy anywhere. It takes 15% less CPU when many nodes share a
 # machine, but gets no fixes from the system's OpenSSL and C library.

@@ -85,6 +85,8 @@ class Site:
         slips = [arrival - n * PERIOD_S for n, arrival in enumerate(self.arrivals)]
         first = min(slips) // PERIOD_S * PERIOD_S
         span = range(int((began - first) / PERIOD_S), int((ended - first) / PERIOD_S))
+        if span.stop > len(slips):
+            sys.exit(f"{label}: pictures fell over a second behind")
         lags = sorted((slips[n] - first) * 1000 for n in span)
         print(f"{label}: p50 {lags[len(lags) // 2]:.1f}, p99 {lags[len(lags) * 99 // 100]:.1f}, "
               f"worst {lags[-1]:.1f} ms; nodes {cpu / (ended - began):.2f} cores; "

@@ -1,7 +1,8 @@
 // Each command is a file that defines one Command, which registers it.
 #pragma once
 
-#include <CLI/CLI.hpp>
+// Not CLI.hpp: its formatters would be compiled again for each command. main.cpp has them.
+#include <CLI/App.hpp>
 #include <functional>
 #include <string>
 #include <vector>
