@@ -72,7 +72,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [A thousand pictures a second](many-pictures.md) | How does a busy reader send fewer messages? | It allows some slack, so that one batch serves several instants, and subscribes to the rows. |
 | [Collectors](collectors.md) | How does a reader avoid hearing 300 machines? | Twin collectors gather each share once. One copy of each part was enough. |
 | [A slow link to the reader](a-slow-link-to-the-reader.md) | Why did a reader fall behind on a link that the floor fitted? | It fetched late shares again. Now one read tries the other way first, and parts are compressed. |
-| [The sequence of events](sequence-of-events.md) | Who works out an event? | The reader, from a range that the nodes thin by their indexes. |
+| [The sequence of events](sequence-of-events.md) | Who works out an event? | The reader, from a range that the nodes thin by their indexes, and by bounds for what has none yet. |
 | [Finding gaps](finding-gaps.md) | How does an answer say cheaply what it lacks? | Indexes keep each sensor's longest step, and nodes answer with stretches. |
 | [Bad data and angles](bad-data-and-angles.md) | How does an index average angles, knowing no units? | It sums the unit vectors of whatever could be radians. |
 | [Overload](overload.md) | Why did a system that fell behind stay behind? | It made more work for itself. Now late reads wait in the reader, and the oldest are shed. |
@@ -84,7 +84,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [A full disk](full-disk.md) | How does a cluster get out of one? | The directory needs no reserve, a ballast file is given up, and retention follows the middle clock. |
 | [Backups](backups.md) | Records or files? | Each group is copied as a learner copies it, and the instant is picked last. |
 | [A finished archive](resting-archives.md) | What do a thousand of them cost? | Almost nothing, once their replicas get no turns until there is news. |
-| [Scans give way](scans-give-way.md) | Why did sixteen ranges slow live pictures? | Their pages were sent at real-time priority. Scans now rest when cores are short. |
+| [Scans give way](scans-give-way.md) | Why did sixteen ranges slow live pictures? | Their pages were sent at real-time priority. Scans now rest when cores are short. Most of the rest was `watch`'s own thread. |
+| [A hundred scripts](a-hundred-scripts.md) | Why do idle writers not fit beside a busy reader? | Each open stream must seal each picture. That was not changed. |
 
 ## The machine and the network
 
@@ -109,4 +110,5 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Real machines](real-machines.md) | Do the figures hold across a network? | Safety does, on 300 machines too. The p99 is 17 to 20 ms on 30, about twice the floor's, before collectors. |
 | [Long runs](long-runs.md) | Does one cluster of 300 nodes last through an hour of faults? | Not shown. Nothing was lost, but the first gateway, returning with a large backlog, stalled reads for good. With [two lanes](two-lanes-and-a-spool.md) it lasted 39 minutes, until the benchmark's own gateways crashed. |
 | [Measuring two peers](peers.md) | How do others do on the same job? | Derecho is as quick until a replica pauses. ClickHouse has a hundred times the lag. |
+| [Durations and the build](durations-and-the-build.md) | Which delays follow from others, and why is a cold build slow? | About a third do. The cost is in templates, so a precompiled header gained little. |
 | [The family](family.md) | What do we take from earlier systems? | History as a log, a table of rows and closed timestamps, among others. |

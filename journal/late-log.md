@@ -60,3 +60,9 @@ The notice beside a final answer asked one replica, which might be behind. Askin
 its ack before any replica knows that the batch is delivered. Reading at the newest revision would be exact, but waits for the lateness, or for a dead writer's grace,
 and HTTP sends the notice before the answer. So two replicas each name what they have synced, delivered or not, and the reader joins the names. It may
 name a record that is still being logged, and never misses one that has its verdict. With two replicas down it says at once that it could not check.
+
+## Entries in order of time
+
+With a final picture at 0.1 ms, one with 400 late records from the log took 1.7 to 1.8 times as long. A section's entries were sorted by sensor, so each sensor cost a search and
+a cache miss for each column. In order of time, sensors that report together are adjacent rows, and the sort is gone: 1.40, 1.49 and 1.38. The newest revision also takes a question to each replica, and
+is 2.0 to 2.4 times, from 2.3 to 2.8.

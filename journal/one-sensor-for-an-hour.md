@@ -72,3 +72,5 @@ medians were 63, 55 and 70 ms as it is; 64, 53 and 77 earlier; 59, 54 and 72 fur
 The 100 ms are still missed, and that is at the replica. A reader must also receive and decode 130 MB, a page at a time.
 Asking the three replicas for a third of the span each would be the next step. And in a group of 4,000 sensors, a slice is
 16 pages of a wide range. Decoding it in pieces of time halved the cost, but each page still reads all of its bytes.
+
+A later profile of the cold read, over 15 minutes of history, was flat: over half in the kernel, which opens each block and submits one read, and no function of ours above 5%. We changed nothing.

@@ -20,3 +20,16 @@ After a restart each archive needs a term. Four recover at a time, and the direc
 With 1,000 archives on six nodes, a dead node's share was replaced within about a minute.
 
 Left: a node opens all its archives before it listens. With 500 on a busy disk that took 4.5 s.
+
+## What still grew with their number
+
+Profiles with and without 1,000 archives, subtracted, showed three things on the network thread.
+
+- The directory's writer walked every group whenever any status came, many times a second. It now keeps an alarm for each.
+- Each turn of a live group searched two tables of all the archives, which were never in the cache. That was 2.6% of all the CPU under load.
+- Each second, every replica walked all the batches of its log, to see whether a segment could go. The directory's log is long after 1,000 imports.
+
+The live p99 is now 1.5, 1.5 and 1.4 ms against 1.5, 1.6 and 1.6 without them, and the nodes take 0.62 to 0.66 cores against 0.57 to 0.67. Six idle nodes took 5.8% of a core with none;
+with 1,000 they took 9.2%, and 7.3% after the first and the last of these changes, in single runs on a busy machine. The greetings and polls that remain do not grow with the number.
+
+Left: `status` asks every replica of every archive, which held pictures for 3 to 7 ms over 60 ms. An open console does the same.

@@ -26,3 +26,17 @@ The kernel gives that time for each thread. With cores to spare it is nil, and s
 On a quiet machine the p99 was 85, 250 and 117 ms before, and 7.9 in the one run after.
 
 We changed nothing for a large `write`, since we could not reproduce its harm: the p99 beside it was 4 to 5 ms, before and after.
+
+## The reader's own thread
+
+The p99 beside a backup was still twice the quiet one, with cores to spare. So we looked at how long each thread had waited for a core. Beside scans, the nodes' waits
+rose by 30 to 60 ms in six seconds, and those of the thread of `watch` that prints by 700. It had ordinary priority, and a thread that wakes may wait out another's time slice.
+
+| p99, ms, on four cores of a busy machine | Quiet | 16 scans | A loop of `events` | A backup |
+|---|---|---|---|---|
+| As it was | 1.2, 1.4, 1.2 | 6.5, 6.1 | 2.9, 2.9 | 2.1, 2.1 |
+| Bulk threads ask for a longer slice, so that others preempt them | 1.2 | 11.5 | 2.8 | 2.1 |
+| **`watch` prints at the live priority** | 1.5, 1.6, 1.6 | 2.5, 2.0, 1.8 | 1.4, 1.1, 1.0 | 1.6, 0.9, 1.0 |
+
+The first would have helped every program, and did nothing. The second helps only `watch`: an ordinary thread that takes pictures from the library on a node's machine still waits so.
+It gives the priority up while it replays, or takes over 1 ms to print. Sending 128 kB in a turn, and not 512, made no difference that we could see.

@@ -35,3 +35,38 @@ reports only when it trips has no earlier record either, and that is the event t
 ## Results
 
 `storage-bench past --seconds 3615 --period 20 --only events` has 400 sensors and 40 events. Warm, on a busy machine, the median was 47 ms against a goal of 200.
+
+## What no index covers
+
+That was at one replica, with no notices. Through a cluster under ingest, the latest 30 s took 230 to 300 ms. A profile showed
+nothing slow, only decoding. Up to 15 blocks wait for their index, and 24 MB are still log, so as many as 7 million records were read one by one.
+The notice of gaps then read them all again.
+
+| Option | Against |
+|---|---|
+| Totals in each block's contents | Every picture reads those, and they would triple. Old and new replicas would write different files. |
+| An index for each block | A new level in the tree, which older replicas cannot copy |
+| Bounds as batches arrive | The live path does not decode steady batches at all |
+| Bounds in memory, made by the first read | An analyst's reads are minutes apart, so each would be the first |
+| **Bounds in memory, from the compactor for a root, and by the first read for a section of the log** | 10 ns a record in the compactor, which is 8% of it |
+
+Bounds have no sums, so they are small: 58 kB for 400 sensors. Events and gaps share them. A root that is an index has them too, since parsing the totals came next in the profile, and an hour has up to 30 roots.
+
+A page starts knowing no sensor's state, and no bounds can settle that. It used to go down the indexes and decode each sensor's first strip. Now it reads one slice first.
+
+In the log, two streams can hold one sensor's records out of order. A sensor that skips a section counts as having reached its last stamp there, so a record that turns up among
+those is noticed, and all are given. The old random traffic was too noisy ever to skip, so `bounds_test.cpp` has calm traffic. It caught each of four bugs that we planted.
+
+All on a busy machine, in turn, in ms:
+
+| | Before | After |
+|---|---|---|
+| An hour, at the replica | 97, 80, 204 | 5; and 31, 29 after a restart of that benchmark |
+| The latest 30 s: the command, HTTP, Python | 441, 535, 393 | 76, 59, 70 |
+| The nodes' CPU for that | 430 | 35 |
+| The same span ending 2 s ago, ten groups: the command, and the nodes' CPU | 1,295 and 5,300 | 71 and 82 |
+| Ten groups, up to now | | 223 and 370 |
+| 30 s with a retention of 40 s, so all log | 1,178 and 1,040 | 152 and 360 |
+
+What is left is the last two seconds, which are still log and new to every read. Ten groups on the same eight cores therefore take three times as long as one, where
+the goal is 1.5. Each group's CPU time is the same.
