@@ -48,5 +48,8 @@ Reading the importer for this kind found it four more times.
 - `import_table` looked for none, and dropped an index of sensor names.
 - `--amend` gave two files of one name the same keys, so the second vanished.
 
+Tables that we made up to mislead it found another kind: a column that completes another. Milliseconds, seconds, AM and PM, a zone in the title, a unit and a STAT word were each
+kept as a plain channel, beside a time or a value that was wrong without them. Each is now applied, or asked about. Saving tables in 200 ordinary ways found only a unit in wide brackets.
+
 Many devices never count their changes of configuration. A CFG-3 was matched to any CFG-2 of its shape, so old scales outlived a change. It is
 now tied to the one CFG-2 that it retold.

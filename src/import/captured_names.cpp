@@ -36,7 +36,7 @@ std::string CapturedNames::choose(const formats::Recording& recording,
   const SensorSpec& given = recording.sensor;
   std::string possible;
   for (std::size_t number = 1;; ++number) {
-    const std::string name = formats::c37::numbered_name(recording.station, number);
+    std::string name = formats::c37::numbered_name(recording.station, number);
     const std::optional<SensorSpec> known = find(name);
     if (!known) return possible.empty() ? name : possible;
     const std::string& id = known->installation.device;

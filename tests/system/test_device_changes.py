@@ -150,7 +150,7 @@ def test_twins_at_two_gateways_never_share_a_sensor(cluster: Cluster, make_devic
             for file in order:
                 stop(start(cluster, listing(twins[file]), file))
     assert sorted(sensors(cluster)) == ["North", "North~2"]
-    assert sorted(map(list, (scales(cluster, name) for name in sensors(cluster)))) == [[1], [3]]
+    assert sorted(list(scales(cluster, name)) for name in sensors(cluster)) == [[1], [3]]
 
 
 @pytest.mark.parametrize("volts_per_bit", [1, 3])

@@ -89,7 +89,8 @@ def test_the_audit_is_alike_in_all_three(cluster: Cluster) -> None:
     cluster.run("sensors", "north", "--add", "amps")
     cluster.run("sensors", "north", "--rename", "northern")
     cluster.run("dataset", "create", "other")
-    for query in ({}, {"dataset": "live"}):
+    queries: list[dict[str, str]] = [{}, {"dataset": "live"}]
+    for query in queries:
         flags = [f"--dataset={name}" for name in query.values()]
         body = site.get("audit", 200, **query)
         assert body == cluster.run("audit", "--json", *flags, text=False).stdout

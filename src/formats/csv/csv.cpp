@@ -11,6 +11,7 @@
 #include "formats/characters.h"
 #include "formats/csv/piece.h"
 #include "formats/csv/printed.h"
+#include "formats/csv/remarks.h"
 #include "formats/mixed_sources.h"
 #include "formats/parallel.h"
 
@@ -284,13 +285,19 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   for (const auto& [sensor, rows] : sensors)
     contents.recordings.emplace_back(all.select(rows)).sensor.name = sensor;
   if (sensors.empty()) contents.recordings.push_back(std::move(all));
-  if (!options.sensor.empty()) return contents;
-  for (const Recording& recording : contents.recordings) {
-    const Channel* channel = find_source_channel(recording);
-    if (channel == nullptr) continue;
-    const std::size_t column = columns.values[channel - recording.sensor.channels.data()].column;
-    return fail_for_mixed_sources(header, column);
+  std::size_t bad = 0;
+  for (Recording& recording : contents.recordings) {
+    if (const Channel* channel =
+            options.sensor.empty() ? find_source_channel(recording) : nullptr) {
+      return fail_for_mixed_sources(
+          header, columns.values[channel - recording.sensor.channels.data()].column);
+    }
+    TRY(apply_unit_column(recording));
+    bad += apply_stat_column(recording);
   }
+  if (bad > 0)
+    contents.notes.push_back(
+        fmt::format("rows whose STAT says not to use them, flagged bad_data: {}", bad));
   return contents;
 }
 

@@ -193,6 +193,7 @@ Result<CsvHeader> find_header(std::string_view text, const FileOptions& options)
     header.cells = rows[*named].cells;
     header.headings = headings_of(header.cells);
     header.title_rows = *named;
+    header.title = {rows[0].start, rows[*named].start};
     // A row that holds a digit in the time's column is data, however bad, and not more header.
     for (next = *named + 1; anchor && next < rows.size(); ++next) {
       if (std::ranges::any_of(rows[next].cells, is_datum)) break;

@@ -16,6 +16,7 @@ struct CsvHeader {
   std::vector<Heading> headings;         // One for each column.
   Cells cells;                           // Of the row that gave the names.
   std::size_t title_rows = 0;            // Above that row, and not blank.
+  std::string_view title;                // Their text.
   std::vector<const char*> unused_rows;  // Beneath it: words that are not units or names.
   std::string_view body;
   std::vector<Cells> sample;  // The body's first rows that are not blank.

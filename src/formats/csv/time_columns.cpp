@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <regex>
 
 #include "base/fail.h"
 #include "formats/characters.h"
 #include "formats/csv/date.h"
+#include "formats/csv/time_reader.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -87,29 +89,80 @@ Result<> check_no_clock_is_missed(const CsvHeader& header, std::size_t time) {
   return {};
 }
 
-// Adds the column that holds the fraction of a time in whole seconds, if there is one.
-void find_fraction(const CsvHeader& header, CsvColumns& columns) {
-  const Cells times = header.sample_of(columns.time[0]);
-  const bool whole_seconds = std::ranges::none_of(times, [](auto cell) {
-    return cell.find_first_of(".,", cell.find(':') == cell.npos ? 0 : cell.find(':')) != cell.npos;
-  });
-  if (!whole_seconds) return;
-  const Indexes fractions = header.find_named({"fracsec", "fraction", "fractionofsecond", "fos"});
-  if (!fractions.empty()) return columns.time.push_back(fractions[0]);
-  // These may also head readings, so they count only next to a time that needs them.
-  const std::size_t next = columns.time[0] + 1;
-  if (next >= header.headings.size() || std::ranges::adjacent_find(times) == times.end()) return;
-  const std::string name = plain_name(header.headings[next].name);
+// Counts in a second, if the heading is that of a part of one. Otherwise zero.
+std::uint32_t time_base_of(const Heading& heading) {
+  const std::string name = plain_name(heading.name);
   for (const auto& [letter, prefix, base] : {std::tuple("m", "milli", 1'000U),
                                              {"u", "micro", 1'000'000U},
                                              {"n", "nano", 1'000'000'000U}}) {
     const std::string symbol = letter + std::string("s");
-    if (name != symbol && !name.starts_with(symbol + "ec") &&
-        !name.starts_with(prefix + std::string("s")))
-      continue;
-    columns.time.push_back(next);
-    columns.time_base = base;
+    if (name == symbol || name.starts_with(symbol + "ec") ||
+        name.starts_with(prefix + std::string("s")))
+      return base;
   }
+  return 0;
+}
+
+// Adds the column that holds the fraction of a time in whole seconds, if there is one.
+Result<> find_fraction(const CsvHeader& header, CsvColumns& columns) {
+  const std::size_t time = columns.time.back();
+  const Cells times = header.sample_of(time);
+  const bool whole_seconds = std::ranges::none_of(times, [](auto cell) {
+    const auto number = parse_decimal(cell);
+    if (number && unit_by_size(*number).value_or(TimeUnit::s) != TimeUnit::s) return true;
+    return cell.find_first_of(".,", cell.find(':') == cell.npos ? 0 : cell.find(':')) != cell.npos;
+  });
+  if (!whole_seconds) return {};
+  const Indexes fractions = header.find_named({"fracsec", "fraction", "fractionofsecond", "fos"});
+  const bool has_room = columns.time.size() == 1;
+  for (std::size_t column = 0; column < header.headings.size(); ++column) {
+    const std::uint32_t base = time_base_of(header.headings[column]);
+    const bool named = !fractions.empty() && column == fractions[0];
+    if ((!named && (base == 0 || !fractions.empty())) || column == time ||
+        !header.mostly(column, [](auto cell) { return parse_decimal(cell).has_value(); }))
+      continue;
+    // "ms" may also head readings, so it counts only next to a time that needs it.
+    if (has_room &&
+        (named || (column == time + 1 && std::ranges::adjacent_find(times) != times.end()))) {
+      columns.time.push_back(column);
+      columns.time_base = std::max(base, 1U);
+      return {};
+    }
+    return fail(
+        ErrorCode::invalid, "{} may be part of the time: {}; or if it is not, give --time {}",
+        describe_column(header, column),
+        has_room
+            ? fmt::format("give --time {} --time {} --time-base {}", time + 1, column + 1, base)
+            : "join it to the time of day",
+        has_room ? std::to_string(time + 1)
+                 : fmt::format("{} --time {}", columns.time[0] + 1, time + 1));
+  }
+  return {};
+}
+
+// Seconds, or the half of the day, that stand apart from a time which lacks them.
+Result<> check_no_part_is_missed(const CsvHeader& header, const CsvColumns& columns) {
+  const auto is_half = [](std::string_view cell) {
+    return boost::iequals(cell, "am") || boost::iequals(cell, "pm");
+  };
+  const std::size_t time = columns.time.back();
+  const bool lacks_half = std::ranges::all_of(header.sample_of(time), [](std::string_view cell) {
+    const auto written = scan_time(cell);
+    return written && written->minute_of_day < 13 * 60 && !boost::iends_with(cell, "m");
+  });
+  const Indexes seconds = header.find_named({"second", "seconds", "sec", "secs"});
+  const bool lacks_seconds = header.mostly(
+      time, [](auto cell) { return std::ranges::count(cell.substr(0, cell.find('+')), ':') == 1; });
+  for (std::size_t column = 0; column < header.headings.size(); ++column) {
+    if (!(lacks_seconds && std::ranges::count(seconds, column) > 0) &&
+        !(lacks_half && header.mostly(column, is_half)))
+      continue;
+    return fail(ErrorCode::invalid,
+                "{} seems to be part of the time: join them, as in 08:30:15 PM, or if it is not, "
+                "name the time with --time",
+                describe_column(header, column));
+  }
+  return {};
 }
 
 // Such as EST or CEST.
@@ -152,6 +205,12 @@ Result<std::optional<Zone>> zone_in(const Heading& heading, const FileOptions& o
 
 // Rows that say their zone in a column of its own would otherwise be read as UTC.
 Result<> check_no_zone_is_missed(const CsvHeader& header) {
+  static const std::regex other_zone(
+      R"(time ?zone\W+(?!(utc|gmt|z)\b)\w[^\r\n]*|(utc|gmt) ?[+-]0?[1-9][^\r\n]*)",
+      std::regex::icase);
+  const std::string title(header.title.substr(0, 4096));
+  if (std::smatch found; std::regex_search(title, found, other_zone))
+    return fail(ErrorCode::invalid, "its title says {}: give --tz", quote(found.str()));
   const auto is_utc = [](std::string_view cell) {
     const auto time = scan_time("00:00" + std::string(cell));
     return cell == "0" || (time && time->offset == Duration());
@@ -176,8 +235,12 @@ Result<> check_no_zone_is_missed(const CsvHeader& header) {
 
 Result<> choose_columns(const CsvHeader& header, const FileOptions& options, CsvColumns& columns) {
   columns.time = TRY(header.find_given(options.time_columns));
-  if (columns.time.empty()) columns.time = TRY(find_date_and_clock(header, options));
   if (!columns.time.empty()) return {};
+  columns.time = TRY(find_date_and_clock(header, options));
+  if (!columns.time.empty()) {
+    TRY(check_no_part_is_missed(header, columns));
+    return find_fraction(header, columns);
+  }
   columns.time = time_candidates(header);
   if (columns.time.empty() && options.time_unit) columns.time = {0};
   if (columns.time.empty()) {
@@ -191,14 +254,21 @@ Result<> choose_columns(const CsvHeader& header, const FileOptions& options, Csv
                 describe_column(header, columns.time[0]), describe_column(header, columns.time[1]));
   }
   TRY(check_no_clock_is_missed(header, columns.time[0]));
-  find_fraction(header, columns);
-  return {};
+  TRY(check_no_part_is_missed(header, columns));
+  return find_fraction(header, columns);
 }
 
 }  // namespace
 
 Result<> find_time(const CsvHeader& header, const FileOptions& options, CsvColumns& columns) {
   TRY(choose_columns(header, options, columns));
+  if (boost::icontains(header.headings[columns.time[0]].name, "gps") && !options.time_unit &&
+      header.mostly(columns.time[0], [](auto cell) { return parse_decimal(cell).has_value(); })) {
+    return fail(ErrorCode::invalid,
+                "{} may count from 1980, as GPS does, or from 1970: give --time-unit, and for the "
+                "first also --start 1980-01-06T00:00Z less the leap seconds since",
+                describe_column(header, columns.time[0]));
+  }
   for (const std::size_t column : columns.time) {
     const auto needs_zone = [](std::string_view cell) {
       const auto time = scan_time(cell);

@@ -92,6 +92,39 @@ TEST(Csv, AnAngleGetsTheUnitOfItsHeadingOrANote) {
   EXPECT_THAT(contents->notes, ElementsAre(says("'Angle' has no unit")));
 }
 
+TEST(Csv, NoPartOfATimeIsLeftOutUnseen) {
+  for (const auto& [text, cause] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"Time,ms,f\n2021-04-03 08:30:15,250,50\n", "--time 1 --time 2 --time-base 1000;"},
+           {"Time,f,Microseconds\n1617438615,50,250\n", "--time 1 --time 3 --time-base 1000000;"},
+           {"Date,Time,FRACSEC,f\n2021-04-03,08:30:15,0.25,50\n", "'FRACSEC' may be part"},
+           {"Time,Second,f\n2021-04-03 08:30,15.5,50\n", "'Second' seems to be part"},
+           {"Date,Time,Half,f\n2021-04-03,08:30:15,PM,50\n", "'Half' seems to be part"},
+           {"GPS time,f\n1301473833,50\n", "from 1980"},
+           {"Time zone: America/Chicago\n\nTime,f\n2021-04-03 08:30:15,50\n",
+            "Chicago': give --tz"},
+           {"Bay 2 (GMT-07:00)\n\nTime,f\n2021-04-03 08:30:15,50\n", "give --tz"},
+           {"Timezone,UTC\n\nTime,f\n2021-04-03 08:30:15,50\n", "no error"},
+           {"Time,ms,f\n2021-04-03 08:30:15.5,250,50\n", "no error"},
+           {"Time,ms,f\n1617438615250,250,50\n", "no error"}}) {
+    EXPECT_THAT(error_of(read(text)), says(cause)) << text;
+  }
+  EXPECT_THAT(rows_in(read("Time,ms,f\n2021-04-03 08:30:15,250,50\n",
+                           {.time_columns = {"1", "2"}, .time_base = 1000})),
+              ElementsAre("2021-04-03T08:30:15.250000000Z 50"));
+}
+
+TEST(Csv, AColumnOfUnitsOrOfStatSaysWhatTheValuesMean) {
+  const std::string table = "t,signal,value,unit\n1509950000,V,230,kV\n1509950000,f,50,Hz\n";
+  const auto contents = read(table);
+  EXPECT_EQ(contents->recordings[0].sensor.channels[0].unit, "kV");
+  EXPECT_EQ(contents->recordings[1].sensor.channels[0].unit, "Hz");
+  EXPECT_THAT(error_of(read(table + "1509950001,V,230000,V\n")), says("both 'kV' and 'V'"));
+  EXPECT_THAT(read("t,f,STAT\n1509950000,50,0x2000\n1509950001,0,0xC000\n")->recordings[0].flags,
+              ElementsAre(0, flag::bad_data));
+  EXPECT_THAT(read("t,f,stat\n1509950000,50,49152\n1509950001,0,0.5\n")->recordings[0].flags,
+              testing::IsEmpty());
+}
+
 TEST(Csv, ReadsUtf16AndNamedEncodings) {
   std::string utf16 = "\xFF\xFE";
   for (const char c : std::string("t\t\xB0\n1509950000\t1\n")) utf16 += {c, '\0'};

@@ -1,0 +1,63 @@
+#include "formats/csv/remarks.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/fail.h"
+#include "formats/c37/data.h"
+#include "formats/characters.h"
+#include "formats/csv/header.h"
+
+namespace freezeframe::formats {
+namespace {
+
+// Where the first channel of that type and one of these plain names is, among a row's values.
+std::optional<std::pair<std::size_t, std::size_t>> find_channel(
+    const Recording& recording, ChannelType type, std::initializer_list<std::string_view> names) {
+  std::size_t offset = 0;
+  for (const Channel& channel : recording.sensor.channels) {
+    if (channel.field.type == type && std::ranges::count(names, plain_name(channel.name)) > 0)
+      return std::pair(offset, channel.field.size);
+    offset += channel.field.size;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<> apply_unit_column(Recording& recording) {
+  std::vector<Channel>& channels = recording.sensor.channels;
+  const auto units =
+      find_channel(recording, ChannelType::text, {"unit", "units", "uom", "engunits"});
+  const auto value = std::ranges::find(channels, "value",
+                                       [](const Channel& each) { return plain_name(each.name); });
+  if (!units || value == channels.end() || !value->unit.empty()) return {};
+  for (std::size_t row = 0; row < recording.size(); ++row) {
+    std::string_view unit = as_text(recording.values_of(row).subspan(units->first, units->second));
+    unit = unit.substr(0, unit.find('\0'));
+    if (value->unit.empty()) value->unit = unit;
+    if (unit.empty() || unit == value->unit) continue;
+    return fail(ErrorCode::invalid,
+                "sensor {} has values in both {} and {}: give --sensor-column for each column that "
+                "names it, and for that of the units",
+                quote(recording.sensor.name), quote(value->unit), quote(unit));
+  }
+  return {};
+}
+
+std::size_t apply_stat_column(Recording& recording) {
+  const auto stat = find_channel(recording, ChannelType::float64, {"stat", "statword"});
+  if (!stat) return 0;
+  std::vector<std::size_t> bad;
+  for (std::size_t row = 0; row < recording.size(); ++row) {
+    const auto word = load<double>(&recording.values_of(row)[stat->first]);
+    if (std::isnan(word)) continue;
+    if (word < 0 || word > UINT16_MAX || word != std::trunc(word)) return 0;  // It is no such word.
+    if ((static_cast<std::uint16_t>(word) & c37::stat::data_error) != 0) bad.push_back(row);
+  }
+  if (!bad.empty()) recording.flags.resize(recording.size());
+  for (const std::size_t row : bad) recording.flags[row] |= flag::bad_data;
+  return bad.size();
+}
+
+}  // namespace freezeframe::formats

@@ -1,0 +1,77 @@
+// What a gateway leaves in its spool is read by every later version.
+#include <gmock/gmock.h>
+
+#include <boost/algorithm/hex.hpp>
+
+#include "devices/former_runs.h"
+#include "devices/waiting_files.h"
+#include "runtime/whole_file.h"
+
+namespace freezeframe::devices {
+namespace {
+
+using testing::ElementsAre;
+
+// Left by version 0.2.0, killed after three frames with its cluster down.
+const std::string waiting_file =
+    "899fac8db1c1f50c220200001e02000000000000017501000056010000050000004e6f727468040000002b000000"
+    "0600000056412e6d61670500000001080000000100000056000000000000000000000000000000000000002f0000"
+    "000800000056412e616e676c65050000000108000000030000007261640000000000000000000000000000000000"
+    "00002f000000090000006672657175656e637905000000010800000002000000487a000000000000000000000000"
+    "000000000000002d00000005000000726f636f6605000000010800000004000000487a2f73000000000000000000"
+    "00000000000000000000030000000f000000060000006964636f64650100000037140000000a0000006e6f6d696e"
+    "616c5f687a0200000035302300000006000000646576696365150000007463703a2f2f3132372e37372e332e353a"
+    "343731320b000000000000000000494000000016000000050000004e6f7274680100000037000000000000494000"
+    "000000150000007463703a2f2f3132372e37372e332e353a3437313232009c00000000f7ed160fdff7184c442218"
+    "0fdff71800000000000000006046ed40000000000000f8bf3333333333034940000000000000000000241f180fdf"
+    "f7185fa055190fdff71800000000000000008046ed40000000000000f8bf33333333330349400000000000000000"
+    "005150190fdff71888e9851a0fdff7180000000000000000a046ed40000000000000f8bf33333333330349400000"
+    "000000000000";
+
+// Of /etc/north.toml, with the spool /spool, in cluster "c" and dataset "live", under the slot
+// "old".
+const std::string run_file =
+    "380000000f0000002f6574632f6e6f7274682e746f6d6c060000002f73706f6f6c0100000063040000006c697665"
+    "030000006f6c64030000006f6c64";
+
+class Stored : public testing::Test {
+ protected:
+  Stored() { make_folders(folder).value(); }
+  ~Stored() override { std::filesystem::remove_all(folder); }
+
+  std::filesystem::path folder =
+      std::filesystem::path(testing::TempDir()) / fmt::format("stored-{}", getpid());
+};
+
+TEST_F(Stored, WaitingRecordsAreTakenUp) {
+  replace_whole_file(folder / "1-1.waiting", boost::algorithm::unhex(waiting_file)).value();
+  const auto feed = Feed::open({}, {.queued_bytes_max = 1 << 20}).value();
+  const WaitingFiles files({folder}, *feed);
+  const RoutePtr route =
+      feed->visit([](Feed::State& state) { return state.router.routes().at(0); });
+  EXPECT_EQ(route->pmu.spec.name, "North");
+  EXPECT_EQ(route->pmu.device, "tcp://127.77.3.5:4712");
+  ASSERT_EQ(route->queued().size(), 3 * route->stride());
+  EXPECT_EQ(route->front().time, SensorTime(89957591603LL * 20ms));
+  EXPECT_EQ(load<double>(&route->queued()[Reading::stored_size]), 89957591603LL % 0x10000);
+}
+
+TEST_F(Stored, ANoteGivesAFileItsFormerNamesAndFolders) {
+  replace_whole_file(folder / "1.run", boost::algorithm::unhex(run_file)).value();
+  const auto runs_of = [&](const char* file) {
+    return FormerRuns({.dataset = "live",
+                       .slot = "new",
+                       .spool = folder,
+                       .file = file,
+                       .state_folder = folder,
+                       .gateway = "new"},
+                      "c");
+  };
+  EXPECT_THAT(runs_of("/etc/south.toml").gateways(), ElementsAre("new"));
+  const FormerRuns runs = runs_of("/etc/north.toml");
+  EXPECT_THAT(runs.gateways(), ElementsAre("new", "old"));
+  EXPECT_EQ(runs.waiting_folders().front().parent_path(), "/spool");
+}
+
+}  // namespace
+}  // namespace freezeframe::devices
