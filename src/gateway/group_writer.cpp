@@ -204,8 +204,9 @@ std::size_t GroupWriter::drain_late() {
 void GroupWriter::spool(Uptime arrived_by) {
   group_.drafts.spool(group_.id, arrived_by);
   std::vector<const Held*> old;
-  for (const Waiting::Line& line : group_.waiting.lines()) {
-    for (const Held& held : line.records()) {
+  for (Waiting::Line& line : group_.waiting.lines()) {
+    for (const Held& held :
+         context_.spool->rewriting() ? line.records() : line.perhaps_unspooled()) {
       if (context_.spool->lacks(held.arrival, arrived_by)) old.push_back(&held);
     }
   }
@@ -214,7 +215,7 @@ void GroupWriter::spool(Uptime arrived_by) {
   };
   if (!old.empty() && std::ranges::all_of(pack(context_, group_.sensors, old), write)) {
     for (Waiting::Line& line : group_.waiting.lines()) {
-      for (Held& held : line.records()) {
+      for (Held& held : line.perhaps_unspooled()) {
         if (held.arrival.unspooled <= arrived_by) held.arrival.unspooled = never;
       }
     }

@@ -38,6 +38,12 @@ bool Waiting::Line::has(const Key& key) const {
          std::ranges::any_of(all.first(first), is_it);
 }
 
+std::span<Held> Waiting::Line::perhaps_unspooled() {
+  const std::span<Held> all = records();
+  while (spooled_ < all.size() && all[spooled_].arrival.unspooled == never) ++spooled_;
+  return all.subspan(spooled_);
+}
+
 Waiting::Line& Waiting::line_for(std::uint32_t index) {
   if (index >= places_.size()) places_.resize(sensors_.size());
   if (places_[index] == 0) {
@@ -76,6 +82,7 @@ Waiting::Line& Waiting::insert(std::uint32_t index, Held&& held) {
   for (std::size_t at = place; at > line.first_ && all[at - 1].oldest > held.oldest; --at) {
     all[at - 1].oldest = held.oldest;
   }
+  line.spooled_ = std::min(line.spooled_, place - line.first_);
   line.bytes_ += held.bytes();
   bytes_ += held.bytes();
   if (place == line.first_) line.wait = Wait::nothing;
@@ -89,6 +96,7 @@ Waiting::Line& Waiting::insert(std::uint32_t index, Held&& held) {
 }
 
 void Waiting::pop_front(Line& line) {
+  if (line.spooled_ > 0) --line.spooled_;
   line.bytes_ -= line.front().bytes();
   bytes_ -= line.front().bytes();
   line.wait = Wait::nothing;

@@ -29,6 +29,9 @@ class Waiting {
     Held& front() { return held_[first_]; }
     const Held& front() const { return held_[first_]; }
     bool has(const Key& key) const;
+
+    // Without the first ones, which are known to be in the spool.
+    std::span<Held> perhaps_unspooled();
     std::size_t bytes() const { return bytes_; }
 
    private:
@@ -37,6 +40,7 @@ class Waiting {
     Key greatest_;  // Since it was last empty.
     std::size_t bytes_ = 0;
     std::size_t first_ = 0;
+    std::size_t spooled_ = 0;  // How many from `first_` on.
     std::vector<Held> held_;
   };
 
