@@ -26,9 +26,7 @@ void Questions::add(NodeId via, const AskWriter& ask) {
     const bool detailed = nth < ask.details.size();
     const AskWriter::Detail detail =
         detailed ? ask.details[nth] : AskWriter::Detail{0ns, true, true, never};
-    if (is_new || detailed) {
-      question.due_by = now - std::clamp<Duration>(detail.age, 0ns, 24h) + group_.stream.lateness();
-    }
+    if (is_new || detailed) question.age = std::clamp<Duration>(detail.age, 0ns, 24h);
     question.expires_at = now + 2 * Causes::ask_every_max;
     question.arrived = detail.arrived;
     question.repeated = detail.repeated;
@@ -47,10 +45,13 @@ Uptime Questions::review() {
   Uptime next = never;
   std::map<Route, WriterNews> news;
   for (auto entry = questions_.begin(); entry != questions_.end();) {
-    const auto& [id, question] = *entry;
+    auto& [id, question] = *entry;
+    // Only a turn's clock is read after the message came. The process may have paused in between.
+    if (const auto age = std::exchange(question.age, {}))
+      question.due_by = context_.now.steady - *age + group_.stream.lateness();
     const auto its_news = [&, &route = id.first]() -> WriterNews& { return news[route]; };
     const bool done = context_.now.steady >= question.expires_at ||
-                      (group_.stream.opened() && answer(id.second, entry->second, its_news));
+                      (group_.stream.opened() && answer(id.second, question, its_news));
     if (!done && question.due_by > context_.clock_read_at) next = std::min(next, question.due_by);
     entry = done ? questions_.erase(entry) : std::next(entry);
   }

@@ -32,8 +32,9 @@ class Questions {
   using Route = std::pair<NodeId, Peer>;
 
   struct Question {
-    Uptime due_by;   // An on-time cause has reached this gateway by then.
-    Uptime arrived;  // Its effect, by the asker's clock.
+    std::optional<Duration> age;  // Of its effect, until the next review dates that.
+    Uptime due_by;                // An on-time cause has reached this gateway by then.
+    Uptime arrived;               // Its effect, by the asker's clock.
     Uptime expires_at;
     bool repeated = false;  // The asker wants a sign of life.
     bool urgent = false;

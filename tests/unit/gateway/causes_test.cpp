@@ -27,6 +27,19 @@ TEST(Causes, GroupsThatEachSayItsSensorIsElsewhereDoNotRuleItOut) {
   EXPECT_EQ(state_after_answers(Uptime{}), Causes::Outcome::State::failed);
 }
 
+TEST(Causes, AQuestionThatIsReadAfterAPauseIsNotTakenForAnOldOne) {
+  Rig rig({.groups = 2});
+  const SensorId breaker = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(1);
+  Station& causes = rig.add_gateway({breaker});
+  Station& effects = rig.add_gateway({relay}, {.slot = "south"});
+  causes.seat.held_up = 100ms;
+  const std::uint64_t ticket = effects.send({relay, 1, rig.now(), 0, {rig.token({breaker, 1})}});
+  rig.run_for(1ms);
+  causes.send({breaker, 1});
+  EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
+}
+
 TEST(Causes, AGatewayThatIsStoppingGivesNoneUpForLost) {
   Rig rig({.groups = 2});
   const SensorId breaker = rig.add_sensor(0);
