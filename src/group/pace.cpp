@@ -48,9 +48,14 @@ Pace::Advice Pace::review(const Row& mine) {
   for (const NodeId node : replicas) {
     // A member that has yet to adopt this view holds everything up, whatever batches it has.
     const Row* row = row_of(node);
-    const bool outdated =
-        row != nullptr && row->epoch < mine.epoch && contains(mine.epoch.view.members, node);
-    watch(runners_[node], outdated ? nullptr : row, majority, advice);
+    const bool is_member = contains(mine.epoch.view.members, node);
+    const bool outdated = row != nullptr && row->epoch < mine.epoch && is_member;
+    Runner& runner = runners_[node];
+    // Nothing turns on a learner that is kept out, so it is neither asked nor blamed.
+    Advice unheeded;
+    const bool kept_out = !is_member && is_penalised(runner);
+    if (kept_out) runner.steady_since = state_.running;
+    watch(runner, outdated ? nullptr : row, majority, kept_out ? unheeded : advice);
   }
   advice.members = choose_members(replicas, mine);
   return advice;
@@ -130,14 +135,17 @@ void Pace::penalise(Runner& runner, Duration penalty) {
   runner.barred = runner.penalty_ends > now + timing::penalty_to_evict;
 }
 
+bool Pace::is_penalised(const Runner& runner) const {
+  return state_.running < runner.penalty_ends - timing::penalty_to_readmit;
+}
+
 // A row of this very view shows that the learner hears its peers too. It is for the members to say:
 // a learner that is working through a backlog has only old rows of theirs to compare itself with.
 bool Pace::has_proved_itself(NodeId node, const Row& mine) const {
   const Runner& runner = runners_.at(node);
   const Row* row = row_of(node);
   return row != nullptr && row->epoch == mine.epoch && !runner.behind_since &&
-         contains(mine.epoch.view.members, state_.self) &&
-         state_.running >= runner.penalty_ends - timing::penalty_to_readmit;
+         contains(mine.epoch.view.members, state_.self) && !is_penalised(runner);
 }
 
 std::optional<Nodes> Pace::choose_members(const Nodes& replicas, const Row& mine) {
@@ -165,7 +173,13 @@ std::optional<Nodes> Pace::choose_members(const Nodes& replicas, const Row& mine
   return state_.current->is_majority(chosen) ? std::optional(chosen) : std::nullopt;
 }
 
-void Pace::on_evicted(NodeId node) { note_stall(runners_[node]); }
+// A replica that is always a little further off would otherwise be let in as soon as one penalty
+// had worn off, and be evicted for the next: a hundred views a second.
+void Pace::on_evicted(NodeId node) {
+  Runner& runner = runners_[node];
+  note_stall(runner);
+  if (is_penalised(runner)) runner.penalty_ends = state_.running + timing::penalty_max;
+}
 
 Duration Pace::behind_for(const Runner& runner) const {
   return runner.behind_since ? state_.running - *runner.behind_since : 0ns;

@@ -50,6 +50,7 @@ class Pace {
 
   const Row* row_of(NodeId node) const;
   Counts majority_holds(const Nodes& replicas, const Row& mine) const;
+  bool is_penalised(const Runner& runner) const;
   void watch(Runner& runner, const Row* row, const Counts& majority, Advice& advice);
   void note_stall(Runner& runner);
   void penalise(Runner& runner, Duration penalty);
