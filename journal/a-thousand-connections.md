@@ -50,6 +50,36 @@ the slowest third of the devices are still read frame by frame, and fill the cor
 
 In four of the six runs at 60, old and new alike, answers waited out the whole `lateness`. We did not find out why.
 
+## io_uring, datagrams, and more waiting
+
+We had dismissed io_uring without trying it, so `benchmarks/devices/read_floor.cpp` now reads 1,000 sockets in ten ways and does nothing else.
+These are microseconds of CPU a frame, over three runs on a busy virtual machine. The aim of a million records leaves 1.0 for everything.
+
+| Design | 60 frames a second | 240 |
+|---|---|---|
+| TCP, `epoll` | 6.4 to 6.6 | 4.0 |
+| TCP, io_uring, one receive that never ends | 6.1 to 6.7 | 3.8 to 4.1 |
+| TCP, read every 40 ms | 2.4 to 2.8 | 1.2 to 1.4 |
+| The same through io_uring | 2.1 to 2.7 | 1.2 to 1.4 |
+| TCP, read every 200 ms | 0.85 to 0.93 | 0.60 to 0.66 |
+| UDP, `epoll`, read until empty | 2.3 to 3.1 | 1.9 to 2.8 |
+| UDP, `epoll`, `recvmmsg` | 2.4 to 3.3 | 2.0 to 2.7 |
+| UDP, `recvmmsg` every 40 ms | 1.8 to 2.3 | 1.0 to 1.1 |
+| UDP, all to one port, `recvmmsg` | 0.9 to 1.6 | 0.59 to 0.75 |
+
+io_uring first seemed three times cheaper, at 2.2 against 7.3. But the kernel completes only a few dozen receives at each call, so that reader was
+falling behind and frames were gathering. Once it kept up, the gain was gone. The cost is the acknowledgement and the packet's cold memory, and no interface avoids those.
+The gateway's own work adds 0.65 µs at 240 frames a second. So at a PMU's usual rates the aim is out of reach even with pictures 200 ms late, and we built neither.
+
+That leaves waiting. We let every device gather for 16 ms from 240,000 frames a second (4cace42), and ran it in turn with the present plan at 1000x240.
+
+| | Cores | M records/s for each | Lag p50 (ms) |
+|---|---|---|---|
+| Only a device's lead | 0.74 to 0.97 | 0.25 to 0.33 | 86, 90, 106 |
+| And 16 ms | 0.64 to 0.67 | 0.36 to 0.37 | 98 to 99 |
+
+A third of a core is cheaper than 10 ms on every picture, so we took it out again.
+
 ## Sealing past a report
 
 A subscription's instant lies up to 1 ms after the report's own, and the seal stopped at the report. So each picture waited for the next frame: 98.6 ms on a path

@@ -58,6 +58,9 @@ class Samples {
 // What version 0.1.0 exported uses the mark whatever the range.
 bool marks_missing(const RecordConfig& config, const Analog& analog, std::string_view field,
                    double raw) {
+  // Converters keep the mark of 1991, which no value of 1999 can be.
+  if (raw == 999'999 && config.revision < 2013 && 0 < analog.raw_max && analog.raw_max < 99'999)
+    return true;
   if (raw != (config.revision == 1991 ? 999'999 : 99'999)) return false;
   if (config.revision < 2013) return true;
   return field.find_first_of("eE") == std::string_view::npos &&

@@ -122,6 +122,8 @@ class ConfigParser {
     channel.circuit = name(3);
     analog.scale = TRY(real(5));
     analog.offset = TRY(real(6));
+    if (analog.scale == 0)
+      note(fmt::format("line {}: the factor is 0, so the channel never changes", line_));
     channel.skew = Duration(std::llround(std::clamp(TRY(real_or(7, 0)), -1e12, 1e12) * 1000));
     TRY(real_or(8, 0));
     analog.raw_max = TRY(real_or(9, 0));
@@ -182,7 +184,8 @@ class ConfigParser {
     config_.start_line = line_;
     const std::size_t decimals =
         field(1).size() - std::min(field(1).find('.'), field(1).size() - 1) - 1;
-    config_.tick_attos = attos_per_nano * (decimals > 6 ? 1 : 1000);
+    // Some programs print seven decimals of a second, and still count microseconds.
+    config_.tick_attos = attos_per_nano * (decimals > (config_.revision < 2013 ? 8 : 6) ? 1 : 1000);
     TRY(next("the time of the trigger", 1, 2));
     if (const Result<WallTime> trigger = wall_time()) {
       config_.trigger = *trigger;

@@ -104,6 +104,20 @@ Result<> Timeline::finish(std::vector<std::string>& notes) const {
                 "correct that on its line {}",
                 count_, declared, config_.count_line);
   }
+  if (!config_.has_rates() && count_ > 2 && elapsed_ == first_column_) {
+    return fail(ErrorCode::invalid,
+                "all its samples have one time, and the configuration has no sampling rate: give "
+                "one on its line {}, and the count 1 above it",
+                config_.count_line);
+  }
+  std::uint64_t sum = 0;
+  for (const Segment& segment : config_.segments) sum += segment.last_sample;
+  if (config_.segments.size() > 2 && count_ == sum && count_ > declared) {
+    return fail(ErrorCode::invalid,
+                "it has {} samples, so the configuration's rates up to line {} give their counts "
+                "of samples: make each its last sample's number",
+                count_, config_.count_line);
+  }
   if (count_ > declared) {
     notes.push_back(
         fmt::format("it declares {} samples but holds {}, and all are kept", declared, count_));

@@ -48,6 +48,22 @@ std::string binary_row(std::uint32_t time, auto raw, std::uint16_t bits) {
   return row.append(reinterpret_cast<const char*>(&bits), 2);
 }
 
+TEST(Comtrade, WhatConvertersWriteIsReadRightlyOrRefused) {
+  const auto record = [](std::string_view rates, std::string_view decimals, std::string_view data) {
+    const std::string cfg = fmt::format(
+        "S,D,1999\n1,1A,0D\n1,IA,,,A,1,0,0,-32767,32767,1,1,P\n50\n{0}\n03/04/"
+        "2021,08:30:15.{1}\n03/04/2021,08:30:15.{1}\nASCII\n1\n",
+        rates, decimals);
+    return rows_in(read_pair(cfg, data, "r.dat", "r", {}));
+  };
+  EXPECT_THAT(record("0\n0,2", "0000000", "1,0,1\n2,1000,999999\n"),
+              testing::ElementsAre(says("15.000000000Z 1"), says("15.001000000Z NaN")));
+  EXPECT_THAT(record("0\n1000,3", "0", "1,0,1\n2,0,2\n3,0,3\n").front(),
+              says("one time", "line 6"));
+  EXPECT_THAT(record("3\n1000,1\n500,2\n100,2", "0", "1,0,1\n2,0,2\n3,0,3\n4,0,4\n5,0,5\n").front(),
+              says("counts of samples"));
+}
+
 TEST(Comtrade, EveryEncodingGivesTheSameRows) {
   const Lines expected{"2017-11-05T10:00:00.500000000Z 3 false true",
                        "2017-11-05T10:00:00.501000000Z -1 true false"};
