@@ -104,6 +104,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Model checking](model-checking.md) | Are the protocol's rules safe? | They had two holes that each needed three terms, and one more in the rule for a former roster. All are closed. |
 | [The simulation](simulation.md) | Does the code survive faults that overlap? | A checker on the wire judges each seed. The entry lists what it found. |
 | [Strict checks](strict-checks.md) | Why did the tests pass while ordinary traffic failed? | They excused it. With only the promises' own excuses, one seed in ten failed. |
+| [Whose silence is it?](whose-silence.md) | Why did one seed in 2,000 stall, or make a record late? | Replicas could not tell a deaf or dead writer from a slow link or their own isolation, and successors trusted the floors of the wrong groups. |
 | [Checking every answer](checking-every-answer.md) | How does a benchmark check 40 million records a second? | Records follow from the seed, so only runs of verdicts are kept. |
 | [Auditing from outside](independent-audit.md) | Do the real commands keep the documented promises? | One history is built from all that clients saw, and every answer is held to it. |
 | [The baseline](baseline.md) | How much faster is this than the first working version? | About 19 cores in place of 26, and that slack takes the p99 from tens of milliseconds to 4. |

@@ -28,6 +28,7 @@ constexpr std::size_t replayed_per_turn = 4096;
 
 GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
     : context_(context),
+      causes_(causes),
       group_(context, group),
       door_(group_),
       live_(group_, door_, causes),
@@ -320,6 +321,7 @@ void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& messa
 
 void GroupWriter::on_opened(const StreamWriter& writer) {
   visiting_ = false;
+  causes_.on_outage_ended();
   put_waiting_back();
   acked_seal_ = writer.sent().seal;
   group_.drafts.restart(acked_seal_);
@@ -373,6 +375,10 @@ void GroupWriter::on_closed() {
 void GroupWriter::take_acks() {
   while (const std::optional<Batch> batch = group_.stream.writer()->take_acked()) {
     acked_seal_ = batch->seal;
+    if (group_.drafts.unacked_for(deaf_after) && context_.now.steady >= acked_at_ + deaf_after) {
+      causes_.on_outage_ended();
+    }
+    acked_at_ = context_.now.steady;
     ++acked_batches_;
     Draft& draft = group_.drafts.ack();
     draft.report(group_.id);

@@ -176,6 +176,7 @@ class GroupWriter {
   void load(std::uint32_t index, const SensorTail* tail);
 
   Context& context_;
+  Causes& causes_;
   bool touched_ = false;  // A record was offered in this turn.
   bool flowing_ = false;  // Records are judged as they come, and do not wait in the backlog.
   bool loaded_ = false;   // The open stream has the tails of the sensors that it began with.
@@ -193,6 +194,7 @@ class GroupWriter {
   std::vector<Departure> departures_;
   Instant acked_seal_ = beginning_of_time;
   std::uint64_t acked_batches_ = 0;
+  Uptime acked_at_ = long_ago;
   Uptime active_at_;
   bool finishing_ = false;
   bool awaits_a_sensor_ = false;

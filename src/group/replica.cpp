@@ -101,7 +101,8 @@ void Replica::on_congestion(const Congestion& congestion, Now now) {
   for (const Stream& stream : state_.current->streams) {
     if (stream.closed) continue;
     if (publisher_.writer_of(stream.id) == congestion.writer ||
-        (heard != nullptr && stream.slot == heard->slot && stream.owner == heard->owner)) {
+        (heard != nullptr && congestion.old && stream.slot == heard->slot &&
+         stream.owner == heard->owner)) {
       silence_.on_batch(stream.id, Silence::Sign::alive);
     }
   }

@@ -52,7 +52,8 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Instant clock) {
     }
     if (entry.deaf_for && working) {
       *entry.deaf_for += in_touch;
-      entry.seal_age = clock - std::max({seal, stream.floor, clock - 1h});
+      const Instant due = clock - state_.current->settings.lateness;
+      entry.seal_age = due - std::max({seal, stream.floor, due - 1h});
     }
     if (working && stream.holds_frontier() && stream.slot != clock_slot &&
         state_.current->settings.kind == DatasetKind::live) {

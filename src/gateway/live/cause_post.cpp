@@ -25,6 +25,15 @@ void CausePost::on_answer(GroupId group, NodeId node) {
   replica.free_at = replica.asked_at + std::min(round_trips_apart * round_trip, wait_max_);
 }
 
+void CausePost::on_outage_ended() {
+  if (context_.now.steady < outage_ended_at_ + deaf_after) return;
+  outage_ended_at_ = context_.now.steady;
+  for (auto& [place, replica] : replicas_) {
+    replica.free_at = long_ago;
+    replica.repeated = false;
+  }
+}
+
 Uptime CausePost::send(const std::function<bool(const Key&)>& still_wanted) {
   const Uptime now = context_.now.steady;
   Uptime next = never;

@@ -25,6 +25,9 @@ class CausePost {
   void add(GroupId group, NodeId node, const Key& key, Question question, bool is_repeat);
   void on_answer(GroupId group, NodeId node);
 
+  // This gateway could reach nobody, so what went unanswered says nothing of the replicas.
+  void on_outage_ended();
+
   // Gives when more is due.
   Uptime send(const std::function<bool(const Key&)>& still_wanted);
 
@@ -48,6 +51,7 @@ class CausePost {
   Context& context_;
   Duration wait_min_;
   Duration wait_max_;
+  Uptime outage_ended_at_ = long_ago;
   std::map<Place, Replica> replicas_;
   std::map<Place, Letter> letters_;
 };

@@ -292,10 +292,10 @@ void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& ca
 }
 
 // A writer that has gone leaves many effects in each line, which must not each wait `lateness` in
-// turn. Within one term, what was seen for one of its records holds for all.
+// turn. Within one term, what was seen for one sensor with no writer holds for any other.
 void Causes::share_absence(GroupId group, const CauseNews::Missing& cause, Uptime arrived,
                            Evidence& evidence) {
-  Absence& known = absences_[{group, cause.key.sensor}];
+  Absence& known = absences_[group];
   if (known.term == cause.term && known.term != Term{}) {
     const Uptime from = std::max(known.from, arrived);
     const Duration span = known.span - (from - known.from);

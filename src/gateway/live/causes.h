@@ -60,6 +60,7 @@ class Causes {
   void on_news(NodeId from, GroupId group, const CauseNews& news);
   void on_news(NodeId from, GroupId group, const WriterNews& news);
   void hear_node(NodeId node, Instant its_clock);
+  void on_outage_ended() { post_.on_outage_ended(); }
   Uptime on_turn();
 
   // An outcome is kept for every record that was offered before it, or soon after.
@@ -105,7 +106,7 @@ class Causes {
     bool ruled_out_once = false;
   };
 
-  // Of a sensor's writer from a group, as last seen.
+  // Of a writer from a group, as last seen.
   struct Absence {
     Term term;
     Uptime from;
@@ -145,7 +146,7 @@ class Causes {
   std::map<Key, Inquiry> waiting_;
   std::set<std::pair<Uptime, Key>> to_ask_;
   std::map<GroupId, NodeId> quickest_;  // The replica that last brought news first.
-  std::map<std::pair<GroupId, SensorId>, Absence> absences_;
+  std::map<GroupId, Absence> absences_;
   std::map<Key, Settled> settled_;
   std::deque<std::pair<Uptime, Key>> settled_order_;
   boost::container::flat_map<NodeId, NodeClock> node_clocks_;

@@ -416,6 +416,22 @@ TEST(Trap, ASuccessorKeepsOpenTheGroupThatItsSensorMayComeBackTo) {
   EXPECT_EQ(next.write(reading).verdict, Verdict::saved);
 }
 
+TEST(Trap, AnEffectIsAskedAboutAsSoonAsItsGatewayIsBack) {
+  for (const Duration cut : {130ms, 150ms, 170ms}) {
+    Rig rig({});
+    const SensorId cause = rig.add_sensor(0);
+    const SensorId effect = rig.add_sensor(0);
+    rig.add_gateway({cause}, {.slot = "south"});
+    Station& gateway = rig.add_gateway({effect});
+    gateway.seat.mute = true;
+    const std::uint64_t ticket = gateway.send({effect, 1, rig.now(), 0, {rig.token({cause, 1})}});
+    rig.run_for(cut);
+    gateway.seat.mute = false;
+    rig.run_for(25ms);
+    EXPECT_TRUE(gateway.answers.contains(ticket)) << cut.count();
+  }
+}
+
 TEST(Trap, AScriptIsNotPatientWithAnEffectThatAnotherSealWaitsFor) {
   Rig rig({});
   const std::array sensors{rig.add_sensor(0), rig.add_sensor(0), rig.add_sensor(0)};
