@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "gateway/live/notes.h"
 #include "gateway/spool/spool.h"
+#include "stream/timing.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -241,6 +242,7 @@ bool GroupWriter::is_quiet() const {
 
 bool GroupWriter::wants_stream() const {
   if (group_.claims.stopped() || group_.stream.fatal()) return false;
+  if (context_.now.steady < kept_open_until_ && group_.stream.is_open()) return true;
   if (context_.spool != nullptr && context_.spool->closed()) return false;
   if (!is_quiet()) return true;
   if (finishing_) return false;
@@ -248,6 +250,13 @@ bool GroupWriter::wants_stream() const {
   if (!group_.sensors.any_present())
     return group_.stream.opened() ? awaits_a_sensor_ || sealer_.guard() : visiting_;
   return !context_.is_script() || context_.now.steady < active_at_ + script_idle_max;
+}
+
+// Were the stream closed before the other of a pair asks to have it, the clock would seal the
+// group.
+void GroupWriter::keep_open_for_the_other() {
+  if (context_.setup.options.standby)
+    kept_open_until_ = context_.now.steady + 2 * timing::ask_every;
 }
 
 void GroupWriter::start_stream() {
@@ -321,6 +330,7 @@ void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& messa
 
 void GroupWriter::on_opened(const StreamWriter& writer) {
   visiting_ = false;
+  keep_open_for_the_other();
   causes_.on_outage_ended();
   put_waiting_back();
   acked_seal_ = writer.sent().seal;
@@ -404,6 +414,7 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
                                                        : next;
   }
   stream.pass_on_hearing();
+  if (context_.now.steady < kept_open_until_) next = std::min(next, kept_open_until_);
   if (!stream.closing()) next = std::min(next, tend_claims());
   if (context_.setup.options.standby && !stream.opened()) {
     writer->take_over_after(standby_.patience(), standby_.hears_from());
@@ -540,6 +551,7 @@ void GroupWriter::receive(std::uint32_t index, Migrant migrant) {
   Sensors& sensors = group_.sensors;
   const bool seamless = migrant.state.claim == Claim::held && sensors.holds(index);
   if (seamless) migrant.stamper.inherit(sensors.stamper(index).tail(migrant.state.id));
+  keep_open_for_the_other();
   migrant.state.presence = Presence::here;
   migrant.state.unsure_until = context_.now.steady;
   watch_.doubt_after(migrant.state.arrived_after);

@@ -164,6 +164,7 @@ class GroupWriter {
 
   bool is_quiet() const;
   bool wants_stream() const;
+  void keep_open_for_the_other();
   void start_stream();
   void start_or_end_streams();
   void on_opened(const StreamWriter& writer);
@@ -195,6 +196,7 @@ class GroupWriter {
   Instant acked_seal_ = beginning_of_time;
   std::uint64_t acked_batches_ = 0;
   Uptime acked_at_ = long_ago;
+  Uptime kept_open_until_ = long_ago;
   Uptime active_at_;
   bool finishing_ = false;
   bool awaits_a_sensor_ = false;

@@ -29,6 +29,11 @@ void Publisher::follow(Peer writer, StreamId stream, bool side, Now now) {
   if (stream > followed.stream) followed = {stream};
 }
 
+void Publisher::follow(Peer writer, const Open& open, Now now) {
+  Writer* known = find_or_add(writer, now);
+  if (known != nullptr && !open.side) known->opening = open.nonce;
+}
+
 void Publisher::forget(Peer writer) {
   std::erase_if(writers_, [&](const Writer& each) { return each.peer == writer; });
 }
@@ -92,7 +97,13 @@ void Publisher::tell_writers(const Row* row, bool new_epoch, const Awaited& awai
   const bool new_config = config_told_ != state_.committed_term();
   config_told_ = state_.committed_term();
   for (Writer& writer : writers_) {
-    if (new_config) state_.send(writer.peer, Committed{*state_.committed});
+    if (new_config) {
+      state_.send(writer.peer, Committed{*state_.committed});
+      const Stream* opened = state_.committed->find(writer.opening);
+      if (writer.opening != Nonce{} && opened != nullptr && opened->id > writer.main.stream) {
+        writer.main = {opened->id};
+      }
+    }
     if (row == nullptr) continue;
     const Instant revision = revision_awaited_of(writer.side.stream);
     // One that has sealed what it was told of waits to be told of the next, whatever others lag.

@@ -16,6 +16,7 @@ class Publisher {
 
   // A writer gets rows, and each new config, until it falls silent or disconnects.
   void follow(Peer writer, Now now) { find_or_add(writer, now); }
+  void follow(Peer writer, const Open& open, Now now);
   void follow(Peer writer, StreamId stream, bool side, Now now);
   void forget(Peer writer);
   std::optional<Peer> writer_of(StreamId stream) const;
@@ -48,6 +49,7 @@ class Publisher {
 
   struct Writer {
     Peer peer{};
+    Nonce opening{};  // Its stream's first batch may be long in coming, behind a queue.
     Followed main;
     Followed side;
     Instant told_next = end_of_time;

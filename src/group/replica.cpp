@@ -28,7 +28,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
   std::visit(Overloaded{
                  [&](Append& append) { on_append(from, append, now); },
                  [&](Open& open) {
-                   publisher_.follow(from, now);
+                   publisher_.follow(from, open, now);
                    const bool up_to_date = open.known == state_.committed_term();
                    if (!open.after_silence || !up_to_date) publisher_.tell_config(from);
                    proposer_.on_request(std::move(open), now);

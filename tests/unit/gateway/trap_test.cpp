@@ -432,6 +432,18 @@ TEST(Trap, AnEffectIsAskedAboutAsSoonAsItsGatewayIsBack) {
   }
 }
 
+TEST(Trap, OneOfAPairLeavesANewStreamOpenUntilTheOtherCanAskForIt) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  rig.add_gateway({rig.add_sensor(0)}, {.slot = "south"});
+  Station& first = rig.add_gateway({sensor}, paired);
+  first.core().end_input();
+  first.core().finish();
+  const Reading reading{sensor, 1, rig.now()};
+  rig.run_for(20ms);
+  EXPECT_EQ(rig.add_gateway({sensor}, paired, false).write(reading).verdict, Verdict::saved);
+}
+
 TEST(Trap, AScriptIsNotPatientWithAnEffectThatAnotherSealWaitsFor) {
   Rig rig({});
   const std::array sensors{rig.add_sensor(0), rig.add_sensor(0), rig.add_sensor(0)};
