@@ -172,6 +172,7 @@ void measure(const char* name, Transport transport, int count, int rate,
   const Clock::time_point start = Clock::now();
   if (const Turn turn = make(readers)) {
     std::vector<std::jthread> threads;
+    threads.reserve(sending_threads);
     for (int first = 0; first < sending_threads; ++first) {
       threads.emplace_back([&, first](const std::stop_token& stop) {
         const std::array<char, frame_size> frame{};

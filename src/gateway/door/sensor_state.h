@@ -15,7 +15,7 @@ struct Stay {
 // Adds the group if it is not there already.
 inline Stay& stay_in(std::vector<Stay>& stays, GroupId group) {
   const auto found = std::ranges::find(stays, group, &Stay::group);
-  return found != stays.end() ? *found : stays.emplace_back(group);
+  return found != stays.end() ? *found : stays.emplace_back(Stay{group});
 }
 
 struct SensorState {
