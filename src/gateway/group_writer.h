@@ -52,9 +52,11 @@ class GroupWriter {
       return take_unusual(index, offer);
     std::uint32_t flags = offer.flags;
     const Instant base = group_.sensors.observe(index, offer, flags);
-    if (!flowing_ || !live_.save_if_plain(index, offer, flags, base)) {
-      return take_slowly(index, offer, flags, base);
-    }
+    const bool taken =
+        flowing_ &&
+        (live_.save_if_plain(index, offer, flags, base) ||
+         (flags == offer.flags && live_.reorder(index, offer, base, context_.arrival())));
+    if (!taken) return take_slowly(index, offer, flags, base);
     cut_if_full();
   }
 

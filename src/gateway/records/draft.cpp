@@ -110,15 +110,12 @@ void Draft::report(GroupId group) {
 
 std::optional<Judged> Draft::match(Link& link, const Key& key) const {
   const Part& part = link.rejected ? rejected_ : saved_;
-  const std::size_t at = std::exchange(link, {}).run;
-  if (at >= part.table.runs().size()) return std::nullopt;
-  const RunTable::Run& run = part.table.runs()[at];
-  const std::uint32_t nth = raw(key.sensor) - raw(run.key.sensor);
-  if (nth >= run.count) return std::nullopt;
-  const std::size_t row = run.first_row + nth;
-  if (part.table.key(run, nth) == key) {
-    return Judged{part.table.record(run, nth),
-                  &part == &saved_ ? Verdict::saved : part.verdicts[row], number_};
+  const std::size_t row = std::exchange(link, {}).row;
+  if (row >= part.earlier.size()) return std::nullopt;
+  const Record record = part.table.record(row);
+  if (record.key.sensor != key.sensor) return std::nullopt;
+  if (record.key == key) {
+    return Judged{record, &part == &saved_ ? Verdict::saved : part.verdicts[row], number_};
   }
   link = part.earlier[row];
   return std::nullopt;
@@ -189,7 +186,7 @@ void Drafts::forget_acked(Uptime sent_before) {
 
 const Draft* Drafts::draft_of(Link link) const {
   const auto back = static_cast<std::uint16_t>(open_->number() - link.batch);
-  if (link.run == Link::nowhere || back > sent_.size()) return nullptr;
+  if (link.row == Link::nowhere || back > sent_.size()) return nullptr;
   return back == 0 ? open_.get() : sent_[sent_.size() - back].get();
 }
 

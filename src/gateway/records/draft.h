@@ -11,13 +11,13 @@
 
 namespace freezeframe::gateway {
 
-// The run in which a record lies, among a stream's drafts. Each record has one to its sensor's
+// The row in which a record lies, among a stream's drafts. Each record has one to its sensor's
 // record before it. The numbers wrap, so a link may lead astray, and only the key proves a match.
 struct Link {
   static constexpr std::uint32_t nowhere = (1 << 15) - 1;
 
   std::uint32_t batch : 16 = 0;
-  std::uint32_t run : 15 = nowhere;
+  std::uint32_t row : 15 = nowhere;
   std::uint32_t rejected : 1 = 0;
 };
 
@@ -47,10 +47,12 @@ class Draft {
   void save(Frame frame, std::uint32_t layout, Latest latest) {
     saved_.table.add(frame, layout);
     saved_.earlier.resize(saved_.table.size());
-    const std::span<Link> earlier = std::span(saved_.earlier).last(frame.size());
-    const Link link = link_to_last(saved_);
-    for (std::size_t nth = 0; nth < frame.size(); ++nth)
-      earlier[nth] = std::exchange(latest(nth), link);
+    const std::size_t first = saved_.table.size() - frame.size();
+    Link* const earlier = &saved_.earlier[first];
+    const Link link = link_to(saved_, first);
+    for (std::uint32_t nth = 0; nth < frame.size(); ++nth) {
+      earlier[nth] = std::exchange(latest(nth), {link.batch, link.row + nth, link.rejected});
+    }
   }
 
   void reject(const Offer& offer, Instant base, Verdict reason, std::uint32_t layout, Link& latest);
@@ -111,10 +113,11 @@ class Draft {
     std::size_t spooled = 0;  // Rows.
   };
 
-  Link link_to_last(const Part& part) const {
-    return {static_cast<std::uint16_t>(number_),
-            static_cast<std::uint32_t>(part.table.runs().size() - 1), &part == &rejected_};
+  Link link_to(const Part& part, std::size_t row) const {
+    return {static_cast<std::uint16_t>(number_), static_cast<std::uint32_t>(row),
+            &part == &rejected_};
   }
+  Link link_to_last(const Part& part) const { return link_to(part, part.table.size() - 1); }
   Parcel label_of(const RunTable& table) const;
   void add_other(Part& part, const Offer& offer, Stamp stamp, Verdict verdict,
                  std::uint32_t layout);

@@ -19,7 +19,8 @@ template <class T, class Entry>
 
 [[gnu::always_inline]] inline void fill_rows(const Run& run, std::size_t values_size,
                                              Records& records) {
-  fill(records.sensor.data(), run, [&](std::uint32_t nth) { return run.sensor(nth); });
+  fill(records.sensor.data(), run,
+       [&](std::uint32_t nth) { return SensorId{raw(run.key.sensor) + nth}; });
   fill(records.offset.data(), run,
        [&](std::uint32_t nth) { return run.first_byte + nth * values_size; });
   const auto repeat = [&]<class T>(std::vector<T>& column, T entry) {
@@ -37,10 +38,12 @@ template <class T, class Entry>
 [[gnu::always_inline]] inline void add_differences(const Run& run,
                                                    const Difference* __restrict each,
                                                    Records& records) {
+  SensorId* __restrict sensor = &records.sensor[run.first_row];
   std::uint64_t* __restrict seq = &records.seq[run.first_row];
   Instant* __restrict stamp = &records.stamp[run.first_row];
   SensorTime* __restrict time = &records.time[run.first_row];
   for (std::uint32_t nth = 0; nth < run.count; ++nth) {
+    sensor[nth] = SensorId{raw(sensor[nth]) + each[nth].sensor};
     seq[nth] += each[nth].seq;
     stamp[nth] += Duration{each[nth].stamp_ns};
     time[nth] += Duration{each[nth].time_ns};
@@ -96,15 +99,12 @@ void RunTable::keep_causes(std::span<const Token> causes) {
   effects_.resize(causes_.size(), static_cast<std::uint32_t>(rows_ - 1));
 }
 
-Key RunTable::key(const Run& run, std::uint32_t nth) const {
-  const std::int32_t further = run.ragged ? differences_[run.first_row + nth].seq : 0;
-  return {run.sensor(nth), run.key.session, run.key.seq + further};
-}
-
-Record RunTable::record(const Run& run, std::uint32_t nth) const {
-  const Difference difference = run.ragged ? differences_[run.first_row + nth] : Difference{};
+Record RunTable::record(std::size_t row) const {
+  const Run& run = *(std::ranges::upper_bound(runs(), row, {}, &Run::first_row) - 1);
+  const auto nth = static_cast<std::uint32_t>(row - run.first_row);
+  const Difference difference = this->difference(run, nth);
   const std::size_t size = layouts_->values_size(run.layout);
-  return {key(run, nth),
+  return {key(run, nth, difference),
           {run.stamp + Duration{difference.stamp_ns}, run.logical},
           run.time + Duration{difference.time_ns},
           run.flags,
@@ -125,8 +125,11 @@ void RunTable::lend(Records& records) {
 void RunTable::list_tickets(std::vector<std::uint64_t>& tickets) const {
   tickets.resize(rows_);
   for (const Run& run : runs()) {
-    tickets[run.first_row] = run.ticket;
-    if (run.count > 1) std::fill_n(&tickets[run.first_row], run.count, run.ticket);
+    const std::span own = std::span(tickets).subspan(run.first_row, run.count);
+    std::ranges::fill(own, run.ticket);
+    if (!run.ragged) continue;
+    const Difference* each = &differences_[run.first_row];
+    for (std::uint64_t& ticket : own) ticket += each++->ticket;
   }
 }
 

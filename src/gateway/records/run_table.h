@@ -1,12 +1,11 @@
 // Records as a gateway keeps them. Sensors that report in step differ only in their values, so a
 // whole frame of them is one run, and keeping a record costs little more than copying its values.
-// Those with clocks or counts of their own make a **ragged** run, which keeps their differences
-// too.
+// Those with clocks or counts of their own, or in no order, make a **ragged** run, which keeps
+// their differences too.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
 #include <cstring>
-#include <tuple>
 
 #include "gateway/records/frame.h"
 #include "gateway/records/layouts.h"
@@ -15,7 +14,7 @@ namespace freezeframe::gateway {
 
 class RunTable {
  public:
-  // Records of consecutive sensors that are otherwise alike.
+  // Records that are alike, of consecutive sensors.
   struct Run {
     Key key;  // Of the first.
     Instant stamp;
@@ -24,19 +23,19 @@ class RunTable {
     std::uint32_t logical = 0;
     std::uint32_t flags = 0;
     std::uint32_t layout = 0;
-    std::uint16_t ragged = 0;  // If so, the number, stamp and time above are only the first's.
+    std::uint16_t ragged = 0;  // If so, what a `Difference` has is only the first's above.
     std::uint16_t count = 0;
     std::uint32_t first_row = 0;
     std::uint32_t first_byte = 0;
-
-    SensorId sensor(std::uint32_t nth) const { return SensorId{raw(key.sensor) + nth}; }
   };
 
   // Of a row of a ragged run, from the first.
   struct Difference {
+    std::uint32_t sensor = 0;  // From the one that would be consecutive. It wraps.
     std::int32_t seq = 0;
     std::int32_t stamp_ns = 0;
     std::int32_t time_ns = 0;
+    std::int32_t ticket = 0;
   };
 
   explicit RunTable(const Layouts& layouts) : layouts_(&layouts) {}
@@ -62,10 +61,10 @@ class RunTable {
   // No less than it takes in memory, or encoded.
   std::size_t bytes() const { return bytes_ + rows_ * row_bytes + causes_.size() * sizeof(Token); }
 
-  Key key(const Run& run, std::uint32_t nth) const;
+  Key key(const Run& run, std::uint32_t nth) const { return key(run, nth, difference(run, nth)); }
 
   // It is valid until the table changes.
-  Record record(const Run& run, std::uint32_t nth) const;
+  Record record(std::size_t row) const;
 
   // Calls `visit(offer, stamp, layout)` for each row, in order. It may change the offer.
   template <class Visit>
@@ -107,57 +106,73 @@ class RunTable {
   static constexpr std::uint32_t run_rows_max = 0xFFFF;
   static constexpr std::size_t row_bytes = sizeof(Run) + sizeof(std::uint32_t);
 
+  Difference difference(const Run& run, std::uint32_t nth) const {
+    return run.ragged ? differences_[run.first_row + nth] : Difference{};
+  }
+  static Key key(const Run& run, std::uint32_t nth, const Difference& difference) {
+    return {SensorId{raw(run.key.sensor) + nth + difference.sensor}, run.key.session,
+            run.key.seq + difference.seq};
+  }
+
   // `cause` is the index of the first cause that is not of an earlier row, and is moved on.
   template <class Visit>
   void for_each_of(const Run& run, std::size_t& cause, Visit&& visit) const {
     const std::size_t size = layouts_->values_size(run.layout);
     for (std::uint32_t nth = 0, row = run.first_row; nth < run.count; ++nth, ++row) {
-      const Difference difference = run.ragged ? differences_[row] : Difference{};
+      const Difference difference = this->difference(run, nth);
       const std::size_t first_cause = cause;
       while (cause < effects_.size() && effects_[cause] == row) ++cause;
-      Offer offer{{run.sensor(nth), run.key.session, run.key.seq + difference.seq},
+      Offer offer{key(run, nth, difference),
                   run.time + Duration{difference.time_ns},
                   run.flags,
                   {values_.data() + run.first_byte + nth * size, size},
                   {causes_.data() + first_cause, cause - first_cause},
-                  run.ticket};
+                  run.ticket + difference.ticket};
       visit(offer, run.stamp + Duration{difference.stamp_ns}, run.layout);
     }
   }
 
-  // The last run, if these records could follow on from it but for their numbers, stamps and times.
+  // The last run, if these records could follow on from it but for what a `Difference` holds.
   [[gnu::always_inline]] Run* run_before(const Offer& first, std::uint32_t flags, Stamp stamp,
                                          std::uint32_t layout, std::uint32_t count) {
-    if (first.key.sensor != next_sensor_ || run_count_ == 0) return nullptr;
+    if (run_count_ == 0) return nullptr;
     Run& run = runs_[run_count_ - 1];
     const bool akin = first.key.session == run.key.session && stamp.logical == run.logical &&
-                      flags == run.flags && layout == run.layout && first.ticket == run.ticket;
+                      flags == run.flags && layout == run.layout;
     return akin && run.count + count <= run_rows_max ? &run : nullptr;
   }
 
-  static bool is_like(const Run& run, const Offer& offer, Stamp stamp) {
-    return !run.ragged && offer.time == run.time && offer.key.seq == run.key.seq &&
-           stamp.instant == run.stamp;
+  static bool is_in_order(const Run& run, const Offer& offer) {
+    return raw(offer.key.sensor) == raw(run.key.sensor) + run.count && offer.ticket == run.ticket;
   }
 
+  static bool is_like(const Run& run, const Offer& offer, Stamp stamp) {
+    return !run.ragged && is_in_order(run, offer) && offer.time == run.time &&
+           offer.key.seq == run.key.seq && stamp.instant == run.stamp;
+  }
+
+  // A frame stays one if the next record is out of order, which is how the next frame begins.
   [[gnu::always_inline]] bool lengthen_raggedly(const Offer& offer, std::uint32_t flags,
                                                 Stamp stamp, std::uint32_t layout) {
     Run* run = run_before(offer, flags, stamp, layout, 1);
-    Difference difference;
     if (run == nullptr || is_like(*run, offer, stamp) ||
-        __builtin_sub_overflow(offer.key.seq, run->key.seq, &difference.seq) ||
+        (!run->ragged && run->count > 1 && !is_in_order(*run, offer))) {
+      return false;
+    }
+    Difference difference{raw(offer.key.sensor) - raw(run->key.sensor) - run->count};
+    if (__builtin_sub_overflow(offer.key.seq, run->key.seq, &difference.seq) ||
         __builtin_sub_overflow(ns_of(stamp.instant), ns_of(run->stamp), &difference.stamp_ns) ||
-        __builtin_sub_overflow(ns_of(offer.time), ns_of(run->time), &difference.time_ns)) {
+        __builtin_sub_overflow(ns_of(offer.time), ns_of(run->time), &difference.time_ns) ||
+        __builtin_sub_overflow(offer.ticket, run->ticket, &difference.ticket)) {
       return false;
     }
     if (!run->ragged || rows_ >= differences_.size()) [[unlikely]]
       make_ragged(*run);
     Difference& kept = differences_[rows_++];
     prefetch_beyond(&kept);
-    std::tie(kept.seq, kept.stamp_ns, kept.time_ns) =
-        std::tie(difference.seq, difference.stamp_ns, difference.time_ns);
+    kept = {difference.sensor, difference.seq, difference.stamp_ns, difference.time_ns,
+            difference.ticket};
     ++run->count;
-    next_sensor_ = SensorId{raw(next_sensor_) + 1};
     return true;
   }
 
@@ -191,7 +206,6 @@ class RunTable {
       last->count += count;
     }
     rows_ += count;
-    next_sensor_ = SensorId{raw(first.key.sensor) + count};
   }
 
   std::uint8_t* room_for(std::size_t size) {
@@ -219,7 +233,6 @@ class RunTable {
 
   const Layouts* layouts_;
   std::size_t run_count_ = 0;
-  SensorId next_sensor_{};  // That could extend the last run.
   std::size_t rows_ = 0;
   std::size_t bytes_ = 0;
   std::vector<Run> runs_;                // These three keep their length from one use to the next.

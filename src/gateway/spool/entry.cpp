@@ -35,12 +35,14 @@ Result<Bytes> read_exactly(File& file, std::uint64_t& offset, std::size_t size,
 
 void encode_entry(SpoolLabel label, RunTable& records, Records& scratch, Bytes& out) {
   StoredBody stored{.causes = records.causes(), .effects = records.effects()};
-  for (const RunTable::Run& run : records.runs()) {
-    if (stored.tickets.empty() || stored.tickets.back() != run.ticket) {
-      stored.tickets.push_back(run.ticket);
+  std::vector<std::uint64_t> tickets;
+  records.list_tickets(tickets);
+  for (const std::uint64_t ticket : tickets) {
+    if (stored.tickets.empty() || stored.tickets.back() != ticket) {
+      stored.tickets.push_back(ticket);
       stored.counts.push_back(0);
     }
-    stored.counts.back() += run.count;
+    ++stored.counts.back();
   }
   records.lend(scratch);
   encode_records(scratch, stored.records);

@@ -177,7 +177,8 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
                     label.has_untimed};
   for (const RunTable::Run& run : records.runs()) {
     for (std::uint32_t nth = 0; nth < run.count; ++nth) {
-      if (file->sensors.insert(run.sensor(nth)).second) stored.sensors.push_back(run.sensor(nth));
+      const SensorId sensor = records.key(run, nth).sensor;
+      if (file->sensors.insert(sensor).second) stored.sensors.push_back(sensor);
     }
   }
   const std::size_t before = file->pending.size();

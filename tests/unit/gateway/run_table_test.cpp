@@ -14,7 +14,8 @@ auto fields_of(const Record& record) {
                     Bytes(record.values.begin(), record.values.end()));
 }
 
-// Sensors in step, but for some whose number, stamp or time is off by a little or by a lot.
+// Sensors in step, but for some whose id, number, stamp, time or ticket is off by a little or by a
+// lot.
 TEST(RunTable, RaggedRunsGiveBackEachRecordAsItCame) {
   Layouts layouts;
   const std::uint32_t layout = layouts.intern({field_of(ChannelType::boolean)});
@@ -27,19 +28,31 @@ TEST(RunTable, RaggedRunsGiveBackEachRecordAsItCame) {
     };
     table.clear();
     Records given;
+    std::vector<std::uint64_t> tickets;
     for (std::uint32_t row = 0; row < 300; ++row) {
       const Bytes values{static_cast<std::uint8_t>(row % 2)};
-      const Key key{SensorId{row % 120}, 1, std::uint64_t{5} + off()};
-      const Offer offer{key, SensorTime{1h + Duration{off()}}, 0, values};
+      const Key key{static_cast<SensorId>(row % 120 + off()), 1, std::uint64_t{5} + off()};
+      const Offer offer{key, SensorTime{1h + Duration{off()}}, 0, values,
+                        {},  std::uint64_t{9} + off()};
+      tickets.push_back(offer.ticket);
       const Stamp stamp{Instant{2h + Duration{off()}}};
       table.add(offer, 0, stamp, layout);
       given.push_back({key, stamp, offer.time, 0, &layouts.all()[layout], values});
     }
-    for (const RunTable::Run& run : table.runs()) {
-      for (std::uint32_t nth = 0; nth < run.count; ++nth) {
-        ASSERT_EQ(fields_of(table.record(run, nth)), fields_of(given[run.first_row + nth]));
+    std::size_t visited = 0;
+    table.for_each_frame([&](std::span<Offer> frame, Instant stamp) {
+      for (const Offer& offer : frame) {
+        const std::size_t row = visited++;
+        EXPECT_EQ(fields_of({offer.key, {stamp}, offer.time, 0, nullptr, offer.values}),
+                  fields_of(given[row]));
+        EXPECT_EQ(fields_of(table.record(row)), fields_of(given[row]));
+        EXPECT_EQ(offer.ticket, tickets[row]);
       }
-    }
+    });
+    ASSERT_EQ(visited, given.size());
+    std::vector<std::uint64_t> listed;
+    table.list_tickets(listed);
+    ASSERT_EQ(listed, tickets);
     Records lent;
     table.lend(lent);
     for (std::size_t row = 0; row < given.size(); ++row) {
