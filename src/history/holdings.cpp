@@ -212,9 +212,9 @@ std::size_t Holdings::scale() const {
   return std::clamp<std::size_t>(wanted, 1, scale_max);
 }
 
-bool Holdings::advance() {
+bool Holdings::advance(bool awaited) {
   follow_delivery();
-  const std::size_t stride = shape.checkpoint_bytes / 2 * scale();
+  const std::size_t stride = shape.checkpoint_bytes / 4 * (awaited ? 3 : 2) * scale();
   if (edge->at < eager_until_ || settled == end_of_time ||
       index.weight_between(edge->at, settled) >= stride) {
     const bool more_for_tails = advance_tails();

@@ -92,8 +92,8 @@ class Holdings {
   std::vector<BatchRef> not_in_tails(std::size_t bytes_max = SIZE_MAX) const;
 
   // Brings the edge and the sensor tails a step forward. Returns whether another step can follow at
-  // once.
-  bool advance();
+  // once. While a read is `awaited`, a step that is due may wait for a later batch.
+  bool advance(bool awaited);
 
   // Delivers what the frontier proves, and brings the sensor tails forward even if it could wait.
   void infer_delivery();

@@ -70,6 +70,7 @@ void ReadService::on_disconnect(Peer peer, Now /*now*/) {
 
 Uptime ReadService::on_turn(Now now) {
   now_ = now.steady;
+  context_.history.set_awaited(!provisional_.empty());
   const bool more_provisional = release(provisional_);
   const bool more_with_late = release(with_late_);
   if (release(plain_) || more_provisional || more_with_late) return now.steady;

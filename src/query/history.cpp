@@ -174,6 +174,8 @@ class StoredHistory final : public History {
     if (const auto* chunk = std::get_if<FileChunk>(&message)) copier_.on_chunk(from, *chunk, now);
   }
 
+  void set_awaited(bool awaited) override { awaited_ = awaited; }
+
   Uptime on_turn(Now now) override {
     if (failed_) {
       queries_.do_without_edge();
@@ -182,7 +184,7 @@ class StoredHistory final : public History {
     // A live checkpoint rides along with a batch, so that it never costs a sync of its own.
     if (holdings_.log.waiting() || lane_ == Lane::archive) holdings_.save_checkpoint();
     holdings_.log.flush(lane_);
-    const bool behind = holdings_.advance();
+    const bool behind = holdings_.advance(awaited_);
     const bool answered = queries_.resume();
     source_.on_turn();
     const Uptime due = std::min({copier_.on_turn(now), scrubber_.on_turn(now), keep_up(now)});
@@ -288,6 +290,7 @@ class StoredHistory final : public History {
   Lane lane_;
   Remembered remembered_;
   bool failed_ = false;
+  bool awaited_ = false;
   bool upkeep_is_due_ = false;
   Uptime next_tick_ = long_ago;
   Uptime next_slow_tick_ = long_ago;

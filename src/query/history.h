@@ -61,6 +61,9 @@ class History : public Store {
   };
   virtual Usage usage() const = 0;
 
+  // Whether a live read waits, or has just been answered. Work that can is then put off a little.
+  virtual void set_awaited(bool awaited) = 0;
+
   // As in a Machine. Call `on_turn` last in a turn: it starts the writes.
   virtual void on_message(Peer from, CopyMessage&& message, Now now) = 0;
   virtual Uptime on_turn(Now now) = 0;
