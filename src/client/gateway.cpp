@@ -11,6 +11,7 @@
 #include "client/timing.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
+#include "runtime/scheduling.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -91,6 +92,7 @@ class Gateway::Impl {
       : admin_(std::move(admin)),
         cluster_(std::move(cluster)),
         dataset_(options.dataset),
+        is_script_(options.slot.empty()),
         thread_(std::move(loop), setup_of(std::move(options)), admin_->cached(), cluster_.id) {}
 
   ~Impl() { stop_liaison(); }
@@ -147,6 +149,8 @@ class Gateway::Impl {
     double rate = 0;
     std::set<GroupId> groups;
     std::size_t carriers = 0;
+    Duration cpu_time{};  // Of the core's thread.
+    Uptime measured_at = steady_now();
   };
 
   gateway::Setup setup_of(GatewayOptions options) {
@@ -169,8 +173,23 @@ class Gateway::Impl {
       load_.rate += sensor->timing.rate;
       load_.groups.insert(sensor->group);
     }
-    const std::size_t wanted = gateway::Carriers::wanted_for(load_.rate, load_.groups.size(),
-                                                             std::thread::hardware_concurrency());
+    return hire_carriers_if_wanted(0);
+  }
+
+  void hire_a_carrier_if_busy() {
+    const auto [used, now] = thread_.call([](Core& /*core*/, Now then) {
+      return std::pair(runtime::thread_cpu_time(), then.steady);
+    });
+    const std::lock_guard lock(load_.mutex);
+    if (now - load_.measured_at < timing::refresh_every / 2) return;
+    const std::chrono::duration<double> ran = used - std::exchange(load_.cpu_time, used);
+    std::ignore = hire_carriers_if_wanted(ran / (now - std::exchange(load_.measured_at, now)));
+  }
+
+  // With `load_.mutex` held.
+  Result<> hire_carriers_if_wanted(double busy) {
+    const std::size_t wanted = gateway::Carriers::wanted_for(
+        {load_.rate, load_.groups.size(), busy}, std::thread::hardware_concurrency());
     for (; load_.carriers < wanted; ++load_.carriers) {
       thread_.add_carrier(TRY(EventLoop::create(cluster_, {.role = Role::writer})));
     }
@@ -206,6 +225,8 @@ class Gateway::Impl {
         thread_.call([&](Core& core, Now /*now*/) { (core.*tell)(catalog()); });
       }
       send_report(false);
+      // Nobody's picture waits for a busy script.
+      if (!is_script_) hire_a_carrier_if_busy();
     }
   }
 
@@ -222,6 +243,7 @@ class Gateway::Impl {
   std::unique_ptr<Admin> admin_;
   ClusterFile cluster_;
   std::string dataset_;
+  bool is_script_;
   Load load_;
   std::atomic<std::uint64_t> last_seq_ = gateway::automatic_seq_min;
   std::atomic<bool> reported_ = false;

@@ -92,7 +92,11 @@ Uptime Publisher::on_turn(bool ask, Awaited awaited, Now now) {
 
 void Publisher::tell_writers(const Row* row, bool new_epoch, const Awaited& awaited, Now now) {
   std::erase_if(writers_, [&](const Writer& each) {
-    return now.steady > each.heard_at + timing::writer_lifetime;
+    // One that has gone on by another connection may leave this one open.
+    const Duration silence = now.steady - each.heard_at;
+    return silence > timing::writer_lifetime ||
+           (silence > timing::heartbeat && each.main.stream != StreamId{} &&
+            writer_of(each.main.stream) != each.peer);
   });
   const bool new_config = config_told_ != state_.committed_term();
   config_told_ = state_.committed_term();
