@@ -155,6 +155,9 @@ Instant Waiting::seal_limit_of(const Line* line) const {
 Instant Waiting::seal_limit() const {
   Instant limit = end_of_time;
   for (const Line& line : lines()) {
+    // This runs in every turn, so most lines are passed by without their sensor's whole state.
+    const bool ready = sensors_.hot(line.index).window.is_saving();
+    if (ready && line.hold_ - correction_error >= limit) continue;
     if (!sensors_[line.index].rival) limit = std::min(limit, seal_limit_of(&line));
   }
   return limit;
