@@ -10,8 +10,9 @@ from harness import ROOT
 
 sys.path.insert(0, str(ROOT / "tests" / "audit"))
 from audit.frame_checker import check_frames  # noqa: E402
-from audit.frames import (CHANNELS, MANGLED, ROW, WINDOW, Array, Failure, Frame,  # noqa: E402
-                          FrameRead, FrameRecord, Rename, Subscription, check_value, rows_of)
+from audit.frames import (CHANNELS, EVENT, GAP, MANGLED, ROW, WINDOW, Array,  # noqa: E402
+                          Failure, Frame, FrameRead, FrameRecord, Rename, Subscription, check_value,
+                          rows_of)
 
 S = 10**9
 
@@ -33,7 +34,7 @@ class Example(FrameRecord):
         super().__init__("pmus", renames={1: Rename(2 * S, True)}, renamed_after={1: 2 * S + 5},
                          failures=[Failure(n, 5 * S - 5, 6 * S) for n in range(2)],
                          spans_reported=[(6 * S - 5, 7 * S)],
-                         stored=whole(0, 1, 2, 3), rejected=whole(4), shown_late=whole(4))
+                         stored=whole(0, 1, 2, 3), rejected=whole(4), shown_late=whole(4), period=S)
         self.frames = [Frame(3, n * S, n * S) for n in range(1, 7)]
         self.frames[5].cut_short = 0b11
         self.picture = FrameRead("picture", 2 * S, ended=2 * S + 1, rows=whole(1))
@@ -48,8 +49,12 @@ class Example(FrameRecord):
                               rows=rows((3, 0)), late=rows((4, 0)))
         self.late_picture = FrameRead("picture", 5 * S, glob="b/0", ended=9 * S, revision=8 * S,
                                       late=rows((4, 0)))
+        self.events = FrameRead("events", 4 * S, 0, ended=9 * S,
+                                rows=np.array([(0, S, True)], EVENT))
+        self.gaps = FrameRead("gaps", 6 * S, S, "a/2", ended=9 * S,
+                              rows=np.array([(2, 4 * S, 6 * S)], GAP))
         self.reads = [self.picture, self.span, self.one, self.before, self.after, self.summary,
-                      self.view, self.late_picture]
+                      self.view, self.late_picture, self.events, self.gaps]
 
 
 def change(target: object, **fields: object) -> None:
@@ -103,6 +108,10 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("lacks the late", lambda r: change(r.view, revision=8 * S, late=rows())),
     ("lacks 1", lambda r: change(r.view, rows=rows())),
     ("in place of", lambda r: r.subscriptions.append(Subscription(1, S, [2 * S, 4 * S]))),
+    ("lacks 1", lambda r: change(r.events, rows=r.events.rows[:0])),
+    ("adds 1", lambda r: change(r.events, start=S)),
+    ("lacks 1", lambda r: change(r.gaps, rows=r.gaps.rows[:0])),
+    ("adds 1", lambda r: change(r, period=2 * S)),
     ("counts 2.0", lambda r: change(r.summary, rows=r.summary.rows[:1])),
     ("adds 1", lambda r: put(r.summary.rows, "mean", 0, 1.5000001)),
     ("adds 1", lambda r: put(r.summary.rows, "min", 0, 0)),

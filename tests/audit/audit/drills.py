@@ -30,11 +30,10 @@ def _device(site: Site, record: Record, port: int, sent: Counter[int]) -> Iterat
 
 @contextlib.contextmanager
 def _gateway(site: Site, host: str, dataset: str, ports: list[int],
-             totals: Counter[str]) -> Iterator[None]:
-    """It has no slot and no standby."""
+             totals: Counter[str], settings: str = "") -> Iterator[None]:
     config = site.folder / f"{host}-{dataset}.toml"
     devices = json.dumps([f"{site.address}:{port}" for port in ports])
-    config.write_text(f'dataset = "{dataset}"\ndevices = {devices}\n')
+    config.write_text(f'dataset = "{dataset}"\ndevices = {devices}\n{settings}')
     with site.spawn(host, "gateway", config, "--json", stdout=subprocess.PIPE) as process:
         assert process.stdout and json.loads(process.stdout.readline())["state"] == "ready"
         yield
@@ -90,9 +89,27 @@ def twin_devices(site: Site, record: Record, dataset: str) -> Iterator[str]:
         yield f"{2 * WIDTH} PMUs have {count} sensors"
 
 
+def hand_over(site: Site, record: Record, dataset: str) -> Iterator[str]:
+    """A concentrator moves to a gateway of another slot, and for a while both hear it."""
+    port = DEVICE_PORT + 4
+    sent: Counter[int] = Counter()
+    totals: Counter[str] = Counter()
+    with contextlib.ExitStack() as successor:
+        with _device(site, record, port, sent):
+            with _gateway(site, GATEWAYS[0], dataset, [port], totals, 'slot = "old"'):
+                successor.enter_context(
+                    _gateway(site, GATEWAYS[1], dataset, [port], totals, 'slot = "new"'))
+                time.sleep(3)
+            time.sleep(5)
+        wait_for(record, "every frame", lambda: _kept(site, dataset) >= sent[port])
+        time.sleep(1)
+    if (kept := _kept(site, dataset)) != sent[port]:
+        yield f"{kept} records are kept of {sent[port]}"
+
+
 def run_drills(site: Site, record: Record) -> None:
     site.create(SPARES)
-    for drill in unacked_spool, new_least_address, twin_devices:
+    for drill in unacked_spool, new_least_address, twin_devices, hand_over:
         site.run("dataset", "create", name := drill.__name__).check_returncode()
         troubles = [f"{name}: {trouble}" for trouble in drill(site, record, name)]
         record.troubles += troubles

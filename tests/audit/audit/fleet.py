@@ -98,6 +98,7 @@ class Fleet:
     def _explain(self, record: FrameRecord) -> None:
         if record.dataset == PMUS:
             record.failures, record.spans_reported = self.pair.failures, self.pair.spans_reported()
+            record.period = 10**9 // self._rate
             return
         record.renames = self._renames
         done = self._client.run("audit", "--dataset", ARRAYS, "--json")

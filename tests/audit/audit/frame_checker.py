@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .frames import (FAR_AHEAD, LATE_SENSORS, MANGLED, NEVER, PMU_LATENESS, Array, FrameRead,
-                     FrameRecord, name_of)
+from .frames import (EVENT, FAR_AHEAD, GAP, LATE_SENSORS, LOW, MANGLED, NEVER, PMU_LATENESS, Array,
+                     FrameRead, FrameRecord, check_value, name_of)
 from .record import Breach
 from .view_checker import LateRow, View, check_subscriptions, check_views
 
@@ -19,6 +19,7 @@ class Stored:
 
     def __init__(self, record: FrameRecord) -> None:
         self.by_stamp = rows = record.stored
+        self.period = record.period
         self.stamps = np.ascontiguousarray(rows["stamp"])
         self.by_sensor = rows[np.argsort(rows["sensor"], kind="stable")]
         self.width = max(frame.width for frame in record.frames)
@@ -30,6 +31,12 @@ class Stored:
     def _key(self, sensors: Array, stamps: Array | int) -> Array:
         return np.asarray((sensors.astype(np.int64) << STAMP_BITS)
                           + np.maximum(stamps - self._origin, 0))
+
+    def spans(self, sensors: Array, read: FrameRead) -> Iterator[tuple[int, Array]]:
+        """Each sensor's records in the read's span, after its last before that if it has one."""
+        starts, ends = (self.count_through(sensors, at) for at in (read.start, read.end))
+        for sensor, start, end in zip(sensors, np.maximum(starts - 1, self.firsts[sensors]), ends):
+            yield sensor, self.by_sensor[start:end]
 
     def count_through(self, sensors: Array, at: Array | int) -> Array:
         """For each sensor, where its records after `at` begin in `by_sensor`."""
@@ -162,7 +169,8 @@ def check_answers(record: FrameRecord, stored: Stored) -> Breaches:
     for read in record.reads:
         in_b = in_b_after < read.end
         sensors = everyone if read.glob == "*" else matched(read.glob, in_b)
-        check = {"picture": check_picture, "range": check_range, "summary": check_summary}
+        check = {"picture": check_picture, "range": check_range, "summary": check_summary,
+                 "events": check_events, "gaps": check_gaps}
         yield from check[read.kind](read, sensors, stored)
         if read.named_b is not None and not read.revision:
             shown = np.unique(read.rows["sensor"])
@@ -217,3 +225,23 @@ def check_summary(read: FrameRead, sensors: Array, stored: Stored) -> Breaches:
     wanted["min"], wanted["max"] = frames[np.minimum(first, last - 1)], frames[last - 1]
     wanted["mean"] = (stored.sums[last] - stored.sums[first]) / np.maximum(last - first, 1)
     yield from compare(read, got, wanted)
+
+
+def check_events(read: FrameRead, sensors: Array, stored: Stored) -> Breaches:
+    wanted = []
+    for sensor, rows in stored.spans(sensors, read):
+        low = check_value(np.array([sensor]), rows["frame"].astype(np.int64)) < LOW
+        changed = np.diff(low, prepend=False) & (rows["stamp"] > read.start)
+        wanted += [(sensor, *each) for each in zip(rows["stamp"][changed], low[changed])]
+    yield from compare(read, np.sort(read.rows), np.array(wanted, EVENT))
+    yield from any_of("P3", f"events of the {read} are out of order",
+                      read.rows[1:][np.diff(read.rows["stamp"]) < 0])
+
+
+def check_gaps(read: FrameRead, sensors: Array, stored: Stored) -> Breaches:
+    wanted = []
+    for sensor, rows in stored.spans(sensors, read):
+        edges = np.append(rows["stamp"], read.end)
+        wanted += [(sensor, max(edges[n], read.start), edges[n + 1])
+                   for n in np.flatnonzero(np.diff(edges) > 1.5 * stored.period)]
+    yield from compare(read, np.sort(read.rows), np.array(wanted, GAP))

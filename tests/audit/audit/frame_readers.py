@@ -17,8 +17,8 @@ from typing import Any
 
 import numpy as np
 
-from .frames import (LATE_SENSORS, MANGLED, PMU_LATENESS, PMUS, WIDTH, WINDOW, Array, FrameRead,
-                     FrameRecord, Subscription, may_be_renamed, name_of, rows_of)
+from .frames import (EVENT, GAP, LATE_SENSORS, LOW, MANGLED, PMU_LATENESS, PMUS, WIDTH, WINDOW,
+                     Array, FrameRead, FrameRecord, Subscription, may_be_renamed, name_of, rows_of)
 from .raw import pictures_in
 from .site import HUB, PATIENCE_S, Client, is_release_one
 from .writers import MS
@@ -28,6 +28,7 @@ NAMED_ROWS_MAX = 5000  # Names are slow to check.
 WATCH_PERIOD = 250_000
 LATE_FLAG = 1 << 7
 LATE_SPAN = 3000 * MS
+DERIVED = {"summary": WINDOW, "events": EVENT, "gaps": GAP}
 BURST = 100  # With this many pictures asked at once, a reader changes the way in which it asks.
 
 
@@ -47,12 +48,12 @@ def named_b_in(table: Any) -> Array | None:
                     np.int16)
 
 
-def windows_in(table: Any) -> Array:
-    windows = np.empty(len(table), WINDOW)
-    windows["sensor"] = sensors_in(table)
-    for name in (WINDOW.names or ())[1:]:
-        windows[name] = table[name].astype(WINDOW[name])
-    return windows.compress(table["channel"] == "n")
+def columns_in(table: Any, columns: np.dtype[np.void]) -> Array:
+    rows = np.empty(len(table), columns)
+    rows["sensor"] = sensors_in(table)
+    for name in (columns.names or ())[1:]:
+        rows[name] = table[name].astype(columns[name])
+    return rows.compress(table["channel"] == "n") if columns == WINDOW else rows
 
 
 def rows_in(table: Any) -> Array:
@@ -101,13 +102,17 @@ class FrameReaders:
             answer = table = self._store.at(read.end, **options)
         elif read.kind == "range":
             table = (answer := self._store.range(read.start, read.end, **options)).load()
+        elif read.kind == "events":
+            answer = table = self._store.events(read.start, read.end, where=f"x < {LOW}", **options)
+        elif read.kind == "gaps":
+            answer = table = self._store.gaps(read.start, read.end, **options)
         else:
             answer = table = self._store.summary(read.start, read.end, points=7, **options)
         read.revision = int(answer.revision.astype(np.int64)) if with_late else None
         return self._note(read, table)
 
     def _note(self, read: FrameRead, table: Any) -> FrameRead:
-        rows = windows_in(table) if read.kind == "summary" else rows_in(table)
+        rows = columns_in(table, DERIVED[read.kind]) if read.kind in DERIVED else rows_in(table)
         if read.revision:
             is_late = table["flags"] & LATE_FLAG != 0
             read.late, rows = rows[is_late], rows[~is_late]
@@ -149,7 +154,10 @@ class FrameReaders:
             self._try(self._new(draw, time.time_ns()), draw.choice([0.02, 0.3]))
 
     def _new(self, draw: random.Random, now: int) -> FrameRead:
-        kind = draw.choice(["picture", "picture", "range", "summary"])
+        kinds = ["picture", "picture", "range", "summary"]
+        if not self._old:  # Only the concentrator's sensors have a rate.
+            kinds += ["events", "gaps"] if self.record.dataset == PMUS else ["events"]
+        kind = draw.choice(kinds)
         end = draw.choice([now + draw.randint(-10 * MS, 20 * MS), draw.randint(self._began, now)])
         one = name_of(draw.choice([n for n in range(WIDTH) if not may_be_renamed(n)]))
         glob = draw.choice(["*", one, one, *([] if self._old else ["a/*", "b/*"])])
@@ -157,6 +165,9 @@ class FrameReaders:
         if kind == "summary" and draw.random() < (0.5 if glob == one else 0.05):
             reach = end - self._began + 10**9
         start = 0 if kind == "picture" else end - draw.randint(MS, reach)
+        if kind in ("events", "gaps"):
+            end = max(end, self._began + 1)
+            start = max(end - draw.randint(MS, 10**draw.choice([9, 9, 10, 11])), self._began)
         return FrameRead(kind, end, start, glob, draw.choice([None, None, 0, 1, 2]))
 
     def _ask_with_late(self, stopping: Event, seed: int, period_s: float) -> None:

@@ -24,6 +24,9 @@ CHANNELS = np.dtype([("k", "f4"), ("n", "f4"), ("x", "f4")])
 ROW = np.dtype([("sensor", "i2"), ("frame", "i4"), ("stamp", "i8")])
 WINDOW = np.dtype([("sensor", "i2"), ("from", "i8"), ("to", "i8"), ("count", "i8"),
                    ("min", "f8"), ("mean", "f8"), ("max", "f8")])
+EVENT = np.dtype([("sensor", "i2"), ("stamp", "i8"), ("begins", "?")])
+GAP = np.dtype([("sensor", "i2"), ("from", "i8"), ("to", "i8")])
+LOW = 3000  # Events are asked of check values beneath this, which each sensor has now and then.
 MANGLED = -1  # In place of the frame of a row whose name and values do not belong together.
 
 
@@ -72,14 +75,14 @@ class Rename(NamedTuple):
 
 @dataclass
 class FrameRead:
-    kind: str  # picture, range or summary
+    kind: str  # picture, range, summary, events or gaps
     end: int
     start: int = 0
     glob: str = "*"
     replica: int | None = None
     began: int = 0
     ended: int = 0
-    rows: Array = field(default_factory=lambda: np.empty(0, ROW))  # A summary's are windows.
+    rows: Array = field(default_factory=lambda: np.empty(0, ROW))  # Or WINDOW, EVENT or GAP.
     named_b: Array | None = None  # The sensors of `rows` that were printed as b/.
     revision: int | None = None  # With one, `rows` are those not flagged as late.
     late: Array = field(default_factory=lambda: np.empty(0, ROW))
@@ -102,6 +105,7 @@ class Subscription:
 class FrameRecord:
     dataset: str
     frames: list[Frame] = field(default_factory=list)
+    period: int = 0  # That the sensors declare.
     reads: list[FrameRead] = field(default_factory=list)
     refusals: dict[str, int] = field(default_factory=dict)
     subscriptions: list[Subscription] = field(default_factory=list)
