@@ -410,6 +410,7 @@ TEST(Trap, ASuccessorKeepsOpenTheGroupThatItsSensorMayComeBackTo) {
     rig.run_for(30ms);
   }
   first.kill();
+  rig.move_sensor(sensor, 1);
   const Reading reading{sensor, 1, rig.now()};
   rig.run_for(150ms);
   Station& next = rig.add_gateway({sensor}, {.slot = "north"}, false);
@@ -470,7 +471,6 @@ TEST(Trap, AnEffectThatWaitedThroughARestartIsNotLate) {
   rig.run_for(20ms);
   first.kill();
   Station& second = rig.add_gateway(sensors, {.slot = "north"}, false);
-  second.send(effect);
   rig.pause_group(1, true);
   rig.run_for(20ms);
   second.kill();
