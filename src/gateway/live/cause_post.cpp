@@ -29,8 +29,7 @@ void CausePost::on_outage_ended() {
   if (context_.now.steady < outage_ended_at_ + deaf_after) return;
   outage_ended_at_ = context_.now.steady;
   for (auto& [place, replica] : replicas_) {
-    replica.free_at = long_ago;
-    replica.repeated = false;
+    replica = {};
   }
 }
 

@@ -272,12 +272,15 @@ void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& ca
   const bool outdated = !has_writer && cause.term != Term{} && cause.term <= evidence.written_in;
   if (cause.writer_answers || outdated) return;
   const auto [entry, is_first] = evidence.witnesses.try_emplace(from, Witness{cause, now});
-  const Witness before = std::exchange(entry->second, {cause, now});
+  const Witness before = entry->second;
+  if (before.said.progress != cause.progress || before.said.stream != cause.stream) {
+    entry->second = {cause, now};
+  }
   Duration& span = has_writer ? evidence.with_a_mute_writer : evidence.with_no_writer;
   if (before.said.progress != cause.progress && before.said.stream == cause.stream) {
     const Uptime since = std::max(before.at, std::exchange(evidence.counted_to, now));
     if (!has_writer && span == 0ns) evidence.no_writer_from = since;
-    span += std::min(now - since, 2 * step);
+    span += std::min(now - since, doubt_after);
   }
   if (!has_writer) share_absence(group, cause, inquiry.effect.arrived, evidence);
   if (span == 0ns) return;

@@ -83,7 +83,9 @@ Uptime Pacer::overdue_at(const State& state) const {
   const Duration longest = context_.grace() / batches_per_grace_min;
   if (state.stalled) return cut_at_ + longest;
   const bool pressed = state.held && state.unacked_batches == 0;
-  return cut_at_ + std::min({wait, longest, pressed ? held_period : longest});
+  // What a batch is overdue by comes off the grace of an outage that follows.
+  const Duration set = std::max(context_.setup.options.unawaited_period, 4 * held_period);
+  return cut_at_ + std::min({wait, longest, pressed ? held_period : set + held_period});
 }
 
 // From then on a batch may be cut for whoever waits. Each link of a chain of causes takes a batch,
