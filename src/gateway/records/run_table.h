@@ -79,16 +79,24 @@ class RunTable {
     boost::container::static_vector<Offer, frame_offers_max / 2> frame;
     std::size_t cause = 0;
     for (const Run& run : runs()) {
-      const bool alike = !run.ragged && effects_.empty() &&
-                         layouts_->values_size(run.layout) <= frame_values_size_max;
-      const std::size_t most = alike ? frame.capacity() : 1;
-      std::size_t left = run.count;
-      for_each_of(run, cause, [&](const Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
-        frame.push_back(offer);
-        if (--left > 0 && frame.size() < most) return;
-        visit(std::span(frame.data(), frame.size()), stamp);
-        frame.clear();
-      });
+      const std::size_t size = layouts_->values_size(run.layout);
+      if (run.ragged || !effects_.empty() || size > frame_values_size_max) {
+        for_each_of(run, cause, [&](Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
+          visit(std::span(&offer, 1), stamp);
+        });
+        continue;
+      }
+      for (std::uint32_t nth = 0; nth < run.count; frame.clear()) {
+        for (; nth < run.count && frame.size() < frame.capacity(); ++nth) {
+          Offer& offer = frame.emplace_back();  // Made elsewhere, its copy would stall.
+          offer.key = {SensorId{raw(run.key.sensor) + nth}, run.key.session, run.key.seq};
+          offer.time = run.time;
+          offer.flags = run.flags;
+          offer.values = {values_.data() + run.first_byte + nth * size, size};
+          offer.ticket = run.ticket;
+        }
+        visit(std::span(frame.data(), frame.size()), run.stamp);
+      }
     }
   }
 
