@@ -12,7 +12,7 @@ constexpr Duration short_parcel = 2ms;
 constexpr std::size_t short_queue = 128;
 
 // This many stay in memory at the front, or are brought back ahead of need.
-constexpr std::size_t read_ahead = 8;
+constexpr std::size_t read_ahead = 16;
 
 // Then a whole parcel of the least records is still under twice its usual size.
 constexpr std::size_t joined_count_max = 4096;

@@ -37,7 +37,9 @@ constexpr Duration rest = 10 * Spool::review_every;
 // A sync must not delay a write, which is enough to survive a kill.
 constexpr Lane write_lane = Lane::archive;
 constexpr Lane sync_lane = Lane::upkeep;
-constexpr Lane read_lane = Lane::query;
+
+// The seal may be waiting for a read, so that must not give way to others.
+constexpr Lane read_lane = Lane::lookup;
 
 // Names are SERIAL-GROUP.spool.
 std::optional<std::pair<std::uint64_t, GroupId>> parse_name(std::string_view name) {
