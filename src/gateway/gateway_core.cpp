@@ -61,7 +61,7 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
   context_.reroute = [this](Held held) {
     const Place* place = place_of(held.key.sensor);
     if (place == nullptr) return refuse(held.offer());
-    place->writer->take(place->index, std::move(held));
+    place->live().take(place->index, std::move(held));
     rerouted_ = true;
   };
   if (context_.setup.spool_disk != nullptr && !context_.dataset->archive) recover();
@@ -87,12 +87,16 @@ void Core::set_catalog(CatalogPtr catalog) {
   });
 }
 
-GroupWriter& Core::writer_of(GroupId group) {
-  const auto [entry, is_new] = writers_.try_emplace(group, context_, causes_, group);
+template <class Kind>
+Kind& Core::writer_in(std::map<GroupId, Kind>& writers, GroupId group) {
+  const auto [entry, is_new] = writers.try_emplace(group, context_, causes_, group);
+  if (is_new) all_writers_[group] = &entry->second;
   if (is_new && finishing_) entry->second.finish();
   if (is_new && fatal_) entry->second.stop(fatal_->message);
   return entry->second;
 }
+
+GroupWriter& Core::writer_of(GroupId group) { return writer_in(writers_, group); }
 
 Result<> Core::adopt(std::span<const SensorId> sensors, Now now) {
   read_clock(now);
@@ -117,8 +121,13 @@ Result<> Core::adopt(std::span<const SensorId> sensors, Now now) {
 
 void Core::place(const Sensor& sensor) {
   if (raw(sensor.id) >= places_.size()) places_.resize(raw(sensor.id) + 1);
-  GroupWriter& writer = writer_of(sensor.home());
-  places_[raw(sensor.id)] = {&writer, writer.add(sensor, SensorState::Presence::here)};
+  Writer* writer = nullptr;
+  if (context_.dataset->archive) {
+    writer = &writer_in(archive_writers_, sensor.home());
+  } else {
+    writer = &writer_of(sensor.home());
+  }
+  places_[raw(sensor.id)] = {writer, writer->add(sensor, SensorState::Presence::here)};
   plan_move(sensor.id);
 }
 
@@ -161,6 +170,17 @@ void Core::offer(std::span<const Offer> offers) {
     }
     return;
   }
+  if (context_.dataset->archive) {
+    for (const Offer& each : offers) {
+      const Place* place = place_of(each.key.sensor);
+      if (place == nullptr || !is_in_span(each.time)) {
+        refuse(each);
+      } else {
+        place->archive().take(place->index, each);
+      }
+    }
+    return;
+  }
   for (std::span<const Offer> rest = offers; !rest.empty();) rest = take_some(rest);
   hear(offers.back());
 }
@@ -184,7 +204,7 @@ std::span<const Offer> Core::take_some(std::span<const Offer> offers) {
     if (place != nullptr) place->writer->sensors().prefetch_hot(place->index);
   }
   for (const auto& [frame, place] : frames) {
-    if (place != nullptr) place->writer->prefetch(place->index, frame.front().time);
+    if (place != nullptr) place->live().prefetch(place->index, frame.front().time);
   }
   for (const auto& [frame, place] : frames) {
     if (frame.size() == 1) {
@@ -204,14 +224,14 @@ const Core::Place* Core::place_of(SensorId sensor) const {
 [[gnu::always_inline]] inline void Core::take(const Place* place, const Offer& offer) {
   if (place == nullptr || !is_in_span(offer.time)) [[unlikely]]
     return refuse(offer);
-  place->writer->take(place->index, offer);
+  place->live().take(place->index, offer);
 }
 
 void Core::take(Frame frame) {
   while (!frame.empty()) {
     const Place* place = place_of(frame.front().key.sensor);
     const bool valid = place != nullptr && is_in_span(frame.front().time);
-    const std::size_t taken = valid ? place->writer->take(place->index, frame) : 0;
+    const std::size_t taken = valid ? place->live().take(place->index, frame) : 0;
     if (taken == 0) take(place, frame.front());
     frame = frame.subspan(std::max<std::size_t>(taken, 1));
   }
@@ -233,16 +253,16 @@ void Core::refuse(const Offer& offer) {
                                          : "its time is not between 1824 and 2115");
 }
 
-GroupWriter::Memory Core::memory() const {
-  GroupWriter::Memory memory{.live = context_.early.size() * sizeof(Held)};
-  for (const auto& [group, writer] : writers_) memory += writer.memory();
+Writer::Memory Core::memory() const {
+  Writer::Memory memory{.live = context_.early.size() * sizeof(Held)};
+  for (const auto& [group, writer] : all_writers_) memory += writer->memory();
   return memory;
 }
 
 // What has to make room before the sources are polled. P12: a gateway that writes a group must go
 // on reading for it, whatever else it keeps. A script can wait for its late records as for any.
 std::size_t Core::pressure() const {
-  const GroupWriter::Memory used = memory();
+  const Writer::Memory used = memory();
   const bool only_stands_by = used.standby > 0 && std::ranges::all_of(writers_, is_standing_by);
   return used.live + (only_stands_by ? used.standby : 0) + (context_.is_script() ? used.late : 0);
 }
@@ -250,7 +270,7 @@ std::size_t Core::pressure() const {
 bool Core::full() const { return pressure() >= buffer_limit_; }
 
 void Core::shed() {
-  const GroupWriter::Memory used = memory();
+  const Writer::Memory used = memory();
   const std::size_t most = 2 * std::max(context_.setup.options.buffer_bytes, late_bytes_min);
   if (used.late + used.standby <= most) return;
   for (auto& [group, writer] : writers_) {
@@ -286,14 +306,12 @@ void Core::on_message(Peer from, Message&& message, Now now) {
   }
   const auto* body = std::get_if<GroupMessage>(&message.body);
   const auto writer = writers_.find(message.group);
-  if (body != nullptr && writer != writers_.end()) {
-    const auto* update = std::get_if<RowUpdate>(body);
-    if (update != nullptr && !context_.dataset->archive) {
-      causes_.hear_node(update->row.from, update->row.clock);
-      clock_.hear_node(update->row.from, update->row.clock, writer->second.made_after(update->row));
-    }
-    writer->second.on_message(node_of(from), *body);
+  if (const auto* update = std::get_if<RowUpdate>(body); update && writer != writers_.end()) {
+    causes_.hear_node(update->row.from, update->row.clock);
+    clock_.hear_node(update->row.from, update->row.clock, writer->second.made_after(update->row));
   }
+  const auto any = all_writers_.find(message.group);
+  if (body != nullptr && any != all_writers_.end()) any->second->on_message(node_of(from), *body);
   if (writer != writers_.end()) hand_over(writer->second);
 }
 
@@ -303,19 +321,19 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && frontier->reading) {
     clock_.hear_node(from, frontier->reading->clock, frontier->reading->asked_at);
   }
-  if (const auto* ask = std::get_if<AskWriter>(&message)) {
+  if (const auto* ask = std::get_if<AskWriter>(&message); ask && writers_.contains(group)) {
     for (const AskWriter::Handed& each : ask->handed) {
       const Place* place = place_for_leftovers(each.key.sensor);
       if (place == nullptr || place->writer->group() != group || !is_in_span(each.time)) continue;
-      place->writer->take_handed(place->index,
-                                 {each.key, each.time, each.flags, each.values, each.causes});
+      place->live().take_handed(place->index,
+                                {each.key, each.time, each.flags, each.values, each.causes});
     }
   }
   if (std::holds_alternative<FoundVerdicts>(message)) {
     // After a move, one group's writer asks another group.
-    for (auto& [each, writer] : writers_) writer.on_message(from, group, message);
-  } else if (const auto writer = writers_.find(group); writer != writers_.end()) {
-    writer->second.on_message(from, group, message);
+    for (auto& [each, writer] : all_writers_) writer->on_message(from, group, message);
+  } else if (const auto writer = all_writers_.find(group); writer != all_writers_.end()) {
+    writer->second->on_message(from, group, message);
   }
 }
 
@@ -326,24 +344,25 @@ Uptime Core::on_turn(Now now) {
   // And work done between the two would make arrivals seem earlier than they were.
   Uptime next = poll_sources();
   const bool news = causes_.take_news();
-  for (auto& [group, writer] : writers_) {
-    if (writer.stream().fatal() && !fatal_) fatal_ = writer.stream().fatal();
+  for (auto& [group, writer] : all_writers_) {
+    if (writer->stream().fatal() && !fatal_) fatal_ = writer->stream().fatal();
   }
-  for (auto& [group, writer] : writers_) {
-    if (fatal_) writer.stop(fatal_->message);
-    if (clock_moved) writer.reconsider();
-    next = std::min(next, writer.judge(news));
+  for (auto& [group, writer] : all_writers_) {
+    if (fatal_) writer->stop(fatal_->message);
+    if (clock_moved) writer->reconsider();
+    next = std::min(next, writer->judge(news));
   }
   if (!moves_.empty()) advance_moves();
   const bool guarded = lift_guards();
   if (causes_.has_outcomes() && now.steady >= forget_at_) {
     forget_at_ = now.steady + forget_every;
     Uptime oldest = never;
-    for (const auto& [group, writer] : writers_) oldest = std::min(oldest, writer.oldest_waiting());
+    for (const auto& [group, writer] : all_writers_)
+      oldest = std::min(oldest, writer->oldest_waiting());
     causes_.forget_before(oldest);
   }
   next = std::min({next, causes_.on_turn(), drain_late()});
-  for (auto& [group, writer] : writers_) next = std::min(next, writer.on_turn(guarded));
+  for (auto& [group, writer] : all_writers_) next = std::min(next, writer->on_turn(guarded));
   if (spool_) next = std::min(next, tend_spool());
   return std::exchange(rerouted_, false) || !context_.early.empty() ? now.steady : next;
 }
@@ -353,7 +372,7 @@ void Core::judge_early() {
     Offer offer = held.offer();
     if (context_.is_ahead(offer.flags, held.base, context_.clock)) offer.flags |= came_early;
     const Place* place = place_of(held.key.sensor);
-    place->writer->take_observed(place->index, offer, held.base);
+    place->live().take_observed(place->index, offer, held.base);
   }
 }
 
@@ -362,7 +381,8 @@ Uptime Core::poll_sources() {
   const bool idle = context_.setup.options.standby && std::ranges::all_of(writers_, is_standing_by);
   const Duration patience = idle ? standby_gathers_for : 0ms;
   buffer_limit_ = context_.setup.options.buffer_bytes;
-  if (std::ranges::any_of(writers_, [](const auto& each) { return each.second.wants_input(); })) {
+  if (std::ranges::any_of(all_writers_,
+                          [](const auto& each) { return each.second->wants_input(); })) {
     buffer_limit_ = std::max(buffer_limit_, pressure() + buffer_stretch);
   }
   if (spool_ && spool_->closing()) buffer_limit_ += pressure();
@@ -426,7 +446,7 @@ Uptime Core::tend_spool() {
 
 void Core::wake(Now now) {
   read_clock(now);
-  for (auto& [group, writer] : writers_) writer.wake();
+  for (auto& [group, writer] : all_writers_) writer->wake();
 }
 
 // Its sources are read to the end, however full it is.
@@ -439,19 +459,21 @@ void Core::end_input() {
 
 void Core::finish() {
   finishing_ = true;
-  for (auto& [group, writer] : writers_) writer.finish();
+  for (auto& [group, writer] : all_writers_) writer->finish();
 }
 
 // ---- State ----
 
 bool Core::finished() const {
-  return std::ranges::all_of(writers_, [](const auto& entry) { return entry.second.closed(); }) &&
+  return std::ranges::all_of(all_writers_,
+                             [](const auto& entry) { return entry.second->closed(); }) &&
          oldest_pending() == never;
 }
 
 Uptime Core::oldest_pending() const {
   Uptime oldest = context_.early.empty() ? never : context_.early.front().arrival.earliest;
-  for (const auto& [group, writer] : writers_) oldest = std::min(oldest, writer.oldest_pending());
+  for (const auto& [group, writer] : all_writers_)
+    oldest = std::min(oldest, writer->oldest_pending());
   return oldest;
 }
 
@@ -470,16 +492,16 @@ std::optional<Error> Core::denial() const {
 
 GatewayStatus Core::status() const {
   GatewayStatus status = context_.counts;
-  for (const auto& [group, writer] : writers_) {
-    if (!status.trouble) status.trouble = writer.stream().trouble();
-    status.late_backlog += writer.late_count();
-    if (!writer.sensors().any_present()) continue;
+  for (const auto& [group, writer] : all_writers_) {
+    if (!status.trouble) status.trouble = writer->stream().trouble();
+    if (!writer->sensors().any_present()) continue;
     ++status.groups;
-    status.groups_writing += writer.writing() ? 1 : 0;
-    status.groups_standing_by += writer.stream().standing_by() ? 1 : 0;
+    status.groups_writing += writer->writing() ? 1 : 0;
+    status.groups_standing_by += writer->stream().standing_by() ? 1 : 0;
   }
+  for (const auto& [group, writer] : writers_) status.late_backlog += writer.late_count();
   status.pending = status.offered - context_.answered;
-  const GroupWriter::Memory used = memory();
+  const Writer::Memory used = memory();
   status.buffered_bytes = used.live + used.late + used.standby + used.behind_gaps;
   if (spool_)
     std::tie(status.spooled_bytes, status.spool_trouble) =

@@ -2,6 +2,7 @@
 // drives it directly.
 #pragma once
 
+#include "gateway/archive_writer.h"
 #include "gateway/clock/own_clock.h"
 #include "gateway/group_writer.h"
 #include "gateway/spool/spool.h"
@@ -76,8 +77,12 @@ class Core final : public Machine, private Intake {
 
  private:
   struct Place {
-    GroupWriter* writer = nullptr;
+    Writer* writer = nullptr;
     std::uint32_t index = 0;
+
+    // A gateway's writers are all of one kind.
+    GroupWriter& live() const { return static_cast<GroupWriter&>(*writer); }
+    ArchiveWriter& archive() const { return static_cast<ArchiveWriter&>(*writer); }
   };
 
   struct Polled {
@@ -107,8 +112,10 @@ class Core final : public Machine, private Intake {
   Uptime tend_spool();
   void shed();
   void on_key_message(NodeId from, GroupId group, const KeyMessage& message);
+  template <class Kind>
+  Kind& writer_in(std::map<GroupId, Kind>& writers, GroupId group);
   GroupWriter& writer_of(GroupId group);
-  GroupWriter::Memory memory() const;
+  Writer::Memory memory() const;
   std::size_t pressure() const;
 
   // moves.cpp
@@ -123,6 +130,8 @@ class Core final : public Machine, private Intake {
   std::optional<Spool> spool_;
   Causes causes_;
   std::map<GroupId, GroupWriter> writers_;
+  std::map<GroupId, ArchiveWriter> archive_writers_;
+  std::map<GroupId, Writer*> all_writers_;
   std::vector<Place> places_;  // By sensor id.
   std::vector<Polled> sources_;
   std::map<SensorId, Move> moves_;

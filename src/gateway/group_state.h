@@ -13,7 +13,6 @@ struct GroupState {
   GroupState(Context& shared, GroupId group)
       : context(shared),
         id(group),
-        archive(shared.dataset->archive),
         sensors(shared),
         backlog(shared, group, sensors),
         stream(shared, group),
@@ -32,18 +31,17 @@ struct GroupState {
 
   // Whether this base time is too far past the clock, as it was last read.
   bool is_ahead(std::uint32_t flags, Instant base) const {
-    return !archive && context.is_ahead(flags, base, context.clock);
+    return context.is_ahead(flags, base, context.clock);
   }
 
   // P11. What a gateway with a spool has heard cannot be offered again. So while another writer has
   // the sensor, the record is logged unless that one has its key.
   bool logs_when_denied(std::uint32_t flags) const {
-    return context.spool != nullptr && !archive && !claims.stopped() && !is_untimed(flags);
+    return context.spool != nullptr && !claims.stopped() && !is_untimed(flags);
   }
 
   Context& context;
   const GroupId id;
-  const bool archive;
 
   Sensors sensors;
   Backlog backlog;

@@ -11,34 +11,19 @@ namespace {
 using Claim = SensorState::Claim;
 using Presence = SensorState::Presence;
 
-// A script that has had nothing to write for this long lets go of its sensors.
-constexpr Duration script_idle_max = 1s;
-
-// A duplicate or an effect mostly trails a record by less than `lateness` and this. Acked drafts
-// are kept that long only where such have been seen, since fewer drafts stay in the processor's
-// cache.
-constexpr Duration duplicate_slack = 12ms;
-
-// Records that wait for causes cannot leave memory. Past this, more wait in the backlog, which can.
-constexpr std::size_t blocked_bytes_max = 8 << 20;
-
 // Of the backlog. Judging all of it in one turn would make the gateway seem silent.
 constexpr std::size_t replayed_per_turn = 4096;
 
 }  // namespace
 
 GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
-    : context_(context),
-      causes_(causes),
-      group_(context, group),
+    : Writer(context, causes, group, false),
       door_(group_),
-      live_(group_, door_, causes),
-      questions_(group_, causes),
+      live_(group_, door_, causes, doubts_),
       sealer_(group_, questions_),
       watch_(group_),
       late_(group_, watch_),
-      standby_(group_, watch_, late_),
-      active_at_(context.now.steady) {}
+      standby_(group_, watch_, late_) {}
 
 // ---- Records ----
 
@@ -72,7 +57,7 @@ void GroupWriter::take(std::vector<Parcel> parcels) {
 }
 
 void GroupWriter::take_unusual(std::uint32_t index, Offer offer) {
-  if (!door_.check_size(index, offer)) return;
+  if (!group_.sensors.check_size(index, offer)) return;
   const Instant base = door_.observe_unusual(index, offer);
   take_slowly(index, offer, offer.flags, base);
 }
@@ -94,7 +79,7 @@ void GroupWriter::take_slowly(std::uint32_t index, Offer offer, std::uint32_t fl
 
 void GroupWriter::take_handed(std::uint32_t index, const Offer& offer) {
   if (!flowing_ || !group_.sensors.is_ready(index) || group_.waiting.has(index, offer.key) ||
-      !door_.has_right_size(index, offer)) {
+      !group_.sensors.has_right_size(index, offer)) {
     return;
   }
   ++context_.counts.offered;
@@ -128,12 +113,6 @@ void GroupWriter::cut() {
   flowing_ = flowing_ && !group_.drafts.is_saturated();
 }
 
-// Reading on may be what brings the cause for which everything waits.
-bool GroupWriter::may_judge() const {
-  return group_.stream.is_open() && loaded_ && !group_.drafts.is_saturated() &&
-         (live_.bytes_blocked() < blocked_bytes_max || questions_.want_input());
-}
-
 Uptime GroupWriter::judge(bool cause_news) {
   if (!group_.stream.is_open() && !group_.claims.stopped()) {
     put_waiting_back();
@@ -144,7 +123,7 @@ Uptime GroupWriter::judge(bool cause_news) {
   more = live_.release(cause_news) || more;
   cut_if_full();
   const Uptime due = live_.on_turn();
-  flowing_ = may_judge() && group_.backlog.empty();
+  flowing_ = may_judge(live_.bytes_blocked()) && group_.backlog.empty();
   return more ? context_.now.steady : due;
 }
 
@@ -152,7 +131,8 @@ Uptime GroupWriter::judge(bool cause_news) {
 bool GroupWriter::replay() {
   // What a gateway that has stopped has in its spool is left for its next run.
   const bool refusing = group_.claims.stopped() && context_.spool == nullptr;
-  for (std::size_t done = 0; (may_judge() || refusing) && group_.backlog.fetch();) {
+  for (std::size_t done = 0;
+       (may_judge(live_.bytes_blocked()) || refusing) && group_.backlog.fetch();) {
     if (done >= replayed_per_turn) return true;
     Parcel parcel = group_.backlog.pop_front();
     parcel.records->for_each_frame([&](std::span<Offer> frame, Instant stamp) {
@@ -183,7 +163,7 @@ std::size_t GroupWriter::replay_plain(Frame frame, Instant stamp, const Arrival&
 void GroupWriter::replay(Offer& offer, Instant stamp, const Arrival& arrival) {
   const std::optional<std::uint32_t> index = group_.sensors.find_here(offer.key.sensor);
   if (!index) return context_.reroute(Held(offer, stamp, arrival));
-  if (!door_.check_size(*index, offer)) return;
+  if (!group_.sensors.check_size(*index, offer)) return;
   const Instant base = group_.sensors.base_again(*index, offer, stamp, arrival);
   if ((offer.flags & (flag::untimed | flag::leap_second | came_early)) != 0 ||
       !live_.save_if_plain(*index, offer, offer.flags, base)) {
@@ -191,11 +171,6 @@ void GroupWriter::replay(Offer& offer, Instant stamp, const Arrival& arrival) {
   }
   group_.drafts.open().include(arrival);
   cut_if_full();
-}
-
-// Only an open stream has a seal for them to hold.
-void GroupWriter::put_waiting_back() {
-  if (!group_.waiting.empty()) group_.backlog.put_back(group_.waiting.take_all());
 }
 
 std::size_t GroupWriter::drain_late() {
@@ -235,8 +210,7 @@ void GroupWriter::shed(std::size_t bytes) {
 // ---- Streams ----
 
 bool GroupWriter::is_quiet() const {
-  return group_.waiting.empty() && group_.backlog.empty() && late_.empty() &&
-         noted_moves_.empty() && group_.drafts.oldest() == never &&
+  return Writer::is_quiet() && late_.empty() && noted_moves_.empty() &&
          group_.side.drafts().oldest() == never;
 }
 
@@ -249,7 +223,7 @@ bool GroupWriter::wants_stream() const {
   // A successor may have to follow a sensor through other groups before it is back in this one.
   if (!group_.sensors.any_present())
     return group_.stream.opened() ? awaits_a_sensor_ || sealer_.guard() : visiting_;
-  return !context_.is_script() || context_.now.steady < active_at_ + script_idle_max;
+  return !is_idle();
 }
 
 // Were the stream closed before the other of a pair asks to have it, the clock would seal the
@@ -261,68 +235,33 @@ void GroupWriter::keep_open_for_the_other() {
 
 void GroupWriter::start_stream() {
   group_.stream.start(group_.claims.to_open_with(), standby_.patience(), group_.side.nonce());
-  group_.claims.on_news();
 }
 
 // A script's late records are few, or are all that it has, so it needs no side stream.
 void GroupWriter::start_or_end_streams() {
-  MainStream& stream = group_.stream;
-  if (std::exchange(touched_, false) || group_.drafts.open().urgent()) wake();
-  if (wants_stream()) {
-    if (!context_.is_script() && !group_.archive) group_.side.start(stream.replicas());
-    const bool may_start = context_.now.steady >= stream.may_start_at();
-    if (stream.writer() == nullptr ? may_start : stream.asks_the_wrong_nodes()) start_stream();
-    return;
-  }
-  group_.side.finish();
-  if (stream.writer() == nullptr || stream.closing()) return;
-  // An Open is best closed once it has taken effect. A standby's may never.
-  if (stream.opened()) {
-    if (!group_.drafts.open().empty()) cut();
-    stream.finish();
-    group_.sensors.set_writable(false);
-    flowing_ = false;
-  } else if (stream.standing_by() || stream.fatal() || group_.claims.stopped()) {
-    stream.abandon();
-  } else if (stream.asks_the_wrong_nodes()) {
-    start_stream();
-  }
+  note_activity();
+  const bool wanted = wants_stream();
+  if (!wanted) group_.side.finish();
+  if (wanted && !context_.is_script()) group_.side.start(stream().replicas());
+  start_or_end_stream(wanted);
 }
 
 void GroupWriter::on_message(NodeId from, const GroupMessage& message) {
-  using State = StreamWriter::State;
   if (auto undelivered = group_.side.on_message(from, message)) {
     late_.restart();
-    live_.restart();
+    doubts_.restart();
     group_.late.push_front(std::move(*undelivered));
   }
-  MainStream& stream = group_.stream;
-  const StreamWriter* writer = stream.writer();
-  if (writer == nullptr) return;
-  const MainStream::News news = stream.on_message(from, message);
-  if (news.config) {
-    group_.claims.on_news();
-    standby_.on_config();
-  }
-  if (news.opened) on_opened(*writer);
-  if (stream.opened()) take_acks();
-  if (writer->state() == State::closed) {
-    on_closed();
-  } else if (writer->state() == State::refused) {
-    stream.on_refused(!stream.standing_by() && group_.claims.tend_rivals(*writer));
-  } else if (stream.standing_by() && !stream.fatal() && !group_.claims.stopped() &&
-             standby_.begin()) {
+  Writer::on_message(from, message);
+  if (stream().standing_by() && !stream().fatal() && !group_.claims.stopped() && standby_.begin()) {
     context_.log({Event::Kind::standing_by, group_.id});
   }
 }
 
 void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& message) {
-  live_.on_message(group, message);
+  Writer::on_message(from, group, message);
   late_.on_message(group, message);
-  if (group != group_.id) return;
-  if (const auto* tails = std::get_if<Tails>(&message)) on_tails(*tails);
-  if (const auto* ask = std::get_if<AskWriter>(&message)) questions_.add(from, *ask);
-  if (const auto* frontier = std::get_if<Frontier>(&message)) {
+  if (const auto* frontier = std::get_if<Frontier>(&message); frontier && group == group_.id) {
     watch_.on_frontier(*frontier);
     if (group_.stream.standing_by()) standby_.on_frontier();
   }
@@ -331,12 +270,8 @@ void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& messa
 void GroupWriter::on_opened(const StreamWriter& writer) {
   visiting_ = false;
   keep_open_for_the_other();
-  causes_.on_outage_ended();
-  put_waiting_back();
+  Writer::on_opened(writer);
   acked_seal_ = writer.sent().seal;
-  group_.drafts.restart(acked_seal_);
-  group_.sensors.set_writable(true);
-  group_.claims.on_opened();
   sealer_.on_opened();
   late_.restart();
   if (context_.spool != nullptr && !context_.setup.options.standby) {
@@ -347,8 +282,6 @@ void GroupWriter::on_opened(const StreamWriter& writer) {
       }
     }
   }
-  ++context_.counts.streams_opened;
-  context_.log({Event::Kind::stream_opened, group_.id});
 }
 
 void GroupWriter::on_loaded() {
@@ -366,53 +299,32 @@ void GroupWriter::pass_beneath_seal() {
   }
 }
 
-// G3. What was acked has been taken by now.
 void GroupWriter::on_closed() {
-  if (!group_.stream.closing()) context_.log({Event::Kind::stream_closed, group_.id});
-  flowing_ = loaded_ = false;
-  put_waiting_back();
-  group_.backlog.push_front(group_.drafts.take_back_unacked());
-  group_.stream.on_closed();
-  group_.sensors.set_writable(false);
-  group_.claims.on_closed();
+  Writer::on_closed();
   noted_moves_.clear();
-  live_.restart();
   late_.restart();
-  questions_.on_closed();
   sealer_.on_closed();
 }
 
-void GroupWriter::take_acks() {
-  while (const std::optional<Batch> batch = group_.stream.writer()->take_acked()) {
-    acked_seal_ = batch->seal;
-    if (group_.drafts.unacked_for(deaf_after) && context_.now.steady >= acked_at_ + deaf_after) {
-      causes_.on_outage_ended();
-    }
-    acked_at_ = context_.now.steady;
-    ++acked_batches_;
-    Draft& draft = group_.drafts.ack();
-    draft.report(group_.id);
-    std::erase_if(noted_moves_, [&](const NotedMove& noted) {
-      if (noted.batch == draft.number()) departures_.push_back(noted.departure);
-      return noted.batch == draft.number();
-    });
-    const Duration kept = group_.stream.lateness() + duplicate_slack;
-    const bool keeps = door_.sees_repeats() || questions_.are_frequent();
-    group_.drafts.forget_acked(keeps ? draft.sent_at() - kept : never);
-  }
+bool GroupWriter::on_acked(const Batch& batch) {
+  acked_seal_ = batch.seal;
+  ++acked_batches_;
+  std::erase_if(noted_moves_, [&](const NotedMove& noted) {
+    if (noted.batch == batch.number) departures_.push_back(noted.departure);
+    return noted.batch == batch.number;
+  });
+  return door_.sees_repeats();
 }
 
 Uptime GroupWriter::on_turn(bool any_guarded) {
   Uptime next = questions_.review();
-  if (questions_.want_input() && may_judge() && group_.backlog.fetch()) next = context_.now.steady;
+  if (questions_.want_input() && may_judge(live_.bytes_blocked()) && group_.backlog.fetch())
+    next = context_.now.steady;
   start_or_end_streams();
   next = std::min(next, group_.side.on_turn());
   MainStream& stream = group_.stream;
   StreamWriter* writer = stream.writer();
-  if (writer == nullptr) {
-    return context_.now.steady < stream.may_start_at() ? std::min(next, stream.may_start_at())
-                                                       : next;
-  }
+  if (writer == nullptr) return std::min(next, next_start());
   stream.pass_on_hearing();
   if (context_.now.steady < kept_open_until_) next = std::min(next, kept_open_until_);
   if (!stream.closing()) next = std::min(next, tend_claims());
@@ -424,60 +336,27 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
   }
   if (stream.is_open() || stream.standing_by()) next = std::min(next, late_.on_turn());
   if (stream.is_open()) {
-    const bool prompt = finishing_ || !noted_moves_.empty() || live_.looks_up();
+    const bool prompt = finishing_ || !noted_moves_.empty() || !doubts_.idle();
     next = std::min(next, sealer_.cut_if_due(prompt));
-    if (context_.is_script()) {
-      next = std::min(next, std::max(active_at_, context_.now.steady) + script_idle_max);
-    }
+    next = std::min(next, idle_at());
   }
   return std::min(next, writer->on_turn(context_.now));
 }
 
 void GroupWriter::stop(const std::string& why) {
   if (group_.claims.stopped()) return;
-  group_.claims.stop(why);
-  live_.restart();
+  Writer::stop(why);
   late_.restart();
 }
 
 // ---- Taking sensors on ----
 
 std::uint32_t GroupWriter::add(const Sensor& sensor, Presence presence) {
-  const auto [index, is_new] = group_.sensors.add(sensor, presence);
-  if (!is_new) return index;
+  const std::optional<std::uint32_t> known = group_.sensors.find(sensor.id);
+  if (known && group_.sensors[*known].presence != Presence::gone) return *known;
   watch_.doubt_after(beginning_of_time);
   if (presence == Presence::here) standby_.on_adopted();
-  wake();
-  group_.claims.want(index);
-  return index;
-}
-
-Uptime GroupWriter::tend_claims() {
-  MainStream& stream = group_.stream;
-  Claims& claims = group_.claims;
-  if (claims.take_due()) {
-    // The same nonce makes it the same request, less the sensors with a rival.
-    if (!stream.standing_by() && claims.tend_rivals(*stream.writer()) && !stream.opened())
-      start_stream();
-    claims.ask(*stream.writer(), stream.standing_by());
-  }
-  return claims.on_turn(*stream.writer());
-}
-
-void GroupWriter::on_tails(const Tails& tails) {
-  const Claims::Loading* loading = group_.claims.loading();
-  if (loading == nullptr || tails.request != loading->ask.request) return;
-  Sensors& sensors = group_.sensors;
-  for (const std::uint32_t index : loading->indexes) {
-    if (sensors[index].claim == Claim::loading) sensors.stamper(index) = {};
-  }
-  if (!inherit_recent(sensors, tails)) return;
-  for (const std::uint32_t index : loading->indexes) {
-    const SensorId id = sensors[index].id;
-    const auto tail = std::ranges::lower_bound(tails.tails, id, {}, &SensorTail::sensor);
-    load(index, tail != tails.tails.end() && tail->sensor == id ? &*tail : nullptr);
-  }
-  group_.claims.end_loading();
+  return Writer::add(sensor, presence);
 }
 
 void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
@@ -490,8 +369,7 @@ void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
     sensor.claim = Claim::wanted;
     departures_.push_back({index, *tail->move});
   } else if (sensor.claim == Claim::loading) {
-    inherit(group_.sensors, index, tail);
-    group_.claims.settle(index);
+    Writer::load(index, tail);
     if (group_.waiting.line_of(index) == nullptr) {
       group_.sensors.open_window(index, group_.drafts.seal());
     }
@@ -528,7 +406,7 @@ void GroupWriter::note_move(std::uint32_t index, SensorNote::Move move) {
 
 Migrant GroupWriter::release(const Departure& departure) {
   const std::uint32_t index = departure.index;
-  live_.restart();
+  doubts_.restart();
   Migrant migrant = group_.sensors.take_out(index);
   migrant.waiting = group_.waiting.take(index);
   give_up(index);
@@ -572,27 +450,16 @@ Uptime GroupWriter::made_after(const Row& row) const {
   return group_.drafts.sent_at(entry->held).value_or(stream().asked_at());
 }
 
-GroupWriter::Memory& GroupWriter::Memory::operator+=(const Memory& other) {
-  live += other.live;
-  late += other.late;
-  standby += other.standby;
-  behind_gaps += other.behind_gaps;
-  return *this;
-}
-
 GroupWriter::Memory GroupWriter::memory() const {
   Memory memory{.late = late_.bytes() + group_.side.drafts().unacked_bytes(),
                 .behind_gaps = std::min(live_.bytes_behind_gaps(), group_.waiting.bytes())};
-  memory.live = group_.drafts.unacked_bytes() + group_.waiting.bytes() - memory.behind_gaps +
-                (stream().writer() != nullptr ? stream().writer()->unacked_bytes() : 0);
-  (!group_.backlog.empty() && stream().standing_by() ? memory.standby : memory.live) +=
-      group_.backlog.bytes();
+  if (!group_.backlog.empty() && stream().standing_by()) memory.standby = group_.backlog.bytes();
+  memory.live = Writer::memory().live - memory.behind_gaps - memory.standby;
   return memory;
 }
 
 Uptime GroupWriter::oldest_pending() const {
-  return std::min({group_.drafts.oldest(), group_.waiting.oldest(), group_.backlog.oldest(),
-                   late_.oldest(), group_.side.drafts().oldest()});
+  return std::min({Writer::oldest_pending(), late_.oldest(), group_.side.drafts().oldest()});
 }
 
 }  // namespace freezeframe::gateway

@@ -1,4 +1,4 @@
-// A gateway's way into one group. It passes each record through the parts, in this order:
+// A gateway's way into one live group. It passes each record through the parts, in this order:
 //
 //   door/     Backlog   keeps it while it cannot be judged
 //             Door      lets it in, or turns it away
@@ -7,32 +7,23 @@
 //   late/     LateLane  looks up and logs what was turned away
 //   standby/  Standby   turns away what the frontier passes while the other of a pair writes
 //
-// It also opens and closes the streams, and moves sensors in and out.
+// It also moves sensors in and out.
 #pragma once
 
 #include "gateway/late/late_lane.h"
 #include "gateway/live/live_lane.h"
 #include "gateway/live/sealer.h"
 #include "gateway/standby/standby.h"
+#include "gateway/writer.h"
 
 namespace freezeframe::gateway {
 
-class GroupWriter {
+class GroupWriter final : public Writer {
  public:
   // A sensor whose records go on in another group.
   struct Departure {
     std::uint32_t index = 0;
     SensorNote::Move move;
-  };
-
-  // Of records with no verdict, in memory.
-  struct Memory {
-    std::size_t live = 0;  // The sources are held back if this is too much.
-    std::size_t late = 0;
-    std::size_t standby = 0;
-    std::size_t behind_gaps = 0;  // Only more input frees this.
-
-    Memory& operator+=(const Memory& other);
   };
 
   GroupWriter(Context& context, Causes& causes, GroupId group);
@@ -75,37 +66,25 @@ class GroupWriter {
 
   // ---- Events ----
 
-  void on_message(NodeId from, const GroupMessage& message);
-  void on_message(NodeId from, GroupId group, const KeyMessage& message);
+  void on_message(NodeId from, const GroupMessage& message) override;
+  void on_message(NodeId from, GroupId group, const KeyMessage& message) override;
+  Uptime judge(bool cause_news) override;
+  Uptime on_turn(bool any_guarded) override;
+  void stop(const std::string& why) override;
 
-  // A turn has these three steps. The first judges what no longer has to wait. The second gives how
-  // much work it did, and may be left out.
-  Uptime judge(bool cause_news);
+  // Between a turn's other two steps, if there is time. Gives how much work it did.
   std::size_t drain_late();
-  Uptime on_turn(bool any_guarded);
-
-  // What waits must be judged afresh, as when the clock has been moved.
-  void reconsider() { live_.restart(); }
-
-  // Opens a stream even with nothing to send; or closes it for good once all is acked.
-  void wake() { active_at_ = context_.now.steady; }
-  void finish() { finishing_ = true; }
 
   // An earlier run may have died with a stream open here, which only a takeover closes at once.
   void visit() { visiting_ = true; }
   void set_awaits_a_sensor(bool awaits) { awaits_a_sensor_ = awaits; }
-
-  // Refuses all that has no verdict, and whatever comes later.
-  void stop(const std::string& why);
 
   void spool(Uptime arrived_by);
   void shed(std::size_t bytes);
 
   // ---- Sensors, and their moves ----
 
-  std::uint32_t add(const Sensor& sensor, SensorState::Presence presence);
-  Sensors& sensors() { return group_.sensors; }
-  const Sensors& sensors() const { return group_.sensors; }
+  std::uint32_t add(const Sensor& sensor, SensorState::Presence presence) override;
 
   // Writes the pointer, and keeps the sensor's records from now on. It departs once that is acked.
   void note_move(std::uint32_t index, SensorNote::Move move);
@@ -125,9 +104,6 @@ class GroupWriter {
 
   // ---- State ----
 
-  GroupId group() const { return group_.id; }
-  const MainStream& stream() const { return group_.stream; }
-  const Drafts& drafts() const { return group_.drafts; }
   Sealer& sealer() { return sealer_; }
   const Sealer& sealer() const { return sealer_; }
   const Standby& standby() const { return standby_; }
@@ -135,14 +111,10 @@ class GroupWriter {
 
   // The row was made no earlier than this.
   Uptime made_after(const Row& row) const;
-  bool writing() const { return stream().is_open() && group_.claims.unsettled().empty(); }
-  bool closed() const { return stream().writer() == nullptr && group_.side.closed(); }
-  bool wants_input() const { return questions_.want_input() && group_.backlog.empty(); }
   bool has_late() const { return !late_.empty(); }
   std::uint64_t late_count() const { return late_.count(); }
-  Memory memory() const;
-  Uptime oldest_pending() const;
-  Uptime oldest_waiting() const { return group_.waiting.oldest(); }
+  Memory memory() const override;
+  Uptime oldest_pending() const override;
 
  private:
   struct NotedMove {
@@ -157,37 +129,26 @@ class GroupWriter {
     if (group_.drafts.open().full()) [[unlikely]]
       cut();
   }
-  void cut();
-  bool may_judge() const;
+  void cut() override;
   bool replay();
   std::size_t replay_plain(Frame frame, Instant stamp, const Arrival& arrival);
   void replay(Offer& offer, Instant stamp, const Arrival& arrival);
-  void put_waiting_back();
 
   bool is_quiet() const;
   bool wants_stream() const;
   void keep_open_for_the_other();
-  void start_stream();
+  void start_stream() override;
   void start_or_end_streams();
-  void on_opened(const StreamWriter& writer);
+  void on_opened(const StreamWriter& writer) override;
   void on_loaded();
   void pass_beneath_seal();
-  void on_closed();
-  void take_acks();
-  Uptime tend_claims();
-  void on_tails(const Tails& tails);
-  void load(std::uint32_t index, const SensorTail* tail);
+  void on_closed() override;
+  void on_config() override { standby_.on_config(); }
+  bool on_acked(const Batch& batch) override;
+  void load(std::uint32_t index, const SensorTail* tail) override;
 
-  Context& context_;
-  Causes& causes_;
-  bool touched_ = false;  // A record was offered in this turn.
-  bool flowing_ = false;  // Records are judged as they come, and do not wait in the backlog.
-  bool loaded_ = false;   // The open stream has the tails of the sensors that it began with.
-
-  GroupState group_;
   Door door_;
   LiveLane live_;
-  Questions questions_;
   Sealer sealer_;
   FrontierWatch watch_;
   LateLane late_;
@@ -197,10 +158,7 @@ class GroupWriter {
   std::vector<Departure> departures_;
   Instant acked_seal_ = beginning_of_time;
   std::uint64_t acked_batches_ = 0;
-  Uptime acked_at_ = long_ago;
   Uptime kept_open_until_ = long_ago;
-  Uptime active_at_;
-  bool finishing_ = false;
   bool awaits_a_sensor_ = false;
   bool visiting_ = false;
 };

@@ -39,10 +39,10 @@ void Core::advance_moves() {
     if (listed != writers_.end()) listed->second.set_awaits_a_sensor(true);
     if (move.to.writer != nullptr && move.after) move.to.writer->wake();  // A script is not idle.
     if (!move.after) continue;
-    move.to.writer->sealer().pin(*move.after);
+    move.to.live().sealer().pin(*move.after);
     const Place from = places_[raw(sensor)];
     if (from.writer->sensors()[from.index].presence == Presence::here) {
-      from.writer->sealer().pin(*move.after);
+      from.live().sealer().pin(*move.after);
     }
   }
 }
@@ -57,7 +57,7 @@ bool Core::advance(SensorId sensor, Move& move) {
     // Cut off from the old group, this gateway cannot learn whether the note arrived. The other
     // can.
     if (options.standby && from.writer->drafts().unacked_for(patience))
-      move.to.writer->sealer().make_way();
+      move.to.live().sealer().make_way();
     return false;
   }
   const std::optional<Instant> chosen = std::exchange(move.after, {});
@@ -66,7 +66,7 @@ bool Core::advance(SensorId sensor, Move& move) {
   // Only the sensor's writer moves it. A standby follows the note.
   const bool able = wanted && from.writer->sensors().holds(from.index);
   if (move.to.writer != nullptr && (!able || move.to.writer->group() != listed.group)) {
-    move.to.writer->give_up(move.to.index);
+    move.to.live().give_up(move.to.index);
     move.to = {};
   }
   if (!able) return !wanted;
@@ -74,14 +74,13 @@ bool Core::advance(SensorId sensor, Move& move) {
     GroupWriter& writer = writer_of(listed.group);
     move.to = {&writer, writer.add(listed, Presence::expected)};
   }
-  GroupWriter& to = *move.to.writer;
+  GroupWriter& to = move.to.live();
   const Instant after =
       std::max({from.writer->drafts().seal(), to.drafts().seal(), state.arrived_after + 1ns});
   // The new seal may have been running ahead of this sensor. Expecting it has slowed that seal.
-  const bool archive = context_.dataset->archive;
-  const bool safe = archive || after <= from.writer->sealer().safe_through(from.index);
+  const bool safe = after <= from.live().sealer().safe_through(from.index);
   if (!to.sensors().holds(move.to.index) || !safe) return false;
-  if (options.standby && !archive && to.acked_seal() < after) {
+  if (options.standby && to.acked_seal() < after) {
     // A gateway that is cut off from the new group must not hold the old one up.
     if (to.drafts().unacked_for(patience)) return false;
     move.after = after;
@@ -89,7 +88,7 @@ bool Core::advance(SensorId sensor, Move& move) {
     return false;
   }
   move.after = after;
-  from.writer->note_move(from.index, {listed.group, after});
+  from.live().note_move(from.index, {listed.group, after});
   return false;
 }
 
@@ -124,7 +123,7 @@ void Core::hand_over(GroupWriter& from) {
     if (const auto move = moves_.find(id); move != moves_.end()) {
       const Place expected = std::exchange(move->second, {}).to;
       if (expected.writer != nullptr && expected.writer != &to) {
-        expected.writer->give_up(expected.index);
+        expected.live().give_up(expected.index);
       }
     }
     if (context_.roster_of(to.group()).empty()) context_.log({Event::Kind::catalog_needed});

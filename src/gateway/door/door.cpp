@@ -14,21 +14,8 @@ constexpr Duration repeats_remembered = 60s;
 
 }  // namespace
 
-bool Door::check_size(std::uint32_t index, const Offer& offer) {
-  if (has_right_size(index, offer)) return true;
-  context_.refuse(
-      offer, Verdict::invalid,
-      fmt::format("it has {} bytes of values, and its channels take {}", offer.values.size(),
-                  context_.layouts.values_size(group_.sensors.hot(index).layout)));
-  return false;
-}
-
 Instant Door::observe_unusual(std::uint32_t index, Offer& offer) {
-  offer.flags &= ~came_early;
-  if (group_.archive && (!is_untimed(offer.flags) || offer.time != SensorTime())) {
-    return instant_of(offer.time) + offer.stamp_offset;
-  }
-  offer.flags &= ~(flag::corrected | flag::lifted);
+  offer.flags &= ~(flag::corrected | flag::lifted | came_early);
   if (is_untimed(offer.flags)) return context_.clock;
   if ((offer.flags & flag::leap_second) != 0) return end_of_leap_second(instant_of(offer.time));
   return group_.sensors.observe(index, offer, offer.flags);
@@ -54,9 +41,8 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
     group_.drafts.open().include(arrival);
     return true;
   }
-  // Its key may yet prove to be new. An archive has no seal, and so has room for any key.
-  if (group_.archive || (!late && sensors.fits(index, offer.key, group_.drafts.seal())))
-    return false;
+  // Its key may yet prove to be new.
+  if (!late && sensors.fits(index, offer.key, group_.drafts.seal())) return false;
   RARE_PATH("gateway: a record takes the late lane");
   group_.late.add(offer, base, sensors.hot(index).layout, arrival);
   return true;
@@ -68,9 +54,7 @@ bool Door::turn_away(std::uint32_t index, Frame frame) {
   return true;
 }
 
-bool Door::has_room() const {
-  return group_.archive || group_.drafts.open().unsaved_bytes() < unsaved_bytes_max;
-}
+bool Door::has_room() const { return group_.drafts.open().unsaved_bytes() < unsaved_bytes_max; }
 
 // A sensor whose clock or path is slow is late every time, so its window follows that too.
 bool Door::reject_at_once(std::uint32_t index, const Offer& offer, Instant base) {
@@ -97,8 +81,6 @@ bool Door::repeat_at_once(std::uint32_t index, const Offer& offer) {
   return first.has_value();
 }
 
-bool Door::sees_repeats() const {
-  return !group_.archive && context_.now.steady < repeated_at_ + repeats_remembered;
-}
+bool Door::sees_repeats() const { return context_.now.steady < repeated_at_ + repeats_remembered; }
 
 }  // namespace freezeframe::gateway

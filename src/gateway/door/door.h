@@ -15,15 +15,8 @@ class Door {
   bool is_usual(std::uint32_t index, const Offer& offer) {
     constexpr std::uint32_t unusual =
         flag::corrected | flag::lifted | flag::untimed | flag::leap_second | came_early;
-    return (offer.flags & unusual) == 0 && !group_.archive && has_right_size(index, offer);
+    return (offer.flags & unusual) == 0 && group_.sensors.has_right_size(index, offer);
   }
-
-  bool has_right_size(std::uint32_t index, const Offer& offer) {
-    return offer.values.size() == context_.layouts.values_size(group_.sensors.hot(index).layout);
-  }
-
-  // Refuses the record if its values are not.
-  bool check_size(std::uint32_t index, const Offer& offer);
 
   // The base time of a record that is not usual, whose flags it sets right.
   Instant observe_unusual(std::uint32_t index, Offer& offer);

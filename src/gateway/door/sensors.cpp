@@ -23,10 +23,9 @@ VECTORISED Instant least_of(std::span<const Instant> instants) {
 
 }  // namespace
 
-std::pair<std::uint32_t, bool> Sensors::add(const Sensor& sensor, Presence presence) {
+std::uint32_t Sensors::add(const Sensor& sensor, Presence presence) {
   const auto [entry, is_new] = indexes_.try_emplace(raw(sensor.id), size());
   const std::uint32_t index = entry->second;
-  if (!is_new && states_[index].presence != Presence::gone) return {index, false};
   note_rate(sensor.timing.rate);
   ClockTracker clock(sensor.timing, raw(sensor.id));
   if (is_new) {
@@ -41,7 +40,7 @@ std::pair<std::uint32_t, bool> Sensors::add(const Sensor& sensor, Presence prese
   stampers_[index] = {};
   states_[index] = {.id = sensor.id, .presence = presence, .rising = sensor.timing.rising};
   ++present_;
-  return {index, true};
+  return index;
 }
 
 Migrant Sensors::take_out(std::uint32_t index) {
@@ -109,8 +108,8 @@ void Sensors::open_window(std::uint32_t index, Instant seal) {
   const SensorState& state = states_[index];
   // A window knows nothing of where the sensor came from, of a clock that may yet jump, or of a gap
   // that keeps the sensor from reporting.
-  if (context_.dataset->archive || !is_ready(index) || state.arrived_after > seal ||
-      !clocks_[index].steady() || (state.rising && stamper(index).has_gaps())) {
+  if (!is_ready(index) || state.arrived_after > seal || !clocks_[index].steady() ||
+      (state.rising && stamper(index).has_gaps())) {
     return;
   }
   hot_[index].window.open(stamper(index));
@@ -118,6 +117,15 @@ void Sensors::open_window(std::uint32_t index, Instant seal) {
 }
 
 // ---- The usual record ----
+
+bool Sensors::check_size(std::uint32_t index, const Offer& offer) const {
+  if (has_right_size(index, offer)) return true;
+  context_.refuse(
+      offer, Verdict::invalid,
+      fmt::format("it has {} bytes of values, and its channels take {}", offer.values.size(),
+                  context_.layouts.values_size(hot_[index].layout)));
+  return false;
+}
 
 Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags) {
   ClockTracker& clock = clocks_[index];
@@ -156,7 +164,6 @@ std::size_t Sensors::count_trusted(std::uint32_t index, Frame frame) const {
 }
 
 Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp) const {
-  if (context_.dataset->archive) return stamp;
   const bool lifted = (offer.flags & flag::lifted) != 0;
   offer.flags &= ~flag::lifted;
   if (is_untimed(offer.flags)) return std::min(stamp, context_.clock);

@@ -42,8 +42,8 @@ class Sensors {
  public:
   explicit Sensors(Context& context) : context_(context) {}
 
-  // Gives its index, and whether it is new here. One that had gone starts afresh.
-  std::pair<std::uint32_t, bool> add(const Sensor& sensor, SensorState::Presence presence);
+  // Gives its index. It must be new here, or have gone, and then it starts afresh.
+  std::uint32_t add(const Sensor& sensor, SensorState::Presence presence);
   Migrant take_out(std::uint32_t index);
   void put_in(std::uint32_t index, Migrant migrant);
   void give_up(std::uint32_t index);
@@ -145,6 +145,13 @@ class Sensors {
       __builtin_prefetch(reinterpret_cast<const char*>(clocks_.data() + index) + at, 1);
     }
   }
+
+  bool has_right_size(std::uint32_t index, const Offer& offer) const {
+    return offer.values.size() == context_.layouts.values_size(hot_[index].layout);
+  }
+
+  // Refuses the record if its values are not of that size.
+  bool check_size(std::uint32_t index, const Offer& offer) const;
 
   // Notes an arrival and gives its base time. Adds to `flags` if that is corrected.
   Instant observe(std::uint32_t index, const Offer& offer, std::uint32_t& flags) {

@@ -1,7 +1,7 @@
 #include "gateway/live/causes.h"
 
 #include "base/check.h"
-#include "gateway/live/stamper.h"
+#include "gateway/group_state.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -32,6 +32,26 @@ Causes::Outcome Causes::Outcome::of(Verdict verdict, Stamp stamp) {
 }
 
 // ---- For effects ----
+
+// A cause earlier in this stream needs no wait: a stream is delivered in order, or not at all.
+Causes::Outcome Causes::outcome_of(std::span<const Token> causes, GroupState& group,
+                                   Effect effect) {
+  Outcome all{State::delivered};
+  for (const Token& token : causes) {
+    effect.lateness = group.stream.lateness();
+    const auto neighbour = token.key ? group.sensors.find(token.key->sensor) : std::nullopt;
+    const std::optional<Judged> near =
+        neighbour && !group.sensors.is_new(*neighbour, *token.key)
+            ? group.drafts.find(group.sensors.hot(*neighbour).latest, *token.key)
+            : std::nullopt;
+    const Outcome outcome =
+        near ? Outcome::of(near->verdict, near->record.stamp) : outcome_of(token, effect);
+    if (outcome.state == State::failed) return outcome;
+    if (outcome.state == State::waiting) all.state = State::waiting;
+    all.least = std::max(all.least, outcome.least);
+  }
+  return all;
+}
 
 Causes::Outcome Causes::outcome_of(const Token& token, const Effect& effect) {
   if (!token.key) return outcome_of_read(token.instant, effect);

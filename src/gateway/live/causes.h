@@ -16,6 +16,8 @@
 
 namespace freezeframe::gateway {
 
+struct GroupState;
+
 class Causes {
  public:
   struct Outcome {
@@ -44,6 +46,9 @@ class Causes {
 
   // The first call about a record starts the inquiry.
   Outcome outcome_of(const Token& token, const Effect& effect);
+
+  // The same for all the causes of an effect in that group.
+  Outcome outcome_of(std::span<const Token> causes, GroupState& group, Effect effect);
 
   // These keep a whole line waiting that must not wait for room at their writers.
   void insist(std::span<const Token> causes);

@@ -8,9 +8,6 @@ namespace {
 using CauseState = Causes::Outcome::State;
 using Search = Held::Search;
 
-// The answer holds the records, and must fit a message.
-constexpr std::size_t lookup_bytes_max = 2 << 20;
-
 }  // namespace
 
 // ---- Ways in ----
@@ -155,7 +152,7 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
 bool LiveLane::follows_gap(std::uint32_t index, const Key& key) const {
   const Key before{key.sensor, key.session, key.seq - 1};
   const Sensors& sensors = group_.sensors;
-  return key.seq > 1 && !is_automatic(key) && !group_.archive && sensors.is_new(index, before) &&
+  return key.seq > 1 && !is_automatic(key) && sensors.is_new(index, before) &&
          sensors.fits(index, before, group_.drafts.seal()) && sensors.has_begun(index, key) &&
          !context_.input_ended;
 }
@@ -169,46 +166,24 @@ Instant LiveLane::gap_end(std::uint32_t index, Instant base, const Arrival& arri
   return context_.is_script() ? std::min(late_at, arrived + context_.grace()) : late_at;
 }
 
-// A cause earlier in this stream needs no wait: a stream is delivered in order, or not at all.
 Causes::Outcome LiveLane::outcome_of(const Offer& offer, const Arrival& arrival,
                                      bool first_in_line) {
-  Causes::Outcome all{CauseState::delivered};
-  const bool holds_seal =
-      !group_.archive && (!is_untimed(offer.flags) || context_.setup.options.standby);
-  for (const Token& token : offer.causes) {
-    const auto neighbour = token.key ? group_.sensors.find(token.key->sensor) : std::nullopt;
-    const std::optional<Judged> near =
-        neighbour && !group_.sensors.is_new(*neighbour, *token.key)
-            ? group_.drafts.find(group_.sensors.hot(*neighbour).latest, *token.key)
-            : std::nullopt;
-    const Causes::Outcome outcome =
-        near ? Causes::Outcome::of(near->verdict, near->record.stamp)
-             : causes_.outcome_of(token, {offer.key, arrival.latest, holds_seal, first_in_line,
-                                          group_.stream.lateness()});
-    if (outcome.state == CauseState::failed) return outcome;
-    if (outcome.state == CauseState::waiting) all.state = CauseState::waiting;
-    all.least = std::max(all.least, outcome.least);
-  }
-  return all;
+  const bool holds_seal = !is_untimed(offer.flags) || context_.setup.options.standby;
+  return causes_.outcome_of(offer.causes, group_,
+                            {offer.key, arrival.latest, holds_seal, first_in_line});
 }
 
 void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least) {
   Sensors& sensors = group_.sensors;
   const Instant seal = group_.drafts.seal();
-  if (is_untimed(offer.flags) && (!group_.archive || offer.time == SensorTime())) {
+  if (is_untimed(offer.flags)) {
     base = std::max({context_.clock, seal + 1ns, sensors[index].arrived_after + 1ns});
     offer.time = SensorTime{context_.clock.time_since_epoch()};
   } else {
     sensors.check_rising(index, offer.key, base);
   }
   Stamper& stamper = sensors.stamper(index);
-  std::optional<Stamp> stamp = std::max(Stamp{base}, least);
-  // In an archive the times are the truth, in whatever order the rows come.
-  if (group_.archive) {
-    stamper.pass(offer.key);
-  } else {
-    stamp = stamper.place(offer.key, base, *stamp);
-  }
+  const std::optional<Stamp> stamp = stamper.place(offer.key, base, std::max(Stamp{base}, least));
   if (!stamp) return reject(index, offer, base, Verdict::out_of_order);
   Hot& hot = sensors.hot(index);
   const std::uint32_t lifted = *stamp > Stamp{base} ? flag::lifted : 0;
@@ -247,7 +222,7 @@ Uptime LiveLane::on_turn() {
       in_doubt = true;
     } else if (line.wait == Wait::cause) {
       bytes_blocked_ += line.bytes();
-      if (context_.is_script() && Waiting::hold_of(&line) != end_of_time && !group_.archive)
+      if (context_.is_script() && Waiting::hold_of(&line) != end_of_time)
         causes_.on_seal_held(line.front().causes);
       if (oldest_effect == nullptr || line.front().arrival.latest < oldest_effect->arrival.latest)
         oldest_effect = &line.front();
@@ -256,60 +231,8 @@ Uptime LiveLane::on_turn() {
     }
   }
   if (oldest_effect != nullptr) causes_.insist(oldest_effect->causes);
-  if (in_doubt && lookup_.idle() && group_.stream.is_open()) start_lookup();
   if (gap_ends != end_of_time) next = std::min(next, now + (gap_ends - context_.clock));
-  return std::min(next, lookup_.on_turn());
-}
-
-// Of two copies of a key only the first is asked about, since its verdict will be the other's.
-void LiveLane::start_lookup() {
-  const bool times_are_fixed = group_.archive && context_.setup.options.keys_fix_times;
-  Lookup::Scope scope;
-  if (times_are_fixed) std::swap(scope.since, scope.until);
-  std::set<Key> seen;
-  std::vector<Key> keys;
-  std::size_t bytes = 0;
-  for (Waiting::Line& line : group_.waiting.lines()) {
-    if (line.wait != Wait::look_up) continue;
-    for (Held& held : line.records()) {
-      if (held.search == Search::found_nothing) seen.insert(held.key);
-    }
-    for (Held& held : line.records()) {
-      if (bytes >= lookup_bytes_max) break;
-      if (group_.sensors.is_new(line.index, held.key) || !seen.insert(held.key).second) continue;
-      held.search = Search::under_way;
-      keys.push_back(held.key);
-      bytes += held.bytes();
-      scope.since = std::min(scope.since, held.base);
-      scope.until = std::max(scope.until, held.base);
-    }
-  }
-  if (!keys.empty()) lookup_.ask(std::move(keys), scope);
-}
-
-void LiveLane::on_message(GroupId from, const KeyMessage& message) {
-  lookup_.on_message(from, message);
-  if (!lookup_.answered()) return;
-  for (Waiting::Line& line : group_.waiting.lines()) {
-    if (std::ranges::count(line.records(), Search::under_way, &Held::search) == 0) continue;
-    const std::uint32_t layout = group_.sensors.hot(line.index).layout;
-    group_.waiting.erase_if(line, [&](Held& held) {
-      if (held.search != Search::under_way) return false;
-      held.search = Search::found_nothing;
-      return lookup_.settle(held.offer(), layout, held.arrival.origin);
-    });
-  }
-  lookup_.report();
-  lookup_.end();
-  group_.drafts.open().hurry();
-}
-
-void LiveLane::restart() {
-  lookup_.end();
-  for (Waiting::Line& line : group_.waiting.lines()) {
-    for (Held& held : line.records()) held.search = Search::none;
-    line.wait = Wait::nothing;
-  }
+  return std::min(next, doubts_.on_turn(in_doubt));
 }
 
 }  // namespace freezeframe::gateway

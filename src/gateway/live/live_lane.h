@@ -3,16 +3,16 @@
 #pragma once
 
 #include "gateway/door/door.h"
-#include "gateway/late/lookup.h"
 #include "gateway/live/causes.h"
+#include "gateway/live/doubts.h"
 
 namespace freezeframe::gateway {
 
 // The caller cuts the open draft whenever it is full.
 class LiveLane {
  public:
-  LiveLane(GroupState& group, Door& door, Causes& causes)
-      : context_(group.context), group_(group), door_(door), causes_(causes), lookup_(group) {}
+  LiveLane(GroupState& group, Door& door, Causes& causes, Doubts& doubts)
+      : context_(group.context), group_(group), door_(door), causes_(causes), doubts_(doubts) {}
 
   // The usual record: it has no cause, is neither late nor future, and is its sensor's next.
   // `flags` replaces the offer's own. False if it is any other, and then nothing has changed.
@@ -43,12 +43,6 @@ class LiveLane {
 
   // Asks for what the waiting records need.
   Uptime on_turn();
-  void on_message(GroupId from, const KeyMessage& message);
-
-  // A stream has closed, or a sensor has left, so what was asked must be again.
-  void restart();
-
-  bool looks_up() const { return !lookup_.idle(); }
 
   // As of the last turn: what waits for another record of its own sensor, and so only for more
   // input; and what waits for a cause or a look-up.
@@ -68,13 +62,12 @@ class LiveLane {
   Causes::Outcome outcome_of(const Offer& offer, const Arrival& arrival, bool first_in_line);
   void stamp(std::uint32_t index, Offer offer, Instant base, Stamp least);
   void reject(std::uint32_t index, const Offer& offer, Instant base, Verdict verdict);
-  void start_lookup();
 
   Context& context_;
   GroupState& group_;
   Door& door_;
   Causes& causes_;
-  Lookup lookup_;
+  Doubts& doubts_;
   bool effect_judged_ = false;  // It may be the cause of another.
   std::size_t bytes_behind_gaps_ = 0;
   std::size_t bytes_blocked_ = 0;

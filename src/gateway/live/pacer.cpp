@@ -113,7 +113,7 @@ bool Pacer::is_due(const State& state, Instant reachable_seal) const {
 
 Uptime Pacer::next(const State& state) const {
   Uptime due = std::min(overdue_at(state), state.wanted ? free_at(state) : never);
-  if (context_.dataset->archive || state.stalled) return due;
+  if (state.stalled) return due;
   const auto consider = [&](Uptime at) {
     due = at > context_.now.steady ? std::min(due, at) : due;
   };

@@ -96,7 +96,8 @@ bool Questions::answer(const Key& key, Question& question,
   // One that is stopping reads its sources no more, and its successor may be offered the cause.
   const bool overdue = group_.backlog.drained() >= context_.clock_at(question.due_by) &&
                        (context_.spool == nullptr || !context_.spool->closing());
-  const bool passed = is_new && !group_.archive && !sensors.fits(*index, key, group_.drafts.seal());
+  const bool passed =
+      is_new && !context_.dataset->archive && !sensors.fits(*index, key, group_.drafts.seal());
   if (line == nullptr || repeated || !is_new || ((overdue || passed) && !question.in_line)) {
     question.in_line = line != nullptr && line->has(key);
   }

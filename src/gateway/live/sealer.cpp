@@ -21,7 +21,7 @@ constexpr Duration distrust_for = 10s;
 }  // namespace
 
 void Sealer::on_opened() {
-  if (!group_.archive) guard_ = seal();
+  guard_ = seal();
   guard_ends_at_ = context_.now.steady + context_.grace();
   pacer_.on_opened();
 }
@@ -44,7 +44,7 @@ bool Sealer::hands_over() const {
 }
 
 Instant Sealer::furthest_seal() {
-  if (group_.archive || hands_over()) return seal();
+  if (hands_over()) return seal();
   const Instant reached = std::max(least_reported(), waited_out());
   const Instant limit = group_.waiting.seal_limit();
   // Just past the floor, so that two groups with one floor do not wait for each other.
@@ -56,10 +56,10 @@ Pacer::State Sealer::pace(bool prompt) {
   prompt = prompt || group_.drafts.open().large();
   return {seal(),
           group_.stream.writer()->awaited(),
-          group_.archive ? beginning_of_time : least_reported(),
+          least_reported(),
           group_.stream.lateness(),
           group_.drafts.unacked_batches(),
-          prompt || group_.archive || (context_.is_script() && !group_.drafts.open().empty()),
+          prompt || (context_.is_script() && !group_.drafts.open().empty()),
           group_.drafts.open().urgent(),
           questions_.want_a_batch(),
           group_.drafts.is_saturated() && group_.drafts.open().empty(),
@@ -70,12 +70,12 @@ Uptime Sealer::cut_if_due(bool prompt) {
   if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
   if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
-  if ((group_.archive || hands_over()) && group_.drafts.open().empty()) return never;
+  if (hands_over() && group_.drafts.open().empty()) return never;
   const Pacer::State state = pace(prompt);
   const Instant reachable = furthest_seal();
   // Replicas close the stream of a writer that cannot hear and holds the frontier, but only those
   // that its batches reach can know of that. So after a whole grace it falls silent.
-  if (reachable == seal() && !group_.archive &&
+  if (reachable == seal() &&
       group_.stream.writer()->is_deaf(context_.now.steady - context_.grace())) {
     return context_.now.steady + context_.setup.options.batch_period;
   }
@@ -85,7 +85,7 @@ Uptime Sealer::cut_if_due(bool prompt) {
 }
 
 void Sealer::cut(Instant seal) {
-  if (!group_.archive) tend_some_sensors();
+  tend_some_sensors();
   group_.drafts.cut(*group_.stream.writer(), seal);
   pacer_.on_cut();
   ++context_.counts.batches;
@@ -129,7 +129,7 @@ void Sealer::make_way() {
 }
 
 std::optional<LaggardReport> Sealer::laggard() const {
-  if (!group_.stream.is_open() || group_.archive) return std::nullopt;
+  if (!group_.stream.is_open()) return std::nullopt;
   const Instant anyway = waited_out();
   for (const Waiting::Line& line : std::as_const(group_.waiting).lines()) {
     if (Waiting::hold_of(&line) > anyway) continue;

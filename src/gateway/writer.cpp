@@ -1,0 +1,222 @@
+#include "gateway/writer.h"
+
+#include "gateway/live/notes.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+using Claim = SensorState::Claim;
+
+// A script that has had nothing to write for this long lets go of its sensors.
+constexpr Duration script_idle_max = 1s;
+
+// A duplicate or an effect mostly trails a record by less than `lateness` and this. Acked drafts
+// are kept that long only where such have been seen, since fewer drafts stay in the processor's
+// cache.
+constexpr Duration duplicate_slack = 12ms;
+
+// Records that wait for causes cannot leave memory. Past this, more wait in the backlog, which can.
+constexpr std::size_t blocked_bytes_max = 8 << 20;
+
+}  // namespace
+
+Writer::Writer(Context& context, Causes& causes, GroupId group, bool times_are_fixed)
+    : context_(context),
+      causes_(causes),
+      group_(context, group),
+      doubts_(group_, times_are_fixed),
+      questions_(group_, causes),
+      active_at_(context.now.steady) {}
+
+// ---- Records ----
+
+// Reading on may be what brings the cause for which everything waits.
+bool Writer::may_judge(std::size_t blocked_bytes) const {
+  return group_.stream.is_open() && loaded_ && !group_.drafts.is_saturated() &&
+         (blocked_bytes < blocked_bytes_max || questions_.want_input());
+}
+
+// Only an open stream has a seal for them to hold.
+void Writer::put_waiting_back() {
+  if (!group_.waiting.empty()) group_.backlog.put_back(group_.waiting.take_all());
+}
+
+bool Writer::is_quiet() const {
+  return group_.waiting.empty() && group_.backlog.empty() && group_.drafts.oldest() == never;
+}
+
+void Writer::stop(const std::string& why) {
+  if (group_.claims.stopped()) return;
+  group_.claims.stop(why);
+  doubts_.restart();
+}
+
+// ---- Streams ----
+
+void Writer::note_activity() {
+  if (std::exchange(touched_, false) || group_.drafts.open().urgent()) wake();
+}
+
+bool Writer::is_idle() const {
+  return context_.is_script() && context_.now.steady >= active_at_ + script_idle_max;
+}
+
+Uptime Writer::idle_at() const {
+  return context_.is_script() ? std::max(active_at_, context_.now.steady) + script_idle_max : never;
+}
+
+void Writer::ask_for_stream() {
+  start_stream();
+  group_.claims.on_news();
+}
+
+void Writer::start_or_end_stream(bool wanted) {
+  MainStream& stream = group_.stream;
+  if (wanted) {
+    const bool may_start = context_.now.steady >= stream.may_start_at();
+    if (stream.writer() == nullptr ? may_start : stream.asks_the_wrong_nodes()) ask_for_stream();
+    return;
+  }
+  if (stream.writer() == nullptr || stream.closing()) return;
+  // An Open is best closed once it has taken effect. A standby's may never.
+  if (stream.opened()) {
+    if (!group_.drafts.open().empty()) cut();
+    stream.finish();
+    group_.sensors.set_writable(false);
+    flowing_ = false;
+  } else if (stream.standing_by() || stream.fatal() || group_.claims.stopped()) {
+    stream.abandon();
+  } else if (stream.asks_the_wrong_nodes()) {
+    ask_for_stream();
+  }
+}
+
+Uptime Writer::next_start() const {
+  return context_.now.steady < stream().may_start_at() ? stream().may_start_at() : never;
+}
+
+void Writer::on_message(NodeId from, const GroupMessage& message) {
+  MainStream& stream = group_.stream;
+  const StreamWriter* writer = stream.writer();
+  if (writer == nullptr) return;
+  const MainStream::News news = stream.on_message(from, message);
+  if (news.config) {
+    group_.claims.on_news();
+    on_config();
+  }
+  if (news.opened) on_opened(*writer);
+  if (stream.opened()) take_acks();
+  if (writer->state() == StreamWriter::State::closed) {
+    on_closed();
+  } else if (writer->state() == StreamWriter::State::refused) {
+    stream.on_refused(!stream.standing_by() && group_.claims.tend_rivals(*writer));
+  }
+}
+
+void Writer::on_message(NodeId from, GroupId group, const KeyMessage& message) {
+  doubts_.on_message(group, message);
+  if (group != group_.id) return;
+  if (const auto* tails = std::get_if<Tails>(&message)) on_tails(*tails);
+  if (const auto* ask = std::get_if<AskWriter>(&message)) questions_.add(from, *ask);
+}
+
+void Writer::on_opened(const StreamWriter& writer) {
+  causes_.on_outage_ended();
+  put_waiting_back();
+  group_.drafts.restart(writer.sent().seal);
+  group_.sensors.set_writable(true);
+  group_.claims.on_opened();
+  ++context_.counts.streams_opened;
+  context_.log({Event::Kind::stream_opened, group_.id});
+}
+
+// G3. What was acked has been taken by now.
+void Writer::on_closed() {
+  if (!group_.stream.closing()) context_.log({Event::Kind::stream_closed, group_.id});
+  flowing_ = loaded_ = false;
+  put_waiting_back();
+  group_.backlog.push_front(group_.drafts.take_back_unacked());
+  group_.stream.on_closed();
+  group_.sensors.set_writable(false);
+  group_.claims.on_closed();
+  doubts_.restart();
+  questions_.on_closed();
+}
+
+void Writer::take_acks() {
+  while (const std::optional<Batch> batch = group_.stream.writer()->take_acked()) {
+    if (group_.drafts.unacked_for(deaf_after) && context_.now.steady >= acked_at_ + deaf_after) {
+      causes_.on_outage_ended();
+    }
+    acked_at_ = context_.now.steady;
+    Draft& draft = group_.drafts.ack();
+    draft.report(group_.id);
+    const Duration kept = group_.stream.lateness() + duplicate_slack;
+    const bool keeps = on_acked(*batch) || questions_.are_frequent();
+    group_.drafts.forget_acked(keeps ? draft.sent_at() - kept : never);
+  }
+}
+
+// ---- Taking sensors on ----
+
+std::uint32_t Writer::add(const Sensor& sensor, SensorState::Presence presence) {
+  const std::uint32_t index = group_.sensors.add(sensor, presence);
+  wake();
+  group_.claims.want(index);
+  return index;
+}
+
+Uptime Writer::tend_claims() {
+  MainStream& stream = group_.stream;
+  Claims& claims = group_.claims;
+  if (claims.take_due()) {
+    // The same nonce makes it the same request, less the sensors with a rival.
+    if (!stream.standing_by() && claims.tend_rivals(*stream.writer()) && !stream.opened())
+      ask_for_stream();
+    claims.ask(*stream.writer(), stream.standing_by());
+  }
+  return claims.on_turn(*stream.writer());
+}
+
+void Writer::on_tails(const Tails& tails) {
+  const Claims::Loading* loading = group_.claims.loading();
+  if (loading == nullptr || tails.request != loading->ask.request) return;
+  Sensors& sensors = group_.sensors;
+  for (const std::uint32_t index : loading->indexes) {
+    if (sensors[index].claim == Claim::loading) sensors.stamper(index) = {};
+  }
+  if (!inherit_recent(sensors, tails)) return;
+  for (const std::uint32_t index : loading->indexes) {
+    const SensorId id = sensors[index].id;
+    const auto tail = std::ranges::lower_bound(tails.tails, id, {}, &SensorTail::sensor);
+    load(index, tail != tails.tails.end() && tail->sensor == id ? &*tail : nullptr);
+  }
+  group_.claims.end_loading();
+}
+
+void Writer::load(std::uint32_t index, const SensorTail* tail) {
+  if (group_.sensors[index].claim != Claim::loading) return;
+  inherit(group_.sensors, index, tail);
+  group_.claims.settle(index);
+}
+
+// ---- State ----
+
+Writer::Memory& Writer::Memory::operator+=(const Memory& other) {
+  live += other.live;
+  late += other.late;
+  standby += other.standby;
+  behind_gaps += other.behind_gaps;
+  return *this;
+}
+
+Writer::Memory Writer::memory() const {
+  return {group_.drafts.unacked_bytes() + group_.waiting.bytes() + group_.backlog.bytes() +
+          (stream().writer() != nullptr ? stream().writer()->unacked_bytes() : 0)};
+}
+
+Uptime Writer::oldest_pending() const {
+  return std::min({group_.drafts.oldest(), group_.waiting.oldest(), group_.backlog.oldest()});
+}
+
+}  // namespace freezeframe::gateway

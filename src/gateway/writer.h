@@ -1,0 +1,101 @@
+// What a gateway does in one group, whatever its dataset: it opens one stream after another, takes
+// sensors on, reports the verdicts of acked batches, and answers for its records as causes.
+#pragma once
+
+#include "gateway/live/doubts.h"
+#include "gateway/live/questions.h"
+
+namespace freezeframe::gateway {
+
+class Writer {
+ public:
+  // Of records with no verdict, in memory.
+  struct Memory {
+    std::size_t live = 0;  // The sources are held back if this is too much.
+    std::size_t late = 0;
+    std::size_t standby = 0;
+    std::size_t behind_gaps = 0;  // Only more input frees this.
+
+    Memory& operator+=(const Memory& other);
+  };
+
+  virtual ~Writer() = default;
+
+  // Gives the sensor's index.
+  virtual std::uint32_t add(const Sensor& sensor, SensorState::Presence presence);
+
+  virtual void on_message(NodeId from, const GroupMessage& message);
+  virtual void on_message(NodeId from, GroupId group, const KeyMessage& message);
+
+  // A turn first judges what no longer has to wait, in every group, and then sends.
+  virtual Uptime judge(bool cause_news) = 0;
+  virtual Uptime on_turn(bool any_guarded) = 0;
+
+  // What waits must be judged afresh, as when the clock has been moved.
+  void reconsider() { doubts_.restart(); }
+
+  // Opens a stream even with nothing to send; or closes it for good once all is acked.
+  void wake() { active_at_ = context_.now.steady; }
+  void finish() { finishing_ = true; }
+
+  // Refuses all that has no verdict, and whatever comes later.
+  virtual void stop(const std::string& why);
+
+  GroupId group() const { return group_.id; }
+  Sensors& sensors() { return group_.sensors; }
+  const Sensors& sensors() const { return group_.sensors; }
+  const MainStream& stream() const { return group_.stream; }
+  const Drafts& drafts() const { return group_.drafts; }
+  bool writing() const { return stream().is_open() && group_.claims.unsettled().empty(); }
+  bool closed() const { return stream().writer() == nullptr && group_.side.closed(); }
+  bool wants_input() const { return questions_.want_input() && group_.backlog.empty(); }
+  virtual Memory memory() const;
+  virtual Uptime oldest_pending() const;
+  Uptime oldest_waiting() const { return group_.waiting.oldest(); }
+
+ protected:
+  Writer(Context& context, Causes& causes, GroupId group, bool times_are_fixed);
+
+  // Sends the open draft with no new seal.
+  virtual void cut() = 0;
+  virtual void start_stream() { group_.stream.start(group_.claims.to_open_with(), {}, {}); }
+  virtual void on_config() {}
+  virtual void on_opened(const StreamWriter& writer);
+  virtual void on_closed();
+  virtual void load(std::uint32_t index, const SensorTail* tail);
+
+  // True if acked drafts are worth keeping a while.
+  virtual bool on_acked(const Batch& /*batch*/) { return false; }
+
+  // `blocked_bytes` wait for causes or look-ups.
+  bool may_judge(std::size_t blocked_bytes) const;
+  void put_waiting_back();
+  bool is_quiet() const;
+
+  void note_activity();
+  bool is_idle() const;
+  Uptime idle_at() const;
+  void start_or_end_stream(bool wanted);
+  Uptime next_start() const;
+  Uptime tend_claims();
+
+  Context& context_;
+  Causes& causes_;
+  bool touched_ = false;  // A record was offered in this turn.
+  bool flowing_ = false;  // Records are judged as they come, and do not wait in the backlog.
+  bool loaded_ = false;   // The open stream has the tails of the sensors that it began with.
+  bool finishing_ = false;
+  GroupState group_;
+  Doubts doubts_;
+  Questions questions_;
+
+ private:
+  void ask_for_stream();
+  void take_acks();
+  void on_tails(const Tails& tails);
+
+  Uptime active_at_;
+  Uptime acked_at_ = long_ago;
+};
+
+}  // namespace freezeframe::gateway
