@@ -12,6 +12,8 @@ namespace {
 // besides. So a backlog drains several times faster than it grew, in about half the thread's time.
 constexpr double late_per_offered = 4;
 constexpr double late_per_second = 500'000;
+constexpr double late_per_idle_second = 8'000'000;  // Once nothing is offered to pay for them.
+constexpr Duration idle_after = 1s;
 constexpr double late_allowance_max = 1 << 16;
 constexpr std::size_t late_per_turn = 4096;
 
@@ -412,20 +414,23 @@ Uptime Core::drain_late() {
   const std::chrono::duration<double> elapsed = now - std::exchange(late_paid_at_, now);
   const std::uint64_t offered = context_.counts.offered;
   const auto fresh = static_cast<double>(offered - std::exchange(late_paid_for_, offered));
-  late_allowance_ = std::min(late_allowance_max, late_allowance_ + late_per_offered * fresh +
-                                                     late_per_second * elapsed.count());
+  if (fresh > 0) offered_at_ = now;
+  const bool idle = context_.input_ended || now >= offered_at_ + idle_after;
+  const double earned =
+      late_per_offered * fresh + (idle ? late_per_idle_second : late_per_second) * elapsed.count();
+  late_allowance_ = std::min(late_allowance_max, late_allowance_ + earned);
   if (std::ranges::none_of(writers_, [](const auto& each) { return each.second.has_late(); }))
     return never;
   shed();
   std::size_t done = 0;
   auto entry = writers_.lower_bound(late_next_);
-  for (std::size_t idle = 0; idle < writers_.size(); ++entry) {
+  for (std::size_t passed = 0; passed < writers_.size(); ++entry) {
     if (entry == writers_.end()) entry = writers_.begin();
     late_next_ = entry->first;
     if (late_allowance_ <= 0) return now + full_poll_after;
     if (done >= late_per_turn) return now;
     const std::size_t work = entry->second.drain_late();
-    idle = work > 0 ? 0 : idle + 1;
+    passed = work > 0 ? 0 : passed + 1;
     done += work;
     late_allowance_ -= static_cast<double>(work);
   }

@@ -139,6 +139,7 @@ class Core final : public Machine, private Intake {
   double late_allowance_ = 0;  // In records.
   Uptime late_paid_at_;
   std::uint64_t late_paid_for_ = 0;  // Records offered.
+  Uptime offered_at_ = long_ago;
   GroupId late_next_{};
   Uptime spool_at_ = long_ago;
   Uptime forget_at_ = long_ago;
