@@ -1,6 +1,9 @@
 // A record is `future` by the clock as it came, however long it then waits.
 #include <gtest/gtest.h>
 
+#include <filesystem>
+#include <fstream>
+
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -91,6 +94,27 @@ TEST(FutureInASpool, IsStillFutureAfterARestart) {
   for (const auto& [key, verdict] : second.recovered) {
     EXPECT_EQ(verdict, key.seq == 10 ? Verdict::future : Verdict::saved) << key.seq;
   }
+}
+
+// The files are those that the first run of the test above left. Never remake them: when the format
+// changes, add others.
+TEST(FutureInASpool, IsReadFromTheFilesOfAnEarlierVersion) {
+  MemoryDisk spool;
+  const auto folder = std::filesystem::path(OLD_DATA) / "killed";
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    std::ifstream file(entry.path(), std::ios::binary);
+    spool.put(entry.path().filename(), Bytes(std::istreambuf_iterator<char>(file), {}));
+  }
+  Rig rig({});
+  const Instant first_began = rig.now();
+  const SensorId sensor = rig.add_sensor(0);
+  rig.run_for(150ms);
+  rig.spool = &spool;
+  Station& gateway = rig.add_gateway({sensor});
+  rig.run_for(300ms);
+  EXPECT_EQ(gateway.recovered.size(), 30U);
+  EXPECT_EQ(gateway.recovered.at({sensor, 1, 10}), Verdict::future);
+  EXPECT_EQ(gateway.core().status().lost_span.value().from, first_began);
 }
 
 TEST_F(Future, APauseAfterTheClockIsReadMakesNoRecordFuture) {
