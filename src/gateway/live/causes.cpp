@@ -149,7 +149,13 @@ void Causes::settle(Key key, Outcome outcome, Uptime for_arrivals_by) {
 bool Causes::settle_if_ruled_out(Key key, Inquiry& inquiry) {
   const auto is_ruled_out = [](const auto& each) { return each.second.ruled_out; };
   if (!std::ranges::all_of(inquiry.groups, is_ruled_out)) return false;
-  for (const GroupId group : context_.groups_of(key.sensor)) include(inquiry, group);
+  // Only the catalogue shows a sensor's first group, from which its moves can be followed.
+  const std::vector<GroupId> groups = context_.groups_of(key.sensor);
+  if (groups.empty() && context_.catalog_fetches < inquiry.catalog_sure_at) {
+    context_.log({Event::Kind::catalog_needed});
+    return false;
+  }
+  for (const GroupId group : groups) include(inquiry, group);
   if (!std::ranges::all_of(inquiry.groups, is_ruled_out)) return false;
   const auto is_elsewhere = [](const auto& each) { return each.second.elsewhere; };
   if (inquiry.groups.size() > 1 && (std::ranges::all_of(inquiry.groups, is_elsewhere) ||

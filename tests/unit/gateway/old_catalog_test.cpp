@@ -86,6 +86,17 @@ TEST_F(OldCatalog, ACauseIsFoundInAGroupThatItsSensorHasComeBackFrom) {
   EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
 }
 
+TEST_F(OldCatalog, ACauseOfAnUnknownSensorIsNotRuledOutByItsTokensGroupAlone) {
+  const SensorId newer = rig.add_sensor(1);
+  rig.add_gateway({newer}, {.slot = "south"}).write({newer, 1});
+  rig.move_sensor(newer, 2);
+  Station& effects = succeed();
+  const std::uint64_t ticket = effects.send({sensor, 1, {}, 0, {rig.token({newer, 1})}});
+  rig.run_for(100ms);
+  effects.hears_catalog = true;
+  EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
+}
+
 TEST_F(OldCatalog, ARetryWaitsUntilEachOfItsSensorsGroupsIsKnown) {
   old.groups.erase(GroupId{1});
   wander({1, 0, 2});
