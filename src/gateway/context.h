@@ -119,6 +119,7 @@ struct Context {
   Uptime clock_raised_at = long_ago;    // By so much that sound records may have seemed early.
   Instant drained = beginning_of_time;  // Every record that had arrived by then has been offered.
   bool input_ended = false;
+  bool seeks_sensors = false;  // It holds a frontier until it has reached some group of theirs.
   std::optional<Instant> leap_midnight;
 
   Spool* spool = nullptr;

@@ -413,6 +413,7 @@ Migrant GroupWriter::release(const Departure& departure) {
   group_.sensors[index].gone_to = departure.move.group;
   SensorState& sensor = migrant.state;
   sensor.moved_away = false;
+  sensor.stayed_until = beginning_of_time;
   sensor.arrived_after = departure.move.after;
   stay_in(sensor.stays, group_.id);
   sensor.carried = migrant.stamper.tail(sensor.id);

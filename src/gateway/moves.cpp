@@ -110,6 +110,11 @@ bool Core::lift_guards() {
     }
     guarded = guarded || writer.sealer().guard();
   }
+  context_.seeks_sensors = guarded && std::ranges::any_of(writers_, [](const auto& each) {
+                             const GroupWriter& writer = each.second;
+                             return writer.sensors().any_present() && !writer.stream().opened() &&
+                                    !writer.stream().standing_by();
+                           });
   return guarded;
 }
 

@@ -187,6 +187,8 @@ void Writer::on_tails(const Tails& tails) {
   }
   if (!inherit_recent(sensors, tails)) return;
   for (const std::uint32_t index : loading->indexes) {
+    sensors[index].moved_away = false;
+    sensors[index].stayed_until = std::max(sensors[index].stayed_until, tails.frontier);
     const SensorId id = sensors[index].id;
     const auto tail = std::ranges::lower_bound(tails.tails, id, {}, &SensorTail::sensor);
     load(index, tail != tails.tails.end() && tail->sensor == id ? &*tail : nullptr);

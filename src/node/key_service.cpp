@@ -167,11 +167,14 @@ void KeyService::answer(RequestKey request, const AskKeys& ask) {
 }
 
 void KeyService::answer(RequestKey request, const AskTails& ask) {
-  context_.history.tails(ask.sensors, [this, request, after = ask.recent_after](
-                                          Result<std::vector<SensorTail>> found) {
+  const auto done = [this, request, after = ask.recent_after,
+                     frontier =
+                         context_.replica.frontier()](Result<std::vector<SensorTail>> found) {
     if (!found) return void(requests_.erase(request));
-    add_recent(request, {request.second, std::move(*found)}, after.value_or(end_of_time));
-  });
+    add_recent(request, {request.second, std::move(*found), {}, frontier},
+               after.value_or(end_of_time));
+  };
+  context_.history.tails(ask.sensors, done);
 }
 
 void KeyService::add_recent(RequestKey request, Tails tails, Instant after) {

@@ -25,6 +25,7 @@ struct Tails {
   // Their saved records stamped after `recent_after`, and the latest of each before. A record that
   // was overtaken on its way may still have to fit between two of these.
   std::vector<SharedBytes> recent;
+  Instant frontier = beginning_of_time;  // They show any move from before this.
 };
 
 struct BatchId {

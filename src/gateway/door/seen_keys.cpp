@@ -25,6 +25,12 @@ bool SeenKeys::surely_new(const Key& key) const {
   return Number{key.session, key.seq} > greatest_ || is_skipped(key);
 }
 
+std::optional<Key> SeenKeys::skipped_before(const Key& key) const {
+  const auto next = std::ranges::lower_bound(holes_, key.seq, {}, &Hole::first);
+  if (next == holes_.begin() || key.session != greatest_->session) return std::nullopt;
+  return Key{key.sensor, key.session, std::min(std::prev(next)->last, key.seq - 1)};
+}
+
 void SeenKeys::add(const Key& key) {
   const bool same_session = greatest_ && greatest_->session == key.session;
   const bool skips = Number{key.session, key.seq} > greatest_ && !is_automatic(key);

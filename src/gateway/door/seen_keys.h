@@ -22,7 +22,10 @@ class SeenKeys {
   // Whether it is surely new, and below the greatest.
   bool is_skipped(const Key& key) const { return hole_of(key) != holes_.end(); }
 
-  // The same, and if so it is new no longer.
+  // The greatest such below this key.
+  std::optional<Key> skipped_before(const Key& key) const;
+
+  // Whether it is skipped, and if so it is new no longer.
   bool take_skipped(const Key& key);
 
   // This gateway has judged the key. Any that it skips are known to be new.

@@ -93,6 +93,18 @@ bool Sensors::fits(std::uint32_t index, const Key& key, Instant seal) const {
   return (!behind && stampers_[index].is_ahead(key)) || stampers_[index].is_in_gap(key, seal);
 }
 
+bool Sensors::follows_gap(std::uint32_t index, const Key& key, Instant seal) const {
+  const Stamper& stamper = stampers_[index];
+  const std::optional<Key> greatest = stamper.seen().greatest(key.sensor);
+  // A count may begin at any number.
+  if (key.seq <= 1 || is_automatic(key) || !greatest || greatest->session != key.session)
+    return false;
+  const Key before{key.sensor, key.session, key.seq - 1};
+  if (is_new(index, before)) return fits(index, before, seal);
+  const std::optional<Key> earlier = stamper.seen().skipped_before(key);
+  return earlier && earlier->seq > 0 && fits(index, *earlier, end_of_time);
+}
+
 void Sensors::pass(std::uint32_t index, const Key& key) {
   if (!stampers_[index].take_skipped(key)) stamper(index).pass(key);
 }

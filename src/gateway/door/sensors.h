@@ -86,14 +86,11 @@ class Sensors {
     return hot_[index].window.has_passed(key) ? seen.is_skipped(key) : seen.surely_new(key);
   }
 
-  // Whether another key of its session has been seen. A count may begin at any number.
-  bool has_begun(std::uint32_t index, const Key& key) const {
-    const std::optional<Key> greatest = stampers_[index].seen().greatest(key.sensor);
-    return greatest && greatest->session == key.session;
-  }
-
   // Whether the key, were it new, could be given a stamp above the seal.
   bool fits(std::uint32_t index, const Key& key, Instant seal) const;
+
+  // Whether a key before this one is still to come, with no saved record between the two.
+  bool follows_gap(std::uint32_t index, const Key& key, Instant seal) const;
 
   // The key is about to be rejected.
   void pass(std::uint32_t index, const Key& key);

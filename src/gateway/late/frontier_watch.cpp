@@ -25,6 +25,7 @@ void FrontierWatch::on_frontier(const Frontier& answer) {
     SensorState& sensor = group_.sensors[*index];
     // A sensor's own writer reads its moves with its tail.
     if (sensor.presence != SensorState::Presence::here || move.after <= sensor.arrived_after ||
+        move.after < sensor.stayed_until ||
         (group_.stream.opened() && (sensor.rival || group_.sensors.holds(*index)))) {
       continue;
     }

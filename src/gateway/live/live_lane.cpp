@@ -150,11 +150,7 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
 // The missing record may have a cause that is stamped later than this one would be. Then it could
 // not be put before this one, so this one is not stamped until it has come or is late.
 bool LiveLane::follows_gap(std::uint32_t index, const Key& key) const {
-  const Key before{key.sensor, key.session, key.seq - 1};
-  const Sensors& sensors = group_.sensors;
-  return key.seq > 1 && !is_automatic(key) && sensors.is_new(index, before) &&
-         sensors.fits(index, before, group_.drafts.seal()) && sensors.has_begun(index, key) &&
-         !context_.input_ended;
+  return !context_.input_ended && group_.sensors.follows_gap(index, key, group_.drafts.seal());
 }
 
 // A script may set a long `lateness` and wait for each answer, so its gaps get only its grace.

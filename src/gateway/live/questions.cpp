@@ -86,6 +86,11 @@ bool Questions::answer(const Key& key, Question& question,
     wanted_batch_ = std::max(wanted_batch_, judged->batch);
     return acked;
   }
+  // The record may be waiting here for that group, which has no writer to say so.
+  if (gone && context_.seeks_sensors) {
+    if (repeated) news().held.push_back({key});
+    return false;
+  }
   if (gone || sensors[*index].claim == SensorState::Claim::denied) {
     news().unknown.push_back(key);
     news().released.push_back({key, index && gone ? sensors[*index].gone_to : std::nullopt, never});

@@ -58,5 +58,25 @@ TEST(Causes, AGatewayThatIsStoppingGivesNoneUpForLost) {
   EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
 }
 
+TEST(Causes, OneIsHeldWhileItsGatewayHoldsTheFrontierToFollowItsSensor) {
+  Rig rig({.groups = 3});
+  const SensorId breaker = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(2);
+  Station& first = rig.add_gateway({breaker, rig.add_sensor(0)});
+  for (const std::uint32_t group : {1, 0}) {
+    rig.move_sensor(breaker, group);
+    rig.run_for(30ms);
+  }
+  first.kill();
+  Station& next = rig.add_gateway({breaker}, {.slot = "north"}, false);
+  next.seat.cut_off_from = GroupId{1};
+  next.send({breaker, 1});
+  Station& effects = rig.add_gateway({relay}, {.slot = "south"});
+  const std::uint64_t ticket = effects.send({relay, 1, rig.now(), 0, {rig.token({breaker, 1})}});
+  rig.run_for(700ms);
+  next.seat.cut_off_from.reset();
+  EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway

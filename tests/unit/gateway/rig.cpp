@@ -155,6 +155,7 @@ void Rig::step() {
     const auto seat = seat_of_.find(flight.to);
     if (seat == seat_of_.end() || !seat->second->machine) continue;
     if (seat->second->deaf || seat->second->cut_off_from == flight.message.group) continue;
+    if (seat->second->hears) seat->second->hears(flight.message);
     seat->second->inbox.emplace_back(flight.from, std::move(flight.message));
   }
   for (Station& station : stations_) {

@@ -30,6 +30,7 @@ struct Seat : Network {
   bool deaf = false;     // What is sent to it is lost.
   bool mute = false;     // What it sends is lost.
   std::optional<GroupId> cut_off_from;
+  std::function<void(Message&)> hears;  // It may change what is sent to this process.
   Duration clock_error{};
   Duration held_up{};  // Between reading its clock and reading its messages.
 };

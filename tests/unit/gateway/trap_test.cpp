@@ -118,6 +118,20 @@ TEST(Trap, WhatAStandbyHasSpooledFollowsItsSensorToAnotherGroupInOrder) {
   EXPECT_EQ(standby.core().status().pending, 0U);
 }
 
+TEST(Trap, AMoveThatWasNeverDeliveredStopsNoStandby) {
+  Rig rig({.groups = 2});
+  const SensorId sensor = rig.add_sensor(0);
+  rig.add_gateway({sensor}, paired);
+  Station& standby = rig.add_gateway({sensor}, paired, false);
+  const Instant moved_at = rig.now() - 10ms;
+  standby.seat.hears = [&](Message& message) {
+    auto* frontier = std::get_if<Frontier>(std::get_if<KeyMessage>(&message.body));
+    if (frontier != nullptr) frontier->moves = {{sensor, GroupId{1}, moved_at}};
+  };
+  rig.run_for(50ms);
+  EXPECT_EQ(standby.write({sensor, 1, rig.now()}).verdict, Verdict::late);
+}
+
 TEST(Trap, AWriterTakesOnTheSensorOfARecordThatItIsHanded) {
   Rig rig({});
   const SensorId north = rig.add_sensor(0);
@@ -214,6 +228,17 @@ class TwoGateways : public testing::Test {
   Station& north = rig.add_gateway({a}, {.slot = "north"});
   Station& south = rig.add_gateway({b}, {.slot = "south"});
 };
+
+TEST_F(TwoGateways, ARejectedRecordHidesNoGapBeforeIt) {
+  const Instant start = rig.now();
+  north.write({a, 1, start});
+  north.write({a, 3, start + 1h});
+  north.send({a, 4, rig.now()});
+  rig.run_for(1ms);
+  south.send({b, 1, rig.now() + 1ms});
+  const std::uint64_t ticket = north.send({a, 2, start + 1us, 0, {rig.token({b, 1})}});
+  EXPECT_EQ(north.answer(ticket).verdict, Verdict::saved);
+}
 
 TEST_F(TwoGateways, ACycleOfCausesCostsOnlyItsGreatestEffect) {
   const Instant now = rig.now();
