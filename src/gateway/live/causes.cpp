@@ -302,6 +302,13 @@ void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& ca
   if (before.said.progress != cause.progress || before.said.stream != cause.stream) {
     entry->second = {cause, now};
   }
+  // Nothing shows that a replica of an archive keeps up, so a second must bear it out.
+  const auto agrees = [&](const auto& each) {
+    return each.second.said.seal == end_of_time && now <= each.second.at + ask_every_max;
+  };
+  if (!has_writer && context_.dataset->archive &&
+      std::ranges::count_if(evidence.witnesses, agrees) < 2)
+    return;
   Duration& span = has_writer ? evidence.with_a_mute_writer : evidence.with_no_writer;
   if (before.said.progress != cause.progress && before.said.stream == cause.stream) {
     const Uptime since = std::max(before.at, std::exchange(evidence.counted_to, now));

@@ -40,6 +40,23 @@ TEST(Causes, AQuestionThatIsReadAfterAPauseIsNotTakenForAnOldOne) {
   EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
 }
 
+TEST(Causes, OneReplicaOfAnArchiveCannotShowThatThereIsNoWriter) {
+  Rig rig({.archive = true});
+  const Token token = rig.token({rig.add_sensor(0), 1});
+  Context context(rig.node(0), {.options = {.dataset = "live"}}, rig.catalog());
+  Causes causes(context);
+  const auto state_after_a_second_of = [&](std::uint32_t replicas) {
+    causes.outcome_of(token, {});
+    for (std::uint32_t nth = 1; nth <= 1000; ++nth) {
+      context.now.steady += 1ms;
+      causes.on_news(NodeId{nth % replicas}, GroupId{0}, CauseNews{.missing = {{*token.key, nth}}});
+    }
+    return causes.outcome_of(token, {}).state;
+  };
+  EXPECT_EQ(state_after_a_second_of(1), Causes::Outcome::State::waiting);
+  EXPECT_EQ(state_after_a_second_of(2), Causes::Outcome::State::failed);
+}
+
 TEST(Causes, AGatewayThatIsStoppingGivesNoneUpForLost) {
   Rig rig({.groups = 2});
   const SensorId breaker = rig.add_sensor(0);
