@@ -18,6 +18,8 @@ Uptime FrontierWatch::ask(bool urgently) {
 
 void FrontierWatch::on_frontier(const Frontier& answer) {
   if (answer.since > frontier_) return;
+  // A later term may have closed this gateway's stream, and a successor's seals then raised it.
+  if (group_.stream.opened() && answer.term > group_.stream.writer()->config()->term) return;
   Instant frontier = answer.frontier;
   for (const MovedSensor& move : answer.moves) {
     const std::optional<std::uint32_t> index = group_.sensors.find(move.sensor);

@@ -118,6 +118,30 @@ TEST(Trap, WhatAStandbyHasSpooledFollowsItsSensorToAnotherGroupInOrder) {
   EXPECT_EQ(standby.core().status().pending, 0U);
 }
 
+TEST(Trap, AWriterThatHasBeenReplacedUnawaresLogsNothingByItsSuccessorsFrontier) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor}, paired);
+  Station& standby = rig.add_gateway({sensor}, paired);
+  rig.run_for(100ms);
+  writer.seat.cut_off_from = GroupId{0};
+  const Instant taken = rig.now() + 1ms;
+  for (std::uint64_t seq = 1; seq <= 2000; ++seq) standby.send({sensor, seq, taken + 1ns * seq});
+  rig.run_for(100ms);
+  ASSERT_EQ(standby.count(Verdict::saved), 2000U);
+  // It hears of the frontier again, but of no config.
+  writer.seat.cut_off_from.reset();
+  writer.seat.hears = [](Message& message) {
+    const auto* body = std::get_if<GroupMessage>(&message.body);
+    if (std::get_if<Committed>(body) != nullptr) message.body = KeyMessage{};
+  };
+  for (std::uint64_t seq = 1; seq <= 2000; ++seq) writer.send({sensor, seq, taken + 1ns * seq});
+  rig.run_for(100ms);
+  writer.seat.hears = {};
+  rig.run_for(500ms);
+  EXPECT_EQ(writer.count(Verdict::late), 0U);
+}
+
 TEST(Trap, AMoveThatWasNeverDeliveredStopsNoStandby) {
   Rig rig({.groups = 2});
   const SensorId sensor = rig.add_sensor(0);
