@@ -71,9 +71,21 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
 
 void Core::recover() {
   context_.spool = &spool_.emplace(context_, *context_.setup.spool_disk, *context_.setup.workers);
-  Spool::Remains remains = spool_->recover();
-  for (const SensorId id : remains.sensors) place_for_leftovers(id);
-  for (auto& [group, parcels] : remains.parcels) writer_of(group).take(std::move(parcels));
+  remains_ = spool_->recover();
+  take_remains();
+}
+
+// The catalogue may be older than the spool, if the directory is away. Then a group's records stay
+// in the spool until it has their sensors, or is known to be whole.
+void Core::take_remains() {
+  for (auto entry = remains_.begin(); entry != remains_.end();) {
+    auto& [group, remains] = *entry;
+    std::erase_if(remains.sensors,
+                  [this](SensorId id) { return place_for_leftovers(id) != nullptr; });
+    const bool waits = !remains.sensors.empty() && context_.catalog_fetches == 0;
+    if (!waits && !remains.parcels.empty()) writer_of(group).take(std::move(remains.parcels));
+    entry = waits ? std::next(entry) : remains_.erase(entry);
+  }
 }
 
 void Core::set_catalog(CatalogPtr catalog) {
@@ -87,6 +99,7 @@ void Core::set_catalog(CatalogPtr catalog) {
     place.writer->sensors().retime(place.index, sensor.timing);
     plan_move(sensor.id);
   });
+  take_remains();
 }
 
 template <class Kind>
@@ -477,6 +490,7 @@ bool Core::finished() const {
 
 Uptime Core::oldest_pending() const {
   Uptime oldest = context_.early.empty() ? never : context_.early.front().arrival.earliest;
+  if (!remains_.empty()) oldest = long_ago;
   for (const auto& [group, writer] : all_writers_)
     oldest = std::min(oldest, writer->oldest_pending());
   return oldest;

@@ -22,6 +22,7 @@ class Core final : public Machine, private Intake {
   void on_catalog_fetched(CatalogPtr catalog) {
     set_catalog(std::move(catalog));
     ++context_.catalog_fetches;
+    take_remains();
   }
 
   // Takes on sensors of the catalogue. Harmless if repeated.
@@ -103,6 +104,7 @@ class Core final : public Machine, private Intake {
   void hear(const Offer& offer);
   void refuse(const Offer& offer);
   void recover();
+  void take_remains();
   void place(const Sensor& sensor);
   const Place* place_for_leftovers(SensorId id);
   void judge_early();
@@ -128,6 +130,7 @@ class Core final : public Machine, private Intake {
   Context context_;
   OwnClock clock_;
   std::optional<Spool> spool_;
+  std::map<GroupId, Spool::Remains> remains_;
   Causes causes_;
   std::map<GroupId, GroupWriter> writers_;
   std::map<GroupId, ArchiveWriter> archive_writers_;

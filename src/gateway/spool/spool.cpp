@@ -66,11 +66,11 @@ Result<> put_marker(Disk& disk, Instant started, Instant unspooled_from) {
 
 // ---- Starting ----
 
-Spool::Remains Spool::recover() {
+std::map<GroupId, Spool::Remains> Spool::recover() {
   started_ = context_.clock;
   started_at_ = context_.now.steady;
   if (Result<> marked = recover_marker(); !marked) on_trouble(marked.error());
-  Remains remains;
+  std::map<GroupId, Remains> remains;
   const Result<std::vector<std::string>> names = disk_.list("");
   if (!names) on_trouble(names.error());
   std::vector<std::pair<Instant, Parcel>> parcels;
@@ -78,7 +78,7 @@ Spool::Remains Spool::recover() {
     const auto parsed = parse_name(name);
     if (!parsed) continue;
     next_serial_ = std::max(next_serial_, parsed->first + 1);
-    if (Result<> read = recover_file(name, parcels, remains.sensors); !read) {
+    if (Result<> read = recover_file(name, parcels, remains[parsed->second].sensors); !read) {
       on_trouble({read.error().code, fmt::format("{}: {}", name, read.error().message)});
     }
   }
@@ -93,7 +93,7 @@ Spool::Remains Spool::recover() {
     parcel.arrival = {order += 1ns, started_at_, never, Origin::recovered};
     newest[parcel.extent->file.get()] = order;
     context_.counts.offered += parcel.count;
-    remains.parcels[parse_name(parcel.extent->file->path)->second].push_back(std::move(parcel));
+    remains[parse_name(parcel.extent->file->path)->second].parcels.push_back(std::move(parcel));
   }
   for (const FilePtr& file : files_) {
     if (newest.contains(file.get())) file->newest = newest[file.get()];

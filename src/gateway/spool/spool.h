@@ -34,9 +34,9 @@ class Spool {
   static constexpr Duration review_every = 50ms;
   static constexpr Duration loss_max = 200ms;
 
-  // What earlier runs left.
+  // What earlier runs left for one group.
   struct Remains {
-    std::map<GroupId, std::vector<Parcel>> parcels;  // In order of arrival.
+    std::vector<Parcel> parcels;  // In order of arrival.
     std::set<SensorId> sensors;
   };
 
@@ -44,7 +44,7 @@ class Spool {
       : context_(context), disk_(disk), workers_(workers) {}
 
   // Call it first, and once. It blocks.
-  Remains recover();
+  std::map<GroupId, Remains> recover();
 
   // Whether such records are to be written in this review. After a failed write, any may be
   // missing.

@@ -208,6 +208,24 @@ TEST_F(Outage, WhatAGatewayThatCouldNotHearHadStoredGetsItsVerdictFromTheNextRun
   EXPECT_EQ(gateway->recovered.size(), unanswered);
 }
 
+TEST_F(Outage, ASpoolWaitsForACatalogueThatHasItsSensors) {
+  const CatalogPtr old = rig.catalog();
+  sensors.push_back(rig.add_sensor(0));
+  start();
+  run(50);
+  gateway->seat.cut_off_from = GroupId{0};
+  run(100);
+  rig.run_for(200ms);
+  gateway->kill();
+  rig.first_catalog = old;
+  gateway = &rig.add_gateway({sensors.front()}, {.slot = "north"}, false);
+  gateway->hears_catalog = false;
+  rig.run_for(1s);
+  gateway->core().set_catalog(rig.catalog());
+  drain();
+  EXPECT_EQ(rounds_kept(), last);
+}
+
 TEST_F(Outage, AFullOrFailingSpoolIsReportedAndStopsNoRecord) {
   for (const bool failing : {false, true}) {
     start({.slot = "north", .spool_bytes = failing ? 1U << 30 : 20'000U});
