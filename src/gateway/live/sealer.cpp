@@ -24,6 +24,10 @@ void Sealer::on_opened() {
   guard_ = seal();
   guard_ends_at_ = context_.now.steady + context_.grace();
   pacer_.on_opened();
+  // The last stream may have ended before its notes.
+  for (std::uint32_t index = 0; index < group_.sensors.size(); ++index) {
+    group_.sensors[index].noted_at = long_ago;
+  }
 }
 
 Instant Sealer::safe_through(std::uint32_t index) const {

@@ -49,6 +49,17 @@ TEST_F(Clocks, ARestartInheritsTheCorrection) {
   EXPECT_EQ(gateway->count(Verdict::saved), 200U);
 }
 
+TEST_F(Clocks, ACorrectionThatWasLostWithAStreamIsNotedAgain) {
+  gateway->seat.mute = true;
+  run(600);
+  gateway->seat.mute = false;
+  run(200);
+  gateway->kill();
+  gateway = &rig.add_gateway({locked, loose}, {.slot = "north"}, false);
+  run(100);
+  EXPECT_EQ(gateway->count(Verdict::saved), 200U);
+}
+
 TEST_F(Clocks, AStepOfTheWallClockRejectsNothingAndRaisesAnAlarm) {
   run(300);
   const std::size_t before = rejected();
