@@ -213,8 +213,9 @@ Instant Substation::watch(Instant sealed) {
     if (std::exchange(runs_.at(index).blocks, blocks) != blocks) outages_.on_break(index);
     runs_.at(index).was_paused |= gateway.paused();
     if (gateway.up() && !gateway.paused() && !cluster_.fabric().blocks_what_it_sends(gateway)) {
-      outages_.on_heard(index, sealed);
+      runs_.at(index).could_send_at = now;
     }
+    outages_.on_heard(index, std::min(sealed, runs_.at(index).could_send_at));
     // To the replicas, a dead run whose request was held up is one that has only just died.
     if (cluster_.fabric().take_word_of_the_dead(gateway)) {
       outages_.on_out(index, now, Outages::Kind::dead);

@@ -55,6 +55,7 @@ class Substation {
   // Of a gateway's latest run.
   struct Run {
     Duration running{};  // With all earlier ones, and without pauses.
+    Instant could_send_at = beginning_of_time;
     bool was_paused = false;
     bool stopped_cleanly = false;
     bool spool_failing = false;      // It then cannot even leave word of what it loses.
