@@ -102,13 +102,15 @@ void Proposer::review(Now now) {
   for (const auto& [stream, until] : overruled_until_) review_at_ = std::min(review_at_, until);
   for (const Stream& stream : state_.committed->streams) {
     if (stream.closed || stream.slot == clock_slot || !is_in_the_way(stream)) continue;
-    const Duration left = requests_.patience_with(stream) - silence_.of(stream.id);
-    if (left <= 0ns) {
-      if (vouched_silence(stream.id, now) < requests_.patience_with(stream)) peers_.ask_all();
-      continue;
-    }
+    const Duration patience = requests_.patience_with(stream);
+    const Duration left = patience - silence_.of(stream.id);
+    // The last quarter is for the round trip that vouches for the silence.
+    const Duration until_asking = left - patience / 4;
+    if (until_asking <= 0ns && vouchable_silence(stream.id, now) < patience) peers_.ask_all();
+    if (left <= 0ns) continue;
+    const Duration wait = until_asking > 0ns ? until_asking : left;
     review_at_ =
-        std::min(review_at_, now.steady + std::clamp<Duration>(left, 500us, timing::heartbeat));
+        std::min(review_at_, now.steady + std::clamp<Duration>(wait, 500us, timing::heartbeat));
   }
 }
 
@@ -145,7 +147,7 @@ bool Proposer::needs_a_term(Now now) const {
     const Stream* open = state_.committed->find(stream);  // Unless this very term would open it.
     const bool counts =
         open != nullptr && is_in_the_way(*open) && !overruled_until_.contains(stream);
-    return counts ? vouched_silence(stream, now) : 0ns;
+    return counts ? std::min(silence_.of(stream), vouchable_silence(stream, now)) : 0ns;
   };
   return requests_.apply(changed, known);
 }
@@ -158,10 +160,10 @@ bool Proposer::is_in_the_way(const Stream& stream) const {
 
 // To a replica whose own link has stalled, every writer is silent, and its term would only stop the
 // others. So it must have heard a peer in the second half of the silence.
-Duration Proposer::vouched_silence(StreamId stream, Now now) const {
+Duration Proposer::vouchable_silence(StreamId stream, Now now) const {
   const Duration silence = silence_.of(stream);
   const Duration deaf_for = std::min(silence, now.steady - peers_.last_heard_a_peer());
-  return std::min(silence, 2 * (silence - deaf_for));
+  return 2 * (silence - deaf_for);
 }
 
 Circumstances Proposer::circumstances(Now now) const {

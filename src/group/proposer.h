@@ -45,7 +45,7 @@ class Proposer {
   bool needs_a_term(Now now) const;
   void note_overruled_silences(const Config& config, Now now);
   bool is_in_the_way(const Stream& stream) const;
-  Duration vouched_silence(StreamId stream, Now now) const;
+  Duration vouchable_silence(StreamId stream, Now now) const;
   Circumstances circumstances(Now now) const;
   Duration timeout() const;
   Duration stagger(Now now);
