@@ -83,3 +83,11 @@ wild time has a wild key, and one retention later every new record of that senso
 Keeping the exact keys would be right, but has no bound. So a key is left out if the sensor has saved a lower one since. Its retry
 is then judged afresh, which changes no picture that was already stable. A sensor that sends only wild keys for longer than the
 retention is still refused afterwards, with the reason, until it starts a higher session.
+
+## A quiet group that could not be repaired
+
+A simulated run left a damaged block unmended for good. An idle group rewrites its last batches when clock steps clog its log, up to wherever its frontier then is. So each replica had a file
+of its own, and no peer could send the damaged one. The next resort is a peer's whole base, but a base never falls, and this replica's was the highest.
+
+The asker could name the base that it needs, but that changes a message. Cutting at the last batch would give equal files, but can leave a checkpoint that pins the log. So a replica with less than a block of log,
+when first asked for a file that it lacks, raises its own base to the frontier.

@@ -74,7 +74,8 @@ std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
   // An idle group's skips fill the log behind a few batches, which would never make a block.
   const bool clogged = holdings_.index.weight() > 0 &&
                        holdings_.log.stored_bytes() > 2 * budget + 8 * shape.segment_bytes;
-  if (holdings_.index.weight() <= budget && !finished && !clogged) return {};
+  const bool wanted = base.at() < wanted_by_peer_ && holdings_.index.weight() < shape.block_bytes;
+  if (holdings_.index.weight() <= budget && !finished && !clogged && !wanted) return {};
   const std::optional<Instant> cut = holdings_.index.cut(base.at(), shape.block_bytes, true);
   if (cut && *cut > limit) return {};
   return BaseStep{cut.value_or(limit), true, base.horizon};

@@ -20,6 +20,10 @@ class Compactor {
   // Returns whether there is nothing to do for now.
   bool start_next(bool thorough);
 
+  // A peer can adopt only a base that is not beneath its own. A quiet group's may never get there
+  // by itself, so this raises it to the present frontier.
+  void raise_for_a_peer() { wanted_by_peer_ = holdings_.below_frontier(); }
+
   // The peer's files are all here, and its base is not beneath ours. Call it only when idle.
   void adopt(Base offered);
 
@@ -56,6 +60,7 @@ class Compactor {
   std::optional<Duration> retention_;
   Duration lateness_{};
   Instant clock_ = beginning_of_time;
+  Instant wanted_by_peer_ = beginning_of_time;
   Spans holds_;
   std::deque<Rewrite> rewrites_;  // As many as make an index.
   Duration stamps_ahead_max_{};   // Of the seal of their batch.

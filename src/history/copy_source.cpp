@@ -8,6 +8,9 @@ namespace {
 // Further asks are dropped, and their senders try again.
 constexpr std::size_t reads_max = 4;
 
+// Far more than its peers try to repair at one time.
+constexpr std::size_t lacked_max = 1024;
+
 Result<FileChunk> read_chunk(const Folder& folder, const AskChunk& ask, std::size_t size_max) {
   const std::shared_ptr<File> file = TRY(folder.disk->open(folder.path_of(file_name(ask.file))));
   const std::uint64_t size = TRY(file->size());
@@ -35,6 +38,9 @@ void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
         },
         [this, from, ask](Result<FileChunk> chunk) {
           --reads_;
+          // It will ask for the base next. Once is enough, since nobody may have the file.
+          if (!chunk && lacked_.insert(ask.file).second) compactor_.raise_for_a_peer();
+          if (lacked_.size() > lacked_max) lacked_.clear();
           send_(from, std::move(chunk).value_or(FileChunk{ask.serial, ask.file, ask.offset}));
         });
   }

@@ -9,7 +9,7 @@ class CopySource {
  public:
   using Send = std::function<void(Peer, CopyMessage)>;
 
-  CopySource(Holdings& holdings, const Compactor& compactor, Send send)
+  CopySource(Holdings& holdings, Compactor& compactor, Send send)
       : holdings_(holdings), compactor_(compactor), send_(std::move(send)) {}
 
   void on_ask(Peer from, const AskChunk& ask, Now now);
@@ -23,13 +23,14 @@ class CopySource {
   void send_base(Peer to, const AskChunk& ask);
 
   Holdings& holdings_;
-  const Compactor& compactor_;
+  Compactor& compactor_;
   const Send send_;
   Uptime pinned_until_ = long_ago;
   std::map<Peer, AskChunk> waiting_;  // For the base, while it is changing.
   Bytes offer_;
   FileName offer_name_{};
   std::size_t reads_ = 0;
+  std::set<FileName> lacked_;  // Asked for in vain.
 };
 
 }  // namespace freezeframe::storage

@@ -292,6 +292,36 @@ TEST(Store, AnIdleGroupsLogStaysSmall) {
   EXPECT_EQ(seqs_at(rig, start + 2ms), Seqs{2});
 }
 
+// Each rewrites its last batches when its own log is clogged, and then has no reason to move again.
+TEST(Store, AnIdleGroupMendsAFileThatIsAheadOfItsPeers) {
+  Rig peer(NodeId{0});
+  Rig rig(NodeId{1});
+  Config config;
+  config.roster = {peer.node, rig.node};
+  for (Rig* each : {&peer, &rig}) {
+    each->configure(config);
+    append(*each, one, 1, 3);
+  }
+  for (std::int64_t count = 1; count <= 5000; ++count) {
+    for (Rig* each : {&peer, &rig}) {
+      if (each == &rig && count < 500) continue;
+      (*each)->skip_to(two, {static_cast<std::uint64_t>(count), start + 1ms * count});
+      (*each)->settle(start + 1ms * (count - 1));
+      each->run(20ms);
+    }
+  }
+  ASSERT_GT(peer->base(), start);
+  ASSERT_GT(rig->base(), peer->base());
+  const std::string name = rig.disk.list("group/history").value().at(0);
+  ASSERT_TRUE(rig.disk.open("group/history/" + name).value()->write(0, Bytes{0xAB, 0xCD, 0xEF}));
+  ASSERT_FALSE(rig.ask(PictureQuery{start + 2ms}));
+
+  rig.run_with({&peer}, 10s);
+  ASSERT_EQ(rig->usage().trouble, "");
+  EXPECT_EQ(seqs_at(rig, start + 2ms), Seqs{2});
+  EXPECT_EQ(seqs_at(rig, rig->base() - 1ms), Seqs{3});
+}
+
 TEST(Store, ServesBatchesFromTheLogButNotFromBeneathTheBase) {
   Rig rig;
   rig.configure({});
