@@ -55,6 +55,7 @@ Pace::Advice Pace::review(const Row& mine) {
     Advice unheeded;
     const bool kept_out = !is_member && is_penalised(runner);
     if (kept_out) runner.steady_since = state_.running;
+    if (!is_member) runner.suspicions_fade = {};
     watch(runner, outdated ? nullptr : row, majority, kept_out ? unheeded : advice);
   }
   advice.members = choose_members(replicas, mine);
@@ -107,7 +108,8 @@ void Pace::on_ack_times(const AckTimes& times) {
 void Pace::watch(Runner& runner, const Row* row, const Counts& majority, Advice& advice) {
   if (behind_for(runner) >= evict_after()) note_stall(runner);
   if (!runner.behind_since || covers(row, runner.target)) {
-    runner.behind_since = covers(row, majority) ? std::nullopt : std::optional(state_.running);
+    const Duration from = state_.running + leeway_of(runner);
+    runner.behind_since = covers(row, majority) ? std::nullopt : std::optional(from);
     runner.target = majority;
     runner.asked = false;
   }
@@ -117,9 +119,23 @@ void Pace::watch(Runner& runner, const Row* row, const Counts& majority, Advice&
   // for asking, which takes a round trip.
   const Duration behind = behind_for(runner);
   const Duration suspect_after = evict_after() - patience() * 4 / 7;
-  if (behind >= suspect_after && !std::exchange(runner.asked, true)) advice.ask = true;
+  if (behind >= suspect_after && !std::exchange(runner.asked, true)) {
+    advice.ask = true;
+    if (leeway_of(runner) < timing::leeway_max) {
+      runner.suspicions_fade =
+          std::max(runner.suspicions_fade, state_.running) + timing::suspicion_lasts;
+    }
+  }
   const Duration left = (runner.asked ? evict_after() : suspect_after) - behind;
   if (left > 0ns) advice.review_in = std::min(advice.review_in, left);
+}
+
+// A member whose acks take longer than the gap between batches has its rows relayed a batch later.
+// Asking it each time would be most of its group's messages. Whoever waits for it still evicts it
+// as soon as ever (V5).
+Duration Pace::leeway_of(const Runner& runner) const {
+  const std::int64_t recent = (runner.suspicions_fade - state_.running) / timing::suspicion_lasts;
+  return std::clamp<Duration>(recent * timing::leeway_per_suspicion, 0ns, timing::leeway_max);
 }
 
 // A stall counts once, however long it lasts and whoever notices it.

@@ -44,12 +44,14 @@ class Pace {
     Duration ack_time{};                          // The latest that a writer reported.
     bool late = false;                            // That ack was.
     Duration rare_delay = timing::tolerance_min;  // Behind a majority, once in 200 acks.
+    Duration suspicions_fade{};
     Duration penalty_ends = -1h;
     bool barred = false;  // Its penalty has passed the limit since the last review.
   };
 
   const Row* row_of(NodeId node) const;
   Counts majority_holds(const Nodes& replicas, const Row& mine) const;
+  Duration leeway_of(const Runner& runner) const;
   bool is_penalised(const Runner& runner) const;
   void watch(Runner& runner, const Row* row, const Counts& majority, Advice& advice);
   void note_stall(Runner& runner);

@@ -41,6 +41,11 @@ constexpr Duration penalty_max = 2 * penalty_to_evict;
 static_assert(penalty_for_lateness + penalty_for_a_stall < penalty_to_evict,
               "one stall keeps nobody out");
 
+// A member that has to be asked for its row over twenty times a second gets longer to show it.
+constexpr Duration suspicion_lasts = 50ms;
+constexpr Duration leeway_per_suspicion = 500us;
+constexpr Duration leeway_max = 10ms;
+
 // A learner catches up this many times faster than the stream was written, resting at most this
 // long between fetches. Flat out, a rack that comes back would take every core from the live path.
 constexpr int catch_up_speed = 3;
