@@ -27,6 +27,9 @@ That leaves substations with the same private addresses. We meant to ask whether
 before stopping the old, which looks the same. Values settle it: the new gateway's first second is compared with what is stored of that second. If nothing
 has been stored for a second, it does not wait. A twin at the same address whose first start falls in the other's outage is still taken for a move.
 
+Sensors of earlier versions name no gateway. We first took another address for another source there too, and a rolling upgrade of a pair that reaches its
+concentrator at two ports forked all 200 sensors. Those are now judged by their values.
+
 Two gateways that start together both see the name free. A registration now says how many sensors its asker knows, and leaves later ones alone.
 
 ## Handing a sensor over

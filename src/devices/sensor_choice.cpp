@@ -95,7 +95,8 @@ SensorChooser::Match SensorChooser::match(const PmuFacts& pmu, const Sensor& sen
                                          : gateway == value_of(pmu.spec.tags, gateway_tag));
   if (own && device_of(sensor) == pmu.device) return Match::both;
   if (own) return origin == origin_of(pmu.spec.tags) ? Match::both : Match::gateway;
-  return same_address(origin, origin_of(pmu.spec.tags)) ? Match::address : Match::nothing;
+  if (same_address(origin, origin_of(pmu.spec.tags))) return Match::address;
+  return gateway.empty() ? Match::unknown_gateway : Match::nothing;
 }
 
 void SensorChooser::reserve(const std::string& name, const std::string& device, bool current) {
@@ -153,7 +154,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
       break;
     }
     if (match_of(*sensor) == Match::nothing) continue;
-    if (!sensor->retired) consider(*sensor, Match::gateway);
+    if (!sensor->retired) consider(*sensor, Match::unknown_gateway);
     const std::string device = device_of(*sensor);
     same_retired = same_retired || continues(pmu.spec, *sensor);
     if (has_same_id(pmu.spec, sensor->tags) && (device.empty() || device == pmu.device))
@@ -171,7 +172,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   choice.retired = choice.known == nullptr && (same_retired || last_retired);
   choice.taken_over = choice.known != nullptr && !is_own(*choice.known) &&
                       !value_of(choice.known->tags, gateway_tag).empty();
-  choice.foreign = best == Match::address;
+  choice.foreign = best == Match::address || best == Match::unknown_gateway;
   return choice;
 }
 

@@ -29,8 +29,7 @@ class SensorChooser {
     bool retired = false;
     std::string refusal;      // If it must not be recorded.
     bool taken_over = false;  // Another gateway had it last.
-    bool foreign =
-        false;  // Another gateway had it, from the same address on what may be another network.
+    bool foreign = false;     // It may be another source's, which only its values can show.
   };
 
   // `gateways` are the names that this one has had. The arguments must outlive it.
@@ -50,7 +49,7 @@ class SensorChooser {
  private:
   // What a sensor has in common with a PMU, besides its station, id and channels. The more the
   // better.
-  enum class Match { nothing, gateway, address, both, operators_word };
+  enum class Match { nothing, unknown_gateway, gateway, address, both, operators_word };
 
   struct Holder {
     std::string device;

@@ -184,6 +184,25 @@ def test_one_address_at_two_running_gateways_is_judged_by_its_values(
     assert scales(cluster, "North") == {1} and scales(cluster, name) == {volts_per_bit}
 
 
+@pytest.mark.parametrize("volts_per_bit", [1, 3])
+def test_a_sensor_that_names_no_gateway_is_judged_by_its_values(
+        cluster: Cluster, make_device: MakeDevice, volts_per_bit: int) -> None:
+    """As one from an earlier version is, which the other of a pair hears at another address."""
+    first, second = make_device(), make_device()
+    second.state = (Layout(volts_per_bit=volts_per_bit), 0)
+    pair = 'slot = "pair"\nstandby = true\n'
+    former = start(cluster, pair + listing(first), "a.toml")
+    north = sensors(cluster)["North"]
+    cluster("sensors", "North", "--add", ",".join(each["name"] for each in north["channels"]),
+            *(f"--tag={key}={value}" for key, value in north["tags"].items() if key != "gateway"))
+    assert "gateway" not in sensors(cluster)["North"]["tags"]
+    later = start(cluster, pair + listing(second), "b.toml")
+    assert set(sensors(cluster)) == {"North", "North" if volts_per_bit == 1 else "North~2"}
+    stop(later)
+    stop(former)
+    assert scales(cluster, "North") == {1}
+
+
 def test_a_device_keeps_its_sensor_as_it_moves(cluster: Cluster, make_device: MakeDevice) -> None:
     first, second, third = (make_device() for _ in range(3))
     both = f'devices = [{{ address = "{third.address}", formerly = "{second.address}" }}]'
