@@ -8,6 +8,11 @@ namespace {
 // Repeats are this many round trips apart, so a queue on the way slows those who fill it.
 constexpr int round_trips_apart = 4;
 
+// A stall that reaches every group must not be answered with a letter to every replica at each
+// step. This much is enough for three groups at full pace.
+constexpr Duration per_repeat = 400us;
+constexpr int repeats_at_once = 64;
+
 }  // namespace
 
 void CausePost::add(GroupId group, NodeId node, const Key& key, Question question, bool is_repeat) {
@@ -33,30 +38,42 @@ void CausePost::on_outage_ended() {
   }
 }
 
+// The replicas take turns, from the one that was last kept waiting.
 Uptime CausePost::send(const std::function<bool(const Key&)>& still_wanted) {
   const Uptime now = context_.now.steady;
+  paid_until_ = std::max(paid_until_, now - repeats_at_once * per_repeat);
   Uptime next = never;
-  for (auto entry = letters_.begin(); entry != letters_.end();) {
+  bool kept_waiting = false;
+  auto entry = letters_.lower_bound(first_);
+  for (std::size_t left = letters_.size(); left > 0; --left) {
+    if (entry == letters_.end()) entry = letters_.begin();
     auto& [place, letter] = *entry;
     Replica& replica = replicas_[place];
-    if (letter.only_repeats && now < replica.free_at) {
-      next = std::min(next, replica.free_at);
+    if (const Uptime due = std::max(replica.free_at, paid_until_ + per_repeat);
+        letter.only_repeats && now < due) {
+      if (now >= replica.free_at && !std::exchange(kept_waiting, true)) first_ = place;
+      next = std::min(next, due);
       ++entry;
       continue;
     }
     std::erase_if(letter.questions, [&](const auto& each) { return !still_wanted(each.first); });
     if (!letter.questions.empty()) {
       send(place, letter);
-      const Duration longer = letter.only_repeats ? 2 * replica.wait : replica.wait;
-      replica.wait = std::clamp(longer, wait_min_, wait_max_);
-      replica.asked_at = now;
-      replica.repeated = std::ranges::any_of(
-          letter.questions, [](const auto& each) { return each.second.of_writer.repeated; });
-      replica.free_at = now + replica.wait;
+      note_sent(letter, replica);
     }
     entry = letters_.erase(entry);
   }
   return next;
+}
+
+void CausePost::note_sent(const Letter& letter, Replica& replica) {
+  if (letter.only_repeats) paid_until_ += per_repeat;
+  const Duration longer = letter.only_repeats ? 2 * replica.wait : replica.wait;
+  replica.wait = std::clamp(longer, wait_min_, wait_max_);
+  replica.asked_at = context_.now.steady;
+  replica.repeated = std::ranges::any_of(
+      letter.questions, [](const auto& each) { return each.second.of_writer.repeated; });
+  replica.free_at = replica.asked_at + replica.wait;
 }
 
 void CausePost::send(const Place& to, const Letter& letter) {

@@ -47,6 +47,7 @@ class CausePost {
   };
 
   void send(const Place& to, const Letter& letter);
+  void note_sent(const Letter& letter, Replica& replica);
 
   Context& context_;
   Duration wait_min_;
@@ -54,6 +55,8 @@ class CausePost {
   Uptime outage_ended_at_ = long_ago;
   std::map<Place, Replica> replicas_;
   std::map<Place, Letter> letters_;
+  Place first_;
+  Uptime paid_until_ = long_ago;
 };
 
 }  // namespace freezeframe::gateway

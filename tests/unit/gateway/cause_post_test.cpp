@@ -26,12 +26,16 @@ class CausePostTest : public testing::Test, private Network {
     return std::exchange(letters_, 0);
   }
 
-  void send(Peer /*to*/, const Message& /*message*/) override { ++letters_; }
+  void send(Peer to, const Message& /*message*/) override {
+    ++letters_;
+    addressees_.insert(to);
+  }
 
   Rig rig_{{}};
   Context context_{*this, {.options = {.dataset = "live"}}, rig_.catalog()};
   CausePost post_{context_, 4ms, 64ms};
   int letters_ = 0;
+  std::set<Peer> addressees_;
 };
 
 TEST_F(CausePostTest, AQuickReplicaGetsEveryRepeat) {
@@ -40,6 +44,18 @@ TEST_F(CausePostTest, AQuickReplicaGetsEveryRepeat) {
 
 TEST_F(CausePostTest, AQueueOnTheWaySlowsTheRepeats) {
   EXPECT_LE(letters_if_answers_take(3ms), 84);
+}
+
+TEST_F(CausePostTest, ManyQuickReplicasShareOneBudget) {
+  for (int tick = 0; tick < 1000; ++tick, context_.now.steady += 1ms) {
+    for (std::uint32_t node = 0; node < 300; ++node) {
+      post_.on_answer({}, NodeId{node});
+      post_.add({}, NodeId{node}, {}, {}, true);
+    }
+    post_.send([](const Key&) { return true; });
+  }
+  EXPECT_LT(letters_, 3000);
+  EXPECT_EQ(addressees_.size(), 300);
 }
 
 TEST_F(CausePostTest, ASilentReplicaIsStillAskedAndANewQuestionDoesNotWait) {
