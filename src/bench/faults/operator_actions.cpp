@@ -2,6 +2,8 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "directory/placement.h"
+
 namespace freezeframe::bench {
 
 OperatorActions::OperatorActions(Stage stage)
@@ -25,6 +27,15 @@ const Event& OperatorActions::event_of(const Strike& strike) const {
   return stage_.fleet.scenario().events[strike.when.event];
 }
 
+// Hosts keep a group's batches off the network. An hour of replacements must not undo that.
+std::optional<NodeId> OperatorActions::spare_beside(NodeId node) const {
+  if (stage_.host_of.empty()) return {};
+  for (const NodeId spare : spares_of(*stage_.admin.cached())) {
+    if (stage_.host_of.at(raw(spare)) == stage_.host_of.at(raw(node))) return spare;
+  }
+  return {};
+}
+
 void OperatorActions::begin(const Strike& strike) {
   const Fault fault = event_of(strike).fault;
   Admin& admin = stage_.admin;
@@ -32,7 +43,8 @@ void OperatorActions::begin(const Strike& strike) {
   for (const Seat& seat : strike.seats) {
     const NodeId node = admin.cached()->find(groups_[seat.group])->roster.at(seat.position);
     struck_.insert(node);
-    if (fault == Fault::replace) operate([&admin, node] { return admin.replace(node); });
+    if (fault != Fault::replace) continue;
+    operate([&admin, node, spare = spare_beside(node)] { return admin.replace(node, spare); });
   }
   if (fault == Fault::add_group) {
     operate([&admin]() -> Result<> {

@@ -23,6 +23,7 @@ class OperatorActions {
     const VerdictReceiver& receiver;
     Checker& checker;
     ReadBack& read_back;
+    std::vector<std::uint32_t> host_of;  // By node.
   };
 
   // Puts every event on the schedule.
@@ -36,6 +37,7 @@ class OperatorActions {
 
  private:
   const Event& event_of(const Strike& strike) const;
+  std::optional<NodeId> spare_beside(NodeId node) const;
   void begin(const Strike& strike);
   void tell_the_checker(const Strike& strike);
   std::vector<Outage> outages_of(const Strike& strike) const;

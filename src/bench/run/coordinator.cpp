@@ -10,6 +10,7 @@
 #include "bench/report/sampler.h"
 #include "bench/run/host.h"
 #include "bench/run/hosts.h"
+#include "bench/run/placement.h"
 #include "runtime/host_list.h"
 #include "runtime/local_cluster.h"
 #include "text/time_text.h"
@@ -72,12 +73,13 @@ Result<> check_fit(const Fleet& fleet, std::uint32_t hosts, const Address& addre
               servers, address.port);
 }
 
-Scenario with_collectors_for(std::uint32_t hosts, Scenario scenario) {
+Scenario fitted_to(std::uint32_t hosts, Scenario scenario) {
   std::vector<NodeEntry> nodes;
   for (std::uint32_t node = 0; node < scenario.cluster.nodes(); ++node) {
     nodes.push_back({.address = {std::to_string(node % hosts)}});
   }
   if (!scenario.cluster.collectors) scenario.cluster.collectors = collectors_advised(nodes);
+  if (scenario.has(Fault::replace) && scenario.cluster.spares > 0) scenario.cluster.spares += hosts;
   return scenario;
 }
 
@@ -201,8 +203,10 @@ class Coordinator {
     schedule_.emplace(interruptions_, ids_->origin());
     schedule_->every(housekeeping_period, [this] { return housekeeping(); });
     if (processes_ != nullptr) {
+      std::vector<std::uint32_t> host_of;
+      if (hosts_ != nullptr) host_of = deal_to_hosts(fleet_, hosts_->addresses().size());
       operator_.emplace(OperatorActions::Stage{fleet_, *ids_, *schedule_, *admin_, *receiver_,
-                                               *checker_, *read_back_});
+                                               *checker_, *read_back_, std::move(host_of)});
     }
     if (local_ != nullptr) {
       injector_.emplace(FaultInjector::Stage{fleet_, *schedule_, *local_, *admin_});
@@ -323,7 +327,7 @@ Result<Report> run_here(const Scenario& scenario, const std::filesystem::path& f
 Result<Report> run_on_hosts(const Scenario& scenario, std::uint32_t count, const Address& address,
                             const std::filesystem::path& folder, const RunContext& context) {
   prepare_this_process();
-  const Fleet fleet(with_collectors_for(count, scenario));
+  const Fleet fleet(fitted_to(count, scenario));
   TRY(fleet.check_globs());
   TRY(check_fit(fleet, count, address));
   fmt::print(stderr, "waiting for {} hosts to join at {}\n", count, address.text());
