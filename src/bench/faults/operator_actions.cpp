@@ -30,7 +30,7 @@ const Event& OperatorActions::event_of(const Strike& strike) const {
 // Hosts keep a group's batches off the network. An hour of replacements must not undo that.
 std::optional<NodeId> OperatorActions::spare_beside(NodeId node) const {
   if (stage_.host_of.empty()) return {};
-  for (const NodeId spare : spares_of(*stage_.admin.cached())) {
+  for (const NodeId spare : directory::spares_of(*stage_.admin.cached())) {
     if (stage_.host_of.at(raw(spare)) == stage_.host_of.at(raw(node))) return spare;
   }
   return {};
