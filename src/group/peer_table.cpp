@@ -22,6 +22,16 @@ void PeerTable::on_clock(NodeId from, Instant clock, Now now) {
   peer.clock_ahead_of_uptime = clock.time_since_epoch() - now.steady.time_since_epoch();
 }
 
+void PeerTable::on_client_heard(Peer client, Now now) {
+  const auto lagging = lags_until_.find(client);
+  if (lagging == lags_until_.end() || now.steady >= lagging->second) client_heard_at_ = now.steady;
+}
+
+void PeerTable::on_client_lagging(Peer client, Now now) {
+  std::erase_if(lags_until_, [&](const auto& each) { return each.second <= now.steady; });
+  lags_until_[client] = now.steady + timing::heartbeat;
+}
+
 void PeerTable::on_any_message(NodeId from, Now now) { entries_[from].heard_at = now.steady; }
 
 Uptime PeerTable::on_turn(Duration answers_wanted_in, Now now) {

@@ -15,12 +15,10 @@ class PeerTable {
   void on_hello(NodeId from, const Hello& hello, Now now);
   void on_clock(NodeId from, Instant clock, Now now);
   void on_any_message(NodeId from, Now now);
-  void on_client_heard(Now now) {
-    if (now.steady >= clients_lag_until_) client_heard_at_ = now.steady;
-  }
+  void on_client_heard(Peer client, Now now);
 
   // What comes out of a queue does not show that clients can reach this replica now.
-  void on_client_lagging(Uptime until) { clients_lag_until_ = until; }
+  void on_client_lagging(Peer client, Now now);
 
   // `answers_wanted_in` is how soon it must hear from every peer.
   Uptime on_turn(Duration answers_wanted_in, Now now);
@@ -76,7 +74,7 @@ class PeerTable {
   std::map<NodeId, Entry> entries_;
   Nodes rumoured_;
   Uptime greeted_at_ = long_ago;
-  Uptime clients_lag_until_ = long_ago;
+  std::map<Peer, Uptime> lags_until_;
   Uptime client_heard_at_ = long_ago;
   bool answers_wanted_ = false;
 };

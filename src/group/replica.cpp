@@ -18,7 +18,7 @@ Replica::Replica(NodeId self, GroupId group, Network& network, Store& store, std
 
 void Replica::on_message(Peer from, GroupMessage&& message, Now now) {
   if (stopped_) return on_message_while_stopped(from, message);
-  if (!is_node(from)) on_client_heard(now);
+  if (!is_node(from)) on_client_heard(from, now);
   // A node can be a writer too: the directory's is.
   on_client_message(from, message, now);
   if (is_node(from) && node_of(from) != state_.self) on_peer_message(node_of(from), message, now);
@@ -77,8 +77,16 @@ void Replica::on_append(Peer from, Append& append, Now now) {
 
 // By two clocks, since one may be wild.
 bool Replica::is_old(const Append& append, Now now) const {
-  const Stream* stream = state_.current ? state_.current->find(append.batch.stream) : nullptr;
-  const Instant before = now.wall - (stream != nullptr ? stream->grace / 8 : timing::patience_min);
+  if (append.sent_at >= now.wall - timing::patience_min) return false;
+  const Stream* own = state_.current ? state_.current->find(append.batch.stream) : nullptr;
+  Duration grace = own != nullptr ? own->grace : 8 * timing::patience_min;
+  if (own != nullptr) {
+    for (const Stream& stream : state_.current->streams) {
+      if (stream.holds_frontier() && stream.slot != clock_slot)
+        grace = std::min(grace, stream.grace);
+    }
+  }
+  const Instant before = now.wall - grace / 8;
   if (append.sent_at >= before) return false;
   const Instant peers = peers_.latest_clock(now);
   return peers == beginning_of_time || append.sent_at < peers - (now.wall - before);
@@ -95,7 +103,7 @@ std::optional<Replica::Congestion> Replica::congestion(Peer from, const Append& 
 
 // A stream that has just opened, perhaps for the writer's next run, has had no batch yet.
 void Replica::on_congestion(const Congestion& congestion, Now now) {
-  if (congestion.old) peers_.on_client_lagging(now.steady + timing::outage);
+  if (congestion.old) peers_.on_client_lagging(congestion.writer, now);
   if (!state_.current || congestion.deaf) return;
   const Stream* heard = congestion.stream;
   for (const Stream& stream : state_.current->streams) {
@@ -164,7 +172,7 @@ void Replica::advance(Now now) {
   CHECK(!state_.verified || state_.current, "D7: a verified replica holds a committed config");
   state_.store.set_clock(peers_.middle_clock(now));
   silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now),
-                 now.wall);
+                 now.steady - std::max(peers_.last_heard_a_peer(), now.steady - 1h), now.wall);
 }
 
 Uptime Replica::on_turn(Now now) {

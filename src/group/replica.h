@@ -21,7 +21,8 @@ class Replica final : public Standing {
   Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed, Now now);
 
   void on_message(Peer from, GroupMessage&& message, Now now);
-  void on_client_heard(Now now) { peers_.on_client_heard(now); }  // By any service of the group.
+  // By any service of the group.
+  void on_client_heard(Peer client, Now now) { peers_.on_client_heard(client, now); }
   void on_disconnect(Peer peer);
   void advance(Now now);
   Uptime on_turn(Now now);

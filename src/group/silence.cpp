@@ -12,7 +12,7 @@ Duration touch_lasts(Duration grace) { return grace / 5; }
 
 }  // namespace
 
-void Silence::count(bool reachable, Duration out_of_touch_for, Instant clock) {
+void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_for, Instant clock) {
   witness_needed_in_ = timing::heartbeat;
   const Duration elapsed = state_.running - std::exchange(counted_to_, state_.running);
   const Duration was_out_of_touch_for = std::exchange(out_of_touch_for_, out_of_touch_for);
@@ -51,7 +51,9 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Instant clock) {
       entry.spell = {entry.spell.length + elapsed, entry.spell.in_touch + in_touch};
     }
     if (entry.deaf_for && working) {
-      *entry.deaf_for += in_touch;
+      // To a replica that is cut off from its peers, and cannot send, every writer is deaf.
+      if (alone_for <= touch_lasts(stream.grace)) *entry.deaf_for += in_touch;
+      witness_needed_in_ = std::min(witness_needed_in_, touch_lasts(stream.grace) / 2 - alone_for);
       const Instant due = clock - state_.current->settings.lateness;
       entry.seal_age = due - std::max({seal, stream.floor, due - 1h});
     }

@@ -21,8 +21,9 @@ class Silence {
   explicit Silence(const ReplicaState& state) : state_(state) {}
 
   // Call on each turn. `reachable` says whether a majority of the group is up, and
-  // `out_of_touch_for` how long ago all of it, or any client, was last heard.
-  void count(bool reachable, Duration out_of_touch_for, Instant clock);
+  // `out_of_touch_for` how long ago all of it, or any client, was last heard; `alone_for`, any
+  // peer.
+  void count(bool reachable, Duration out_of_touch_for, Duration alone_for, Instant clock);
 
   // How soon the peers must be asked for a Hello, to show that a silence is the writer's own,
   // and that they do not hear it either.

@@ -180,7 +180,7 @@ void HostedGroup::on_message(Peer from, Message&& message, Now now) {
     refuse_if_read(host_, from, message, status(now));
     if (!parts_ || std::holds_alternative<ReadMessage>(message.body)) return;
   }
-  if (!is_node(from)) parts_->replica.on_client_heard(now);
+  if (!is_node(from)) parts_->replica.on_client_heard(from, now);
   if (!is_node(from) && may_rest() && !is_well()) wake(now);
   std::visit(
       Overloaded{

@@ -8,6 +8,7 @@ namespace {
 
 // Each batch looks after a few sensors, so that all have had their turn in this many: a second.
 constexpr std::size_t batches_to_tend_all = 250;
+constexpr std::size_t tended_min = 4;  // A correction is lost with its gateway until it is noted.
 
 // A correction in the stream need not be fresh, since it includes the drift.
 constexpr Duration note_every = 5s;
@@ -97,7 +98,9 @@ void Sealer::cut(Instant seal) {
 
 void Sealer::tend_some_sensors() {
   const Uptime now = context_.now.steady;
-  for (std::size_t done = 0; done * batches_to_tend_all < group_.sensors.size(); ++done) {
+  const std::size_t all = group_.sensors.size();
+  const std::size_t count = std::min(all, std::max(tended_min, all / batches_to_tend_all + 1));
+  for (std::size_t done = 0; done < count; ++done) {
     const std::uint32_t index = tend_next_ = (tend_next_ + 1) % group_.sensors.size();
     if (!group_.sensors.is_ready(index)) continue;
     const SensorState& sensor = group_.sensors[index];
