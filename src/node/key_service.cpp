@@ -188,16 +188,17 @@ void KeyService::add_recent(RequestKey request, Tails tails, Instant after) {
   RARE_PATH("keys: a sensor has records past the new floor");
   // A picture far past the frontier waits for it, and the frontier may be waiting for these tails.
   range.from = std::min(after, context_.replica.frontier());
-  context_.history.query(PictureQuery{range.from, range.sensors},
-                         [this, request, tails, range](Result<QueryAnswer> answer) mutable {
-                           if (!answer) return void(requests_.erase(request));
-                           tails.recent.push_back(std::get<PictureAnswer>(answer->body).records);
-                           add_pages(request, std::move(tails), std::move(range));
-                         });
+  context_.history.query_urgently(
+      PictureQuery{range.from, range.sensors},
+      [this, request, tails, range](Result<QueryAnswer> answer) mutable {
+        if (!answer) return void(requests_.erase(request));
+        tails.recent.push_back(std::get<PictureAnswer>(answer->body).records);
+        add_pages(request, std::move(tails), std::move(range));
+      });
 }
 
 void KeyService::add_pages(RequestKey request, Tails tails, RangeQuery range) {
-  context_.history.query(
+  context_.history.query_urgently(
       range, [this, request, tails = std::move(tails), range](Result<QueryAnswer> answer) mutable {
         if (!answer) return void(requests_.erase(request));
         const auto& page = std::get<RangeAnswer>(answer->body);

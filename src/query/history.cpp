@@ -137,6 +137,9 @@ class StoredHistory final : public History {
   void query(Query query, Done<QueryAnswer> done) override {
     queries_.query(std::move(query), std::move(done));
   }
+  void query_urgently(Query query, Done<QueryAnswer> done) override {
+    queries_.query(std::move(query), std::move(done), true);
+  }
   void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) override {
     queries_.tails(std::move(sensors), std::move(done));
   }

@@ -35,6 +35,10 @@ class History : public Store {
   // `instant_needed` is at or below the frontier, or as a provisional read.
   virtual void query(Query query, Done<QueryAnswer> done) = 0;
 
+  // The same for a writer, who holds the frontier meanwhile. So it waits for neither the edge nor
+  // any reader.
+  virtual void query_urgently(Query query, Done<QueryAnswer> done) = 0;
+
   // The tails of those of `sensors` that this group has heard of, in the order asked.
   virtual void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) = 0;
 

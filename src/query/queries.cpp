@@ -197,7 +197,7 @@ std::vector<MovedSensor> Queries::moves_for(const Query& query) const {
   return moves;
 }
 
-void Queries::query(Query query, Done<QueryAnswer> done) {
+void Queries::query(Query query, Done<QueryAnswer> done, bool urgent) {
   if (Result<> safe = make_safe(query); !safe) return done(fail(safe.error()));
   if (late_want_of(query) == LateQuery::Want::revision) {
     const Instant revision = holdings_.last_logged(std::get<LateQuery>(query).range.to);
@@ -206,7 +206,7 @@ void Queries::query(Query query, Done<QueryAnswer> done) {
   if (auto* picture = std::get_if<PictureQuery>(&query); picture != nullptr && picture->last_only) {
     picture->at = std::max(picture->at, holdings_.edge->at);  // It is in memory.
   }
-  if (is_far_ahead(query)) {
+  if (!urgent && is_far_ahead(query)) {
     RARE_PATH("a query waits for the edge");
     parked_.push_back({std::move(query), std::move(done)});
     if (parked_.size() <= jobs_max) return;
@@ -218,8 +218,9 @@ void Queries::query(Query query, Done<QueryAnswer> done) {
   if (!gathered) return done(fail(gathered.error()));
   if (Result<> added = add_late_log(query, *gathered); !added) return done(fail(added.error()));
   auto shared = std::make_shared<const Query>(std::move(query));
+  const Priority usual = is_of_an_instant(*shared) ? Priority::lookup : Priority::ordinary;
   run(
-      is_of_an_instant(*shared) ? Priority::lookup : Priority::ordinary, std::move(*gathered),
+      urgent ? Priority::urgent : usual, std::move(*gathered),
       [shared, moves = moves_for(*shared)](Sources& sources,
                                            BatchReader& reader) -> Result<QueryAnswer> {
         if (late_want_of(*shared) != LateQuery::Want::entries) {
@@ -239,7 +240,9 @@ void Queries::query(Query query, Done<QueryAnswer> done) {
         TRY(keep_picked_channels(whole.body, channels_of(*shared)));
         return whole;
       },
-      [this, shared](Done<QueryAnswer> done) { this->query(*shared, std::move(done)); },
+      [this, shared, urgent](Done<QueryAnswer> done) {
+        this->query(*shared, std::move(done), urgent);
+      },
       std::move(done));
 }
 

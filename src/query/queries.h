@@ -18,7 +18,7 @@ class Queries {
         on_damaged_(std::move(on_damaged)) {}
 
   // As in a History.
-  void query(Query query, Done<QueryAnswer> done);
+  void query(Query query, Done<QueryAnswer> done, bool urgent = false);
   void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done);
   void find_keys(std::vector<Key> keys, KeySought where, Done<FoundKeys> done);
   void find_runs(KeySought sought, Done<FoundRuns> done);

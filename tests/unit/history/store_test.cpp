@@ -96,6 +96,17 @@ TEST(Store, LiveReadsAfterAStallShareOneScanOfTheBacklog) {
   EXPECT_LT(rig.disk.bytes_read() - before, 6 * rig->usage().stored_bytes);
 }
 
+TEST(Store, AWritersQueryWaitsForNoEdge) {
+  Rig rig;
+  append(rig, one, 1, 2000);
+  rig.run();
+  rig.restart();
+  bool answered = false;
+  rig->query_urgently(PictureQuery{start + 2s}, [&](const auto& answer) { answered = !!answer; });
+  rig.run();
+  EXPECT_TRUE(answered);
+}
+
 TEST(Store, AFloodOfReadsIsRefusedAndDoesNotHoldUpAFetch) {
   Rig rig;
   append(rig, one, 1, 10);
