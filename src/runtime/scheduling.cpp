@@ -21,6 +21,12 @@ constexpr int lowest_best_effort = 2 << 13 | 7;
 constexpr double too_busy = 0.9;
 constexpr double quiet_enough = 0.75;
 
+// The same, with its time waiting for a core. On a full machine no thread gets most of one. If they
+// all kept the priority for that reason, they would starve any that had lost it, and a gateway's
+// streams would be closed for its silence.
+constexpr double never_asleep = 0.97;
+constexpr double asleep_enough = 0.9;
+
 constexpr std::size_t crowded_processes_per_core = 4;
 constexpr std::size_t fewest_cores_to_share_out = 8;
 
@@ -73,7 +79,10 @@ Duration Contention::rest_due() const {
 }
 
 LivePriority::LivePriority(std::function<int()> cpu)
-    : cpu_(std::move(cpu)), reviewed_(steady_now()), cpu_time_(thread_cpu_time()) {
+    : cpu_(std::move(cpu)),
+      reviewed_(steady_now()),
+      cpu_time_(thread_cpu_time()),
+      waited_(time_waiting_for_a_core()) {
   allowed_cores();
   prctl(PR_SET_TIMERSLACK, 1);  // An ordinary thread's timers may otherwise ring 50 us late.
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing here changes the environment.
@@ -86,10 +95,14 @@ LivePriority::LivePriority(std::function<int()> cpu)
 void LivePriority::review_now(Uptime now) {
   const Duration used = thread_cpu_time() - cpu_time_;
   const double busy = std::chrono::duration<double>(used) / (now - reviewed_);
+  const Duration waited = time_waiting_for_a_core() - waited_;
+  const double awake = std::chrono::duration<double>(used + waited) / (now - reviewed_);
   // A process that was paused has a backlog, which must not hold up the others on its cores.
   const bool was_paused = cpu_ && now - reviewed_ > 3 * timing::review_load_every;
-  set(!was_paused && needed_ && busy < (held_ ? too_busy : quiet_enough));
+  set(!was_paused && needed_ && busy < (held_ ? too_busy : quiet_enough) &&
+      awake < (held_ ? never_asleep : asleep_enough));
   cpu_time_ += used;
+  waited_ += waited;
   reviewed_ = now;
   next_review_ = now + timing::review_load_every;
 }

@@ -47,6 +47,7 @@ class LivePriority {
   Uptime reviewed_;
   Uptime next_review_ = never;
   Duration cpu_time_{};
+  Duration waited_{};
 };
 
 // Lowers the calling thread's claim on cores and disks, and that of the threads that it starts.
