@@ -175,7 +175,6 @@ void Grid::send(Device& device, Sample& sample) {
   // of its own has been on its way.
   const bool may_be_overtaken =
       delay > path_delay + jitter && (device.first_arrival > now || device.flags == flag::untimed);
-  device.first_arrival = std::min(device.first_arrival, now + delay);
   const auto deliver = [&](Duration after, Substation::Hearers hearers) {
     world_.after(after, [&site, hearers, key = sample.key] { site.arrive(key, hearers); });
   };
@@ -190,6 +189,7 @@ void Grid::send(Device& device, Sample& sample) {
     return;
   }
   deliver(delay, Substation::everyone);
+  device.first_arrival = std::min(device.first_arrival, now + delay);
 
   if (reach_ >= Faults::Reach::within_model || !site.ready()) return;
   // Until a correction is in the stream, a gateway that restarts must measure it again.

@@ -28,8 +28,8 @@ class Grid final : public Workload {
     std::uint64_t count = 0;  // Of its records, lost ones included.
     bool in_step = false;     // With the rest of its site, so that their records make frames.
     Instant held_until = beginning_of_time;  // Its link holds its records until then.
-    Instant first_arrival = end_of_time;
-    std::uint64_t spell = 0;  // Records sent since `spell_from`.
+    Instant first_arrival = end_of_time;     // At all its site's gateways.
+    std::uint64_t spell = 0;                 // Records sent since `spell_from`.
     Instant spell_from = start_of_run;
   };
 

@@ -67,6 +67,10 @@ void Samples::check_rejected(const Record& record, Verdict reason) {
           name_of(truth_.find(key)->verdict), name_of(reason));
   REQUIRE(reason != Verdict::late || sample.may_be_late, "P10: {} has no time, and is late",
           show(key));
+  REQUIRE(reason != Verdict::late || (record.flags & flag::corrected) != 0 ||
+              record.stamp.instant == Instant(sample.time.time_since_epoch()),
+          "P7: {} has the verdict late for {}, which is not its time", show(key),
+          show(record.stamp.instant));
   if (reason != Verdict::cause_rejected) {
     REQUIRE(!must_be_saved(sample), "P10: {} was on time at {}, and is {} at {}", show(key),
             show(sample.arrival), name_of(reason), show(record.stamp.instant));
