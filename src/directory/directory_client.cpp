@@ -57,6 +57,7 @@ void DirectoryClient::on_message(Peer from, Message&& message, Now now) {
   } else if (request_) {
     const bool changed = std::holds_alternative<AskChange>(*request_);
     answer_ = std::move(directory->body);
+    if (const auto* done = std::get_if<Changed>(&*answer_)) confirmed_ = done->version;
     writer_ = node_of(from);
     cancel();
     if (changed) refresh(now);
@@ -84,8 +85,10 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
     pull_at_ = long_ago;
   }
   if (entries.version <= catalog_->version) {
-    // A writer that lacks what another replica gave us has been replaced.
-    if (entries.from_writer && entries.version == catalog_->version) refreshing_ = false;
+    // A writer that lacks what another replica gave us, or confirmed, has been replaced.
+    if (entries.from_writer && entries.version == catalog_->version &&
+        entries.version >= confirmed_)
+      refreshing_ = false;
   } else if (now.steady >= pull_at_) {
     send(from, AskEntries{catalog_->version});
     pull_at_ = now.steady + timing::resend_after;

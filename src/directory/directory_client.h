@@ -66,6 +66,7 @@ class DirectoryClient final : public Machine {
   std::optional<NodeId> writer_;
 
   RequestId id_{};
+  std::uint64_t confirmed_ = 0;  // The version with this client's last change.
   bool refreshing_ = false;
   std::optional<DirectoryMessage::Body> request_;
   std::optional<DirectoryMessage::Body> answer_;
