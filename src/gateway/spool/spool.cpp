@@ -111,6 +111,7 @@ Result<> Spool::recover_marker() {
     const Instant from = std::clamp(began, Instant{}, started_);
     context_.counts.lost_span = {from, started_};
     owes_lost_span_ = true;
+    owed_from_ = from;
     return put_marker(disk_, from, from);
   }
   return put_marker(disk_, started_, end_of_time);
@@ -222,9 +223,7 @@ void Spool::flush(Uptime oldest_pending) {
   if (!syncing_ && !unsynced_.empty()) start_sync();
   const Uptime calm_at = std::max(retry_at_, closing_ ? long_ago : troubled_at_ + rest);
   if (trouble_ && !refused && !any_torn() && context_.now.steady > calm_at) {
-    trouble_.reset();
-    write_marker(end_of_time);
-    context_.log({Event::Kind::spool_recovered});
+    end_trouble();
   }
   if (closing_ && !marked_closed_ && jobs_ == 0) {
     marked_closed_ = true;
@@ -234,6 +233,18 @@ void Spool::flush(Uptime oldest_pending) {
       return disk.sync_folder("");
     });
   }
+}
+
+// Not before the marker is written: the trouble may be that there is none to report a kill.
+void Spool::end_trouble() {
+  if (std::exchange(ending_trouble_, true)) return;
+  write_marker(end_of_time, [this, began = context_.now.steady](bool ok) {
+    ending_trouble_ = false;
+    if (!ok) return;
+    if (troubled_at_ > began) return write_marker(unspooled_from_);
+    trouble_.reset();
+    context_.log({Event::Kind::spool_recovered});
+  });
 }
 
 void Spool::start_write(const FilePtr& file) {
@@ -290,12 +301,14 @@ void Spool::forget_before(Uptime oldest_pending) {
   });
 }
 
-void Spool::write_marker(Instant unspooled_from) {
-  if (owes_lost_span_) return;  // The marker already says more.
+void Spool::write_marker(Instant unspooled_from, std::function<void(bool)> done) {
+  Instant started = started_;
   if (any_torn()) unspooled_from = started_;
-  run(sync_lane, [&disk = disk_, started = started_, unspooled_from] {
+  if (owes_lost_span_) started = unspooled_from = owed_from_;
+  const auto job = [&disk = disk_, started, unspooled_from] {
     return put_marker(disk, started, unspooled_from);
-  });
+  };
+  run(sync_lane, job, std::move(done));
 }
 
 // ---- Reading ----

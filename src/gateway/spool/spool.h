@@ -83,7 +83,8 @@ class Spool {
   Result<> recover_file(const std::string& path, std::vector<std::pair<Instant, Parcel>>& parcels,
                         std::set<SensorId>& sensors);
   bool any_torn() const { return std::ranges::any_of(files_, &SpoolFile::torn); }
-  void write_marker(Instant unspooled_from);
+  void write_marker(Instant unspooled_from, std::function<void(bool)> done = {});
+  void end_trouble();
   const FilePtr& file_for(GroupId group);
   void start_write(const FilePtr& file);
   void start_sync();
@@ -107,6 +108,8 @@ class Spool {
   Uptime started_at_;
   Instant unspooled_before_ = end_of_time;  // The last run may have lost all from then on.
   bool owes_lost_span_ = false;
+  Instant owed_from_;
+  bool ending_trouble_ = false;
   std::optional<Error> trouble_;
   Instant unspooled_from_;  // When that began.
   Uptime troubled_at_ = long_ago;

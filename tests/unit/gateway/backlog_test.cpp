@@ -142,6 +142,20 @@ TEST_F(Outage, AStopAfterAFailedSyncSaysWhatMayBeLost) {
   EXPECT_LE(status().lost_span->from, paused);
 }
 
+TEST_F(Outage, ASpoolIsInTroubleUntilItsMarkerIsWritten) {
+  disk.fail_after(0);
+  start();
+  run(100);
+  disk.heal();
+  gateway->seat.stalled = true;
+  run(1500);
+  EXPECT_TRUE(status().spool_trouble);
+  gateway->seat.stalled = false;
+  run(100);
+  EXPECT_FALSE(status().spool_trouble);
+  EXPECT_TRUE(disk.files().contains("running"));
+}
+
 TEST_F(Outage, AKillLosesOnlyItsLastMomentsAndSaysWhich) {
   start();
   run(100);
