@@ -191,7 +191,8 @@ class Gateway::Impl {
     const std::size_t wanted = gateway::Carriers::wanted_for(
         {load_.rate, load_.groups.size(), busy}, std::thread::hardware_concurrency());
     for (; load_.carriers < wanted; ++load_.carriers) {
-      thread_.add_carrier(TRY(EventLoop::create(cluster_, {.role = Role::writer})));
+      thread_.add_carrier(
+          TRY(EventLoop::create(cluster_, {.role = Role::writer, .must_be_heard = !is_script_})));
     }
     return {};
   }
@@ -266,7 +267,9 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
   }
   TRY(check(options));
   ClusterFile cluster = TRY(read_cluster_file(cluster_file));
-  auto loop = TRY(EventLoop::create(cluster, {.role = Role::writer, .hooks = hooks_of(options)}));
+  auto loop = TRY(EventLoop::create(
+      cluster,
+      {.role = Role::writer, .hooks = hooks_of(options), .must_be_heard = !options.slot.empty()}));
   std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::writer, options.dataset));
   admin->set_patience(options.patience);
   const CatalogPtr catalog = TRY(fetch_catalog_with(

@@ -27,6 +27,7 @@ class EventLoop::State final : public Network {
   State(const ClusterFile& cluster, LoopOptions options, std::unique_ptr<Poller> new_poller,
         std::unique_ptr<TlsContext> tls)
       : hooks(std::move(options.hooks)),
+        must_be_heard(options.must_be_heard),
         poller(std::move(new_poller)),
         workers(mailbox, options.disk_in_memory),
         endpoint(cluster, options.node, std::move(tls), *poller, workers,
@@ -53,7 +54,7 @@ class EventLoop::State final : public Network {
   }
 
   void run(Machine& machine) {
-    LivePriority priority(hooks.cpu);
+    LivePriority priority(hooks.cpu, must_be_heard);
     if (interposer) interposer->machine = &machine;
     machine_ = interposer ? interposer.get() : &machine;
     Uptime due = long_ago;
@@ -70,6 +71,7 @@ class EventLoop::State final : public Network {
   }
 
   Hooks hooks;
+  bool must_be_heard;
   Monitoring monitoring;
   Mailbox mailbox;
   std::unique_ptr<Poller> poller;

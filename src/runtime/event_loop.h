@@ -16,6 +16,7 @@ struct LoopOptions {
   std::optional<NodeId> node;  // Set for a node.
   bool disk_in_memory = false;  // Jobs of Lane::log never block.
   Hooks hooks;
+  bool must_be_heard = false;  // It is a gateway's, whose silence would cost records.
 };
 
 // A process may have many. Nodes are dialled when first sent to; one that the cluster file does

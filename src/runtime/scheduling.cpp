@@ -26,6 +26,7 @@ constexpr double quiet_enough = 0.75;
 // streams would be closed for its silence.
 constexpr double never_asleep = 0.97;
 constexpr double asleep_enough = 0.9;
+constexpr double crowded = 0.2;  // Of its time, spent waiting for a core.
 
 constexpr std::size_t crowded_processes_per_core = 4;
 constexpr std::size_t fewest_cores_to_share_out = 8;
@@ -78,8 +79,9 @@ Duration Contention::rest_due() const {
                   rest_per_run_max * (thread_cpu_time() - ran_));
 }
 
-LivePriority::LivePriority(std::function<int()> cpu)
+LivePriority::LivePriority(std::function<int()> cpu, bool must_be_heard)
     : cpu_(std::move(cpu)),
+      must_be_heard_(must_be_heard),
       reviewed_(steady_now()),
       cpu_time_(thread_cpu_time()),
       waited_(time_waiting_for_a_core()) {
@@ -99,8 +101,11 @@ void LivePriority::review_now(Uptime now) {
   const double awake = std::chrono::duration<double>(used + waited) / (now - reviewed_);
   // A process that was paused has a backlog, which must not hold up the others on its cores.
   const bool was_paused = cpu_ && now - reviewed_ > 3 * timing::review_load_every;
-  set(!was_paused && needed_ && busy < (held_ ? too_busy : quiet_enough) &&
-      awake < (held_ ? never_asleep : asleep_enough));
+  const bool modest = !was_paused && busy < (held_ ? too_busy : quiet_enough) &&
+                      awake < (held_ ? never_asleep : asleep_enough);
+  if (awake - busy > crowded) crowded_until_ = now + timing::crowding_lasts;
+  shares_ = !modest && must_be_heard_ && now < crowded_until_;
+  set(needed_ && (modest || shares_));
   cpu_time_ += used;
   waited_ += waited;
   reviewed_ = now;
@@ -116,7 +121,7 @@ void LivePriority::set(bool wanted) {
   const int policy = (wanted ? SCHED_RR : SCHED_OTHER) | SCHED_RESET_ON_FORK;
   const sched_param priority{wanted ? 1 : 0};
   if (wanted != held_ && sched_setscheduler(0, policy, &priority) == 0) held_ = wanted;
-  pin(held_ && cpu_ ? std::optional(cpu_()) : std::nullopt);
+  pin(held_ && !shares_ && cpu_ ? std::optional(cpu_()) : std::nullopt);
 }
 
 // On one core, a long turn holds up every process there. On more than two, the kernel spends more

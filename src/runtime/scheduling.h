@@ -19,15 +19,17 @@ Duration thread_cpu_time();
 class LivePriority {
  public:
   // While it has the priority, the thread stays on `cpu` and its neighbour. Each review asks again.
-  explicit LivePriority(std::function<int()> cpu = {});
+  explicit LivePriority(std::function<int()> cpu = {}, bool must_be_heard = false);
   LivePriority(const LivePriority&) = delete;
   LivePriority& operator=(const LivePriority&) = delete;
   ~LivePriority() { set(false); }
 
   // Call it between pieces of work. A thread that hardly ever sleeps would starve the machine, so
-  // it loses the priority until it is quieter.
+  // it loses the priority until it is quieter. On a full machine it would then be the one to
+  // starve, so one that must be heard keeps it there, and gives way to its equals after each piece.
   void review(Uptime now) {
     if (now >= next_review_) review_now(now);
+    if (shares_) sched_yield();
   }
 
   // A thread that is off the live path for now gives the priority up, so as not to delay the rest.
@@ -42,6 +44,9 @@ class LivePriority {
 
   std::function<int()> cpu_;
   std::optional<int> pinned_to_;
+  bool must_be_heard_;
+  Uptime crowded_until_ = long_ago;
+  bool shares_ = false;
   bool held_ = false;
   bool needed_ = true;
   Uptime reviewed_;
