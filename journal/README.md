@@ -94,6 +94,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Waiting and sending](waiting-and-sending.md) | Asio, epoll or io_uring? | epoll. The cost is in TCP and the wake-up, which io_uring does not save. |
 | [Scheduling](scheduling.md) | How do 300 nodes share 32 cores? | With real-time priority, a pair of cores each, and static linking, which is now a separate build. |
 | [Rare stalls](rare-stalls.md) | What took 50 ms, once a minute? | The heap's lock, a replica catching up, and freeing a map. Others remain. |
+| [A crowded machine](a-crowded-machine.md) | Why did 300 nodes take four cores more than before? | Their code was at random addresses. Fewer wake-ups then freed more, but lag follows the awaited turn. |
 | [The highest rate](highest-rate.md) | What does a record cost three replicas? | A sixth less, with whole rounds in a batch and no copy on receipt. Half of the rest is the kernel. |
 | [Losing a connection](losing-a-connection.md) | How is a vanished peer told from a paused one? | By asking TCP, and dialling beside the old connection. |
 

@@ -38,3 +38,19 @@ The busiest core's thread is now 40 to 60% busy. [Performance](../docs/performan
 The rate is the declared one, so a gateway whose sensors declare none keeps to one thread. Its count of connections and bytes
 in `/metrics` leaves out the other threads'. And that gateway is still the last to seal in four answers of five. The p99
 of six runs of 10 s, on successive commits, was 6.3, 4.8, 4.9, 5.6, 8.4 and 5.3 ms, so the goal of 6 is not met in every run.
+
+## Busy at a third of the rate
+
+In `real-paths` and `many-sensors` a gateway declares 2 million records a second, and its thread was over 80% busy, since they come in no order. So the declared rate was the wrong
+test, and it was wrong the other way too: for one group of 6,000 sensors, waking a second thread cost a seventh more CPU than the sending that it took over. Now the rate counts only with three groups
+for each thread, and any gateway whose core ran for 65% of the last second gets one (c93e153). The replicas then stop sending rows to the connection that it has left.
+
+We first tried to make such a record cheaper. Fetching its place and its line ahead gave 5%, and [ragged runs](cost-of-a-record.md) for sensors in any order gave 5% more in `many-sensors`. In `real-paths` they
+only made up for a stricter seal. We had hoped for a quarter: the misses moved elsewhere. In turn on 32 cores, runs of 4 s, with [fewer batches](a-crowded-machine.md) too:
+
+| p99 ms | cc60870 | 704d4e0 |
+|---|---|---|
+| `real-paths`, 25 groups, `lateness` 30 ms | 73, 94, 69 | 42, 34, 34 |
+| `many-sensors`, 50 groups | 59, 94, 87 | 18, 12, 12 |
+
+Most of the first row is the second thread. With and without it, one build had 41 and 55 ms against 79 and 87, for a core more in all.

@@ -34,7 +34,7 @@ Three details came with it.
 
 We also tried other unawaited periods, in single runs. At 3 ms the machine was too near full and the p99 was 25 ms. At 6 ms
 (commit d4beff9) it took 1.5 cores less than at 4, but the median rose by 0.3 ms, a standby's takeover missed its 20 ms,
-and the tests of a sensor's move saw the frontier stand still for 13 ms. We went back to 4.
+and the tests of a sensor's move saw the frontier stand still for 13 ms. We went back to 4, and later let it [grow while acks are slow](a-crowded-machine.md).
 
 ## Wrong guesses
 

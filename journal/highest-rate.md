@@ -75,3 +75,26 @@ switching, 14 in its two copies, 9 in the pages of tmpfs, and the rest in TCP. O
 our half, 20 is the digest and 3 the checksum. Most of the remainder is paid for each batch, in a hundred functions of under 1 ns each, whose
 code and data have left the cache by the time the next batch comes. The gateways take 90, and the checker 18. No one item is a tenth of
 the whole, so the next large step would be fewer processes: replicas of several groups on one busy thread, which never sleeps.
+
+## A second attempt
+
+| Change | Why |
+|---|---|
+| A draft that is half full is cut at the next seal | With 4 to 8 ms between batches, those of 6,000 sensors were again cut in mid-round. Nodes took 18% less. |
+| [The digest reads a batch where it lies](a-crowded-machine.md) | It had been unpacked and copied first. The hash itself is now about 11 cycles a record, twice what its multiplications need. |
+| A backlog is judged by frames (bde2f1a), and read from the spool at ordinary priority (704d4e0) | See below. |
+
+On a machine of 8 cores that gave 165 to 190 ns a record, and 16 for the checker, which would put 120 M records/s within 32 such cores. On the machines of 32 cores that we have, it did little:
+
+| 60 M records/s, in turn | Cores | p99 ms |
+|---|---|---|
+| cc60870 | 25.6, 25.4, 25.6 | 14.3, 9.2, 9.2 |
+| 704d4e0 | 24.3, 23.8, 23.3 | 10.3, 7.9, 6.9 |
+
+That is 400 ns a record for the same code, and 72 M fell behind. Our best explanation is memory: each record's bytes are written or read about two dozen times, mostly cold, on their way into three sockets, three
+buffers and three logs, and all 32 cores share the way to memory. We had no counters to confirm it. If it is so, fewer processes would not help, as each takes only 300 to 500 batches a second here, so
+we did not build that. Fewer copies would, and those that remain are the kernel's.
+
+**Near the limit, one stall was for good.** Past 100 ms a backlog goes through the spool. It was read back by a thread that gave way to everything, and then judged a record at a time, so on a full machine it never
+drained. After a pause of 700 ms on a busy machine, the median answer of a 3 s run had waited 200 to 1,000 ms, and with the spool read sooner and further ahead 1 to 74. The machine was quieter in later pairs, and there
+the old way lagged in one of four. A load past the limit still falls behind without bound, and at last rejects on-time records.
