@@ -4,7 +4,7 @@
 
 In [816,000 seeds](strict-checks.md#816000-seeds), six records were `saved` and then `late`, six effects were rejected for causes that were
 saved, and 32 runs did not resume. Three more faults were known from drawn scenarios and from reading the code. Each kind comes about once in
-20,000 seeds or less, so we kept 16 to 24 cores sweeping the latest build and traced whatever they found. Each mend has a test that fails without it.
+20,000 seeds or less, so we kept 16 to 24 cores sweeping the latest build and traced whatever they found. Each mend in the table has a unit test.
 
 ## What the seeds were
 
@@ -17,14 +17,23 @@ saved, and 32 runs did not resume. Three more faults were known from drawn scena
 | No verdict, and no frontier (7167533) | Tails needed a picture at the new floor. That waited for the frontier, which an effect held, which waited for those tails. | The picture is taken at the frontier. |
 | The same (21520799) | A look-up in a sensor's former group waited for that group's frontier, which an effect of that very key held. | The note of a move names its own batch, and that will do. |
 | No verdict (21604143) | A sync of the spool failed, and the stop that followed counted as clean. | Those files are in doubt until they go, and the span is reported. |
+| The same (22267834) | A spool that began on a full disk counted as sound before it had a marker, so a kill went unreported. | Its trouble ends once that is written. |
+| The same (17019247) | A replica lists the moves of batches that it later discarded, and a standby waited for ever to follow one. | Tails say up to when they show every move. |
+| `saved`, then `late` (28825788) | A writer that had been replaced unawares went by its successor's frontier. | It takes none from a later term. |
+| `invalid`, on 300 machines | A gateway started with part of the catalogue, which lacked its spool's sensors. | Those records stay in the spool until it has them. |
+| A client misses its own change (23503317) | A replaced writer of the directory said that it had nothing newer. | A refresh must reach the confirmed version. |
 | A replacement never ends (7968252) | A base is pinned for 1 s, with a rest of 200 ms. A copy that took just over a second always asked again in the rest, and got a base that moved on. | No base is offered in the rest. |
 | `out_of_order` (21437236, 21633477) | Records that were only in the spool stayed behind when their sensor moved. A standby's untimed ones stayed in its late lane when it took over. | Both go before the sensor's later records. |
+| The same (17767402) | A record waited only if the one just before it was missing, so a `future` one hid the gap. | It looks past rejected records. |
 | `cause_rejected` (23423474, 25404260) | With an old catalogue, the effect's gateway never asked a group that the sensor had come back from, or did not know the sensor at all. | Replicas always tell of its moves. An unknown sensor waits for the catalogue. |
 | The same (23629378) | Two groups each said, twice and long ago, that the sensor was in the other. | One must have had the sensor. |
 | The same (23560472) | A gateway that was stopping had dropped its sources, and took them for read. | It gives nothing up for lost. |
+| The same (25444817) | The cause's gateway was following its sensor into a group that it could not reach, and said that it lacked the cause. | While it holds a frontier for that, it holds the cause. |
+| The same (18512886) | A replica of an archive, cut off since before the stream opened, said that there was no writer. | A second must agree. |
 | `future` (23403705) | A straggler and half a backlog, taken together, looked like steady arrivals, and gave a clock a correction of 99 ms. | No estimate is made while records rush in. |
 
-A seed replays only on its own commit.
+A seed replays only on the commit, and with the `--only`, on which it failed. One run with no verdict (20280582: a pair, with failing disks and power losses) is
+not traced. It may be the spool's marker again.
 
 ## Choices
 
@@ -66,21 +75,21 @@ can do the same if its group's frontier is still beneath it then, or if the othe
 | The effect lets the seal pass, and is `late` | It is rejected all the same. |
 
 So the simulator's check was wrong to demand it. It excused any outage within a stall bound of the cause's arrival, which was too much and too little. Now the cause must have been
-unsaved when the effect came, its stream must really have ended, and an outage must explain that. That stricter part found all four mends of `cause_rejected` above.
+unsaved when the effect came, its stream must really have ended, and an outage must explain that. Sweeps under it found the mends of `cause_rejected` above.
 
 ### An archive's writer
 
 It is now a class of 170 lines, on a base that it shares with the live writer. The door, the live lane, the sealer and the pacer no longer know of archives.
 Claims and causes still do, since nothing closes an archive's stream for silence. Of 300 seeds, all but 11 sent the same bytes as before. An import of 3 million rows took 1.3 to 1.6 s either way.
 
-We had hoped that it would shrink the gateway, and it added 380 lines: an archive needs claims, look-ups and causes too. The gateway has about 9,800 lines, where we meant it to have under
+We had hoped that it would shrink the gateway, and it added 380 lines: an archive needs claims, look-ups and causes too. The gateway has about 10,000 lines, where we meant it to have under
 6,600. We read all of it for repeated logic and dead paths, and found a few dozen lines.
 
 ## What we got wrong
 
 | We thought | But |
 |---|---|
-| Two verdicts came from two gateways' differing corrections | In five of six, the record's time was exactly the frontier, and the fault was a replica's. |
+| Two verdicts came from the gateways, since every such run had a pair | Five of six were a replica's fault, which only a standby's search could show. |
 | A cause has lapsed only if its sensor has no stream | One of a pair can take over at once, and truly lack it. |
 | A test of the look-up after a move passed because of the mend | It passed without it. The next writer's old catalogue had moved the sensor back. |
-| Effects were rejected too soon by a race with the successor | In four of six such runs, they went by the catalogue's `lateness`, and the group had a longer one. |
+| Effects were rejected too soon by a race with the successor | Four of six such runs had a `lateness` of 30 ms, and effects went by the catalogue's shorter one. They now take the longer. |

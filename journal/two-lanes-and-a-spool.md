@@ -56,7 +56,7 @@ smaller, but a key that has left can then circle for ever.
 through a whole outage, a parcel at a time, and memory would grow with it.
 
 **An archive has no class of its own.** It shares streams, claims, drafts, look-ups and causes, and differs in a dozen conditions.
-We judged that a second class would repeat more than it removed, and did not build it to find out.
+We judged that a second class would repeat more than it removed, and did not build it to find out. [It has one now](one-verdict.md#an-archives-writer).
 
 ## What we got wrong
 
@@ -67,7 +67,7 @@ We judged that a second class would repeat more than it removed, and did not bui
 | Waiting for gaps would cost little | Half of `real-paths` is overtaken. Its gateway went from 0.59 cores to 0.83. | The window stays open while they wait: 0.69. That is still more than before. |
 | A writer that delivers, and does not answer, must be an old one | A lagging link does just that | A stream says whether its writer answers. |
 | A standby may log an untimed record once the frontier is well past it | A new writer starts with a floor past it, and then saves it | The frontier must have passed that floor too. |
-| Then two entries for it are too rare to matter | One seed in 2,000 sent the writer its copy 300 ms later | The standby waits 4 s, and the writer looks up a key that it has skipped. That is a timeout, and we found no evidence to replace it. |
+| Then two entries for it are too rare to matter | One seed in 2,000 sent the writer its copy 300 ms later | The standby waits 4 s, and the writer looks up a key that it has skipped. That is a timeout, and [has since been replaced](one-verdict.md#an-untimed-record-of-a-pair). |
 | A standby can simply stop asking to open | Its request waited at the replicas, and opened a stream that nobody wrote | It withdraws the request. |
 | A standby need take over only from silence | After one 10 ms hiccup, a gateway that lacked a device kept the group for good, and all that device's records were late | A standby that has all the writer's sensors, and hears another on time, takes over. |
 | A takeover is cheap | It starts both gateways' look-ups again. On an overloaded machine a pair swapped every 2 s, and its backlog did not drain. | One that took over lately and has an old backlog waits longer. A look-up that outlives its stream would be better. |
