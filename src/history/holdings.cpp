@@ -272,9 +272,11 @@ Instant Holdings::between_batches_by(Instant instant) const {
              : instant;
 }
 
+// Part of a table costs as much to hash as all of it.
+Instant Holdings::edge_goal() const { return between_batches_by(ring_.boundary_by(settled)); }
+
 bool Holdings::advance_edge() {
-  // Part of a table costs as much to hash as all of it.
-  const Instant goal = between_batches_by(ring_.boundary_by(settled));
+  const Instant goal = edge_goal();
   if (edge_job_ || edge->at >= goal) return false;
   const std::size_t step_bytes = least_step_bytes * scale();
   // All the way, if that needs few batches; or else one step.

@@ -95,6 +95,9 @@ class Holdings {
   // once. While a read is `awaited`, a step that is due may wait for a later batch.
   bool advance(bool awaited);
 
+  // Where the edge is going: `settled`, or a little before.
+  Instant edge_goal() const;
+
   // Delivers what the frontier proves, and brings the sensor tails forward even if it could wait.
   void infer_delivery();
 

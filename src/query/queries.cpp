@@ -100,14 +100,16 @@ void Queries::Line::start_jobs() {
 // than it grows. The edge scans it once. Until the frontier gets near, no answer can be final.
 bool Queries::is_far_ahead(const Query& query) const {
   if (!edge_moves_ || !is_of_an_instant(query)) return false;
-  return holdings_.index.weight_between(holdings_.edge->at, instant_needed(query)) >
-         holdings_.shape.backlog_bytes * holdings_.scale();
+  const Instant at = instant_needed(query);
+  const std::size_t backlog_max = holdings_.shape.backlog_bytes * holdings_.scale();
+  // The edge may rest a little short of the frontier, which need never move again.
+  return holdings_.index.weight_between(holdings_.edge->at, at) > backlog_max &&
+         (at > holdings_.settled || holdings_.edge->at < holdings_.edge_goal());
 }
 
 bool Queries::resume() {
-  if (parked_.empty() || std::exchange(parked_at_, holdings_.edge->at) == holdings_.edge->at) {
-    return false;
-  }
+  const std::pair reached(holdings_.edge->at, holdings_.settled);
+  if (parked_.empty() || std::exchange(parked_at_, reached) == reached) return false;
   for (Parked& parked : std::exchange(parked_, {})) {
     query(std::move(parked.query), std::move(parked.done));
   }
@@ -116,7 +118,7 @@ bool Queries::resume() {
 
 void Queries::do_without_edge() {
   edge_moves_ = false;
-  parked_at_ = Instant::min();
+  parked_at_.first = Instant::min();
   resume();
 }
 

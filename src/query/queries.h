@@ -83,7 +83,7 @@ class Queries {
   Line scans_{Lane::scan};
   Line paced_{Lane::keys};
   std::deque<Parked> parked_;
-  Instant parked_at_;  // The edge, when they were last looked at.
+  std::pair<Instant, Instant> parked_at_;  // The edge and `settled`, when they were last looked at.
   bool edge_moves_ = true;
 };
 

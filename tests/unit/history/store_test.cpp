@@ -96,6 +96,35 @@ TEST(Store, LiveReadsAfterAStallShareOneScanOfTheBacklog) {
   EXPECT_LT(rig.disk.bytes_read() - before, 6 * rig->usage().stored_bytes);
 }
 
+// The edge stops short of a table of the ring that the frontier cuts, however much is sealed just
+// before it.
+TEST(Store, APictureAtAStalledFrontierIsAnswered) {
+  Rig rig;
+  static const Layout layout{field_of(ChannelType::blob, 100)};
+  const Bytes values(100);
+  const auto append_until = [&](StreamId stream, std::uint64_t number, Instant seal,
+                                std::span<const Instant> stamps) {
+    BatchContent content;
+    for (const Instant stamp : stamps) {
+      const Key key{static_cast<SensorId>(stream), 0,
+                    static_cast<std::uint64_t>((stamp - start) / 1us)};
+      content.saved.push_back({key, {stamp}, {}, 0, &layout, values});
+    }
+    ASSERT_TRUE(rig->append(encode_batch(stream, number, seal, content)));
+  };
+  append_until(one, 1, start, std::array{start + 1ms, start + 3ms, start + 10ms});
+  append_until(one, 2, start + 10ms, {});
+  for (std::int64_t number = 1; number <= 100; ++number) {
+    append_until(two, number, start + 3ms - 1ns * (100 - number), {});
+  }
+  rig.run();
+  rig->settle(start + 3ms);
+  rig.run();
+  const Result<QueryAnswer> answer = rig.ask(PictureQuery{start + 3ms});
+  ASSERT_TRUE(answer) << answer.error().message;
+  EXPECT_EQ(seqs_at(rig, start + 3ms), Seqs{3000});
+}
+
 TEST(Store, AWritersQueryWaitsForNoEdge) {
   Rig rig;
   append(rig, one, 1, 2000);
