@@ -35,6 +35,10 @@ saved, and 32 runs did not resume. Three more faults were known from drawn scena
 A seed replays only on the commit, and with the `--only`, on which it failed. One run with no verdict (20280582: a pair, with failing disks and power losses) is
 not traced. It may be the spool's marker again.
 
+At 9d2e62e we ran about 73,000 mixed seeds, and 60,000 that strike only gateways. Two failed. One is of P10 (33050795). In the other (33067396), a dead script's
+batches went on arriving for over a second by a slow link, so its successor took it for a live rival and answered `unknown`. That is what the rules say, and nothing
+wrong is stored, but the simulator does not excuse it. It is not mended: a rival could count as alive only while its seal keeps up.
+
 ## Choices
 
 ### `future` is decided as the record comes
