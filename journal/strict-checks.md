@@ -65,7 +65,9 @@ A grace starts again when a cut changes. A gateway that can send and not hear is
 | `catching-up --groups 4` | Three seconds of backlog were gone within one, after full disks and after a pause. |
 | A tenth of `long-run`, for two minutes | 264,000 causal links, none wrong or wrongly rejected |
 
-## What still fails
+## What still failed
+
+[Whose silence is it?](whose-silence.md) traces these.
 
 At c4e2179, 6 of 12,000 fresh seeds fail: four stall past the bound (P12), and two make an on-time record late (P10). None gives a
 wrong answer or loses a saved record. These are 801389, 801392, 803511, 803783, 809880 and 811984, and they have not been traced.

@@ -14,6 +14,8 @@ as dense. A script printed the faults before each failure and what held each sea
 | Silence counts only while in touch | 13 of 40,000 | 10 of 40,000 |
 | Guarded streams stay open; peers say how lately they heard | 13 of 80,000 | 3 of 80,000 |
 | Moved backlogs; shared evidence of a gone writer | 11 of 100,000 | 0 of 40,000 |
+| Questions after an outage; a new stream's writer is known | 5 of 120,000 | 1 of 90,000 |
+| Lagging clients; notes in each new stream | 3 of about 80,000 | 0 of 80,000 |
 
 The counts include failures of other kinds, and other mends landed meanwhile.
 
@@ -62,6 +64,9 @@ A successor follows its sensors from their first group, through notes that may b
 led back there. It judged a backlog by the floor of a group that the sensor only passed through. And the seal stopped a nanosecond short of a waiting record,
 which the successor's first seal, or its slightly different correction, then passed.
 
+A successor's tails once waited for a picture, which waited for the frontier, which waited for those tails. Asking at the frontier instead was not enough: a picture there
+also waits if heavy batches overlap it. A writer's queries now wait for nothing. And a correction was lost if its note went with a closed stream.
+
 ## Chains
 
 After an outage each link of a chain waited for two fifths of a batch period, and each effect of a gone writer waited out `lateness` in its turn. Now a batch
@@ -78,3 +83,26 @@ that an outage left, and nothing otherwise.
 | Polling before opening costs nothing | A lost answer cost 20 ms at a start. The first polls now follow within 1, 2 and 4 ms. |
 | A writer is deaf 20 ms after it last heard | One with a longer period was deaf at every batch. It is 20 ms after it spoke unanswered. |
 | Starting a tracked clock's spell afresh at each quicker record is enough | The least of eight samples is high, and passed for a drift. And the start of a backlog looked steady beside a straggler. |
+| A full disk would keep a story's batches from being stored | It stopped that replica, and the story checked nothing. Only its planted bug showed that. |
+
+## What the checks now excuse
+
+Besides the held request and the chains, each reviewed by someone who had not written it: a tracked clock gets 24 prompt records, not any 40, since a held burst
+measures nothing. A gateway that runs for an instant between two outages has a new grace, if it could send. A death shorter than the checker's 250 µs is a death.
+And a deaf gateway's grace runs from its last seal even if it then dies.
+
+## What still fails
+
+Just before 55670f3, 2 of about 306,000 fresh seeds failed, and 2 of 60,000 with `--only gateways`. A seed replays only on its own build, so these are described.
+
+| Of | What happens |
+|---|---|
+| P10 | After a restart, a tracked sensor's record follows its move and waits for a cause. Its line still holds the seal by the uncorrected time, which is later, so the seal passes it. The line's hold should be worked out again once the correction is inherited. |
+| P10, P12 | A pair is split over several groups, or one of it has an old catalogue, just after a move. Each guards its floor until the other's frontier moves, for up to a grace, and a standby learns of the move too late. |
+| P11 | A script's record, whose sensor had moved several times, was `unknown` although nothing had expired. Not traced. |
+| The directory | A client took a lagging replica's word that it was up to date, and missed its own change. Mended since. |
+
+Seen once in earlier sweeps, and not mended: a record is late at a pair's takeover while the successor's spool disk gives errors; a backlog from two restarts' spools takes 35 ms to replay; and an outage
+within 1 ms of what the check allows closes its stream.
+
+On real processes, drawn scenarios 1143 and 1042 now pass. In 1185 the paused gateway's stream closes 511 ms after its last batch, and the queued pictures then need 30 to 80 ms more, on a busy machine, so it fails.
