@@ -152,6 +152,44 @@ The same recorder ran for 150 s against nine nodes and three collectors, each on
 A node and a collector were paused, one rack was cut off, and another could not answer the clients. It **kept every promise**, over 36 M stored records, 148,000 pictures and 1,682 reads with late records.
 That was one run, and one fix of the spool (503148d) came after it.
 
+## A fourth: what the third could not see
+
+**The two planted faults had been missed for want of a state, not of a check.** A backlog is in no batch only at a standby, so the frames must reach
+either gateway at random during an outage before both are killed. The revision took six tries. A backlog drains within 100 ms, and a side batch is on its
+way for one, so pauses and cut links never fell in between. Now the gateway returns over a link of 10 Mbit/s, while a reader asks for the present
+as its revision every 50 ms and repeats each read at the end. Two of the failed tries were the auditor's slips: it left out the reads that had shown
+nothing, and it thinned the link only after the backlog had gone.
+
+**Stalls are judged.** A process of its own times a picture of the present in each dataset. Rounds that can stop a group are outages, and 2 s after them.
+No fault of a gateway, a writer, a collector or one replica is one. Faults overlap, so in a run of every kind most of the time
+is excused. With `--only`, a run need have no outage at all. The median with no fault was 4 to 5 ms at a load average of 35, and 15 to 27 at
+45 to 60, on 32 cores. So neither limit is judged unless asked for.
+
+| New check or fault | Caught |
+|---|---|
+| Backlogs at both gateways | Planted: a backlog that is not spooled |
+| A thin link, and awaited revisions | Planted: a revision that is final before the side seals |
+| Stalls (P12) | Planted: no member is ever evicted |
+| Lag (P8) | Planted: a batch only every 25 ms. It gave 21 ms, on a machine too busy for that to prove much. |
+| Events and gaps, worked out from the records | Planted: bounds that keep only the first value. Gaps only in the small record. |
+| A handover between two slots | Planted: a late lane that logs with no look-up |
+| A frame from the future that waits out a restart | cc60870, which saved it |
+| Notices, with a replica that hears only readers | cc60870, which told of no late record |
+| A new least address; twins at two gateways | cc60870, which left its spool, and shared the sensors |
+
+The last three rows were known faults, and pass since their fixes.
+
+**The fix for twins forked a pair's sensors in an upgrade.** It tells gateways apart by a new tag, which cc60870's sensors lack. If the two of a pair reach
+their device at different addresses, the upgraded one took all 200 PMUs for strangers, and went on as `NAME~2`. It depends on which had registered them, and showed in the fourth such run.
+A fixed sequence gave 400 sensors before f3db938, and 200 after.
+
+Two things were provoked and stand. A script that passes a token on and is then paused past its grace saves the cause after its effect was rejected; the effect cannot
+wait for a writer that may be dead. And records that a deaf gateway had stored and spooled are in no total of its next run, to which they are retries.
+
+Of the changed checks in the simulator and `bench`, two were narrowed on review: a rejected effect is excused only if its cause was not yet saved, and the end of a
+pause gives a new grace only to a gateway that can be heard. One rewritten story passed review and checked nothing, since nobody had run its planted bug; its author found that.
+One change is weaker: on many hosts a replacement stays on its host (7754e7d), so its copy crosses no link.
+
 ## Where the auditor was wrong
 
 | It reported | In fact | Now |
@@ -161,6 +199,7 @@ That was one run, and one fix of the spool (503148d) came after it.
 | A replica never caught up, again | It had tried to put an old copy on a disk that it had just filled | It waits for room |
 | A pair lost frames | It had killed the only gateway that held them, once the frontier was past | It first waits until they are stored or logged, and fails if they never are |
 | An effect of a saved cause was rejected | The cause was itself waiting for a stalled group for more than the documented second, or had expired | It demands this only of causes that were saved when named, and are still kept |
+| A named replica's own revision lacked late records | It heard only readers, and the read may ask no other | It demands this only of reads that name none |
 | A read's own revision lacked late records | They were later than the read's instant, or of other sensors | It demands only those that the read could show |
 
 Its clock faults also did nothing for a while, unnoticed: the program became static, and ignored the preloaded library. That came out
@@ -184,4 +223,5 @@ seeds passed two at a time, which proves little, since a seed does not fix the t
 - With `--cluster`, all clients share one machine and its clock, and a late frame is always excused, since the cuts are not known.
 - Whether a record with a time of its own was on time: from outside, nobody knows when it reached the gateway.
 - The logical counter, which JSON does not show. A cause and its effect may share a nanosecond.
-- Full load, and lag. It offers 200,000 records a second, a two-hundredth of the reference load.
+- Verdicts that only C++ shows, such as those of a former run's spool; and a pair's untimed records, which no command can send.
+- Full load. It offers 200,000 records a second, a two-hundredth of the reference load, and judges only the median lag and stalls of a second.
