@@ -36,8 +36,8 @@ static_assert(tolerance_min < patience_min, "a member is late before it is evict
 constexpr Duration penalty_for_lateness = 33ms;
 constexpr Duration penalty_for_a_stall = 5ms;
 constexpr Duration penalty_to_readmit = 100ms;
-constexpr Duration penalty_to_evict = 2 * penalty_to_readmit;
-constexpr Duration penalty_max = 2 * penalty_to_evict;
+constexpr Duration penalty_to_evict = penalty_to_readmit * 3 / 2;
+constexpr Duration penalty_max = 4 * penalty_to_readmit;
 static_assert(penalty_for_lateness + penalty_for_a_stall < penalty_to_evict,
               "one stall keeps nobody out");
 
