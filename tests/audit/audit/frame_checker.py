@@ -233,7 +233,8 @@ def check_events(read: FrameRead, sensors: Array, stored: Stored) -> Breaches:
         low = check_value(np.array([sensor]), rows["frame"].astype(np.int64)) < LOW
         changed = np.diff(low, prepend=False) & (rows["stamp"] > read.start)
         wanted += [(sensor, *each) for each in zip(rows["stamp"][changed], low[changed])]
-    yield from compare(read, np.sort(read.rows), np.array(wanted, EVENT))
+    by_sensor = read.rows[np.argsort(read.rows["sensor"], kind="stable")]  # Stamps may tie.
+    yield from compare(read, by_sensor, np.array(wanted, EVENT))
     yield from any_of("P3", f"events of the {read} are out of order",
                       read.rows[1:][np.diff(read.rows["stamp"]) < 0])
 
