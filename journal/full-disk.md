@@ -49,3 +49,9 @@ of one dataset never takes a catalogue in which that dataset's first group is dr
 
 It was twelve times too early, because it took the log's rate, and the log is rewritten into compressed blocks. Bytes over time for the last
 16 blocks needs no guess at a ratio. Before the first block there is no forecast, and little to fear: the log is bounded.
+
+## Disks that fill at different batches
+
+The test of a retention on a full disk hung in about half of its runs on a busy machine, and did so in the build before too. A trace showed the side stream's seals being stored and never
+delivered, so the base could not rise. One replica held a batch that was not delivered. We take it that the others had refused it, and that an epoch with that mark could not come into force.
+A batch that is fetched from a peer may now use half of the reserve. The test then passed 12 times of 12.

@@ -39,7 +39,8 @@ Result<> Intake::take_fetched(const Batch& batch) {
   if (batch.number != state_.store.appended(batch.stream).count + 1 || is_past_end(batch))
     return {};
   TRY(check_alone(batch));
-  return append(batch);
+  TRY(check_place(batch));
+  return state_.store.append_fetched(batch);
 }
 
 Intake::Readiness Intake::readiness_of(const Batch& batch, Now now) const {
@@ -77,6 +78,11 @@ std::optional<Lacking> Intake::gap_before(const Poll& poll) const {
 }
 
 Result<> Intake::append(const Batch& batch) {
+  TRY(check_place(batch));
+  return state_.store.append(batch);
+}
+
+Result<> Intake::check_place(const Batch& batch) const {
   CHECK(batch.number == state_.store.appended(batch.stream).count + 1, "a stream has no gaps");
   Instant sealed = state_.store.appended(batch.stream).seal;
   if (const Stream* stream = state_.committed ? state_.committed->find(batch.stream) : nullptr) {
@@ -90,7 +96,7 @@ Result<> Intake::append(const Batch& batch) {
     return fail(ErrorCode::invalid, "batch {} of stream {} goes back behind the stream's seal",
                 batch.number, raw(batch.stream));
   }
-  return state_.store.append(batch);
+  return {};
 }
 
 void Intake::keep(Batch batch) {

@@ -35,6 +35,7 @@ class Intake {
   Readiness readiness_of(const Batch& batch, Now now) const;
   bool is_past_end(const Batch& batch) const;
   Result<> append(const Batch& batch);
+  Result<> check_place(const Batch& batch) const;
   void keep(Batch batch);
 
   const ReplicaState& state_;

@@ -54,6 +54,11 @@ class Store {
   // and stores nothing, if the body does not decode.
   virtual Result<> append(const Batch& batch) = 0;
 
+  // The same for one that a peer holds. Disks fill at different batches, and an epoch whose members
+  // cannot catch up with each other delivers nothing, not even the seals that retention needs. So
+  // this may use half of the room that is kept free.
+  virtual Result<> append_fetched(const Batch& batch) = 0;
+
   // Raises a clock stream, whose batches are all empty, in one step.
   virtual void skip_to(StreamId stream, Prefix prefix) = 0;
 

@@ -84,6 +84,10 @@ class StoredHistory final : public History {
     return holdings_.append(batch);
   }
 
+  Result<> append_fetched(const Batch& batch) override {
+    return free_bytes_ < reserve_bytes_ / 2 ? append(batch) : holdings_.append(batch);
+  }
+
   void skip_to(StreamId stream, Prefix prefix) override {
     if (prefix.count <= appended(stream).count) return;
     const SkipEntry entry{stream, prefix};

@@ -398,6 +398,22 @@ TEST(Store, ANearlyFullDiskRefusesBatchesButStillVotesAndAnswers) {
   EXPECT_FALSE(rig.failure);
 }
 
+TEST(Store, ANearlyFullDiskTakesAPeersBatchesDownToHalfItsReserve) {
+  Rig rig;
+  rig.disk.set_capacity(40 << 10);
+  rig.restart();
+  rig.configure({});
+  std::int64_t number = 1;
+  for (; rig->append(batch_of(one, number)); ++number) rig.run(1ms);
+  const std::int64_t first_refused = number;
+  for (; rig->append_fetched(batch_of(one, number)); ++number) rig.run(1ms);
+  EXPECT_GT(number, first_refused);
+  rig->save_vote({1});
+  rig.run();
+  EXPECT_EQ(rig->vote(), Bytes{1});
+  EXPECT_FALSE(rig.failure);
+}
+
 TEST(Store, AStreamThatIsAheadDoesNotKeepExpiredBatchesOnAFullDisk) {
   for (int crash_after = 0; crash_after < 24; ++crash_after) {
     Rig rig;
