@@ -11,7 +11,6 @@
 #include "client/timing.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
-#include "runtime/scheduling.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -149,8 +148,6 @@ class Gateway::Impl {
     double rate = 0;
     std::set<GroupId> groups;
     std::size_t carriers = 0;
-    Duration cpu_time{};  // Of the core's thread.
-    Uptime measured_at = steady_now();
   };
 
   gateway::Setup setup_of(GatewayOptions options) {
@@ -173,23 +170,8 @@ class Gateway::Impl {
       load_.rate += sensor->timing.rate;
       load_.groups.insert(sensor->group);
     }
-    return hire_carriers_if_wanted(0);
-  }
-
-  void hire_a_carrier_if_busy() {
-    const auto [used, now] = thread_.call([](Core& /*core*/, Now then) {
-      return std::pair(runtime::thread_cpu_time(), then.steady);
-    });
-    const std::lock_guard lock(load_.mutex);
-    if (now - load_.measured_at < timing::refresh_every / 2) return;
-    const std::chrono::duration<double> ran = used - std::exchange(load_.cpu_time, used);
-    std::ignore = hire_carriers_if_wanted(ran / (now - std::exchange(load_.measured_at, now)));
-  }
-
-  // With `load_.mutex` held.
-  Result<> hire_carriers_if_wanted(double busy) {
-    const std::size_t wanted = gateway::Carriers::wanted_for(
-        {load_.rate, load_.groups.size(), busy}, std::thread::hardware_concurrency());
+    const std::size_t wanted = gateway::Carriers::wanted_for(load_.rate, load_.groups.size(),
+                                                             std::thread::hardware_concurrency());
     for (; load_.carriers < wanted; ++load_.carriers) {
       thread_.add_carrier(
           TRY(EventLoop::create(cluster_, {.role = Role::writer, .must_be_heard = !is_script_})));
@@ -226,8 +208,6 @@ class Gateway::Impl {
         thread_.call([&](Core& core, Now /*now*/) { (core.*tell)(catalog()); });
       }
       send_report(false);
-      // Nobody's picture waits for a busy script.
-      if (!is_script_) hire_a_carrier_if_busy();
     }
   }
 

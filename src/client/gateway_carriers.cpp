@@ -14,9 +14,6 @@ constexpr double rate_per_carrier = 3e6;
 // batches.
 constexpr std::size_t groups_per_carrier = 3;
 
-// Whatever the rate. Beyond this, seals queue behind records, and any relief is worth its cost.
-constexpr double too_busy = 0.65;
-
 // By then the core's own thread is full.
 constexpr std::size_t carriers_max = 4;
 constexpr unsigned cores_per_carrier = 4;
@@ -89,12 +86,10 @@ class Carriers::Carrier final : private Machine {
 Carriers::Carriers(EventLoop& home) : home_(home) { network = &home.network(); }
 Carriers::~Carriers() = default;
 
-std::size_t Carriers::wanted_for(const Load& load, unsigned cores) {
-  const std::size_t most = std::min<std::size_t>(carriers_max, cores / cores_per_carrier);
-  const double by_rate = std::min(load.rate / rate_per_carrier, static_cast<double>(most));
-  const std::size_t foreseen =
-      std::min(static_cast<std::size_t>(by_rate), load.groups / groups_per_carrier);
-  return std::min(most, std::max<std::size_t>(foreseen, load.busy > too_busy ? 1 : 0));
+std::size_t Carriers::wanted_for(double rate, std::size_t groups, unsigned cores) {
+  const std::size_t most =
+      std::min<std::size_t>({carriers_max, cores / cores_per_carrier, groups / groups_per_carrier});
+  return static_cast<std::size_t>(std::min(rate / rate_per_carrier, static_cast<double>(most)));
 }
 
 void Carriers::add(std::unique_ptr<EventLoop> loop) {

@@ -14,14 +14,8 @@ class Carriers final : public Interposer {
   explicit Carriers(EventLoop& home);
   ~Carriers() override;
 
-  struct Load {
-    double rate = 0;  // The sensors' nominal records a second.
-    std::size_t groups = 0;
-    double busy = 0;  // The share of its time for which the core's thread has lately run.
-  };
-
-  // How many a gateway should have.
-  static std::size_t wanted_for(const Load& load, unsigned cores);
+  // How many a gateway should have, for sensors with these nominal records a second in all.
+  static std::size_t wanted_for(double rate, std::size_t groups, unsigned cores);
 
   // Some groups then change connections, which may reorder their messages as any network may.
   void add(std::unique_ptr<EventLoop> loop);

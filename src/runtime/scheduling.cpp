@@ -43,6 +43,12 @@ const cpu_set_t& allowed_cores() {
 
 void run_on(const cpu_set_t& cores) { sched_setaffinity(0, sizeof cores, &cores); }
 
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 bool has_ordinary_policy() { return (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_OTHER; }
 
 // The second figure there.
@@ -54,12 +60,6 @@ Duration time_waiting_for_a_core() {
 }
 
 }  // namespace
-
-Duration thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 // A batch thread never preempts another when it wakes. The idle classes would be gentler still,
 // but on a busy machine they starve, and then retention stops and the disk fills.

@@ -9,9 +9,6 @@
 
 namespace freezeframe::runtime {
 
-// Of the calling thread.
-Duration thread_cpu_time();
-
 // Gives the calling thread the lowest real-time priority while this object lasts, so that other
 // work never delays a batch. All live threads share that one priority, so none preempts another.
 // It needs CAP_SYS_NICE or RLIMIT_RTPRIO. FREEZEFRAME_REALTIME=0 turns it off, and so does

@@ -81,12 +81,11 @@ TEST_F(CarriersTest, TheCoreHearsOfALostConnection) {
 }
 
 TEST(Carriers, OnlyABusyGatewayWithCoresToSpareWantsAny) {
-  EXPECT_EQ(Carriers::wanted_for({2e6, 5, 0.4}, 32), 0);
-  EXPECT_EQ(Carriers::wanted_for({2e6, 5, 0.8}, 32), 1);
-  EXPECT_EQ(Carriers::wanted_for({8e6, 20}, 32), 2);
-  EXPECT_EQ(Carriers::wanted_for({8e6, 2}, 32), 0);
-  EXPECT_EQ(Carriers::wanted_for({8e6, 20, 1}, 2), 0);
-  EXPECT_EQ(Carriers::wanted_for({1e300, 100}, 256), 4);
+  EXPECT_EQ(Carriers::wanted_for(2e6, 5, 32), 0);
+  EXPECT_EQ(Carriers::wanted_for(8e6, 20, 32), 2);
+  EXPECT_EQ(Carriers::wanted_for(8e6, 2, 32), 0);
+  EXPECT_EQ(Carriers::wanted_for(8e6, 20, 2), 0);
+  EXPECT_EQ(Carriers::wanted_for(1e300, 100, 256), 4);
 }
 
 }  // namespace
