@@ -240,9 +240,11 @@ def check_events(read: FrameRead, sensors: Array, stored: Stored) -> Breaches:
 
 
 def check_gaps(read: FrameRead, sensors: Array, stored: Stored) -> Breaches:
+    """One that ends within a period of the span's start missed no report in the span."""
     wanted = []
     for sensor, rows in stored.spans(sensors, read):
         edges = np.append(rows["stamp"], read.end)
         wanted += [(sensor, max(edges[n], read.start), edges[n + 1])
-                   for n in np.flatnonzero(np.diff(edges) > 1.5 * stored.period)]
+                   for n in np.flatnonzero(np.diff(edges) > 1.5 * stored.period)
+                   if n == len(rows) - 1 or edges[n + 1] - read.start > 1.0015 * stored.period]
     yield from compare(read, np.sort(read.rows), np.array(wanted, GAP))
