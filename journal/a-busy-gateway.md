@@ -54,3 +54,5 @@ only made up for a stricter seal. We had hoped for a quarter: the misses moved e
 | `many-sensors`, 50 groups | 59, 94, 87 | 18, 12, 12 |
 
 Most of the first row is the second thread. With and without it, one build had 41 and 55 ms against 79 and 87, for a core more in all.
+
+**We took that thread back** (5574446), so those two rows no longer hold. With it, [300 nodes on 20 hosts](long-runs.md#the-third-attempt) did not recover from a stall.

@@ -56,6 +56,23 @@ Past capacity the reads that are answered are not all prompt: most take more tha
 until a group is 16 ms behind. And a read is shed only when its wait ends. Shedding sooner would free the reader's memory, but would
 refuse a `watch` that was willing to wait.
 
+## More records than the machine can take
+
+Past 60 million records a second, gateways rejected records that were on time, where they should have pushed back. `scenarios/overload.toml` shows that on four cores. Its first form, a burst on
+300 nodes, needs a whole machine, and we have no passing run of it; the present one has nine nodes and no read-back, and so shows less.
+
+The buffers were not at fault. A thread that is 90% busy [gives up its priority](scheduling.md), and on a full machine the gateway is the first to be. It then waited up to 0.9 s for a core, behind
+nodes that had kept theirs, and they closed its stream for its silence. With `FREEZEFRAME_REALTIME=0` nothing was rejected.
+
+| Rule | Runs that rejected on-time records |
+|---|---|
+| As it was | 4 of 5, from 1.2 to 14 million each |
+| A thread that never sleeps gives the priority up too, even if it seldom runs (4ddfe74) | 0 of 3, and then 3 of 4 on a busier machine |
+| And a gateway that is short of a core keeps it, and yields after each turn (c7f8a05) | 0 of 6 |
+
+In those six every record had a verdict, and reads were answered again about 10 s after the burst began. They ran with the read-back, and failed only for missing some of it.
+We did not repeat the run at 72 million a second. Its 90 million records with no verdict were probably a late lane that drained at 0.5 million a second once input had ended, which 0d0006c mends.
+
 ## Analysts beside a live reader
 
 Every reader's loop used to take real-time priority, so an analyst merging a range could hold up a node on the same core. Now

@@ -84,6 +84,28 @@ At f0ff4b5, 10 of 200 drawn scenarios failed (`scenarios/draw.py 1001 --run 200 
 | 1177, 1187 | 6,860 on-time records rejected; 3 effects wrongly rejected and a stall of 982 ms | Not traced, and they depend on timing: each passed once at c4e2179, where the four above failed again. |
 | 1036, 1042, 1052, 1080 | Stalls of 3 to 269 ms too long | Not traced. The host was short of cores during that hundred. |
 
+### The same scenarios, a round later
+
+At a6de7cd, one at a time on idle machines of 8 cores, 5 of those 200 failed, with no wrong answer. None is traced but 1185.
+
+| Scenario | Failure |
+|---|---|
+| 1080 | One effect was rejected, though its cause was saved. |
+| 1087 | 206 on-time records were rejected. |
+| 1042, 1143, 1185 | Stalls of 149 ms of 134, 535 of 534, and 596 of 556 |
+
+| In `scenarios/traffic`, on such a machine | Longest stall in ms: early in the round; a6de7cd | |
+|---|---|---|
+| `late-records`, `late-duplicates` | 27, 27; 30, 33 | met |
+| `late-causes`, `late-duplicates-and-causes` | 47, 46; 55, 47 | met |
+| `held-causes` | 27.5; 101 | **missed**: 20 is allowed |
+| `dead-gateway` | 493; 493 | met |
+| `returning-gateway-with-chains` | 493 | met |
+| `long-outage` | 533.5 | **missed**: 530 is allowed |
+
+In that `long-outage` the backlog drained at 1.3 times the live rate, where the goal is 3, and the live p99 meanwhile was 29 to 45 ms, where it is 10. `catching-up --groups 6` cleared three
+seconds of backlog within about one after full disks, and 1 to 1.5 after a pause.
+
 ### 816,000 seeds
 
 We began a million seeds from 7000000 on e7a909c, in 21 blocks of 48,000. Four blocks were cut short by power cuts that belonged to another test, and are not counted. Of the rest, 386 failed. None gave a
