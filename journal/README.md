@@ -111,7 +111,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Auditing from outside](independent-audit.md) | Do the real commands keep the documented promises? | One history is built from all that clients saw, and every answer is held to it. |
 | [The baseline](baseline.md) | How much faster is this than the first working version? | About 19 cores in place of 26, and that slack takes the p99 from tens of milliseconds to 4. |
 | [Real machines](real-machines.md) | Do the figures hold across a network? | Safety does, on 300 machines too. The p99 is 17 to 20 ms on 30, about twice the floor's, before collectors. |
-| [Long runs](long-runs.md) | Does one cluster of 300 nodes last through an hour of faults? | Not shown. Nothing was lost, but the first gateway, returning with a large backlog, stalled reads for good. With [two lanes](two-lanes-and-a-spool.md) it lasted 39 minutes, until the benchmark's own gateways crashed. A third attempt mended what had refused reads, and collapsed after one host stalled. |
+| [Long runs](long-runs.md) | Does one cluster of 300 nodes last through an hour of faults? | Not shown. Nothing was lost, but the first gateway, returning with a large backlog, stalled reads for good. With [two lanes](two-lanes-and-a-spool.md) it lasted 39 minutes, until the benchmark's own gateways crashed. A third attempt refused no read for four minutes, but a stall of one host can still cost minutes of them. |
 | [Measuring two peers](peers.md) | How do others do on the same job? | Derecho is as quick until a replica pauses. ClickHouse has a hundred times the lag. |
 | [Durations and the build](durations-and-the-build.md) | Which delays follow from others, and why is a cold build slow? | About a third do. The cost is in templates, so a precompiled header gained little. |
 | [The family](family.md) | What do we take from earlier systems? | History as a log, a table of rows and closed timestamps, among others. |

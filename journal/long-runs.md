@@ -190,6 +190,27 @@ however far behind the core is, and drops letters past 16,384 without closing a 
 Even without it there is little to spare. A gateway's thread is 60 to 75% busy on these hosts, effects spread one host's stall to every group's frontier, and a group with 8 MB waiting for causes
 puts all its input through the backlog. In a profile of the collapse no function had over 8%. That one was `Waiting::Line::has`, which scans a whole line for a key that has left it.
 
+### Eleven minutes on the last build
+
+`long-run.toml` then ran on 5574446, and **failed** too. We stopped it after 11 minutes of the 28 that were left, as the machines' budget was ending. It held 40 M records/s throughout, with no wrong answer and no saved record lost.
+
+| Seconds | Reads answered and refused | Median lag, ms | Memory, GB | On time but rejected, and read-backs missed, so far |
+|---|---|---|---|---|
+| 0 to 270 | 29,569 and 0 | 46 to 71 | 8.2 to 11.0 | 0 and 0 |
+| 270 to 450 | 7,894 and 12,018 | Seconds | 15.9 | 649 and 14,532 |
+| 450 to 570 | 13,213 and 0 | 35 to 44 | 16.0 | The same |
+| 570 to 600 | 1,666 and 1,634 | | 20.3 | 649 and 15,212 |
+| 600 to 630 | 3,298 and 0 | 38 | 19.7 | The same |
+
+It recovered twice, where with that thread only one run of six had. The first trouble began with all three replicas of a group silent, and twice more a whole group could not be reached, where the checker knew of no outage.
+Another test was starting about 400 machines on the same farm in those minutes. That may be the cause, but we did not show it. Either way three things are the store's own:
+
+- The reader stayed up to 29 s behind for three minutes, asking for instants that the retention of 4 s had already dropped.
+- At least eight effects were rejected with their causes saved. We suspect causes older than the retention, and have not traced one.
+- Memory is not level. It was still rising at 270 s, and kept most of what each stall took.
+
+The median was 14 to 26 ms on f541076, with that thread, and 20 on the earlier build without it. We do not know why it has doubled.
+
 ## The first soak: many small clusters
 
 26 machines of 8 cores each ran `chaos` on fresh seeds, at 5 or 6 groups with 6 spares: about 600 node processes at

@@ -94,16 +94,25 @@ At a6de7cd, one at a time on idle machines of 8 cores, 5 of those 200 failed, wi
 | 1087 | 206 on-time records were rejected. |
 | 1042, 1143, 1185 | Stalls of 149 ms of 134, 535 of 534, and 596 of 556 |
 
-| In `scenarios/traffic`, on such a machine | Longest stall in ms: early in the round; a6de7cd | |
+Of 200 fresh ones (6001 to 6200) on 5574446, six failed, and a seventh in a first pass that was cut short. Another test may have shared those machines. None gave a wrong answer, and none is traced.
+
+| Scenario | Failure |
+|---|---|
+| 6045 | One effect was rejected, though its cause was saved; in both passes. |
+| 6119 | Over 500 records got no verdict; in both passes. |
+| 6200 | 8,151 on-time records were rejected. |
+| 6052, 6062, 6077, 6190 | Stalls of 594 ms of 550, 37 of 34, 590 of 580, and 640 of 580 |
+
+| In `scenarios/traffic`, on such a machine | Longest stall in ms: early in the round; at its end | |
 |---|---|---|
 | `late-records`, `late-duplicates` | 27, 27; 30, 33 | met |
 | `late-causes`, `late-duplicates-and-causes` | 47, 46; 55, 47 | met |
-| `held-causes` | 27.5; 101 | **missed**: 20 is allowed |
+| `held-causes` | 27.5; 101, 52 | **missed**: 20 is allowed |
 | `dead-gateway` | 493; 493 | met |
-| `returning-gateway-with-chains` | 493 | met |
-| `long-outage` | 533.5 | **missed**: 530 is allowed |
+| `returning-gateway`, and with chains | 493 with chains; 495, 494 | met |
+| `long-outage` | 533.5; 1,216, when the gateway returned, with 96 reads refused | **missed**: 530 is allowed |
 
-In that `long-outage` the backlog drained at 1.3 times the live rate, where the goal is 3, and the live p99 meanwhile was 29 to 45 ms, where it is 10. `catching-up --groups 6` cleared three
+In `long-outage` the backlog drained at 1.3 times the live rate, and at the round's end 1.3 to 1.7, where the goal is 3. The live p99 meanwhile was 29 to 45 ms, and then 29 to 116, where it is 10. `catching-up --groups 6` cleared three
 seconds of backlog within about one after full disks, and 1 to 1.5 after a pause.
 
 ### 816,000 seeds
