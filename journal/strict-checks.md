@@ -94,7 +94,7 @@ At a6de7cd, one at a time on idle machines of 8 cores, 5 of those 200 failed, wi
 | 1087 | 206 on-time records were rejected. |
 | 1042, 1143, 1185 | Stalls of 149 ms of 134, 535 of 534, and 596 of 556 |
 
-Of 200 fresh ones (6001 to 6200) on 5574446, six failed, and a seventh in a first pass that was cut short. Another test may have shared those machines. None gave a wrong answer, and none is traced.
+Of 200 fresh ones (6001 to 6200) on 5574446, six failed, and a seventh in a first pass that was cut short. By our mistake the full pass, and the last `long-outage` below, shared their machines with another test, whose first runs they spoiled. None gave a wrong answer, and none is traced.
 
 | Scenario | Failure |
 |---|---|
