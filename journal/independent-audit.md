@@ -183,12 +183,30 @@ The last three rows were known faults, and pass since their fixes.
 their device at different addresses, the upgraded one took all 200 PMUs for strangers, and went on as `NAME~2`. It depends on which had registered them, and showed in the fourth such run.
 A fixed sequence gave 400 sensors before f3db938, and 200 after.
 
+**That fix left a fault, which is open.** A gateway compares such a sensor's values before it takes the sensor on, and may take over the stream meanwhile. It then seals
+past frames that both of the pair have. When this machine froze for 25 s just as one was upgraded, 386,000 on-time records went to the late log. In a fixed sequence,
+a pause of 450 ms of the other made 6,800 late, and none if the sensors had their tags.
+
 Two things were provoked and stand. A script that passes a token on and is then paused past its grace saves the cause after its effect was rejected; the effect cannot
 wait for a writer that may be dead. And records that a deaf gateway had stored and spooled are in no total of its next run, to which they are retries.
 
 Of the changed checks in the simulator and `bench`, two were narrowed on review: a rejected effect is excused only if its cause was not yet saved, and the end of a
 pause gives a new grace only to a gateway that can be heard. One rewritten story passed review and checked nothing, since nobody had run its planted bug; its author found that.
 One change is weaker: on many hosts a replacement stays on its host (7754e7d), so its copy crosses no link.
+
+### The last runs
+
+| Where | Commit | Run | Result |
+|---|---|---|---|
+| One machine | 5574446 | Every fault, timed, twice; with no outages, timed; with power losses; the drills; after an upgrade from 400d48a | Kept every promise. The largest stored 38 M records. With no fault the median lag was 4 to 6 ms, and the p99 11 to 19. |
+| | | After an upgrade from cc60870, twice | One passed. In the other, cc60870's gateways saved a frame from the future before their turn. |
+| | | Clusters that e23a189, 400d48a and cc60870 wrote, the last two afresh; cc60870's backup and spool | The same bytes and digests |
+| | 972d9b2 | The same, once each, but for the run with no outages and the old clusters | The upgrade from cc60870 met the freeze above, which also refused five reads |
+| Eight nodes on a machine each, and one for the clients | 972d9b2 | An upgrade from 400d48a, between power losses, a pause and an emptied disk | Kept every promise, once the auditor's order of events was mended and the record judged again |
+| | | Power losses of one node, two and all; pauses; two emptied disks | Only three `gaps` were reported, which the rule below explains. They were checked by arithmetic, not judged again. |
+
+On the real machines only a group's outage stalled a picture past its bound, by the times of the faults. Their clocks were 60 ms apart, so they say nothing of P8.
+No link was cut there, and 5574446 and the upgrade from cc60870 were not run there.
 
 ## Where the auditor was wrong
 
@@ -199,6 +217,8 @@ One change is weaker: on many hosts a replacement stays on its host (7754e7d), s
 | A replica never caught up, again | It had tried to put an old copy on a disk that it had just filled | It waits for room |
 | A pair lost frames | It had killed the only gateway that held them, once the frontier was past | It first waits until they are stored or logged, and fails if they never are |
 | An effect of a saved cause was rejected | The cause was itself waiting for a stalled group for more than the documented second, or had expired | It demands this only of causes that were saved when named, and are still kept |
+| Events were wrong | Two of one sensor shared a nanosecond, and it had sorted only one side | It keeps their order |
+| A gap was missing | Every report that it missed was due before the span, which the rules did not say | They do, and it expects none |
 | A named replica's own revision lacked late records | It heard only readers, and the read may ask no other | It demands this only of reads that name none |
 | A read's own revision lacked late records | They were later than the read's instant, or of other sensors | It demands only those that the read could show |
 
