@@ -55,4 +55,5 @@ only made up for a stricter seal. We had hoped for a quarter: the misses moved e
 
 Most of the first row is the second thread. With and without it, one build had 41 and 55 ms against 79 and 87, for a core more in all.
 
-**We took that thread back** (5574446), so those two rows no longer hold. With it, [300 nodes on 20 hosts](long-runs.md#the-third-attempt) did not recover from a stall.
+**We took that thread back** (5574446), so those two rows no longer hold. With it, [300 nodes on 20 hosts](long-runs.md#the-third-attempt) did not recover from a stall. We had
+tried it only on one machine, and never with a frozen host. Without it, `many-sensors` at 50 groups has 29, 20 and 25 ms.

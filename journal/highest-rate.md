@@ -91,7 +91,7 @@ On a machine of 8 cores that gave 165 to 190 ns a record, and 16 for the checker
 | cc60870 | 25.6, 25.4, 25.6 | 14.3, 9.2, 9.2 |
 | 704d4e0 | 24.3, 23.8, 23.3 | 10.3, 7.9, 6.9 |
 
-That is 400 ns a record for the same code, and 72 M fell behind. Our best explanation is memory: each record's bytes are written or read about two dozen times, mostly cold, on their way into three sockets, three
+That is 400 ns a record for the same code, and 72 M fell behind. Once [the thread for sending](a-busy-gateway.md) was taken back it was 365, and 70 M held in one run. Our best explanation is memory: each record's bytes are written or read about two dozen times, mostly cold, on their way into three sockets, three
 buffers and three logs, and all 32 cores share the way to memory. We had no counters to confirm it. If it is so, fewer processes would not help, as each takes only 300 to 500 batches a second here, so
 we did not build that. Fewer copies would, and those that remain are the kernel's.
 
