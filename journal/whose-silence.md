@@ -106,3 +106,9 @@ Seen once in earlier sweeps, and not mended: a record is late at a pair's takeov
 within 1 ms of what the check allows closes its stream.
 
 On real processes, drawn scenarios 1143 and 1042 now pass. In 1185 the paused gateway's stream closes 511 ms after its last batch, and the queued pictures then need 30 to 80 ms more, on a busy machine, so it fails.
+
+## A slow term kept its stream open
+
+A system test failed now and then on a busy machine: a gateway was cut off for two graces, and its stream was never closed. Busy cores did not reproduce it, but a busy disk did, in 9 runs of 18.
+A term that takes over 20 ms counted as an outage, and an outage starts every grace again, so the term that was to close the stream excused it. Now a slow term
+excuses no writer that had already been silent for two thirds of its grace. None of 18 runs then failed, and `slow-term-closes-a-silent-stream` went from 187 failures in 200 to none.

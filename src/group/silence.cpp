@@ -20,11 +20,14 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
   const bool working = reachable && state_.working() && state_.rows.in_force(state_.current->term);
   // An idle replica has few turns, and was working up to this one.
   if (std::exchange(was_working_, working) || working) worked_at_ = state_.running;
-  if (state_.running - worked_at_ > timing::outage) streams_.clear();
+  const bool is_out = state_.running - worked_at_ > timing::outage;
 
-  std::erase_if(streams_, [this](const auto& entry) {
+  std::erase_if(streams_, [&](const auto& entry) {
     const Stream* stream = state_.current->find(entry.first);
-    return stream == nullptr || stream->closed;
+    if (stream == nullptr || stream->closed) return true;
+    // An outage starts each grace again. But a slow term does not excuse a writer that had missed
+    // its turns before, or the very term that is to close its stream would keep it open.
+    return is_out && !(reachable && entry.second.spell.in_touch > stream->grace * 2 / 3);
   });
   for (const Stream& stream : state_.current->streams) {
     if (stream.closed) continue;
