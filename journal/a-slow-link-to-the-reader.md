@@ -80,9 +80,30 @@ We also thought of sending a share in two pieces, so that the link starts before
 |---|---|---|
 | The floor, twins | 4.9, 5.4, 4.9 | 6.3, 7.6, 6.0 |
 | cc60870 | 6.3, 6.7, 6.2 | 10.2, 11.2, 10.4 |
-| With all of this | 5.4, 5.4 | 8.8, 9.3 |
+| With all of this; the second with a gateway killed | 5.4, 5.4 | 8.8, 9.3 |
 
-[Performance](../docs/performance.md#on-300-machines) has the runs on 300.
+## Back on 300 machines, and no verdict
+
+The sitting that was to show the gain could not. Of 381 machines 47 did not start, so we filled their places with others of eight cores. And the hosts were overcommitted: in a sample of one second, 60 of 364 machines lost
+over an eighth of a core to other tenants, 13 gateways and 3 collectors among them. The floor's latest gateway woke 1.0 ms late at the median, where it had been 0.14. All runs are of 5574446, with the quicker of two readers' machines.
+
+| In order | p50 ms | p99 ms | Ack p99 | |
+|---|---|---|---|---|
+| The floor, twins, twice | No answer | | | |
+| The store, 60 s | 29 | 91 | 24 | Another test ran on 21 of its machines by mistake. |
+| With 14 faults, 60 s | 30 | 50 | 24 | So it did for the first 10 s or so. |
+| The floor, single collectors | 11 | 19 | | |
+| The store, 30 s | 35 | 54 | 28 | |
+| The floor, single collectors | 13 | 25 | | |
+| Messy traffic, 15 s | 36 | 99 | 30 | |
+| 400d48a, 15 s | 60 | 112 | 31 | |
+| The store, 60 s | 38 | 78 | 27 | The worst gateways and collectors had swapped machines with nodes. |
+
+No read was refused and nothing collapsed, which is what the new rules were for. But the store took about three times the floor, and we had expected 1.5. One ack in a hundred took 25 ms or more, for the old release too, against 8 in the sitting before.
+With a hundred groups, that is one in nearly every picture. Our guess is that some groups had two replicas on starved machines, where our heavier work for each batch tells more than the floor's. Moving the gateways did not help, which fits.
+We had no time left on those machines to read their rings, so it is a guess, and a slowdown in the last changes is not ruled out. On 18 quiet nodes, a build from half an hour before matched the one above (9.1 and 8.5 ms against 8.5 and 7.1).
+
+Next time we would start a tenth more machines, measure their stolen time first, and leave out the worst.
 
 ## A pair's takeover
 
