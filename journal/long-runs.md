@@ -164,7 +164,7 @@ is something that sent more of them when answers were slow.
 | With a replacement every 2.5 s, the median rose from 13 to 74 ms, and **the run collapsed** at about the 45th | Each moved a replica to a spare on another host, and its batches onto the tunnels. | Not mended: see below. |
 
 The last is our best guess at minute 40, by when the hour has made 77 replacements; a collapse would also have put the first records in the spools. `--hosts` now replaces a replica
-on its own host (7754e7d). **That is a weaker test**, and the helper who checked it said so: the store has not been shown to last with its replicas scattered over these links.
+on its own host (7754e7d). **That is a weaker test**, as its reviewer said: the store has not been shown to last with its replicas scattered over these links.
 Those collapses also gave a wrong verdict: after a restart with part of the catalogue, spooled records that were stored were called `invalid` (mended in 9d2e62e).
 
 The checker now judges refusals itself (`must_answer`). It knows from the plan when a gateway or a majority is out, and a system test plants a slow disk that it must not excuse.
