@@ -229,6 +229,16 @@ and each run first checks that a step shows.
 The row on effects was a real limit of 0.1.0, in which an outage of over a second could reject one. Now only a lapse of the cause's gateway should,
 but the audit cannot tell that from outside, and keeps the excuse.
 
+## A frame from the future, once more
+
+After the last change to the product, [a slow term](whose-silence.md#a-slow-term-kept-its-stream-open), the audit ran three times at once on a busy machine. Seed 462838, with power loss, and seed 90302, an upgrade from 400d48a, kept every promise.
+Seed 48667 did not, and **the fault is not mended**.
+
+Frames were reaching only one of the pair, which had just been killed twice. Every node was then paused, a frame came from 1.5 s in the future, and 0.2 s later both gateways were killed. They were back once its time had passed.
+That frame's records were saved for 155 of 200 sensors, stamped after records with higher numbers. Three summaries then differed from the auditor's by that record's value; we take that for the same fault.
+
+The mark that a record came early is kept in the spool. We suspect the frames that wait in files while a gateway starts, or a sensor's move, for some were under way. We had no time to trace it.
+
 ## Runs that failed and were not the store's fault, as far as is known
 
 Of 18 runs at once on a machine whose load average passed 270, four waited 90 s in vain for all ten nodes to answer one `status`,

@@ -94,6 +94,7 @@ And a deaf gateway's grace runs from its last seal even if it then dies.
 ## What still fails
 
 On 972d9b2, 7 of 550,000 fresh seeds failed. In 51096077 and 53008806 an on-time record is late. In 52086109, 52099269, 52127744, 53024119 and 53043820 a record is `unknown`. None is traced.
+With the last change below, 1 of 115,000 failed: in 63002228 a record of a pair never has a verdict, as it does without that change.
 
 Just before 55670f3, 2 of about 306,000 fresh seeds failed, and 2 of 60,000 with `--only gateways`. A seed replays only on its own build, so these are described.
 
