@@ -237,7 +237,8 @@ Seed 48667 did not, and **the fault is not mended**.
 Frames were reaching only one of the pair, which had just been killed twice. Every node was then paused, a frame came from 1.5 s in the future, and 0.2 s later both gateways were killed. They were back once its time had passed.
 That frame's records were saved for 155 of 200 sensors, stamped after records with higher numbers. Three summaries then differed from the auditor's by that record's value; we take that for the same fault.
 
-The mark that a record came early is kept in the spool. We suspect the frames that wait in files while a gateway starts, or a sensor's move, for some were under way. We had no time to trace it.
+The likely cause, from reading alone: a record is marked early against the gateway's clock when it is offered, and `Offer::waited` is not taken off. A frame that waited on its route, or in a waiting file, is offered after its
+time has come. Taking it off is one line, but a clock that is set forward meanwhile would then make sound frames seem early, so it needs a test of both.
 
 ## Runs that failed and were not the store's fault, as far as is known
 
