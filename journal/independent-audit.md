@@ -238,7 +238,7 @@ Frames were reaching only one of the pair, which had just been killed twice. Eve
 That frame's records were saved for 155 of 200 sensors, stamped after records with higher numbers. Three summaries then differed from the auditor's by that record's value; we take that for the same fault.
 
 The likely cause, from reading alone: a record is marked early against the gateway's clock when it is offered, and `Offer::waited` is not taken off. A frame that waited on its route, or in a waiting file, is offered after its
-time has come. Taking it off is one line, but a clock that is set forward meanwhile would then make sound frames seem early, so it needs a test of both.
+time has come. It must be taken off on each of the three ways in, and a clock that is set forward meanwhile would then make sound frames seem early, so it needs a test of both.
 
 ## Runs that failed and were not the store's fault, as far as is known
 
