@@ -13,8 +13,7 @@ void ArchiveWriter::take(std::uint32_t index, Offer offer) {
     offer.time = SensorTime{context_.clock.time_since_epoch()};
     offer.stamp_offset = {};
   }
-  const Instant base = std::clamp(instant_of(offer.time) + offer.stamp_offset,
-                                  beginning_of_time + 1ns, end_of_time - 1ns);
+  const Instant base = nearest_stampable(instant_of(offer.time) + offer.stamp_offset);
   if (flowing_) return let_in(index, offer, base, context_.arrival());
   group_.backlog.add(offer, base, group_.sensors.hot(index).layout, context_.arrival());
 }

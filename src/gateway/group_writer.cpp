@@ -64,7 +64,7 @@ void GroupWriter::take_unusual(std::uint32_t index, Offer offer) {
 
 void GroupWriter::take_slowly(std::uint32_t index, Offer offer, std::uint32_t flags, Instant base) {
   offer.flags = flags;
-  base = std::clamp(base, beginning_of_time + 1ns, end_of_time - 1ns);
+  base = nearest_stampable(base);
   // A free-running clock knows nothing of a leap second, and counts straight through it.
   if (context_.leap_midnight && (flags & flag::corrected) != 0 && base <= group_.drafts.seal()) {
     offer.flags |= flag::leap_second;

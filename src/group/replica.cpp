@@ -82,8 +82,7 @@ bool Replica::is_old(const Append& append, Now now) const {
   Duration grace = own != nullptr ? own->grace : 8 * timing::patience_min;
   if (own != nullptr) {
     for (const Stream& stream : state_.current->streams) {
-      if (stream.holds_frontier() && stream.slot != clock_slot)
-        grace = std::min(grace, stream.grace);
+      if (stream.writer_holds_frontier()) grace = std::min(grace, stream.grace);
     }
   }
   const Instant before = now.wall - grace / 8;

@@ -161,9 +161,7 @@ bool amend_dataset(Config& config, const Amend& amend) {
 bool tend_clock_stream(Config& config) {
   if (config.settings.kind != DatasetKind::live) return false;
   const auto is_clock = [](const Stream& stream) { return stream.slot == clock_slot; };
-  const bool has_writer = std::ranges::any_of(config.streams, [&](const Stream& stream) {
-    return stream.holds_frontier() && !is_clock(stream);
-  });
+  const bool has_writer = std::ranges::any_of(config.streams, &Stream::writer_holds_frontier);
   if (has_writer) return std::erase_if(config.streams, is_clock) > 0;
   if (config.latest_in(clock_slot) != nullptr) return false;
   open_stream(config, clock_slot, config.bound).owner = "the clock";

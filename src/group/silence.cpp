@@ -60,7 +60,7 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
       const Instant due = clock - state_.current->settings.lateness;
       entry.seal_age = due - std::max({seal, stream.floor, due - 1h});
     }
-    if (working && stream.holds_frontier() && stream.slot != clock_slot &&
+    if (working && stream.writer_holds_frontier() &&
         state_.current->settings.kind == DatasetKind::live) {
       witness_needed_in_ =
           std::min({witness_needed_in_, touch_lasts(stream.grace) / 2 - out_of_touch_for,

@@ -52,7 +52,7 @@ Result<LateRef> write_late_file(const Folder& folder, const HistoryShape& shape,
   Records records = entries.records;
   // A block cannot hold other instants. Only a broken clock gives one, and the view hides it.
   for (Instant& time : records.stamp) {
-    time = std::clamp(time, beginning_of_time + 1ns, end_of_time - 1ns);
+    time = nearest_stampable(time);
   }
   LateDetails details;
   put_tags(entries, records, details.tags);

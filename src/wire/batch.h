@@ -1,6 +1,7 @@
 // A batch: the unit that a gateway encodes once, and that replicas store, deliver and ack.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/bytes.h"
@@ -47,6 +48,11 @@ struct SensorNote {
   std::optional<Move> move;
   std::optional<Bytes> clock;  // The correction in force, in the gateway's own encoding.
 };
+
+// The ends of time mean "none" and "all", so no record is stamped at either.
+constexpr Instant nearest_stampable(Instant time) {
+  return std::clamp(time, beginning_of_time + Duration{1}, end_of_time - Duration{1});
+}
 
 struct BatchContent {
   Records saved;

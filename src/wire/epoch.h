@@ -94,6 +94,7 @@ struct Stream {
   bool answers_for_causes = false;  // As in its Open.
 
   bool holds_frontier() const { return !closed && !side; }
+  bool writer_holds_frontier() const { return holds_frontier() && slot != clock_slot; }
 };
 
 // These sensors had no gateway: from the last seal of a stream that was closed for its silence, to

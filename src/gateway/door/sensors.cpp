@@ -187,8 +187,7 @@ Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp)
       clock.timing().clock == ClockKind::tracked || (offer.flags & flag::unlocked) != 0;
   if (!corrected && !(tracked && clock.corrects())) return instant_of(offer.time);
   offer.flags |= flag::corrected;
-  return std::clamp(clock.base_of(offer.time, ClockClaim(offer.flags)), beginning_of_time + 1ns,
-                    end_of_time - 1ns);
+  return nearest_stampable(clock.base_of(offer.time, ClockClaim(offer.flags)));
 }
 
 std::size_t Sensors::save(std::uint32_t index, Frame frame) {

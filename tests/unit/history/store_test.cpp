@@ -26,6 +26,13 @@ void append(Rig& rig, StreamId stream, std::int64_t first, std::int64_t last) {
   }
 }
 
+// Two seconds of batches, of which none is final.
+void restart_with_a_backlog(Rig& rig) {
+  append(rig, one, 1, 2000);
+  rig.run();
+  rig.restart();
+}
+
 std::vector<std::uint64_t> seqs_at(Rig& rig, Instant at) {
   const QueryAnswer answer = rig.ask(PictureQuery{at}).value();
   Records picture;
@@ -80,9 +87,7 @@ TEST(Store, AnswersALivePictureInsideTheCallEvenAboveTheFrontier) {
 
 TEST(Store, LiveReadsAfterAStallShareOneScanOfTheBacklog) {
   Rig rig;
-  append(rig, one, 1, 2000);
-  rig.run();
-  rig.restart();
+  restart_with_a_backlog(rig);
   const std::uint64_t before = rig.disk.bytes_read();
   int answers = 0;
   for (int i = 0; i < 100; ++i) {
@@ -127,9 +132,7 @@ TEST(Store, APictureAtAStalledFrontierIsAnswered) {
 
 TEST(Store, AWritersQueryWaitsForNoEdge) {
   Rig rig;
-  append(rig, one, 1, 2000);
-  rig.run();
-  rig.restart();
+  restart_with_a_backlog(rig);
   bool answered = false;
   rig->query_urgently(PictureQuery{start + 2s}, [&](const auto& answer) { answered = !!answer; });
   rig.run();
