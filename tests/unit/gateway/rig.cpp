@@ -77,6 +77,12 @@ Answer Station::answer(std::uint64_t ticket) {
   return {Verdict::overloaded};
 }
 
+void Station::stop() {
+  core().spool_all();
+  ASSERT_TRUE(rig_.run_until([&] { return core().spooled_all(); }));
+  kill();
+}
+
 std::size_t Station::count(Verdict verdict) const {
   return std::ranges::count_if(answers, [&](const auto& each) {
     return each.second.verdict == verdict && !each.second.repeat;

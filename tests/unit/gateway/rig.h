@@ -71,6 +71,7 @@ class Station final : public Source {
     seat.machine.reset();
     seat.workers.clear();
   }
+  void stop();  // Cleanly: its spool takes what has no verdict.
   Progress poll(Instant now, Intake& intake) override;
 
   Seat& seat;

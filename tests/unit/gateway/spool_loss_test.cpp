@@ -1,0 +1,149 @@
+// What a spool loses is counted, or lies in the span that it reports.
+#include <gtest/gtest.h>
+
+#include "support/expected_to_fail.h"
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+class Spooled : public testing::Test {
+ protected:
+  Spooled() { rig.spool = &disk; }
+
+  void send_for(Station& gateway, int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      for (const SensorId sensor : {near, far}) gateway.send({sensor, seq, rig.now()});
+      last = seq;
+    });
+  }
+  std::size_t missing() { return last - rig.stored(1).size(); }
+
+  MemoryDisk disk;
+  Rig rig{{.groups = 2}};
+  SensorId near = rig.add_sensor(0);
+  SensorId far = rig.add_sensor(1);
+  std::uint64_t last = 0;
+};
+
+// Both jobs end before the gateway's next turn, the failed write first.
+TEST_F(Spooled, AStopOnAFullDiskIsNotClean) {
+  const ExpectedToFail known_fault;
+  Station& first = rig.add_gateway({near, far});
+  rig.pause_group(1, true);
+  disk.set_capacity(disk.used_bytes());
+  send_for(first, 300);
+  ASSERT_TRUE(first.core().status().spool_trouble);
+  rig.run_for(10ms);
+  first.seat.stalled = true;
+  first.core().spool_all();
+  first.core().on_turn(first.seat.now());
+  first.seat.stalled = false;
+  first.seat.workers.run_all();
+  ASSERT_TRUE(rig.run_until([&] { return first.core().spooled_all(); }));
+  const GatewayStatus stopped = first.core().status();
+  ASSERT_GT(stopped.pending, 0U);
+  EXPECT_TRUE(stopped.spool_trouble) << "`finish` succeeds, and counts the records as kept";
+  first.kill();
+  disk.set_capacity(1 << 30);
+  const GatewayStatus next = rig.add_gateway({near, far}, {.slot = "north"}, false).core().status();
+  EXPECT_TRUE(next.lost_span || next.offered >= stopped.pending) << next.offered << " recovered";
+}
+
+TEST_F(Spooled, TheLostSpanCoversWhatASlowDiskHadNotTaken) {
+  const ExpectedToFail known_fault;
+  Station& first = rig.add_gateway({near, far});
+  send_for(first, 100);
+  first.seat.stalled = true;
+  first.seat.cut_off_from = GroupId{1};
+  rig.pause_group(1, true);
+  const Instant lost_from = rig.now();
+  send_for(first, 3000);
+  first.kill();
+  rig.pause_group(1, false);
+  Station& second = rig.add_gateway({near, far});
+  rig.run_for(500ms);
+  ASSERT_GE(missing(), 3000U);
+  EXPECT_LE((second.core().status().lost_span.value().from - lost_from) / 1ms, 0);
+}
+
+// The disk is sound. After a pause, one group's file is written and the kill comes before the next.
+TEST_F(Spooled, TheLostSpanCoversTheFilesThatAReviewHadNotReached) {
+  const ExpectedToFail known_fault;
+  Station& first = rig.add_gateway({near, far});
+  rig.run_for(500ms);
+  for (const std::uint32_t group : {0, 1}) rig.pause_group(group, true);
+  first.seat.mute = true;
+  const Instant lost_from = rig.now();
+  send_for(first, 50);
+  first.seat.paused = true;
+  rig.run_for(1s);
+  first.core().on_turn(first.seat.now());
+  ASSERT_TRUE(first.seat.workers.step(Lane::archive));
+  first.kill();
+  for (const std::uint32_t group : {0, 1}) rig.pause_group(group, false);
+  Station& second = rig.add_gateway({near, far});
+  rig.run_for(100ms);
+  ASSERT_EQ(missing(), 50U);
+  EXPECT_LE((second.core().status().lost_span.value().from - lost_from) / 1ms, 0);
+}
+
+// The slot is run from another machine, with another spool, while this one is down.
+TEST_F(Spooled, TheLostSpanIsNotNarrowedByAnotherRunOfTheSlot) {
+  const ExpectedToFail known_fault;
+  Station& first = rig.add_gateway({near, far});
+  send_for(first, 300);
+  const Instant killed = rig.now();
+  first.kill();
+  MemoryDisk elsewhere;
+  rig.spool = &elsewhere;
+  Station& second = rig.add_gateway({near, far});
+  send_for(second, 2000);
+  second.stop();
+  rig.spool = &disk;
+  Station& third = rig.add_gateway({near, far});
+  EXPECT_LE((third.core().status().lost_span.value().from - killed) / 1ms, 0);
+}
+
+TEST_F(Spooled, RecordsBehindADamagedLabelAreCounted) {
+  const ExpectedToFail known_fault;
+  Station& first = rig.add_gateway({near, far});
+  first.seat.cut_off_from = GroupId{1};
+  rig.pause_group(1, true);
+  send_for(first, 1000);
+  first.stop();
+  for (auto [name, bytes] : disk.files()) {
+    if (!name.ends_with("-1.spool")) continue;
+    bytes.at(20) ^= 1;
+    disk.put(name, bytes);
+  }
+  rig.pause_group(1, false);
+  Station& second = rig.add_gateway({near, far});
+  rig.run_for(2s);
+  const GatewayStatus status = second.core().status();
+  EXPECT_TRUE(status.lost >= missing() || status.lost_span || status.spool_trouble)
+      << missing() << " are missing, and " << status.lost << " are counted";
+}
+
+// The dataset has been dropped and made again, so the spool's group is no more.
+TEST_F(Spooled, RecordsOfAGroupThatIsGoneDoNotPinTheSpool) {
+  const ExpectedToFail known_fault;
+  Station& first = rig.add_gateway({near, far});
+  first.seat.cut_off_from = GroupId{1};
+  send_for(first, 200);
+  first.stop();
+  const auto remade = std::make_shared<Catalog>(*rig.catalog());
+  remade->groups.erase(GroupId{1});
+  remade->datasets["live"].sensors.edit(raw(far)).group = GroupId{0};
+  rig.first_catalog = remade;
+  Station& second = rig.add_gateway({near}, {.slot = "north"}, false);
+  second.hears_catalog = false;
+  second.core().on_catalog_fetched(remade);
+  second.core().on_catalog_fetched(remade);
+  rig.run_for(5s);
+  EXPECT_EQ(second.core().status().pending, 0U);
+  EXPECT_EQ(second.core().status().spooled_bytes, 0U);
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway

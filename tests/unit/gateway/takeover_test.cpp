@@ -1,0 +1,81 @@
+// Who writes a sensor, after a move or a restart.
+#include <gtest/gtest.h>
+
+#include "support/expected_to_fail.h"
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// Two gateways with slots of their own hear one sensor. The first writes it, and then moves it.
+TEST(SecondWriter, DoesNotLogWhatTheFirstSavesAfterAMove) {
+  const ExpectedToFail known_fault;
+  Rig rig({.groups = 2});
+  const SensorId sensor = rig.add_sensor(0);
+  const SensorId stays = rig.add_sensor(0);
+  Station& first = rig.add_gateway({sensor, stays});
+  MemoryDisk spool;
+  rig.spool = &spool;
+  Station& second = rig.add_gateway({sensor}, {.slot = "south"}, false);
+  const auto send = [&](std::uint64_t seq) {
+    for (Station* each : {&first, &second}) each->send({sensor, seq, rig.now()});
+  };
+  rig.run_rounds(1000, send);
+  rig.move_sensor(sensor, 1);
+  rig.run_rounds(3000, send);
+  rig.run_for(2s);
+  EXPECT_EQ(first.count(Verdict::saved), 4000U);
+  EXPECT_EQ(second.count(Verdict::late), 0U);
+  EXPECT_EQ(rig.verdict_in_group({sensor, 1, 3000}, 1), Verdict::saved);
+  EXPECT_EQ(rig.verdict_in_group({sensor, 1, 3000}, 0), std::nullopt);
+}
+
+TEST(FormerSelf, DoesNotPushItsSuccessorOutOfANewGroup) {
+  const ExpectedToFail known_fault;
+  Rig rig({.groups = 2});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& former = rig.add_gateway({sensor});
+  former.seat.cut_off_from = GroupId{0};
+  former.hears_catalog = false;
+  Station& successor = rig.add_gateway({sensor});
+  rig.move_sensor(sensor, 1);
+  rig.run_rounds(300, [&](std::uint64_t seq) { successor.send({sensor, seq, rig.now()}); });
+  former.core().set_catalog(rig.catalog());
+  rig.run_rounds(2000, [&](std::uint64_t seq) { successor.send({sensor, seq, rig.now()}); });
+  EXPECT_FALSE(successor.core().status().stopped);
+  EXPECT_EQ(successor.count(Verdict::unknown), 0U);
+}
+
+// The writer of group 1 cannot follow the sensor there, since it cannot reach its first group.
+TEST(Standby, TakesOverForASensorThatItHasFollowedIntoTheGroup) {
+  const ExpectedToFail known_fault;
+  Rig rig({.groups = 2});
+  const SensorId mover = rig.add_sensor(0);
+  const SensorId resident = rig.add_sensor(1);
+  const CatalogPtr old = rig.catalog();
+  const GatewayOptions pair{.slot = "north", .standby = true};
+  Station& earlier = rig.add_gateway({mover, resident});
+  rig.move_sensor(mover, 1);
+  rig.run_for(100ms);
+  earlier.kill();
+  rig.first_catalog = old;
+  Station& writer = rig.add_gateway({mover, resident}, pair, false);
+  writer.hears_catalog = false;
+  writer.seat.cut_off_from = GroupId{0};
+  rig.run_for(1500ms);
+  rig.first_catalog = nullptr;
+  Station& standby = rig.add_gateway({mover, resident}, pair, false);
+  const auto send = [&](std::uint64_t seq) {
+    for (Station* each : {&writer, &standby}) {
+      for (const SensorId sensor : {mover, resident}) each->send({sensor, seq, rig.now()});
+    }
+  };
+  standby.seat.cut_off_from = GroupId{0};
+  rig.run_rounds(100, send);
+  standby.seat.cut_off_from.reset();
+  rig.run_rounds(3000, send);
+  EXPECT_LT(standby.count(Verdict::late), 500U);
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
