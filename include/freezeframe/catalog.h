@@ -226,6 +226,7 @@ class NameIndex {
 };
 
 struct Dataset : DatasetHead {
+  Life life{};
   SharedVector<Sensor> sensors;  // By id, from zero, with no gaps.
   NameIndex names;
   std::map<GroupId, std::uint64_t> loads;  // The summed `Timing::load` of each group's sensors.
@@ -286,6 +287,11 @@ struct Catalog {
   std::map<std::string, Dataset> datasets;
   std::map<GroupId, std::vector<NodeId>> dropped_groups;  // With the nodes that had their files.
   std::uint64_t restoring = 0;  // Names a restore that has not ended. Nothing is whole meanwhile.
+  Life life{};
+  std::map<GroupId, Life> dropped_lives;
+
+  // That of its dataset, dropped or not; or the cluster's, for the directory.
+  Life life_of(GroupId id) const;
 
   Result<> check_not_restoring() const;
 

@@ -11,6 +11,10 @@ enum class NodeId : std::uint32_t {};
 enum class GroupId : std::uint32_t {};   // Unique in the cluster, across datasets.
 enum class SensorId : std::uint32_t {};  // Unique in its dataset, and never reused.
 
+// Tells a cluster or a dataset from any other that has had its name and its ids: one that was
+// dropped, lost or restored from. It is random and odd. Zero is unknown.
+enum class Life : std::uint64_t {};
+
 // The group that stores the catalogue.
 constexpr GroupId directory_group{0xFFFF'FFFF};
 

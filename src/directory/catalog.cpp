@@ -161,6 +161,16 @@ const Dataset* Catalog::find(const std::string& dataset) const {
   return found == datasets.end() ? nullptr : &found->second;
 }
 
+Life Catalog::life_of(GroupId id) const {
+  if (id == directory_group) return life;
+  if (const auto dropped = dropped_lives.find(id); dropped != dropped_lives.end()) {
+    return dropped->second;
+  }
+  const Group* group = find(id);
+  const Dataset* dataset = group != nullptr ? find(group->dataset) : nullptr;
+  return dataset != nullptr ? dataset->life : Life{};
+}
+
 Result<> Catalog::check_not_restoring() const {
   if (restoring == 0) return {};
   return fail(ErrorCode::unavailable,

@@ -45,12 +45,13 @@ Result<> apply_edit(const SetRestoring& edit, Catalog& catalog) {
 }
 
 void drop_dataset(const std::string& name, Catalog& catalog) {
-  catalog.datasets.erase(name);
   for (const auto& [id, group] : catalog.groups) {
     if (group.dataset != name) continue;
+    catalog.dropped_lives[id] = catalog.life_of(id);
     std::vector<NodeId>& nodes = catalog.dropped_groups[id] = group.roster;
     if (group.replacement) nodes.push_back(group.replacement->joining);
   }
+  catalog.datasets.erase(name);
   std::erase_if(catalog.groups, [&](const auto& each) { return each.second.dataset == name; });
 }
 
@@ -127,8 +128,15 @@ SensorFacts facts_of(const Sensor& sensor) {
           sensor.installation, {},          sensor.pictured_until};
 }
 
+// A life is the random id of the request that began it, which every release has logged.
 Result<> apply_entry(const Entry& entry, Catalog& catalog) {
+  const Life life{raw(entry.request)};
+  if (catalog.life == Life{}) catalog.life = life;
   for (const Edit& edit : entry.edits) {
+    const auto* put = std::get_if<PutDataset>(&edit);
+    if (put != nullptr && catalog.find(put->head.name) == nullptr) {
+      catalog.datasets[put->head.name].life = life;
+    }
     TRY(std::visit([&](const auto& each) { return apply_edit(each, catalog); }, edit));
   }
   ++catalog.version;
