@@ -82,6 +82,7 @@ void Endpoint::adopt(Result<ClusterFile> fresh) {
   if (fresh && fresh->id == cluster_.id) {
     cluster_.nodes = std::move(fresh->nodes);
     cluster_.collectors = std::move(fresh->collectors);
+    has_new_revocations |= tls && cluster_.revoked != fresh->revoked;
     cluster_.revoked = std::move(fresh->revoked);
     return;
   }

@@ -64,7 +64,8 @@ class Endpoint {
   Poller& poller;
   Workers& workers;
   const Deliver deliver;
-  std::vector<Peer> lost;  // Since the machine was last told.
+  std::vector<Peer> lost;            // Since the machine was last told.
+  bool has_new_revocations = false;  // Since the open connections were last checked.
   Refusals refusals;
   TrafficCounts counts;
   bool has_live_priority = false;

@@ -28,6 +28,12 @@ void Link::flush() {
   if (const Result<> sent = connection_->flush(); !sent) drop(sent.error());
 }
 
+void Link::drop_if_revoked() {
+  if (!greeted_) return;
+  const Result<> allowed = endpoint_.check_not_revoked(identity_);
+  if (!allowed) drop(note_refusal(allowed.error()));
+}
+
 // After a cut or a power loss, TCP backs off for up to minutes. So once the node's machine stops
 // acknowledging, we dial it beside the old connection, and use whichever works first.
 void Link::check_peer_is_there() {
@@ -70,7 +76,6 @@ void Link::on_ready(std::uint32_t events) {
   if (events != EPOLLOUT) {
     unanswered_since_ = never;
     result = connection_->receive(frames_, [this](ByteSpan bytes) -> Result<> {
-      if (greeted_ && endpoint_.tls) TRY(endpoint_.check_not_revoked(identity_));
       return frames_.feed(
           bytes, [this](FrameKind kind, ByteSpan payload) { return on_frame(kind, payload); });
     });
@@ -93,9 +98,13 @@ Result<> Link::on_frame(FrameKind kind, ByteSpan payload) {
     return fail(ErrorCode::invalid, "a connection must begin with one greeting");
   }
   if (!greeted_) return on_greeting(payload);
-  if (std::optional<Message> message = endpoint_.read_message(payload, frames_.gathered())) {
-    endpoint_.deliver(peer_of(node_), std::move(*message));
+  std::optional<Message> message = endpoint_.read_message(payload, frames_.gathered());
+  if (!message) return {};
+  // A collector has only a reader's role, so nothing else of its may pass for a node's word.
+  if (is_collector(node_) && !is_collectors_answer(*message)) {
+    return fail(ErrorCode::denied, "it sent a message that no collector may");
   }
+  endpoint_.deliver(peer_of(node_), std::move(*message));
   return {};
 }
 

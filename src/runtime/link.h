@@ -13,6 +13,7 @@ class Link {
   // Returns whether this is the first message since the last flush.
   bool queue(const Message& message);
   void flush();
+  void drop_if_revoked();
 
   std::optional<int> process() const { return process_; }
 

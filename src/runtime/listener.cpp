@@ -56,9 +56,37 @@ void Listener::admit(Descriptor socket, const SocketAddress& address) {
   // Half the descriptors are kept for files and peers: a replica that cannot open a file stops.
   const std::size_t room = std::min(visitors_max, descriptors_allowed() / 2);
   if (strangers_.size() > strangers_max || visitors_.size() > room) {
-    expel(*strangers_.begin(), "there are too many connections");
+    const std::optional<Peer> hog = visitors_.size() > room ? newest_of_a_hog(room) : std::nullopt;
+    expel(hog.value_or(*strangers_.begin()), "there are too many connections");
   }
   if (!sweep_due_) close_stale_strangers();
+}
+
+// The credential with most connections gives way, if it has over a quarter of the room. So a few
+// cannot lock out the rest.
+std::optional<Peer> Listener::newest_of_a_hog(std::size_t room) const {
+  std::unordered_map<std::string_view, std::pair<std::size_t, Peer>> by_serial;
+  std::pair<std::size_t, Peer> most;
+  for (const auto& [id, entry] : visitors_) {
+    const std::string& serial = entry.visitor->identity().serial;
+    if (serial.empty()) continue;
+    auto& own = by_serial[serial];
+    own = {own.first + 1, std::max(own.second, id)};
+    most = std::max(most, own);
+  }
+  return most.first > room / 4 ? std::optional(most.second) : std::nullopt;
+}
+
+void Listener::close_revoked() {
+  std::vector<std::pair<Peer, Error>> revoked;
+  for (const auto& [id, entry] : visitors_) {
+    const Result<> allowed = endpoint_.check_not_revoked(entry.visitor->identity());
+    if (!allowed) revoked.emplace_back(id, allowed.error());
+  }
+  for (const auto& [id, cause] : revoked) {
+    endpoint_.note_bad_credential(visitors_.at(id).visitor->address(), cause);
+    expel(id, cause.message);
+  }
 }
 
 void Listener::on_ready(Peer id, std::uint32_t events) {
@@ -122,7 +150,7 @@ void Listener::close_stale_strangers() {
   }
 }
 
-void Listener::expel(Peer id, const char* cause) {
+void Listener::expel(Peer id, const std::string& cause) {
   ++endpoint_.counts.refusals;
   log_event(Level::warning, "peer_refused",
             {{"from", visitors_.at(id).visitor->address().text()}, {"cause", cause}});

@@ -28,6 +28,7 @@ class Listener {
   // Does nothing if that client has gone.
   void queue(Peer client, const Message& message);
   void flush();
+  void close_revoked();
 
  private:
   struct Entry {
@@ -37,11 +38,12 @@ class Listener {
 
   void accept_some();
   void admit(Descriptor socket, const SocketAddress& address);
+  std::optional<Peer> newest_of_a_hog(std::size_t room) const;
   void on_ready(Peer id, std::uint32_t events);
   void count_memory(Entry& entry);
   void shed_memory();
   void close_stale_strangers();
-  void expel(Peer id, const char* cause);
+  void expel(Peer id, const std::string& cause);
   void close(Peer id);
 
   Endpoint& endpoint_;

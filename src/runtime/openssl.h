@@ -15,6 +15,7 @@ struct FreeOpenSsl {
   void operator()(SSL* object) const;
   void operator()(SSL_CTX* object) const;
   void operator()(X509* object) const;
+  void operator()(X509_STORE_CTX* object) const;
 };
 
 template <class T>

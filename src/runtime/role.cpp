@@ -62,4 +62,9 @@ Role role_needed_for(const Message& message) {
   return std::visit([&](const auto& body) { return role_for(message.group, body); }, message.body);
 }
 
+bool is_collectors_answer(const Message& message) {
+  return std::get_if<ShareReply>(std::get_if<ReadMessage>(&message.body)) != nullptr ||
+         std::get_if<ReplicaStatus>(std::get_if<GroupMessage>(&message.body)) != nullptr;
+}
+
 }  // namespace freezeframe

@@ -17,4 +17,7 @@ std::optional<Role> parse_role(std::string_view name);
 // The least role from which a node accepts this message.
 Role role_needed_for(const Message& message);
 
+// Whether a collector may send this to one that has dialled it.
+bool is_collectors_answer(const Message& message);
+
 }  // namespace freezeframe

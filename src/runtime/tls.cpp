@@ -8,6 +8,24 @@
 #include "runtime/whole_file.h"
 
 namespace freezeframe::runtime {
+namespace {
+
+// As a peer that trusts the same authority would.
+Result<> check_trusted(X509& certificate, SSL_CTX& context) {
+  const Owned<X509_STORE_CTX> check(X509_STORE_CTX_new());
+  if (!check || X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(&context), &certificate,
+                                    nullptr) != 1) {
+    return fail_openssl(ErrorCode::failed, "cannot check the credential");
+  }
+  // Its dates are for each peer's clock to judge.
+  X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_NO_CHECK_TIME);
+  if (X509_verify_cert(check.get()) == 1) return {};
+  ERR_clear_error();
+  return fail(ErrorCode::denied, "the cluster's authority does not vouch for it: {}",
+              X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+}
+
+}  // namespace
 
 // Lets OpenSSL read straight from the bytes just received, and write straight into the outbox.
 const BIO_METHOD* TlsSession::buffer_method() {
@@ -127,6 +145,13 @@ Result<bool> TlsContext::load_if_changed() {
   const std::string authority = authority_file_;
   if (SSL_CTX_load_verify_file(raw_context, authority.c_str()) != 1) {
     return fail_openssl(ErrorCode::denied, "cannot read the authority's certificate " + authority);
+  }
+  // At a start there is nothing better to keep, and the peers name the fault when they refuse it.
+  if (context_) {
+    const Result<> trusted = check_trusted(*own.certificate, *raw_context);
+    if (!trusted) {
+      return fail(ErrorCode::denied, "{}: {}", credential_file_.native(), trusted.error().message);
+    }
   }
   SSL_CTX_set_verify(raw_context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // The peer has the authority's certificate already, and parsing one is a third of a handshake.

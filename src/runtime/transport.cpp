@@ -6,6 +6,7 @@ namespace freezeframe::runtime {
 
 Transport::Links* Transport::links_to(NodeId node) {
   if (const auto found = links_.find(node); found != links_.end()) return &found->second;
+  if (endpoint_.self && is_collector(node)) return nullptr;  // Only clients ask collectors.
   if (endpoint_.cluster().find(node) == nullptr) endpoint_.refresh_cluster();
   if (endpoint_.cluster().find(node) != nullptr) return &links_[node];
   ++endpoint_.counts.messages_dropped;
@@ -25,7 +26,17 @@ void Transport::send(Peer to, const Message& message) {
   if (link->queue(message)) to_flush_.push_back(link.get());
 }
 
+// A peer that only listens must be cut off too, so this does not wait for it to send anything.
+void Transport::close_revoked() {
+  listener_.close_revoked();
+  for (auto& [node, links] : links_) {
+    if (links.prompt) links.prompt->drop_if_revoked();
+    if (links.bulk) links.bulk->drop_if_revoked();
+  }
+}
+
 void Transport::flush() {
+  if (std::exchange(endpoint_.has_new_revocations, false)) close_revoked();
   listener_.flush();
   for (Link* link : to_flush_) link->flush();
   to_flush_.clear();

@@ -30,6 +30,7 @@ class Transport final : public Network {
   };
 
   Links* links_to(NodeId node);
+  void close_revoked();
 
   Endpoint& endpoint_;
   Listener listener_;

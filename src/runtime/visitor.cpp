@@ -65,11 +65,11 @@ Result<> Visitor::on_bytes(ByteSpan bytes) {
     stage_ = std::isupper(bytes[0]) != 0 ? Stage::http : Stage::greeting;
     if (connection_.tls() != nullptr) {
       identity_ = TRY(connection_.tls()->peer());
+      TRY(endpoint_.check_not_revoked(identity_));
     } else if (endpoint_.tls) {
       return fail(ErrorCode::denied, "this cluster needs TLS and a certificate");
     }
   }
-  if (endpoint_.tls) TRY(endpoint_.check_not_revoked(identity_));
   if (stage_ == Stage::answered) return {};
   if (stage_ == Stage::http) return on_http(bytes);
   return frames_.feed(bytes,
@@ -114,6 +114,9 @@ Result<> Visitor::on_greeting(ByteSpan payload) {
   if (!endpoint_.self) return fail(ErrorCode::unavailable, "this process is not a node");
   const Greeting greeting = TRY(endpoint_.read_greeting(payload, false));
   if (greeting.from) {
+    if (is_collector(*greeting.from)) {
+      return fail(ErrorCode::denied, "a collector must greet as a client");
+    }
     if (endpoint_.tls && !identity_.is(*greeting.from)) {
       return fail(ErrorCode::denied, "the certificate of \"{}\" is not that of node {}",
                   identity_.name, raw(*greeting.from));

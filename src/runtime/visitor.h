@@ -25,6 +25,7 @@ class Visitor {
 
   bool greeted() const { return stage_ == Stage::messages; }
   Peer peer() const { return peer_; }
+  const Identity& identity() const { return identity_; }  // Nameless until TLS has shown one.
   Uptime arrived() const { return arrived_; }
   const SocketAddress& address() const { return address_; }
 

@@ -3,7 +3,7 @@
 #include <boost/core/demangle.hpp>
 #include <boost/mp11/algorithm.hpp>
 
-#include "runtime/certificates.h"
+#include "runtime/tls.h"
 #include "test_cluster.h"
 
 namespace freezeframe::runtime {
@@ -145,6 +145,73 @@ TEST_F(SecurityTest, ARevokedCredentialIsCutOffWithoutARestart) {
   require(write_cluster_file(cluster.file));
   EXPECT_THAT(refusal_of(*client, node_0).message, HasSubstr("revoked"));
   EXPECT_TRUE(cluster.client(Role::reader)->reaches(node_0, 2));
+}
+
+TEST_F(SecurityTest, ARevokedPeerThatSendsNothingIsCutOffWhoeverDialled) {
+  const auto client = cluster.client(Role::writer);
+  const auto peer = cluster.node(1);
+  ASSERT_TRUE(client->reaches(node_0, 1));
+  node->send(node_1, ping(2));
+  ASSERT_TRUE(eventually([&] { return peer->has(2); }));
+  const Peer visitor = node->arrivals().front().from;
+  cluster.file.revoked = {"writer", "node-1"};
+  require(write_cluster_file(cluster.file));
+  EXPECT_TRUE(eventually([&] { return node->disconnects().size() >= 2; }));
+  EXPECT_THAT(node->disconnects(), testing::UnorderedElementsAre(visitor, node_1));
+}
+
+TEST_F(SecurityTest, ACredentialFromAnotherAuthorityIsNotTakenUp) {
+  const Identity own = Identity::of(NodeId{1});
+  const std::unique_ptr<TlsContext> tls = TlsContext::create(cluster.file, own).value();
+  const Owned<SSL_CTX> first = tls->native();
+  const TestCluster other(true);
+  replace_credential("node-1", credential_file_of(other.file, "node-1"));
+  tls->reload();
+  EXPECT_EQ(tls->native(), first);
+  require(issue_credential(cluster.file, own, {}, std::chrono::days(1),
+                           credential_file_of(cluster.file, "node-1")));
+  tls->reload();
+  EXPECT_NE(tls->native(), first);
+}
+
+class CollectorSecurityTest : public SecurityTest {
+ protected:
+  std::unique_ptr<Station> start_collector() {
+    Address address = cluster.file.nodes.back().address;
+    ++address.port;
+    cluster.file.collectors.push_back({.id = collector_id(0), .address = address});
+    require(write_cluster_file(cluster.file));
+    std::ignore = issue_missing_credentials(cluster.file).value();
+    node.reset();
+    node = cluster.node(0);
+    return std::make_unique<Station>(cluster.file,
+                                     LoopOptions{.role = Role::reader, .node = collector_id(0)});
+  }
+
+  const std::unique_ptr<Station> collector = start_collector();
+  const Peer collector_0 = peer_of(collector_id(0));
+};
+
+// Stations echo to clients, so each kind comes back as if the collector had said it.
+TEST_F(CollectorSecurityTest, AClientTakesNothingButAnswersFromACollector) {
+  const auto client = cluster.client(Role::reader);
+  client->send(collector_0, ping(1));
+  ASSERT_TRUE(eventually([&] { return !client->disconnects().empty(); }));
+  EXPECT_TRUE(client->arrivals().empty());
+
+  Kinds allowed;
+  for (const auto& [name, message] : every_message()) {
+    if (is_collectors_answer(message)) allowed.insert(name);
+  }
+  EXPECT_EQ(allowed, (Kinds{"ShareReply", "ReplicaStatus"}));
+}
+
+TEST_F(CollectorSecurityTest, ANodeNeverDialsACollector) {
+  node->send(collector_0, ping(1));
+  const auto client = cluster.client(Role::reader);
+  client->send(collector_0, ping(2));
+  ASSERT_TRUE(eventually([&] { return collector->has(2); }));
+  EXPECT_FALSE(collector->has(1));
 }
 
 TEST_F(SecurityTest, AProcessWithTheWrongCredentialDoesNotStart) {
