@@ -9,6 +9,9 @@ namespace {
 // A tag takes as long to load as several records do.
 constexpr std::uint64_t weight_of_a_tag = 16;
 
+// So a file of the usual full weight has at most 32 MB of values, however well they compress.
+constexpr std::size_t bytes_per_weight = 128;
+
 // A picture with late records reads one of these besides a block, so it has thinner slices, in
 // fewer bands.
 HistoryShape late_shape(HistoryShape shape) {
@@ -45,6 +48,10 @@ Result<> take_tags(const LateDetails& details, LateEntries& entries) {
 
 }  // namespace
 
+std::uint64_t weight_of(const LateEntries& entries) {
+  return std::max(entries.size(), entries.records.values.size() / bytes_per_weight);
+}
+
 Result<LateRef> write_late_file(const Folder& folder, const HistoryShape& shape,
                                 const LateEntries& entries) {
   CHECK(!entries.empty(), "a file of the late log has entries");
@@ -57,7 +64,7 @@ Result<LateRef> write_late_file(const Folder& folder, const HistoryShape& shape,
   LateDetails details;
   put_tags(entries, records, details.tags);
   for (const LateDetails::Tag& tag : details.tags) ref.logged.cover({tag.logged, tag.logged});
-  ref.weight = entries.size() + weight_of_a_tag * details.tags.size();
+  ref.weight = weight_of(entries) + weight_of_a_tag * details.tags.size();
 
   OutlineBuilder outline;
   outline.add_keys(records);

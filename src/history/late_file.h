@@ -24,6 +24,9 @@ struct LateDetails {
   std::size_t bytes() const { return tags.size() * sizeof(Tag) + outline.bytes(); }
 };
 
+// Their number, or more if they are large, so that a weight also bounds their memory.
+std::uint64_t weight_of(const LateEntries& entries);
+
 // Blocks. The entries are in the order of a range, and the view shows all of them or none.
 Result<LateRef> write_late_file(const Folder& folder, const HistoryShape& shape,
                                 const LateEntries& entries);

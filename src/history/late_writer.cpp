@@ -121,7 +121,7 @@ Result<> LateWriter::take_file(std::size_t place, LateEntries& into) {
 // logging stamp is there for a hold, and is kept apart.
 Result<> LateWriter::store(LateEntries entries, bool shown) {
   const bool old = std::ranges::max(entries.logged) <= next_.horizon;
-  std::uint64_t weight = entries.size();
+  std::uint64_t weight = weight_of(entries);
   for (std::size_t place = next_.late.files.size(); place-- > 0;) {
     const LateRef& file = next_.late.files[place];
     if (file.shown != shown || file.carried || (file.sieve != 0) != old) continue;
@@ -133,6 +133,7 @@ Result<> LateWriter::store(LateEntries entries, bool shown) {
     if (!small) continue;
     weight += file.weight;
     TRY(take_file(place, entries));
+    weight = std::max(weight, weight_of(entries));  // 0.2.0 weighed its files by number alone.
   }
   sort_and_thin(entries);
   return write(entries, false);

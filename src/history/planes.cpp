@@ -9,8 +9,11 @@
 namespace freezeframe::storage {
 namespace {
 
-// Twice what any slice holds.
-constexpr std::size_t expanded_max = 64 << 20;
+// The most that zstd can make of so many bytes: each block takes at least four (RFC 8878, 3.1.1.2).
+// So damage cannot claim much memory, and whatever was written can be read.
+constexpr std::size_t expanded_max(std::size_t compressed) {
+  return compressed / 4 * ZSTD_BLOCKSIZE_MAX;
+}
 
 }  // namespace
 
@@ -48,7 +51,7 @@ Bytes compress_values(const Records& records, std::span<const std::uint32_t> row
 
 Result<Bytes> expand_values(ByteSpan compressed, const Layout& layout, std::size_t count) {
   const std::size_t size = size_of(layout);
-  Bytes planes(std::min(size * count, expanded_max));
+  Bytes planes(std::min(size * count, expanded_max(compressed.size())));
   if (ZSTD_decompress(planes.data(), planes.size(), compressed.data(), compressed.size()) !=
       size * count) {
     return fail(ErrorCode::damaged, "a run's values do not expand to {} bytes", size * count);
