@@ -40,19 +40,30 @@ class DirectoryService::Impl {
       editor_.reset();
       vacant_at_ = now.steady + directory::timing::writer_lost_after;
     }
+    if (editor_ && is_stuck(*editor_, now)) {
+      RARE_PATH("directory: a writer that cannot follow the log gives way");
+      editor_.reset();
+      vacant_at_ = now.steady + directory::timing::give_way_after;
+    }
     if (!editor_) {
-      if (!replica_.verified()) return next;
+      if (!replica_.verified() || replica_.row() == nullptr) return next;
       if (const Uptime turn = turn_to_write(*config, now); now.steady < turn) {
         return std::min(next, turn);
       }
       editor_.emplace(node_, network_, log_, config->replicas(), random_());
       writer_.reset();
-      followed_at_ = now.steady;
+      followed_at_ = unstuck_at_ = now.steady;
     }
     return std::min({next, editor_->on_turn(now), send_heartbeat(*config, now)});
   }
 
  private:
+  // Its own replica may be unable to store the log, while its heartbeats keep the others out.
+  bool is_stuck(const directory::Editor& editor, Now now) {
+    if (!editor.has_slot() || editor.in_charge()) unstuck_at_ = now.steady;
+    return now.steady >= unstuck_at_ + directory::timing::give_way_after;
+  }
+
   Uptime turn_to_write(const Config& config, Now now) {
     if (vacant_at_ == never) {
       // A replica that has just started first listens for a writer, unless there never was one.
@@ -136,6 +147,7 @@ class DirectoryService::Impl {
   std::optional<directory::Editor> editor_;
   Uptime heartbeat_at_ = long_ago;
   Uptime followed_at_ = long_ago;
+  Uptime unstuck_at_ = long_ago;
 };
 
 DirectoryService::DirectoryService(NodeId node, Network& network, Standing& replica, Store& store,

@@ -37,13 +37,11 @@ Editor::Editor(NodeId node, Network& network, EntryLog& log, const Nodes& roster
                         .owner = fmt::format("node {}", raw(node))}),
       reconciler_(network) {}
 
-bool Editor::in_charge() const {
-  return writer_.state() == StreamWriter::State::open && log_.stream() == writer_.stream();
-}
+bool Editor::in_charge() const { return has_slot() && log_.stream() == writer_.stream(); }
 
 bool Editor::deposed() const {
   if (!contains(writer_.replicas(), node_)) return true;
-  if (writer_.state() == StreamWriter::State::open) return log_.stream() > writer_.stream();
+  if (has_slot()) return log_.stream() > writer_.stream();
   return writer_.state() != StreamWriter::State::opening;
 }
 

@@ -22,6 +22,8 @@ class Editor {
   void on_group_message(NodeId from, GroupId group, const GroupMessage& message, Now now);
   Uptime on_turn(Now now);
 
+  bool has_slot() const { return writer_.state() == StreamWriter::State::open; }
+
   // It has the slot, and the log has every entry of the writers before it.
   bool in_charge() const;
   bool deposed() const;

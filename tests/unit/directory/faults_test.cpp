@@ -140,6 +140,22 @@ TEST(Faults, EveryAnsweredChangeIsKeptExactlyOnce) {
   }
 }
 
+TEST(Faults, ANodeThatCannotStoreTheLogKeepsNoWriterOut) {
+  for (std::uint32_t full = 0; full < 3; ++full) {
+    SimulatedDirectory directory(full, 2, 0);
+    directory.node(full).drive().set_full(true);
+    ASSERT_TRUE(directory.change(RegisterSensors{"live", make_specs("before", 3, 50)}));
+    for (std::uint32_t stalled = 0; stalled < 3; ++stalled) {
+      if (stalled == full) continue;
+      directory.node(stalled).pause();
+      directory.world().run_for(1s);
+      directory.node(stalled).resume();
+      directory.world().run_for(1s);
+    }
+    EXPECT_TRUE(directory.change(RegisterSensors{"live", make_specs("after", 3, 50)})) << full;
+  }
+}
+
 TEST(Faults, OneReplicaAloneStillGivesANewClientTheCatalogue) {
   SimulatedDirectory directory(1, 2, 0);
   ASSERT_TRUE(directory.change(RegisterSensors{"live", make_specs("a", 30'000, 50)}));
