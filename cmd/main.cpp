@@ -4,11 +4,13 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <sstream>
 
 #include "base/version.h"
 #include "command.h"
 #include "freezeframe/ids.h"
 #include "runtime/scheduling.h"
+#include "text/cells.h"
 
 namespace freezeframe {
 namespace {
@@ -39,8 +41,14 @@ int exit_code(ErrorCode code) {
 
 int report(const Error& error) {
   const bool plain = error.code == ErrorCode::failed;
-  fmt::print(stderr, "freezeframe: {}{}{}\n", plain ? "" : name_of(error.code), plain ? "" : ": ",
-             error.message);
+  std::string text;  // It may quote a user's names, which must not steer the terminal.
+  std::istringstream lines(error.message);
+  for (std::string line; std::getline(lines, line);) {
+    append_text(text, line, Notation::table);
+    text += '\n';
+  }
+  fmt::print(stderr, "freezeframe: {}{}{}", plain ? "" : name_of(error.code), plain ? "" : ": ",
+             text);
   return exit_code(error.code);
 }
 

@@ -50,11 +50,16 @@ void append_csv_text(std::string& out, std::string_view text) {
 }
 
 void append_printable(std::string& out, std::string_view text) {
-  for (const char c : text) {
-    if (std::iscntrl(static_cast<unsigned char>(c)) != 0) {
-      out += fmt::format("\\x{:02x}", c);
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const auto byte = static_cast<unsigned char>(text[at]);
+    const auto next = static_cast<unsigned char>(at + 1 < text.size() ? text[at + 1] : 0);
+    if (byte == 0xc2 && next >= 0x80 && next <= 0x9f) {  // U+0080 to U+009F, which terminals obey.
+      out += fmt::format("\\u{:04x}", next);
+      ++at;
+    } else if (std::iscntrl(byte) != 0) {
+      out += fmt::format("\\x{:02x}", byte);
     } else {
-      out += c;
+      out += text[at];
     }
   }
 }
