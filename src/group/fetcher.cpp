@@ -71,7 +71,7 @@ Uptime Fetcher::on_turn(Duration patience, Now now) {
   if (config == nullptr || state_.store.copying() || !intake_.has_room()) return never;
   if (now.steady < resting_until_) return resting_until_;
 
-  if (state_.store.settled() < config->forgotten) {
+  if (state_.store.late_settled() < config->forgotten) {
     RARE_PATH("fetch: behind forgotten streams");
     const NodeId source = pick_source(*config, {});
     give_up_on(source, now);  // If this copy does not do it, try the next peer.

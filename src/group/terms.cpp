@@ -153,7 +153,7 @@ void Terms::make_current() {
 }
 
 bool Terms::holds_all_of(const Config& config) const {
-  return state_.store.settled() >= config.forgotten && state_.holds_cuts(config);
+  return state_.store.late_settled() >= config.forgotten && state_.holds_cuts(config);
 }
 
 Uptime Terms::on_turn(Now now) {

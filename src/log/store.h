@@ -92,6 +92,9 @@ class Store {
   // The highest such instant. After a restart or a copy it is at least `base`.
   virtual Instant settled() const = 0;
 
+  // The same for every stream, side streams too, which `settled` may pass (L2).
+  virtual Instant late_settled() const = 0;
+
   // The time by which retention goes on while the frontier is stalled.
   virtual void set_clock(Instant clock) = 0;
 

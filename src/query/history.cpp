@@ -129,6 +129,7 @@ class StoredHistory final : public History {
     upkeep_is_due_ = true;
   }
   Instant settled() const override { return holdings_.settled; }
+  Instant late_settled() const override { return std::max(base(), holdings_.late_frontier); }
   void set_clock(Instant clock) override { compactor_.set_clock(clock); }
 
   Instant base() const override { return holdings_.base->at(); }
