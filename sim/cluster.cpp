@@ -52,8 +52,9 @@ Cluster::Cluster(World& world, const Plan& plan)
 
 void Cluster::add_node(NodeId id, const HistoryShape& shape) {
   const auto program = [this, id, shape](Process& self) -> std::unique_ptr<Machine> {
+    const std::uint64_t seed = world_.random().next();
     auto opened =
-        Node::open(id, self, self.drive(), self, world_.random().next(), self.now(), shape);
+        Node::open(id, self, self.drive(), self, seed, {seed, raw(id)}, self.now(), shape);
     return opened ? std::move(*opened) : nullptr;
   };
   Process& process = processes_.emplace_back(world_, fabric_, show(id), id, program);

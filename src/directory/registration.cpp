@@ -10,8 +10,6 @@
 namespace freezeframe::directory {
 namespace {
 
-// Every process keeps the whole catalogue in memory, at about 200 bytes a sensor.
-constexpr std::size_t sensors_max = 4'000'000;
 constexpr double dataset_rate_max = 1e15;
 
 // Neighbours with the same channels share one edit, and then one Schema.

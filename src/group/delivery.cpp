@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "group/row_tag.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -34,6 +35,11 @@ void Delivery::update_row(Now now) {
   }
   if (!changed && !entering) return;
   row_.sealed = std::max(row_.sealed, sealed_in(config));
+  note_row_changed();
+}
+
+void Delivery::note_row_changed() {
+  row_.tag = tag_of(row_, state_.group, state_.row_key);
   state_.rows.add(row_);
   ++row_changes_;
 }
@@ -60,8 +66,7 @@ void Delivery::adopt(const View& view) {
   }
   row_.epoch.view = view;
   for (Row::Entry& entry : row_.entries) entry.mark = entry.held;
-  state_.rows.add(row_);
-  ++row_changes_;
+  note_row_changed();
   ++epoch_changes_;
 }
 

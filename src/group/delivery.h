@@ -41,6 +41,7 @@ class Delivery {
   void describe(ReplicaStatus& status) const;
 
  private:
+  void note_row_changed();
   void enter_term(const Config& config);
   void adopt(const View& view);
   void raise_frontier();

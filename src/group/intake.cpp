@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "group/claim_check.h"
 #include "group/timing.h"
 
 namespace freezeframe::protocol {
@@ -79,7 +80,18 @@ std::optional<Lacking> Intake::gap_before(const Poll& poll) const {
 
 Result<> Intake::append(const Batch& batch) {
   TRY(check_place(batch));
+  TRY(check_content(batch));
   return state_.store.append(batch);
+}
+
+// Claims only grow while a stream is open, and a first member has accepted each before the writer
+// hears of it. Another replica may refuse a sound batch, and then fetches it (D2).
+Result<> Intake::check_content(const Batch& batch) const {
+  const Stream* stream = state_.committed->find(batch.stream);
+  if (stream->closed) return {};  // It has no claims now, and its batches are on a majority.
+  const Stream* next = state_.latest()->find(batch.stream);
+  if (next != nullptr && next->claims.size() > stream->claims.size()) stream = next;
+  return check_claims(batch, stream->claims);
 }
 
 Result<> Intake::check_place(const Batch& batch) const {

@@ -36,6 +36,7 @@ class Intake {
   bool is_past_end(const Batch& batch) const;
   Result<> append(const Batch& batch);
   Result<> check_place(const Batch& batch) const;
+  Result<> check_content(const Batch& batch) const;
   void keep(Batch batch);
 
   const ReplicaState& state_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "group/heartbeat.h"
+#include "group/row_tag.h"
 
 namespace freezeframe::protocol {
 
@@ -57,6 +58,7 @@ void PeerTable::greet(NodeId node, bool answer_wanted) const {
               state_.verified,    state_.intact(),
               answer_wanted,      proposes ? Term{} : state_.vote.promised};
   hello.knows_side_streams = true;
+  hello.row_key = state_.row_key;
   silence_.tell(hello);
   state_.send(peer_of(node), std::move(hello));
 }
@@ -139,6 +141,13 @@ bool PeerTable::is_left_to_others(Term term, Now now) const {
            const Entry& peer = entry.second;
            return now.steady < peer.hello_at + timing::presence && peer.hello.awaited > term;
          });
+}
+
+bool PeerTable::is_genuine(const Row& row) const {
+  const auto peer = entries_.find(row.from);
+  if (peer == entries_.end()) return false;
+  const std::optional<RowKey>& key = peer->second.hello.row_key;
+  return key && tag_of(row, state_.group, *key) == row.tag;
 }
 
 Uptime PeerTable::heard_at(NodeId node) const {

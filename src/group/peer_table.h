@@ -50,6 +50,9 @@ class PeerTable {
   // Whether a peer that may not propose has promised a term past this one, while none is verified.
   bool is_left_to_others(Term term, Now now) const;
 
+  // D9. Whether a peer really sent this row, which a writer has passed on.
+  bool is_genuine(const Row& row) const;
+
   Uptime heard_at(NodeId node) const;
   Uptime last_heard_a_peer() const;
 

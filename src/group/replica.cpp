@@ -9,8 +9,8 @@
 namespace freezeframe::protocol {
 
 Replica::Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
-                 Now now)
-    : state_{self, group, Incarnation{seed | 1}, network, store},
+                 RowKey row_key, Now now)
+    : state_{self, group, Incarnation{seed | 1}, network, store, row_key},
       proposer_(state_, peers_, silence_, seed),
       started_at_(now.steady),
       last_turn_(now.steady),
@@ -53,7 +53,9 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
 }
 
 void Replica::on_append(Peer from, Append& append, Now now) {
-  for (const Row& row : append.rows) delivery_.on_row(row);
+  for (const Row& row : append.rows) {
+    if (peers_.is_genuine(row)) delivery_.on_row(row);
+  }
   delivery_.on_ack_times(append.ack_times);
   const StreamId stream = append.batch.stream;
   // It may have missed a change of roster, and be sending to none of the others.

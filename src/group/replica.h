@@ -18,7 +18,8 @@ namespace freezeframe::protocol {
 class Replica final : public Standing {
  public:
   // `seed` must differ at each start: the incarnation comes from it.
-  Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed, Now now);
+  Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
+          RowKey row_key, Now now);
 
   void on_message(Peer from, GroupMessage&& message, Now now);
   // By any service of the group.

@@ -23,6 +23,7 @@ struct ReplicaState {
   Incarnation incarnation;
   Network& network;
   Store& store;
+  RowKey row_key;
 
   Vote vote;
   bool vote_synced = true;

@@ -87,7 +87,7 @@ void refuse_if_read(const Node::Host& host, Peer from, const Message& message,
 struct HostedGroup::Parts {
   Parts(Node::Host& host, GroupId group, std::unique_ptr<History> opened, Now now)
       : history(std::move(opened)),
-        replica(host.id, group, host.network, *history, host.random(), now),
+        replica(host.id, group, host.network, *history, host.random(), host.row_key, now),
         reads({host.id, group, host.network, replica, *history, host.random()}),
         keys({host.id, group, host.network, replica, *history, host.random()}) {
     if (group == directory_group)

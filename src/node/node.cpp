@@ -25,9 +25,10 @@ std::optional<GroupId> group_in(const std::string& folder) {
 }  // namespace
 
 Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk, Workers& workers,
-                                         std::uint64_t seed, Now now, const HistoryShape& shape) {
-  auto node =
-      std::make_unique<Node>(Host{id, network, disk, workers, shape, std::mt19937_64(seed)});
+                                         std::uint64_t seed, RowKey row_key, Now now,
+                                         const HistoryShape& shape) {
+  auto node = std::make_unique<Node>(
+      Host{id, network, disk, workers, shape, std::mt19937_64(seed), row_key});
   const std::vector<std::string> folders = TRY(disk.list(""));
   for (std::string name : folders) {
     if (name.ends_with(dropped_suffix)) name.resize(name.size() - dropped_suffix.size());

@@ -21,12 +21,14 @@ class Node final : public Machine {
     Workers& workers;
     HistoryShape shape;
     std::mt19937_64 random;
+    RowKey row_key;
   };
 
-  // Opens the groups on the disk, which blocks. `seed` must differ at each start.
+  // Opens the groups on the disk, which blocks. `seed` must differ at each start. Clients can work
+  // it out, so `row_key` must not follow from it.
   static Result<std::unique_ptr<Node>> open(NodeId id, Network& network, Disk& disk,
-                                            Workers& workers, std::uint64_t seed, Now now,
-                                            const HistoryShape& shape = {});
+                                            Workers& workers, std::uint64_t seed, RowKey row_key,
+                                            Now now, const HistoryShape& shape = {});
   explicit Node(Host host);
   ~Node() override;
 

@@ -145,6 +145,13 @@ struct Config {
 Config first_config(const Nodes& roster, const Settings& settings,
                     Instant bound = beginning_of_time);
 
+// D9. Drawn at each start of a node, and told only to other nodes.
+struct RowKey {
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+};
+enum class RowTag : std::uint64_t {};
+
 struct Row {
   struct Entry {
     StreamId stream{};
@@ -158,6 +165,7 @@ struct Row {
   Instant sealed;        // The sender holds everything up to here, though it may not be delivered.
   Instant clock;         // The sender's wall clock.
   bool any_two = false;  // The rows of any two replicas deliver in this term (D8).
+  RowTag tag{};          // Shows its sender's peers that a relay has not changed it (D9).
 
   std::uint64_t held(StreamId stream) const;  // Zero if that stream has no entry.
 };

@@ -90,6 +90,7 @@ struct Hello {
   std::vector<StreamId> heard;  // Their writers have sent it batches lately.
   bool knows_side_streams = false;
   std::vector<Duration> heard_ago;  // For each of those.
+  std::optional<RowKey> row_key;
 };
 
 // Also a replica's ack to a writer.

@@ -102,7 +102,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::deque<Process> nodes;
   for (const NodeId id : roster) {
     const auto program = [&world, id](Process& self) {
-      return Node::open(id, self, self.drive(), self, world.random().next(), self.now(),
+      return Node::open(id, self, self.drive(), self, world.random().next(), {raw(id)}, self.now(),
                         HistoryShape::tiny())
           .value();
     };

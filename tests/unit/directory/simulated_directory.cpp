@@ -17,7 +17,8 @@ SimulatedDirectory::SimulatedDirectory(std::uint64_t seed, std::uint32_t groups,
     const NodeId id = ids_.emplace_back(NodeId{i});
     racks.nodes.push_back({id, fmt::format("rack-{}", i % 3)});
     const auto program = [this, id](sim::Process& self) -> std::unique_ptr<Machine> {
-      auto opened = Node::open(id, self, self.drive(), self, world_.random().next(), self.now());
+      auto opened =
+          Node::open(id, self, self.drive(), self, world_.random().next(), {raw(id)}, self.now());
       return opened ? std::move(*opened) : nullptr;
     };
     processes_.emplace_back(world_, fabric_, fmt::format("node-{}", i), id, program).start();

@@ -101,8 +101,8 @@ Rig::Rig(const Plan& plan) : now_(plan.start) {
   for (std::uint32_t id = 0; id < 3 * plan.groups; ++id) {
     Seat& seat = seats_.emplace_back(*this, peer_of(NodeId{id}));
     seat_of_[seat.peer] = &seat;
-    seat.machine =
-        *Node::open(NodeId{id}, seat, seat.disk, seat.workers, id + 1, seat.now(), plan.shape);
+    seat.machine = *Node::open(NodeId{id}, seat, seat.disk, seat.workers, id + 1, {id}, seat.now(),
+                               plan.shape);
     const GroupId group{id / 3};
     const Nodes roster{NodeId{id / 3 * 3}, NodeId{id / 3 * 3 + 1}, NodeId{id / 3 * 3 + 2}};
     catalog_.groups[group] = {group, "live", Group::State::ready, {roster.begin(), roster.end()}};

@@ -1,0 +1,32 @@
+#include "group/row_tag.h"
+
+#include <openssl/evp.h>
+
+#include <array>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace freezeframe::protocol {
+
+// SHA-256 of the key and the row. So little of it is shown that it cannot be extended.
+RowTag tag_of(const Row& row, GroupId group, const RowKey& key) {
+  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  thread_local Bytes bytes;
+  bytes.clear();
+  codec::Writer writer(bytes);
+  writer.put(key.high);
+  writer.put(key.low);
+  writer.put(group);
+  writer.put(row.from);
+  writer.put(row.epoch);
+  writer.put(row.entries);
+  writer.put(row.sealed);
+  writer.put(row.any_two);
+  std::array<std::uint8_t, EVP_MAX_MD_SIZE> digest{};
+  const int done = EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, sha256, nullptr);
+  CHECK(done == 1, "OpenSSL has SHA-256");
+  return load<RowTag>(digest.data());
+}
+
+}  // namespace freezeframe::protocol
