@@ -23,7 +23,7 @@ class LivePriority {
 
   // Call it between pieces of work. A thread that hardly ever sleeps would starve the machine, so
   // it loses the priority until it is quieter. On a full machine it would then be the one to
-  // starve, so one that must be heard keeps it there, and gives way to its equals after each piece.
+  // starve, so one that must be heard keeps it, and gives way to its equals after each piece.
   void review(Uptime now) {
     if (now >= next_review_) review_now(now);
     if (shares_) sched_yield();
@@ -42,7 +42,6 @@ class LivePriority {
   std::function<int()> cpu_;
   std::optional<int> pinned_to_;
   bool must_be_heard_;
-  Uptime crowded_until_ = long_ago;
   bool shares_ = false;
   bool held_ = false;
   bool needed_ = true;

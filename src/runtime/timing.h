@@ -63,7 +63,6 @@ constexpr Duration tend_ballast_every = 1s;
 // --- scheduling.cpp
 
 constexpr Duration review_load_every = 100ms;
-constexpr Duration crowding_lasts = 10 * review_load_every;
 
 // --- worker_threads.cpp
 

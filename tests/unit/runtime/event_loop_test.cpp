@@ -127,5 +127,15 @@ TEST(Scheduling, AThreadThatNeverSleepsLosesItsPriorityUntilItDoes) {
   }));
 }
 
+// Whether or not it has had to wait for a core so far.
+TEST(Scheduling, AThreadThatMustBeHeardKeepsItsPriorityHoweverBusy) {
+  LivePriority priority({}, true);
+  if (!priority.held()) GTEST_SKIP() << "real-time priority is not granted here";
+  for (const Uptime end = steady_now() + 500ms; priority.held() && steady_now() < end;) {
+    priority.review(steady_now());
+  }
+  EXPECT_TRUE(priority.held());
+}
+
 }  // namespace
 }  // namespace freezeframe::runtime
