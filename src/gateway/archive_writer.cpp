@@ -93,16 +93,7 @@ Uptime ArchiveWriter::judge(bool cause_news) {
 }
 
 Uptime ArchiveWriter::ask_for_waiting() {
-  const Held* oldest = nullptr;
-  bool in_doubt = false;
-  for (const Waiting::Line& line : group_.waiting.lines()) {
-    in_doubt = in_doubt || line.wait == Wait::look_up;
-    if (line.wait != Wait::cause) continue;
-    if (oldest == nullptr || line.front().arrival.latest < oldest->arrival.latest)
-      oldest = &line.front();
-  }
-  if (oldest != nullptr) causes_.insist(oldest->causes);
-  return doubts_.on_turn(in_doubt);
+  return doubts_.on_turn(group_.waiting.any_waits_for(Wait::look_up));
 }
 
 void ArchiveWriter::cut() {

@@ -110,6 +110,7 @@ struct Context {
   Layouts layouts;
   Scratch scratch;
   std::vector<std::unique_ptr<RunTable>> spare_tables;
+  std::size_t acked_verdict_bytes = 0;  // Of all its groups.
 
   boost::container::flat_map<NodeId, Uptime> heard_at;
 

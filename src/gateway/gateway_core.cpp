@@ -47,6 +47,15 @@ bool is_standing_by(const std::pair<const GroupId, GroupWriter>& entry) {
   return entry.second.stream().standing_by();
 }
 
+bool must_read_on(const std::map<GroupId, Writer*>& writers) {
+  Instant wanted_for = end_of_time;
+  for (const auto& [group, writer] : writers)
+    wanted_for = std::min(wanted_for, writer->input_wanted_for());
+  return wanted_for != end_of_time && std::ranges::all_of(writers, [&](const auto& each) {
+           return wanted_for <= each.second->reads_on_for();
+         });
+}
+
 bool is_in_span(SensorTime time) {
   return time.time_since_epoch() < time_max && time.time_since_epoch() > -time_max;
 }
@@ -396,10 +405,8 @@ Uptime Core::poll_sources() {
   const bool idle = context_.setup.options.standby && std::ranges::all_of(writers_, is_standing_by);
   const Duration patience = idle ? standby_gathers_for : 0ms;
   buffer_limit_ = context_.setup.options.buffer_bytes;
-  if (std::ranges::any_of(all_writers_,
-                          [](const auto& each) { return each.second->wants_input(); })) {
+  if (must_read_on(all_writers_))
     buffer_limit_ = std::max(buffer_limit_, pressure() + buffer_stretch);
-  }
   if (spool_ && spool_->closing()) buffer_limit_ += pressure();
   Uptime next = never;
   Instant drained = context_.clock;

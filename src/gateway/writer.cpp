@@ -18,6 +18,12 @@ constexpr Duration duplicate_slack = 12ms;
 // Records that wait for causes cannot leave memory. Past this, more wait in the backlog, which can.
 constexpr std::size_t blocked_bytes_max = 8 << 20;
 
+// A backlog is read no further ahead than this while its effects go through. The more records wait
+// in lines, the more causes are among them, and the waits add up. If the oldest effect is stuck,
+// the limit grows to the other in this time, so that slow inquiries are made together.
+constexpr std::size_t replay_blocked_bytes = 256 << 10;
+constexpr Duration replay_stuck_max = 1s;
+
 }  // namespace
 
 Writer::Writer(Context& context, Causes& causes, GroupId group, bool times_are_fixed)
@@ -33,7 +39,22 @@ Writer::Writer(Context& context, Causes& causes, GroupId group, bool times_are_f
 // Reading on may be what brings the cause for which everything waits.
 bool Writer::may_judge(std::size_t blocked_bytes) const {
   return group_.stream.is_open() && loaded_ && !group_.drafts.is_saturated() &&
-         (blocked_bytes < blocked_bytes_max || questions_.want_input());
+         (blocked_bytes < blocked_bytes_allowed() || questions_.want_input());
+}
+
+std::size_t Writer::blocked_bytes_allowed() const {
+  if (group_.backlog.empty() || context_.is_script() || context_.dataset->archive)
+    return blocked_bytes_max;
+  const Duration stuck_for = std::min(questions_.stuck_for(), replay_stuck_max);
+  const std::size_t more = blocked_bytes_max - replay_blocked_bytes;
+  return replay_blocked_bytes + more * stuck_for / replay_stuck_max;
+}
+
+Instant Writer::reads_on_for() const {
+  if (questions_.oldest_effect() != end_of_time) return questions_.oldest_effect();
+  const bool drains = !group_.backlog.empty() && !stream().standing_by() &&
+                      !group_.waiting.any_waits_for(Wait::look_up);
+  return drains ? beginning_of_time : end_of_time;
 }
 
 // Only an open stream has a seal for them to hold.
@@ -150,6 +171,7 @@ void Writer::take_acks() {
     }
     acked_at_ = context_.now.steady;
     Draft& draft = group_.drafts.ack();
+    questions_.on_acked(draft);
     draft.report(group_.id);
     const Duration kept = group_.stream.lateness() + duplicate_slack;
     const bool keeps = on_acked(*batch) || questions_.are_frequent();

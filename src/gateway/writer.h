@@ -48,7 +48,13 @@ class Writer {
   const Drafts& drafts() const { return group_.drafts; }
   bool writing() const { return stream().is_open() && group_.claims.unsettled().empty(); }
   bool closed() const { return stream().writer() == nullptr && group_.side.closed(); }
-  bool wants_input() const { return questions_.want_input() && group_.backlog.empty(); }
+
+  // Base times of effects elsewhere: the oldest that waits for the sources to be read; and the
+  // youngest for which a full buffer may take more. An older one here would make room by itself.
+  Instant input_wanted_for() const {
+    return group_.backlog.empty() ? questions_.input_wanted_for() : end_of_time;
+  }
+  Instant reads_on_for() const;
   virtual Memory memory() const;
   virtual Uptime oldest_pending() const;
   Uptime oldest_waiting() const { return group_.waiting.oldest(); }
@@ -90,6 +96,7 @@ class Writer {
   Questions questions_;
 
  private:
+  std::size_t blocked_bytes_allowed() const;
   void ask_for_stream();
   void take_acks();
   void on_tails(const Tails& tails);

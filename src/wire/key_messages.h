@@ -128,6 +128,9 @@ struct AskWriter {
     Uptime arrived;         // By the asker's clock. It only comes back with the answer.
     bool holds_seal = false;
     bool behind_others = false;  // Then the effect closes no cycle yet, and needs no chain.
+    // If it is urgent: the base time of the oldest effect that it keeps waiting, perhaps through
+    // others. A writer reads on for none that is younger than its own oldest.
+    Instant urgent_for = beginning_of_time;
   };
 
   // A record that a standby has and the group lacks, and that only a writer can judge.

@@ -13,6 +13,9 @@ using State = Causes::Outcome::State;
 // while the writer holds the cause.
 constexpr Duration step = 4ms;
 
+// Repeating more questions than this would leave no time to hear the answers.
+constexpr std::size_t under_way_max = 2048;
+
 // Nothing closes the stream of an archive's writer, so this stands in for its grace.
 constexpr Duration absent_writer_patience = 4s;
 
@@ -96,12 +99,27 @@ void Causes::hear_node(NodeId node, Instant its_clock) {
 
 Causes::Inquiry& Causes::start(const Token& token, const Effect& effect) {
   Inquiry& inquiry = waiting_[*token.key];
-  inquiry = {.not_before = token.instant, .effect = effect, .ask_at = never};
+  inquiry = {.not_before = token.instant, .effect = effect, .ask_at = never, .parked = true};
   inquiry.catalog_sure_at = context_.catalog_fetches + 2;  // One may be under way already.
   include(inquiry, token.group);
   for (const GroupId group : context_.groups_of(token.key->sensor)) include(inquiry, group);
-  ask_by(*token.key, inquiry, long_ago);
+  parked_.push_back(*token.key);
+  unpark_some();
   return inquiry;
+}
+
+void Causes::unpark(const Key& key, Inquiry& inquiry) {
+  if (!std::exchange(inquiry.parked, false)) return;
+  ++under_way_;
+  for (auto& [group, evidence] : inquiry.groups) evidence.heard_at = context_.now.steady;
+  ask_by(key, inquiry, long_ago);
+}
+
+void Causes::unpark_some() {
+  for (; !parked_.empty() && under_way_ < under_way_max; parked_.pop_front()) {
+    const auto found = waiting_.find(parked_.front());
+    if (found != waiting_.end()) unpark(found->first, found->second);
+  }
 }
 
 // A token with a stamp comes from an ack, after which the writer forgets the record.
@@ -111,10 +129,18 @@ void Causes::include(Inquiry& inquiry, GroupId group) const {
                                              .heard_at = context_.now.steady});
 }
 
-void Causes::insist(std::span<const Token> causes) {
+// All those that are under way may be waiting for this very effect, so it always has a turn.
+void Causes::insist(std::span<const Token> causes, Instant oldest) {
+  const Uptime now = context_.now.steady;
+  bool first = true;
   for (const Token& token : causes) {
     const auto found = token.key ? waiting_.find(*token.key) : waiting_.end();
-    if (found != waiting_.end()) found->second.urgent_until = context_.now.steady + ask_every_max;
+    if (found == waiting_.end()) continue;
+    Inquiry& inquiry = found->second;
+    if (std::exchange(first, false)) unpark(found->first, inquiry);
+    if (now < inquiry.urgent_until && oldest > inquiry.urgent_for) continue;
+    inquiry.urgent_until = now + ask_every_max;
+    inquiry.urgent_for = oldest;
   }
 }
 
@@ -137,6 +163,7 @@ std::span<const Key> Causes::chain_of(std::span<const Token> causes) const {
 
 void Causes::settle(Key key, Outcome outcome, Uptime for_arrivals_by) {
   to_ask_.erase({waiting_.at(key).ask_at, key});
+  if (!waiting_.at(key).parked) --under_way_;
   waiting_.erase(key);
   if (waiting_.empty()) absences_.clear();
   settled_[key] = {outcome, for_arrivals_by};
@@ -349,7 +376,7 @@ void Causes::share_absence(GroupId group, const CauseNews::Missing& cause, Uptim
 // ---- Asking ----
 
 void Causes::ask_by(const Key& key, Inquiry& inquiry, Uptime at) {
-  if (at >= inquiry.ask_at) return;
+  if (at >= inquiry.ask_at || inquiry.parked) return;
   to_ask_.erase({std::exchange(inquiry.ask_at, at), key});
   to_ask_.emplace(at, key);
 }
@@ -364,9 +391,13 @@ Nodes Causes::replicas_to_ask(GroupId group, bool all) const {
 
 void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
   const Uptime now = context_.now.steady;
-  const AskWriter::Detail detail{now - inquiry.effect.arrived, inquiry.asks > 0,
-                                 now < inquiry.urgent_until,   inquiry.effect.arrived,
-                                 inquiry.effect.holds_seal,    !inquiry.effect.first_in_line};
+  const AskWriter::Detail detail{now - inquiry.effect.arrived,
+                                 inquiry.asks > 0,
+                                 now < inquiry.urgent_until,
+                                 inquiry.effect.arrived,
+                                 inquiry.effect.holds_seal,
+                                 !inquiry.effect.first_in_line,
+                                 inquiry.urgent_for};
   bool all_answered = inquiry.asks++ > 0;
   for (auto& [group, evidence] : inquiry.groups) {
     if (evidence.ruled_out) continue;
@@ -390,6 +421,7 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
 }
 
 Uptime Causes::on_turn() {
+  unpark_some();
   while (!to_ask_.empty() && to_ask_.begin()->first <= context_.now.steady) {
     const Key key = to_ask_.extract(to_ask_.begin()).value().second;
     Inquiry& inquiry = waiting_.at(key);

@@ -50,8 +50,9 @@ class Causes {
   // The same for all the causes of an effect in that group.
   Outcome outcome_of(std::span<const Token> causes, GroupState& group, Effect effect);
 
-  // These keep a whole line waiting that must not wait for room at their writers.
-  void insist(std::span<const Token> causes);
+  // These keep a group's oldest effect waiting, whose base time is given. So they must not wait for
+  // room at their writers.
+  void insist(std::span<const Token> causes, Instant oldest);
 
   // A seal waits for these, though perhaps behind an effect that holds none itself.
   void on_seal_held(std::span<const Token> causes);
@@ -108,6 +109,8 @@ class Causes {
     std::size_t asks = 0;
     Uptime ask_at;
     Uptime urgent_until = long_ago;
+    Instant urgent_for;
+    bool parked = false;  // Nothing is asked until others have been settled.
     bool ruled_out_once = false;
   };
 
@@ -130,6 +133,8 @@ class Causes {
 
   Outcome outcome_of_read(Instant read, const Effect& effect);
   Inquiry& start(const Token& token, const Effect& effect);
+  void unpark(const Key& key, Inquiry& inquiry);
+  void unpark_some();
   void include(Inquiry& inquiry, GroupId group) const;
   void ask_by(const Key& key, Inquiry& inquiry, Uptime at);
   void ask(const Key& key, Inquiry& inquiry, bool is_repeat);
@@ -150,6 +155,8 @@ class Causes {
   CausePost post_;
   std::map<Key, Inquiry> waiting_;
   std::set<std::pair<Uptime, Key>> to_ask_;
+  std::deque<Key> parked_;  // Oldest first. Some are no longer.
+  std::size_t under_way_ = 0;
   std::map<GroupId, NodeId> quickest_;  // The replica that last brought news first.
   std::map<GroupId, Absence> absences_;
   std::map<Key, Settled> settled_;

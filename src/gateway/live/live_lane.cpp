@@ -205,7 +205,6 @@ Uptime LiveLane::on_turn() {
   const Uptime now = context_.now.steady;
   Uptime next = never;
   Instant gap_ends = end_of_time;
-  const Held* oldest_effect = nullptr;
   bool in_doubt = false;
   bytes_behind_gaps_ = bytes_blocked_ = 0;
   for (const Waiting::Line& line : group_.waiting.lines()) {
@@ -220,13 +219,10 @@ Uptime LiveLane::on_turn() {
       bytes_blocked_ += line.bytes();
       if (context_.is_script() && Waiting::hold_of(&line) != end_of_time)
         causes_.on_seal_held(line.front().causes);
-      if (oldest_effect == nullptr || line.front().arrival.latest < oldest_effect->arrival.latest)
-        oldest_effect = &line.front();
     } else if (line.wait != Wait::sensor) {
       next = now + 1ns;
     }
   }
-  if (oldest_effect != nullptr) causes_.insist(oldest_effect->causes);
   if (gap_ends != end_of_time) next = std::min(next, now + (gap_ends - context_.clock));
   return std::min(next, doubts_.on_turn(in_doubt));
 }

@@ -13,6 +13,9 @@ constexpr std::size_t questions_max = 1 << 14;
 constexpr std::size_t questions_few = 256;
 constexpr Duration rest_per_question = 500ns;
 
+// Verdicts are kept for this long after a question, which is worth it only where there are chains.
+constexpr Duration chains_last = 60s;
+
 }  // namespace
 
 // The effect's age is by its own gateway's steady clock, so no two clocks need agree.
@@ -31,17 +34,34 @@ void Questions::add(NodeId via, const AskWriter& ask) {
     question.arrived = detail.arrived;
     question.repeated = detail.repeated;
     question.urgent = detail.urgent;
+    question.urgent_for = detail.urgent_for;
     question.holds_seal = detail.holds_seal;
     question.behind_others = detail.behind_others;
   }
 }
 
+bool Questions::remembers() const { return context_.now.steady < asked_at_ + chains_last; }
+
+void Questions::on_acked(const Draft& draft) {
+  acked_at_ = context_.now.steady;
+  remembers() ? acked_.add(draft, group_.sensors) : acked_.clear();
+}
+
+void Questions::insist() {
+  const Held* oldest = group_.waiting.oldest_effect();
+  const Instant base = oldest != nullptr ? oldest->base : end_of_time;
+  if (std::exchange(oldest_effect_, base) != base || oldest == nullptr)
+    moved_at_ = context_.now.steady;
+  if (oldest != nullptr) causes_.insist(oldest->causes, base);
+}
+
 Uptime Questions::review() {
+  insist();
   if (context_.now.steady < rests_until_) return rests_until_;
   if (questions_.size() > questions_few)
     rests_until_ = context_.now.steady + rest_per_question * questions_.size();
   wanted_batch_ = 0;
-  want_input_ = false;
+  input_wanted_for_ = end_of_time;
   Uptime next = never;
   std::map<Route, WriterNews> news;
   for (auto entry = questions_.begin(); entry != questions_.end();) {
@@ -62,10 +82,20 @@ Uptime Questions::review() {
     each.count = group_.drafts.count_with_open();
     // The asker cannot rule a cause out until all of those are in the log.
     if (!each.released.empty()) wanted_batch_ = std::max(wanted_batch_, each.count);
-    each.stalled = group_.drafts.unacked_for(Causes::doubt_after);
+    each.stalled = group_.drafts.unacked_for(Causes::doubt_after) &&
+                   context_.now.steady >= acked_at_ + Causes::doubt_after;
     context_.network.send(peer_of(route.first), {group_.id, KeyMessage{std::move(each)}});
   }
   return next;
+}
+
+// For a key that is not new.
+void Questions::look_for(std::uint32_t index, const Key& key, Question& question) const {
+  question.judged = acked_.find(index, key);
+  if (question.judged || question.within > 0) return;
+  question.judged = group_.drafts.find(group_.sensors.hot(index).latest, key);
+  if (!question.judged && acked_.may_get(index, key))
+    question.within = group_.drafts.count_with_open();
 }
 
 // True if there is no more to say.
@@ -76,15 +106,18 @@ bool Questions::answer(const Key& key, Question& question,
   const std::optional<std::uint32_t> index = sensors.find(key.sensor);
   const bool gone = !index || !sensors[*index].is_here();
   const bool is_new = !gone && sensors.is_new(*index, key);
-  if (!question.judged && !gone && !is_new) {
-    question.judged = group_.drafts.find(sensors.hot(*index).latest, key);
-  }
+  if (!question.judged && !gone && !is_new) look_for(*index, key, question);
   if (const std::optional<Judged>& judged = question.judged) {
     const bool acked = group_.drafts.is_acked(judged->batch);
     if (acked) news().acked.push_back({key, judged->verdict, judged->record.stamp});
     if (!acked && repeated) news().held.push_back({key});
     wanted_batch_ = std::max(wanted_batch_, judged->batch);
     return acked;
+  }
+  if (!group_.drafts.is_acked(question.within)) {
+    if (repeated) news().held.push_back({key});
+    wanted_batch_ = std::max(wanted_batch_, question.within);
+    return false;
   }
   // The record may be waiting here for that group, which has no writer to say so.
   if (gone && context_.seeks_sensors) {
@@ -108,8 +141,13 @@ bool Questions::answer(const Key& key, Question& question,
   }
   if (question.holds_seal && question.in_line) causes_.on_seal_held(line->front().causes);
   if (question.urgent) {
-    if (question.in_line) causes_.insist(line->front().causes);
-    want_input_ = want_input_ || (question.in_line ? line->wait == Wait::gap : !overdue);
+    if (question.in_line) causes_.insist(line->front().causes, question.urgent_for);
+    // The oldest of all is always read on for, so groups never wait for each other. But one that is
+    // ahead would have another take its whole backlog into memory.
+    if ((question.in_line ? line->wait == Wait::gap : !overdue) &&
+        question.urgent_for <= oldest_effect_) {
+      input_wanted_for_ = std::min(input_wanted_for_, question.urgent_for);
+    }
   }
   if (question.in_line || !sensors.is_ready(*index) || (is_new && !overdue && !passed)) {
     const bool with_chain = question.in_line && !question.behind_others;
@@ -136,6 +174,9 @@ WriterNews::Held Questions::held(const Key& key, const Waiting::Line* line) cons
   return held;
 }
 
-void Questions::on_closed() { questions_.clear(); }
+void Questions::on_closed() {
+  questions_.clear();
+  acked_.clear();
+}
 
 }  // namespace freezeframe::gateway

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/group_state.h"
+#include "gateway/live/acked_verdicts.h"
 #include "gateway/live/causes.h"
 
 namespace freezeframe::gateway {
@@ -10,17 +11,26 @@ namespace freezeframe::gateway {
 class Questions {
  public:
   Questions(GroupState& group, Causes& causes)
-      : context_(group.context), group_(group), causes_(causes) {}
+      : context_(group.context), group_(group), causes_(causes), acked_(group.context) {}
 
   void add(NodeId via, const AskWriter& ask);
 
-  // Call it in each turn, after the records have been judged.
+  void on_acked(const Draft& draft);
+
+  // Call it in each turn, after the records have been judged. It also insists on this group's own.
   Uptime review();
 
   // As of that: whether one of them waits for the open draft; and whether a whole line somewhere
   // waits for this group to read further, so that it must do so even if it has no room.
   bool want_a_batch() const { return wanted_batch_ == group_.drafts.open().number(); }
-  bool want_input() const { return want_input_; }
+  bool want_input() const { return input_wanted_for_ != end_of_time; }
+
+  // The base time of the oldest effect that waits for that.
+  Instant input_wanted_for() const { return input_wanted_for_; }
+
+  // Of this group's own oldest effect: its base time, and for how long it has been the oldest.
+  Instant oldest_effect() const { return oldest_effect_; }
+  Duration stuck_for() const { return context_.now.steady - moved_at_; }
 
   // Whether acked drafts are worth keeping, so that a recent cause need not be sought in the log.
   bool are_frequent() const { return context_.now.steady < asked_at_ + 1s; }
@@ -41,18 +51,27 @@ class Questions {
     bool holds_seal = false;
     bool behind_others = false;
     bool in_line = false;  // The record is known to wait here.
+    Instant urgent_for;
     std::optional<Judged> judged;
+    std::uint64_t within = 0;  // It may be in so many batches, too far back to find until the ack.
   };
 
+  bool remembers() const;
+  void insist();
+  void look_for(std::uint32_t index, const Key& key, Question& question) const;
   bool answer(const Key& key, Question& question, const std::function<WriterNews&()>& news);
   WriterNews::Held held(const Key& key, const Waiting::Line* line) const;
 
   Context& context_;
   GroupState& group_;
   Causes& causes_;
+  AckedVerdicts acked_;
   std::map<std::pair<Route, Key>, Question> questions_;
   std::uint64_t wanted_batch_ = 0;
-  bool want_input_ = false;
+  Instant input_wanted_for_ = end_of_time;
+  Instant oldest_effect_ = end_of_time;
+  Uptime moved_at_;
+  Uptime acked_at_ = long_ago;
   Uptime asked_at_ = long_ago;
   Uptime rests_until_ = long_ago;
 };

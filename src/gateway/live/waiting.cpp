@@ -27,12 +27,13 @@ Instant Waiting::own_hold(const Held& held) const {
 
 // A line is nearly always in order of its keys, and after a stall it is long.
 bool Waiting::Line::has(const Key& key) const {
-  if (key > greatest_) return false;
+  if (empty() || key > greatest_) return false;
   const std::span<const Held> all = records();
   std::size_t first = 0;
   for (std::size_t stride = std::bit_floor(all.size()); stride > 0; stride /= 2) {
     if (first + stride < all.size() && all[first + stride].key <= key) first += stride;
   }
+  if (in_order_) return all[first].key == key;
   const auto is_it = [&](const Held& held) { return held.key == key; };
   return std::ranges::any_of(all.subspan(first), is_it) ||
          std::ranges::any_of(all.first(first), is_it);
@@ -74,6 +75,9 @@ Waiting::Line& Waiting::insert(std::uint32_t index, Held&& held) {
   }
   while (place > line.first_ && all.size() - place < overtakes_max && passes(all[place - 1]))
     --place;
+  line.in_order_ = (line.empty() || line.in_order_) &&
+                   (place == line.first_ || all[place - 1].key <= held.key) &&
+                   (place == all.size() || held.key <= all[place].key);
   held.hold = std::min(own_hold(held), place < all.size() ? all[place].hold : end_of_time);
   for (std::size_t at = place; at > line.first_ && all[at - 1].hold > held.hold; --at) {
     all[at - 1].hold = held.hold;
@@ -161,6 +165,15 @@ Instant Waiting::seal_limit() const {
     if (!sensors_[line.index].rival) limit = std::min(limit, seal_limit_of(&line));
   }
   return limit;
+}
+
+const Held* Waiting::oldest_effect() const {
+  const Held* oldest = nullptr;
+  for (const Line& line : lines()) {
+    if (line.empty() || line.wait != Wait::cause) continue;
+    if (oldest == nullptr || line.front().base < oldest->base) oldest = &line.front();
+  }
+  return oldest;
 }
 
 Uptime Waiting::oldest() const {

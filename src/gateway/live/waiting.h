@@ -37,7 +37,8 @@ class Waiting {
    private:
     friend Waiting;
     Instant hold_ = end_of_time;
-    Key greatest_;  // Since it was last empty.
+    Key greatest_;          // Since it was last empty.
+    bool in_order_ = true;  // Of their keys, since then.
     std::size_t bytes_ = 0;
     std::size_t first_ = 0;
     std::size_t spooled_ = 0;  // How many from `first_` on.
@@ -96,6 +97,13 @@ class Waiting {
   bool empty() const { return bytes_ == 0; }
   std::size_t bytes() const { return bytes_; }
   Uptime oldest() const;
+  bool any_waits_for(Wait wait) const {
+    return std::ranges::any_of(
+        lines(), [wait](const Line& line) { return !line.empty() && line.wait == wait; });
+  }
+
+  // Of those that are first in their lines and wait for a cause, the one of least base time.
+  const Held* oldest_effect() const;
 
  private:
   [[gnu::always_inline]] static void prefetch(const Held* held) {

@@ -80,6 +80,21 @@ class Draft {
   // Gives the verdicts, in up to three calls of the listener.
   void report(GroupId group);
 
+  // Calls `visit(key, verdict, stamp)` for each record that it stores.
+  template <class Visit>
+  void for_each_verdict(Visit visit) const {
+    std::size_t row = 0;
+    saved_.table.for_each([&](const Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
+      const bool lifted = (offer.flags & flag::lifted) != 0;
+      visit(offer.key, Verdict::saved, lifted ? saved_.table.record(row).stamp : Stamp{stamp});
+      ++row;
+    });
+    row = 0;
+    rejected_.table.for_each([&](const Offer& offer, Instant base, std::uint32_t /*layout*/) {
+      visit(offer.key, rejected_.verdicts[row++], Stamp{base});
+    });
+  }
+
   std::uint64_t number() const { return number_; }
   Instant seal_before() const { return seal_before_; }
   Uptime sent_at() const { return sent_at_; }

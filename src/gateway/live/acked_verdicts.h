@@ -1,0 +1,48 @@
+// The verdicts and stamps of a stream's acked records, without their values. After a stall an
+// effect asks about its cause seconds late, and a search of the log for each would keep it behind
+// for good.
+#pragma once
+
+#include "gateway/door/sensors.h"
+
+namespace freezeframe::gateway {
+
+class AckedVerdicts {
+ public:
+  explicit AckedVerdicts(Context& context) : context_(context) {}
+  AckedVerdicts(const AckedVerdicts&) = delete;
+  AckedVerdicts& operator=(const AckedVerdicts&) = delete;
+  ~AckedVerdicts() { clear(); }
+
+  void add(const Draft& draft, const Sensors& sensors);
+  void clear();
+
+  // Finding nothing proves nothing. The record has only its key and stamp.
+  std::optional<Judged> find(std::uint32_t index, const Key& key) const;
+
+  // Whether it follows the sensor, and has not got as far as this key.
+  bool may_get(std::uint32_t index, const Key& key) const;
+
+ private:
+  // Consecutive records of a sensor, with one verdict and evenly spaced stamps.
+  struct Run {
+    std::uint64_t seq = 0;
+    Instant first;
+    std::uint32_t session = 0;
+    std::uint32_t logical = 0;
+    std::uint32_t step_ns = 0;
+    std::uint16_t count = 1;
+    Verdict verdict = Verdict::saved;
+
+    auto number() const { return std::pair(session, seq); }
+    bool lengthen(const Run& next);
+  };
+
+  void add(std::vector<Run>& runs, const Run& run);
+  void make_room(std::vector<Run>& runs);
+
+  Context& context_;
+  std::vector<std::vector<Run>> runs_;  // By sensor, and then in order of their keys.
+};
+
+}  // namespace freezeframe::gateway
