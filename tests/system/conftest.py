@@ -7,8 +7,10 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from disks import small_disks
 from harness import Cluster, Program, private_host
 from pmu import Device
+from scripted_pmu import Counting
 
 
 @pytest.fixture
@@ -46,6 +48,36 @@ def make_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
 def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
     """A new cluster of two groups: nodes 0 to 2, which also hold the directory, and 3 to 5."""
     return make_cluster()
+
+
+@pytest.fixture
+def trio(make_cluster: Callable[..., Cluster]) -> Cluster:
+    """A new cluster of one group."""
+    return make_cluster(groups=1)
+
+
+@pytest.fixture
+def make_cramped(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """Starts one group, with small disks of so many MB for some nodes: make_cramped({2: 300})."""
+    with contextlib.ExitStack() as stack:
+
+        def make(megabytes: dict[int, int], spares: int = 0) -> Cluster:
+            cluster = Cluster(tmp_path / "cramped", groups=1, spares=spares)
+            stack.enter_context(
+                small_disks({cluster.data_dir(node): size for node, size in megabytes.items()}))
+            stack.callback(cluster.close)
+            cluster.up()
+            cluster("replace", "--after", "never")
+            return cluster
+
+        yield make
+
+
+@pytest.fixture
+def counting() -> Iterator[Counting]:
+    """A device whose frames can be told apart by their values."""
+    with Counting() as device:
+        yield device
 
 
 @pytest.fixture

@@ -15,11 +15,12 @@ CHANGING = 0x0400
 SYNC_LOST = 0x2000
 
 
-def frame(kind: int, body: bytes, number: int = 0, quality: int = 0) -> bytes:
-    """`number` counts reports since 1970."""
-    second, part = divmod(number, RATE)
-    start = struct.pack(">BBHHII", 0xAA, kind << 4 | 2, len(body) + 16, STREAM, second,
-                        quality << 24 | part * 1_000_000 // RATE) + body
+def frame(kind: int, body: bytes, number: int = 0, quality: int = 0, version: int = 2,
+          stream: int = STREAM, micros: int = 0) -> bytes:
+    """`number` counts reports since 1970, and `micros` moves the time off that report's."""
+    second, part = divmod(number * 1_000_000 // RATE + micros, 1_000_000)
+    start = struct.pack(">BBHHII", 0xAA, kind << 4 | version, len(body) + 16, stream, second,
+                        quality << 24 | part) + body
     return start + struct.pack(">H", binascii.crc_hqx(start, 0xFFFF))
 
 
@@ -125,11 +126,14 @@ class Device(threading.Thread):
         if self.only_own_id and stream != STREAM:
             return
         if code == 5 and not self.shy:
-            self._send(client, self.state[0].config())
+            self._send(client, self._config())
         elif code == 2:
             self._subscribers.add(self.data_to or client)
         elif code == 1:
             self._subscribers.discard(client)
+
+    def _config(self) -> bytes:
+        return self.state[0].config()
 
     def _send(self, client: socket.socket | tuple[str, int], data: bytes) -> None:
         with contextlib.suppress(ConnectionError):

@@ -13,16 +13,12 @@ from pathlib import Path
 import pytest
 from harness import PATIENCE_S, Cluster, eventually
 from steady_load import SteadyLoad
+from wire import GREETING, MESSAGE, message, sized
 
-GREETING, REFUSAL, MESSAGE = 0xF1, 0xF2, 0xF3
 MIB = 1 << 20
 MEMORY_MAX = 256 * MIB  # Several times less than what the tests below offer a node.
 
 Dial = Callable[[], socket.socket]
-
-
-def sized(fields: bytes) -> bytes:
-    return struct.pack("<I", len(fields)) + fields
 
 
 def frame(kind: int, payload: bytes) -> bytes:
@@ -35,7 +31,7 @@ def greeting(cluster: Cluster, version: int = 1) -> bytes:
     return frame(GREETING, sized(struct.pack("<H", version) + sized(name) + client_to_node_0))
 
 
-ASK_STATUS = frame(MESSAGE, sized(struct.pack("<IBB", 0, 0, 16) + sized(b"")))
+ASK_STATUS = message("AskStatus")
 
 
 def greeted(cluster: Cluster, dial: Dial) -> socket.socket:

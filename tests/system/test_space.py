@@ -3,50 +3,27 @@
 import contextlib
 import json
 import shutil
-import subprocess
 import time
-import urllib.error
-import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
+from disks import MB, fill, make_room, small_disks
 from harness import Cluster, eventually
+from nodes import page
 from served import Site
-
-MB = 1 << 20
 
 
 @pytest.fixture
 def small(tmp_path: Path) -> Iterator[Cluster]:
     """One group, whose three nodes share a disk of 256 MB."""
     disk = tmp_path / "disk"
-    disk.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "small", disk]).returncode != 0:
-        pytest.skip("a small disk needs the right to mount")
-    try:
-        with contextlib.closing(Cluster(disk / "cluster", groups=1)) as cluster:
-            cluster.up()
-            for node in cluster.nodes:
-                eventually((cluster.data_dir(node) / ".ballast").exists)
-            yield cluster
-    finally:
-        subprocess.run(["umount", "--lazy", disk], check=True)
-
-
-def fill(cluster: Cluster, leaving: int) -> None:
-    with open(cluster.dir / "filler", "ab", buffering=0) as filler, contextlib.suppress(OSError):
-        while shutil.disk_usage(cluster.dir).free > leaving:
-            filler.write(bytes(MB))
-
-
-def page(cluster: Cluster, node: int, path: str) -> tuple[int, str]:
-    host, port = cluster.address(node)
-    try:
-        with urllib.request.urlopen(f"http://{host}:{port}{path}", timeout=60) as answer:
-            return answer.status, answer.read().decode()
-    except urllib.error.HTTPError as refusal:
-        return refusal.code, refusal.read().decode()
+    with (small_disks({disk: 256}),
+          contextlib.closing(Cluster(disk / "cluster", groups=1)) as cluster):
+        cluster.up()
+        for node in cluster.nodes:
+            eventually((cluster.data_dir(node) / ".ballast").exists)
+        yield cluster
 
 
 def write(cluster: Cluster, value: int, dataset: str = "live") -> str:
@@ -76,7 +53,7 @@ def retention_of_live(cluster: Cluster) -> str:
 
 
 def test_a_retention_frees_a_disk_that_stalled_the_frontier(small: Cluster) -> None:
-    fill(small, leaving=110 * MB)
+    fill(small.dir, leaving=110 * MB)
     scenario = small.dir / "load.toml"
     scenario.write_text('readers = []\n[cluster]\ngroups = 1\ngateways = 1\n'
                         '[[sensors]]\nname = "pmu"\ncount = 100\nrate = 1000.0\n')
@@ -98,7 +75,7 @@ def test_the_catalogue_can_change_when_something_else_took_the_last_byte(small: 
     import_archive(small, "old")
     stamp = write(small, 1)
     site = Site(small)
-    fill(small, leaving=0)
+    fill(small.dir, leaving=0)
     eventually(lambda: held_by_disk(small))
     eventually(lambda: (answer := site.request("/healthz"))[0] == 503 and b"full" in answer[1])
     eventually(lambda: not any((small.data_dir(n) / ".ballast").exists() for n in small.nodes)
@@ -106,7 +83,7 @@ def test_the_catalogue_can_change_when_something_else_took_the_last_byte(small: 
     small.run("hold", "add", stamp, stamp, "--why", "fault")
     small.run("dataset", "set", "live", "--retention", "1h")
     small.run("dataset", "drop", "old", "--yes")
-    (small.dir / "filler").unlink()
+    make_room(small.dir)
     eventually(lambda: page(small, 0, "/healthz")[0] == 200 and not held_by_disk(small))
     write(small, 2)
 
