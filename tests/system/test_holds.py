@@ -1,0 +1,97 @@
+"""A hold or a longer retention that was confirmed keeps its history on every replica."""
+
+import random
+import time
+from pathlib import Path
+
+import pytest
+from disks import MB, fill, make_room
+from harness import Cluster
+from known_bugs import known_bug
+from nodes import dead, settle
+from usage import (MS, MakeCluster, agreed_digests, digests, load, loaded, now, place, save,
+                   shifted, sleep_until)
+
+
+@known_bug("a replica that was away expires what a hold or a longer retention keeps")
+@pytest.mark.parametrize("change", ["hold", "retention"])
+def test_a_replica_that_was_paused_keeps_what_was_protected_meanwhile(
+        trio: Cluster, change: str) -> None:
+    trio("dataset", "set", "live", "--retention", "22s", "--yes")
+    load(trio, 400, 1000, seconds=3).wait()
+    event = now(-1)
+    before = agreed_digests(trio, event)
+
+    load(trio, 400, 1000)  # A new one: an idle side stream from before would hold the base back.
+    sleep_until(event, 8)
+    with trio.paused(0):
+        sleep_until(event, 14)  # So it has much to fetch before it holds the next term's cuts.
+        if change == "hold":
+            trio("hold", "add", shifted(event, -500 * MS), shifted(event, 500 * MS),
+                 "--why", "line fault")
+        else:
+            trio("dataset", "set", "live", "--retention", "forever")
+        sleep_until(event, 25)
+    time.sleep(4)
+    settle(trio)
+
+    assert digests(trio, event) == before
+
+
+@known_bug("a replica whose disk is full deletes a held span, and a backup then lacks it")
+def test_a_replica_whose_disk_was_full_keeps_a_hold(
+        make_cramped: MakeCluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cramped({2: 300})
+    cluster("dataset", "set", "live", "--retention", "12s", "--yes")
+    loaded(cluster)
+    first, last = save(cluster, "relay", 1), save(cluster, "relay", 2)
+    before = agreed_digests(cluster, last)
+
+    fill(cluster.data_dir(2), leaving=20 * MB)
+    time.sleep(2)
+    cluster("hold", "add", first, last, "--why", "line 7 fault")
+    sleep_until(last, 17)
+    make_room(cluster.data_dir(2))
+    time.sleep(4)
+    settle(cluster)
+
+    assert digests(cluster, last) == before
+    cluster("backup", "--to", tmp_path / "vault")
+    restored = make_cluster(groups=1)
+    restored("restore", "--from", tmp_path / "vault")
+    assert digests(restored, last) == before
+
+
+@known_bug("a hold that is confirmed at the edge of the retention is deleted all the same")
+def test_a_hold_that_races_with_expiry_is_kept_or_refused(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--retention", "2s", "--yes")
+    loaded(trio, sensors=50, rate=1000)
+    time.sleep(3)
+    draw = random.Random(1).uniform
+    confirmed: list[str] = []
+    deadline = time.monotonic() + 45
+    while time.monotonic() < deadline and len(confirmed) < 150:
+        start = now(-draw(1.95, 2.3))
+        added = trio("hold", "add", start, shifted(start, MS), "--why", "a fault", expect=None)
+        confirmed += [start] * (added.returncode == 0)
+        time.sleep(draw(0, 0.05))
+    time.sleep(3)
+
+    assert confirmed
+    for start in confirmed:
+        agreed_digests(trio, start)
+
+
+@known_bug("a longer retention exits 0 while a group is down, which then expires by the old one")
+def test_a_retention_that_was_lengthened_in_an_outage_is_obeyed(cluster: Cluster) -> None:
+    cluster("dataset", "set", "live", "--retention", "15s", "--yes")
+    place(cluster, "relay", 1)
+    stamp = save(cluster, "relay")
+    before = agreed_digests(cluster, stamp)
+
+    with dead(cluster, 3, 4, 5):
+        longer = cluster("dataset", "set", "live", "--retention", "30d", expect=None)
+        sleep_until(stamp, 22)
+    time.sleep(4)
+
+    assert digests(cluster, stamp) == before or longer.returncode != 0

@@ -1,0 +1,115 @@
+"""Nodes whose wall clocks are wrong may cost time, but delete nothing and seal no future."""
+
+import time
+
+import pytest
+from clocks import DAY, own_clock
+from harness import Cluster
+from known_bugs import known_bug
+from nodes import settle, start_nodes, status
+from usage import (agreed_digests, digests, loaded, nanos, now, picture, record, save, verdict,
+                   write)
+
+
+def assert_open_to_the_present(cluster: Cluster) -> None:
+    assert nanos(status(cluster)["frontier"]) <= nanos(now(1))
+    assert nanos(save(cluster, "relay", 2)) <= nanos(now(1))
+
+
+@known_bug("one machine's clock deletes a group's history, and the group saves nothing more")
+@pytest.mark.parametrize("days, retention", [(1, "12h"), (40, "30d"), (40, "forever")])
+def test_a_write_on_a_node_whose_clock_is_ahead_harms_nothing(
+        trio: Cluster, days: int, retention: str) -> None:
+    trio("dataset", "set", "live", "--retention", retention, "--yes")
+    machine = own_clock(trio, 0)
+    stamp = save(trio, "relay")
+    before = agreed_digests(trio, stamp)
+
+    machine.set(days * DAY)
+    time.sleep(2)
+    write(trio, record("relay"), args=["--wait", "3s"], env=machine.env)
+    time.sleep(2)
+    machine.set(0)
+    time.sleep(4)
+
+    assert digests(trio, stamp) == before
+    assert_open_to_the_present(trio)
+
+
+@known_bug("clocks that jump ahead delete history that is well within the retention")
+@pytest.mark.parametrize("wrong, writer", [(2, True), (3, True), (2, False)],
+                         ids=["two", "three", "two-with-no-writer"])
+def test_clocks_that_are_ahead_together_expire_nothing(
+        trio: Cluster, wrong: int, writer: bool) -> None:
+    trio("dataset", "set", "live", "--retention", "1d", "--yes")
+    clocks = [own_clock(trio, node) for node in range(wrong)]
+    if writer:
+        loaded(trio)
+    stamp = save(trio, "relay")
+    before = agreed_digests(trio, stamp)
+
+    for clock in clocks:
+        clock.set(2 * DAY)
+    time.sleep(4)
+    for clock in clocks:
+        clock.set(0)
+    time.sleep(3)
+
+    assert digests(trio, stamp) == before
+
+
+@known_bug("a dead node's last clock and another's delete history within the retention")
+def test_clocks_that_are_ahead_in_turn_expire_nothing(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--retention", "30d", "--yes")
+    first, second = own_clock(trio, 0), own_clock(trio, 1)
+    loaded(trio)
+    stamp = save(trio, "relay")
+    before = agreed_digests(trio, stamp)
+
+    first.set(40 * DAY)
+    time.sleep(3)
+    trio.kill(0)
+    time.sleep(3)
+    second.set(40 * DAY)
+    time.sleep(3)
+    second.set(0)
+    time.sleep(2)
+    start_nodes(trio, 0)
+    settle(trio)
+
+    assert digests(trio, stamp) == before
+
+
+@known_bug("two clocks that jump a day ahead make an idle group refuse the present for a day")
+def test_two_clocks_that_are_ahead_do_not_seal_an_idle_group(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--lateness", "5s")
+    clocks = [own_clock(trio, node) for node in (0, 1)]
+    save(trio, "relay", 0)
+
+    for clock in clocks:
+        clock.set(DAY)
+    time.sleep(4)
+    for clock in clocks:
+        clock.set(0)
+    time.sleep(5)
+
+    assert nanos(status(trio)["frontier"]) <= nanos(now(1))
+    assert verdict(trio, record("relay", time=now())) == "saved"
+    assert_open_to_the_present(trio)
+
+
+@known_bug("a rename exits 0, but is in force only as much later as one node's clock was ahead")
+def test_one_clock_that_is_ahead_does_not_postpone_a_rename(trio: Cluster) -> None:
+    names = [f"relay-{number}" for number in range(10)]
+    write(trio, *map(record, names))
+    clocks = [own_clock(trio, node) for node in trio.nodes]
+
+    for turn, clock in enumerate(clocks):  # Any of them may be the directory's writer.
+        clock.set(40 * DAY)
+        time.sleep(2)
+        for name in names[turn::3]:
+            trio("sensors", name, "--rename", f"new-{name}")
+        clock.set(0)
+        time.sleep(2)
+
+    assert sorted(each["sensor"] for each in picture(trio, "now")) == [f"new-{n}" for n in names]
