@@ -1,0 +1,42 @@
+"""Monitoring shows a replica that should be there and is not."""
+
+import time
+
+from harness import Cluster, eventually
+from known_bugs import known_bug
+from nodes import dead, healthy, held_by, page, settle, start_nodes, status
+from usage import import_text, place, save
+
+
+@known_bug("a lost group has no metrics, and every /healthz is 200")
+def test_a_group_that_starts_on_empty_folders_raises_the_alarm(cluster: Cluster) -> None:
+    place(cluster, "relay", 1)
+    save(cluster, "relay")
+    with dead(cluster, 3, 4, 5):
+        for node in 3, 4, 5:
+            cluster.data_dir(node).rename(cluster.dir / f"unmounted-{node}")
+    time.sleep(8)
+    eventually(lambda: held_by(cluster) == "lost")
+
+    eventually(lambda: not all(healthy(cluster, node) for node in cluster.nodes), 15)
+    eventually(lambda: any('group="1"' in page(cluster, node, "/metrics")[1]
+                           for node in cluster.nodes), 15)
+
+
+@known_bug("a node on a new disk is healthy, with no warning, while it lacks most archives")
+def test_a_wiped_node_is_not_well_until_it_has_its_archives(trio: Cluster) -> None:
+    def replicas() -> int:
+        return len(list(trio.data_dir(0).glob("*/vote")))
+
+    for number in range(60):
+        import_text(trio, "relay.csv", "time,v\n2020-01-01T00:00:00Z,1\n",
+                    "--dataset", f"event-{number}")
+    time.sleep(10)  # Finished archives fall silent.
+    expected = replicas()
+
+    trio.wipe(0)
+    start_nodes(trio, 0)
+    time.sleep(1)
+    settle(trio, 0)
+
+    assert status(trio)["warnings"] or replicas() == expected
