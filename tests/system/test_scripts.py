@@ -1,0 +1,81 @@
+"""A script's sound records are saved, whether it was idle or its forerunner was killed."""
+
+import time
+
+import pytest
+from gateways import listing
+from harness import Cluster, eventually
+from known_bugs import known_bug
+from nodes import dead, kill_nodes, paused
+from scripted_pmu import Counting
+from site_gateway import Gateway
+from usage import Script, now, place, record, save, verdict
+
+
+@known_bug("a storage fault makes an on-time record late, if its script was idle for a second")
+@pytest.mark.parametrize("fault", ["all-paused", "two-restarted-beside-a-gateway"])
+def test_an_idle_scripts_record_is_saved_through_an_outage(
+        trio: Cluster, counting: Counting, fault: str) -> None:
+    trio("dataset", "set", "live", "--lateness", "500ms")
+    if fault != "all-paused":
+        Gateway(trio, listing(counting))
+    script = Script(trio)
+    for _ in range(2):
+        script.write(record("relay", time=now()))
+        time.sleep(2)
+        with paused(trio) if fault == "all-paused" else dead(trio, 1, 2):
+            time.sleep(0.1)
+            script.send(record("relay", time=now()))
+            time.sleep(2)
+        assert script.answer()["status"] == "saved"
+
+
+@known_bug("beside rising sensors, a script's record of the present is late with any lateness")
+def test_a_new_scripts_record_is_saved_beside_rising_sensors(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--lateness", "5s")
+    save(trio, "relay", time=now())
+    trio.spawn("simulate", "--seconds", 60)
+    time.sleep(8)
+    assert verdict(trio, record("relay", time=now())) == "saved"
+
+
+@known_bug("a `write` to an archive that is killed keeps its sensors for ever")
+def test_a_killed_script_lets_go_of_an_archives_sensors(trio: Cluster) -> None:
+    trio("dataset", "create", "old", "--archive")
+    script = Script(trio, "--dataset", "old")
+    script.save("relay", seq=1, time=now(-1000))
+    script.process.kill()
+    second = record("relay", seq=2, time=now(-1000))
+    eventually(lambda: verdict(trio, second, "--dataset", "old") == "saved", 20)
+
+
+@known_bug("a script that sends only late records holds other sensors' pictures for the lateness")
+def test_a_scripts_late_records_hold_up_no_picture(trio: Cluster, counting: Counting) -> None:
+    trio("dataset", "set", "live", "--lateness", "10s")
+    trio("sensors", "relay", "--add", "v")
+    Gateway(trio, listing(counting))
+    eventually(lambda: trio("at", "now", "--wait", "1s", expect=None).returncode == 0)
+    script = Script(trio)
+    reader = trio.spawn("at", "now", "--sensors", "North", "--wait", "6s")
+    for _ in range(50):
+        assert script.write(record("relay", time=now(-60)))["status"] == "late"
+        time.sleep(0.2)
+        if reader.poll() is not None:
+            assert reader.returncode == 0, reader.communicate()
+            reader = trio.spawn("at", "now", "--sensors", "North", "--wait", "6s")
+
+
+@known_bug("short scripts go on writing a moved sensor to its former group")
+def test_short_scripts_follow_a_move(cluster: Cluster) -> None:
+    for name in (names := [f"relay-{number}" for number in range(4)]):  # It is a race.
+        place(cluster, name, 0)
+        save(cluster, name)
+    cluster("sensors", *names, "--move-to", 1)
+    time.sleep(2)
+    for _ in range(3):
+        for name in names:
+            save(cluster, name)
+        time.sleep(0.5)
+
+    kill_nodes(cluster, 3, 4, 5)
+    assert "saved" not in [verdict(cluster, record(name), "--wait", "2s") for name in names]

@@ -1,0 +1,180 @@
+"""What a gateway heard is stored, or its loss is reported. It goes to no other sensor."""
+
+import time
+from pathlib import Path
+
+import pytest
+from gateways import MakeDevice, listing, number_of, sensors
+from harness import Cluster, eventually
+from known_bugs import known_bug
+from nodes import dead, kill_nodes, paused, start_again_with_nothing, status
+from pmu import RATE
+from scripted_pmu import (PERIOD_NS, Counting, Pmu, config, data, magnitude, report_now,
+                          sending_unasked)
+from site_gateway import Gateway, final_records, late_log
+from usage import nanos, record, save, verdict, within
+
+
+def leave_a_spool(cluster: Cluster, text: str, seconds: float = 1) -> Gateway:
+    gateway = Gateway(cluster, text)
+    with paused(cluster):
+        time.sleep(seconds)
+        assert gateway.stop()["kept"] > 0
+    return gateway
+
+
+def drop_and_make_again(cluster: Cluster) -> None:
+    cluster("dataset", "drop", "live", "--yes")
+    cluster("dataset", "create", "live", "--lateness", "1s")
+
+
+@known_bug("a spool of an earlier cluster or dataset goes to other sensors, or waits unreported")
+@pytest.mark.parametrize("history", ["started-again", "restored", "dropped"])
+def test_a_spool_of_another_life_goes_to_no_other_sensor_and_is_not_forgotten(
+        trio: Cluster, make_device: MakeDevice, tmp_path: Path, history: str) -> None:
+    text = listing(make_device(station="North"), make_device(station="South"))
+    gateway = Gateway(trio, text)
+    time.sleep(2)
+    channels = ",".join(f"{each['name']}:{each['type']}"
+                        for each in sensors(trio)["North"]["channels"])
+    trio("backup", "--to", tmp_path / "vault")
+    if history == "dropped":
+        trio("dataset", "drop", "live", "--yes")
+    else:
+        kill_nodes(trio, *trio.nodes)
+    time.sleep(3)
+    gateway.stop()
+
+    if history == "dropped":
+        trio("dataset", "create", "live")
+    else:
+        start_again_with_nothing(trio)
+    if history == "restored":
+        trio("restore", "--from", tmp_path / "vault")
+    trio("sensors", "other-a", "other-b", "--add", channels)
+    gateway = Gateway(trio, text)
+    time.sleep(10)
+    warnings = status(trio)["warnings"]
+    totals = gateway.stop()
+
+    assert len(final_records(trio, "--sensors", "other-*", "--with-late")) == 0
+    assert warnings or totals["kept"] == 0
+
+
+@known_bug("a dropped dataset's spool makes its gateway claim an unrelated sensor of the next")
+def test_a_dropped_datasets_spool_claims_no_sensor_of_the_next(
+        trio: Cluster, counting: Counting) -> None:
+    leave_a_spool(trio, listing(counting))
+    time.sleep(1)
+    drop_and_make_again(trio)
+    save(trio, "relay")  # It gets the id that the device's sensor had.
+    for _ in range(2):
+        gateway = Gateway(trio, listing(counting))
+        time.sleep(3)
+        assert verdict(trio, record("relay")) == "saved"
+        gateway.stop()
+
+
+@known_bug("behind a dropped dataset's records, no later file of the spool is removed")
+def test_a_dropped_datasets_records_do_not_pin_the_spool(trio: Cluster, counting: Counting) -> None:
+    old = leave_a_spool(trio, listing(counting)).spool_files()
+    assert old
+    drop_and_make_again(trio)
+    gateway = Gateway(trio, listing(counting))
+    with paused(trio):
+        eventually(lambda: gateway.spool_files() - old)
+        time.sleep(1)
+    eventually(lambda: not gateway.spool_files() - old, 20)
+
+
+@known_bug("a gateway spools on in silence once its dataset is dropped")
+def test_a_gateway_fails_once_its_dataset_is_dropped(trio: Cluster, counting: Counting) -> None:
+    gateway = Gateway(trio, listing(counting))
+    drop_and_make_again(trio)
+    eventually(lambda: gateway.process.poll(), 20)
+
+    gateway = Gateway(trio, listing(counting))
+    time.sleep(5)
+    said = trio("status").stdout
+    totals = gateway.stop()
+    assert totals["kept"] == 0 or "spool" in said or "records_unsent" in gateway.log()
+
+
+@known_bug("one flipped bit in a spool's label loses the rest of that file, and nothing is counted")
+def test_records_behind_a_damaged_label_are_reported(trio: Cluster, counting: Counting) -> None:
+    files = leave_a_spool(trio, listing(counting), seconds=2).spool_files()
+    largest = max(files, key=lambda file: file.stat().st_size)
+    content = bytearray(largest.read_bytes())
+    content[20] ^= 1
+    largest.write_bytes(content)
+
+    gateway = Gateway(trio, listing(counting))
+    within(5, gateway.lost_spans)
+    said = trio("status").stdout.split("\n\n")[0]
+    assert (gateway.stop()["lost"] > 0 or gateway.lost_spans() or "lost" in said
+            or "neither stored nor logged" in said)
+
+
+@known_bug("a gateway that is killed before it has reached the cluster loses frames unreported")
+def test_a_kill_before_the_cluster_is_reached_is_reported(
+        trio: Cluster, counting: Counting) -> None:
+    trio("dataset", "set", "live", "--lateness", "2s")
+    gateway = Gateway(trio, listing(counting))
+    time.sleep(0.5)
+    counting.hush()
+    gateway.stop()
+    with dead(trio):
+        counting.wait_for_links(0)
+        gateway = Gateway(trio, listing(counting), wait=False)
+        counting.wait_for_links(1)
+        counting.silent = False
+        time.sleep(1.5)
+        counting.silent = True
+        time.sleep(0.02)  # It has read the last of them.
+        gateway.kill()
+        gateway = Gateway(trio, listing(counting), wait=False)
+    time.sleep(0.5)
+    counting.silent = False
+    gateway.wait_until_ready()
+    time.sleep(3)
+    counting.hush()
+    gateway.stop()
+
+    spans = gateway.lost_spans()
+    assert spans
+    kept = set(map(magnitude, final_records(trio) + late_log(trio)))
+    missing = [nanos(counting.time_of(n)) for n in range(len(counting.sent)) if n not in kept]
+    assert [each for each in missing if not any(each in span for span in spans)] == []
+
+
+@known_bug("a kill loses the frames that awaited a configuration, outside the reported span")
+def test_frames_that_await_a_configuration_are_kept_or_reported_after_a_kill(
+        trio: Cluster, make_device: MakeDevice) -> None:
+    trio("dataset", "set", "live", "--lateness", "1s")
+    configures = True
+
+    def frames(number: int) -> list[bytes]:
+        return [config(Pmu())] * (configures and number % 25 == 0) + [data(number, (0, 1000))]
+
+    with sending_unasked(frames) as entry:
+        text = f'devices = [{entry}, "{make_device(station="South").address}"]'
+        gateway = Gateway(trio, text)
+        eventually(lambda: "North" in sensors(trio))
+        gateway.stop()
+        configures = False
+        gateway = Gateway(trio, text)
+        first = report_now()
+        time.sleep(6)
+        heard = range(first, report_now() - RATE // 2)
+        gateway.kill()
+        configures = True
+        gateway = Gateway(trio, text)
+        time.sleep(3)
+        gateway.stop()
+
+    only = "--sensors", "North"
+    kept = set(map(number_of, final_records(trio, *only) + late_log(trio, *only)))
+    assert kept
+    spans = gateway.lost_spans()
+    assert [number for number in heard if number not in kept
+            and not any((number + 2) * PERIOD_NS in span for span in spans)] == []
