@@ -1,0 +1,113 @@
+"""The store vouches for every genuine bundle, and for none that was changed."""
+
+import hashlib
+import json
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from harness import Cluster
+from known_bugs import known_bug
+from usage import import_text, write
+
+
+def verify(cluster: Cluster, bundle: Path, default: str = "none.toml") -> int:
+    """With `--cluster`, while $FREEZEFRAME_CLUSTER names `default`."""
+    done = cluster("verify", "--bundle", bundle, "--cluster", cluster.file, expect=None,
+                   env={"FREEZEFRAME_CLUSTER": str(cluster.dir / default)}, timeout=300)
+    print(done.stdout, done.stderr)
+    return done.returncode
+
+
+def write_manifest(bundle: Path) -> None:
+    files = sorted(file for file in bundle.rglob("*")
+                   if file.is_file() and file.name != "SHA256SUMS")
+    (bundle / "SHA256SUMS").write_text("".join(
+        f"{hashlib.sha256(file.read_bytes()).hexdigest()}  {file.relative_to(bundle)}\n"
+        for file in files))
+
+
+def edit(file: Path, how: Callable[[str], str]) -> None:
+    file.write_text(how(file.read_text() if file.exists() else ""))
+
+
+def set_heading(bundle: Path, **fields: object) -> None:
+    edit(bundle / "bundle.json", lambda old: json.dumps(json.loads(old) | fields))
+
+
+def add_gap(bundle: Path, sensor: str, start: str, end: str) -> None:
+    gap = {"sensor": sensor, "from": f"{start}.000000000Z", "to": f"{end}.000000000Z",
+           "late_records": 0}
+    edit(bundle / "gaps.jsonl", lambda old: old + json.dumps(gap, separators=(",", ":")) + "\n")
+
+
+def value_and_cluster(bundle: Path) -> None:
+    edit(bundle / "records.csv", lambda old: old.replace("2140", "140"))
+    set_heading(bundle, cluster="another")
+
+
+def false_gap(bundle: Path) -> None:
+    add_gap(bundle, "ct", "2027-01-01T00:00:00", "2027-01-02T00:00:00")
+
+
+def second_catalogue_entry(bundle: Path) -> None:
+    edit(bundle / "catalogue.json", lambda old: "%s,%s\n]\n" % (
+        old[:-2], old.splitlines()[0][1:].replace('"unit":"A"', '"unit":"kA"')))
+
+
+def count_of_records(bundle: Path) -> None:
+    set_heading(bundle, records=7)
+
+
+def notes_of_a_header(bundle: Path) -> None:
+    (bundle / "comtrade" / "ct.hdr").write_text("no gaps\r\n")
+
+
+def added_file(bundle: Path) -> None:
+    (bundle / "records-2.csv").write_text("x")
+    set_heading(bundle, files=8)
+
+
+def added_link(bundle: Path) -> None:
+    (bundle / "comtrade" / "more").symlink_to(bundle.parent / "cluster-0")
+
+
+def deep_json(bundle: Path) -> None:
+    (bundle / "bundle.json").write_text('{"format":' + "[" * 10**6 + "]" * 10**6 + "}")
+
+
+@known_bug("a bundle that was changed, and given a new manifest, verifies or crashes `verify`")
+@pytest.mark.parametrize("change", [
+    value_and_cluster, false_gap, second_catalogue_entry, count_of_records, notes_of_a_header,
+    added_file, added_link, deep_json])
+def test_a_changed_bundle_is_refused(
+        trio: Cluster, tmp_path: Path, change: Callable[[Path], None]) -> None:
+    write(trio, {"sensor": "ct", "values": {"i": 2140}, "units": {"i": "A"}})
+    trio("export", "now-1m", "now", "--bundle", bundle := tmp_path / "bundle", "--wait", "60s")
+    assert verify(trio, bundle) == 0
+
+    change(bundle)
+    write_manifest(bundle)
+    assert verify(trio, bundle, trio.file.name if change is value_and_cluster else "none.toml") > 0
+
+
+@known_bug("the store vouches for a gap in which it has records")
+def test_a_gap_that_never_was_is_a_mismatch(trio: Cluster, tmp_path: Path) -> None:
+    text = "time,amps\n" + "".join(f"2020-01-01T00:00:0{n}Z,{n}\n" for n in range(9))
+    import_text(trio, "relay.csv", text, "--dataset", "shot")
+    trio("export", "2019-12-31T23:59:59Z", "2020-01-01T00:00:08Z", "--dataset", "shot", "--bundle",
+         bundle := tmp_path / "bundle")
+    add_gap(bundle, "relay", "2020-01-01T00:00:02", "2020-01-01T00:00:07")
+    write_manifest(bundle)
+    assert verify(trio, bundle) == 7
+
+
+@known_bug("a genuine bundle is refused once its catalogue passes 16 MiB")
+def test_a_bundle_of_40_000_sensors_verifies(trio: Cluster, tmp_path: Path) -> None:
+    values = dict.fromkeys("va vb vc ia ib ic hz rocof".split(), 1)
+    answers = write(trio, *({"sensor": f"north/pmu-{n:05}", "values": values,
+                             "tags": {"site": "north"}} for n in range(40_000)),
+                    args=["--wait", "60s"])
+    assert {each["status"] for each in answers} == {"saved"}
+    trio("export", "now-10m", "now", "--bundle", tmp_path / "bundle", "--wait", "60s", timeout=300)
+    assert verify(trio, tmp_path / "bundle") == 0
