@@ -1,11 +1,12 @@
 """Data that an earlier version wrote must give the same bytes for ever.
 
-Each storage-N in old_data/ is a stopped cluster of one group, with made-up values. It has a live
-dataset (blocks and a log, every channel type, rejected records and a hold), a finished archive and
-an open one. Its answers.json has the SHA-256 of what the version that wrote it printed for each
-read. Never remake one: when a format changes, add another. The second is the first after an upgrade
-and two amendments, so it has files of the late log, side streams and revisions. Those named for a
-release were written by it, through old_data/make.py.
+Each storage-N in old_data/ is a stopped cluster, with made-up values. It has a live dataset (blocks
+and a log, every channel type, rejected records and a hold), a finished archive and an open one. Its
+answers.json has the SHA-256 of what the version that wrote it printed for each read. Never remake
+one: when a format changes, add another. The second is the first after an upgrade and two
+amendments, so it has files of the late log, side streams and revisions. Those named for a release
+were written by it, through old_data/make.py. That of 5bf9aa5 has two groups, and a sensor that has
+moved from one to the other and back.
 """
 
 import hashlib
@@ -17,14 +18,16 @@ from pathlib import Path
 import pytest
 from gateways import settings
 from harness import Cluster, eventually
+from known_bugs import known_bug
+from usage import EXPIRED, agreed_digests, digests, write
 
 ARCHIVES = sorted((Path(__file__).parent / "old_data").glob("storage-*.tar.xz"))
 
 
 @pytest.fixture(params=ARCHIVES, ids=[path.name for path in ARCHIVES])
 def old(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
-    cluster = Cluster(tmp_path / "old", groups=1)
-    shutil.unpack_archive(request.param, cluster.dir)
+    shutil.unpack_archive(request.param, folder := tmp_path / "old")
+    cluster = Cluster(folder, groups=len(list(folder.glob("node-*/"))) // 3)
     cluster.file.write_text(cluster.file.read_text().replace("127.0.0.1", cluster.host))
     try:
         cluster.up()
@@ -70,8 +73,12 @@ def test_its_rejected_records_are_in_the_view_with_late_records(old: Cluster) ->
     assert rejected and set(rejected) <= set(rows("range", "--with-late"))
 
 
-WITH_EXTRAS = pytest.mark.parametrize("old", [ARCHIVES[0].with_name("storage-0.2.0.tar.xz")],
-                                      indirect=True, ids=["0.2.0"])
+def written_by(*releases: str) -> pytest.MarkDecorator:
+    archives = [ARCHIVES[0].with_name(f"storage-{release}.tar.xz") for release in releases]
+    return pytest.mark.parametrize("old", archives, indirect=True, ids=releases)
+
+
+WITH_EXTRAS = written_by("0.2.0", "5bf9aa5")
 
 
 @WITH_EXTRAS
@@ -96,3 +103,32 @@ def test_its_gateways_spool_is_taken_on(old: Cluster) -> None:
     old.spawn("gateway",
               settings(old, f'dataset = "spooled"\nslot = "old"\ndevices = ["{old.host}"]'))
     eventually(lambda: kept() == heard)
+
+
+def assert_moved_keys_are_known(cluster: Cluster, old: Cluster) -> None:
+    for first in json.loads((old.dir / "moved.json").read_text()):
+        [answer] = write(cluster, first["record"])
+        assert (answer["status"], answer.get("stamp")) == ("saved", first["stamp"])
+
+
+@written_by("5bf9aa5")
+def test_a_moved_sensors_keys_are_known_in_each_of_its_groups(old: Cluster) -> None:
+    assert_moved_keys_are_known(old, old)
+
+
+@known_bug("after a restore, a retry of a moved sensor's key has no answer or a second verdict")
+@written_by("5bf9aa5")
+def test_a_moved_sensors_keys_are_known_once_its_backup_is_restored(
+        old: Cluster, trio: Cluster) -> None:
+    trio("restore", "--from", old.dir / "backup")
+    assert_moved_keys_are_known(trio, old)
+
+
+@written_by("5bf9aa5")
+def test_its_hold_outlasts_a_retention(old: Cluster) -> None:
+    [hold] = old.json("hold", "list", "--json")["holds"]
+    held = agreed_digests(old, hold["to"])
+    later = json.loads((old.dir / "moved.json").read_text())[0]["stamp"]
+    old("dataset", "set", "live", "--retention", "1s", "--yes")
+    eventually(lambda: digests(old, later) == [EXPIRED] * 3)
+    assert digests(old, hold["to"]) == held

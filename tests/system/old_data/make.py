@@ -13,6 +13,7 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from gateways import start, stop  # noqa: E402
 from harness import Cluster  # noqa: E402
+from usage import Script, now, place, record  # noqa: E402
 
 TYPES = {"f": "float32", "d": "float64", "i": "int64", "u": "uint16"}
 WIDE = {f"c{channel}": channel for channel in range(250)}  # Enough of these make a block.
@@ -66,6 +67,21 @@ def use_what_release_two_added(cluster: Cluster, instants: list[str]) -> list[Re
     return reads + [["at", at, "--json"] for at in (instants[-1], after)]
 
 
+def move_a_sensor_and_back(cluster: Cluster) -> list[Read]:
+    """It has a saved record with a key in each of its three stays, and a late one."""
+    place(cluster, "rover", 0)
+    script, retries = Script(cluster), []
+    for seq, group in enumerate([0, 1, 0], 1):
+        cluster("sensors", "rover", "--move-to", group)
+        script.keep_saving(3, "rover")
+        keyed = record("rover", seq, seq=seq, time=now(0.05))
+        retries.append({"record": keyed, "stamp": script.write(keyed)["stamp"]})
+    assert script.write(record("rover", time=now(-5)))["status"] == "late"
+    script.close()
+    (cluster.dir / "moved.json").write_text(json.dumps(retries))
+    return reads_of("live", [each["stamp"] for each in retries])
+
+
 def leave_a_spool(cluster: Cluster) -> None:
     cluster("dataset", "create", "spooled")
     cluster.spawn("simulate", "--c37118", address := f"{cluster.host}:4712", "--devices", 1)
@@ -79,14 +95,15 @@ def leave_a_spool(cluster: Cluster) -> None:
 
 
 def fill(cluster: Cluster) -> list[Read]:
-    record = {"sensor": "relay", "values": {"tripped": True}, "session": 7, "seq": 1}
-    stamp = write(cluster, [record])[0]["stamp"]
-    (cluster.dir / "retry.json").write_text(json.dumps({"record": record, "stamp": stamp}))
+    trip = {"sensor": "relay", "values": {"tripped": True}, "session": 7, "seq": 1}
+    stamp = write(cluster, [trip])[0]["stamp"]
+    (cluster.dir / "retry.json").write_text(json.dumps({"record": trip, "stamp": stamp}))
     instants = [stamp, *write_rounds(cluster)]
     cluster("hold", "add", *instants[:2], "--why", "a fault")
     reads = reads_of("live", instants)
     if release_two := not cluster("--version").stdout.startswith("0.1."):
         reads += use_what_release_two_added(cluster, instants)
+        reads += move_a_sensor_and_back(cluster)
     first = 1_500_000_000 * SECOND
     for name, *options in ["event"], ["open", "--keep-open"]:
         cluster("import", table(cluster, name, first, 10**7), "--dataset", name, *options)
@@ -99,7 +116,7 @@ def fill(cluster: Cluster) -> list[Read]:
 
 def main(archive: Path) -> None:
     with tempfile.TemporaryDirectory() as scratch:
-        cluster = Cluster(Path(scratch, "old"), groups=1)
+        cluster = Cluster(Path(scratch, "old"), groups=2)
         try:
             cluster.up()
             reads = fill(cluster)
