@@ -117,6 +117,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void close() {
     set_idle(true);
+    reset_when_closed(false);
     tcp_.expires_after(patience);
     if (!tls_) return linger();
     tls_->async_shutdown([self = shared_from_this()](beast::error_code) {});
@@ -134,9 +135,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // HTTP/1.0 has no last chunk, so only a reset tells it that an answer is not whole.
   void reset() {
-    beast::error_code ignored;
-    tcp_.socket().set_option(asio::socket_base::linger(true, 0), ignored);
+    reset_when_closed(true);
     tcp_.close();
+  }
+
+  // However that comes about: a timeout closes the socket too, and so does the end of the process.
+  void reset_when_closed(bool wanted) {
+    beast::error_code ignored;
+    tcp_.socket().set_option(asio::socket_base::linger(wanted, 0), ignored);
   }
 
   Connections& all_;
@@ -186,6 +192,7 @@ class Connection::Reply final : public Response {
     Sent sent;
     std::future<beast::error_code> error = sent.get_future();
     asio::post(connection_.tcp_.get_executor(), [this, sent = std::move(sent)]() mutable {
+      if (ends_by_closing_) connection_.reset_when_closed(true);
       connection_.write(*serializer_, head_only_, std::move(sent));
     });
     if (error.get()) return fail(ErrorCode::failed, "the client has gone");
@@ -204,6 +211,7 @@ class Connection::Reply final : public Response {
       message_.chunked(true);
     } else {
       message_.keep_alive(false);
+      ends_by_closing_ = true;
     }
     // An empty first piece would keep the head back, unless that is split off.
     serializer_.emplace(message_).split(head_only_ || held_.empty());
@@ -213,6 +221,7 @@ class Connection::Reply final : public Response {
   http::response<http::buffer_body> message_;
   std::optional<Serializer> serializer_;
   bool head_only_ = false;
+  bool ends_by_closing_ = false;
 };
 
 void Connection::on_request(beast::error_code error) {
