@@ -16,7 +16,11 @@ constexpr std::size_t notices_max = 1000;
 }  // namespace
 
 void ReportBoard::put(PutReport report, Now now) {
-  Notice& notice = notices_[{std::move(report.dataset), std::move(report.gateway)}];
+  const std::size_t name_size = report.dataset.size() + report.gateway.size();
+  const auto [entry, is_new] =
+      notices_.try_emplace({std::move(report.dataset), std::move(report.gateway)});
+  Notice& notice = entry->second;
+  if (is_new) size_ += name_size;
   size_ += report.report.size() - notice.report.size();
   notice = {now.steady, std::move(report.report)};
   drop_old(now);
@@ -37,7 +41,8 @@ void ReportBoard::drop_old(Now now) {
         std::ranges::min_element(notices_, {}, [](const auto& each) { return each.second.at; });
     const bool full = size_ > size_max || notices_.size() > notices_max;
     if (!full && now.steady - oldest->second.at < timing::report_life) return;
-    size_ -= oldest->second.report.size();
+    const auto& [dataset, gateway] = oldest->first;
+    size_ -= dataset.size() + gateway.size() + oldest->second.report.size();
     notices_.erase(oldest);
   }
 }
