@@ -51,7 +51,7 @@ Holdings::Holdings(const HistoryShape& shape, const Folder& folder, Workers& wor
       caches_(std::make_shared<Caches>()) {
   for (const RecoveredEntry& found : recovered.entries) {
     if (const auto* batch = std::get_if<BatchEntry>(&found.entry)) {
-      moves.insert(batch->moves.begin(), batch->moves.end());
+      note_moves(*batch);
     } else if (const auto* saved = std::get_if<CheckpointEntry>(&found.entry)) {
       if (checkpoints_.empty() || saved->at > checkpoints_.back().at) {
         checkpoints_.push_back({saved->at, nullptr, found.place});
@@ -84,7 +84,7 @@ Result<> Holdings::append(const Batch& batch) {
     const BatchEntry entry = entry_for(batch, content);
     in_ring = wide && ring_.add(batch, content.saved);
     index.add(entry, log.append(entry)).in_ring = in_ring;
-    moves.insert(entry.moves.begin(), entry.moves.end());
+    note_moves(entry);
   }
   if (!batch.body.empty() && !batch.side && (!digested || !digested->steady)) {
     Instant& until = in_ring ? tails_eager_until_ : eager_until_;
@@ -98,11 +98,41 @@ void Holdings::discard(const EndEntry& entry) {
   digester_.forget(entry.stream);
   log.append(entry);
   empty_ring();
+  follow_moves();
+}
+
+void Holdings::note_moves(const BatchEntry& entry) {
+  for (const MovedSensor& move : entry.moves) {
+    moves_in_log_.push_back({entry.batch.stream, entry.batch.number, move});
+    moves.insert(move);
+  }
+}
+
+// Once the index has lost batches, whether to the base or for good.
+void Holdings::follow_moves() {
+  std::erase_if(moves_in_log_, [this](const MoveInLog& each) {
+    const BatchIndex::StreamState& state = index[each.stream];
+    return each.number <= state.base.count || each.number > state.appended.count;
+  });
+  moves = {base->moves.begin(), base->moves.end()};
+  for (const MoveInLog& each : moves_in_log_) moves.insert(each.move);
+}
+
+void Holdings::add_moves(Base& next) const {
+  std::ranges::copy(base->moves, std::back_inserter(next.moves));
+  for (const auto& [stream, number, move] : moves_in_log_) {
+    const auto beneath = std::ranges::find(next.streams, stream, &StreamPrefix::stream);
+    if (beneath != next.streams.end() && number <= beneath->prefix.count)
+      next.moves.push_back(move);
+  }
+  std::ranges::sort(next.moves);
+  next.moves.erase(std::unique(next.moves.begin(), next.moves.end()), next.moves.end());
 }
 
 void Holdings::forget(StreamId stream) {
   if (!index[stream].batches.empty()) empty_ring();
   index.forget(stream);
+  follow_moves();
   sections_.drop_missing(index);
   digester_.forget(stream);
   std::erase_if(unshared(sensor_tails).progress,
@@ -354,8 +384,8 @@ void Holdings::install(std::shared_ptr<const Base> next, Checkpoint checkpoint) 
   if (edge->at < base->at()) edge = std::make_shared<Checkpoint>(*base_checkpoint_.loaded);
   while (!checkpoints_.empty() && checkpoints_.front().at <= base->at()) checkpoints_.pop_front();
   settled = std::max(settled, base->at());
-  moves.insert(base->moves.begin(), base->moves.end());
   index.raise_base(base->streams);
+  follow_moves();
   sections_.drop_missing(index);
   log.release(base->first_ordinal);
 }

@@ -39,6 +39,7 @@ class Holdings {
   // batches, which may lie past an end that we have not heard of.
   Instant frontier = beginning_of_time;
   Instant late_frontier = beginning_of_time;  // Likewise.
+  // Of the batches that are held, or beneath the base. That of a discarded batch never happened.
   std::set<MovedSensor> moves;
 
   // The newest checkpoint, which follows `settled`, and the sensor tails, which follow delivery.
@@ -107,6 +108,9 @@ class Holdings {
   // Fills in which part of this replica's log a base with these streams would still need.
   void describe_log(Base& next) const;
 
+  // Adds the moves of the batches that are beneath it, and any that this replica's base has.
+  void add_moves(Base& next) const;
+
   // Whether saving the base again, as it is, would free a segment.
   bool could_release_log() const;
 
@@ -114,6 +118,14 @@ class Holdings {
   void install(std::shared_ptr<const Base> next, Checkpoint checkpoint);
 
  private:
+  struct MoveInLog {
+    StreamId stream{};
+    std::uint64_t number = 0;
+    MovedSensor move;
+  };
+
+  void note_moves(const BatchEntry& entry);
+  void follow_moves();
   void empty_ring();
   void follow_delivery();
   bool advance_tails();
@@ -121,6 +133,7 @@ class Holdings {
   bool advance_edge();
   void advance_edge_in_job();
 
+  std::vector<MoveInLog> moves_in_log_;
   BatchDigester digester_;
   Ring ring_;
   Sections sections_;
