@@ -5,8 +5,17 @@
 #include <optional>
 #include <string>
 
+#include "base/fail.h"
+
 namespace freezeframe {
 namespace {
+
+constexpr std::size_t class_size_max = sizeof "[:xdigit:]" - 1;
+
+// Each pattern is tried on every name, and a set perhaps at each of its characters.
+constexpr std::size_t patterns_max = 1000;
+constexpr std::size_t pattern_bytes_max = 1024;
+constexpr std::size_t set_pattern_bytes_max = 4096;
 
 // From text that is not empty.
 char32_t take_character(std::string_view& text) {
@@ -33,7 +42,9 @@ std::optional<bool> take_set(std::string_view& glob, char32_t character) {
       glob = rest.substr(1);
       return found != negated;
     }
-    if (const std::size_t end = rest.find(":]", 2); rest.starts_with("[:") && end != rest.npos) {
+    const std::size_t end =
+        rest.starts_with("[:") ? rest.substr(0, class_size_max).find(":]", 2) : rest.npos;
+    if (end != rest.npos) {
       const std::string name(rest.substr(2, end - 2));
       found |= character < 0x80 && std::iswctype(character, std::wctype(name.c_str())) != 0;
       rest.remove_prefix(end + 2);
@@ -59,6 +70,23 @@ bool take_both(std::string_view& glob, std::string_view& name) {
 }
 
 }  // namespace
+
+Result<> check_patterns(std::span<const std::string> globs) {
+  std::size_t patterns = 0;
+  std::size_t with_sets = 0;
+  for (const std::string& glob : globs) {
+    if (!is_pattern(glob)) continue;
+    if (glob.find('[') != std::string::npos) with_sets += glob.size();
+    if (++patterns > patterns_max || glob.size() > pattern_bytes_max ||
+        with_sets > set_pattern_bytes_max) {
+      return fail(ErrorCode::usage,
+                  "there may be {} patterns of up to {} bytes, and those with a '[' may have {} "
+                  "bytes in all",
+                  patterns_max, pattern_bytes_max, set_pattern_bytes_max);
+    }
+  }
+  return {};
+}
 
 bool glob_matches(std::string_view glob, std::string_view name) {
   // What follows the last star, and the part of the name that it was last tried on.
