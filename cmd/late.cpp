@@ -6,7 +6,7 @@ namespace {
 Result<> print_rejected(Reading& reading, bool every_reason) {
   std::vector<Instant> span = TRY(reading.open());
   if (span.empty()) span = {beginning_of_time, end_of_time - Duration(1)};
-  StreamOutput output(reading, RecordPrinter::Kind::rejected);
+  StreamOutput output(reading, RecordPrinter::Kind::rejected, span[1]);
   const EachRejected print = [&](const Records& records, std::span<const Verdict> reasons) {
     return output.add(records, reasons);
   };

@@ -178,8 +178,9 @@ Result<> StreamOutput::add(const Records& records, std::span<const Verdict> reas
   if (!reading_.raw()) {
     if (!printer_) {
       Reader& reader = reading_.reader();
-      const CatalogView catalog = TRY(end_ ? reader.catalog_at(*end_, reading_.options())
-                                           : reader.catalog_now(reading_.options()));
+      const CatalogView catalog = TRY(kind_ == RecordPrinter::Kind::rejected
+                                          ? reader.catalog_of_rejected(end_, reading_.options())
+                                          : reader.catalog_at(end_, reading_.options()));
       printer_.emplace(kind_, reading_.notation(), catalog.dataset, catalog.sensors);
     }
     text_.clear();

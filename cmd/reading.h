@@ -73,8 +73,8 @@ Result<> emit_raw(const Records& records, bool in_stream);
 // that every replica gives the same bytes.
 class StreamOutput {
  public:
-  // Names and columns are those at the span's `end`; or with none, the present ones.
-  StreamOutput(Reading& reading, RecordPrinter::Kind kind, std::optional<Instant> end = {})
+  // Names and columns are those at the span's `end`.
+  StreamOutput(Reading& reading, RecordPrinter::Kind kind, Instant end)
       : reading_(reading), kind_(kind), end_(end) {}
 
   Result<> add(const Records& records, std::span<const Verdict> reasons = {});
@@ -83,7 +83,7 @@ class StreamOutput {
  private:
   Reading& reading_;
   RecordPrinter::Kind kind_;
-  std::optional<Instant> end_;
+  Instant end_;
   std::optional<RecordPrinter> printer_;
   std::string text_;
   Records table_;

@@ -14,6 +14,7 @@
 #include "freezeframe/error.h"
 #include "freezeframe/events.h"
 #include "freezeframe/gaps.h"
+#include "freezeframe/integer_bounds.h"
 #include "freezeframe/records.h"
 
 namespace freezeframe {
@@ -103,6 +104,9 @@ struct Summary {
   std::vector<Cell> cells;                 // For each window, one for each channel.
   std::vector<std::uint64_t> bad;          // For each window, how many records had bad data.
   std::shared_ptr<const Dataset> dataset;  // As in a CatalogView.
+  // A cell's `min` and `max` are rounded past 2^53. If any channel is an int64, this has an entry
+  // for each cell, with the exact ones of those channels.
+  std::vector<IntegerBounds> integers;
 };
 
 // One picture of a subscription.
@@ -137,8 +141,8 @@ class Subscription {
 //   unstable      the instant was not stable within `wait`
 //   expired       it is past the dataset's retention
 //   lost          no replica of some group has the data
-//   unavailable   no replica of some group answered, for `wait` and for at least a second; or the
-//                 catalogue is too old for the filter, and the directory gave no newer one
+//   unavailable   no replica of some group answered in time; or the catalogue is too old for the
+//                 filter, and the directory gave no newer one
 //   overloaded    too many reads are in flight
 //   not_found     the filter matches no sensor, or a glob or condition no channel
 class Reader {
@@ -161,8 +165,8 @@ class Reader {
   Result<> range(Instant from, Instant to, const ReadOptions& options,
                  const std::function<Result<>(const Records&)>& each);
 
-  // The same for rejected records, with the reason for each. They are part of no snapshot, so
-  // nothing is waited for, and a span may gain records later.
+  // The same for rejected records, with the reason for each. They are part of no snapshot, so a
+  // span need not be stable, and may gain records later. It has all whose verdict came before.
   Result<> rejected(Instant from, Instant to, const ReadOptions& options,
                     const std::function<Result<>(const Records&, std::span<const Verdict>)>& each);
 
@@ -231,8 +235,12 @@ class Reader {
   Result<std::shared_ptr<const Dataset>> dataset_of(const Picture& picture,
                                                     const ReadOptions& options = {});
 
-  // The present catalogue, for rejected records.
+  // The present catalogue. It fails as `lost` once the dataset has been dropped.
   Result<CatalogView> catalog_now(const ReadOptions& options = {});
+
+  // For the rejected records of a span that ends at `to`, which need not be stable: with the names
+  // of that instant, or the present ones if the span has no end.
+  Result<CatalogView> catalog_of_rejected(Instant to, const ReadOptions& options = {});
 
   // The dataset's catalogue as last fetched. Never blocks.
   std::shared_ptr<const Dataset> dataset() const;

@@ -14,7 +14,7 @@ import numpy as np
 
 from . import _native
 from .catalog import Catalog, as_array
-from .table import Array, Column, Labels, Path, Table, replacing
+from .table import Array, Column, Labels, Path, Sparse, Table, replacing
 
 if TYPE_CHECKING:
     import pandas
@@ -28,11 +28,12 @@ _GAP_ROW = np.dtype(
 
 _SUMMARY_ROW = np.dtype(
     [("sensor", "u4"), ("channel", "u4"), ("from", "M8[ns]"), ("to", "M8[ns]"), ("count", "i8"),
-     ("min", "f8"), ("mean", "f8"), ("max", "f8"), ("bad", "i8")]
+     ("min", "f8"), ("mean", "f8"), ("max", "f8"), ("bad", "i8"), ("least", "i8"),
+     ("greatest", "i8")]
 )
 _EVENT_ROW = np.dtype(
     [("stamp", "M8[ns]"), ("time", "M8[ns]"), ("value", "f8"), ("kind", "i8"), ("flags", "u4"),
-     ("begins", "u4")]
+     ("begins", "u2"), ("is_integer", "u2"), ("integer", "i8")]
 )
 
 
@@ -43,8 +44,8 @@ class Source:
         self.reader = _native.Reader(cluster, dataset)
         self._catalog: Catalog | None = None
 
-    def catalog_at(self, at: int | None, options: _native.ReadOptions) -> tuple[Catalog, Array]:
-        """As it was then, or is now; and the sensors that the options select."""
+    def catalog_at(self, at: int, options: _native.ReadOptions) -> tuple[Catalog, Array]:
+        """As it was then; and the sensors that the options select."""
         dataset, sensors = self.reader.catalog_at(at, options)
         return self.adopt(dataset), as_array(sensors, np.uint32)
 
@@ -62,6 +63,14 @@ def _with_column(columns: Mapping[str, Column], name: str, extra: Column) -> dic
     items = list(columns.items())
     items.insert(list(columns).index("flags"), (name, extra))
     return dict(items)
+
+
+def _unrounded(is_integer: Array, **columns: Array) -> dict[str, Column]:
+    """Further columns for the rows of int64 channels, if float64 may have rounded any of those."""
+    large = any(((values >= 2**53) | (values <= -2**53))[is_integer].any()
+                for values in columns.values())
+    return {f"{name}:int64": Sparse(np.ascontiguousarray(values), ~is_integer)
+            for name, values in columns.items() if large}
 
 
 class Answer:
@@ -160,14 +169,16 @@ class Range(Answer):
     """
 
     def __init__(
-        self, source: Source, span: tuple[int, int], options: _native.ReadOptions, selects: bool
+        self, source: Source, span: tuple[int, int], options: _native.ReadOptions,
+        present: tuple[list[str], dict[str, str]] | None
     ) -> None:
+        """`present` has the globs and tags, if they go by names that may change."""
         self._reader = source.reader
         self._span = span
         self._answers(source, span, options)
         self._catalog, selected = source.catalog_at(span[1], options)
         self._schemas = self._catalog.schemas_among(selected)
-        self._options = options.with_sensors(selected) if selects else options
+        self._options = options.with_sensors(self._catalog.select(*present)) if present else options
         # An empty span shows now, not at the first conversion, whether the start has expired.
         source.reader.range(span[0], span[0], self._options, 1, lambda _: None)
 
@@ -265,6 +276,7 @@ def read_summary(
         **{name: rows[name] for name in ("count", "min", "mean", "max")},
         "unit": Labels(codes, units),
         "bad": rows["bad"],
+        **_unrounded(rows["least"] <= rows["greatest"], min=rows["least"], max=rows["greatest"]),
     }, source, span, options)
 
 
@@ -292,6 +304,7 @@ def read_events(
         "unit": unit,
         "condition": condition,
         "flags": rows["flags"],
+        **_unrounded(rows["is_integer"].astype(bool), value=rows["integer"]),
     }, source, span, options)
 
 
@@ -311,8 +324,8 @@ def read_audit(cluster: str, dataset: str | None) -> Table:
 
 
 def read_rejected(source: Source, span: tuple[int, int], options: _native.ReadOptions) -> Table:
-    records, reasons = source.reader.rejected(*span, options)
-    catalog, _ = source.catalog_at(None, options)
+    records, reasons, dataset = source.reader.rejected(*span, options)
+    catalog = source.adopt(dataset)
     column = Labels(np.arange(len(reasons)), np.array(reasons, object))
     columns, units = catalog.columns(records)
     return Table(_with_column(columns, "reason", column), units)

@@ -128,7 +128,9 @@ class Store:
         options = _options(wait, replica, sensors, tags, channels, current_names)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
-        return Range(source, span, options, bool(_globs(sensors) or tags or _globs(channels)))
+        by_present_names = current_names and (_globs(sensors) or tags)
+        return Range(source, span, options,
+                     (_globs(sensors), dict(tags or {})) if by_present_names else None)
 
     @_following_the_name
     def summary(
@@ -178,10 +180,12 @@ class Store:
     @_following_the_name
     def rejected(
         self, start: Instant | None = None, end: Instant | None = None, *, dataset: str = "live",
-        sensors: Sensors = None, tags: Tags = None, channels: Sensors = None
+        sensors: Sensors = None, tags: Tags = None, channels: Sensors = None,
+        current_names: bool = False
     ) -> Table:
         """The late log: records that were rejected, each with its reason."""
-        source, options = self._source(dataset), _options("1s", None, sensors, tags, channels)
+        source = self._source(dataset)
+        options = _options("1s", None, sensors, tags, channels, current_names)
         first = ALL_TIME[0] if start is None else self._nanos(start, source, options)
         last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
         return read_rejected(source, (first, last), options)
@@ -205,6 +209,7 @@ class Store:
         at = self._nanos(instant, source, _options(wait, None))
         return source.reader.verify(at, duration_to_nanos(wait), digest or None)
 
+    @_following_the_name
     def sensors(
         self, sensors: Sensors = None, *, dataset: str = "live", tags: Tags = None
     ) -> SensorList:

@@ -1,5 +1,6 @@
 #include "freezeframe/reader.h"
 
+#include "base/bytes.h"
 #include "binding.h"
 #include "chunk.h"
 #include "freezeframe/extent.h"
@@ -61,7 +62,9 @@ auto read_rejected(Reader& reader, std::int64_t from, std::int64_t to, const Rea
     return {};
   };
   without_gil([&] { return reader.rejected(instant(from), instant(to), options, keep); });
-  return std::pair(all.take(), reasons);
+  const CatalogView view =
+      without_gil([&] { return reader.catalog_of_rejected(instant(to), options); });
+  return std::tuple(all.take(), reasons, expose(view.dataset));
 }
 
 // One row for each sensor, window and channel. The Python side has the same layout.
@@ -73,6 +76,7 @@ auto read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint3
     Summary::Window window;
     Summary::Cell cell;
     std::uint64_t bad;
+    IntegerBounds integers;
   };
   std::shared_ptr<const Dataset> dataset = reader.dataset();
   std::vector<SummaryRow> rows;
@@ -80,7 +84,8 @@ auto read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint3
     for (std::size_t i = 0; i < summary.cells.size(); ++i) {
       const std::size_t channels = summary.cells.size() / summary.windows.size();
       rows.push_back({summary.sensor, static_cast<std::uint32_t>(i % channels),
-                      summary.windows[i / channels], summary.cells[i], summary.bad[i / channels]});
+                      summary.windows[i / channels], summary.cells[i], summary.bad[i / channels],
+                      summary.integers.empty() ? IntegerBounds() : summary.integers[i]});
     }
     dataset = summary.dataset;
     check_signals();
@@ -100,7 +105,9 @@ auto read_events(Reader& reader, std::int64_t from, std::int64_t to,
     double value;
     std::uint64_t kind;
     std::uint32_t flags;
-    std::uint32_t begins;
+    std::uint16_t begins;
+    std::uint16_t is_integer;
+    std::int64_t integer;
   };
   std::vector<EventRow> rows;
   std::vector<std::array<std::string, 4>> kinds;
@@ -113,8 +120,10 @@ auto read_events(Reader& reader, std::int64_t from, std::int64_t to,
         kinds.push_back({event.sensor->name, event.channel->name, unit_label(*event.channel),
                          std::string(event.condition)});
       }
-      rows.push_back(
-          {event.stamp, event.time, event.value, place->second, event.flags, event.begins});
+      const bool is_integer = event.channel->field.type == ChannelType::int64;
+      rows.push_back({event.stamp, event.time, event.value, place->second, event.flags,
+                      event.begins, is_integer,
+                      is_integer ? load<std::int64_t>(event.stored.data()) : 0});
     }
     check_signals();
     return {};
@@ -156,9 +165,8 @@ ReadOptions with_revision(Reader& reader, std::int64_t to, ReadOptions options,
   return without_gil([&] { return reader.with_revision(instant(to), options); });
 }
 
-auto catalog_at(Reader& reader, std::optional<std::int64_t> at, const ReadOptions& options) {
-  CatalogView view = without_gil(
-      [&] { return at ? reader.catalog_at(instant(*at), options) : reader.catalog_now(options); });
+auto catalog_at(Reader& reader, std::int64_t at, const ReadOptions& options) {
+  CatalogView view = without_gil([&] { return reader.catalog_at(instant(at), options); });
   return std::pair(expose(view.dataset), Buffer::of(std::move(view.sensors)));
 }
 
@@ -264,8 +272,7 @@ void bind_reader(py::module_& module) {
              return nanos(without_gil([&] { return reader.stable(options); }));
            })
       .def("fetch_dataset", [](Reader& reader) {
-        const py::gil_scoped_release released;
-        return expose(reader.fetch_dataset());
+        return expose(without_gil([&] { return reader.catalog_now(); }).dataset);
       });
 }
 

@@ -9,7 +9,12 @@
 namespace freezeframe::reads {
 
 Result<> DatasetReads::fetch(Duration wait) {
-  const CatalogPtr catalog = TRY(admin_->catalog(wait));
+  const Result<CatalogPtr> fetched = admin_->catalog(wait);
+  if (!fetched && fetched.error().code == ErrorCode::not_found) {
+    const std::lock_guard lock(mutex_);
+    dropped_ = Error{ErrorCode::lost, fetched.error().message};
+  }
+  const CatalogPtr catalog = TRY(fetched);
   const Dataset* found = TRY(catalog->dataset(name_));
   const std::lock_guard lock(mutex_);
   if (dataset_ && catalog->version <= version_) return {};
@@ -33,6 +38,11 @@ std::shared_ptr<const Dataset> DatasetReads::dataset() const {
   return dataset_;
 }
 
+Result<> DatasetReads::check_not_dropped() const {
+  const std::lock_guard lock(mutex_);
+  return dropped_ ? fail(*dropped_) : Result<>();
+}
+
 void DatasetReads::choose(Instant at, const ReadOptions& options, const ReadTerms& terms,
                           Done<ChoicePtr> done) {
   done = admit(at, std::move(done));
@@ -43,11 +53,12 @@ Result<ChoicePtr> DatasetReads::choose(Instant at, const ReadOptions& options) {
   return launch<ChoicePtr>([&](auto done) { choose(at, options, terms_of(options), done); }).get();
 }
 
-Result<ChoicePtr> DatasetReads::choose_now(const ReadOptions& options) {
+Result<ChoicePtr> DatasetReads::choose_now(const ReadOptions& options, Instant names_at) {
   refresh();
+  TRY(check_not_dropped());
   Wanted wanted = wanted_by(options);
-  wanted.current_names = true;
-  return matcher_.chooser().choose(dataset(), end_of_time, wanted);
+  wanted.current_names |= names_at >= last_instant;
+  return matcher_.chooser().choose(dataset(), names_at, wanted);
 }
 
 void DatasetReads::cover(Instant at, const ReadOptions& options, const ReadTerms& terms,
@@ -66,9 +77,9 @@ Result<Covered> DatasetReads::cover(Instant at, const ReadOptions& options) {
   return launch<Covered>([&](auto done) { cover(at, options, terms_of(options), done); }).get();
 }
 
-Result<Covered> DatasetReads::cover_now(const ReadOptions& options) {
+Result<Covered> DatasetReads::cover_now(const ReadOptions& options, Instant names_at) {
   if (!needs_catalog(options)) return Covered{wanted_by(options).ids};
-  return Covered::by(*TRY(choose_now(options)), !options.channels.empty());
+  return Covered::by(*TRY(choose_now(options, names_at)), !options.channels.empty());
 }
 
 DatasetPtr DatasetReads::view(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
@@ -141,6 +152,7 @@ void DatasetReads::collect_range(Instant from, Instant to, const ReadOptions& op
 }
 
 Error DatasetReads::explain(Error error, Instant at) const {
+  if (const Result<> there = check_not_dropped(); !there) return there.error();
   if (error.code == ErrorCode::expired || error.code == ErrorCode::lost) {
     error.message = fmt::format("{} cannot be read: {}", format_instant(at), error.message);
   } else if (error.code == ErrorCode::unstable) {
@@ -189,7 +201,7 @@ Result<> DatasetReads::find_stretches(GapFinder& finder, const ReadOptions& opti
     Parts unfinished;
     for (Part& part : parts) {
       auto& after = std::get<RangeQuery>(part.question.query).after;
-      after = TRY(finder.add_page(part.answer));
+      after = TRY(finder.add_page(part.question.group, part.answer));
       if (after) unfinished.push_back(std::move(part));
     }
     parts = std::move(unfinished);

@@ -18,6 +18,8 @@ namespace freezeframe::reads {
 // Two seconds of stall at 1,000 pictures a second. Each holds up to 1 MB of parts meanwhile.
 constexpr std::size_t reads_in_flight_max = 2048;
 
+constexpr Instant last_instant = end_of_time - 1ns;
+
 // Runs an asynchronous call, and waits for what it gives its callback.
 template <class T, class Start>
 std::future<Result<T>> launch(Start start) {
@@ -43,24 +45,29 @@ class DatasetReads {
 
   std::shared_ptr<const Dataset> dataset() const;
 
+  // Its name may be another dataset's by now, so its catalogue must not pass for the present one.
+  Result<> check_not_dropped() const;
+
   // An archive has no late records to show.
   Revision revision_for(const ReadOptions& options) const;
   void pin(Instant to, ReadOptions options, Done<ReadOptions> done);
   Result<std::vector<SensorId>> late_sensors(LateQuery::Want want, Instant from, Instant to,
                                              const ReadOptions& options);
+  Result<std::shared_ptr<Scan>> scan_rejected(Instant from, Instant to, const ReadOptions& options);
 
   // From here on, options that ask for late records have their revision.
 
   void choose(Instant at, const ReadOptions& options, const ReadTerms& terms, Done<ChoicePtr> done);
   Result<ChoicePtr> choose(Instant at, const ReadOptions& options);
 
-  // For what is not final anyway, and so waits for no group.
-  Result<ChoicePtr> choose_now(const ReadOptions& options);
+  // For what is not final anyway, and so waits for no group. At the last instant of all, names are
+  // the present ones.
+  Result<ChoicePtr> choose_now(const ReadOptions& options, Instant names_at = last_instant);
 
   // Only names, tags and channels have to wait for the catalogue.
   void cover(Instant at, const ReadOptions& options, const ReadTerms& terms, Done<Covered> done);
   Result<Covered> cover(Instant at, const ReadOptions& options);
-  Result<Covered> cover_now(const ReadOptions& options);
+  Result<Covered> cover_now(const ReadOptions& options, Instant names_at = last_instant);
 
   DatasetPtr view(const DatasetPtr& latest, Instant at, const ReadOptions& options);
 
@@ -115,6 +122,11 @@ class DatasetReads {
   Pictures pictures{gatherer};
 
  private:
+  // Leaves out the sensors whose picture has a later record than their `late` one.
+  Result<> drop_outdated(std::vector<SensorId>& sensors,
+                         const std::map<SensorId, RangePosition>& late, Instant at,
+                         const ReadOptions& options);
+
   Matcher matcher_{gatherer, [this] { return dataset(); }};
   Omissions omissions_;
   std::unique_ptr<Admin> admin_;
@@ -125,6 +137,7 @@ class DatasetReads {
   mutable std::mutex mutex_;
   std::uint64_t version_ = 0;
   std::shared_ptr<const Dataset> dataset_;
+  std::optional<Error> dropped_;  // Once the directory has said so.
 };
 
 }  // namespace freezeframe::reads

@@ -75,15 +75,33 @@ class FirstRecordSearch {
   Instant stable_;
 };
 
+// A picture of all sensors leaves out those that were retired long enough ago.
+Result<Found> last_record(Reader& reader, Instant stable, Duration wait) {
+  Found last;
+  const auto take = [&](const ReadOptions& options) -> Result<> {
+    const Picture picture = TRY(reader.at(stable, options));
+    if (!picture.records->empty())
+      last = std::max(last, Found(std::ranges::max(picture.records->stamp)));
+    return {};
+  };
+  TRY(take({.wait = wait}));
+  std::vector<SensorId> left_out;
+  const auto dataset = reader.dataset();
+  for (const Sensor& sensor : dataset->sensors) {
+    if (sensor.pictured_until) left_out.push_back(sensor.id);
+  }
+  if (!left_out.empty()) TRY(take({.sensors = std::move(left_out), .wait = wait}));
+  return last;
+}
+
 }  // namespace
 
 Result<Extent> find_extent(Reader& reader, const Extent& earlier, Duration wait) {
   const ReadOptions options{.wait = wait};
   Extent extent;
   extent.stable = std::min(TRY(reader.stable(options)), end_of_time - 1ns);
-  const Picture picture = TRY(reader.at(extent.stable, options));
-  if (picture.records->empty()) return extent;
-  extent.last = std::ranges::max(picture.records->stamp);
+  extent.last = TRY(last_record(reader, extent.stable, wait));
+  if (!extent.last) return extent;
   extent.first = TRY(FirstRecordSearch(reader, wait, extent.stable).run(earlier.first));
   return extent;
 }

@@ -1,4 +1,6 @@
 // The steps that choose a revision, and read the view with late records at it.
+#include <set>
+
 #include "client/dataset_reads.h"
 #include "client/timing.h"
 #include "reader/late.h"
@@ -32,6 +34,13 @@ class GuessedPicture : public std::enable_shared_from_this<GuessedPicture> {
   std::atomic<bool> arrived_ = false;
 };
 
+// The newest late records take the dataset's lateness to become final.
+ReadOptions with_time_to_settle(ReadOptions options, const Dataset& dataset) {
+  options.wait = std::min<Duration>(options.wait, for_ever) + dataset.lateness +
+                 freezeframe::timing::revision_slack;
+  return options;
+}
+
 }  // namespace
 
 Revision DatasetReads::revision_for(const ReadOptions& options) const {
@@ -48,25 +57,72 @@ void DatasetReads::pin(Instant to, ReadOptions options, Done<ReadOptions> done) 
   if (!options.with_late || known->archive) return done(std::move(options));
   done = admit(to, std::move(done));
   if (!done) return;
-  Selection asked = wanted_by(options).ids;
-  if (!asked && known->has_names(options.filter)) asked = known->select({options.filter.globs});
   const ReadTerms terms = terms_of(options);
-  options.wait = std::min<Duration>(options.wait, for_ever) + known->lateness +
-                 freezeframe::timing::revision_slack;
-  find_revision(gatherer, to, std::move(asked), terms,
-                [options, done = std::move(done)](Result<Instant> revision) mutable {
-                  if (!revision) return done(fail(std::move(revision.error())));
-                  options.revision = *revision;
-                  done(std::move(options));
-                });
+  const auto find = [this, to, terms, options, done](Selection asked) {
+    find_revision(gatherer, to, std::move(asked), terms,
+                  [pinned = with_time_to_settle(options, *dataset()),
+                   done](Result<Instant> revision) mutable {
+                    if (!revision) return done(fail(std::move(revision.error())));
+                    pinned.revision = *revision;
+                    done(std::move(pinned));
+                  });
+  };
+  if (options.sensors || !known->has_names(options.filter)) return find(wanted_by(options).ids);
+  // At that instant the names may have been those of other sensors, in other groups.
+  matcher_.match(wanted_by(options), to, terms, [find, done](Result<ChoicePtr> choice) {
+    choice ? find((*choice)->sensors) : done(fail(std::move(choice.error())));
+  });
+}
+
+// A writer hears of a verdict before the replicas know that it is final. So two of each group say
+// what they hold, and the list waits until the fate of that is known.
+Result<std::shared_ptr<Scan>> DatasetReads::scan_rejected(Instant from, Instant to,
+                                                          const ReadOptions& options) {
+  LateQuery query{TRY(cover_now(options, to)).range(from, to)};
+  const DatasetPtr known = dataset();
+  if (known->archive) return scan(std::move(query), options);
+  query.awaited =
+      logged_in(TRY(gather(revision_query(to, query.range.sensors), terms_of(options)).get()));
+  return scan(std::move(query), with_time_to_settle(options, *known));
 }
 
 Result<std::vector<SensorId>> DatasetReads::late_sensors(LateQuery::Want want, Instant from,
-                                                         Instant to, const ReadOptions& options) {
+                                                         Instant to, const ReadOptions& given) {
   if (dataset()->archive) return {};
-  const Selection sensors = TRY(cover(to, of_final_view(options))).sensors;
-  const LateQuery query{{.from = from, .to = to, .sensors = sensors, .records_max = 1}, want};
-  return late_sensors_in(TRY(gather(query, terms_of(options)).get()));
+  const ReadOptions options = of_final_view(given);
+  const Selection chosen = TRY(cover(to, options)).sensors;
+  // A new sensor may match that has only late records, and then nothing has shown that it is new.
+  const bool may_lack =
+      chosen && !options.sensors && !view(dataset(), to, options)->has_names(options.filter);
+  const LateQuery query{
+      {.from = from, .to = to, .sensors = may_lack ? Selection() : chosen, .records_max = 1}, want};
+  const Parts parts = TRY(gather(query, terms_of(options)).get());
+  std::vector<SensorId> sensors = late_sensors_in(parts);
+  if (may_lack && !sensors.empty()) {
+    TRY(dataset_with(sensors));
+    const std::vector<SensorId> all = *TRY(cover(to, options)).sensors;
+    std::erase_if(sensors, [&](SensorId id) { return !std::ranges::binary_search(all, id); });
+  }
+  TRY(drop_outdated(sensors, late_of_moved_sensors(parts), to, options));
+  return sensors;
+}
+
+Result<> DatasetReads::drop_outdated(std::vector<SensorId>& sensors,
+                                     const std::map<SensorId, RangePosition>& late, Instant at,
+                                     const ReadOptions& options) {
+  PictureQuery query{.at = at, .sensors = sensors};
+  std::erase_if(*query.sensors, [&](SensorId id) { return !late.contains(id); });
+  if (query.sensors->empty()) return {};
+  const Picture picture = TRY(
+      launch<Picture>([&](auto done) { read_picture(query, terms_of(options), {}, done); }).get());
+  const Records& saved = *picture.records;
+  std::set<SensorId> outdated;
+  for (std::size_t row = 0; row < saved.size(); ++row) {
+    const auto own = late.find(saved.sensor[row]);
+    if (own != late.end() && position_of(saved, row) >= own->second) outdated.insert(own->first);
+  }
+  std::erase_if(sensors, [&](SensorId id) { return outdated.contains(id); });
+  return {};
 }
 
 void DatasetReads::read_with_late(Instant at, const ReadOptions& options, Done<Picture> done) {

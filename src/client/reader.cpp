@@ -96,7 +96,7 @@ Result<> Reader::rejected(
     Instant from, Instant to, const ReadOptions& options,
     const std::function<Result<>(const Records&, std::span<const Verdict>)>& each) {
   TRY(check_span(from, to));
-  const auto scan = impl_->scan(LateQuery{TRY(impl_->cover_now(options)).range(from, to)}, options);
+  const auto scan = TRY(impl_->scan_rejected(from, to, options));
   return impl_->stream(*scan, to,
                        [&](const Scan::Page& page) { return each(page.records, page.reasons); });
 }
@@ -128,25 +128,25 @@ Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>
   parsed.reserve(conditions.size());
   for (const std::string& text : conditions) parsed.push_back(TRY(parse_condition(text)));
   const ReadOptions options = TRY(with_revision(to, given));
-  const auto in_view = [revision = impl_->revision_for(options)](RangeQuery query) {
-    query.revision = revision;
-    return query;
-  };
   const ChoicePtr choice = TRY(impl_->choose(to, options));
   EventFinder finder = TRY(EventFinder::of(*choice, std::move(parsed), options.channels));
-  const auto scan = impl_->scan(in_view(finder.query(from, to)), options);
-  if (from > beginning_of_time) {
+  const auto changes = [&](RangeQuery query, const EventFinder::Take& take) -> Result<> {
+    query.revision = impl_->revision_for(options);
+    const PictureQuery last{.at = query.to, .sensors = query.sensors, .revision = query.revision};
+    TRY(ask_whole_for_shared_sensors(query, TRY(impl_->gather(last, terms_of(options)).get())));
+    return impl_->read_range(std::move(query), options, take);
+  };
+  const auto picture =
+      [&](Instant instant,
+          std::vector<SensorId> sensors) -> Result<std::shared_ptr<const Records>> {
     ReadOptions whole = options;
-    whole.sensors = finder.sensors();
+    whole.sensors = std::move(sensors);
     whole.channels.clear();
-    TRY(finder.start(*TRY(at(from, whole)).records, from, [&](RangeQuery query, const auto& take) {
-      return impl_->read_range(in_view(std::move(query)), options, take);
-    }));
-  }
-  return impl_->stream(*scan, to, [&](const Scan::Page& page) -> Result<> {
-    const std::span<const Event> events = TRY(finder.take(page.records));
-    return events.empty() ? Result<>() : each(events);
-  });
+    return TRY(this->at(instant, whole)).records;
+  };
+  if (from > beginning_of_time) TRY(finder.start(from, {changes, picture}));
+  return changes(finder.query(from, to),
+                 [&](const Records& records) { return finder.take(records, each); });
 }
 
 Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& options,
@@ -243,7 +243,11 @@ Result<std::shared_ptr<const Dataset>> Reader::dataset_of(const Picture& picture
 }
 
 Result<CatalogView> Reader::catalog_now(const ReadOptions& options) {
-  const ChoicePtr choice = TRY(impl_->choose_now(options));
+  return catalog_of_rejected(last_instant, options);
+}
+
+Result<CatalogView> Reader::catalog_of_rejected(Instant to, const ReadOptions& options) {
+  const ChoicePtr choice = TRY(impl_->choose_now(options, to));
   return CatalogView{choice->narrowed, choice->sensors};
 }
 

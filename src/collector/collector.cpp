@@ -25,7 +25,9 @@ Bytes identity_of(const std::vector<Question>& questions) {
 }
 
 bool is_sound(const Question& question) {
-  return !question.roster.empty() && std::ranges::none_of(question.roster, is_collector) &&
+  constexpr std::size_t roster_max = 8;
+  return !question.roster.empty() && question.roster.size() <= roster_max &&
+         std::ranges::none_of(question.roster, is_collector) &&
          std::holds_alternative<PictureQuery>(question.query);
 }
 
@@ -58,10 +60,16 @@ Uptime Collector::on_turn(Now now) {
   return std::min(due, kept_.empty() ? never : kept_.back().until);
 }
 
+bool Collector::has_room_for(const AskShare& ask) const {
+  return counts_.waiting < requests_max && request_bytes_ < request_bytes_max &&
+         ask.questions.size() <= share_questions_max &&
+         questions_ + ask.questions.size() <= questions_max;
+}
+
 void Collector::on_request(Peer from, AskShare&& ask, Now now) {
   ++counts_.requests;
   if (ask.questions.empty() || !std::ranges::all_of(ask.questions, is_sound) ||
-      counts_.waiting >= requests_max || request_bytes_ >= request_bytes_max) {
+      !has_room_for(ask)) {
     ++counts_.refused;
     return;
   }
@@ -81,6 +89,7 @@ void Collector::on_request(Peer from, AskShare&& ask, Now now) {
 void Collector::gather(Shares::iterator share, AskShare&& ask, Now now) {
   if (rosters_.size() > rosters_max) rosters_.clear();
   request_bytes_ += share->first.size();
+  questions_ += ask.questions.size();
   share->second.missing = ask.questions.size();
   share->second.answers.resize(ask.questions.size());
   const reads::ReadTerms terms{
@@ -99,8 +108,13 @@ void Collector::gather(Shares::iterator share, AskShare&& ask, Now now) {
 void Collector::on_answer(Shares::iterator share, std::size_t part, GroupId group,
                           Result<Answer> answer) {
   CHECK(share->second.missing > 0, "a question was answered twice");
+  --questions_;
   if (answer) {
-    share->second.answers[part] = std::move(*answer);
+    const auto* picture = std::get_if<PictureAnswer>(&answer->content.body);
+    share->second.bytes += sizeof(Answer) + (picture != nullptr ? picture->records.size() : 0);
+    // It has to fit one message. Otherwise its readers ask the replicas.
+    share->second.failed |= share->second.bytes > message_size_max - page_values_max;
+    if (!share->second.failed) share->second.answers[part] = std::move(*answer);
   } else {
     share->second.failed = true;
     if (answer.error().code != ErrorCode::unstable) rosters_.erase(group);
@@ -121,11 +135,7 @@ void Collector::conclude(Shares::iterator share) {
   std::rotate(requests.begin(), requests.begin() + first, requests.end());
   reply(share->second, requests);
 
-  std::size_t bytes = 0;
-  for (const Answer& answer : share->second.answers) {
-    const auto* picture = std::get_if<PictureAnswer>(&answer.content.body);
-    bytes += sizeof answer + (picture != nullptr ? picture->records.size() : 0);
-  }
+  const std::size_t bytes = share->second.bytes;
   kept_.push_back({share, now_ + 2 * reads::timing::live_age_max, bytes});
   kept_bytes_ += bytes;
 }

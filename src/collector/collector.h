@@ -10,9 +10,11 @@ namespace freezeframe {
 
 class Collector final : public Machine {
  public:
-  // Ten shares at 1,000 pictures a second, each waiting a second. Past either bound a request goes
+  // Ten shares at 1,000 pictures a second, each waiting a second. Past any bound a request goes
   // unanswered, and its reader asks the replicas.
   static constexpr std::size_t requests_max = 10'000;
+  static constexpr std::size_t questions_max = 10 * requests_max;
+  static constexpr std::size_t share_questions_max = 10'000;
   static constexpr std::size_t request_bytes_max = 32 << 20;
 
   // Finished shares are kept for readers who ask a little later: 100 ms of two at full load.
@@ -32,6 +34,7 @@ class Collector final : public Machine {
       : network_(network), asker_(network, seed, {}, reads::timing::collector_evicts_one_in) {}
 
   Counts counts() const;
+  std::size_t groups_known() const { return asker_.groups_known(); }
 
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer peer, Now now) override { asker_.on_disconnect(peer, now); }
@@ -46,6 +49,7 @@ class Collector final : public Machine {
   struct Share {
     std::vector<Answer> answers;
     std::size_t missing = 0;
+    std::size_t bytes = 0;
     bool failed = false;
     std::vector<Request> requests;
   };
@@ -56,6 +60,7 @@ class Collector final : public Machine {
     std::size_t bytes = 0;
   };
 
+  bool has_room_for(const AskShare& ask) const;
   void on_request(Peer from, AskShare&& ask, Now now);
   void gather(Shares::iterator share, AskShare&& ask, Now now);
   void on_answer(Shares::iterator share, std::size_t part, GroupId group, Result<Answer> answer);
@@ -69,6 +74,7 @@ class Collector final : public Machine {
   std::deque<Kept> kept_;
   std::map<GroupId, Nodes> rosters_;
   std::size_t request_bytes_ = 0;
+  std::size_t questions_ = 0;  // That are being asked.
   std::size_t kept_bytes_ = 0;
   Counts counts_;
   Uptime now_;

@@ -71,8 +71,11 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, const Rea
   }));
   if (excerpt.records == 0) return fail(ErrorCode::not_found, "there is no record in that span");
 
-  // A sensor that has never reported is in no picture, yet it is missed all the same.
-  for (const SensorId id : options.sensors.value_or(dataset.select(options.filter))) {
+  // Those with no record in the span are missed. But a live dataset gains sensors, and only a
+  // record or a gap shows that one was there by then.
+  for (const SensorId id : dataset.archive
+                               ? options.sensors.value_or(dataset.select(options.filter))
+                               : catalog.sensors) {
     const Sensor* sensor = dataset.find(id);
     if (sensor != nullptr && !sensor->retired && !sensor->schema->channels.empty())
       TRY(part_for(id, dataset, parts));

@@ -27,13 +27,29 @@ Bytes shareable_form(const Query& query) {
   return whole ? serialize(*picture) : Bytes();
 }
 
+// A message that is too large would be dropped, and the reader would ask for it again and again.
+Result<QueryAnswer> if_it_fits(Result<QueryAnswer> answer) {
+  if (!answer) return answer;
+  const auto* picture = std::get_if<PictureAnswer>(&answer->body);
+  Bytes copied;
+  std::vector<codec::Splice> splices;
+  codec::Writer writer(copied, &splices);
+  if (picture == nullptr) writer.put(*answer);
+  const std::size_t size = picture != nullptr ? picture->records.size() : writer.size();
+  if (size <= message_size_max - page_values_max) return answer;
+  return fail(
+      ErrorCode::usage,
+      "one group's part of the answer has {} MiB: ask for fewer sensors, channels or points",
+      size >> 20);
+}
+
 }  // namespace
 
 void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
   Read* read = std::get_if<Read>(&message);
   if (read == nullptr) return;
   now_ = now.steady;
-  const Revision revision = revision_of(read->query);
+  const Revision revision = logged_awaited(*read);
   const Instant past_revision =
       revision ? std::min(*revision, end_of_time - 1ns) + 1ns : Instant::min();
   const Ticket ticket{std::max(instant_needed(read->query), past_revision), from, read->id};
@@ -41,7 +57,7 @@ void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
   if (!context_.replica.verified()) {
     return refuse(ticket, ErrorCode::unavailable, "it is catching up after a restart");
   }
-  if (read->wanted_epoch) context_.replica.move_to(*read->wanted_epoch);
+  if (read->wanted_epoch) context_.replica.move_to(*std::exchange(read->wanted_epoch, {}));
   if (read->subscription > 0ns) subscribe(from, *read, now);
   for (Queue* queue : {&plain_, &provisional_, &with_late_}) {
     const auto earlier = queue->find(ticket);
@@ -173,8 +189,16 @@ bool ReadService::has_revision(const Ticket& ticket, Instant revision) {
   return first && revision >= *first;
 }
 
+// The instant of logging time that must be final, if any.
+Revision ReadService::logged_awaited(const Read& read) const {
+  const auto* late = std::get_if<LateQuery>(&read.query);
+  if (late == nullptr) return revision_of(read.query);
+  const auto own = std::ranges::find(late->awaited, context_.group, &LateQuery::Logged::group);
+  return own != late->awaited.end() ? Revision(own->through) : std::nullopt;
+}
+
 ReadService::Queue& ReadService::queue_for(const Read& read) {
-  if (revision_of(read.query)) return with_late_;
+  if (logged_awaited(read)) return with_late_;
   return read.provisional ? provisional_ : plain_;
 }
 
@@ -182,7 +206,8 @@ bool ReadService::answer_if_ready(const Ticket& ticket, Read& read) {
   const Standing& replica = context_.replica;
   if (!replica.verified()) return false;
   const Revision revision = revision_of(read.query);
-  const bool final = ticket.at <= (revision ? replica.late_frontier() : replica.frontier());
+  const bool final =
+      ticket.at <= (logged_awaited(read) ? replica.late_frontier() : replica.frontier());
   if (revision && !has_revision(ticket, *revision)) return true;
   if (!final && !read.provisional) return false;
   std::optional<Row> row = replica.provisional_row(ticket.at);
@@ -214,7 +239,12 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     return send(ticket.peer, std::move(reply));
   }
   const std::pair job(ticket, reply.outcome);
+  const std::size_t bytes = bytes_in(read.query);
+  if (running_bytes_ > 0 && running_bytes_ + bytes > running_bytes_max && !running_.contains(job)) {
+    return refuse(ticket, ErrorCode::overloaded, "too many large reads are waiting for the disk");
+  }
   if (running_.insert(job).second) {
+    running_bytes_ += bytes;
     const std::uint64_t labels = context_.replica.current()->settings.labels_version;
     const std::uint64_t omissions = context_.replica.current()->settings.omissions_version;
     const Revision first = context_.replica.current()->revisions_from;
@@ -224,10 +254,12 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
       absences = absences_in(*context_.replica.current(), *range->sensors);
     const auto* picture = std::get_if<PictureQuery>(&read.query);
     const bool may_compress = picture != nullptr && picture->may_compress;
-    auto done = [this, job, may_compress, labels, omissions, first,
+    auto done = [this, job, bytes, may_compress, labels, omissions, first,
                  shareable = std::move(shareable), absences = std::move(absences),
                  reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
+      running_bytes_ -= bytes;
+      answer = if_it_fits(std::move(answer));
       if (!answer) {
         const ErrorCode code = answer.error().code;
         return refuse(job.first, code == ErrorCode::unavailable ? ErrorCode::damaged : code,
@@ -250,9 +282,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
 }
 
 void ReadService::park(const Ticket& ticket, Read&& read, Now now) {
-  const Selection* sensors = selection_of(read.query);
-  const std::size_t bytes =
-      sizeof(Queue::value_type) + (sensors && *sensors ? (*sensors)->size() * sizeof(SensorId) : 0);
+  const std::size_t bytes = sizeof(Queue::value_type) + bytes_in(read.query);
   const auto of_peer = parked_bytes_of_.find(ticket.peer);
   if (parked_bytes_ + bytes > parked_bytes_max ||
       (of_peer != parked_bytes_of_.end() && of_peer->second + bytes > parked_bytes_per_peer_max)) {

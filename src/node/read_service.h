@@ -16,6 +16,9 @@ class ReadService {
   static constexpr std::size_t parked_bytes_per_peer_max = 4 << 20;
   static constexpr std::size_t parked_bytes_max = 32 << 20;
 
+  // The queries that wait for the disk may take this much between them, or one alone any size.
+  static constexpr std::size_t running_bytes_max = 64 << 20;
+
   // A stall ends with many reads due at once. Batches get a turn after each this many.
   static constexpr std::size_t releases_per_turn_max = 16;
 
@@ -54,6 +57,7 @@ class ReadService {
     Row told;
   };
 
+  Revision logged_awaited(const Read& read) const;
   Queue& queue_for(const Read& read);
   bool has_revision(const Ticket& ticket, Instant revision);
   struct LastPicture {
@@ -92,7 +96,8 @@ class ReadService {
   Uptime next_expiry_ = never;
   std::size_t parked_bytes_ = 0;
   std::map<Peer, std::size_t> parked_bytes_of_;
-  std::set<std::pair<Ticket, ReadReply::Outcome>> running_;  // The History bounds these.
+  std::set<std::pair<Ticket, ReadReply::Outcome>> running_;  // The History bounds their number.
+  std::size_t running_bytes_ = 0;
 };
 
 }  // namespace freezeframe

@@ -291,9 +291,7 @@ Result<SharePage> tree_page(Sources& sources, RangeQuery query,
 }  // namespace
 
 bool asks_for_changes(const RangeQuery& query) {
-  return query.sensors && std::ranges::any_of(query.channels, [](const ChannelRun& run) {
-           return !run.thresholds.empty();
-         });
+  return query.sensors && has_thresholds(query.channels);
 }
 
 Result<RangeAnswer> changes_in(Sources& sources, BatchReader& reader, const RangeQuery& query,

@@ -125,6 +125,12 @@ Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader,
   while (page.next && !order.empty() && position_of(page.records, order.back()) > *page.next) {
     order.pop_back();
   }
+  // It is made of several pages, and of the first late records of any number of sensors.
+  for (std::size_t kept = 0, bytes = 0; kept + 1 < order.size(); ++kept) {
+    if ((bytes += page.records.values_of(order[kept]).size()) < 2 * page_values_max) continue;
+    page.next = position_of(page.records, order[kept]);
+    order.resize(kept + 1);
+  }
   if (order.size() < page.records.size() || !std::ranges::is_sorted(order)) {
     const Records unsorted = std::exchange(page.records, {});
     page.records.append(unsorted, order);
@@ -132,16 +138,21 @@ Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader,
   return RangeAnswer{SharedBytes(encoded(page.records)), page.next};
 }
 
-Result<std::vector<SensorId>> sensors_with_late(Sources& sources, BatchReader& reader,
-                                                const LateQuery& query) {
+Result<QueryAnswer> late_notice(Sources& sources, BatchReader& reader, const LateQuery& query) {
   const RangeQuery& range = query.range;
   LateLog log(sources, sources.tree, reader);
+  QueryAnswer notice;
   if (query.want == LateQuery::Want::sensors_in_span) {
-    return log.sensors_in(range.from, range.to, range.sensors);
+    notice.late_sensors = TRY(log.sensors_in(range.from, range.to, range.sensors));
+    return notice;
   }
-  if (sources.rejected.empty() && sources.tree.base().late.files.empty()) return {};
+  if (sources.rejected.empty() && sources.tree.base().late.files.empty()) return notice;
   const Records picture = TRY(picture_at(sources, reader, {range.to, range.sensors}));
-  return TRY(log.latest(picture, range.to, range.sensors, end_of_time)).sensor;
+  const Records late = TRY(log.latest(picture, range.to, range.sensors, end_of_time));
+  notice.late_sensors = late.sensor;
+  for (std::size_t row = 0; row < late.size(); ++row)
+    notice.late_latest.push_back(position_of(late, row));
+  return notice;
 }
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const LateQuery& query) {

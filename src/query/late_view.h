@@ -11,7 +11,6 @@ Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader,
 Result<AnswerBody> answer_with_late(Sources& sources, BatchReader& reader, const RangeQuery& query);
 
 // For a LateQuery that wants sensors.
-Result<std::vector<SensorId>> sensors_with_late(Sources& sources, BatchReader& reader,
-                                                const LateQuery& query);
+Result<QueryAnswer> late_notice(Sources& sources, BatchReader& reader, const LateQuery& query);
 
 }  // namespace freezeframe::storage

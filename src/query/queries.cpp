@@ -5,6 +5,7 @@
 #include "history/page.h"
 #include "query/key_search.h"
 #include "query/late_view.h"
+#include "query/picture_pages.h"
 #include "query/query_kinds.h"
 
 namespace freezeframe::storage {
@@ -34,6 +35,26 @@ std::vector<SensorTail> tails_in(const SensorTails& sensor_tails,
 
 tl::unexpected<Error> too_many() {
   return fail(ErrorCode::overloaded, "{} queries are waiting for the disk", jobs_max);
+}
+
+// `page_end` is that of a picture which has been narrowed to a page.
+Result<QueryAnswer> whole_answer(Sources& sources, BatchReader& reader, const Query& query,
+                                 std::optional<SensorId> page_end) {
+  if (late_want_of(query) != LateQuery::Want::entries) {
+    return late_notice(sources, reader, std::get<LateQuery>(query));
+  }
+  const auto answer_it = [&](const auto& kind) { return answer(sources, reader, kind); };
+  QueryAnswer whole{.body = TRY(std::visit(answer_it, query)),
+                    .revision = revision_of(query),
+                    .follows_plan = true};
+  TRY(keep_picked_channels(whole.body, channels_of(query)));
+  const auto* picture = std::get_if<PictureQuery>(&query);
+  if (picture == nullptr) return whole;
+  if (picture->last_only && picture->revision) {
+    whole.late_sensors = TRY(LateLog(sources, sources.tree, reader).last_sensor());
+  }
+  TRY(cut_page(std::get<PictureAnswer>(whole.body), *picture, page_end));
+  return whole;
 }
 
 // For work that reads only the log, where no file can vanish.
@@ -220,26 +241,20 @@ void Queries::query(Query query, Done<QueryAnswer> done, bool urgent) {
   if (!gathered) return done(fail(gathered.error()));
   if (Result<> added = add_late_log(query, *gathered); !added) return done(fail(added.error()));
   auto shared = std::make_shared<const Query>(std::move(query));
+  std::shared_ptr<const Query> narrowed = shared;
+  std::optional<SensorId> page_end;
+  if (const auto* picture = std::get_if<PictureQuery>(&*shared);
+      picture != nullptr && has_pages(*picture, holdings_.edge->latest.rows())) {
+    PictureQuery page = *picture;
+    page_end = narrow_to_page(page, holdings_.edge->latest.rows());
+    narrowed = std::make_shared<const Query>(std::move(page));
+  }
   const Priority usual = is_of_an_instant(*shared) ? Priority::lookup : Priority::ordinary;
   run(
       urgent ? Priority::urgent : usual, std::move(*gathered),
-      [shared, moves = moves_for(*shared)](Sources& sources,
-                                           BatchReader& reader) -> Result<QueryAnswer> {
-        if (late_want_of(*shared) != LateQuery::Want::entries) {
-          const auto& late = std::get<LateQuery>(*shared);
-          return QueryAnswer{.moves = moves,
-                             .late_sensors = TRY(sensors_with_late(sources, reader, late))};
-        }
-        const auto answer_it = [&](const auto& kind) { return answer(sources, reader, kind); };
-        QueryAnswer whole{.body = TRY(std::visit(answer_it, *shared)),
-                          .moves = moves,
-                          .revision = revision_of(*shared),
-                          .follows_plan = true};
-        if (const auto* picture = std::get_if<PictureQuery>(&*shared);
-            picture != nullptr && picture->last_only && picture->revision) {
-          whole.late_sensors = TRY(LateLog(sources, sources.tree, reader).last_sensor());
-        }
-        TRY(keep_picked_channels(whole.body, channels_of(*shared)));
+      [narrowed, page_end, moves = moves_for(*shared)](Sources& sources, BatchReader& reader) {
+        Result<QueryAnswer> whole = whole_answer(sources, reader, *narrowed, page_end);
+        if (whole) whole->moves = moves;
         return whole;
       },
       [this, shared, urgent](Done<QueryAnswer> done) {

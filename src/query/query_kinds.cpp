@@ -6,6 +6,18 @@
 #include "base/overloaded.h"
 
 namespace freezeframe::storage {
+namespace {
+
+Result<> check_thresholds(const Selection& sensors, const ChannelPlan& plan) {
+  if (!sensors || !has_thresholds(plan)) return {};
+  std::size_t count = 0;
+  for (const SensorId sensor : *sensors) count += run_for(plan, sensor).thresholds.size();
+  if (count <= thresholds_max) return {};
+  return fail(ErrorCode::usage, "a query may follow {} thresholds, and this has {}", thresholds_max,
+              count);
+}
+
+}  // namespace
 
 const Selection& selection_of(const Query& query) {
   static const Selection everything;
@@ -48,6 +60,7 @@ Result<> make_safe(Query& query) {
   if (!std::ranges::is_sorted(channels_of(query), {}, &ChannelRun::first)) {
     return fail(ErrorCode::usage, "the channels of a query must be sorted by sensor");
   }
+  TRY(check_thresholds(selection_of(std::as_const(query)), channels_of(query)));
   return std::visit(Overloaded{[&](RangeQuery& range) { return clamp_range(range); },
                                [&](LateQuery& late) {
                                  late.range.revision.reset();

@@ -40,7 +40,13 @@ struct Grid {
         bad(windows),
         cells(windows * picks.size()) {
     for (const Field& field : layout) offsets.push_back(offsets.back() + field.size);
+    const auto is_integer = [this](const PickedChannel& pick) {
+      return layout[pick.channel].type == ChannelType::int64;
+    };
+    if (std::ranges::any_of(picks, is_integer)) integers.resize(cells.size());
   }
+
+  IntegerBounds& integers_of(const Aggregate* cell) { return integers[cell - cells.data()]; }
 
   Aggregate* row(std::uint32_t window) { return cells.data() + window * picks.size(); }
 
@@ -54,6 +60,12 @@ struct Grid {
           if (!cell->direction) cell->direction.emplace();
           cell->direction->add(angle, layout[channel].type, values, offsets.back(), last - first);
         }
+        if (layout[channel].type == ChannelType::int64) {
+          for (std::size_t i = 0; i < last - first; ++i) {
+            const auto value = load<std::int64_t>(values + i * offsets.back());
+            integers_of(cell).cover({value, value});
+          }
+        }
         (cell++)->add(layout[channel].type, values, offsets.back(), last - first);
       }
     });
@@ -64,7 +76,12 @@ struct Grid {
     bad[window] += *totals.bad;
     Aggregate* cell = row(window);
     for (const auto& [channel, angle] : picks) {
-      cell->merge(totals.channels[channel]);
+      const Aggregate& own = totals.channels[channel];
+      cell->merge(own);
+      if (layout[channel].type == ChannelType::int64 && own.count > 0) {
+        integers_of(cell).cover(
+            {static_cast<std::int64_t>(own.min), static_cast<std::int64_t>(own.max)});
+      }
       if (angle == AngleUnit::none) cell->direction.reset();
       ++cell;
     }
@@ -76,10 +93,24 @@ struct Grid {
   std::vector<bool> used;
   std::vector<std::uint64_t> bad;
   std::vector<Aggregate> cells;
+  std::vector<IntegerBounds> integers;  // As in a SensorSummary.
 };
+
+bool has_rounded_integers(const SensorTotals& totals, const ChannelRun& run) {
+  for (std::uint32_t place = 0; place < totals.channels.size(); ++place) {
+    const Aggregate& channel = totals.channels[place];
+    if (totals.layout[place].type == ChannelType::int64 && channel.count > 0 &&
+        (may_be_rounded(channel.min) || may_be_rounded(channel.max)) &&
+        (run.picks.empty() || std::ranges::count(run.picks, place, &PickedChannel::channel) > 0)) {
+      return true;
+    }
+  }
+  return false;
+}
 
 // Whether the totals can stand for their records.
 bool tells_enough(const SensorTotals& totals, const ChannelRun& run) {
+  if (has_rounded_integers(totals, run)) return false;
   return totals.bad && std::ranges::all_of(run.picks, [&](const PickedChannel& pick) {
            if (pick.angle == AngleUnit::none || pick.channel >= totals.channels.size()) return true;
            const Aggregate& channel = totals.channels[pick.channel];
@@ -157,6 +188,9 @@ class Summarizer {
         summary.windows.push_back(first_window_ + window);
         summary.bad.push_back(grid.bad[window]);
         std::move(grid.row(window), grid.row(window + 1), std::back_inserter(summary.cells));
+        if (grid.integers.empty()) continue;
+        std::copy_n(&grid.integers_of(grid.row(window)), grid.picks.size(),
+                    std::back_inserter(summary.integers));
       }
     }
     if (ceiling_) answer.next = grids_.rbegin()->first;
@@ -306,6 +340,7 @@ Result<SummaryAnswer> joined(std::vector<SummaryAnswer> shares) {
       summary.windows.insert(summary.windows.end(), part.windows.begin(), part.windows.end());
       summary.bad.insert(summary.bad.end(), part.bad.begin(), part.bad.end());
       std::ranges::move(part.cells, std::back_inserter(summary.cells));
+      std::ranges::copy(part.integers, std::back_inserter(summary.integers));
     }
   }
   for (auto& [sensor, summary] : sensors) whole.sensors.push_back(std::move(summary));

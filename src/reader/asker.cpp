@@ -6,6 +6,11 @@
 #include "wire/message.h"
 
 namespace freezeframe::reads {
+namespace {
+
+constexpr std::size_t few_groups = 1024;
+
+}  // namespace
 
 void Asker::abandon(const Error& error) {
   for (auto& [id, group] : groups_) {
@@ -78,7 +83,25 @@ Uptime Asker::on_turn(Now now) {
   }
   release_held(now);
   if (waiting_.size() > held) return now.steady;
-  return std::min(held_until, alarms_.empty() ? never : alarms_.top().when);
+  const Uptime forget_at = forget_groups(now);
+  return std::min({held_until, forget_at, alarms_.empty() ? never : alarms_.top().when});
+}
+
+// A collector asks about whatever groups its readers name. Returns when to call it again.
+Uptime Asker::forget_groups(Now now) {
+  if (groups_.size() <= few_groups) return forget_at_ = never;
+  if (forget_at_ == never) forget_at_ = now.steady + timing::forget_groups_every;
+  if (now.steady < forget_at_) return forget_at_;
+  std::erase_if(groups_, [](const auto& each) {
+    return each.second.reads.empty() && each.second.heard_at == long_ago;
+  });
+  alarms_ = {};  // Old ones may point to those.
+  for (auto& [id, group] : groups_) {
+    for (const auto& [read, running] : group.reads) {
+      if (running.alarm != never) alarms_.push({running.alarm, read, &group});
+    }
+  }
+  return forget_at_ = now.steady + timing::forget_groups_every;
 }
 
 // Returns when to start those that are still waiting.

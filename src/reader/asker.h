@@ -37,6 +37,8 @@ class Asker final : public Machine {
   // How many reads have had to ask for one.
   std::uint64_t evictions() const { return evictions_; }
 
+  std::size_t groups_known() const { return groups_.size(); }
+
   // Fails every task.
   void abandon(const Error& error);
 
@@ -83,12 +85,14 @@ class Asker final : public Machine {
   void set_alarm(Reads::iterator running, Uptime when);
   void review_held(Reads::iterator running, Now now);
   void release_held(Now now);
+  Uptime forget_groups(Now now);
 
   Network& network_;
   MessageSaving least_saving_;
   int evicts_one_in_;
   std::uint64_t next_id_;
   std::map<GroupId, Group> groups_;
+  Uptime forget_at_ = never;
   std::vector<Group*> stirred_;  // Their windows may have reads to release.
   std::vector<Task> waiting_;
   Duration straggle_ = timing::straggle_min;

@@ -41,6 +41,20 @@ std::vector<PickedChannel> picks_of(const Schema& schema, const std::vector<std:
   return picks;
 }
 
+std::vector<SensorId> select(const Dataset& dataset, const Wanted& wanted) {
+  std::vector<SensorId> ids = dataset.select(wanted.filter);
+  if (wanted.also_patterns.empty()) return ids;
+  std::vector<SensorId> others = dataset.select({.tags = wanted.filter.tags});
+  std::erase_if(others, [&](SensorId id) {
+    return std::ranges::none_of(wanted.also_patterns, [&](const std::string& glob) {
+      return glob_matches(glob, dataset.find(id)->name);
+    });
+  });
+  std::vector<SensorId> all;
+  std::ranges::set_union(ids, others, std::back_inserter(all));
+  return all;
+}
+
 Result<std::vector<SensorId>> sensors_in(const Dataset& dataset, const Dataset& latest,
                                          const Wanted& wanted) {
   if (wanted.ids) {
@@ -55,7 +69,8 @@ Result<std::vector<SensorId>> sensors_in(const Dataset& dataset, const Dataset& 
                 "that name, or --current-names",
                 glob, dataset.find(named->id)->name);
   }
-  std::vector<SensorId> ids = dataset.select(wanted.filter);
+  TRY(check_filter(dataset, wanted.filter));
+  std::vector<SensorId> ids = select(dataset, wanted);
   if (!ids.empty() || wanted.filter.takes_all()) return ids;
   if (!latest.select(wanted.filter).empty()) {
     return fail(ErrorCode::not_found,
@@ -99,6 +114,12 @@ bool is_wanted(const Channel& channel, std::span<const std::string> globs) {
          });
 }
 
+Result<> check_filter(const Dataset& dataset, const SensorFilter& filter) {
+  std::vector<std::string> unnamed = filter.globs;
+  std::erase_if(unnamed, [&](const std::string& glob) { return dataset.find(glob) != nullptr; });
+  return check_patterns(unnamed);
+}
+
 void extend(ChannelPlan& plan, ChannelRun run) {
   if (plan.empty() || plan.back().picks != run.picks || plan.back().thresholds != run.thresholds) {
     plan.push_back(std::move(run));
@@ -109,13 +130,19 @@ DatasetPtr Chooser::view(const DatasetPtr& latest, Instant at, bool current_name
                          const std::vector<std::string>& channels) {
   if (current_names) at = Instant::max();
   if (channels.empty() && (current_names || latest->has_labels_of(at))) return latest;
-  const std::lock_guard lock(mutex_);
-  for (const View& kept : views_) {
-    if (kept.latest == latest && kept.from < at && at <= kept.to && kept.channels == channels) {
-      return kept.dataset;
-    }
-  }
+  std::unique_lock lock(mutex_);
+  const auto find_kept = [&] {
+    const auto kept = std::ranges::find_if(views_, [&](const View& each) {
+      return each.latest == latest && each.from < at && at <= each.to && each.channels == channels;
+    });
+    return kept != views_.end() ? kept->dataset : nullptr;
+  };
+  if (DatasetPtr kept = find_kept()) return kept;
   View made{latest, Instant::min(), Instant::max(), channels};
+  // An earlier view's schemas are used again, so that its printers still know them.
+  const auto earlier = std::ranges::find(views_, channels, &View::channels);
+  if (earlier != views_.end()) made.narrowed = earlier->narrowed;
+  lock.unlock();
   for (const LabelChange& change : latest->label_changes) {
     const Instant after = change.after.value_or(end_of_time);
     if (after < at) {
@@ -125,26 +152,26 @@ DatasetPtr Chooser::view(const DatasetPtr& latest, Instant at, bool current_name
     }
   }
   auto dataset = std::make_shared<Dataset>(latest->as_of(at));
-  if (!channels.empty()) {
-    // An earlier view's schemas are used again, so that its printers still know them.
-    const auto earlier = std::ranges::find(views_, channels, &View::channels);
-    if (earlier != views_.end()) made.narrowed = earlier->narrowed;
-    keep_wanted_channels(*dataset, channels, made.narrowed);
-  }
+  if (!channels.empty()) keep_wanted_channels(*dataset, channels, made.narrowed);
   made.dataset = dataset;
+  lock.lock();
+  if (DatasetPtr first = find_kept()) return first;  // Another thread made the same meanwhile.
   keep(views_, std::move(made));
   return dataset;
 }
 
 Result<ChoicePtr> Chooser::choose(const DatasetPtr& latest, Instant at, const Wanted& wanted) {
+  TRY(check_patterns(wanted.channels));
   const DatasetPtr dataset = view(latest, at, wanted.current_names);
   const DatasetPtr narrowed = view(latest, at, wanted.current_names, wanted.channels);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   for (const Chosen& kept : chosen_) {
     if (kept.choice->dataset == dataset && kept.wanted == wanted) return kept.choice;
   }
+  lock.unlock();
   const auto choice =
       std::make_shared<const Choice>(TRY(complete({dataset, narrowed}, *latest, wanted)));
+  lock.lock();
   keep(chosen_, {wanted, choice});
   return choice;
 }

@@ -16,6 +16,8 @@ struct Wanted {
   SensorFilter filter;  // Unless there are `ids`.
   std::vector<std::string> channels;
   bool current_names = false;
+  // Globs of the filter that count as patterns although each is a sensor's name.
+  std::vector<std::string> also_patterns;
   bool operator==(const Wanted&) const = default;
 };
 
@@ -30,11 +32,14 @@ using ChoicePtr = std::shared_ptr<const Choice>;
 // Whether the channel is among those that the globs name. With no glob, all are.
 bool is_wanted(const Channel& channel, std::span<const std::string> globs);
 
+// Refuses a filter that would take too long. Whole names take no time, whatever they contain.
+Result<> check_filter(const Dataset& dataset, const SensorFilter& filter);
+
 // Adds a run for this sensor, unless the last one asks for the same.
 void extend(ChannelPlan& plan, ChannelRun run);
 
 // Keeps its latest results, since a watch asks for the same hundreds of times a second. Any thread
-// may call it.
+// may call it, and none waits for another's matching.
 class Chooser {
  public:
   using Narrowed = std::map<std::shared_ptr<const Schema>, std::shared_ptr<const Schema>>;

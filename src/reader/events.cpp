@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/fail.h"
+#include "reader/gatherer.h"
 #include "reader/timing.h"
 
 namespace freezeframe::reads {
@@ -13,11 +14,22 @@ namespace {
 using Comparison = Threshold::Comparison;
 
 constexpr int look_growth = 16;
+constexpr std::size_t events_at_once = 1 << 12;
 
 // A float32 that prints as 59.9 is not above 59.9.
 double limit_for(ChannelType type, double limit) {
   const bool fits = std::abs(limit) <= std::numeric_limits<float>::max();
   return type == ChannelType::float32 && fits ? static_cast<float>(limit) : limit;
+}
+
+double rest_for(ChannelType type, const Condition& condition) {
+  const bool matters = type == ChannelType::int64 && may_be_rounded(condition.limit);
+  return matters ? static_cast<double>(condition.fine_limit - condition.limit) : 0;
+}
+
+template <class T>
+bool has_expired(const Result<T>& result) {
+  return !result && result.error().code == ErrorCode::expired;
 }
 
 }  // namespace
@@ -40,17 +52,40 @@ Result<Condition> parse_condition(const std::string& text) {
   }
   const std::string number = boost::trim_copy(text.substr(sign + (or_equal ? 2 : 1)));
   const char* last = number.data() + number.size();
-  const auto [end, error] =
-      std::from_chars(number.data() + (number.starts_with('+') ? 1 : 0), last, condition.limit);
+  const char* first = number.data() + (number.starts_with('+') ? 1 : 0);
+  const auto [end, error] = std::from_chars(first, last, condition.limit);
   if (error != std::errc() || end != last || !std::isfinite(condition.limit)) {
     return refuse("does not end in a number");
   }
+  std::from_chars(first, last, condition.fine_limit);
   return condition;
+}
+
+Result<> ask_whole_for_shared_sensors(RangeQuery& query, const Parts& pictures) {
+  std::unordered_map<SensorId, unsigned> groups;
+  Records latest;
+  for (const auto& [question, answer] : pictures) {
+    TRY(decode_picture(answer, latest));
+    for (std::size_t row = 0; row < latest.size(); ++row) {
+      if (latest.stamp[row] > query.from) ++groups[latest.sensor[row]];
+    }
+  }
+  const ChannelPlan plan = std::exchange(query.channels, {});
+  for (const SensorId sensor : *query.sensors) {
+    ChannelRun run{.first = sensor};
+    if (groups[sensor] <= 1) run.thresholds = run_for(plan, sensor).thresholds;
+    extend(query.channels, std::move(run));
+  }
+  return {};
 }
 
 Result<EventFinder> EventFinder::of(const Choice& choice, std::vector<Condition> conditions,
                                     const std::vector<std::string>& channels) {
+  if (conditions.size() > conditions_max) {
+    return fail(ErrorCode::usage, "a read may have at most {} conditions", conditions_max);
+  }
   EventFinder finder;
+  std::size_t thresholds = 0;
   finder.dataset_ = choice.dataset;
   finder.conditions_ = std::move(conditions);
   std::vector<bool> used(finder.conditions_.size());
@@ -60,6 +95,12 @@ Result<EventFinder> EventFinder::of(const Choice& choice, std::vector<Condition>
     Watch& watch = entry->second;
     if (fresh) watch = finder.watch_for(schema, channels);
     if (watch.thresholds.empty()) continue;
+    if ((thresholds += watch.thresholds.size()) > thresholds_max) {
+      return fail(
+          ErrorCode::usage,
+          "the conditions apply to channels more than {} times: give fewer, or fewer sensors",
+          thresholds_max);
+    }
     for (const std::size_t condition : watch.conditions) used[condition] = true;
     finder.sensors_.push_back(id);
     finder.tracks_.emplace(id, Track{&watch, ThresholdStates(watch.thresholds)});
@@ -89,8 +130,8 @@ EventFinder::Watch EventFinder::watch_for(const Schema& schema,
     for (std::size_t i = 0; i < conditions_.size(); ++i) {
       const Condition& condition = conditions_[i];
       if (!is_wanted(channel, {&condition.channel, 1})) continue;
-      watch.thresholds.push_back(
-          {place, offset, type, condition.comparison, limit_for(type, condition.limit)});
+      watch.thresholds.push_back({place, offset, type, condition.comparison,
+                                  limit_for(type, condition.limit), rest_for(type, condition)});
       watch.conditions.push_back(i);
     }
   }
@@ -115,25 +156,54 @@ Result<EventFinder::Track*> EventFinder::track_of(const Records& records, std::s
               raw(id));
 }
 
-Result<> EventFinder::start(const Records& picture, Instant from, const ReadRange& read) {
+Result<> EventFinder::start(Instant from, const Past& past) {
+  const std::shared_ptr<const Records> picture = TRY(past.picture(from, sensors_));
   std::vector<SensorId> unknown;
-  for (std::size_t row = 0; row < picture.size(); ++row) {
-    ThresholdStates& states = TRY(track_of(picture, row))->states;
-    states.take(picture, row, [](auto...) {});
-    if (!states.all_known()) unknown.push_back(picture.sensor[row]);
+  for (std::size_t row = 0; row < picture->size(); ++row) {
+    ThresholdStates& states = TRY(track_of(*picture, row))->states;
+    states.take(*picture, row, [](auto...) {});
+    if (!states.all_known()) unknown.push_back(picture->sensor[row]);
   }
   for (Duration look = timing::first_look_back; !unknown.empty() && from > beginning_of_time;) {
     const Instant earlier = from > beginning_of_time + look ? from - look : beginning_of_time;
-    const Result<> looked = look_back(unknown, earlier, std::exchange(from, earlier), read);
-    if (!looked) return looked.error().code == ErrorCode::expired ? Result<>() : looked;
+    const Result<> looked = look_back(unknown, earlier, from, past);
+    if (!looked) return has_expired(looked) ? look_to_edge(unknown, earlier, from, past) : looked;
+    from = earlier;
     look = std::min(look, end_of_time.time_since_epoch() / look_growth) * look_growth;
+  }
+  return {};
+}
+
+// A range expires as a whole, so halving finds how far back one can reach. The picture there has
+// one record more of each sensor, however old.
+Result<> EventFinder::look_to_edge(std::vector<SensorId>& unknown, Instant gone, Instant kept,
+                                   const Past& past) {
+  while (!unknown.empty() && kept - gone > 1ns) {
+    const Instant middle = gone + (kept - gone) / 2;
+    const Result<> looked = look_back(unknown, middle, kept, past);
+    if (!looked && !has_expired(looked)) return looked;
+    (looked ? kept : gone) = middle;
+  }
+  if (unknown.empty()) return {};
+  const auto picture = past.picture(kept, unknown);
+  if (has_expired(picture)) {  // Retention has just moved on.
+    for (const SensorId id : unknown) tracks_.at(id).began_earlier = true;
+    return {};
+  }
+  const Records& oldest = *TRY(picture);
+  for (std::size_t row = 0; row < oldest.size(); ++row) {
+    Track& track = *TRY(track_of(oldest, row));
+    ThresholdStates earlier(track.watch->thresholds);
+    earlier.take(oldest, row, [](auto...) {});
+    track.states.fill_from(earlier);
+    track.began_earlier = true;
   }
   return {};
 }
 
 // Asks only about the thresholds that are not known, since another may change all the time.
 Result<> EventFinder::look_back(std::vector<SensorId>& unknown, Instant from, Instant to,
-                                const ReadRange& read) {
+                                const Past& past) {
   RangeQuery query{from, to, unknown};
   std::unordered_map<SensorId, ThresholdStates> earlier;
   for (const SensorId id : unknown) {
@@ -141,7 +211,7 @@ Result<> EventFinder::look_back(std::vector<SensorId>& unknown, Instant from, In
     extend(query.channels, {.first = id, .thresholds = track.states.unknown()});
     earlier.try_emplace(id, track.watch->thresholds);
   }
-  TRY(read(std::move(query), [&](const Records& records) -> Result<> {
+  TRY(past.range(std::move(query), [&](const Records& records) -> Result<> {
     for (std::size_t row = 0; row < records.size(); ++row) {
       const auto found = earlier.find(records.sensor[row]);
       if (found != earlier.end()) found->second.take(records, row, [](auto...) {});
@@ -156,29 +226,38 @@ Result<> EventFinder::look_back(std::vector<SensorId>& unknown, Instant from, In
   return {};
 }
 
-Result<std::span<const Event>> EventFinder::take(const Records& records) {
-  events_.clear();
-  for (std::size_t row = 0; row < records.size(); ++row) {
-    Track& track = *TRY(track_of(records, row));
-    const Sensor& sensor = *dataset_->find(records.sensor[row]);
-    track.states.take(
-        records, row, [&](std::size_t index, std::optional<bool> before, double value) {
-          const Threshold& threshold = track.watch->thresholds[index];
-          const bool begins = threshold.is_met_by(value);
-          // A boolean's first value is no change, unless its sensor reports only when something
-          // happens.
-          const bool first_counts = begins && (!conditions_.empty() || sensor.timing.rate == 0);
-          if (!before && !first_counts) return;
-          const Channel& channel = sensor.schema->channels[threshold.channel];
-          events_.push_back({&sensor, &channel,
-                             conditions_.empty() ? std::string_view()
-                                                 : conditions_[track.watch->conditions[index]].text,
-                             begins, records.stamp[row], records.time[row], records.flags[row],
-                             value,
-                             records.values_of(row).subspan(threshold.offset, channel.field.size)});
-        });
+Result<> EventFinder::take(const Records& records, const Each& each) {
+  for (std::size_t row = 0; row < records.size();) {
+    events_.clear();
+    while (row < records.size() && events_.size() < events_at_once) TRY(take_row(records, row++));
+    if (!events_.empty()) TRY(each(events_));
   }
-  return events_;
+  return {};
+}
+
+Result<> EventFinder::take_row(const Records& records, std::size_t row) {
+  Track& track = *TRY(track_of(records, row));
+  const Sensor& sensor = *dataset_->find(records.sensor[row]);
+  const Channel* in_doubt = nullptr;
+  track.states.take(records, row, [&](std::size_t index, std::optional<bool> before, double value) {
+    const Threshold& threshold = track.watch->thresholds[index];
+    const Channel& channel = sensor.schema->channels[threshold.channel];
+    const bool begins = track.states.is_met(index);
+    if (!before && track.began_earlier) in_doubt = &channel;
+    // A boolean's first value is no change, unless its sensor reports only when something happens.
+    const bool first_counts = begins && (!conditions_.empty() || sensor.timing.rate == 0);
+    if (!before && !first_counts) return;
+    const std::string_view condition =
+        conditions_.empty() ? std::string_view() : conditions_[track.watch->conditions[index]].text;
+    events_.push_back({&sensor, &channel, condition, begins, records.stamp[row], records.time[row],
+                       records.flags[row], value,
+                       records.values_of(row).subspan(threshold.offset, channel.field.size)});
+  });
+  if (in_doubt == nullptr) return {};
+  return fail(ErrorCode::expired,
+              "'{}' of sensor '{}' has a good value at @{}, and none before it that is still kept, "
+              "so it may or may not be an event; start the span there, or leave the sensor out",
+              in_doubt->name, sensor.name, records.stamp[row].time_since_epoch().count());
 }
 
 }  // namespace freezeframe::reads

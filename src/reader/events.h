@@ -7,6 +7,7 @@
 
 #include "freezeframe/events.h"
 #include "reader/choice.h"
+#include "reader/placement.h"
 
 namespace freezeframe::reads {
 
@@ -15,15 +16,29 @@ struct Condition {
   std::string channel;  // A glob.
   Threshold::Comparison comparison = Threshold::Comparison::above;
   double limit = 0;
+  long double fine_limit = 0;  // It tells any two integers apart.
 };
+
+constexpr std::size_t conditions_max = 1000;
 
 // Such as "hz < 59.5".
 Result<Condition> parse_condition(const std::string& text);
 
+// A group can tell which of a sensor's records change nothing only if it has them all. So this
+// takes the thresholds from each sensor that has records of the query's span in several groups, as
+// their `pictures` at its end show.
+Result<> ask_whole_for_shared_sensors(RangeQuery& query, const Parts& pictures);
+
 class EventFinder {
  public:
   using Take = std::function<Result<>(const Records&)>;
-  using ReadRange = std::function<Result<>(RangeQuery, const Take&)>;
+  using Each = std::function<Result<>(std::span<const Event>)>;
+
+  // How it reads the view that it works on.
+  struct Past {
+    std::function<Result<>(RangeQuery, const Take&)> range;
+    std::function<Result<std::shared_ptr<const Records>>(Instant, std::vector<SensorId>)> picture;
+  };
 
   // Watches the conditions or, with none, the booleans; among `channels`, if any are named. Fails
   // with `not_found` if a condition fits no channel.
@@ -36,11 +51,13 @@ class EventFinder {
   RangeQuery query(Instant from, Instant to) const;
 
   // Learns how things stood at `from`: from its picture or, where that has bad data or no number,
-  // from the records before it.
-  Result<> start(const Records& picture, Instant from, const ReadRange& read);
+  // from the records before it, as far as they are kept.
+  Result<> start(Instant from, const Past& past);
 
-  // Takes the next records of the span. The events last until the next call.
-  Result<std::span<const Event>> take(const Records& records);
+  // Takes the next records of the span, and gives their events some at a time. Fails as `expired`
+  // at a good value whose predecessor has expired, since only that could tell whether it is an
+  // event.
+  Result<> take(const Records& records, const Each& each);
 
  private:
   // What is watched in the sensors of one schema.
@@ -51,12 +68,15 @@ class EventFinder {
   struct Track {
     const Watch* watch = nullptr;
     ThresholdStates states;
+    bool began_earlier = false;  // Than what is kept, so a state that is not known may have been.
   };
 
   Watch watch_for(const Schema& schema, const std::vector<std::string>& channels) const;
   Result<Track*> track_of(const Records& records, std::size_t row);
-  Result<> look_back(std::vector<SensorId>& unknown, Instant from, Instant to,
-                     const ReadRange& read);
+  Result<> look_back(std::vector<SensorId>& unknown, Instant from, Instant to, const Past& past);
+  Result<> look_to_edge(std::vector<SensorId>& unknown, Instant gone, Instant kept,
+                        const Past& past);
+  Result<> take_row(const Records& records, std::size_t row);
 
   DatasetPtr dataset_;
   std::vector<Condition> conditions_;

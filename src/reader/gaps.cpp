@@ -41,13 +41,13 @@ void GapFinder::add_start(const Records& picture) {
   stretches_.add(picture, beginning_of_time, query_.from, *query_.sensors);
 }
 
-Result<std::optional<RangePosition>> GapFinder::add_page(const Answer& answer) {
+Result<std::optional<RangePosition>> GapFinder::add_page(GroupId group, const Answer& answer) {
   const auto* page = std::get_if<RangeAnswer>(&answer.content.body);
   Records records;
   if (page == nullptr || !decode_records(page->records.span(), records)) return malformed(answer);
   stretches_.add(records, query_.from, query_.to, *query_.sensors);
   for (const Stretch& stretch : page->stretches) stretches_.add(stretch);
-  std::ranges::copy(page->absences, std::back_inserter(absences_));
+  for (const Stretch& absence : page->absences) absences_.push_back({absence, group});
   std::ranges::copy(answer.content.moves, std::back_inserter(moves_));
   if (stretches_.size() <= gaps_max + 2 * query_.sensors->size()) return page->next;
   return fail(ErrorCode::usage,
@@ -72,6 +72,26 @@ void GapFinder::add_missed(const Sensor& sensor, std::span<const Stretch> stretc
   }
 }
 
+// A stream claims a sensor before it arrives, and still does once it has left. So its silence is a
+// gap only while the moves put the sensor in that group.
+void GapFinder::add_absent(const Sensor& sensor, const Absent& absent,
+                           std::vector<Gap>& gaps) const {
+  GroupId group = sensor.home();
+  Instant arrived = beginning_of_time;
+  const auto stay_until = [&](Instant left) {
+    const Gap gap{sensor.id, std::max({absent.stretch.first, arrived, query_.from}),
+                  std::min({absent.stretch.last, left, query_.to}), 0, false};
+    if (group == absent.group && gap.from < gap.to) gaps.push_back(gap);
+  };
+  for (const MovedSensor& move : those_of(sensor.id, moves_)) {
+    if (move.group == group) continue;  // Every page lists it.
+    stay_until(move.after);
+    group = move.group;
+    arrived = move.after;
+  }
+  stay_until(end_of_time);
+}
+
 std::vector<Gap> GapFinder::finish(Instant end) {
   std::vector<Gap> gaps;
   const std::vector<Stretch> all = stretches_.take();
@@ -79,15 +99,12 @@ std::vector<Gap> GapFinder::finish(Instant end) {
     const Sensor& sensor = *dataset_.find(id);
     if (step_max_of(sensor) != any_step) add_missed(sensor, those_of(id, all), end, gaps);
   }
-  std::ranges::sort(moves_);
-  for (auto [id, first, last] : absences_) {
-    const Sensor* sensor = dataset_.find(id);
+  std::ranges::sort(moves_, {},
+                    [](const MovedSensor& move) { return std::pair(move.sensor, move.after); });
+  for (const Absent& absent : absences_) {
+    const Sensor* sensor = dataset_.find(absent.stretch.sensor);
     if (sensor == nullptr || sensor->retired || step_max_of(*sensor) != any_step) continue;
-    for (const MovedSensor& move : those_of(id, moves_)) {
-      if (move.after >= first) last = std::min(last, move.after);
-    }
-    const Gap gap{id, std::max(first, query_.from), std::min(last, query_.to), 0, false};
-    if (gap.from < gap.to) gaps.push_back(gap);
+    add_absent(*sensor, absent, gaps);
   }
   std::ranges::sort(gaps, {}, place_of);
   return gaps;

@@ -22,7 +22,7 @@ class GapFinder {
 
   // A page of the query. Gives where the next starts. A node that knows nothing of stretches sends
   // the records themselves, which serves as well.
-  Result<std::optional<RangePosition>> add_page(const Answer& answer);
+  Result<std::optional<RangePosition>> add_page(GroupId group, const Answer& answer);
 
   // By sensor, then by time. No gap is open past `end`, where an archive's records end.
   //
@@ -31,13 +31,19 @@ class GapFinder {
   std::vector<Gap> finish(Instant end);
 
  private:
+  struct Absent {
+    Stretch stretch;
+    GroupId group{};
+  };
+
+  void add_absent(const Sensor& sensor, const Absent& absent, std::vector<Gap>& gaps) const;
   void add_missed(const Sensor& sensor, std::span<const Stretch> stretches, Instant end,
                   std::vector<Gap>& gaps) const;
 
   const Dataset& dataset_;
   RangeQuery query_;
   Stretches stretches_{query_.steps};
-  std::vector<Stretch> absences_;
+  std::vector<Absent> absences_;
   std::vector<MovedSensor> moves_;
 };
 

@@ -4,6 +4,8 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "wire/picture_part.h"
+#include "wire/records_encoding.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -36,6 +38,7 @@ struct Gatherer::Attempt {
 };
 
 void Gatherer::gather(Query query, const ReadTerms& terms, std::shared_ptr<Receiver> receiver) {
+  if (auto* picture = std::get_if<PictureQuery>(&query)) picture->takes_pages = true;
   attempt({std::move(query), terms, std::move(receiver)});
 }
 
@@ -67,10 +70,36 @@ void Gatherer::attempt(Request request) {
   for (std::size_t part = 0; part < shared->parts.size(); ++part) {
     tasks.push_back({shared->parts[part].question, shared->request.terms,
                      [this, shared, part](Result<Answer> answer) {
-                       on_answer(*shared, part, std::move(answer));
+                       on_page(shared, part, std::move(answer), nullptr);
                      }});
   }
   dispatcher_.dispatch(std::move(tasks));
+}
+
+// A large part of a picture comes in pages, which are joined here.
+void Gatherer::on_page(const std::shared_ptr<Attempt>& attempt, std::size_t part,
+                       Result<Answer> answer, std::shared_ptr<Records> earlier) {
+  auto* picture = answer ? std::get_if<PictureAnswer>(&answer->content.body) : nullptr;
+  if (picture == nullptr || (!picture->next && !earlier) || attempt->failed) {
+    return on_answer(*attempt, part, std::move(answer));
+  }
+  Records page;
+  if (const Result<> decoded = decode_picture(*answer, page); !decoded) {
+    return on_answer(*attempt, part, fail(decoded.error()));
+  }
+  if (!earlier) earlier = std::make_shared<Records>();
+  earlier->append(page, 0, page.size());
+  if (!picture->next) {
+    *picture = {SharedBytes(encoded(*std::exchange(earlier, nullptr)))};
+    return on_answer(*attempt, part, std::move(answer));
+  }
+  Asker::Task task{attempt->parts[part].question, attempt->request.terms,
+                   [this, attempt, part, earlier](Result<Answer> next) {
+                     on_page(attempt, part, std::move(next), earlier);
+                   }};
+  std::get<PictureQuery>(task.question.query).after = picture->next;
+  task.terms.wide = task.terms.prompt = false;
+  dispatcher_.dispatch({std::move(task)});
 }
 
 void Gatherer::on_answer(Attempt& attempt, std::size_t part, Result<Answer> answer) {
@@ -109,6 +138,12 @@ void Gatherer::refresh_and_retry(Request request, Error error) {
     }
     request.receiver->finish(fail(error));
   });
+}
+
+Result<> decode_picture(const Answer& answer, Records& records) {
+  const auto* picture = std::get_if<PictureAnswer>(&answer.content.body);
+  if (picture == nullptr || !decode_part(*picture, records)) return malformed(answer);
+  return {};
 }
 
 tl::unexpected<Error> malformed(const Answer& answer) {

@@ -57,6 +57,9 @@ class Gatherer {
 
   Dispatcher& dispatcher() { return dispatcher_; }
 
+  // Each scan holds one of these, so its `use_count` tells how many share the reader's memory.
+  std::shared_ptr<const void> scan_ticket() const { return scan_ticket_; }
+
  private:
   struct Request {
     Query query;
@@ -68,6 +71,8 @@ class Gatherer {
   struct Attempt;
 
   void attempt(Request request);
+  void on_page(const std::shared_ptr<Attempt>& attempt, std::size_t part, Result<Answer> answer,
+               std::shared_ptr<Records> earlier);
   void on_answer(Attempt& attempt, std::size_t part, Result<Answer> answer);
   void conclude(Attempt& last);
   void refresh_and_retry(Request request, Error error);
@@ -75,9 +80,13 @@ class Gatherer {
   Dispatcher& dispatcher_;
   std::mutex mutex_;
   Placement placement_;
+  const std::shared_ptr<const void> scan_ticket_ = std::make_shared<char>();
 };
 
 // The error for an answer of the wrong kind or shape, which only a faulty node could send.
 tl::unexpected<Error> malformed(const Answer& answer);
+
+// Replaces the contents of `records` with a group's part of a picture.
+Result<> decode_picture(const Answer& answer, Records& records);
 
 }  // namespace freezeframe::reads

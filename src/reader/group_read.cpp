@@ -43,8 +43,9 @@ GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, Group
       at_(terms.frontier_only ? beginning_of_time : instant_needed(question_.query)),
       link_(link),
       network_(network),
+      live_(at_ > link.frontier() && (terms.live || at_ > now.wall - timing::live_age_max)),
       fast_(!terms.replica && is_of_final_view(question_.query) && terms.deadline > now.steady &&
-            at_ > link.frontier() && (terms.live || at_ > now.wall - timing::live_age_max)),
+            live_),
       saving_(saving),
       straggle_(straggle),
       last_progress_(now.steady) {}
@@ -58,6 +59,8 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   }
   leg.silent_since = never;
   leg.refusal.reset();
+  heard_ = true;
+  if (reply.outcome != Outcome::working) leg.working_since = leg.stalled_at = never;
   if (reply.answer && !is_understood(question_.query, *reply.answer)) {
     reply = {.error = Error{ErrorCode::unavailable, "its release is too old for this read"}};
   }
@@ -65,11 +68,7 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   if (reply.outcome == Outcome::parked || reply.outcome == Outcome::working) {
     if (leg.state == Leg::State::replied) return;
     leg.state = reply.outcome == Outcome::parked ? Leg::State::parked : Leg::State::working;
-    if (leg.state == Leg::State::working) {
-      last_progress_ = now.steady;
-      if (leg.provisional())
-        leg.repeat_at = std::min(leg.repeat_at, now.steady + timing::backoff_min);
-    }
+    if (leg.state == Leg::State::working) on_working(leg, reply, now);
   } else if (reply.outcome == Outcome::provisional || reply.outcome == Outcome::final) {
     first_reply_ = std::min(first_reply_, now.steady);
     const bool final = reply.outcome == Outcome::final;
@@ -89,6 +88,21 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
     if (leg.refusal->code == ErrorCode::usage) outcome_ = fail(*leg.refusal);
     if (is_permanent(leg.refusal->code)) leg.repeat_at = never;
   }
+}
+
+// An earlier release says nothing of its progress, and is believed.
+void GroupRead::on_working(Leg& leg, const ReadReply& reply, Now now) {
+  leg.working_since = std::min(leg.working_since, now.steady);
+  if (std::exchange(leg.progress, reply.progress) != reply.progress || !reply.progress ||
+      leg.stalled_at == never) {
+    leg.stalled_at = now.steady + timing::stalled_after;
+  }
+  if (now.steady < leg.stalled_at) last_progress_ = now.steady;
+  if (leg.provisional()) leg.repeat_at = std::min(leg.repeat_at, now.steady + timing::backoff_min);
+}
+
+bool GroupRead::works_too_long(const Leg& leg, Now now) {
+  return leg.working_since != never && reached(leg.working_since + timing::working_alone_max, now);
 }
 
 bool GroupRead::on_news(NodeId from, Instant sealed, Now now) {
@@ -139,7 +153,7 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
   if (now.steady - timing::last_word_of_two > due_) last_progress_ = now.steady;
   // Nor is a replica silent whose answers to earlier reads are still coming.
   for (const Leg& leg : legs_) {
-    if (leg.on_its_way())
+    if (leg.on_its_way() && now.steady < leg.stalled_at)
       last_progress_ = std::max(last_progress_, link_.answered_earlier(leg.node, id_));
   }
   due_ = never;
@@ -179,7 +193,10 @@ void GroupRead::take_one_of_two(Leg& leg, Answer answer) {
   std::vector<SensorId> named;
   std::ranges::set_union(answer.content.late_sensors, first_of_two_->content.late_sensors,
                          std::back_inserter(named));
+  std::vector<RangePosition> latest = answer.content.late_latest;
+  std::ranges::copy(first_of_two_->content.late_latest, std::back_inserter(latest));
   if (!is_later) answer = *first_of_two_;
+  answer.content.late_latest = std::move(latest);
   answer.content.late_sensors = std::move(named);
   outcome_ = std::move(answer);
 }
@@ -217,6 +234,7 @@ void GroupRead::ask(Leg& leg, Request request, Now now) {
     if (!reached(since + timing::backoff_max, now)) return;
   }
 
+  if (!repeated) leg.working_since = leg.stalled_at = never;
   leg.request = request;
   leg.repeated = repeated;
   leg.state = Leg::State::asked;
@@ -261,6 +279,7 @@ bool GroupRead::fast_path_failed(Now now) {
   if (willing < 2 || reached(terms_.deadline, now)) return true;
 
   // If all that is missing is the disk's work, a second replica would only double it.
+  if (works_too_long(leg_of(data_source_), now)) return true;
   if (leg_of(data_source_).state == Leg::State::working && is_stable()) return false;
   if (pressed_at_ != never) {
     return eviction_declined() ||
@@ -372,7 +391,7 @@ void GroupRead::advance_each(const Nodes& nodes, Now now) {
 
 // How much a replica that was asked for a final answer can be counted on.
 int GroupRead::promise_of(const Leg& leg, Now now) {
-  if (leg.refusal) return 0;
+  if (leg.refusal || works_too_long(leg, now)) return 0;
   if (leg.state == Leg::State::parked) return promise_needed / 2;
   if (leg.state == Leg::State::working) return promise_needed;
   if (leg.silent_since == never) return 0;

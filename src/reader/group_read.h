@@ -10,7 +10,8 @@
 // missing.
 //
 // Every other read, and a fast one that is held up, takes the plain path. One replica is asked for
-// a final answer. If it has to wait, so does a second; and if it is silent, another is asked.
+// a final answer. If it has to wait, so does a second; and if it is silent, or its disk is slow,
+// another is asked.
 //
 // The newest revision, and the late log as it is now, are of no instant, so a replica that is cut
 // off would give an old one. All are asked, and the later of two answers stands: whatever was acked
@@ -75,6 +76,9 @@ class GroupRead {
     Duration backoff{};
     bool repeated = false;
     std::optional<Error> refusal;  // Stands until it replies otherwise.
+    Uptime working_since = never;  // Likewise.
+    std::optional<std::uint64_t> progress;
+    Uptime stalled_at = never;  // Unless `progress` changes.
 
     bool on_its_way() const { return state == State::asked || state == State::working; }
     bool provisional() const {
@@ -90,6 +94,8 @@ class GroupRead {
     Answer answer;
   };
 
+  void on_working(Leg& leg, const ReadReply& reply, Now now);
+  bool works_too_long(const Leg& leg, Now now);
   bool needs_two_answers() const;
   void take_one_of_two(Leg& leg, Answer answer);
   void note_winner(NodeId node);
@@ -112,6 +118,7 @@ class GroupRead {
 
   bool enough_frontiers(Now now);
   static bool is_permanent(ErrorCode code);
+  Duration patience() const;
   bool hopeless(Now now);
   Error failure() const;
 
@@ -122,6 +129,8 @@ class GroupRead {
   GroupLink& link_;
   Network& network_;
 
+  const bool live_;  // Its instant was of the present when it began.
+  bool heard_ = false;
   bool fast_;
   MessageSaving saving_;
   Duration straggle_;  // How long a member may trail.

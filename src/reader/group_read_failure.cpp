@@ -24,6 +24,13 @@ bool GroupRead::is_permanent(ErrorCode code) {
   return code == ErrorCode::expired || code == ErrorCode::lost;
 }
 
+// How long silence may last. A group that has never been heard may still be connecting.
+Duration GroupRead::patience() const {
+  if (!terms_.prompt || heard_ || link_.frontier() == beginning_of_time)
+    return timing::silence_patience;
+  return live_ ? timing::last_word_of_two : timing::prompt_patience;
+}
+
 bool GroupRead::hopeless(Now now) {
   std::size_t asked = 0;
   std::size_t refusals = 0;
@@ -54,8 +61,7 @@ bool GroupRead::hopeless(Now now) {
     }
   }
   // A replica's refusal leaves at the deadline, and needs time to get here.
-  return reached(std::max(terms_.deadline + timing::last_word_of_two,
-                          last_progress_ + timing::silence_patience),
+  return reached(std::max(terms_.deadline + timing::last_word_of_two, last_progress_ + patience()),
                  now);
 }
 
@@ -74,6 +80,11 @@ Error GroupRead::unstable() const {
                               ahead.count())
                 : fmt::format("a writer of late records in group {} has yet to seal the revision",
                               group)};
+  }
+  if (const auto* late = std::get_if<LateQuery>(&question_.query);
+      late != nullptr && !late->awaited.empty()) {
+    return {ErrorCode::unstable,
+            fmt::format("the newest late records of group {} are not final yet", group)};
   }
   if (frontier >= at_) {
     return {ErrorCode::unstable, fmt::format("the replica asked in group {} is behind", group)};
@@ -103,8 +114,11 @@ Error GroupRead::failure() const {
   for (const Leg& leg : legs_) {
     if (leg.state == Leg::State::idle || (first_of_two_ && first_of_two_->from == leg.node))
       continue;
-    message += fmt::format("; node {}: {}", raw(leg.node),
-                           leg.refusal ? leg.refusal->message : "it is silent");
+    const bool is_stalled =
+        leg.working_since != never && leg.stalled_at <= last_progress_ + timing::silence_patience;
+    const char* why = is_stalled ? "its disk has stalled" : "it is silent";
+    message +=
+        fmt::format("; node {}: {}", raw(leg.node), leg.refusal ? leg.refusal->message : why);
     without += leg.refusal && lacks_data(leg.refusal->code) && contains(link_.replicas(), leg.node);
   }
   if (without >= link_.replicas().size()) return {ErrorCode::lost, message};

@@ -1,14 +1,20 @@
 #include "reader/late.h"
 
+#include <set>
+
 #include "base/fail.h"
 
 namespace freezeframe::reads {
 
 // The page is what a replica of an earlier release gives instead, so it is kept small.
+LateQuery revision_query(Instant to, Selection sensors) {
+  return {{.from = to, .to = to, .sensors = std::move(sensors), .records_max = 1},
+          LateQuery::Want::revision};
+}
+
 void find_revision(Gatherer& gatherer, Instant to, Selection sensors, const ReadTerms& terms,
                    std::function<void(Result<Instant>)> done) {
-  const LateQuery query{{.from = to, .to = to, .sensors = std::move(sensors), .records_max = 1},
-                        LateQuery::Want::revision};
+  const LateQuery query = revision_query(to, std::move(sensors));
   gatherer.gather(query, terms, [to, done = std::move(done)](const Result<Parts>& parts) {
     if (!parts) return done(fail(parts.error()));
     Instant revision = to;
@@ -17,6 +23,31 @@ void find_revision(Gatherer& gatherer, Instant to, Selection sensors, const Read
     }
     done(revision);
   });
+}
+
+std::vector<LateQuery::Logged> logged_in(const Parts& parts) {
+  std::vector<LateQuery::Logged> logged;
+  for (const auto& [question, answer] : parts) {
+    if (answer.content.revision > beginning_of_time)
+      logged.push_back({question.group, *answer.content.revision});
+  }
+  return logged;
+}
+
+std::map<SensorId, RangePosition> late_of_moved_sensors(const Parts& parts) {
+  std::set<SensorId> moved;
+  for (const Part& part : parts) {
+    for (const MovedSensor& move : part.answer.content.moves) moved.insert(move.sensor);
+  }
+  std::map<SensorId, RangePosition> latest;
+  for (const Part& part : parts) {
+    for (const RangePosition& late : part.answer.content.late_latest) {
+      if (!moved.contains(late.key.sensor)) continue;
+      RangePosition& known = latest.try_emplace(late.key.sensor, late).first->second;
+      known = std::max(known, late);
+    }
+  }
+  return latest;
 }
 
 std::vector<SensorId> late_sensors_in(const Parts& parts) {

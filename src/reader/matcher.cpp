@@ -1,8 +1,9 @@
 #include "reader/matcher.h"
 
+#include <set>
+
 #include "base/fail.h"
 #include "base/glob.h"
-#include "wire/picture_part.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -17,10 +18,7 @@ Result<Needs> needs_in(const Parts& parts) {
   Needs needs;
   Records last;
   for (const auto& [question, answer] : parts) {
-    const auto* picture = std::get_if<PictureAnswer>(&answer.content.body);
-    if (picture == nullptr || !decode_part(*picture, last)) {
-      return malformed(answer);
-    }
+    TRY(decode_picture(answer, last));
     if (!last.empty()) needs.sensors = std::max(needs.sensors, raw(last.sensor.back()) + 1UL);
     for (const SensorId late : answer.content.late_sensors) {
       needs.sensors = std::max(needs.sensors, raw(late) + 1UL);
@@ -28,6 +26,16 @@ Result<Needs> needs_in(const Parts& parts) {
     needs.labels_version = std::max(needs.labels_version, answer.content.labels_version);
   }
   return needs;
+}
+
+Result<std::vector<SensorId>> unpictured(std::vector<SensorId> sensors, const Parts& parts) {
+  Records part;
+  for (const auto& [question, answer] : parts) {
+    TRY(decode_picture(answer, part));
+    std::erase_if(sensors,
+                  [&](SensorId id) { return std::ranges::binary_search(part.sensor, id); });
+  }
+  return sensors;
 }
 
 bool lacks_a_name(const Dataset& dataset, const SensorFilter& filter) {
@@ -46,7 +54,9 @@ struct Matcher::Match {
   Done done;
 
   DatasetPtr dataset;
-  Selection asked;  // The sensors whose groups were asked.
+  Result<ChoicePtr> choice;   // By that. It is worked out where it holds up no Asker.
+  std::set<SensorId> judged;  // Those whose name is one of the patterns.
+  Selection asked;            // The sensors whose groups were asked.
   Needs needs;
   unsigned fetches = 0;
 
@@ -60,15 +70,21 @@ struct Matcher::Match {
 
 void Matcher::match(Wanted wanted, Instant at, const ReadTerms& terms, Done done,
                     Revision revision) {
-  const MatchPtr match(
-      new Match{std::move(wanted), at, revision, terms, std::move(done), latest_()});
-  const Result<ChoicePtr> choice = chooser_.choose(match->dataset, at, match->wanted);
+  const MatchPtr match(new Match{std::move(wanted), at, revision, terms, std::move(done)});
+  update(*match);
+  const Result<ChoicePtr>& choice = match->choice;
   if (choice && !lacks_a_name(*(*choice)->dataset, match->wanted.filter)) return ask_groups(match);
   // No group knows of a sensor that has no record yet.
   gatherer_.dispatcher().refresh([this, match] {
-    match->dataset = latest_();
+    update(*match);
     ask_groups(match);
   });
+}
+
+void Matcher::update(Match& match) {
+  const DatasetPtr before = std::exchange(match.dataset, latest_());
+  if (before != match.dataset)
+    match.choice = chooser_.choose(match.dataset, match.at, match.wanted);
 }
 
 // Until the instant is stable in a group, a sensor that is not registered yet may get a record
@@ -77,7 +93,7 @@ void Matcher::ask_groups(const MatchPtr& match) {
   const Wanted& wanted = match->wanted;
   const DatasetPtr view = chooser_.view(match->dataset, match->at, wanted.current_names);
   match->asked = wanted.ids;
-  if (!wanted.ids && view->has_names(wanted.filter)) {
+  if (!wanted.ids && wanted.also_patterns.empty() && view->has_names(wanted.filter)) {
     match->asked = view->select({wanted.filter.globs});
   }
   const PictureQuery query{
@@ -86,22 +102,48 @@ void Matcher::ask_groups(const MatchPtr& match) {
     const Result<Needs> needs = parts ? needs_in(*parts) : fail(parts.error());
     if (!needs) return match->done(fail(needs.error()));
     match->needs = *needs;
-    match->is_new_enough() ? finish(*match) : catch_up(match);
+    match->is_new_enough() ? finish(match) : catch_up(match);
   });
 }
 
 void Matcher::catch_up(const MatchPtr& match) {
   if (++match->fetches > fetches_max) return match->done(catalog_too_old());
   gatherer_.dispatcher().refresh([this, match] {
-    match->dataset = latest_();
+    update(*match);
     if (!match->is_new_enough()) return catch_up(match);
-    if (!match->asked) return finish(*match);
+    if (!match->asked) return finish(match);
     ask_groups(match);  // The names may now be those of other sensors.
   });
 }
 
-void Matcher::finish(Match& match) {
-  match.done(chooser_.choose(match.dataset, match.at, match.wanted));
+void Matcher::finish(const MatchPtr& match) {
+  const Wanted& wanted = match->wanted;
+  if (wanted.current_names || std::ranges::none_of(wanted.filter.globs, is_pattern))
+    return match->done(match->choice);
+  const DatasetPtr view = chooser_.view(match->dataset, match->at, false);
+  std::vector<SensorId> namesakes;
+  for (const std::string& glob : wanted.filter.globs) {
+    const Sensor* named = is_pattern(glob) ? view->find(glob) : nullptr;
+    if (named != nullptr && match->judged.insert(named->id).second) namesakes.push_back(named->id);
+  }
+  if (namesakes.empty()) return match->done(match->choice);
+  std::ranges::sort(namesakes);
+  judge_namesakes(match, view, std::move(namesakes));
+}
+
+void Matcher::judge_namesakes(const MatchPtr& match, const DatasetPtr& view,
+                              std::vector<SensorId> sensors) {
+  const PictureQuery query{.at = match->at, .sensors = sensors, .revision = match->revision};
+  gatherer_.gather(query, match->terms, [=, this](const Result<Parts>& parts) {
+    const auto unheard = parts ? unpictured(sensors, *parts) : fail(parts.error());
+    if (!unheard) return match->done(fail(unheard.error()));
+    if (unheard->empty()) return match->done(match->choice);
+    for (const SensorId id : *unheard) match->wanted.also_patterns.push_back(view->find(id)->name);
+    gatherer_.dispatcher().offload([this, match] {
+      match->choice = chooser_.choose(match->dataset, match->at, match->wanted);
+      ask_groups(match);
+    });
+  });
 }
 
 tl::unexpected<Error> catalog_too_old() {

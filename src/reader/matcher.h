@@ -3,6 +3,9 @@
 // The catalogue in hand may be old, and the directory may be down or deposed. So the groups judge
 // it: each says, once the instant is stable, which sensor is its newest and when the labels of one
 // of its sensors last changed. Only a catalogue that knows as much is used.
+//
+// It may also have sensors that came after the instant, and nothing says when. So a sensor with no
+// record by then must not change what else is selected, as its name would if that is a pattern.
 #pragma once
 
 #include "reader/choice.h"
@@ -30,7 +33,10 @@ class Matcher {
 
   void ask_groups(const MatchPtr& match);
   void catch_up(const MatchPtr& match);
-  void finish(Match& match);
+  void update(Match& match);
+  void finish(const MatchPtr& match);
+  void judge_namesakes(const MatchPtr& match, const DatasetPtr& view,
+                       std::vector<SensorId> sensors);
 
   Gatherer& gatherer_;
   std::function<DatasetPtr()> latest_;

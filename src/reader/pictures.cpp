@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/fail.h"
-#include "wire/picture_part.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -24,14 +23,6 @@ std::size_t bytes_in(const Parts& parts) {
     bytes += picture != nullptr ? picture->records.size() : 0;
   }
   return bytes;
-}
-
-Result<> decode(const Answer& answer, Records& records) {
-  const auto* picture = std::get_if<PictureAnswer>(&answer.content.body);
-  if (picture == nullptr || !decode_part(*picture, records)) {
-    return malformed(answer);
-  }
-  return {};
 }
 
 }  // namespace
@@ -92,7 +83,7 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
 
   Result<> place(std::size_t part, const Answer& answer) {
     thread_local Records decoded;
-    TRY(decode(answer, decoded));
+    TRY(decode_picture(answer, decoded));
     if (guess_->fits(part, decoded)) {
       guess_->place(part, decoded, *picture_);
       placed_[part] = 1;
@@ -108,7 +99,7 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
 
     std::vector<Records> decoded(parts.size());
     for (std::size_t part = 0; part < parts.size(); ++part) {
-      TRY(decode(parts[part].answer, decoded[part]));
+      TRY(decode_picture(parts[part].answer, decoded[part]));
     }
     const auto shape = std::make_shared<const PictureShape>(decoded);
     picture_.reset();
@@ -134,7 +125,7 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
     thread_local Records decoded;
     for (std::size_t part = 0; part < parts.size(); ++part) {
       if (!guess_->has_outdated(part)) continue;
-      TRY(decode(parts[part].answer, decoded));
+      TRY(decode_picture(parts[part].answer, decoded));
       if (!guess_->still_outdated(part, decoded, *picture_)) return false;
     }
     return true;

@@ -17,16 +17,25 @@ ChannelPlan* plan_of(Query& query) {
 }
 
 // Parts are in the order of their groups.
-const Part* find_part(const Parts& parts, GroupId group) {
+auto parts_of(const Parts& parts, GroupId group) {
   const auto group_of = [](const Part& part) { return part.question.group; };
-  const auto found = std::ranges::lower_bound(parts, group, {}, group_of);
-  return found != parts.end() && group_of(*found) == group ? &*found : nullptr;
+  return std::ranges::equal_range(parts, group, {}, group_of);
 }
 
-bool asks_for(const Part* part, SensorId sensor) {
-  if (part == nullptr) return false;
-  const Selection* selection = selection_of(part->question.query);
+bool asks_for(const Part& part, SensorId sensor) {
+  const Selection* selection = selection_of(part.question.query);
   return selection == nullptr || !*selection || std::ranges::binary_search(**selection, sensor);
+}
+
+// Takes out the sensors that are wanted whole, if others have thresholds.
+std::vector<SensorId> take_whole(std::vector<SensorId>& share, const ChannelPlan& plan) {
+  std::vector<SensorId> whole;
+  if (!has_thresholds(plan)) return whole;
+  const auto is_whole = [&](SensorId sensor) { return run_for(plan, sensor).thresholds.empty(); };
+  if (std::ranges::all_of(share, is_whole)) return whole;
+  std::ranges::copy_if(share, std::back_inserter(whole), is_whole);
+  std::erase_if(share, is_whole);
+  return whole;
 }
 
 }  // namespace
@@ -93,9 +102,14 @@ Result<Parts> Placement::plan(Query query) const {
     if (wanted && !shares.contains(group)) continue;
     if (roster.empty()) return fail(ErrorCode::not_found, "group {} is new", raw(group));
     if (!omissions.empty()) picture->omissions = omissions[group];
-    if (plan != nullptr) *plan = plan_for(whole_plan, shares[group]);
-    if (wanted) *selection = std::move(shares[group]);
-    parts.push_back({{group, roster, query, everywhere ? listed_by_anchor_ : UINT32_MAX}});
+    const auto add = [&, &group = group, &roster = roster](std::vector<SensorId> share) {
+      if (plan != nullptr) *plan = plan_for(whole_plan, share);
+      if (wanted) *selection = std::move(share);
+      parts.push_back({{group, roster, query, everywhere ? listed_by_anchor_ : UINT32_MAX}});
+    };
+    std::vector<SensorId> share = wanted ? std::move(shares[group]) : std::vector<SensorId>();
+    if (auto whole = take_whole(share, whole_plan); !whole.empty()) add(std::move(whole));
+    add(std::move(share));
   }
   return parts;
 }
@@ -105,13 +119,14 @@ bool Placement::confirm(const Parts& parts) {
   for (const Part& part : parts) {
     for (const GroupId group : part.answer.groups) {
       rosters_.try_emplace(group);
-      whole = whole && find_part(parts, group) != nullptr;
+      whole = whole && !parts_of(parts, group).empty();
     }
     listed_by_anchor_ = std::max<std::uint32_t>(listed_by_anchor_, part.answer.groups.size());
     labels_version_ = std::max(labels_version_, part.answer.content.labels_version);
     omissions_version_ = std::max(omissions_version_, part.answer.content.omissions_version);
     for (const MovedSensor& move : part.answer.content.moves) {
-      if (asks_for(find_part(parts, move.group), move.sensor)) continue;
+      const auto has_it = [&](const Part& there) { return asks_for(there, move.sensor); };
+      if (std::ranges::any_of(parts_of(parts, move.group), has_it)) continue;
       whole = false;
       rosters_.try_emplace(move.group);
       if (groups_of(move.sensor) != nullptr) place(move.sensor, move.group);

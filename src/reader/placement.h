@@ -34,7 +34,8 @@ class Placement {
   std::uint64_t labels_version() const { return labels_version_; }
   std::uint64_t omissions_version() const { return omissions_version_; }
 
-  // The query's selection is sorted. Fails with `not_found` if a group's roster is not known.
+  // The query's selection is sorted. Fails with `not_found` if a group's roster is not known. A
+  // group has two parts if only some of its sensors have thresholds.
   Result<Parts> plan(Query query) const;
 
   // Learns from the answers, and returns whether every group that matters was asked.

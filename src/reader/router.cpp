@@ -69,7 +69,9 @@ Uptime Router::on_turn(Now now) {
 }
 
 bool Router::suits_collectors(const Asker::Task& task, Now now) const {
-  if (shares_.empty() || !task.terms.wide) return false;
+  if (shares_.empty() || !task.terms.wide ||
+      shares_[share_of(task.question.group, shares_.size())].is_draining(now.steady))
+    return false;
   const auto* picture = std::get_if<PictureQuery>(&task.question.query);
   return picture != nullptr && !task.terms.replica && !task.terms.frontier_only &&
          task.terms.deadline > now.steady && picture->at > now.wall - timing::live_age_max &&
@@ -107,6 +109,7 @@ void Router::send(const ShareReadPtr& read, Now now) {
   read->connected = read->share->collectors;
   read->answerable_at = now.steady + std::max(read->at - now.wall, Duration{});
   sent_.emplace(read->id, read);
+  read->share->last_sent = read->id;
   const bool failing = read->share->failing_from != never;
   for (const NodeId collector : read->connected) {
     ask_collector(*read, collector, failing || collector != read->connected.front());
@@ -128,14 +131,15 @@ Uptime Router::ShareRead::twin_due() const {
          share->twin_wait;
 }
 
-// Only the replicas can refuse, so they are asked at the deadline, unless answers are so far behind
-// that this one's will come all the same.
+// Only the replicas can say `unstable`, so they are asked at the deadline; or a little later, if
+// answers are so far behind that this one's may be about to come.
 Uptime Router::ShareRead::replicas_due() const {
   if (replicas_asked_at != never) return never;
   if (connected.empty()) return long_ago;
   const Uptime overdue = std::max(answerable_at, may_be_queued() ? share->heard_at : long_ago) +
                          patience_after(share->usual_lag);
-  const Uptime latest = share->behind ? std::max(deadline(), overdue) : deadline();
+  const Uptime latest =
+      share->behind ? std::clamp(overdue, deadline(), deadline() + timing::shed_after) : deadline();
   const bool on_trial = share->trial || share->failing_from != never;
   return std::min(latest, on_trial ? share->failing_from : overdue);
 }
@@ -150,6 +154,9 @@ void Router::set_alarm(ShareRead& read) {
 void Router::on_alarm(const ShareReadPtr& read) {
   Share& share = *read->share;
   if (now_ >= read->replicas_due()) {
+    const bool is_queued = share.behind && read->may_be_queued() && !read->connected.empty() &&
+                           share.answered_at > read->deadline();
+    if (is_queued) return shed(read);
     RARE_PATH("read: no collector answered in time");
     if (!share.trial && share.failing_from == never) share.trial = read->id;
     ask_replicas(read);
@@ -161,6 +168,16 @@ void Router::on_alarm(const ShareReadPtr& read) {
     ask_collector(*read, share.collectors.back(), false);
   }
   set_alarm(*read);
+}
+
+void Router::shed(const ShareReadPtr& read) {
+  read->share->draining_through = read->share->last_sent;
+  end(*read);
+  for (Asker::Task& task : read->tasks) {
+    finish(task,
+           fail(ErrorCode::overloaded,
+                "the answers to earlier reads fill this reader's link, for longer than the wait"));
+  }
 }
 
 void Router::on_share(NodeId from, ShareReply&& reply) {

@@ -3,10 +3,13 @@
 //
 // Both of a share's collectors gather it. The first sends it, and the second says that it could.
 // If the first falls silent the second is asked, and if both do, the replicas. So a collector is
-// never needed for an answer, and every refusal comes from the replicas.
+// never needed for an answer, and only the replicas say that an instant is unstable.
 //
 // A full link looks like silence too, and a reader that fetched each late share again would never
 // catch up. So one read tries the other way, and the rest follow only if that one shows it better.
+//
+// If the queue on that link outlasts a read's wait, the read is refused as `overloaded`. New ones
+// then go to the replicas, newest first, so that the queue is not fed until it has drained.
 #pragma once
 
 #include <set>
@@ -43,6 +46,12 @@ class Router final : public Machine {
     Uptime answered_at = long_ago;
     Uptime heard_at = long_ago;
     bool behind = false;  // The last answer came after its deadline.
+    ReadId last_sent{};
+    ReadId draining_through{};  // What had been sent when a read was last refused.
+
+    bool is_draining(Uptime now) const {
+      return last_answered < draining_through && now < answered_at + timing::silence_patience;
+    }
 
     std::optional<ReadId> trial;  // The overdue read that the replicas have been asked.
     // The replicas have ended it, with nothing from the collectors. New reads go to the replicas,
@@ -79,6 +88,7 @@ class Router final : public Machine {
   void set_alarm(ShareRead& read);
   void on_alarm(const ShareReadPtr& read);
   void on_share(NodeId from, ShareReply&& reply);
+  void shed(const ShareReadPtr& read);
   void swap_collectors(Share& share);
   void ask_replicas(const ShareReadPtr& read);
   void end(const ShareRead& read);

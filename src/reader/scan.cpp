@@ -10,9 +10,10 @@ namespace {
 
 // Each group has one page being merged and the next on its way. At 76 bytes a Tidewater record,
 // that is 240 MB for 100 groups. With smaller pages a node decodes each slice of a block many
-// times.
+// times. A reader's scans share this, and each reaches its part only by using smaller pages first.
 constexpr std::size_t records_in_all_pages = 3 << 19;
 constexpr std::size_t page_records_min = 1 << 10;
+constexpr std::size_t page_growth = 2;
 
 // A merged page fits the second-level cache.
 constexpr std::size_t merged_records_max = 1 << 12;
@@ -50,7 +51,7 @@ std::uint32_t run_end(const Records& records, std::uint32_t first, std::uint32_t
 std::shared_ptr<Scan> Scan::start(Gatherer& gatherer, Query query,
                                   std::function<ReadTerms()> renew) {
   const ReadTerms terms = renew();
-  auto scan = std::make_shared<Scan>(gatherer.dispatcher(), std::move(renew));
+  auto scan = std::make_shared<Scan>(gatherer, std::move(renew));
   // The first pages are small, since every one of them must come before any record is given.
   range_of(query).records_max = 4 * page_records_min;
   gatherer.gather(std::move(query), terms, scan);
@@ -60,11 +61,7 @@ std::shared_ptr<Scan> Scan::start(Gatherer& gatherer, Query query,
 void Scan::begin(const Parts& parts) {
   const std::lock_guard lock(mutex_);
   feeds_.clear();
-  for (const Part& part : parts) {
-    feeds_.push_back({part.question});
-    range_of(feeds_.back().question.query).records_max = std::clamp(
-        records_in_all_pages / parts.size(), page_records_min, std::size_t{page_records_max});
-  }
+  for (const Part& part : parts) feeds_.push_back({part.question});
 }
 
 Result<> Scan::take(std::size_t part, const Answer& answer) {
@@ -115,6 +112,11 @@ void Scan::top_up(std::size_t feed, std::vector<Asker::Task>& tasks) {
   Feed& from = feeds_[feed];
   if (error_ || !from.more || from.asking || from.ready) return;
   from.asking = true;
+  const std::size_t scans = std::max(ticket_.use_count() - 1, 1L);
+  std::uint32_t& records_max = range_of(from.question.query).records_max;
+  records_max =
+      std::clamp(std::min(records_in_all_pages / scans / feeds_.size(), page_growth * records_max),
+                 page_records_min, std::size_t{page_records_max});
   // A scan that nobody holds any more stops asking.
   const auto done = [weak = weak_from_this(), feed](const Result<Answer>& answer) {
     if (const auto scan = weak.lock()) scan->on_page(feed, answer);
@@ -184,7 +186,8 @@ void Scan::merge(Page& out) {
     Head& head = heads_.back();
     Cursor& cursor = cursors_[head.feed];
     const Records& records = cursor.page.records;
-    auto end = static_cast<std::uint32_t>(records.size());
+    auto end = static_cast<std::uint32_t>(
+        std::min(records.size(), cursor.row + merged_records_max - rows));
     if (heads_.size() > 1)
       end = run_end(records, cursor.row, end, heads_.front().position, cursor.last_run);
 

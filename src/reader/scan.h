@@ -27,8 +27,10 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
   // Takes all of a scan, and gives it to `done` as one table.
   void collect(std::function<void(Result<Records>)> done);
 
-  Scan(Dispatcher& dispatcher, std::function<ReadTerms()> renew)
-      : dispatcher_(dispatcher), renew_(std::move(renew)) {}
+  Scan(Gatherer& gatherer, std::function<ReadTerms()> renew)
+      : dispatcher_(gatherer.dispatcher()),
+        ticket_(gatherer.scan_ticket()),
+        renew_(std::move(renew)) {}
 
  private:
   // One group's pages. Once the scan has started, `mutex_` guards them.
@@ -67,6 +69,7 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
   void copy_runs(Page& out, std::size_t rows, std::size_t bytes) const;
 
   Dispatcher& dispatcher_;
+  const std::shared_ptr<const void> ticket_;
   std::function<ReadTerms()> renew_;
 
   std::mutex mutex_;

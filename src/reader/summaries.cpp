@@ -24,7 +24,8 @@ class Feed {
       if (next_ < page->sensors.size()) {
         SensorSummary& summary = page->sensors[next_];
         if (summary.cells.size() != summary.windows.size() * summary.layout.size() ||
-            summary.bad.size() != summary.windows.size()) {
+            summary.bad.size() != summary.windows.size() ||
+            (!summary.integers.empty() && summary.integers.size() != summary.cells.size())) {
           return malformed(part_.answer);
         }
         return &summary;
@@ -50,13 +51,17 @@ SensorSummary join(const SensorSummary& a, const SensorSummary& b) {
   const std::size_t channels = a.layout.size();
   both.cells.resize(both.windows.size() * channels);
   both.bad.resize(both.windows.size());
+  if (!a.integers.empty() && !b.integers.empty()) both.integers.resize(both.cells.size());
   for (const SensorSummary* share : {&a, &b}) {
     for (std::size_t own = 0; own < share->windows.size(); ++own) {
       const std::size_t window =
           std::ranges::lower_bound(both.windows, share->windows[own]) - both.windows.begin();
       both.bad.at(window) += share->bad[own];
       for (std::size_t channel = 0; channel < channels; ++channel) {
-        both.cells.at(window * channels + channel).merge(share->cells[own * channels + channel]);
+        const std::size_t from = own * channels + channel;
+        const std::size_t to = window * channels + channel;
+        both.cells.at(to).merge(share->cells[from]);
+        if (!both.integers.empty()) both.integers[to].cover(share->integers[from]);
       }
     }
   }
@@ -72,7 +77,10 @@ Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
   }
   std::vector<AngleUnit> angles;
   for (const Channel& channel : sensor->schema->channels) angles.push_back(channel.angle_unit());
-  Summary result{.sensor = summary.sensor, .bad = summary.bad, .dataset = dataset};
+  Summary result{.sensor = summary.sensor,
+                 .bad = summary.bad,
+                 .dataset = dataset,
+                 .integers = summary.integers};
   for (const std::uint32_t window : summary.windows) {
     result.windows.push_back({query.edge(window), query.edge(window + 1)});
   }

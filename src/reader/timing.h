@@ -59,6 +59,9 @@ constexpr Duration shed_after = backoff_max;
 // While older reads are parked, a frontier that was heard this recently still stands.
 constexpr Duration frontier_lasts = protocol::timing::heartbeat;
 
+// How often groups that have never answered are forgotten, if there are many.
+constexpr Duration forget_groups_every = 1s;
+
 // --- events.cpp
 
 // The search for a last good value goes back this far at first.
@@ -90,6 +93,15 @@ static_assert(last_word > backoff_min, "they are asked once more meanwhile");
 
 // However short the caller's wait, silence alone fails no read before several repeats.
 constexpr Duration silence_patience = 4 * backoff_max;
+
+// Unless the caller chose that wait, and a group that has answered before says nothing at all. Then
+// a live read gets only `last_word_of_two`, and one of the past a single repeat.
+constexpr Duration prompt_patience = backoff_max + last_word_of_two;
+
+// A replica that has been reading its disk for this long is joined by another. It is given up on
+// only if it gets nowhere, for longer than a busy machine keeps it off the cores.
+constexpr Duration working_alone_max = 2 * backoff_max;
+constexpr Duration stalled_after = 10s;
 
 // --- read_window.cpp
 

@@ -15,6 +15,17 @@ std::string number_cell(double number, ChannelType type, Notation notation) {
   return cell;
 }
 
+// The least and greatest are values of records, so they are printed as `range` prints them.
+std::pair<std::string, std::string> bounds_of(const Summary& summary, std::size_t place,
+                                              ChannelType type, Notation notation) {
+  if (place < summary.integers.size() && !summary.integers[place].empty()) {
+    const IntegerBounds& exact = summary.integers[place];
+    return {std::to_string(exact.min), std::to_string(exact.max)};
+  }
+  const Summary::Cell& cell = summary.cells[place];
+  return {number_cell(cell.min, type, notation), number_cell(cell.max, type, notation)};
+}
+
 }  // namespace
 
 SummaryPrinter::SummaryPrinter(Notation notation)
@@ -36,14 +47,12 @@ void SummaryPrinter::add(const Summary& summary) {
     const std::string from = rows_.instant(summary.windows[window].from);
     const std::string to = rows_.instant(summary.windows[window].to);
     for (std::size_t channel = 0; channel < channels.size(); ++channel) {
-      const Summary::Cell& cell = summary.cells.at(window * channels.size() + channel);
-      // The least and greatest are values of records, so they are printed as `range` prints them.
-      const ChannelType type = channels[channel].field.type;
-      rows_.add({name, from, to, names_and_units[channel].first, std::to_string(cell.count),
-                 number_cell(cell.min, type, notation),
-                 number_cell(cell.mean, ChannelType::float64, notation),
-                 number_cell(cell.max, type, notation), names_and_units[channel].second,
-                 std::to_string(summary.bad.at(window))});
+      const std::size_t place = window * channels.size() + channel;
+      const Summary::Cell& cell = summary.cells.at(place);
+      const auto [min, max] = bounds_of(summary, place, channels[channel].field.type, notation);
+      rows_.add({name, from, to, names_and_units[channel].first, std::to_string(cell.count), min,
+                 number_cell(cell.mean, ChannelType::float64, notation), max,
+                 names_and_units[channel].second, std::to_string(summary.bad.at(window))});
     }
   }
 }

@@ -1,6 +1,7 @@
 // The pages that say what a dataset holds.
 #include "admin/audit.h"
 #include "admin/sensor_listing.h"
+#include "reader/choice.h"
 #include "text/extent_printer.h"
 #include "web/read_arguments.h"
 #include "web/routes.h"
@@ -15,7 +16,9 @@ Result<> serve_sensors(Call& call) {
   const std::string name = call.take_dataset();
   TRY(call.query.finish());
 
-  const std::shared_ptr<const Dataset> dataset = TRY(call.site.reader_of(name))->fetch_dataset();
+  const std::shared_ptr<const Dataset> dataset =
+      TRY(TRY(call.site.reader_of(name))->catalog_now()).dataset;
+  TRY(reads::check_filter(*dataset, filter));
   const std::vector<SensorId> all = dataset->select(filter);
   const auto rest = std::span(all).subspan(std::min(offset, all.size()));
   const SensorListing listing(*dataset, TRY(call.site.recent_survey())->reports);

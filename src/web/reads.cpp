@@ -22,7 +22,7 @@ class RowWriter {
     if (!printer_) {
       const CatalogView catalog =
           TRY(kind_ == RecordPrinter::Kind::rejected
-                  ? read_.reader->catalog_now(read_.options)
+                  ? read_.reader->catalog_of_rejected(read_.instants[1], read_.options)
                   : read_.reader->catalog_at(read_.instants[1], read_.options));
       printer_.emplace(kind_, read_.notation, catalog.dataset, catalog.sensors);
     }

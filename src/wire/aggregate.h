@@ -9,6 +9,9 @@
 
 namespace freezeframe {
 
+// Whether an int64 that gave this double may have been another number.
+inline bool may_be_rounded(double integer) { return integer >= 0x1p53 || integer <= -0x1p53; }
+
 // NaN counts as missing. A blob channel is only counted. Integers beyond 2^53 are summed exactly,
 // but rounded in `min` and `max`.
 struct Aggregate {

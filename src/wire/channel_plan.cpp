@@ -65,6 +65,10 @@ std::vector<PickedChannel> picks_in(const ChannelRun& run, const Layout& layout)
   return picks;
 }
 
+bool has_thresholds(const ChannelPlan& plan) {
+  return std::ranges::any_of(plan, [](const ChannelRun& run) { return !run.thresholds.empty(); });
+}
+
 Records with_picked_channels(const Records& records, const ChannelPlan& plan) {
   Records picked;
   for_each_plain_column([&](auto column) { picked.*column = records.*column; });
@@ -97,10 +101,10 @@ bool ThresholdStates::would_stand(std::span<const Aggregate> channels) const {
     const Threshold& threshold = thresholds_[index];
     if (threshold.channel >= channels.size()) return false;
     const Aggregate& channel = channels[threshold.channel];
-    if (channel.count > 0 && (met_[index] != threshold.is_met_by(channel.min) ||
-                              met_[index] != threshold.is_met_by(channel.max))) {
-      return false;
-    }
+    const auto stands_at = [&](double bound) {
+      return !threshold.needs_integer(bound) && met_[index] == threshold.is_met_by(bound);
+    };
+    if (channel.count > 0 && !(stands_at(channel.min) && stands_at(channel.max))) return false;
   }
   return true;
 }

@@ -26,28 +26,45 @@ struct Threshold {
   ChannelType type = ChannelType::boolean;
   Comparison comparison = Comparison::above;
   double limit = 0;
+  double limit_rest = 0;  // For an int64: what `limit` lost in being rounded.
   bool operator==(const Threshold&) const = default;
 
-  bool is_met_by(double value) const {
+  bool is_met_by(double value) const { return holds(value, limit); }
+
+  // Rounding keeps the order of an int64 and the limit, unless it makes them equal.
+  bool needs_integer(double value) const {
+    return type == ChannelType::int64 && value == limit && may_be_rounded(value);
+  }
+  bool is_met_by_integer(std::int64_t value) const {
+    return holds(static_cast<double>(static_cast<long double>(value) - limit), limit_rest);
+  }
+
+  bool holds(double left, double right) const {
     switch (comparison) {
       case Comparison::below:
-        return value < limit;
+        return left < right;
       case Comparison::at_most:
-        return value <= limit;
+        return left <= right;
       case Comparison::above:
-        return value > limit;
+        return left > right;
       case Comparison::at_least:
         break;
     }
-    return value >= limit;
+    return left >= right;
   }
 };
+
+static_assert(std::numeric_limits<long double>::digits >= 64, "it holds any int64");
+
+// A query follows at most this many thresholds, counted over its sensors: 32 MB of states.
+constexpr std::size_t thresholds_max = 1 << 24;
 
 // Applies from one sensor up to the first of the next run.
 struct ChannelRun {
   SensorId first{};
   std::vector<PickedChannel> picks;  // The answer has only these, rising. With none it has all.
-  // With any, a range may leave out each record after which they all stand as they stood before.
+  // With any, a range may leave out each record after which they all stand as they stood before,
+  // among the group's own. A group is asked with thresholds for all of a query's sensors, or none.
   std::vector<Threshold> thresholds;
 };
 
@@ -62,6 +79,8 @@ ChannelPlan plan_for(const ChannelPlan& plan, std::span<const SensorId> sensors)
 
 // The places of the channels that `run` keeps of this layout.
 std::vector<PickedChannel> picks_in(const ChannelRun& run, const Layout& layout);
+
+bool has_thresholds(const ChannelPlan& plan);
 
 Records with_picked_channels(const Records& records, const ChannelPlan& plan);
 
@@ -81,8 +100,12 @@ class ThresholdStates {
     for (std::size_t index = 0; index < met_.size(); ++index) {
       const Threshold& threshold = thresholds_[index];
       const double value = value_in(values, threshold);
-      if (std::isnan(value) || met_[index] == threshold.is_met_by(value)) continue;
-      changed(index, std::exchange(met_[index], threshold.is_met_by(value)), value);
+      if (std::isnan(value)) continue;
+      const bool met =
+          threshold.needs_integer(value)
+              ? threshold.is_met_by_integer(load<std::int64_t>(values.data() + threshold.offset))
+              : threshold.is_met_by(value);
+      if (met_[index] != met) changed(index, std::exchange(met_[index], met), value);
     }
   }
 
@@ -92,6 +115,7 @@ class ThresholdStates {
   // Takes each state that is not known here from `earlier`, which has the same thresholds.
   void fill_from(const ThresholdStates& earlier);
 
+  bool is_met(std::size_t index) const { return met_[index].value_or(false); }
   bool all_known() const;
   std::vector<Threshold> unknown() const;
   void forget();

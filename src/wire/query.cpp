@@ -7,6 +7,16 @@ namespace {
 
 __extension__ using Wide = __int128;
 
+template <class Item>
+std::size_t bytes_of(const std::vector<Item>& items) {
+  return items.size() * sizeof(Item);
+}
+
+std::size_t bytes_of(const Selection& sensors) { return sensors ? bytes_of(*sensors) : 0; }
+std::size_t bytes_of(const RangeQuery& range) {
+  return bytes_of(range.sensors) + bytes_of(range.steps);
+}
+
 }  // namespace
 
 Instant SummaryQuery::edge(std::uint32_t window) const {
@@ -49,6 +59,22 @@ const ChannelPlan& channels_of(const Query& query) {
                         [](const RangeQuery& range) { return &range.channels; },
                         [](const SummaryQuery& summary) { return &summary.channels; }),
       query);
+}
+
+std::size_t bytes_in(const Query& query) {
+  std::size_t bytes = std::visit(
+      boost::hof::match(
+          [](const DigestQuery&) { return std::size_t{0}; },
+          [](const LateQuery& late) { return bytes_of(late.range) + bytes_of(late.awaited); },
+          [](const PictureQuery& picture) {
+            return bytes_of(picture.sensors) + bytes_of(picture.omissions);
+          },
+          [](const RangeQuery& range) { return bytes_of(range); },
+          [](const SummaryQuery& summary) { return bytes_of(summary.sensors); }),
+      query);
+  for (const ChannelRun& run : channels_of(query))
+    bytes += sizeof run + bytes_of(run.picks) + bytes_of(run.thresholds);
+  return bytes;
 }
 
 }  // namespace freezeframe

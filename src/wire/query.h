@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "freezeframe/integer_bounds.h"
 #include "wire/aggregate.h"
 #include "wire/batch.h"
 #include "wire/channel_plan.h"
@@ -32,6 +33,9 @@ inline RangePosition position_of(const Records& records, std::size_t row) {
 constexpr std::uint32_t page_records_max = 1 << 17;
 constexpr std::size_t page_values_max = 4 << 20;
 
+// A larger part of a picture comes in pages of about this size.
+constexpr std::size_t picture_page_bytes = 8 << 20;
+
 // ---- Queries ----
 
 // With one, a query is of the view with late records, as they had been logged by that instant.
@@ -56,6 +60,8 @@ struct PictureQuery {
   ChannelPlan channels;
   std::vector<Omission> omissions;  // By sensor.
   bool may_compress = false;
+  bool takes_pages = false;       // Otherwise a part that is too large for a message is refused.
+  std::optional<SensorId> after;  // The previous page's `next`, from any replica.
 };
 
 // One page of the saved records stamped in (from, to].
@@ -85,8 +91,15 @@ struct LateQuery {
     revision,            // One that has every entry so far with a base time up to `to`.
   };
 
+  // A replica of that group waits until it knows the fate of all that was logged by then.
+  struct Logged {
+    GroupId group{};
+    Instant through;
+  };
+
   RangeQuery range;
   Want want = Want::entries;
+  std::vector<Logged> awaited;
 };
 
 // Aggregates of (from, to], cut into `points` windows.
@@ -119,11 +132,15 @@ Revision revision_of(const Query& query);
 // Empty for a digest.
 const ChannelPlan& channels_of(const Query& query);
 
+// About how much memory its lists take.
+std::size_t bytes_in(const Query& query);
+
 // ---- Answers ----
 
 struct PictureAnswer {
-  SharedBytes records;          // By sensor.
-  std::uint32_t row_bytes = 0;  // Unless this is zero, they are compressed: see picture_part.h.
+  SharedBytes records;           // By sensor.
+  std::uint32_t row_bytes = 0;   // Unless this is zero, they are compressed: see picture_part.h.
+  std::optional<SensorId> next;  // All up to here have been given. Empty on the last page.
 };
 
 // A page may be short, or even empty, and yet not the last.
@@ -154,9 +171,10 @@ struct DigestSum {
 struct SensorSummary {
   SensorId sensor{};
   Layout layout;
-  std::vector<std::uint32_t> windows;  // Those that hold a record, rising.
-  std::vector<Aggregate> cells;        // For each of those windows, one for each channel.
-  std::vector<std::uint64_t> bad;      // For each of those windows, the records left out as bad.
+  std::vector<std::uint32_t> windows;   // Those that hold a record, rising.
+  std::vector<Aggregate> cells;         // For each of those windows, one for each channel.
+  std::vector<std::uint64_t> bad;       // For each of those windows, the records left out as bad.
+  std::vector<IntegerBounds> integers;  // For each cell, if any channel is an int64.
 };
 
 struct SummaryAnswer {
@@ -176,8 +194,8 @@ struct QueryAnswer {
   std::variant<PictureAnswer, RangeAnswer, DigestSum, SummaryAnswer> body;
 
   // Every move away from this group, of a sensor asked for, before the query's last instant. One
-  // that the sensor has since come back from stays listed, and replicas may differ by moves that
-  // never took effect: asking one group too many changes no answer.
+  // that the sensor has since come back from stays listed. Before an instant that is not stable, as
+  // for the late log, replicas may differ by moves that never take effect.
   std::vector<MovedSensor> moves;
 
   std::uint64_t labels_version = 0;     // From the group's settings.
@@ -185,6 +203,8 @@ struct QueryAnswer {
   bool follows_plan = false;            // A replica that knows of no ChannelPlan leaves it out.
   std::vector<SensorId> late_sensors;   // For a LateQuery that wants them. Rising.
   std::uint64_t omissions_version = 0;  // From the group's settings.
+  // For `sensors_in_picture`: their latest late records, since another group may have later ones.
+  std::vector<RangePosition> late_latest;
 };
 
 // ---- For a sensor's next writer. These cover every delivered batch, stable or not ----

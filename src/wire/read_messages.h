@@ -50,6 +50,8 @@ struct ReadReply {
   std::optional<Row> row;
   std::optional<QueryAnswer> answer;
   std::optional<Error> error;
+  std::optional<std::uint64_t>
+      progress;  // With `working`. It stays the same if the disk has stalled.
 };
 
 // The sensors that a query asks for. Null for a digest, which covers them all.

@@ -35,7 +35,7 @@ struct Case {
     finder.add_start(records_at(before));
     const RangeAnswer page{.records = SharedBytes(encoded(records_at(saved))),
                            .absences = absences};
-    EXPECT_TRUE(finder.add_page({.content = {page}}));
+    EXPECT_TRUE(finder.add_page(GroupId{}, {.content = {page}}));
     std::vector<Gap> found = finder.finish(end);
     count_late(dataset, records_at(late), std::vector(late.size(), Verdict::late), found);
     conclude_gaps(dataset, found);
