@@ -16,15 +16,14 @@ from pathlib import Path
 
 from audit.checker import check
 from audit.drills import run_drills
-from audit.lag import check_lags, describe_lags
+from audit.lag import check_waits, describe_lags
 from audit.power import PoweredSite
 from audit.record import Record
 from audit.site import Client, Site
-from audit.trial import NODES, WRITERS, Trial, visit
+from audit.trial import NODES, SCRIPT_HOSTS, Trial, visit
 
 # Whatever a run starts or mounts ends with it, and none of its packets can leave.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
-CALM_S = 2
 
 
 def parse_options() -> argparse.Namespace:
@@ -42,9 +41,14 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--power-loss", action="store_true",
                         help="a killed node loses what it had not synced; needs loop devices")
     parser.add_argument("--timed", action="store_true",
-                        help="also judge lag and stalls (P8, P12); needs cores to spare")
+                        help="also judge all that depends on time; needs cores to spare")
+    parser.add_argument("--percentile", type=float, default=99,
+                        help="with --timed, of the pictures that must come within 10 ms")
     parser.add_argument("--only", nargs="+", default=[], metavar="FAULT",
-                        help="draw only these, by their names in the folder's events.log")
+                        help="draw only these, by their names in the folder's events.log; "
+                             "or play only these drills")
+    parser.add_argument("--without", nargs="+", default=[], metavar="FAULT",
+                        help="draw all but these")
     parser.add_argument("--drills", action="store_true",
                         help="play the fixed sequences instead of drawn faults; needs root")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
@@ -61,11 +65,11 @@ def make_record(options: argparse.Namespace, folder: Path) -> Record:
         client = Client(program, options.cluster, folder)
         return visit(client, options.seed, options.seconds, options.period, upgrade_to)
     kind = PoweredSite if options.power_loss else Site
-    site = kind(program, folder, NODES, WRITERS, options.isolated)
-    trial = Trial(site, options.seed, CALM_S if options.timed else 0, options.only)
+    site = kind(program, folder, NODES, SCRIPT_HOSTS, options.isolated)
+    trial = Trial(site, options.seed, options.timed, options.only, options.without)
     try:
         if options.drills:
-            run_drills(site, trial.record)
+            run_drills(site, trial.record, options.only)
         else:
             trial.run(options.seconds, options.period, upgrade_to)
     finally:
@@ -84,12 +88,14 @@ def main() -> int:
         print("With no namespaces, no link is cut and no disk is filled.")
     folder = Path(tempfile.mkdtemp(prefix=f"audit-{options.seed}-", dir=options.dir))
     record = make_record(options, folder)
-    breaches = [*check(record), *(check_lags(record.lags) if options.timed else ())]
-    print("writes:", dict(Counter(write.status for write in record.writes)))
-    print("reads, by exit code:", dict(Counter(read.code for read in record.reads)))
+    breaches = [*check(record), *(check_waits(record, options.percentile) if options.timed else ())]
+    for each in record, *record.others:
+        print(f"{each.dataset}: writes:", dict(Counter(write.status for write in each.writes)),
+              "reads, by exit code:", dict(Counter(read.code for read in each.reads)))
     for fleet in record.fleets:
         print(f"{fleet.dataset}: {len(fleet.stored)} stored, {len(fleet.rejected)} rejected;",
-              "reads:", dict(Counter(read.kind for read in fleet.reads)), fleet.refusals)
+              "reads:", dict(Counter(read.kind for read in fleet.reads)),
+              dict(Counter(refusal.error for refusal in fleet.refusals)))
     late = [len(read.late) for read in record.reads if read.revision]
     late += [len(read.late) for fleet in record.fleets for read in fleet.reads if read.revision]
     print(f"with late records: {len(late)} reads, of which {sum(map(bool, late))} had some")

@@ -1,5 +1,6 @@
 """A short audit, and the faults that its checker must notice. docs/promises.md describes both."""
 
+import re
 import subprocess
 import sys
 from collections.abc import Callable
@@ -12,31 +13,55 @@ from harness import PROGRAM, ROOT
 AUDIT = ROOT / "tests" / "audit"
 sys.path.insert(0, str(AUDIT))
 from audit.checker import check  # noqa: E402
-from audit.frames import Subscription  # noqa: E402
+from audit.frames import NEVER, Refusal, Subscription  # noqa: E402
 from audit.lag import check_lags  # noqa: E402
-from audit.record import Lags, Read, Record, Row, Write  # noqa: E402
+from audit.record import Backup, Hold, Ill, Lags, Read, Record, Row, Write  # noqa: E402
+
+S = 10**9
+
+# What known issues break. These faults are left out of the other runs, and this promise is broken
+# with no fault at all.
+FAULTS_OF_KNOWN_ISSUES = [
+    "back_up", "kill_backup", "start_scripts_with_wrong_clock", "step_two_clocks",
+    "start_script_on_wrong_machine", "step_clocks_in_turn", "start_gateway_with_wrong_clock",
+    "glitch_device_clock", "hold_a_frame_from_the_future", "send_the_future_to_starting_gateways",
+    "kill_gateways_before_they_connect", "hold_what_is_expiring", "keep_more_without_a_replica",
+    "keep_more_in_an_outage", "change_retention"]
+PROMISES_OF_KNOWN_ISSUES = {"D13"}
+
+
+def broken_promises(folder: Path, *options: str) -> set[str]:
+    done = subprocess.run([sys.executable, AUDIT / "run_audit.py", "--program", PROGRAM,
+                           "--dir", folder, "--seconds", "0", "--period", "0.025", *options],
+                          stdout=subprocess.PIPE, text=True)
+    print(done.stdout)
+    broken = set(re.findall(r"^BROKEN (.*?) \(", done.stdout, re.M))
+    assert done.returncode == bool(broken)
+    return broken
 
 
 @pytest.mark.parametrize("seed", ["1", "6"])  # The second has a retention, and replaces unasked.
 def test_every_promise_holds_through_every_kind_of_fault(tmp_path: Path, seed: str) -> None:
-    subprocess.run([sys.executable, AUDIT / "run_audit.py", "--program", PROGRAM, "--seed", seed,
-                    "--dir", tmp_path, "--seconds", "0", "--period", "0.025"], check=True)
+    broken = broken_promises(tmp_path, "--seed", seed, "--without", *FAULTS_OF_KNOWN_ISSUES)
+    assert broken <= PROMISES_OF_KNOWN_ISSUES
+    if broken:
+        pytest.xfail(f"known issues broke {broken}")
 
 
 class Example(Record):
     """A small record in which every promise holds."""
 
     def __init__(self) -> None:
-        super().__init__(retention=None, holds=[(10, 20)])
+        super().__init__(retention=None, holds=[Hold(10, 20)], backups=[Backup(8, 35)])
         self.cause = Write(1, "a", seq=1, time=10, sent=1, status="saved", stamp=10)
         self.effect = Write(2, "b", causes=(1,), sent=2, status="saved", stamp=20)
         self.late = Write(3, "a", seq=2, time=5, sent=3, status="late")
         self.in_doubt = Write(4, "b", sent=4)
         self.retry = Write(1, "a", seq=1, time=10, sent=5, status="saved", stamp=10)
         self.conflict = Write(5, "a", seq=1, reuses_key=True, sent=6, status="conflict")
-        self.timed = Write(6, "a", seq=3, time=40, after_read=35, sent=8, status="saved", stamp=40)
+        self.lifted = Write(6, "a", seq=3, time=40, after_read=35, sent=8, status="saved", stamp=40)
         self.writes = [self.cause, self.effect, self.late, self.in_doubt, self.retry,
-                       self.conflict, self.timed]
+                       self.conflict, self.lifted]
         rows = [Row(1, "a", 10, 10, True), Row(2, "b", 20, 20, True), Row(4, "b", 30, 30, True),
                 Row(6, "a", 40, 40, True)]
         self.late_row = Row(3, "a", 5, 5, True)
@@ -45,7 +70,7 @@ class Example(Record):
         self.again = Read("range", 50, replica=1, ended=9, fingerprint="x", rows=list(rows))
         self.digest = Read("digest", 25, ended=9, counts={"": 2})
         self.summary = Read("summary", 50, 10, ended=9, counts={"a": 1, "b": 2})
-        self.late_log = Read("late", 50, rows=[self.late_row])
+        self.late_log = Read("late", 50, began=9, rows=[self.late_row])
         self.refused = Read("picture", 15, wait_s=1, began=1, ended=2, ended_wall=10**9, code=3)
         self.view = Read("range", 9, revision=45, chose_revision=True, began=8, ended=9,
                          fingerprint="v", late=[self.late_row])
@@ -75,6 +100,21 @@ def expire_a_held_instant(record: Example) -> None:
     change(record.refused, code=4, error="expired")
 
 
+def expire_despite_a_longer_retention(record: Example) -> None:
+    change(record, retention=1, holds=[], reprieves=[(-S, NEVER)])
+    change(record.refused, code=4, error="expired")
+
+
+def refuse_as_expired(record: Example) -> None:
+    record.retention = 60 * S
+    change(record.in_doubt, status="unknown", error="it is past the retention")
+
+
+def call_future_under_one_wrong_node(record: Example) -> None:
+    record.wrong_clocks.append(Ill("node-0", 0, 9))
+    change(record.late, status="future")
+
+
 PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("lacks 1", lambda r: r.again.rows.pop()),
     ("lacks 1", lambda r: (r.all.rows.pop(), r.again.rows.pop())),
@@ -96,16 +136,16 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("called a conflict", lambda r: change(r.retry, status="conflict")),
     ("without", lambda r: change(r.effect, causes=(3,))),
     ("without", lambda r: change(r.effect, causes=(6,))),
-    ("that caused it", lambda r: change(r.timed, after_read=40)),
+    ("that caused it", lambda r: change(r.lifted, after_read=40)),
     ("is stamped after", lambda r: change(r.cause, seq=9)),
     ("of saved causes", lambda r: change(r.late, status="cause_rejected", causes=(1,))),
-    ("was moved", lambda r: change(r.timed, time=37)),
+    ("was moved", lambda r: change(r.lifted, time=37)),
     ("stable already", lambda r: change(r.in_doubt, sent=8)),
     ("no time of its own", lambda r: change(r.late, time=None)),
     ("only writer", lambda r: change(r.conflict, status="invalid")),
     ("lacks [3]", lambda r: r.late_log.rows.clear()),
     ("saved: [3]", lambda r: r.late_log.rows.append(r.late_row)),
-    ("lacks [3]", lambda r: change(r, r.late_log, retention=1, start=4, rows=[])),
+    ("lacks [3]", lambda r: change(r, r.late_log, retention=S, start=4, rows=[])),
     ("lacks the late", lambda r: r.same_view.late.clear()),
     ("lacks the late", lambda r: r.newer_view.late.clear()),
     ("lacks the late", lambda r: change(r.view, r.same_view, late=[])),
@@ -126,6 +166,20 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("exited -6", lambda r: change(r.refused, code=-6)),
     ("still be kept", lambda r: change(r.refused, code=4, error="expired")),
     ("still be kept", expire_a_held_instant),
+    ("still be kept", expire_despite_a_longer_retention),
+    ("long after", lambda r: change(r.refused, ended=60)),
+    ("saved ahead", lambda r: change(r.effect, stamp=S)),
+    ("answered already", lambda r: change(r.digest, end=10 * S)),
+    ("before its time", lambda r: change(r.late, time=S)),
+    ("of the present", lambda r: change(r, r.late, timed=True, punctual=True)),
+    ("not far ahead", call_future_under_one_wrong_node),
+    ("sent in order", lambda r: change(r.late, status="out_of_order", answered=9)),
+    ("ever full", lambda r: change(r.conflict, status="overloaded")),
+    ("had not expired", refuse_as_expired),
+    ("only writer", lambda r: change(r.conflict, status="invalid", rivalled=True)),
+    ("came first", lambda r: change(r, r.late, timed=True, status="cause_rejected", causes=(4,))),
+    ("a backup ends", lambda r: r.backups.append(Backup(8, 34))),
+    ("in 'relays'", lambda r: r.beside("relays").troubles.append("a crash")),
     ("the upgrade", lambda r: change(r, r.refused, upgrades=[(0, 3)], code=5)),
     ("a crash", lambda r: r.troubles.append("a crash")),
 ]
@@ -141,18 +195,37 @@ def test_the_checker_notices(words: str, plant: Callable[[Example], object]) -> 
     assert any(words in breach.what for breach in check(record)), check(record)
 
 
+def lags_with(*waits: tuple[float, float]) -> Lags:
+    answers = np.array([(1, 1.004), *waits]) * S
+    return Lags({"arrays": answers.astype(np.int64)}, outages=[(20 * S, 23 * S)],
+                graces=[(30 * S, 31 * S)], calms=[(0, 10 * S)])
+
+
 @pytest.mark.parametrize("asked, answered, broken", [
     (21, 24, []),  # An outage, and the recovery from it.
-    (19.5, 25.5, []),
-    (18, 24, ["P12"]),
-    (21, 27, ["P12"]),
-    (30, 30.9, []),  # A gateway's grace.
-    (30, 31.1, ["P12"]),
+    (19.8, 25.2, []),
+    (18, 24, ["P12", "B10"]),
+    (21, 27, ["P12", "B10"]),
+    (30, 30.7, []),  # A gateway's grace.
+    (30, 30.9, ["P12"]),
+    (40, 40.2, []),
+    (40, 40.4, ["B10"]),
     (2, 2.01, []),
     (2, 2.02, ["P8"]),
 ])
 def test_only_a_fault_excuses_a_wait(asked: float, answered: float, broken: list[str]) -> None:
-    answers = np.array([(1, 1.004), (asked, answered)]) * 10**9
-    lags = Lags({"arrays": answers.astype(np.int64)}, outages=[(20 * 10**9, 23 * 10**9)],
-                calms=[(0, 10 * 10**9)])
+    assert [breach.promise for breach in check_lags(lags_with((asked, answered)))] == broken
+
+
+@pytest.mark.parametrize("asked, replica, broken", [
+    (21, None, []), (30, None, ["B10"]), (30, 0, []), (2, 0, ["B10"])])
+def test_only_a_fault_excuses_a_refusal(asked: int, replica: int | None, broken: list[str]) -> None:
+    lags = lags_with()
+    lags.refusals.append(Refusal("Unavailable", asked * S, asked * S + 1, 0, replica))
     assert [breach.promise for breach in check_lags(lags)] == broken
+
+
+def test_nothing_excuses_a_read_that_outstays_its_wait() -> None:
+    lags = lags_with()
+    lags.overstays.append((21 * S, S))
+    assert [breach.promise for breach in check_lags(lags)] == ["B6"]

@@ -11,8 +11,8 @@ from harness import ROOT
 sys.path.insert(0, str(ROOT / "tests" / "audit"))
 from audit.frame_checker import check_frames  # noqa: E402
 from audit.frames import (CHANNELS, EVENT, GAP, MANGLED, ROW, WINDOW, Array,  # noqa: E402
-                          Failure, Frame, FrameRead, FrameRecord, Rename, Subscription, check_value,
-                          rows_of)
+                          Failure, Frame, FrameRead, FrameRecord, Refusal, Rename, Span,
+                          Subscription, check_value, rows_of)
 
 S = 10**9
 
@@ -33,7 +33,8 @@ class Example(FrameRecord):
     def __init__(self) -> None:
         super().__init__("pmus", renames={1: Rename(2 * S, True)}, renamed_after={1: 2 * S + 5},
                          failures=[Failure(n, 5 * S - 5, 6 * S) for n in range(2)],
-                         spans_reported=[(6 * S - 5, 7 * S)],
+                         spans_reported=[Span(n, 6 * S - 5, 7 * S) for n in range(2)],
+                         kills=[(n, 6 * S) for n in range(2)],
                          stored=whole(0, 1, 2, 3), rejected=whole(4), shown_late=whole(4), period=S)
         self.frames = [Frame(3, n * S, n * S) for n in range(1, 7)]
         self.frames[5].cut_short = 0b11
@@ -69,7 +70,14 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
     ("are lost", lambda r: change(r, stored=r.stored[:-1])),
     ("are lost", lambda r: change(r, rejected=r.rejected[1:])),
     ("are lost", lambda r: r.spans_reported.clear()),
-    ("are lost", lambda r: change(r, spans_reported=[(6 * S + 1, 7 * S)])),
+    ("are lost", lambda r: change(r, spans_reported=[Span(n, 6 * S + 1, 7 * S) for n in (0, 1)])),
+    ("are lost", lambda r: r.spans_reported.pop()),
+    ("no kill explains", lambda r: r.spans_reported.append(Span(0, S, 7 * S))),
+    ("no kill explains", lambda r: r.kills.pop()),
+    ("before its wait", lambda r: r.refusals.append(Refusal("Unstable", S, 2 * S - 1, S))),
+    ("called `future`", lambda r: change(r, future=whole(4))),
+    ("for another reason", lambda r: change(r.frames[4], sent=3 * S)),
+    ("came on time", lambda r: change(r, failures=[], splits=[(0, 9 * S)])),
     ("are lost", lambda r: change(r.frames[5], cut_short=0b01)),
     ("kept twice", lambda r: change(r, stored=whole(0, 1, 2, 3, 3))),
     ("kept twice", lambda r: change(r, rejected=whole(3, 4))),
@@ -121,13 +129,13 @@ PLANTED: list[tuple[str, Callable[[Example], object]]] = [
 
 
 def test_the_checker_passes_a_sound_record() -> None:
-    assert list(check_frames(Example())) == []
+    assert list(check_frames(Example(), timed=True)) == []
 
 
 @pytest.mark.parametrize("words, plant", PLANTED)
 def test_the_checker_notices(words: str, plant: Callable[[Example], object]) -> None:
     plant(record := Example())
-    breaches = list(check_frames(record))
+    breaches = list(check_frames(record, timed=True))
     assert any(words in breach.what for breach in breaches), breaches
 
 

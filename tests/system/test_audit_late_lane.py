@@ -34,14 +34,18 @@ def busy_writer(cluster: Cluster, sensors: list[str]) -> Iterator[tuple[Send, li
             for sensor in sensors:
                 send(sensor=sensor, seq=seq, session=2)
 
-    threading.Thread(target=lambda: answers.extend(map(json.loads, process.stdout or ())),
-                     daemon=True).start()
+    def listen() -> None:
+        answers.extend(json.loads(line) for line in process.stdout or () if line.endswith("\n"))
+
+    (listener := threading.Thread(target=listen)).start()
     (reporter := threading.Thread(target=report)).start()
     try:
         yield send, answers
     finally:
         stopping.set()
         reporter.join()
+        process.kill()
+        listener.join()
 
 
 def in_group_one(cluster: Cluster) -> list[str]:

@@ -1,6 +1,5 @@
 """Writes frames with `append_many`, and takes on a new sensor every so often."""
 
-import contextlib
 import time
 from multiprocessing.synchronize import Event
 from typing import Any
@@ -8,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from .frames import ARRAYS, CHANNELS, WIDTH, Frame, check_value, name_of
-from .site import PATIENCE_S, Client
+from .site import PATIENCE_S, Client, outlasting_outages
 
 TYPES = dict.fromkeys(CHANNELS.names or (), "float32")
 FLUSH_EVERY_S = 0.5
@@ -29,17 +28,17 @@ def write_arrays(client: Client, rate: int, stopping: Event) -> list[Frame]:
                 frames.append(Frame(len(names), time.time_ns()))
                 writer.append_many(names, {"k": sensors, "n": np.full(len(names), number),
                                            "x": check_value(sensors, number)})
-            flush(writer, freezeframe.Unavailable)
-            with contextlib.suppress(freezeframe.Unavailable):
+            flush(writer, freezeframe)
+            with outlasting_outages(freezeframe):
                 writer.declare(name := name_of(len(names)), TYPES)
                 names = [*names, name]
     return frames
 
 
-def flush(writer: Any, unavailable: type[Exception]) -> None:
+def flush(writer: Any, freezeframe: Any) -> None:
     deadline = time.monotonic() + PATIENCE_S
     while time.monotonic() < deadline:
-        with contextlib.suppress(unavailable):
+        with outlasting_outages(freezeframe):
             writer.flush()
             return
         time.sleep(0.1)

@@ -1,63 +1,35 @@
 """Judges a record against each promise."""
 
+import itertools
 from bisect import bisect_right
-from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Callable, Iterator
 
 from .frame_checker import check_frames
-from .record import (EXPIRED, MAX_SKEW, REJECTIONS, UNAVAILABLE, UNSTABLE, Breach, Read, Record,
+from .history import History
+from .reason_checker import check_reasons, was_misled
+from .record import (AHEAD_MAX, EXPIRED, REJECTIONS, UNAVAILABLE, UNSTABLE, Breach, Read, Record,
                      Row, Write)
 from .view_checker import LateRow, View, check_subscriptions, check_views
 
 Breaches = Iterator[Breach]
-
-
-class History:
-    """The one history that could explain the record.
-
-    It has every record that was called saved or that any read showed. So a record whose answer
-    was lost may be in it or not, but must be the same for every read.
-    """
-
-    def __init__(self, record: Record) -> None:
-        self.sendings: dict[int, list[Write]] = defaultdict(list)
-        self.stamps: dict[int, int] = {}
-        for write in record.writes:
-            self.sendings[write.number].append(write)
-            if write.status == "saved" and write.stamp is not None:
-                self.stamps.setdefault(write.number, write.stamp)
-        for read in record.reads:
-            for row in read.rows if read.kind != "late" else ():
-                if row.number in self.sendings:
-                    self.stamps.setdefault(row.number, row.stamp)
-        self.by_sensor: dict[str, list[tuple[int, int]]] = defaultdict(list)
-        for stamp, number in sorted((stamp, number) for number, stamp in self.stamps.items()):
-            self.by_sensor[self.sendings[number][0].sensor].append((stamp, number))
-        # Unless all was read back, a record with no answer may be stored and yet never seen.
-        whole = any(r.kind == "range" and r.final and r.code == r.start == 0 for r in record.reads)
-        self.unseen = [] if whole else [
-            writes[0] for number, writes in self.sendings.items()
-            if number not in self.stamps and any(write.status is None for write in writes)]
-
-    def span(self, start: int, end: int, prefix: str) -> Iterator[tuple[str, range]]:
-        """For each sensor with records in (start, end], where they are in `by_sensor`."""
-        for sensor, records in self.by_sensor.items():
-            first, last = (bisect_right(records, (at + 1, -1)) for at in (start, end))
-            if first < last and sensor.startswith(prefix):
-                yield sensor, range(first, last)
+HANG_S = 30  # Past its wait, however busy the machine is.
 
 
 def check(record: Record) -> list[Breach]:
     history = History(record)
     return [
-        *(Breach("recovery", trouble) for trouble in record.troubles),
+        *(Breach("recovery", trouble) for trouble in record.troubles), *record.breaches,
         *check_verdicts(history), *check_reasons(record, history), *check_causes(history),
         *check_stamps(history), *check_lateness(record, history), *check_refusals(record),
         *check_same_bytes(record), *check_late_log(record, history),
         *check_late_view(record, history), *check_notices(record),
-        *check_subscriptions(record.subscriptions),
+        *check_subscriptions(record.subscriptions), *check_the_future(record),
+        *check_backups(record),
         *(breach for read in record.reads for breach in check_answer(read, history)),
-        *(breach for fleet in record.fleets for breach in check_frames(fleet)),
+        *(breach for fleet in record.fleets for breach in check_frames(fleet, record.timed)),
+        *(Breach(breach.promise, f"in '{other.dataset}', {breach.what}")
+          for other in record.others for breach in check(other)),
     ]
 
 
@@ -73,28 +45,6 @@ def check_verdicts(history: History) -> Breaches:
             yield Breach("P4", f"a rejected record is in a snapshot: {writes}")
         if writes[0].reuses_key and (verdicts or number in history.stamps):
             yield Breach("retry", f"a key was given to a second record: {writes}")
-
-
-def check_reasons(record: Record, history: History) -> Breaches:
-    """Nothing is rejected for a reason that cannot apply to it."""
-    for write in record.writes:
-        if write.status in ("late", "future") and write.time is None:
-            yield Breach("P10", f"a record with no time of its own was rejected: {write}")
-        if write.status == "cause_rejected" and all(
-                was_there(history.sendings[n], write, record.retention) for n in write.causes):
-            yield Breach("P5", f"an effect of saved causes was rejected: {write}")
-        too_old = record.retention is not None and "retention" in write.error
-        refused = write.status == "invalid" or (write.status == "unknown" and not too_old)
-        if refused and not write.rivalled:
-            yield Breach("P10", f"a sound record of a sensor's only writer was refused: {write}")
-        if write.status == "conflict" and not write.reuses_key:
-            yield Breach("retry", f"a true retry was called a conflict: {write}")
-
-
-def was_there(cause: list[Write], effect: Write, retention: int | None) -> bool:
-    """A cause is given up if its stream closes first, and cannot be found once it has expired."""
-    return (any(each.status == "saved" and each.answered < effect.sent for each in cause)
-            and (retention is None or (effect.answered - cause[0].sent + 1) * 1e9 < retention))
 
 
 def check_causes(history: History) -> Breaches:
@@ -127,16 +77,38 @@ def check_stamps(history: History) -> Breaches:
             before = stamp, write
 
 
-def check_lateness(record: Record, history: History) -> Breaches:
-    """No record is stored if its time had been read before it was first sent."""
+def check_the_future(record: Record) -> Breaches:
+    """Whichever clocks are wrong, nothing is stamped or made final long before its time."""
+    for write in record.writes:
+        if write.status == "saved" and (write.stamp or 0) > record.wall(write.answered) + AHEAD_MAX:
+            yield Breach("P9", f"{write} was saved ahead of {record.wall(write.answered)}")
+    for read in record.reads:
+        if read.code == 0 and read.kind != "late" and (
+                read.end > record.wall(read.ended) + AHEAD_MAX):
+            yield Breach("P9", f"{read} was answered already at {record.wall(read.ended)}")
+
+
+def read_as_stable(record: Record) -> Callable[[float], int]:
+    """The latest instant that had been read whole, by a moment."""
     answered = sorted((read.ended, read.end) for read in record.reads
                       if read.code == 0 and not read.prefix and read.kind != "late")
-    stable = [0]
-    for _, end in answered:
-        stable.append(max(stable[-1], end))
+    stable = list(itertools.accumulate((end for _, end in answered), max, initial=0))
+    return lambda moment: stable[bisect_right(answered, (moment, 0))]
+
+
+def check_backups(record: Record) -> Breaches:
+    stable_by = read_as_stable(record)
+    for began, cut in record.backups:
+        if cut < stable_by(began):
+            yield Breach("D27", f"a backup ends at {cut}, though {stable_by(began)} had been read")
+
+
+def check_lateness(record: Record, history: History) -> Breaches:
+    """No record is stored if its time had been read before it was first sent."""
+    stable_by = read_as_stable(record)
     for number, stamp in history.stamps.items():
         write = history.sendings[number][0]
-        final = stable[bisect_right(answered, (write.sent, 0))]
+        final = stable_by(write.sent)
         if min(stamp, write.time or stamp) <= final:
             yield Breach("P7", f"{write} was stored, though {final} was stable already")
 
@@ -148,6 +120,8 @@ def check_refusals(record: Record) -> Breaches:
             yield Breach("P6", f"the refused {read} printed {read.printed} bytes")
         if read.code == UNSTABLE and read.ended - read.began < read.wait_s:
             yield Breach("P6", f"{read} was refused before its {read.wait_s} s: {read.error}")
+        if read.code in (UNSTABLE, UNAVAILABLE) and read.ended - read.began > read.wait_s + HANG_S:
+            yield Breach("P6", f"{read} was refused long after its {read.wait_s} s")
         upgrading = any(first < read.began and read.ended < last for first, last in record.upgrades)
         if read.code == UNAVAILABLE and upgrading and read.replica is None:
             yield Breach("upgrade", f"{read} was not served during the upgrade: {read.error}")
@@ -160,9 +134,7 @@ def check_refusals(record: Record) -> Breaches:
 
 def may_have_expired(read: Read, record: Record) -> bool:
     oldest = read.start if read.kind in ("range", "summary", "late") else read.end
-    held = any(start <= oldest and read.end <= end for start, end in record.holds)
-    return (record.retention is not None and not held and "expired" in read.error
-            and oldest < read.ended_wall + MAX_SKEW - record.retention)
+    return "expired" in read.error and not record.keeps(oldest, read.end, read.ended_wall)
 
 
 def check_same_bytes(record: Record) -> Breaches:
@@ -176,14 +148,23 @@ def check_same_bytes(record: Record) -> Breaches:
 
 
 def check_late_log(record: Record, history: History) -> Breaches:
+    """It has each rejection that was answered before it was asked for, and is still kept."""
     rejected = [write for write in record.writes if write.status in REJECTIONS]
+    timed = sorted((write for write in rejected if write.time), key=lambda write: write.time or 0)
+    untimed = [write for write in rejected if not write.time and not was_misled(write, record)]
+    times = [write.time or 0 for write in timed]
     for read in (read for read in record.reads if read.kind == "late" and read.code == 0):
         logged = Counter(row.number for row in read.rows)
-        wrong = [n for n, count in logged.items() if count > 1 or n in history.stamps]
-        missing = sorted({write.number for write in rejected if not read.start
-                          or read.start < (write.time or 0) <= read.end} - set(logged))
-        if wrong or missing:
-            yield Breach("late log", f"{read} lacks {missing[:5]}; repeats or saved: {wrong[:5]}")
+        if wrong := [n for n, count in logged.items() if count > 1 or n in history.stamps]:
+            yield Breach("late log", f"{read} repeats, or has though they are saved: {wrong[:5]}")
+        owed = [write for write in timed[bisect_right(times, read.start):
+                                         bisect_right(times, read.end)]
+                if record.keeps(write.time or 0, write.time or 0, read.ended_wall)]
+        owed += untimed if read.start <= record.origin else []
+        missing = sorted({write.number for write in owed if write.answered < read.began
+                          and write.sensor.startswith(read.prefix)} - set(logged))
+        if missing and (read.final or read.replica is None):  # One replica may be cut off.
+            yield Breach("late log" if read.final else "D13", f"{read} lacks {missing[:5]}")
 
 
 def check_late_view(record: Record, history: History) -> Breaches:

@@ -1,6 +1,7 @@
 """A C37.118 concentrator with many PMUs, which sends each frame to every gateway that asks."""
 
 import binascii
+import itertools
 import random
 import select
 import socket
@@ -11,14 +12,15 @@ from multiprocessing.synchronize import Event
 
 import numpy as np
 
-from .frames import BOTH, CHANNELS, FAR_AHEAD, WIDTH, Frame, check_value, name_of
+from .frames import BOTH, CHANNELS, WIDTH, Frame, check_value, name_of
 from .jobs import SPAWN
 
 DATA, CONFIG = 0, 3
 TURN_ON, SEND_CONFIG = 2, 5
 COMMAND_BYTES = 18
 AT_RANDOM = -1  # In place of a set of gateways.
-SPOOLED_WITHIN_S = 1.5  # It is promised within 200 ms, on a machine that is not busy.
+SPOOLED_WITHIN_S = 1.5  # On a busy machine.
+SPOOLED_PROMISED_S = 0.2 + 0.1  # The rest is for the kill to be noticed here.
 ALL_FLOATS = 0b1110
 PMU = np.dtype([("stat", ">u2"), ("frequency", ">f4"), ("rocof", ">f4"),
                 *((name, ">f4") for name in CHANNELS.names or ())])
@@ -61,13 +63,17 @@ class Switch:
     def __init__(self) -> None:
         self.sends_to = SPAWN.Value("i", BOTH, lock=False)
         self.silent = SPAWN.Event()  # It sends to neither, and all before has left.
-        self.jumps = SPAWN.Event()  # It sends one frame long before its time.
+        self.listening = SPAWN.Value("i", 0, lock=False)  # The gateways that have asked for data.
+        self.jump = SPAWN.Value("q", 0, lock=False)  # It sends one extra frame, so far ahead.
+        self.glitch = SPAWN.Value("q", 0, lock=False)  # All its frames are so far ahead.
 
 
 class Concentrator:
     """It has a port for each gateway, and so knows which of them got a frame."""
 
-    def __init__(self, servers: list[socket.socket], rate: int, switch: Switch) -> None:
+    def __init__(self, servers: list[socket.socket], rate: int, switch: Switch,
+                 spooled_within_s: float = SPOOLED_WITHIN_S) -> None:
+        self._spooled_within = round(spooled_within_s * 1e9)
         self._servers, self._rate, self._switch = servers, rate, switch
         self._listeners: dict[socket.socket, Listener] = {}
         self._frames: list[Frame] = []
@@ -75,15 +81,13 @@ class Concentrator:
     def run(self, stopping: Event) -> list[Frame]:
         period = 10**9 // self._rate
         due = time.time_ns() // period * period
-        sent_early = 0
         while not stopping.is_set():
             self._serve(max(due - time.time_ns(), 0) / 1e9)
-            if self._switch.jumps.is_set():
-                self._switch.jumps.clear()
-                self._send(sent_early := due + FAR_AHEAD)
+            if ahead := self._switch.jump.value:
+                self._switch.jump.value = 0
+                self._send(time.time_ns() // period * period + ahead)
             if time.time_ns() >= due:
-                if due != sent_early:
-                    self._send(due)
+                self._send(due + self._switch.glitch.value)
                 due += period
         deadline = time.monotonic() + 1
         while time.monotonic() < deadline:
@@ -121,8 +125,14 @@ class Concentrator:
             except ConnectionError:
                 del self._listeners[connection]
                 connection.close()
-                for frame in self._frames[-round(SPOOLED_WITHIN_S * self._rate):]:
-                    frame.cut_short |= listener.bit
+                self._cut_short(listener)
+        self._switch.listening.value = sum({each.bit for each in self._listeners.values()
+                                            if each.on})
+
+    def _cut_short(self, listener: Listener) -> None:
+        spooled = time.time_ns() - self._spooled_within
+        for frame in itertools.takewhile(lambda each: each.sent > spooled, reversed(self._frames)):
+            frame.cut_short |= listener.bit
 
     def _obey(self, listener: Listener, command: bytes) -> None:
         if not command:

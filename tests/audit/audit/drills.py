@@ -2,19 +2,21 @@
 
 import contextlib
 import json
+import shutil
 import socket
 import subprocess
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from typing import Any
 
 from .concentrator import Concentrator, Switch
-from .frames import WIDTH
+from .frames import WIDTH, name_of
 from .jobs import Worker, wait_for
 from .pair import DEVICE_PORT
 from .record import Record
-from .site import GATEWAYS, PATIENCE_S, Site
-from .trial import SPARES
+from .site import DISK_BYTES, GATEWAYS, HUB, PATIENCE_S, Site
+from .trial import SPARES, roster_of
 
 RATE = 50
 
@@ -107,9 +109,92 @@ def hand_over(site: Site, record: Record, dataset: str) -> Iterator[str]:
         yield f"{kept} records are kept of {sent[port]}"
 
 
-def run_drills(site: Site, record: Record) -> None:
+def _groups(site: Site, dataset: str) -> list[Any]:
+    return list(site.status(dataset)["groups"])
+
+
+def move_beside_a_rival(site: Site, record: Record, dataset: str) -> Iterator[str]:
+    """Gateways of two slots hear one concentrator, whose sensors are then moved."""
+    port = DEVICE_PORT + 5
+    sent: Counter[int] = Counter()
+    with contextlib.ExitStack() as gateways:
+        with _device(site, record, port, sent):
+            for host in GATEWAYS:
+                gateways.enter_context(
+                    _gateway(site, host, dataset, [port], Counter(), f'slot = "{host}"'))
+            for group in _groups(site, dataset) * 2:
+                site.operate("sensors", "a/1*", "--dataset", dataset, "--move-to", group["id"])
+                time.sleep(2)
+        wait_for(record, "every frame", lambda: _kept(site, dataset) >= sent[port])
+        time.sleep(1)
+    if (kept := _kept(site, dataset)) != sent[port]:
+        yield f"{kept} records are kept of {sent[port]}"
+
+
+def late_script(site: Site, record: Record, dataset: str) -> Iterator[str]:
+    """It sends only late records, to the group of a device whose pictures need no wait."""
+    port, there = DEVICE_PORT + 6, ("--dataset", dataset)
+    with _device(site, record, port, Counter()):
+        with _gateway(site, GATEWAYS[0], dataset, [port], Counter()):
+            site.operate("sensors", "relay", "--add", "n", *there)
+            group = site.operate("sensors", name_of(1), *there)["sensors"][0]["group"]
+            site.operate("sensors", "relay", "--move-to", group, *there)
+            site.operate("dataset", "set", dataset, "--lateness", "60s")
+            with site.spawn(HUB, "write", *there, stdin=subprocess.PIPE,
+                            stdout=subprocess.DEVNULL) as script:
+                def send_until(done: Callable[[], object]) -> None:
+                    while script.stdin and not done():
+                        late = {"sensor": "relay", "time": f"@{time.time_ns() - 600 * 10**9}"}
+                        line = json.dumps({**late, "values": {"n": 1}})
+                        script.stdin.write(f"{line}\n".encode())
+                        script.stdin.flush()
+                        time.sleep(0.1)
+
+                send_until(lambda: site.run("late", *there, "--json").stdout.count(b"\n") > 20)
+                read = site.spawn(HUB, "at", "now", "--sensors", name_of(1), "--wait", "20s",
+                                  *there, stdout=subprocess.DEVNULL)
+                send_until(lambda: read.poll() is not None)
+    if read.returncode:
+        yield f"beside the script, a picture of the device exited {read.returncode}"
+
+
+def free_full_disks(site: Site, record: Record, dataset: str) -> Iterator[str]:
+    """Two of a group's disks fill under load, and the operator does as `status` says."""
+    there, began = ("--dataset", dataset), time.time_ns()
+    small = [site.nodes[node] for node in roster_of(_groups(site, dataset)[0])[1:]]
+    for node in small:
+        site.resize_disk(node, shutil.disk_usage(site.disk(node)).used + (200 << 20))
+    (scenario := site.folder / "load.toml").write_text(
+        'readers = []\n[cluster]\ngroups = 2\ngateways = 1\n'
+        '[[sensors]]\nname = "pmu"\ncount = 800\nrate = 1000.0\n')
+    load = site.spawn(GATEWAYS[0], "simulate", scenario, "--seconds", 600, *there,
+                      stdout=subprocess.DEVNULL)
+    wait_for(record, "full disks",
+             lambda: ((site.status(dataset) or {}).get("held_by") or {}).get("kind") == "disk")
+    time.sleep(5)
+    digest = ("digest", f"@{began + 2 * 10**9}", *there, "--wait", "20s")
+    before = site.run(*digest)
+    for command in (("hold", "add", digest[1], digest[1], "--why", "audit", *there),
+                    ("dataset", "set", dataset, "--retention", "2s", "--yes")):
+        if not site.operate(*command):
+            yield f"on full disks, {command} failed"
+    if site.run("at", "now", *there, "--wait", "60s").returncode:
+        yield "a retention did not make the group go on"
+    load.kill()
+    after = [site.run(*digest, "--replica", replica) for replica in range(3)]
+    if any(done.returncode or done.stdout != before.stdout for done in (before, *after)):
+        yield f"a held digest was {before}, and is {after}"
+    for node in small:
+        site.resize_disk(node, DISK_BYTES)
+
+
+DRILLS = [unacked_spool, new_least_address, twin_devices, hand_over, move_beside_a_rival,
+          late_script, free_full_disks]
+
+
+def run_drills(site: Site, record: Record, only: list[str]) -> None:
     site.create(SPARES)
-    for drill in unacked_spool, new_least_address, twin_devices, hand_over:
-        site.run("dataset", "create", name := drill.__name__).check_returncode()
+    for drill in (drill for drill in DRILLS if not only or drill.__name__ in only):
+        site.run("dataset", "create", name := drill.__name__, "--groups", 2).check_returncode()
         troubles = [f"{name}: {trouble}" for trouble in drill(site, record, name)]
         record.troubles += troubles

@@ -8,12 +8,12 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from . import pair_faults
+from . import backups, clock_faults, pair_faults, retention_faults
 from .frames import ARRAYS, PMUS
 from .jobs import wait_for
-from .scene import ClientScene, Scene, fill, paused, set_clock_wrong
+from .record import Ill
+from .scene import ClientScene, Scene, fill, paused
 from .site import GATEWAYS, HUB, Site, is_release_one
-from .writers import MS
 
 
 def _pause(scene: Scene, hosts: list[str]) -> None:
@@ -156,8 +156,12 @@ def damage_disk(scene: Scene) -> None:
     time.sleep(3)  # Older history is only found to be damaged once the scrubber has read it.
 
 
+def fill_disk(scene: Scene) -> None:
+    fill(scene, [scene.node()])
+
+
 def fill_disks(scene: Scene) -> None:
-    fill(scene, scene.draw.sample(scene.roster, scene.draw.choice([1, 1, 2, 3])))
+    fill(scene, scene.draw.sample(scene.roster, scene.draw.choice([2, 3])))
 
 
 def cut_links(scene: Scene) -> None:
@@ -170,13 +174,25 @@ def cut_links(scene: Scene) -> None:
     ways = draw.choice([[(few, rest)], [(rest, few)], [(few, rest), (rest, few)]])
     percent = draw.choice([100, 100, 100, 30, 5])
     gateways = [host for host in few if host in GATEWAYS]
-    with scene.fleet.pair.failing(gateways), contextlib.ExitStack() as cuts:
+    began = time.monotonic()
+    failed = gateways if percent > 5 or not scene.record.timed else []
+    with scene.fleet.pair.failing(failed, lingers=True), contextlib.ExitStack() as cuts:
         for hosts, senders in ways:
             for host in hosts:
                 # A device's own link stays whole, or nothing could be demanded of its frames.
                 if cut := [each for each in senders if not _is_device_link(host, each)]:
                     cuts.enter_context(site.deaf(host, cut, percent))
         scene.lasts(f"{percent}% is lost, in (to, from) {ways}")
+    scene.record.cuts += [Ill(host, began, time.monotonic()) for host in few]
+
+
+def cut_off_replica(scene: Scene) -> None:
+    node, site = scene.node(), scene.site
+    with contextlib.ExitStack() as cuts:
+        cuts.enter_context(site.deaf(node, [HUB, *site.hosts]))
+        for host in (host for host in (HUB, *site.hosts) if host != node):
+            cuts.enter_context(site.deaf(host, [node]))
+        scene.lasts(f"{node} is cut off")
 
 
 def leave_replica_behind(scene: Scene) -> None:
@@ -188,11 +204,6 @@ def leave_replica_behind(scene: Scene) -> None:
 
 def _is_device_link(*ends: str) -> bool:
     return HUB in ends and any(end in GATEWAYS for end in ends)
-
-
-def step_clock(scene: Scene) -> None:
-    hosts = [scene.node(), scene.draw.choice(scene.writers).host, *scene.site.collectors[:1]]
-    set_clock_wrong(scene, scene.draw.choice(hosts))
 
 
 def replace_node(scene: Scene) -> None:
@@ -208,6 +219,16 @@ def move_sensors(scene: ClientScene) -> None:
     time.sleep(1)  # Writers hear of it within a second.
 
 
+def move_beside_a_second_writer(scene: ClientScene) -> None:
+    writer = scene.draw.choice([writer for writer in scene.writers if writer.keyed])
+    writer.doubled = True
+    scene.lasts(f"a second script on {writer.host} is sent the same records")
+    scene.site.operate("sensors", f"w{scene.writers.index(writer)}/*",
+                       "--move-to", scene.draw.choice(scene.groups["live"]))
+    time.sleep(2)
+    writer.doubled = False
+
+
 def rebalance(scene: Scene) -> None:
     scene.site.operate("rebalance", *(["--add-groups", 1] if len(scene.groups["live"]) < 3 else []))
 
@@ -217,13 +238,6 @@ def change_lateness(scene: ClientScene) -> None:
     scene.site.operate("dataset", "set", "live", "--lateness", lateness)
 
 
-def add_hold(scene: ClientScene) -> None:
-    end = time.time_ns() - scene.draw.randint(0, 5000 * MS)
-    start = end - scene.draw.randint(1, 1000 * MS)
-    if scene.site.operate("hold", "add", f"@{start}", f"@{end}", "--why", "audit"):
-        scene.record.holds.append((start, end))
-
-
 Fault = Callable[[Scene], None]
 
 # A group survives one of these at a time, so each is followed by a wait for the repair.
@@ -231,37 +245,67 @@ BAD_DISKS: list[Fault] = [wipe_disk, roll_back_disk, damage_disk]
 
 # A group goes on through one of these. Two before it is whole again may make it wait.
 ONE_REPLICA: list[Fault] = [
-    *BAD_DISKS, pause_node, kill_node, leave_replica_behind, replace_node, step_clock]
+    *BAD_DISKS, pause_node, kill_node, leave_replica_behind, cut_off_replica, fill_disk,
+    replace_node, retention_faults.keep_more_without_a_replica, clock_faults.step_clock,
+    clock_faults.start_node_with_wrong_clock, clock_faults.start_script_on_wrong_machine]
 
 PAIR_IN_OUTAGES: list[Fault] = [
     pair_faults.end_both_gateways_in_an_outage, pair_faults.kill_gateways_with_backlogs,
-    pair_faults.hold_a_frame_from_the_future]
+    pair_faults.hold_a_frame_from_the_future, pair_faults.send_the_future_to_starting_gateways,
+    pair_faults.kill_gateways_before_they_connect]
 
 # Only these may stop pictures for longer than a gateway's grace.
 OUTAGES: list[Fault] = [
     *PAIR_IN_OUTAGES, kill_nodes, kill_cluster, kill_cluster_as_writers_start, fill_disks,
-    cut_links]
+    cut_links, retention_faults.keep_more_in_an_outage, clock_faults.step_two_clocks,
+    clock_faults.step_clocks_in_turn, pair_faults.start_gateway_with_wrong_clock]
+
+KEEPING: list[Callable[[ClientScene], None]] = [
+    retention_faults.add_hold, retention_faults.hold_what_is_expiring, retention_faults.drop_hold,
+    retention_faults.change_retention]
+BACKUPS: list[Fault] = [backups.back_up, backups.kill_backup]
+COLLECTOR_FAULTS: list[Fault] = [pause_collectors, kill_collectors]
+
+# No picture may wait for these at all, while every group goes on.
+UNFELT: list[Fault] = [*ONE_REPLICA, *KEEPING, *BACKUPS, *COLLECTOR_FAULTS, change_lateness]
 
 PAIR_FAULTS: list[Callable[[ClientScene], None]] = [
     pair_faults.kill_gateway, pair_faults.kill_gateway_twice, pair_faults.end_both_gateways,
-    pair_faults.pause_gateways, pair_faults.split_frames, pair_faults.stutter_while_gateway_starts]
+    pair_faults.pause_gateways, pair_faults.split_frames, pair_faults.stutter_while_gateway_starts,
+    pair_faults.glitch_device_clock]
 
 CLIENT_FAULTS: list[Callable[[ClientScene], None]] = [
-    *PAIR_FAULTS, kill_writer, pause_writer, revive_writer, pause_array_writer, move_sensors,
-    change_lateness, add_hold]
+    *PAIR_FAULTS, *KEEPING, kill_writer, pause_writer, revive_writer, pause_array_writer,
+    move_sensors, move_beside_a_second_writer, change_lateness]
+
+CLOCK_FAULTS: list[Fault] = [
+    clock_faults.step_clock, clock_faults.start_node_with_wrong_clock,
+    clock_faults.start_scripts_with_wrong_clock, clock_faults.start_script_on_wrong_machine,
+    clock_faults.step_two_clocks, clock_faults.step_clocks_in_turn, pair_faults.step_gateway_clock,
+    pair_faults.start_gateway_with_wrong_clock]
+
+# The changelog lists what these do to 0.2.0 and earlier, so they wait for the end of an upgrade.
+FOR_THIS_RELEASE: list[Fault] = [
+    *BACKUPS, clock_faults.start_scripts_with_wrong_clock, clock_faults.step_two_clocks,
+    clock_faults.start_script_on_wrong_machine, clock_faults.step_clocks_in_turn,
+    pair_faults.start_gateway_with_wrong_clock, pair_faults.glitch_device_clock,
+    pair_faults.hold_a_frame_from_the_future, pair_faults.send_the_future_to_starting_gateways,
+    pair_faults.kill_gateways_before_they_connect, retention_faults.hold_what_is_expiring,
+    retention_faults.keep_more_without_a_replica, retention_faults.keep_more_in_an_outage,
+    retention_faults.change_retention]
 
 
 def possible_faults(site: Site) -> list[Fault]:
     faults: list[Fault] = [
-        *BAD_DISKS, *CLIENT_FAULTS, *PAIR_IN_OUTAGES, pause_node, kill_node, kill_nodes,
-        kill_cluster, kill_cluster_as_writers_start, replace_node, rebalance]
-    faults += [pause_collectors, kill_collectors] if site.collectors else []
-    if site.steps_clocks(site.nodes[0]):
-        faults += [step_clock, pair_faults.step_gateway_clock]
-    faults += [fill_disks] if site.isolated and site.fills_disks else []
-    faults += [pair_faults.fill_spools] if site.isolated else []
+        *BAD_DISKS, *CLIENT_FAULTS, *PAIR_IN_OUTAGES, *BACKUPS, pause_node, kill_node, kill_nodes,
+        kill_cluster, kill_cluster_as_writers_start, replace_node, rebalance,
+        retention_faults.keep_more_without_a_replica, retention_faults.keep_more_in_an_outage]
+    faults += COLLECTOR_FAULTS if site.collectors else []
+    faults += CLOCK_FAULTS if site.steps_clocks(site.nodes[0]) else []
+    if site.isolated and site.fills_disks:
+        faults += [fill_disk, fill_disks, pair_faults.fill_spools]
     if site.isolated and shutil.which("nft"):
-        faults += [cut_links] * 3 + [leave_replica_behind]
+        faults += [cut_links] * 3 + [leave_replica_behind, cut_off_replica]
         faults += [pair_faults.deafen_gateways, pair_faults.cut_off_gateway]
     if is_release_one(site.programs[GATEWAYS[-1]]):  # It did not promise to keep all it hears.
         return [each for each in faults if each.__module__ != pair_faults.__name__]

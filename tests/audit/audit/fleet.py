@@ -7,7 +7,7 @@ import threading
 import time
 
 from .array_writer import write_arrays
-from .concentrator import Concentrator
+from .concentrator import SPOOLED_PROMISED_S, SPOOLED_WITHIN_S, Concentrator
 from .frame_readers import read_frames, read_frames_back
 from .frames import (ARRAYS, PMU_LATENESS, PMUS, WIDTH, FrameRecord, Rename, may_be_renamed,
                      name_of)
@@ -40,7 +40,8 @@ class Fleet:
         with contextlib.ExitStack() as stack:
             servers = [stack.enter_context(socket.create_server((client.address, DEVICE_PORT + n)))
                        for n in range(len(GATEWAYS))]
-            concentrator = Concentrator(servers, rate, self.pair.switch)
+            concentrator = Concentrator(servers, rate, self.pair.switch,
+                                        SPOOLED_PROMISED_S if record.timed else SPOOLED_WITHIN_S)
             self.writers = {PMUS: Worker(record, client.folder, concentrator.run),
                             ARRAYS: Worker(record, client.folder, write_arrays, client, rate)}
         self._threads = [start(record, self.pair.keep_running, host) for host in GATEWAYS]
@@ -91,13 +92,14 @@ class Fleet:
             for each in (each for each in live if each.dataset == record.dataset):
                 record.reads += each.reads
                 record.subscriptions += each.subscriptions
-                record.refusals = each.refusals
+                record.refusals += each.refusals
             self._explain(record)
         return records
 
     def _explain(self, record: FrameRecord) -> None:
         if record.dataset == PMUS:
             record.failures, record.spans_reported = self.pair.failures, self.pair.spans_reported()
+            record.splits, record.kills = self.pair.splits, self.pair.kills
             record.period = 10**9 // self._rate
             return
         record.renames = self._renames

@@ -5,13 +5,14 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .frames import (EVENT, FAR_AHEAD, GAP, LATE_SENSORS, LOW, MANGLED, NEVER, PMU_LATENESS, Array,
-                     FrameRead, FrameRecord, check_value, name_of)
+from .frames import (BOTH, EVENT, FAR_AHEAD, GAP, LATE_SENSORS, LOW, MANGLED, NEVER, PMU_LATENESS,
+                     Array, Frame, FrameRead, FrameRecord, check_value, name_of)
 from .record import Breach
 from .view_checker import LateRow, View, check_subscriptions, check_views
 
 Breaches = Iterator[Breach]
 STAMP_BITS = 48  # Three days.
+SPAN_LEAD_MAX = 3 * 10**9  # From the start of a reported span to its kill.
 
 
 class Stored:
@@ -56,11 +57,12 @@ class Stable:
         return np.asarray(self._instants[np.searchsorted(self._moments, moments)])
 
 
-def check_frames(record: FrameRecord) -> Breaches:
+def check_frames(record: FrameRecord, timed: bool = False) -> Breaches:
     stored = Stored(record)
     for breach in [*check_what_was_stored(record, stored), *check_answers(record, stored),
                    *check_renames(record), *check_late_view(record),
-                   *check_subscriptions(record.subscriptions)]:
+                   *check_subscriptions(record.subscriptions), *check_spans(record, timed),
+                   *check_refusals(record)]:
         yield Breach(breach.promise, f"in '{record.dataset}', {breach.what}")
 
 
@@ -77,8 +79,8 @@ def check_what_was_stored(record: FrameRecord, stored: Stored) -> Breaches:
     if not known.all():
         yield from any_of("P4", "records that nobody sent are kept", both[~known])
         return
-    cells = both["frame"].astype(np.int64) * stored.width + both["sensor"]
-    counts = np.bincount(cells, minlength=len(widths) * stored.width).reshape(-1, stored.width)
+    slots = both["frame"].astype(np.int64) * stored.width + both["sensor"]
+    counts = np.bincount(slots, minlength=len(widths) * stored.width).reshape(-1, stored.width)
     owed = np.arange(stored.width) < (widths * ~may_be_lost(record))[:, None]
     yield from any_of("P11", "(frame, sensor) are lost", np.argwhere(owed & (counts == 0)))
     yield from any_of("retry", "(frame, sensor) are kept twice", np.argwhere(counts > 1))
@@ -87,11 +89,29 @@ def check_what_was_stored(record: FrameRecord, stored: Stored) -> Breaches:
 
 
 def may_be_lost(record: FrameRecord) -> Array:
-    """It went to no gateway; or each was killed just after it, and the span was reported."""
-    return np.array([
-        not frame.sent_to or (not frame.sent_to & ~frame.cut_short and any(
-            first <= (frame.time or 0) <= last for first, last in record.spans_reported))
-        for frame in record.frames])
+    """Each gateway that had it was killed just after it, and reported the span."""
+    def reported_by(frame: Frame) -> int:
+        return sum({1 << gateway for gateway, first, last in record.spans_reported
+                    if first <= frame.sent <= last or first <= (frame.time or 0) <= last})
+
+    return np.array([not frame.sent_to & ~(frame.cut_short and frame.cut_short & reported_by(frame))
+                     for frame in record.frames])
+
+
+def check_spans(record: FrameRecord, timed: bool) -> Breaches:
+    """A span tells something only if it starts just before a kill of its own gateway."""
+    for span in record.spans_reported if timed else ():
+        misled = any(each.wrong_clock and each.gateway == span.gateway for each in record.failures)
+        if not misled and not any(
+                gateway == span.gateway and abs(at - span.first) < SPAN_LEAD_MAX
+                for gateway, at in record.kills):
+            yield Breach("D9", f"no kill explains the reported {span}")
+
+
+def check_refusals(record: FrameRecord) -> Breaches:
+    for refusal in record.refusals:
+        if refusal.error == "Unstable" and refusal.ended - refusal.began < refusal.wait:
+            yield Breach("P6", f"a read was refused before its wait was over: {refusal}")
 
 
 def check_stamps(record: FrameRecord, stored: Stored) -> Breaches:
@@ -119,13 +139,26 @@ def check_rejections(record: FrameRecord) -> Breaches:
     times = np.array([frame.time or 0 for frame in record.frames])
     in_sound_hands = np.array([frame.sent_to for frame in record.frames])
     stable = Stable(record)
-    for gateway, began, ended in record.failures:
-        held_up = (times > stable.at(began)) & (times < ended + PMU_LATENESS)
+    misjudged = np.zeros(len(times), bool)
+    for began, ended in record.splits:  # The one that had it may have been the standby.
+        in_sound_hands[(began <= sent) & (sent <= ended) & (in_sound_hands != BOTH)] = 0
+    for gateway, began, ended, wrong_clock in record.failures:
+        held_up = (times > stable.at(began)) & (times < ended)
         in_sound_hands[held_up] &= ~(1 << gateway)
+        misjudged |= held_up & wrong_clock
     excused = (times > 0) & ((sent - times > PMU_LATENESS // 2) | (in_sound_hands == 0))
-    excused |= from_the_future(record)
+    early = from_the_future(record)
     yield from any_of("P10", "records that came on time were rejected",
-                      record.rejected[~excused[record.rejected["frame"]]])
+                      record.rejected[~(excused | early)[record.rejected["frame"]]])
+    yield from any_of("D3", "sound records were called `future`",
+                      record.future[~(early | misjudged)[record.future["frame"]]])
+    wild = record.rejected[early[record.rejected["frame"]]]
+    yield from any_of("D3", "records from the future were rejected for another reason",
+                      wild[~np.isin(cells(wild), cells(record.future))])
+
+
+def cells(rows: Array) -> Array:
+    return np.asarray(rows["frame"].astype(np.int64) << 16 | rows["sensor"])
 
 
 def check_renames(record: FrameRecord) -> Breaches:
@@ -139,11 +172,8 @@ def check_renames(record: FrameRecord) -> Breaches:
 
 def check_late_view(record: FrameRecord) -> Breaches:
     """The newest revision has the whole late log. A few sensors are followed through the others."""
-    def cells(rows: Array) -> Array:
-        return np.sort(rows["frame"].astype(np.int64) << 16 | rows["sensor"])
-
     wanted = np.setdiff1d(cells(record.rejected), cells(record.future))
-    if not np.array_equal(got := cells(record.shown_late), wanted):
+    if not np.array_equal(got := np.sort(cells(record.shown_late)), wanted):
         yield Breach("late view", f"the newest revision has {len(got)} of {len(wanted)} records")
     times = np.array([frame.time or 0 for frame in record.frames])
     for late in (read.late for read in record.reads if read.late.size):

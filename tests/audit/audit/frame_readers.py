@@ -9,7 +9,6 @@ import random
 import subprocess
 import tempfile
 import time
-from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.synchronize import Event
@@ -18,7 +17,8 @@ from typing import Any
 import numpy as np
 
 from .frames import (EVENT, GAP, LATE_SENSORS, LOW, MANGLED, PMU_LATENESS, PMUS, WIDTH, WINDOW,
-                     Array, FrameRead, FrameRecord, Subscription, may_be_renamed, name_of, rows_of)
+                     Array, FrameRead, FrameRecord, Refusal, Subscription, may_be_renamed, name_of,
+                     rows_of)
 from .raw import pictures_in
 from .site import HUB, PATIENCE_S, Client, is_release_one
 from .writers import MS
@@ -28,6 +28,7 @@ NAMED_ROWS_MAX = 5000  # Names are slow to check.
 WATCH_PERIOD = 250_000
 LATE_FLAG = 1 << 7
 LATE_SPAN = 3000 * MS
+BEFORE_ALL = 300_000 * MS  # From the first frame to the first read, at most.
 DERIVED = {"summary": WINDOW, "events": EVENT, "gaps": GAP}
 BURST = 100  # With this many pictures asked at once, a reader changes the way in which it asks.
 
@@ -72,7 +73,6 @@ class FrameReaders:
         self._client, self._began = client, began
         self._package = client.package()
         self._store = self._package.connect(client.cluster_file)
-        self._refusals: Counter[str] = Counter()
         self._alike: dict[str, Array] = {}
 
     def run(self, seed: int, rate: int, stopping: Event) -> FrameRecord:
@@ -89,7 +89,6 @@ class FrameReaders:
                          pool.submit(self._await_revisions, stopping)]
         for job in jobs:
             job.result()
-        self.record.refusals = dict(self._refusals)
         return self.record
 
     def _perform(self, read: FrameRead, wait_s: float, with_late: bool = False) -> FrameRead:
@@ -124,15 +123,16 @@ class FrameReaders:
         return read
 
     @contextlib.contextmanager
-    def _counting_refusals(self) -> Iterator[None]:
-        package = self._package
+    def _noting_refusals(self, wait_s: float, replica: int | None = None) -> Iterator[None]:
+        package, began = self._package, time.time_ns()
         try:
             yield
         except (package.Unstable, package.Unavailable, package.Overloaded) as refusal:
-            self._refusals[type(refusal).__name__] += 1
+            self.record.refusals.append(Refusal(type(refusal).__name__, began, time.time_ns(),
+                                                round(wait_s * 1e9), replica))
 
     def _try(self, read: FrameRead, wait_s: float) -> None:
-        with self._counting_refusals():
+        with self._noting_refusals(wait_s, read.replica):
             self._perform(read, wait_s)
 
     def _pace(self, stopping: Event, period: int, turn: int) -> None:
@@ -182,7 +182,7 @@ class FrameReaders:
                 read = draw.choice(answered[-draw.choice([20, 10**9]):])
             read = dataclasses.replace(read, glob=name_of(draw.choice(LATE_SENSORS)),
                                        replica=draw.choice([None, 0, 1, 2]))
-            with self._counting_refusals():
+            with self._noting_refusals(0.3, read.replica):
                 answered.append(self._perform(read, 0.3, with_late=True))
 
     def _await_revisions(self, stopping: Event) -> None:
@@ -191,8 +191,8 @@ class FrameReaders:
 
         def ask(now: int) -> None:
             read = FrameRead("range", now, now - 3 * LATE_SPAN, name_of(0), revision=now)
-            with self._counting_refusals():
-                answered.append(self._perform(read, 1.5 * PMU_LATENESS / 1e9, with_late=True))
+            with self._noting_refusals(wait_s := 1.5 * PMU_LATENESS / 1e9):
+                answered.append(self._perform(read, wait_s, with_late=True))
 
         with ThreadPoolExecutor(BURST) as pool:
             list(pool.map(ask, (time.time_ns() for _ in iter(lambda: stopping.wait(0.05), True))))
@@ -204,7 +204,7 @@ class FrameReaders:
         draw = random.Random(seed)
         self.record.subscriptions.append(given := Subscription(rate, after := time.time_ns()))
         while not stopping.wait(draw.choice([0, 0, 0.5])):
-            with self._counting_refusals():
+            with self._noting_refusals(0.1):
                 reports = self._store.subscribe(rate, after=after, dataset=self.record.dataset,
                                                 wait=draw.choice([None, "100ms"]))
                 for report in itertools.islice(reports, draw.randint(1, 5 * rate)):
@@ -238,7 +238,7 @@ class FrameReaders:
     def read_back(self, seed: int, end: int) -> FrameRecord:
         """Reads everything from each replica, and asks new questions of the oldest history."""
         record, wait_s = self.record, PATIENCE_S / 3
-        edges = [0, *range(self._began, end, 10**9), end]
+        edges = [self._began - BEFORE_ALL, *range(self._began, end, 10**9), end]
         for replica in range(3):
             parts = [self._perform(FrameRead("range", last, first, replica=replica), wait_s).rows
                      for first, last in zip(edges, edges[1:])]
@@ -263,7 +263,7 @@ class FrameReaders:
                 break
             time.sleep(1)
         record.future = record.rejected[np.asarray(table["reason"]) == "future"]
-        edges = [0, *range(self._began, end, 5 * 10**9), end]
+        edges = [self._began - BEFORE_ALL, *range(self._began, end, 5 * 10**9), end]
         record.shown_late = np.concatenate([
             self._perform(FrameRead("range", last, first), wait_s, with_late=True).late
             for first, last in zip(edges, edges[1:])])

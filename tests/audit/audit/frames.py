@@ -15,7 +15,7 @@ Array = npt.NDArray[Any]
 PMUS, ARRAYS = "pmus", "arrays"  # The datasets of the gateway pair, and of the Python writer.
 WIDTH = 200  # Sensors in a frame, at first.
 PMU_LATENESS = 10**9
-FAR_AHEAD = 15 * 10**8  # Of a frame from the future.
+FAR_AHEAD = 15 * 10**8  # The least, of a frame from the future.
 NEVER = 2**62
 BOTH = 0b11  # A set of gateways has a bit for each.
 LATE_SENSORS = (0, 77, 158, 199)  # Those that are read with late records while faults last.
@@ -66,6 +66,23 @@ class Failure(NamedTuple):
     gateway: int
     began: int
     ended: int
+    wrong_clock: bool = False  # It started with one.
+
+
+class Span(NamedTuple):
+    """One that a gateway reported as perhaps lost."""
+
+    gateway: int
+    first: int
+    last: int
+
+
+class Refusal(NamedTuple):
+    error: str
+    began: int
+    ended: int
+    wait: int
+    replica: int | None = None
 
 
 class Rename(NamedTuple):
@@ -107,11 +124,13 @@ class FrameRecord:
     frames: list[Frame] = field(default_factory=list)
     period: int = 0  # That the sensors declare.
     reads: list[FrameRead] = field(default_factory=list)
-    refusals: dict[str, int] = field(default_factory=dict)
+    refusals: list[Refusal] = field(default_factory=list)
     subscriptions: list[Subscription] = field(default_factory=list)
     renames: dict[int, Rename] = field(default_factory=dict)
     failures: list[Failure] = field(default_factory=list)
-    spans_reported: list[tuple[int, int]] = field(default_factory=list)  # As perhaps lost.
+    splits: list[tuple[int, int]] = field(default_factory=list)  # Frames went to only one.
+    spans_reported: list[Span] = field(default_factory=list)
+    kills: list[tuple[int, int]] = field(default_factory=list)  # (gateway, when)
     # Read after the last fault: every record, the late log, and what `audit` says of names.
     stored: Array = field(default_factory=lambda: np.empty(0, ROW))
     rejected: Array = field(default_factory=lambda: np.empty(0, ROW))

@@ -1,9 +1,9 @@
-"""P8 and P12: times pictures of the present, and asks of each stall whether a fault explains it.
+"""P6, P8 and P12: times pictures of the present, and asks whether a fault explains each stall.
 
-The limits are generous, but need cores to spare. So they are judged only on request.
+The limits need cores to spare. So they are judged only on request.
 """
 
-import contextlib
+import dataclasses
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -11,38 +11,50 @@ from multiprocessing.synchronize import Event
 
 import numpy as np
 
-from .frames import ARRAYS, PMU_LATENESS, PMUS, Array
-from .record import Breach, Lags
+from .frames import ARRAYS, PMU_LATENESS, PMUS, Array, Refusal
+from .record import UNAVAILABLE, Breach, Lags, Record
 from .site import Client
 from .writers import MS
 
 LAG_PROMISED = 10 * MS
 GRACE = 500 * MS
-SLACK = 500 * MS
+SLACK = 300 * MS
+WAIT = 50 * MS
 RECOVERY = 2000 * MS  # After an outage: to connect again, agree on a term and send the backlog.
 STALLS_SHOWN = 6
 LATENESS_MAX = {"live": 300 * MS, PMUS: PMU_LATENESS, ARRAYS: 2 * MS}
+IN_STEP = [PMUS, ARRAYS]  # While their writers are well, these need not wait out a long lateness.
 
 
-def time_pictures(client: Client, datasets: list[str], period_s: float,
-                  stopping: Event) -> dict[str, Array]:
+def time_pictures(client: Client, datasets: list[str], period_s: float, stopping: Event) -> Lags:
     freezeframe = client.package()
     store = freezeframe.connect(client.cluster_file)
+    lags = Lags()
+
+    def ask(dataset: str, at: int) -> bool:
+        began, error = time.time_ns(), ""
+        try:
+            store.at(max(at, began - 5 * 10**9), dataset=dataset, wait=f"{WAIT}ns")
+        except (freezeframe.Unstable, freezeframe.Unavailable, freezeframe.Expired,
+                freezeframe.Overloaded) as refusal:
+            error = type(refusal).__name__
+            lags.refusals.append(Refusal(error, began, time.time_ns(), WAIT))
+        if (over := time.time_ns() - began - WAIT) > 0:
+            lags.overstays.append((began, over))
+        return not error
 
     def time_each(dataset: str) -> Array:
         answers = []
         while not stopping.wait(period_s):
             at = time.time_ns() + 2 * MS
-            while not stopping.is_set():
-                with contextlib.suppress(freezeframe.Unstable, freezeframe.Unavailable,
-                                         freezeframe.Expired):
-                    store.at(max(at, time.time_ns() - 5 * 10**9), dataset=dataset, wait="1s")
-                    break
+            while not ask(dataset, at) and not stopping.wait(0.001):
+                pass
             answers.append((at, time.time_ns()))
         return np.array(answers, np.int64).reshape(-1, 2)
 
     with ThreadPoolExecutor(len(datasets)) as pool:
-        return dict(zip(datasets, pool.map(time_each, datasets)))
+        lags.answers = dict(zip(datasets, pool.map(time_each, datasets)))
+    return lags
 
 
 def unexplained(answers: Array, outages: list[tuple[int, int]]) -> Array:
@@ -75,12 +87,40 @@ def describe_lags(lags: Lags) -> Iterator[str]:
             yield f"{dataset}: {len(calm)} pictures with no fault, p50 {p50:.1f} ms, p99 {p99:.1f}"
 
 
-def check_lags(lags: Lags) -> Iterator[Breach]:
+def check_waits(record: Record, percentile: float) -> Iterator[Breach]:
+    refusals = record.lags.refusals + [each for fleet in record.fleets for each in fleet.refusals]
+    refusals += [Refusal("Unavailable", record.wall(read.began), read.ended_wall,
+                         round(read.wait_s * 1e9), read.replica)
+                 for each in (record, *record.others) for read in each.reads
+                 if read.code == UNAVAILABLE]
+    return check_lags(dataclasses.replace(record.lags, refusals=refusals), percentile)
+
+
+def check_lags(lags: Lags, percentile: float = 99) -> Iterator[Breach]:
     for dataset, answers in lags.answers.items():
-        stalls = unexplained(answers, lags.outages)
-        for at in np.flatnonzero(stalls > LATENESS_MAX[dataset] + GRACE + SLACK):
-            yield Breach("P12", f"in '{dataset}', no outage explains {stalls[at] // MS} ms "
-                                f"of the wait for {answers[at, 0]}")
-    calm = in_calms(lags.answers[ARRAYS], lags.calms)  # It alone keeps the default lateness.
-    if not len(calm) or np.median(calm) > LAG_PROMISED:
-        yield Breach("P8", f"of {len(calm)} pictures with no fault, most took over 10 ms")
+        usual = 0 if dataset in IN_STEP else LATENESS_MAX[dataset]
+        for promise, cause, faults, limit in (
+                ("P12", "outage", lags.outages, LATENESS_MAX[dataset] + GRACE),
+                ("B10", "outage or failed writer", lags.outages + lags.graces, usual)):
+            stalls = unexplained(answers, faults)
+            for at in np.flatnonzero(stalls > limit + SLACK):
+                yield Breach(promise, f"in '{dataset}', no {cause} explains {stalls[at] // MS} ms "
+                                      f"of the wait for {answers[at, 0]}")
+        calm = in_calms(answers, lags.calms)
+        if dataset in IN_STEP and (not len(calm) or np.percentile(calm, percentile) > LAG_PROMISED):
+            yield Breach("P8", f"in '{dataset}', of {len(calm)} pictures with no fault, "
+                               f"under {percentile}% came within 10 ms")
+    for began, over in lags.overstays:
+        if over > SLACK:
+            yield Breach("B6", f"the read at {began} outstayed its wait by {over // MS} ms")
+    for refusal in lags.refusals:
+        if refusal.error in ("Unavailable", "Overloaded") and not is_explained(refusal, lags):
+            yield Breach("B10", f"with every group at work, a read was refused: {refusal}")
+
+
+def is_explained(refusal: Refusal, lags: Lags) -> bool:
+    if refusal.replica is not None:
+        return not any(began < refusal.began and refusal.ended < ended
+                       for began, ended in lags.calms)
+    return any(began < refusal.ended and refusal.began < ended + RECOVERY
+               for began, ended in lags.outages)

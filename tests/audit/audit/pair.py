@@ -9,13 +9,14 @@ import time
 from collections.abc import Iterator
 
 from .concentrator import Switch
-from .frames import BOTH, NEVER, PMUS, Failure
+from .frames import BOTH, NEVER, PMU_LATENESS, PMUS, Failure, Span
 from .jobs import wait_for
 from .record import Record
 from .site import GATEWAYS, PATIENCE_S, Client, Process
 from .values import nanos
 
 DEVICE_PORT = 4712  # And the next, for the second gateway.
+HARMLESS_PAUSE = 300_000_000  # The grace is 500 ms.
 
 
 class Pair:
@@ -24,6 +25,8 @@ class Pair:
         self.switch = Switch()
         self.processes: dict[str, Process] = {}
         self.failures: list[Failure] = []
+        self.splits: list[tuple[int, int]] = []
+        self.kills: list[tuple[int, int]] = []
         self._down_since: dict[str, int] = dict.fromkeys(GATEWAYS, 0)
         self._turn = threading.Lock()
         self._stopping = False
@@ -41,6 +44,7 @@ class Pair:
                     self._take_report(host, json.loads(line))
             if process.returncode not in (0, -signal.SIGKILL):
                 self._record.troubles.append(f"{host} exited {process.returncode}")
+            self._client.cut_power(host)
 
     def _take_report(self, host: str, report: dict[str, object]) -> None:
         if report["state"] == "ready":
@@ -48,8 +52,11 @@ class Pair:
         elif report.get("lost"):  # No buffer is ever full here.
             self._record.troubles.append(f"{host} counted records as lost: {report}")
 
-    def failed(self, host: str, since: int) -> None:
-        self.failures.append(Failure(GATEWAYS.index(host), since, time.time_ns()))
+    def failed(self, host: str, since: int, lingers: bool = False,
+               wrong_clock: bool = False) -> None:
+        """What `lingers`, as a cut link does, and anything on a busy machine, ends a bit later."""
+        ended = time.time_ns() + PMU_LATENESS * (lingers or not self._record.timed)
+        self.failures.append(Failure(GATEWAYS.index(host), since, ended, wrong_clock))
 
     def is_ready(self) -> bool:
         return not self._down_since
@@ -62,25 +69,40 @@ class Pair:
             yield
 
     @contextlib.contextmanager
-    def failing(self, hosts: list[str]) -> Iterator[None]:
+    def failing(self, hosts: list[str], lingers: bool = False) -> Iterator[None]:
+        """A pause far within the grace is no failure, unless a busy machine may add to it."""
         began = time.time_ns()
         yield
-        for host in hosts:
-            self.failed(host, began)
+        if lingers or not self._record.timed or time.time_ns() - began > HARMLESS_PAUSE:
+            for host in hosts:
+                self.failed(host, began, lingers)
+
+    def await_successor(self, host: str) -> None:
+        """Returns as soon as the run after one that has just ended hears the device."""
+        bit, listening = 1 << GATEWAYS.index(host), self.switch.listening
+        ended = self.processes[host]
+        deadline = time.monotonic() + PATIENCE_S
+        while self.processes[host].poll() is not None or not listening.value & bit:
+            assert time.monotonic() < deadline, f"nothing on {host} has followed {ended}"
+            time.sleep(0.005)
 
     @contextlib.contextmanager
     def sending_to(self, gateways: int) -> Iterator[None]:
         """With none, it returns once they have had all that went before."""
+        began = time.time_ns()
         self.switch.silent.clear()
         self.switch.sends_to.value = gateways
         assert gateways or self.switch.silent.wait(PATIENCE_S), "a gateway does not read"
         yield
         self.switch.sends_to.value = BOTH
+        if gateways:
+            self.splits.append((began, time.time_ns() + HARMLESS_PAUSE))
 
     def end(self, hosts: list[str], how: signal.Signals = signal.SIGKILL) -> None:
         processes = [self.processes[host] for host in hosts]
         for host in hosts:
             self._down_since.setdefault(host, time.time_ns())
+            self.kills += [(GATEWAYS.index(host), time.time_ns())] if how == signal.SIGKILL else []
         for process in processes:
             process.send_signal(how)
         for process in processes:
@@ -90,8 +112,8 @@ class Pair:
         self._stopping = True
         self.end(GATEWAYS, signal.SIGTERM)
 
-    def spans_reported(self) -> list[tuple[int, int]]:
-        events = [json.loads(line) for host in GATEWAYS
+    def spans_reported(self) -> list[Span]:
+        events = [(gateway, json.loads(line)) for gateway, host in enumerate(GATEWAYS)
                   for line in (self._client.folder / f"{host}.log").read_text().splitlines()
                   if '"span_may_be_lost"' in line]
-        return [(nanos(event["from"]), nanos(event["to"])) for event in events]
+        return [Span(gateway, nanos(each["from"]), nanos(each["to"])) for gateway, each in events]

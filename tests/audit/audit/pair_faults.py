@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from .concentrator import AT_RANDOM, SPOOLED_WITHIN_S
 from .frames import FAR_AHEAD, PMU_LATENESS
 from .jobs import wait_for
-from .scene import ClientScene, Scene, fill, paused, set_clock_wrong
+from .scene import ClientScene, Scene, fill, paused, wrong_clocks
 from .site import GATEWAYS
 
 ENDINGS = [(signal.SIGTERM, 0.0), (signal.SIGKILL, 0.0), (signal.SIGKILL, SPOOLED_WITHIN_S + 0.1)]
@@ -23,7 +23,7 @@ def kill_gateway(scene: ClientScene) -> None:
 def kill_gateway_twice(scene: ClientScene) -> None:
     """It alone has the last frames, and its successor dies before it has reported their span."""
     gateway = scene.draw.randrange(len(GATEWAYS))
-    with (pair := scene.fleet.pair).turn(), pair.failing(GATEWAYS):
+    with (pair := scene.fleet.pair).turn():
         with pair.sending_to(1 << gateway):
             scene.site.note(f"frames go only to {GATEWAYS[gateway]}, which is then killed twice")
             time.sleep(0.05)
@@ -60,7 +60,7 @@ def end_both_gateways_in_an_outage(scene: Scene) -> None:
 def kill_gateways_with_backlogs(scene: Scene) -> None:
     """Each has frames that the other lacks, and a standby's are in no batch."""
     with (pair := scene.fleet.pair).turn(), paused(scene, scene.site.nodes):
-        with pair.failing(GATEWAYS), pair.sending_to(AT_RANDOM):
+        with pair.sending_to(AT_RANDOM):
             scene.site.note("every node is paused, and frames go to either gateway")
             time.sleep(0.5)
         _end_both_gateways(scene, *ENDINGS[-1])
@@ -70,11 +70,66 @@ def hold_a_frame_from_the_future(scene: Scene) -> None:
     """Its time comes while it waits out an outage, and perhaps a restart."""
     with (pair := scene.fleet.pair).turn(), paused(scene, scene.site.nodes):
         scene.lasts("every node is paused, before a frame from the future")
-        pair.switch.jumps.set()
+        pair.switch.jump.value = FAR_AHEAD
         time.sleep(0.2)
         if scene.draw.random() < 0.7:
             _end_both_gateways(scene, *scene.draw.choice(ENDINGS))
         time.sleep(FAR_AHEAD / 1e9)
+
+
+def _far_ahead(scene: ClientScene) -> int:
+    return scene.draw.choice([FAR_AHEAD, FAR_AHEAD, 2 * FAR_AHEAD, 3600 * 10**9])
+
+
+def glitch_device_clock(scene: ClientScene) -> None:
+    """The true frames of those instants come too, in their time."""
+    with (pair := scene.fleet.pair).turn():
+        pair.switch.glitch.value = ahead = _far_ahead(scene)
+        scene.site.note(f"the device's clock is {ahead} ns ahead")
+        time.sleep(scene.draw.choice([0.03, 0.3]))
+        pair.switch.glitch.value = 0
+        time.sleep(FAR_AHEAD / 1e9)
+
+
+def _start_both_gateways(scene: Scene) -> None:
+    _end_both_gateways(scene, *scene.draw.choice(ENDINGS))
+    for host in GATEWAYS:
+        scene.fleet.pair.await_successor(host)
+
+
+def send_the_future_to_starting_gateways(scene: Scene) -> None:
+    """They have no catalogue yet, and its time comes before they have."""
+    with (pair := scene.fleet.pair).turn(), paused(scene, scene.site.nodes):
+        _start_both_gateways(scene)
+        time.sleep(scene.draw.uniform(0, 0.5))
+        pair.switch.jump.value = ahead = _far_ahead(scene)
+        scene.site.note(f"every node is paused, and starting gateways get a frame {ahead} ns ahead")
+        time.sleep(0.2)
+        if scene.draw.random() < 0.4:
+            _start_both_gateways(scene)
+        time.sleep(min(ahead, 2 * FAR_AHEAD) / 1e9)
+
+
+def kill_gateways_before_they_connect(scene: Scene) -> None:
+    with scene.fleet.pair.turn(), paused(scene, scene.site.nodes):
+        _end_both_gateways(scene, signal.SIGTERM, 0)
+        for host in GATEWAYS:
+            scene.fleet.pair.await_successor(host)
+        scene.lasts("every node is paused, and starting gateways hear frames")
+        _end_both_gateways(scene, signal.SIGKILL, 0)
+
+
+def start_gateway_with_wrong_clock(scene: Scene) -> None:
+    host, outage = scene.draw.choice(GATEWAYS), scene.draw.random() < 0.5
+    with (pair := scene.fleet.pair).turn():
+        began = time.time_ns()
+        with wrong_clocks(scene, [host]), paused(scene, scene.site.nodes if outage else []):
+            pair.end([host], scene.draw.choice([signal.SIGTERM, signal.SIGKILL]))
+            pair.await_successor(host)
+            scene.lasts(f"{host} has started, {'in an outage' if outage else 'with the nodes up'}")
+        wait_for(scene.record, "both gateways to be ready", pair.is_ready)
+        time.sleep(2)
+        pair.failed(host, began, lingers=True, wrong_clock=True)
 
 
 def pause_gateways(scene: ClientScene) -> None:
@@ -92,7 +147,7 @@ def pause_gateways(scene: ClientScene) -> None:
 def split_frames(scene: ClientScene) -> None:
     """Frames reach only one of the pair, which may be the standby."""
     gateways = scene.draw.choice([0b01, 0b10, AT_RANDOM])
-    with (pair := scene.fleet.pair).turn(), pair.failing(GATEWAYS), pair.sending_to(gateways):
+    with (pair := scene.fleet.pair).turn(), pair.sending_to(gateways):
         scene.site.note(f"frames go to gateways {gateways:02b}")
         time.sleep(scene.draw.choice([0.01, 0.3, 1.5]))  # After 3 s a gateway would hang up.
 
@@ -118,8 +173,10 @@ def fill_spools(scene: Scene) -> None:
 
 
 def step_gateway_clock(scene: Scene) -> None:
-    with (pair := scene.fleet.pair).turn(), pair.failing([host := scene.draw.choice(GATEWAYS)]):
-        set_clock_wrong(scene, host)
+    """It is no failure: a running gateway follows the monotonic clock."""
+    with scene.fleet.pair.turn():
+        with wrong_clocks(scene, [scene.draw.choice(GATEWAYS)]):
+            scene.lasts("it runs on")
         time.sleep(1)
 
 
@@ -135,7 +192,8 @@ def _losing(scene: Scene, hosts: list[str], senders: list[str],
 def deafen_gateways(scene: Scene) -> None:
     """They can send but not hear, and some of what they sent first was lost."""
     nodes, hosts = scene.site.nodes, scene.draw.sample(GATEWAYS, scene.draw.choice([1, 2, 2]))
-    with (pair := scene.fleet.pair).turn(), pair.failing(hosts), _losing(scene, hosts, nodes):
+    pair = scene.fleet.pair
+    with pair.turn(), pair.failing(hosts, lingers=True), _losing(scene, hosts, nodes):
         with _losing(scene, nodes, hosts):
             scene.site.note(f"{hosts} are deaf, and at first mute")
         time.sleep(3)
@@ -146,7 +204,7 @@ def cut_off_gateway(scene: Scene) -> None:
     nodes, gateway = scene.site.nodes, scene.draw.randrange(len(GATEWAYS))
     host, other = GATEWAYS[gateway], GATEWAYS[1 - gateway]
     pair = scene.fleet.pair
-    with pair.turn(), pair.failing(GATEWAYS), scene.site.throttled(host, megabits=10):
+    with pair.turn(), pair.failing([host], lingers=True), scene.site.throttled(host, megabits=10):
         scene.site.note(f"{host} is cut off, then slow, with frames that {other} lacks")
         with _losing(scene, nodes, [host]):
             for _ in range(2):  # After 3 s of silence the other would hang up.

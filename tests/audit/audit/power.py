@@ -1,4 +1,4 @@
-"""A site where killing a node also cuts its power."""
+"""A site where the end of a node or a gateway also cuts its power."""
 
 import contextlib
 from collections.abc import Iterator
@@ -23,15 +23,17 @@ class PoweredSite(Site):
         shell(f"mount -o loop,commit=600,noinit_itable {self.disk(node)}.image {self.disk(node)}")
 
     def kill(self, node: str) -> None:
-        disk = self.disk(node)
         with self._locks[node]:
             super().kill(node)
-            if node not in self.nodes:
-                return
-            shell(f"cp --sparse=always {disk}.image {disk}.copy")
-            shell(f"umount --lazy {disk}")
-            Path(f"{disk}.copy").replace(f"{disk}.image")
-            self._mount(node)
+            if node in self.nodes:
+                self.cut_power(node)
+
+    def cut_power(self, host: str) -> None:
+        disk = self.disk(host)
+        shell(f"cp --sparse=always {disk}.image {disk}.copy")
+        shell(f"umount --lazy {disk}")
+        Path(f"{disk}.copy").replace(f"{disk}.image")
+        self._mount(host)
 
     @contextlib.contextmanager
     def stopped(self, node: str) -> Iterator[Path]:

@@ -12,7 +12,7 @@ import time
 from typing import Any
 
 from .frames import Subscription
-from .record import EXPIRED, UNAVAILABLE, Read, Record
+from .record import AHEAD_MAX, EXPIRED, UNAVAILABLE, Read, Record
 from .site import HUB, PATIENCE_S, Client, is_release_one
 from .values import nanos, row_of
 from .writers import MS, Tokens
@@ -20,12 +20,12 @@ from .writers import MS, Tokens
 COMMANDS = {"picture": "at", "raw": "at"}
 
 
-def perform(client: Client, read: Read) -> Read:
+def perform(client: Client, dataset: str, read: Read) -> Read:
     span = [f"@{read.start}"] if read.kind in ("range", "summary", "late") else []
     words = [COMMANDS.get(read.kind, read.kind), *span, f"@{read.end}"]
     words += {"raw": ["--format", "raw"], "summary": ["--json", "--points", "3"],
               "late": ["--json", "--all"]}.get(read.kind, ["--json"])
-    words += ["--wait", f"{round(read.wait_s * 1000)}ms"]
+    words += ["--dataset", dataset, "--wait", f"{round(read.wait_s * 1000)}ms"]
     words += ["--sensors", f"{read.prefix}*"] if read.prefix else []
     words += ["--replica", str(read.replica)] if read.replica is not None else []
     words += ["--with-late"] if read.with_late else []
@@ -71,12 +71,17 @@ def take_line(read: Read, line: bytes) -> None:
 
 
 class Readers:
-    def __init__(self, client: Client, record: Record, tokens: Tokens, writers: int) -> None:
+    def __init__(self, client: Client, record: Record, tokens: Tokens,
+                 prefixes: list[str]) -> None:
         self._client, self._record, self._tokens = client, record, tokens
-        self._prefixes = [f"w{index}/" for index in range(writers)]
+        self._prefixes = prefixes
         self._began = time.time_ns()
         self._old = is_release_one(client.program)
         self._answered: list[Read] = []
+
+    def _perform(self, read: Read) -> Read:
+        self._record.reads.append(read := perform(self._client, self._record.dataset, read))
+        return read
 
     def ask(self, stopping: threading.Event, seed: str, period_s: float) -> None:
         """Asks new questions, and asks old ones again of any replica."""
@@ -87,22 +92,31 @@ class Readers:
             read = dataclasses.replace(
                 draw.choice(earlier) if again else self._new(draw),
                 replica=draw.choice([None, None, 0, 1, 2]), wait_s=draw.choice([0, 0.02, 0.3]))
-            self._record.reads.append(read := perform(self._client, read))
+            read = self._perform(read)
             if read.code == 0 and not again:
                 self._answered.append(read)
             if read.token and not again:
                 self._tokens.of_read = read.end, read.token
 
     def _new(self, draw: random.Random) -> Read:
-        kind = draw.choice(["picture", "picture", "raw", "range", "digest", "summary"])
-        now = time.time_ns()
-        end = draw.choice([now + draw.randint(-10 * MS, 50 * MS), draw.randint(self._began, now)])
-        start = end - draw.randint(1, 300 * MS) if kind in ("range", "summary") else 0
+        kind = draw.choice(["picture", "picture", "raw", "range", "digest", "summary", "late"])
+        end = self._instant(draw)
+        start = end - draw.randint(1, 300 * MS) if kind in ("range", "summary", "late") else 0
         prefix = draw.choice(self._prefixes) if kind != "digest" and draw.random() < 0.3 else ""
         if kind == "range" and self._tokens.late_time and draw.random() < 0.5:
             start, end = self._tokens.late_time - 1, self._tokens.late_time
         with_late = kind in ("picture", "range") and not self._old and draw.random() < 0.4
         return Read(kind, end, start, prefix, with_late=with_late)
+
+    def _instant(self, draw: random.Random) -> int:
+        """The present or the past; or else what is only just kept, or must not be final yet."""
+        now, record = time.time_ns(), self._record
+        if draw.random() < 0.8:
+            return draw.choice([now + draw.randint(-10 * MS, 50 * MS),
+                                draw.randint(self._began, now)])
+        oldest = max(self._began, record.horizon(now)) + draw.randint(0, 1000 * MS)
+        held = [draw.randint(hold.start, hold.end) for hold in record.holds[-3:]]
+        return draw.choice([now + 2000 * MS, oldest, *held])
 
     def watch(self, stopping: threading.Event, period_s: float, lifetime_s: float) -> None:
         """Asks ahead of time. A long life makes its map old, and a short one keeps it live."""
@@ -143,22 +157,21 @@ class Readers:
         """Reads every span once, before retention takes it."""
         start = self._began
         while not stopping.wait(1):
-            read = perform(self._client, Read("range", time.time_ns(), start, wait_s=1))
-            self._record.reads.append(read)
+            read = self._perform(Read("range", time.time_ns(), start, wait_s=1))
             start = read.end if read.code in (0, EXPIRED) else start
 
     def read_back(self, repeats: int) -> None:
         """Reads all that is kept from each replica, and repeats some earlier questions."""
         record = self._record
-        end = max(time.time_ns(), *(write.stamp or 0 for write in record.writes))
-        start = end - record.retention // 2 if record.retention else 0
+        end = time.time_ns() + AHEAD_MAX
+        start = record.horizon(end + (record.retention or 0) // 2)
         reads = [Read("range", end, start), Read("digest", end), Read("late", 2 * end, start)]
         reads += [Read("range", end, start, with_late=True)] if not self._old else []
-        for first, last in record.holds:
-            reads += [Read("range", last, first), Read("picture", first), Read("digest", last)]
+        for hold in record.holds:
+            reads += [Read("range", hold.end, hold.start), Read("picture", hold.start),
+                      Read("digest", hold.end)]
         for read in reads + self._answered[::len(self._answered) // repeats + 1]:
             for replica in range(3):
-                record.reads.append(perform(self._client, dataclasses.replace(
-                    read, replica=replica, wait_s=PATIENCE_S / 3, final=True)))
-                if record.reads[-1].code not in (0, EXPIRED):
+                last = dataclasses.replace(read, replica=replica, wait_s=PATIENCE_S / 3, final=True)
+                if self._perform(last).code not in (0, EXPIRED):
                     return

@@ -4,16 +4,19 @@ Instants are nanoseconds since 1970. The floats are seconds by the monotonic clo
 """
 
 import pickle
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from .frames import Array, FrameRecord, Subscription
+from .frames import NEVER, Array, FrameRecord, Refusal, Subscription
 
 REJECTIONS = ("late", "future", "out_of_order", "cause_rejected")
 UNSTABLE, EXPIRED, UNAVAILABLE, UNSAFE = 3, 4, 5, 8
 # A group's frontier, and so its horizon, may be this far ahead of the auditor's clock.
 MAX_SKEW = 100_000_000
+# A node's clock may be off by that much too, and it allows a writer as much again.
+AHEAD_MAX = 2 * MAX_SKEW
 
 
 class Breach(NamedTuple):
@@ -32,7 +35,9 @@ class Write:
     causes: tuple[int, ...] = ()  # Numbers of records.
     after_read: int | None = None  # The instant of a read that is named as a cause.
     reuses_key: bool = False  # Its key has a verdict already, for other values.
-    rivalled: bool = False  # Its writer ran at the same time as another of that sensor.
+    rivalled: bool = False  # Its writer may still have seen another of that sensor writing.
+    punctual: bool = False  # Its time was the present, and its script had been answered before.
+    host: str = ""
     sent: float = 0
     answered: float = 0
     status: str | None = None  # None if no answer came.
@@ -57,6 +62,7 @@ class Read:
     replica: int | None = None
     wait_s: float = 0
     final: bool = False  # Made after every fault had ended.
+    restored: bool = False  # Asked of a cluster that was restored from a backup.
     with_late: bool = False
     revision: int | None = None
     chose_revision: bool = False
@@ -75,7 +81,8 @@ class Read:
 
     def __str__(self) -> str:
         return (f"{self.kind} of ({self.start}, {self.end}] for '{self.prefix}*' "
-                f"from replica {self.replica}, at revision {self.revision}")
+                f"from replica {self.replica}, at revision {self.revision}"
+                + ", once restored" * self.restored)
 
 
 @dataclass
@@ -84,20 +91,80 @@ class Lags:
 
     answers: dict[str, Array] = field(default_factory=dict)  # By dataset: (instant, when read).
     outages: list[tuple[int, int]] = field(default_factory=list)
+    graces: list[tuple[int, int]] = field(default_factory=list)  # Some writer may be waited for.
     calms: list[tuple[int, int]] = field(default_factory=list)  # With no fault at all.
+    overstays: list[tuple[int, int]] = field(default_factory=list)  # (when, how far past its wait)
+    refusals: list[Refusal] = field(default_factory=list)
+
+
+@dataclass
+class Hold:
+    start: int
+    end: int
+    number: int = 0
+    dropped: int = NEVER
+
+
+class Ill(NamedTuple):
+    """A while in which something was wrong with a host."""
+
+    host: str
+    began: float
+    ended: float
+
+
+class Backup(NamedTuple):
+    began: float
+    cut: int
 
 
 @dataclass
 class Record:
+    """Of one dataset that scripts write. The first also has those of the other datasets."""
+
+    dataset: str = "live"
+    timed: bool = False  # The machine has cores to spare, so a delay is the store's own.
+    origin: int = 0  # Before every record.
+    wall_at_zero: int = 0  # Of the monotonic clock.
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     fleets: list[FrameRecord] = field(default_factory=list)
     subscriptions: list[Subscription] = field(default_factory=list)
-    retention: int | None = None
-    holds: list[tuple[int, int]] = field(default_factory=list)
+    others: list["Record"] = field(default_factory=list)
+    retention: int | None = None  # Only one that is shorter than the run.
+    reprieves: list[tuple[int, int]] = field(default_factory=list)  # A longer one was confirmed.
+    holds: list[Hold] = field(default_factory=list)
+    backups: list[Backup] = field(default_factory=list)
+    wrong_clocks: list[Ill] = field(default_factory=list)
+    cuts: list[Ill] = field(default_factory=list)  # Of its links to the nodes.
     upgrades: list[tuple[float, float]] = field(default_factory=list)  # Steps with no other fault.
     lags: Lags = field(default_factory=Lags)
     troubles: list[str] = field(default_factory=list)  # Crashes, hangs and failures to recover.
+    breaches: list[Breach] = field(default_factory=list)  # Those that need no history to be seen.
+
+    def start(self) -> None:
+        self.wall_at_zero = time.time_ns() - time.monotonic_ns()
+        self.origin = time.time_ns() - 600 * 10**9
+
+    def beside(self, dataset: str) -> "Record":
+        """A record of another dataset, which the same faults meet."""
+        self.others.append(Record(dataset, self.timed, self.origin, self.wall_at_zero,
+                                  wrong_clocks=self.wrong_clocks, cuts=self.cuts))
+        return self.others[-1]
+
+    def wall(self, moment: float) -> int:
+        return self.wall_at_zero + round(moment * 1e9)
+
+    def horizon(self, now: int) -> int:
+        """Nothing from this instant on may have expired by then."""
+        if self.retention is None:
+            return self.origin
+        followed = min([now, *(began for began, ended in self.reprieves if began < now < ended)])
+        return followed + AHEAD_MAX - self.retention
+
+    def keeps(self, start: int, end: int, now: int) -> bool:
+        return start >= self.horizon(now) or any(
+            hold.start <= start and end <= hold.end and now < hold.dropped for hold in self.holds)
 
     def save(self, path: Path) -> None:
         path.write_bytes(pickle.dumps(self))

@@ -9,7 +9,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .fleet import Fleet
-from .record import Record
+from .record import Ill, Record
+from .relays import Relays
 from .site import DISK_BYTES, Client, Site
 from .writers import Writer
 
@@ -22,6 +23,7 @@ class ClientScene:
     record: Record
     writers: list[Writer]
     fleet: Fleet
+    relays: Relays
     groups: dict[str, list[int]]  # Of each dataset.
     draw: random.Random
 
@@ -51,19 +53,33 @@ def paused(scene: Scene, hosts: list[str]) -> Iterator[None]:
         scene.site.signal(host, signal.SIGCONT)
 
 
-def fill(scene: Scene, nodes: list[str]) -> None:
+@contextlib.contextmanager
+def full(scene: Scene, nodes: list[str]) -> Iterator[None]:
     room = scene.draw.choice([0, 0, 1 << 20, 65 << 20])
     for node in nodes:
         disk = os.statvfs(scene.site.disk(node))
         scene.site.resize_disk(node, (disk.f_blocks - disk.f_bfree + 8) * disk.f_frsize + room)
-    scene.lasts(f"{nodes} have {room} bytes free")
+    scene.site.note(f"{nodes} have {room} bytes free")
+    yield
     for node in nodes:
         scene.site.resize_disk(node, DISK_BYTES)
 
 
-def set_clock_wrong(scene: Scene, host: str) -> None:
-    offset = scene.draw.choice([0.005, 0.02, 0.09, 0.5, 30, 86400]) * scene.draw.choice([-1, 1])
-    scene.site.set_clock(host, offset)
+def fill(scene: Scene, nodes: list[str]) -> None:
+    with full(scene, nodes):
+        scene.lasts("they stay so")
+
+
+@contextlib.contextmanager
+def wrong_clocks(scene: Scene, hosts: list[str], offset_s: float | None = None) -> Iterator[None]:
+    """They are all wrong alike, as on one machine or with one bad source of time."""
+    draw, began = scene.draw, time.monotonic()
+    offset_s = offset_s or draw.choice([0.005, 0.02, 0.09, 0.5, 30, 86400]) * draw.choice([-1, 1])
+    for host in hosts:
+        scene.site.set_clock(host, offset_s)
+    scene.site.note(f"the clocks of {hosts} are {offset_s} s off")
     time.sleep(1)  # A process looks at its offset once a second.
-    scene.lasts(f"the clock of {host} is {offset} s off")
-    scene.site.set_clock(host, 0)
+    yield
+    for host in hosts:
+        scene.site.set_clock(host, 0)
+    scene.record.wrong_clocks += [Ill(host, began, time.monotonic() + 1) for host in hosts]

@@ -31,6 +31,16 @@ COLLECTORS = ["collector-0", "collector-1", "collector-2"]
 Process = subprocess.Popen[bytes]
 
 
+@contextlib.contextmanager
+def outlasting_outages(freezeframe: Any) -> Iterator[None]:
+    """A call that has waited out its patience says why: no answer, or a full disk."""
+    try:
+        yield
+    except freezeframe.Error as error:
+        if not isinstance(error, freezeframe.Unavailable) and "disk is full" not in str(error):
+            raise
+
+
 def shell(words: str, script: str = "") -> None:
     subprocess.run(words.split(), input=script, text=True, check=True)
 
@@ -57,6 +67,8 @@ class Client:
         self.program = program
         self.cluster_file = cluster_file
         self.folder = folder
+        self.upgraded: Client | None = None
+        self._locks: dict[str, threading.RLock] = defaultdict(threading.RLock)
         self.address = "127.0.0.1"  # Where gateways find the devices.
         self.env = {"FREEZEFRAME_REALTIME": "0", **os.environ,
                     "FREEZEFRAME_CLUSTER": str(cluster_file)}
@@ -81,6 +93,16 @@ class Client:
     def disk(self, host: str) -> Path:
         return self.folder / host
 
+    def cut_power(self, host: str) -> None:
+        """Of a host that runs nothing. Here its disk keeps all that it was given."""
+
+    def turn(self, what: str) -> threading.RLock:
+        return self._locks[what]
+
+    def operator(self) -> "Client":
+        """The operator takes up the new release once the cluster has."""
+        return self.upgraded or self
+
     def spawn(self, host: str, *args: object, **options: Any) -> Process:
         words = [*self.launcher(host), *map(str, args)]
         env = {**self.env, "STATE_DIRECTORY": str(self.disk(host))}  # For a gateway's spool.
@@ -93,7 +115,7 @@ class Client:
 
     def operate(self, *args: object) -> Any:
         """Gives a command's report, or None if it was refused, as any may be during a fault."""
-        done = self.run(*args, "--json")
+        done = self.operator().run(*args, "--json")
         self.note(f"{' '.join(map(str, args))}: exit {done.returncode} {done.stderr[-300:]!r}")
         return json.loads(done.stdout) if done.returncode == 0 else None
 
@@ -123,7 +145,6 @@ class Site(Client):
         self.crashes: list[str] = []
         self._running: dict[str, Process] = {}
         self._spawned: list[Process] = []
-        self._locks: dict[str, threading.RLock] = defaultdict(threading.RLock)
         subnet = "10.0.0" if isolated else f"127.{os.urandom(1)[0] % 250 + 1}.{os.urandom(1)[0]}"
         self.addresses = {host: f"{subnet}.{n}" for n, host in enumerate([HUB, *self.hosts], 1)}
         self.address = self.addresses[HUB]
@@ -143,10 +164,8 @@ class Site(Client):
                   f"link add {host} master switch up type veth peer name wire netns {host}\n")
             shell(f"ip -n {host} -batch -", "link set lo up\nlink set wire up\n"
                   f"address add {self.addresses[host]}/24 dev wire\n")
-        for node in self.nodes:
-            self._make_disk(node)
-        for host in GATEWAYS:
-            Site._make_disk(self, host)
+        for host in *self.nodes, *GATEWAYS:
+            self._make_disk(host)
 
     def _make_disk(self, node: str) -> None:
         shell(f"mount -t tmpfs -o size={DISK_BYTES} disk {self.disk(node)}")

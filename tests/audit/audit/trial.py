@@ -10,37 +10,47 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from .backups import read_restored
 from .chains import write_chains
-from .faults import (BAD_DISKS, CLIENT_FAULTS, ONE_REPLICA, OUTAGES, PAIR_FAULTS, Fault,
-                     possible_faults)
+from .faults import (BACKUPS, BAD_DISKS, CLIENT_FAULTS, FOR_THIS_RELEASE, ONE_REPLICA, OUTAGES,
+                     PAIR_FAULTS, UNFELT, Fault, possible_faults)
 from .fleet import Fleet
 from .frames import ARRAYS, NEVER, PMUS, Failure
 from .jobs import Worker, start, wait_for
 from .lag import time_pictures
 from .readers import Readers
-from .record import Record
+from .record import Lags, Record
+from .relays import CALLER, IDLER, RELAYS, VISITOR, Relays
+from .retention_faults import LONG_RETENTION
 from .scene import ClientScene, Scene
 from .site import GATEWAYS, PATIENCE_S, Client, Site, is_release_one
 from .writers import Tokens, Writer
 
 WRITERS = 3
+SCRIPT_HOSTS = WRITERS + len([IDLER, VISITOR, CALLER])
 NODES, SPARES = 10, 4  # Two groups, and enough spares for a third and for a replacement.
 RETENTION_S = 12
-FIRST_CALM_S = 5
-DATASETS = ["live", PMUS, ARRAYS]
+CALM_S, FIRST_CALM_S = 2, 5
+BUSY_DATASETS = ["live", PMUS, ARRAYS]
+DATASETS = [*BUSY_DATASETS, RELAYS]
 
-Clients = tuple[list[Writer], Fleet]
+Clients = tuple[list[Writer], Fleet, Relays]
 
 
 @contextlib.contextmanager
 def load(client: Client, record: Record, seed: int, period_s: float) -> Iterator[Clients]:
     """Writes and reads while the block runs, then reads everything back."""
-    fleet = Fleet(client, record, seed, period_s)
+    record.start()
+    fleet, relays = Fleet(client, record, seed, period_s), Relays(client, record)
     tokens, stopping = Tokens(), threading.Event()
     writers = [Writer(client, n, record, tokens, seed, period_s) for n in range(WRITERS)]
     threads = [start(record, writer.run, stopping) for writer in writers]
     wait_for(record, "the first answers", lambda: all(w.pipes[-1].answered for w in writers))
-    readers = Readers(client, record, tokens, WRITERS)
+    readers = Readers(client, record, tokens, [f"w{n}/" for n in range(WRITERS)])
+    relay_readers = Readers(client, relays.record, relays.tokens, ["idle/", "visit/"])
+    threads += [start(record, relays.idle, stopping, seed),
+                start(record, relays.call, stopping, seed),
+                start(record, relay_readers.ask, stopping, f"{seed} relays", 0.2)]
     threads += [start(record, readers.ask, stopping, f"{seed} {n}", period_s) for n in range(3)]
     threads += [start(record, readers.watch, stopping, 20 * period_s, math.inf),
                 start(record, readers.watch, stopping, 2 * period_s, 2),
@@ -48,11 +58,12 @@ def load(client: Client, record: Record, seed: int, period_s: float) -> Iterator
     if not is_release_one(client.program):
         threads += [start(record, readers.subscribe, stopping, 20)]
     threads += [start(record, readers.follow, stopping)] if record.retention else []
-    timer = Worker(record, client.folder, time_pictures, client, DATASETS, 4 * period_s)
+    timer = Worker(record, client.folder, time_pictures, client, BUSY_DATASETS, 4 * period_s)
     try:
-        yield writers, fleet
+        yield writers, fleet, relays
     finally:
-        record.lags.answers = timer.finish() or {}
+        timed, lags = timer.finish() or Lags(), record.lags
+        lags.answers, lags.overstays, lags.refusals = timed.answers, timed.overstays, timed.refusals
         stopping.set()
     record.fleets = fleet.finish()
     for thread in threads:
@@ -60,6 +71,7 @@ def load(client: Client, record: Record, seed: int, period_s: float) -> Iterator
         if thread.is_alive():
             record.troubles.append(f"a client is stuck in `{thread.name}`")
     readers.read_back(repeats=20)
+    relay_readers.read_back(repeats=10)
 
 
 def groups_of(statuses: dict[str, Any]) -> dict[str, list[int]]:
@@ -76,16 +88,17 @@ def visit(client: Client, seed: int, seconds: float, period_s: float,
           upgrade_to: Path | None) -> Record:
     """Loads a cluster whose machines are someone else's to fail. Only the clients fail here."""
     record, draw = Record(), random.Random(seed)
-    with load(client, record, seed, period_s) as (writers, fleet):
+    with load(client, record, seed, period_s) as (writers, fleet, relays):
         fleet.pair.failures += [Failure(n, 0, NEVER) for n in range(2)]  # Their links may be cut.
         groups = groups_of({name: client.status(name) for name in DATASETS})
         faults = [fault for fault in CLIENT_FAULTS
-                  if fault not in PAIR_FAULTS or not is_release_one(client.program)]
+                  if not (fault in PAIR_FAULTS and is_release_one(client.program))
+                  and not (fault in FOR_THIS_RELEASE and upgrade_to)]
         rest(record, FIRST_CALM_S)
         client.note("the machines may fail from now on")
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
-            scene = ClientScene(client, record, writers, fleet, groups, draw)
+            scene = ClientScene(client, record, writers, fleet, relays, groups, draw)
             start(record, draw.choice(faults), scene).join()
             time.sleep(draw.uniform(0, 2))
         if upgrade_to:  # The caller has upgraded the nodes by now.
@@ -108,12 +121,14 @@ def is_whole(status: Any) -> bool:
 
 
 class Trial:
-    def __init__(self, site: Site, seed: int, calm_s: float, only: list[str]) -> None:
+    def __init__(self, site: Site, seed: int, timed: bool, only: list[str],
+                 without: list[str]) -> None:
         self.site = site
-        self.record = Record()
+        self.record = Record(timed=timed)
         self._seed = seed
         self._draw = random.Random(seed)
-        self._calm_s, self._only = calm_s, only
+        self._only, self._without = only, without
+        self._upgrading = False
         self._replica_faults = 0  # Since the cluster was last whole.
         self._deck: list[Fault] = []
         self._statuses: dict[str, Any] = {}
@@ -130,6 +145,7 @@ class Trial:
         if self._seed % 2 == 0:
             site.run("replace", "--after", "2s").check_returncode()
         with load(site, record, self._seed, period_s) as clients:
+            self._set_retentions()
             self._rest()
             if upgrade_to:
                 self._upgrade(upgrade_to, clients)
@@ -142,10 +158,26 @@ class Trial:
                 self._wait_until_whole()
                 wait_for(record, "pictures through each collector",
                          lambda: all(map(site.shares_gathered, site.collectors)))
+        if set(BACKUPS) & set(self._possible()) and not record.troubles:
+            read_restored(site, record, self._seed)
+
+    def _set_retentions(self) -> None:
+        """Of two seeds in three. These must take nothing: they are long, or all is held."""
+        retentions = dict.fromkeys(DATASETS, LONG_RETENTION) if self._seed % 3 < 2 else {}
+        if self.record.retention:
+            self.site.run("hold", "add", f"@{self.record.origin}", "now+7d", "--why", "audit",
+                          "--dataset", PMUS).check_returncode()
+            retentions[PMUS] = f"{RETENTION_S}s"
+            del retentions["live"]
+        for dataset, retention in retentions.items():
+            self.site.run("dataset", "set", dataset, "--retention", retention,
+                          "--yes").check_returncode()
 
     def _possible(self) -> list[Fault]:
         return [fault for fault in possible_faults(self.site)
-                if not self._only or fault.__name__ in self._only]
+                if fault.__name__ in (self._only or [fault.__name__])
+                and fault.__name__ not in self._without
+                and not (self._upgrading and fault in FOR_THIS_RELEASE)]
 
     def _round(self, clients: Clients) -> list[Fault]:
         self._play(faults := self._deal(), clients)
@@ -155,11 +187,12 @@ class Trial:
 
     def _rest(self) -> None:
         self._wait_until_whole()
-        rest(self.record, self._calm_s)
+        rest(self.record, CALM_S if self.record.timed else 0)
 
     def _upgrade(self, program: Path, clients: Clients) -> None:
-        """As docs/deploy.md says, with faults between the steps. The old clients all stay."""
+        """As docs/deploy.md says, with faults between the steps. Most old clients stay."""
         site, fleet = self.site, clients[1]
+        self._upgrading = True
         for rack in range(3):
             with self._step(f"rack {rack} is upgraded"):
                 for node in site.nodes[rack::3]:
@@ -175,7 +208,11 @@ class Trial:
                 site.programs[host] = program
                 fleet.pair.end([host], signal.SIGTERM)
         cluster_file = site.cluster_file if site.collectors else site.add_collectors(program)
-        fleet.add_readers(Client(program, cluster_file, site.folder))
+        site.upgraded = Client(program, cluster_file, site.folder)
+        fleet.add_readers(site.upgraded)
+        for host in clients[0][-1].host, VISITOR:  # From their next start.
+            site.programs[host] = program
+        self._upgrading = False
         self._deck.clear()
 
     @contextlib.contextmanager
@@ -187,6 +224,7 @@ class Trial:
         yield
         self._wait_until_whole()
         self.record.upgrades.append((began, time.monotonic()))
+        self.record.lags.graces.append((self.record.wall(began), time.time_ns()))
 
     def _deal(self) -> list[Fault]:
         """Up to four faults to overlap, with one bad disk at most."""
@@ -217,6 +255,8 @@ class Trial:
             self._replica_faults += 1  # Some replica may be left catching up.
         if set(faults) & set(OUTAGES) or (on_replicas and self._replica_faults > 1):
             self.record.lags.outages.append((began, time.time_ns()))
+        if set(faults) - set(UNFELT):
+            self.record.lags.graces.append((began, time.time_ns()))
 
     def _wait_until_whole(self) -> None:
         def whole() -> bool:

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import math
 import random
 import subprocess
 import threading
@@ -16,6 +17,7 @@ from .values import nanos, values_json
 
 NARROW_SENSORS = 6
 UNANSWERED_MAX = 4000
+RIVAL_FADES_S = 1  # Its last batches may still be on their way.
 MS = 1_000_000
 
 
@@ -32,12 +34,17 @@ class Tokens:
 class Pipe:
     """One run of `write`."""
 
-    def __init__(self, client: Client, host: str, record: Record, tokens: Tokens) -> None:
-        self.process = client.spawn(host, "write", "--wait", "20s",
+    def __init__(self, client: Client, host: str, record: Record, tokens: Tokens,
+                 wait_s: int = 20) -> None:
+        self._host = host
+        self.process = client.spawn(host, "write", "--dataset", record.dataset,
+                                    "--wait", f"{wait_s}s",
                                     stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.unanswered: deque[tuple[Write, str]] = deque()
         self.answered: deque[tuple[Write, str]] = deque(maxlen=1000)
-        self.rivalled = False
+        self.rivals: list[Pipe] = []  # Those that have run beside it.
+        self.ended = math.inf
+        self._regained: dict[str, float] = {}  # When each sensor's last judged record was sent.
         self._record = record
         self._tokens = tokens
         self.listener = threading.Thread(target=self._listen, daemon=True)
@@ -45,7 +52,8 @@ class Pipe:
 
     def send(self, lines: list[tuple[Write, str]]) -> None:
         for write, line in lines:
-            sending = dataclasses.replace(write, sent=time.monotonic(), status=None, stamp=None)
+            sending = dataclasses.replace(write, sent=time.monotonic(), status=None, stamp=None,
+                                          host=self._host)
             self._record.writes.append(sending)
             self.unanswered.append((sending, line))
         assert self.process.stdin
@@ -58,6 +66,19 @@ class Pipe:
         with contextlib.suppress(BrokenPipeError):
             self.process.stdin.close()
 
+    def finish(self) -> None:
+        self.end_input()
+        self.listener.join(PATIENCE_S)
+        if self.listener.is_alive():
+            self._record.troubles.append(f"`write` on {self._host} never finished")
+            self.process.kill()
+
+    def _is_rivalled(self, write: Write) -> bool:
+        """Until it has the sensor again, since an outage may keep a dead rival's stream open."""
+        alone_since = max((rival.ended for rival in self.rivals), default=-math.inf)
+        regained = self._regained.get(write.sensor, -math.inf) > alone_since + RIVAL_FADES_S
+        return write.sent < alone_since + PATIENCE_S / 3 and not regained
+
     def _listen(self) -> None:
         assert self.process.stdout
         for text in self.process.stdout:
@@ -66,13 +87,15 @@ class Pipe:
             answer = json.loads(text)
             write, line = self.unanswered.popleft()
             write.status, write.error = answer["status"], answer.get("error", "")
-            write.answered, write.rivalled = time.monotonic(), self.rivalled
+            write.answered, write.rivalled = time.monotonic(), self._is_rivalled(write)
             write.stamp = nanos(answer["stamp"]) if "stamp" in answer else None
             if write.status in ("saved", *REJECTIONS):
                 self.answered.append((write, line))
+                self._regained[write.sensor] = write.sent
                 self._tokens.of_records.append((write.number, answer["token"]))
             if write.status == "late" and (write.time or 0) < time.time_ns() - 500 * MS:
                 self._tokens.late_time = write.time
+        self.ended = time.monotonic()
         # Exit 5 is a writer that gave up, 9 one with rejections, and -9 our own doing.
         if self.process.wait() not in (0, 5, 9, -9):
             self._record.troubles.append(f"`write` exited {self.process.returncode}")
@@ -95,19 +118,19 @@ class Writer:
                       for name in ("wide", *range(NARROW_SENSORS))}
         self.pipes = [Pipe(client, self.host, record, tokens)]
         self.abandoned: Pipe | None = None  # Set to start a successor while this one still runs.
+        self.doubled = False  # While set, a second script is sent the same records.
+        self._double: Pipe | None = None
 
     def run(self, stopping: threading.Event) -> None:
         while not stopping.wait(self._period_s):
             pipe = self._working_pipe()
             if len(pipe.unanswered) < UNANSWERED_MAX:
-                pipe.send([*map(self._new_record, self._seqs), *self._old_keys(pipe)])
+                new = list(map(self._new_record, self._seqs))
+                pipe.send([*new, *self._old_keys(pipe)])
+                self._send_to_double(new)
         self._working_pipe()
         for pipe in self.pipes:
-            pipe.end_input()
-            pipe.listener.join(PATIENCE_S)
-            if pipe.listener.is_alive():
-                self._record.troubles.append(f"`write` on {self.host} never finished")
-                pipe.process.kill()
+            pipe.finish()
         if left := len(self.pipes[-1].unanswered):
             self._record.troubles.append(f"{left} records of {self.host} never had an answer")
 
@@ -115,15 +138,29 @@ class Writer:
         old = self.pipes[-1]
         if old.listener.is_alive() and old is not self.abandoned:
             return old
-        self.pipes.append(Pipe(self._client, self.host, self._record, self._tokens))
+        self.pipes.append(self._new_pipe())
         old.end_input()
-        if len(running := [pipe for pipe in self.pipes if pipe.listener.is_alive()]) > 1:
-            for pipe in running:
-                pipe.rivalled = True
         if self.keyed:
             in_doubt = list(old.unanswered)
             self.pipes[-1].send([*list(old.answered)[-20:], *in_doubt])
         return self.pipes[-1]
+
+    def _new_pipe(self) -> Pipe:
+        new = Pipe(self._client, self.host, self._record, self._tokens)
+        for pipe in (pipe for pipe in self.pipes if pipe.listener.is_alive()):
+            pipe.rivals.append(new)
+            new.rivals.append(pipe)
+        return new
+
+    def _send_to_double(self, lines: list[tuple[Write, str]]) -> None:
+        if self.doubled and not self._double:
+            self._double = self._new_pipe()
+            self.pipes.insert(-1, self._double)
+        if self._double and self.doubled:
+            self._double.send(lines)
+        elif self._double:
+            self._double.end_input()
+            self._double = None
 
     def _new_record(self, sensor: str) -> tuple[Write, str]:
         draw = self._random
