@@ -85,8 +85,8 @@ def test_a_read_of_a_very_large_picture_ends(trio: Cluster, read: str) -> None:
     assert len(picture(trio, last, "--channels", "v*")) >= 550
 
     args = [last, "--format", "raw"] if read == "at" else [shifted(last, -1), last, "--json"]
-    reader = trio.spawn(read, *args, "--wait", "1s", stdout=subprocess.DEVNULL)
-    assert within(20, lambda: reader.poll() is not None)
+    reader = trio.spawn(read, *args, "--wait", "10s", stdout=subprocess.DEVNULL)
+    assert "it is silent" not in reader.communicate(timeout=29)[1]
 
 
 @known_bug("valid records whose picture passes 32 MiB in one group make it unreadable")
