@@ -15,6 +15,13 @@ struct Options {
   std::string checked;
 };
 
+void warn_of_stall(const backup::Outcome::Dataset& dataset, Instant revision) {
+  fmt::print(stderr,
+             "'{}' was stalled, so the backup has its records only up to {}, and its revisions up "
+             "to {}.\n",
+             printable(dataset.name), format_instant(dataset.at), format_instant(revision));
+}
+
 Result<> print(const Options& options, const backup::Outcome& outcome, const std::string& verdict) {
   Table table({"DATASET", "UP TO", "RECORDS"});
   Json datasets = Json::array();
@@ -30,6 +37,7 @@ Result<> print(const Options& options, const backup::Outcome& outcome, const std
                         {"records", dataset.records ? Json(*dataset.records) : Json()},
                         {"hold", dataset.hold ? Json(*dataset.hold) : Json()}});
     if (finite && (at.is_null() || instant < at)) at = instant;
+    if (dataset.stalled_with_revision) warn_of_stall(dataset, *dataset.stalled_with_revision);
     if (!dataset.hold) continue;
     holds += fmt::format(
         "Hold {0} keeps '{1}' from its retention, until `freezeframe hold drop {0} --dataset "

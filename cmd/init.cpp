@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/admin.h"
+#include "admin/holdup.h"
 #include "command.h"
 #include "runtime/certificates.h"
 #include "runtime/host_list.h"
@@ -112,6 +112,7 @@ Result<> init(const InitOptions& options) {
     const std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster, {.role = Role::admin}));
     admin->set_patience(30s);
     TRY(admin->bootstrap((cluster.nodes.size() - options.spares) / replicas_per_group));
+    TRY(check_nothing_is_lost(TRY(take_survey(*admin))));
   }
   report(cluster, options.json);
   if (options.create) {

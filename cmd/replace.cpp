@@ -41,6 +41,7 @@ void tell_progress(Admin& admin, const Group& group) {
 Result<> await_copy(Admin& admin, GroupId id, NodeId leaving) {
   for (int checks = 1;; ++checks) {
     const CatalogPtr catalog = TRY(admin.catalog());
+    if (catalog->find(id) == nullptr) return {};  // Its dataset was dropped.
     const Group& group = catalog->groups.at(id);
     if (std::ranges::count(group.roster, leaving) == 0) return {};
     if (!group.replacement || group.replacement->leaving != leaving) {
@@ -67,7 +68,9 @@ Result<> run(const Options& options) {
     const auto position = std::ranges::find(group.roster, leaving);
     if (position == group.roster.end()) continue;
     if (!options.no_wait) TRY(await_copy(*admin, id, leaving));
-    const Group after = admin->cached()->groups.at(id);
+    const CatalogPtr latest = admin->cached();
+    if (latest->find(id) == nullptr) continue;
+    const Group& after = latest->groups.at(id);
     const NodeId node = after.replacement && after.replacement->leaving == leaving
                             ? after.replacement->joining
                             : after.roster.at(std::size_t(position - group.roster.begin()));

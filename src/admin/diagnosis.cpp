@@ -310,6 +310,8 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
   for (const auto& [name, each] : survey.catalog->datasets) diagnosis.datasets.push_back(name);
   if (found) {
     diagnose_dataset(survey, **found, diagnosis);
+  } else if (survey.catalog->restoring != 0) {
+    diagnosis.warnings.push_back(found.error().message);
   } else if (survey.has_writer) {
     return fail(found.error());
   } else {

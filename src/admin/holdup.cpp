@@ -210,6 +210,14 @@ std::optional<Holdup> holdup_of(const Survey& survey, const Group& group) {
                                    group.dataset)};
 }
 
+Result<> check_nothing_is_lost(const Survey& survey) {
+  for (const auto& [id, group] : survey.catalog->groups) {
+    const std::optional<Holdup> holdup = holdup_of(survey, group);
+    if (holdup && holdup->kind == Kind::lost) return fail(ErrorCode::lost, "{}", holdup->why);
+  }
+  return {};
+}
+
 bool lacks_majority(const Group& group, const GroupStatus& status) {
   return group.roster.size() < majority + replicas_where(group, status, is_unverified).size();
 }

@@ -32,6 +32,9 @@ std::string_view name_of(Holdup::Kind kind);
 // Empty if the group is as far on as its dataset's lateness lets it be.
 std::optional<Holdup> holdup_of(const Survey& survey, const Group& group);
 
+// Fails with `lost` if too few of some group's disks have its data.
+Result<> check_nothing_is_lost(const Survey& survey);
+
 // Whether fewer than two of its replicas have caught up and answer.
 bool lacks_majority(const Group& group, const GroupStatus& status);
 

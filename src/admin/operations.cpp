@@ -82,8 +82,11 @@ Result<GroupId> Admin::add_group(const std::string& dataset) {
     if (group.dataset == dataset && std::ranges::equal(group.roster, roster)) added = id;
   }
   TRY(await_catalog("adding " + describe_group(added), [&](const Catalog& latest) {
-    return latest.groups.at(added).state == Group::State::ready;
+    return latest.find(added) == nullptr || latest.find(added)->state == Group::State::ready;
   }));
+  if (cached()->find(added) == nullptr) {
+    return fail(ErrorCode::not_found, "dataset '{}' was dropped", dataset);
+  }
   return added;
 }
 
@@ -115,7 +118,8 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
     return fail(ErrorCode::not_found, "node {} has no replica to replace", raw(leaving));
   }
   for (const auto& [id, status] : link_->poll(affected, AskStatus{}, 2 * timing::answer_wait)) {
-    TRY(check_can_replace(known->groups.at(id), status, leaving));
+    const Result<> safe = check_can_replace(known->groups.at(id), status, leaving);
+    if (!safe && TRY(catalog())->find(id) != nullptr) return fail(safe.error());
   }
   TRY(learn_nodes());
   std::set<NodeId> candidates = joining ? std::set{*joining} : spares_of(*cached());
@@ -129,10 +133,12 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
   // Groups of live datasets come first, so theirs are the racks that decide.
   for (const auto& [id, replicas] : affected) {
     const CatalogPtr latest = cached();
+    if (latest->find(id) == nullptr) continue;  // Its dataset was dropped.
     const Group& group = latest->groups.at(id);
     const NodeId chosen =
         joining ? *joining : TRY(choose_replacement(*latest, group, leaving, candidates));
-    TRY(change(ReplaceReplica{id, leaving, chosen}));
+    const Result<> begun = change(ReplaceReplica{id, leaving, chosen});
+    if (!begun && cached()->find(id) != nullptr) return fail(begun.error());
   }
   return {};
 }

@@ -27,8 +27,11 @@ constexpr Duration status_patience = 4 * answer_wait;
 // For a digest, or a step of a restore: either may wait for much of a disk's work.
 constexpr Duration disk_patience = 60s;
 
-// For the frontier to pass the backup's start. A stalled one is then taken as it is.
+// A frontier that stands for this long, beyond the lateness, is stalled, and is taken as it is.
 constexpr Duration frontier_patience = verify_wait;
+
+// A copy stays with its replica, whose files it has, unless another is this far ahead.
+constexpr Duration source_slack = 1s;
 constexpr Duration agreement_pause = 4 * poll_pause;
 
 // A node's disk may be busy, but another replica can be asked instead.

@@ -1,6 +1,7 @@
 #include "node/hosted_group.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/check.h"
 #include "base/fail.h"
@@ -63,6 +64,13 @@ Result<Term> read_retirement(const storage::Folder& folder) {
 
 std::string folder_of(GroupId group) {
   return group == directory_group ? "directory" : fmt::format("group-{}", raw(group));
+}
+
+std::optional<GroupId> group_in(const std::string& folder) {
+  if (folder == folder_of(directory_group)) return directory_group;
+  std::uint32_t number = 0;
+  std::from_chars(folder.data() + folder.find('-') + 1, folder.data() + folder.size(), number);
+  return folder == folder_of(GroupId{number}) ? std::optional(GroupId{number}) : std::nullopt;
 }
 
 void refuse_if_read(const Node::Host& host, Peer from, const Message& message,

@@ -10,6 +10,7 @@ namespace freezeframe {
 
 // The group's folder in the node's data directory.
 std::string folder_of(GroupId group);
+std::optional<GroupId> group_in(const std::string& folder);
 
 // With the folder's name, an empty file which says that the group was dropped.
 constexpr std::string_view dropped_suffix = ".dropped";

@@ -1,7 +1,6 @@
 #include "node/node.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/fail.h"
 #include "base/overloaded.h"
@@ -14,13 +13,6 @@ namespace {
 
 // Each costs some memory and a few files even when idle. Past this, a Create goes unanswered.
 constexpr std::size_t groups_max = 16384;
-
-std::optional<GroupId> group_in(const std::string& folder) {
-  if (folder == folder_of(directory_group)) return directory_group;
-  std::uint32_t number = 0;
-  std::from_chars(folder.data() + folder.find('-') + 1, folder.data() + folder.size(), number);
-  return folder == folder_of(GroupId{number}) ? std::optional(GroupId{number}) : std::nullopt;
-}
 
 }  // namespace
 

@@ -1,6 +1,9 @@
 """A backup that exits 0 is whole, recent and of this cluster's data, and restores as such."""
 
 import contextlib
+import itertools
+import json
+import shutil
 import time
 from pathlib import Path
 
@@ -8,9 +11,9 @@ import pytest
 from disks import MB, fill, small_disks
 from harness import PATIENCE_S, Cluster, eventually
 from known_bugs import known_bug
-from nodes import start_again_with_nothing, start_nodes, status
+from nodes import kill_nodes, start_again_with_nothing, start_nodes, status
 from usage import (MS, SECOND, MakeCluster, Script, archived, group_of, import_text, load, loaded,
-                   nanos, now, place, record, records_stored, save, write)
+                   nanos, now, place, record, records_stored, rows, save, write)
 
 
 @pytest.fixture
@@ -24,7 +27,6 @@ def restored(make_cluster: MakeCluster, vault: Path) -> Cluster:
     return cluster
 
 
-@known_bug("the next backup of a rebuilt cluster gives one archive another's values")
 def test_a_rebuilt_cluster_backs_up_to_its_old_folder(
         trio: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
     values = {"fault-a": 111, "fault-b": 222}
@@ -37,13 +39,12 @@ def test_a_rebuilt_cluster_backs_up_to_its_old_folder(
     trio("restore", "--from", vault)
     for _ in range(5):
         save(trio, "bus", 2)
-    trio("backup", "--to", vault, expect=None)  # If it is refused, the earlier one stands.
+    assert "former life" in trio("backup", "--to", vault, expect=8).stderr
 
     new = restored(make_cluster, vault)
     assert {name: archived(new, name)[0]["values"]["v"] for name in values} == values
 
 
-@known_bug("the backup after a forced recovery exits 0, and can never be restored")
 def test_a_backup_folder_restores_after_a_forced_recovery(
         cluster: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
     cluster("replace", "--after", "never")
@@ -63,12 +64,63 @@ def test_a_backup_folder_restores_after_a_forced_recovery(
     for value in range(200, 208):
         save(cluster, "relay", value)
     time.sleep(0.5)
-    cluster("backup", "--to", vault, expect=None)  # If it is refused, the earlier one stands.
+    assert "lost records" in cluster("backup", "--to", vault, expect=8).stderr
 
-    restored(make_cluster, vault)
+    assert records_stored(restored(make_cluster, vault)) == 5
 
 
-@known_bug("a backup exits 0, but ends where one replica's disk filled")
+def test_a_cluster_that_was_put_back_does_not_replace_its_backup(
+        trio: Cluster, make_cluster: MakeCluster, vault: Path, tmp_path: Path) -> None:
+    save(trio, "relay")
+    trio.down()
+    shutil.copytree(trio.dir, tmp_path / "copy")
+    trio.up()
+    save(trio, "relay", 2)
+    trio("backup", "--to", vault)
+    trio.down()
+    shutil.rmtree(trio.dir)
+    (tmp_path / "copy").rename(trio.dir)
+    trio.up()
+    for value in range(10):
+        save(trio, "relay", value)
+
+    assert "lost records" in trio("backup", "--to", vault, expect=8).stderr
+
+    assert records_stored(restored(make_cluster, vault)) == 2
+
+
+def test_the_revision_of_a_backups_instant_is_the_same_once_restored(
+        trio: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
+    trio("dataset", "set", "live", "--max-skew", "10s")
+    script = Script(trio)
+    script.save("early", time=now())
+    assert script.write(record("tardy", seq=1, time=now(-60)))["status"] == "late"
+    backup = None
+    for seq in itertools.count(2):
+        # The first of these takes the batch's logging stamp past the backup's instant.
+        script.send(record("early", time=now(3)))
+        script.send(record("tardy", seq=seq, time=now(-60)))
+        script.answer(), script.answer()
+        if seq == 50:
+            backup = trio.spawn("backup", "--to", vault, "--json")
+        if backup and backup.poll() is not None:
+            break
+    assert backup
+    at = json.loads(backup.communicate()[0])["at"]
+
+    read = "range", "@0", at, "--with-late", "--revision", at
+    assert rows(restored(make_cluster, vault), *read) == rows(trio, *read)
+
+
+def test_a_backup_of_a_stalled_dataset_says_so(cluster: Cluster, vault: Path) -> None:
+    place(cluster, "relay", 1)
+    save(cluster, "relay")
+    records_stored(cluster)
+    assert "stalled" not in cluster("backup", "--to", vault).stderr
+    kill_nodes(cluster, 3, 4)
+    assert "'live' was stalled" in cluster("backup", "--to", vault.with_name("other")).stderr
+
+
 def test_a_backup_is_recent_although_one_disk_is_full(
         make_cramped: MakeCluster, vault: Path) -> None:
     cluster = make_cramped({2: 300})
@@ -80,7 +132,6 @@ def test_a_backup_is_recent_although_one_disk_is_full(
     assert cluster.json("backup", "--to", vault, "--json")["at"] >= frontier
 
 
-@known_bug("a backup exits 0, but lacks saved records if the lateness is over 5 s")
 def test_a_backup_is_recent_although_the_lateness_is_long(trio: Cluster, vault: Path) -> None:
     trio("dataset", "set", "live", "--lateness", "10s")
     time.sleep(11)
@@ -123,7 +174,6 @@ def test_moved_sensors_keep_their_keys_through_a_restore(
         each("at", "now", "--wait", "10s")
 
 
-@known_bug("an import that began during a backup is restored in part, and can be finished")
 def test_half_an_import_is_not_restored_as_whole(
         trio: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
     def table(name: str, first: int, count: int) -> list[object]:
@@ -160,7 +210,6 @@ def test_half_an_import_is_not_restored_as_whole(
         new("dataset", "finish", "event", expect=8)
 
 
-@known_bug("what a failed backup left keeps its disk full, even once that dataset is dropped")
 def test_a_backup_reuses_the_room_that_a_failed_one_took(trio: Cluster, tmp_path: Path) -> None:
     vault = tmp_path / "disk" / "vault"
     with small_disks({vault.parent: 30}):
@@ -173,7 +222,6 @@ def test_a_backup_reuses_the_room_that_a_failed_one_took(trio: Cluster, tmp_path
         trio("backup", "--to", vault)
 
 
-@known_bug("a restore that a node's death interrupted cannot be run again without that node")
 def test_a_restore_can_be_repeated_with_a_node_dead(
         trio: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
     load(trio, 400, 1000, seconds=1).wait()

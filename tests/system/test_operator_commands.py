@@ -8,7 +8,6 @@ from known_bugs import known_bug
 from usage import MakeCluster, load, within
 
 
-@known_bug("`replace` works, but exits 1, if a dataset is dropped meanwhile")
 def test_a_replacement_outlasts_the_drop_of_a_dataset(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, spares=1)
     load(cluster, 400, 1000, seconds=1).wait()
@@ -41,3 +40,13 @@ def test_the_data_of_other_nodes_keeps_a_lost_directory_from_being_made_again(
     within(8, lambda: starting.poll() is not None)
 
     assert not (new.data_dir(0) / "directory" / "vote").exists()
+
+
+def test_init_does_not_call_a_cluster_with_a_lost_group_ready(cluster: Cluster) -> None:
+    hosts = cluster.dir / "hosts.txt"
+    hosts.write_text("".join("%s:%d\n" % cluster.address(node) for node in cluster.nodes))
+    for node in 3, 4, 5:
+        cluster.wipe(node)
+    cluster.up()
+
+    assert "group 1 has lost the disks" in cluster("init", hosts, "--create", expect=4).stderr

@@ -4,21 +4,46 @@
 
 #include "admin/admin.h"
 #include "admin/backup/contents.h"
-#include "admin/backup/group_copier.h"
+#include "admin/backup/live_cut.h"
 #include "admin/timing.h"
 #include "runtime/clock.h"
-#include "text/time_text.h"
 
 namespace freezeframe::backup {
 namespace {
 
-// All of a live dataset's groups must be copied at once, or the first would move on meanwhile.
-constexpr std::size_t live_threads_max = 512;
 constexpr std::size_t archive_threads_max = 8;
 
-constexpr int rounds_max = 1500;  // Half a minute of waiting, however long the copying takes.
-
 constexpr std::size_t entries_piece_bytes = 4 << 20;
+
+// Of the first `count` entries. They are cut from the start, so all but the last stay the same.
+std::vector<Bytes> pieces_of(const std::vector<SharedBytes>& entries, std::size_t count) {
+  std::vector<Bytes> pieces;
+  count = std::min(count, entries.size());
+  for (std::size_t next = 0; next < count;) {
+    std::vector<SharedBytes> some;
+    for (std::size_t bytes = 0; next < count && bytes < entries_piece_bytes; ++next) {
+      bytes += some.emplace_back(entries[next]).size();
+    }
+    pieces.push_back(serialize(some));
+  }
+  return pieces;
+}
+
+std::size_t imports_noted(const Dataset& dataset) {
+  std::size_t count = 0;
+  for (const auto& [sensor, imports] : dataset.imports) count += imports.size();
+  return count;
+}
+
+// Whether an archive that was open may have rows by now of an import that `before` does not show.
+bool import_has_begun(const Catalog& before, const Catalog& after) {
+  return std::ranges::any_of(before.datasets, [&](const auto& each) {
+    const Dataset& was = each.second;
+    const Dataset* now = after.find(each.first);
+    return was.archive && now != nullptr &&
+           (now->state != was.state || imports_noted(*now) != imports_noted(was));
+  });
+}
 
 class Backup {
  public:
@@ -27,8 +52,11 @@ class Backup {
 
   // The catalogue must have each sensor of a live dataset, so it is taken after their records. It
   // must not call an import saved whose records are missing, so it is taken before an archive's.
+  // And it must show every import that has some there, so it must still be current afterwards.
   Result<Outcome> run() {
     CatalogPtr catalog = TRY(fetch_catalog());
+    TRY(check_same_life());
+    TRY(folder_.drop_groups([&](GroupId id) { return last_.find(id) || catalog->find(id); }));
     while (true) {
       for (const auto& [name, dataset] : catalog->datasets) {
         if (!dataset.archive && !covers(*catalog, dataset)) TRY(copy_live(*catalog, dataset));
@@ -37,7 +65,11 @@ class Backup {
       const auto is_covered = [&](const auto& each) {
         return each.second.archive || covers(*catalog, each.second);
       };
-      if (std::ranges::all_of(catalog->datasets, is_covered) && TRY(copy_archives(*catalog))) break;
+      if (std::ranges::all_of(catalog->datasets, is_covered) && TRY(copy_archives(*catalog))) {
+        const CatalogPtr after = TRY(fetch_catalog());
+        if (!import_has_begun(*catalog, *after)) break;
+        catalog = after;
+      }
       std::this_thread::sleep_for(timing::agreement_pause);
     }
     return commit(*catalog);
@@ -51,11 +83,20 @@ class Backup {
                   "the directory is down, so its catalogue may be old; see `freezeframe status`");
     }
     TRY(catalog->check_not_restoring());
-    if (catalog->version < last_.entry_count) {
-      return fail(ErrorCode::unsafe,
-                  "the backup there has a later catalogue than the cluster; give another folder");
-    }
     return catalog;
+  }
+
+  // A cluster that has started again keeps its id, and gives its groups' ids to other data.
+  Result<> check_same_life() {
+    const auto name_of = [](const Bytes& piece) { return FileName{checksum(piece)}; };
+    if (std::ranges::equal(pieces_of(admin_.entries(), last_.entry_count), last_.entries, {},
+                           name_of, &Piece::name)) {
+      return {};
+    }
+    return fail(ErrorCode::unsafe,
+                "the backup there is of a former life of this cluster, which has since started "
+                "again, been restored or lost a part of its catalogue. Keep that backup, and give "
+                "another folder");
   }
 
   // One that is still being made has no records.
@@ -78,39 +119,16 @@ class Backup {
         .first->second;
   }
 
-  // The instant must be one that every group has whole, and no base may reach past it.
   Result<> copy_live(const Catalog& catalog, const Dataset& dataset) {
     std::vector<GroupCopier*> copiers;
     for (const Group* group : groups_of(catalog, dataset)) copiers.push_back(&copier_for(*group));
-    const auto each = [](const std::vector<GroupCopier*>& some, const auto& work) {
-      return in_parallel(some.size(), live_threads_max,
-                         [&](std::size_t i) { return work(*some[i]); });
-    };
-    TRY(each(copiers, [](GroupCopier& copier) { return copier.catch_up(true); }));
-    const Uptime began = steady_now();
-    for (int round = 0;; ++round, std::this_thread::sleep_for(timing::agreement_pause)) {
-      Instant wanted =
-          steady_now() - began < timing::frontier_patience ? started_ : beginning_of_time;
-      for (const GroupCopier* copier : copiers) wanted = std::max(wanted, copier->copy().base_at);
-      const GroupCopy& last = std::ranges::min(copiers, {}, [](const auto* one) {
-                                return one->copy().whole_to;
-                              })->copy();
-      if (last.whole_to >= wanted) {
-        instants_[dataset.name] = last.whole_to;
-        return each(copiers,
-                    [at = last.whole_to](GroupCopier& copier) { return copier.take_digest(at); });
-      }
-      if (round == rounds_max) {
-        return fail(ErrorCode::unstable,
-                    "{} is stable only up to {}, and the other groups of '{}' cannot be copied as "
-                    "they were then; see `freezeframe status`",
-                    describe_group(last.id), format_instant(last.whole_to), dataset.name);
-      }
-      std::vector<GroupCopier*> behind = copiers;
-      std::erase_if(behind,
-                    [&](const GroupCopier* copier) { return copier->copy().whole_to >= wanted; });
-      TRY(each(behind, [](GroupCopier& copier) { return copier.catch_up(false); }));
-    }
+    const auto last = std::ranges::find(last_.datasets, dataset.name, &DatasetCut::name);
+    const bool is_same = last != last_.datasets.end() && last_.find(dataset.groups.front());
+    const LiveCut cut =
+        TRY(backup::copy_live(dataset, copiers, is_same ? last->at : beginning_of_time));
+    cuts_[dataset.groups.front()] = {dataset.name, cut.at,
+                                     cut.stalled ? std::optional(cut.revised_to) : std::nullopt};
+    return {};
   }
 
   // Returns false if one has been finished since the catalogue, and may have sensors that it lacks.
@@ -118,7 +136,7 @@ class Backup {
     std::vector<std::pair<GroupCopier*, const Dataset*>> wanted;
     for (const auto& [name, dataset] : catalog.datasets) {
       if (!dataset.archive) continue;
-      instants_[name] = end_of_time;
+      cuts_[dataset.groups.front()] = {name, end_of_time};
       for (const Group* group : groups_of(catalog, dataset)) {
         if (!is_unchanged(*group)) wanted.emplace_back(&copier_for(*group), &dataset);
       }
@@ -129,7 +147,9 @@ class Backup {
       TRY(copier->catch_up(true));
       const bool finished = copier->copy().config.finished();
       if (finished != (dataset->state == Dataset::State::finished)) agrees = false;
-      return finished ? copier->take_digest(end_of_time) : Result<>();
+      if (!finished) return {};
+      TRY(copier->check_keeps_last(end_of_time));
+      return copier->take_digest(end_of_time);
     }));
     return agrees.load();
   }
@@ -148,15 +168,10 @@ class Backup {
            });
   }
 
-  // Pieces are cut from the start, so all but the last are the same each time.
-  Result<std::vector<Piece>> save_entries(const std::vector<SharedBytes>& entries) {
+  Result<std::vector<Piece>> save_entries(std::uint64_t count) {
     std::vector<Piece> pieces;
-    for (auto next = entries.begin(); next != entries.end();) {
-      std::vector<SharedBytes> some;
-      for (std::size_t bytes = 0; next != entries.end() && bytes < entries_piece_bytes; ++next) {
-        bytes += some.emplace_back(*next).size();
-      }
-      pieces.push_back(TRY(folder_.put(directory_group, serialize(some))));
+    for (const Bytes& bytes : pieces_of(admin_.entries(), count)) {
+      pieces.push_back(TRY(folder_.put(directory_group, bytes)));
     }
     return pieces;
   }
@@ -164,15 +179,16 @@ class Backup {
   Result<Outcome> commit(const Catalog& catalog) {
     Manifest manifest{.cluster = admin_.cluster().id,
                       .taken_at = started_,
-                      .entries = TRY(save_entries(admin_.entries())),
+                      .entries = TRY(save_entries(catalog.version)),
                       .entry_count = catalog.version};
     std::map<GroupId, std::set<std::string>> needed;
     for (auto& [id, copier] : copiers_) needed[id] = TRY(copier.take_stock());
     for (const Piece& piece : manifest.entries)
       needed[directory_group].insert(storage::file_name(piece.name));
     for (const auto& [name, dataset] : catalog.datasets) {
+      const DatasetCut uncopied{name, beginning_of_time};
       manifest.datasets.push_back(
-          {name, instants_.contains(name) ? instants_.at(name) : beginning_of_time});
+          cuts_.try_emplace(dataset.groups.front(), uncopied).first->second);
       for (const Group* group : groups_of(catalog, dataset)) {
         const auto copier = copiers_.find(group->id);
         manifest.groups.push_back(copier != copiers_.end() ? copier->second.copy()
@@ -192,7 +208,7 @@ class Backup {
   const Manifest last_;
   const Instant started_ = wall_now();
   std::map<GroupId, GroupCopier> copiers_;
-  std::map<std::string, Instant> instants_;
+  std::map<GroupId, DatasetCut> cuts_;  // By anchor, since a name may pass to another dataset.
 };
 
 }  // namespace
@@ -209,7 +225,10 @@ Result<Outcome> back_up(const std::string& cluster_file, const std::filesystem::
                 "{} holds a backup of cluster {}, and this is {}; give another folder", to.native(),
                 last->cluster, admin->cluster().id);
   }
-  return Backup(*admin, *calls, *folder, last.value_or(Manifest())).run();
+  Result<Outcome> outcome = Backup(*admin, *calls, *folder, last.value_or(Manifest())).run();
+  // What it has copied would keep the disk full, even once the cluster has less to copy.
+  if (!outcome && outcome.error().code == ErrorCode::no_space) std::ignore = folder->tidy();
+  return outcome;
 }
 
 }  // namespace freezeframe::backup

@@ -14,8 +14,9 @@ struct Outcome {
   struct Dataset {
     std::string name;
     Instant at;  // It is whole up to here: the end of time, for an archive.
-    std::optional<std::uint64_t> records;  // Saved by then, as its digest counts them.
-    std::optional<std::uint32_t> hold;     // That a restore has added.
+    std::optional<std::uint64_t> records;          // Saved by then, as its digest counts them.
+    std::optional<std::uint32_t> hold;             // That a restore has added.
+    std::optional<Instant> stalled_with_revision;  // As in a DatasetCut.
   };
 
   std::vector<Dataset> datasets;

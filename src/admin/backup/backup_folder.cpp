@@ -62,14 +62,43 @@ Result<std::optional<Manifest>> BackupFolder::manifest() const {
 
 Result<> BackupFolder::commit(const Manifest& manifest) {
   TRY(storage::Folder{disk_.get(), "."}.save(manifest_name, manifest));
-  std::set<std::string> wanted;
-  for (const GroupCopy& group : manifest.groups) wanted.insert(folder_of(group.id));
+  return drop_groups([&](GroupId id) { return manifest.find(id) != nullptr; });
+}
+
+Result<> BackupFolder::drop_groups(const std::function<bool(GroupId)>& is_wanted) {
   const std::vector<std::string> names = TRY(disk_->list(""));
   for (const std::string& name : names) {
+    const std::optional<GroupId> group = group_in(name);
     std::error_code ignored;
-    if (name.starts_with("group-") && !wanted.contains(name)) fs::remove_all(path_ / name, ignored);
+    if (group && group != directory_group && !is_wanted(*group))
+      fs::remove_all(path_ / name, ignored);
   }
   return {};
+}
+
+Result<> BackupFolder::tidy() {
+  const Manifest kept = TRY(manifest()).value_or(Manifest());
+  TRY(drop_groups([&](GroupId id) { return kept.find(id) != nullptr; }));
+  for (const GroupCopy& group : kept.groups) {
+    const auto files = files_of(group);
+    if (!files) continue;  // It is damaged, so any file may be its own.
+    std::set<std::string> names;
+    for (const auto& [name, size] : *files) names.insert(name);
+    TRY(keep_only(group.id, names));
+  }
+  return {};
+}
+
+Result<std::map<std::string, std::uint64_t>> BackupFolder::files_of(const GroupCopy& copy) const {
+  std::map<std::string, std::uint64_t> files;
+  const auto count = [&](const auto& file) -> Result<> {
+    files[storage::file_name(file.name)] = file.size;
+    return {};
+  };
+  TRY(count(copy.base));
+  for (const LogPiece& piece : copy.log) TRY(count(piece.file));
+  TRY(walk(copy.id, TRY(load<storage::Base>(copy.id, copy.base)), count));
+  return files;
 }
 
 storage::Folder BackupFolder::of(GroupId group) const { return {disk_.get(), folder_of(group)}; }

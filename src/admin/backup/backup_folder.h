@@ -24,6 +24,12 @@ class BackupFolder {
   // Makes this the backup, and deletes the folders of other groups.
   Result<> commit(const Manifest& manifest);
 
+  // Deletes the folders of groups that are not wanted.
+  Result<> drop_groups(const std::function<bool(GroupId)>& is_wanted);
+
+  // Deletes all that the manifest does not need.
+  Result<> tidy();
+
   // The directory's log is kept under `directory_group`.
   storage::Folder of(GroupId group) const;
   bool has(GroupId group, FileName name) const;
@@ -46,6 +52,9 @@ class BackupFolder {
   using Prepare = std::function<Result<>(const storage::FileRef&)>;
   Result<> walk(GroupId group, const storage::Base& base, const Prepare& prepare,
                 const std::set<FileName>& skipped = {}) const;
+
+  // The sizes of all the files of the copy, by name.
+  Result<std::map<std::string, std::uint64_t>> files_of(const GroupCopy& copy) const;
 
   std::uint64_t bytes_written() const { return bytes_written_; }
 

@@ -18,6 +18,23 @@ tl::unexpected<Error> moved_on(NodeId node) {
               name_of(node));
 }
 
+tl::unexpected<Error> lacks_records(GroupId group) {
+  return fail(ErrorCode::unsafe,
+              "{} has lost records that the backup there has, as by a forced recovery. Keep that "
+              "backup, and give another folder",
+              describe_group(group));
+}
+
+// Whether `now` has every stream that was copied under `then`, or has folded it into its base.
+bool carries_on(const Config& now, const Config& then) {
+  return std::ranges::all_of(then.streams, [&](const Stream& copied) {
+    const Stream* stream = now.find(copied.id);
+    if (stream == nullptr)
+      return raw(copied.id) <= now.streams_opened && copied.cut.seal <= now.forgotten;
+    return stream->nonce == copied.nonce && (!stream->closed || stream->cut >= copied.cut);
+  });
+}
+
 }  // namespace
 
 GroupCopier::GroupCopier(NodeCalls& calls, BackupFolder& folder, const Group& group,
@@ -25,8 +42,35 @@ GroupCopier::GroupCopier(NodeCalls& calls, BackupFolder& folder, const Group& gr
     : calls_(calls),
       folder_(folder),
       roster_(group.roster.begin(), group.roster.end()),
+      last_(last),
       copy_(last != nullptr ? *last : GroupCopy{group.id, group.roster.back()}) {
   copy_.digest.reset();
+}
+
+std::vector<Instant> GroupCopier::choose_source(Duration slack) {
+  std::vector<std::optional<ReplicaStatus>> statuses(roster_.size());
+  std::ignore = in_parallel(roster_.size(), roster_.size(), [&](std::size_t i) -> Result<> {
+    if (Result<ReplicaStatus> status = status_of(roster_[i])) statuses[i] = std::move(*status);
+    return {};
+  });
+  std::vector<Instant> clocks;
+  std::map<NodeId, Instant> frontiers;
+  for (std::size_t i = 0; i < roster_.size(); ++i) {
+    const std::optional<ReplicaStatus>& status = statuses[i];
+    if (!status) continue;
+    clocks.push_back(status->clock);
+    frontiers[roster_[i]] = status->frontier;
+  }
+  for (const auto& [node, frontier] : frontiers) {
+    const auto present = frontiers.find(copy_.source);
+    if (present == frontiers.end() || frontier > present->second + slack) copy_.source = node;
+  }
+  return clocks;
+}
+
+Result<> GroupCopier::catch_up_to(Instant revision) {
+  if (copy_.whole_to > revision) calls_.await_revision(copy_.source, copy_.id, revision);
+  return catch_up(false);
 }
 
 Result<> GroupCopier::catch_up(bool new_base) {
@@ -36,13 +80,14 @@ Result<> GroupCopier::catch_up(bool new_base) {
     // Each replica gets two tries in a row, since its base may just have moved.
     const NodeId node = roster_[(position + failures / 2) % roster_.size()];
     const Uptime began = steady_now();
-    const Result<> done = catch_up_with(node, new_base || !base_ || failures > 0);
+    Result<> done = catch_up_with(node, new_base || !base_ || failures > 0);
     if (done) return {};
     const ErrorCode code = done.error().code;
     // A first copy may take hours, and end with a file that has expired meanwhile.
     if (code == ErrorCode::expired && steady_now() - began > timing::replica_patience &&
         failures < 10)
       deadline = steady_now() + timing::replica_patience;
+    if (code == ErrorCode::unsafe) return done;
     const bool may_pass = code == ErrorCode::unavailable || code == ErrorCode::expired;
     if (!may_pass || (steady_now() > deadline && failures >= 2 * roster_.size())) {
       return fail(may_pass ? ErrorCode::unavailable : code, "{} cannot be copied: {}",
@@ -75,6 +120,9 @@ Result<> GroupCopier::catch_up_with(NodeId node, bool new_base) {
   if (base_->at() < status.config->forgotten) return moved_on(node);
   if (status.config->term < copy_.config.term) {
     return fail(ErrorCode::unavailable, "{} is behind the last backup", name_of(node));
+  }
+  if (last_ != nullptr && !carries_on(*status.config, last_->config)) {
+    return lacks_records(copy_.id);
   }
   copy_.source = node;
   return copy_log(node, status);
@@ -153,13 +201,18 @@ Result<> GroupCopier::copy_log(NodeId node, const ReplicaStatus& status) {
   }
 
   copy_.whole_to = status.frontier;
+  Instant logged_to = end_of_time;
   for (Stream& stream : config.streams) {
     if (stream.closed) continue;
     stream.cut = std::max(stream.cut, held(stream.id));
-    if (!stream.side)
+    if (stream.side) {
+      logged_to = std::min(logged_to, stream.cut.seal);
+    } else {
       copy_.whole_to = std::min(copy_.whole_to, std::max(config.bound, stream.cut.seal));
+    }
     stream.closed = true;
   }
+  revised_to_ = std::max(std::min(logged_to, copy_.whole_to) - 1ns, beginning_of_time);  // L3
   copy_.config = std::move(config);
   return {};
 }
@@ -187,27 +240,36 @@ Result<> GroupCopier::fetch(NodeId node, StreamId stream, std::uint64_t goal) {
 }
 
 // It is only a check, so a backup goes without one that has expired already.
-Result<> GroupCopier::take_digest(Instant at) {
+Result<std::optional<DigestSum>> GroupCopier::digest_at(Instant at) {
   Result<DigestSum> digest = calls_.digest(copy_.source, copy_.id, at);
   for (const auto* node = roster_.data(); !digest && node != roster_.data() + roster_.size();
        ++node) {
-    if (digest.error().code == ErrorCode::expired) return {};
+    if (digest.error().code == ErrorCode::expired) return std::nullopt;
     digest = calls_.digest(*node, copy_.id, at);
   }
-  copy_.digest = TRY(digest);
+  return TRY(digest);
+}
+
+Result<> GroupCopier::take_digest(Instant at) {
+  copy_.digest = TRY(digest_at(at));
+  return {};
+}
+
+Result<> GroupCopier::check_keeps_last(Instant at) {
+  if (last_ == nullptr || !last_->digest) return {};
+  const std::optional<DigestSum> digest = TRY(digest_at(at));
+  if (digest && digest != last_->digest) return lacks_records(copy_.id);
   return {};
 }
 
 Result<std::set<std::string>> GroupCopier::take_stock() {
   std::set<std::string> names;
   copy_.bytes = 0;
-  const auto count = [&](const auto& file) -> Result<> {
-    if (names.insert(storage::file_name(file.name)).second) copy_.bytes += file.size;
-    return {};
-  };
-  TRY(count(copy_.base));
-  for (const LogPiece& piece : copy_.log) TRY(count(piece.file));
-  TRY(folder_.walk(copy_.id, *base_, count));
+  const std::map<std::string, std::uint64_t> files = TRY(folder_.files_of(copy_));
+  for (const auto& [name, size] : files) {
+    names.insert(name);
+    copy_.bytes += size;
+  }
   return names;
 }
 

@@ -12,20 +12,34 @@ class GroupCopier {
  public:
   GroupCopier(NodeCalls& calls, BackupFolder& folder, const Group& group, const GroupCopy* last);
 
+  // Turns to the replica with the highest frontier, if that is over `slack` ahead of the present
+  // one's: one that is full or cut off stays verified. Gives the clocks of those that answered.
+  std::vector<Instant> choose_source(Duration slack);
+
   // Goes on to what is delivered now. With `new_base` it starts from the replica's present base,
   // and otherwise only if the log has moved on. It turns to another replica if one fails.
   Result<> catch_up(bool new_base);
 
+  // The same, after asking for that revision if only a side stream keeps the copy from having it.
+  Result<> catch_up_to(Instant revision);
+
   Result<> take_digest(Instant at);
+
+  // Fails with `unsafe` unless the group still has all that the last backup had at its instant.
+  Result<> check_keeps_last(Instant at);
 
   // Once it is as far as it will go: counts its bytes, and gives the names of all its files.
   Result<std::set<std::string>> take_stock();
 
   const GroupCopy& copy() const { return copy_; }
 
+  // The copy has every record up to here, and every entry of the late log that was logged by then.
+  Instant revised_to() const { return revised_to_; }
+
  private:
   Result<> catch_up_with(NodeId node, bool new_base);
   Result<ReplicaStatus> status_of(NodeId node);
+  Result<std::optional<DigestSum>> digest_at(Instant at);
   Result<> copy_base(NodeId node);
   Result<Bytes> download(NodeId node, FileName file);
   Result<> copy_log(NodeId node, const ReplicaStatus& status);
@@ -35,7 +49,9 @@ class GroupCopier {
   NodeCalls& calls_;
   BackupFolder& folder_;
   Nodes roster_;
+  const GroupCopy* last_;
   GroupCopy copy_;
+  Instant revised_to_ = beginning_of_time;
   std::optional<storage::Base> base_;  // Once all its files are here.
   std::set<FileName> complete_;  // With all that is beneath them, so that a later pass is short.
 };

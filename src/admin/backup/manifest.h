@@ -37,6 +37,8 @@ struct DatasetCut {
   // A restore leaves out later records, which some groups have and others lack. It is the end of
   // time for an archive.
   Instant at;
+  // Set if the dataset was stalled short of the backup's start: the last revision that is whole.
+  std::optional<Instant> stalled_with_revision;
 };
 
 struct Manifest {

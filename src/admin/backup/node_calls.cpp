@@ -53,6 +53,17 @@ Result<DigestSum> NodeCalls::digest(NodeId node, GroupId group, Instant at) {
   return fail(reply.error.value_or(Error{ErrorCode::invalid, "a digest came in the wrong form"}));
 }
 
+void NodeCalls::await_revision(NodeId node, GroupId group, Instant revision) {
+  const Read read{.id = ReadId{random_seed()},
+                  .query = PictureQuery{.at = revision, .revision = revision},
+                  .wait = timing::answer_wait,
+                  .notice_only = true};
+  std::ignore = call<ReadMessage, ReadReply>(
+      node, {group, read}, timing::answer_wait, [&](const ReadReply& each) {
+        return each.id == read.id && each.outcome != ReadReply::Outcome::parked;
+      });
+}
+
 void NodeCalls::on_message(Peer from, Message&& message, Now /*now*/) {
   const auto call = calls_.find({node_of(from), message.group});
   if (call == calls_.end() || !call->second.fits(message)) return;

@@ -31,6 +31,9 @@ class NodeCalls final : private Machine {
                                const GroupMessage& request = AskStatus{});
   Result<DigestSum> digest(NodeId node, GroupId group, Instant at);
 
+  // Has the group's side streams seal past it. Returns once they have, or after a short wait.
+  void await_revision(NodeId node, GroupId group, Instant revision);
+
   std::uint64_t next_serial() { return ++serial_; }
 
  private:

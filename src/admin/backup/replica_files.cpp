@@ -5,7 +5,9 @@
 namespace freezeframe::backup {
 namespace {
 
-Result<storage::BatchEntry> restored(Batch batch, Cut cut, Renumbering renumber) {
+// `logged` is the logging stamp that the batch had. Without the records past the cut it may be
+// lower, and its rejections must not enter a revision that was final without them.
+Result<storage::BatchEntry> restored(Batch batch, Instant logged, Cut cut, Renumbering renumber) {
   BatchContent content;
   TRY(decode_batch(batch, content));
   std::vector<std::uint32_t> kept;
@@ -17,6 +19,11 @@ Result<storage::BatchEntry> restored(Batch batch, Cut cut, Renumbering renumber)
   if (changed) {
     const Records all = std::exchange(content.saved, {});
     content.saved.append(all, kept);
+  }
+  if (logged > cut.at && batch.seal <= cut.at && !content.rejected.empty()) {
+    content.rejected.clear();
+    content.reasons.clear();
+    changed = true;
   }
   for (SensorNote& note : content.notes) {
     if (!note.move) continue;
@@ -31,6 +38,7 @@ Result<> make_log(const BackupFolder& folder, const GroupCopy& group, const stor
                   Cut cut, Renumbering renumber, const FileSink& sink) {
   std::map<StreamId, std::uint64_t> beneath;
   for (const storage::StreamPrefix& each : base.streams) beneath[each.stream] = each.prefix.count;
+  std::map<StreamId, Instant> logged;
   Bytes segment;
   std::uint64_t segments = 0;
   std::uint64_t ordinal = 0;
@@ -41,8 +49,11 @@ Result<> make_log(const BackupFolder& folder, const GroupCopy& group, const stor
     std::vector<Batch> batches = TRY(folder.load<std::vector<Batch>>(group.id, piece.file));
     for (Batch& batch : batches) {
       if (batch.number <= beneath[batch.stream]) continue;
-      const SharedBytes body = storage::frame_entry(TRY(restored(std::move(batch), cut, renumber)),
-                                                    ordinal, ordinal, segment.size(), segment);
+      Instant& reach = logged.try_emplace(batch.stream, batch.seal).first->second;
+      reach = std::max({reach, batch.seal, batch.greatest});
+      const SharedBytes body =
+          storage::frame_entry(TRY(restored(std::move(batch), reach, cut, renumber)), ordinal,
+                               ordinal, segment.size(), segment);
       segment.insert(segment.end(), body.span().begin(), body.span().end());
       ++ordinal;
       if (segment.size() >= HistoryShape().segment_bytes) TRY(end_segment());

@@ -87,14 +87,14 @@ class Restore {
   Result<> choose_rosters(const Catalog& present) {
     std::set<NodeId> nodes;
     for (const auto& [node, rack] : present.racks) nodes.insert(node);
-    for (const auto& [id, group] : present.groups) {
-      for (const NodeId node : group.roster) TRY(calls_.status(node, id));
-    }
+    const std::set<NodeId> running = admin_.running(nodes);
+    for (const NodeId node : running) TRY(calls_.status(node, directory_group));  // Its release.
     const std::set<NodeId> spares = directory::spares_of(present);
     if (present.restoring == 0 && nodes.size() - spares.size() >= directory::roster_size) {
       for (const NodeId spare : spares) nodes.erase(spare);
     }
-    nodes = admin_.running(nodes);
+    std::erase_if(nodes, [&](NodeId node) { return !running.contains(node); });
+    if (nodes.size() < directory::roster_size) nodes = running;
     if (nodes.size() < directory::roster_size) {
       return fail(ErrorCode::unavailable, "a restore needs three running nodes");
     }

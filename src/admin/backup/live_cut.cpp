@@ -1,0 +1,114 @@
+#include "admin/backup/live_cut.h"
+
+#include <thread>
+
+#include "admin/timing.h"
+#include "directory/health.h"
+#include "runtime/clock.h"
+#include "text/time_text.h"
+
+namespace freezeframe::backup {
+namespace {
+
+using Copiers = std::vector<GroupCopier*>;
+
+// All the groups must be copied at once, or the first would move on meanwhile.
+constexpr std::size_t threads_max = 512;
+
+constexpr int rounds_max = 1500;  // Half a minute of waiting, however long the copying takes.
+
+Result<> for_each(const Copiers& copiers, const std::function<Result<>(GroupCopier&)>& work) {
+  return in_parallel(copiers.size(), threads_max, [&](std::size_t i) { return work(*copiers[i]); });
+}
+
+// Gives the present, by the middle of this machine's clock and the replicas', since any may be
+// wrong.
+Instant choose_sources(const Copiers& copiers, Duration slack) {
+  std::mutex mutex;
+  std::vector<Instant> clocks{wall_now()};
+  std::ignore = for_each(copiers, [&](GroupCopier& copier) -> Result<> {
+    const std::vector<Instant> theirs = copier.choose_source(slack);
+    const std::scoped_lock lock(mutex);
+    clocks.insert(clocks.end(), theirs.begin(), theirs.end());
+    return {};
+  });
+  std::ranges::sort(clocks);
+  return clocks[(clocks.size() - 1) / 2];
+}
+
+Instant whole_to(const GroupCopier* copier) { return copier->copy().whole_to; }
+Instant revised_to(const GroupCopier* copier) { return copier->revised_to(); }
+
+Instant least(const Copiers& copiers, Instant (*reach)(const GroupCopier*)) {
+  return reach(std::ranges::min(copiers, {}, reach));
+}
+
+// No base may reach past the instant.
+Instant highest_base(const Copiers& copiers) {
+  Instant highest = beginning_of_time;
+  for (const GroupCopier* copier : copiers) highest = std::max(highest, copier->copy().base_at);
+  return highest;
+}
+
+// Goes on for as long as the copies get nearer. Returns whether they all have that revision.
+Result<bool> follow(const Copiers& copiers, Instant start, Duration patience) {
+  Instant reached = Instant::min();
+  Uptime moved_at = steady_now();
+  Uptime chosen_at = moved_at;
+  for (;; std::this_thread::sleep_for(timing::agreement_pause)) {
+    const Instant wanted = std::max(start, highest_base(copiers));
+    Copiers behind = copiers;
+    std::erase_if(behind, [&](const GroupCopier* each) { return revised_to(each) >= wanted; });
+    if (behind.empty()) return true;
+    // An idle side stream stands until it is asked, and it is not asked before the frontier is
+    // there.
+    const Instant frontier = least(behind, whole_to);
+    const Instant reach = frontier > wanted ? least(behind, revised_to) : frontier;
+    if (std::exchange(reached, reach) != reach) moved_at = steady_now();
+    const Duration stood = steady_now() - moved_at;
+    if (stood > patience && chosen_at > moved_at + patience) return false;
+    if (steady_now() - chosen_at > timing::source_slack) {
+      choose_sources(behind, stood > timing::source_slack ? 0ns : timing::source_slack);
+      chosen_at = steady_now();
+    }
+    TRY(for_each(behind, [&](GroupCopier& copier) { return copier.catch_up_to(wanted); }));
+  }
+}
+
+Result<Instant> take_as_it_is(const Dataset& dataset, const Copiers& copiers) {
+  for (int round = 0; round < rounds_max; ++round) {
+    const Instant wanted = highest_base(copiers);
+    Copiers behind = copiers;
+    std::erase_if(behind, [&](const GroupCopier* each) { return whole_to(each) >= wanted; });
+    if (behind.empty()) return least(copiers, whole_to);
+    std::this_thread::sleep_for(timing::agreement_pause);
+    TRY(for_each(behind, [](GroupCopier& copier) { return copier.catch_up(false); }));
+  }
+  const GroupCopy& last = std::ranges::min(copiers, {}, whole_to)->copy();
+  return fail(ErrorCode::unstable,
+              "{} is stable only up to {}, and the other groups of '{}' cannot be copied as they "
+              "were then; see `freezeframe status`",
+              describe_group(last.id), format_instant(last.whole_to), dataset.name);
+}
+
+}  // namespace
+
+Result<LiveCut> copy_live(const Dataset& dataset, const Copiers& copiers, Instant last) {
+  const Instant start = std::max(choose_sources(copiers, timing::source_slack), last);
+  TRY(for_each(copiers, [](GroupCopier& copier) { return copier.catch_up(true); }));
+  const bool whole = TRY(follow(copiers, start, timing::frontier_patience + dataset.lateness));
+  const Instant at = whole ? least(copiers, revised_to) : TRY(take_as_it_is(dataset, copiers));
+  if (at < last) {
+    return fail(ErrorCode::unsafe,
+                "'{}' is stable only up to {}, and the backup there reaches {}; see `freezeframe "
+                "status`, or give another folder",
+                dataset.name, format_instant(at), format_instant(last));
+  }
+  TRY(for_each(copiers, [&](GroupCopier& copier) -> Result<> {
+    TRY(copier.check_keeps_last(last));
+    return copier.take_digest(at);
+  }));
+  return LiveCut{at, !whole, std::min(at, least(copiers, revised_to))};
+}
+
+}  // namespace freezeframe::backup
