@@ -1,5 +1,6 @@
 """The console, in a real browser."""
 
+import csv
 import json
 import signal
 import subprocess
@@ -282,7 +283,8 @@ def test_it_finds_one_of_40_000_sensors(site: Site, console: Console) -> None:
     console.open(site.url, follow=600)
     eventually(lambda: console.text("#sensors .note") == "1–50 of 40,000 sensors")
     eventually(lambda: "50 of 40,000 sensors" in console.text("#picture .note"))
-    assert len(console.download("picture").splitlines()) == 40_001
+    assert len(console.download("found").splitlines()) == 40_001
+    assert len(console.download("picture").splitlines()) == 51
     console.type("#search", "station-123/")
     eventually(lambda: console.text("#sensors .note") == "1–50 of 100 sensors")
     console.click("#next-page")
@@ -295,6 +297,150 @@ def test_it_finds_one_of_40_000_sensors(site: Site, console: Console) -> None:
         "return Math.max(...performance.getEntriesByType('resource')"
         ".filter(entry => !entry.name.includes('csv')).map(entry => entry.decodedBodySize))")
     assert largest < 200_000
+
+
+def states(sensor: str, values: dict[int, bool]) -> list[dict[str, Any]]:
+    return [{"sensor": sensor, "time": ms, "values": {"trip": on}} for ms, on in values.items()]
+
+
+def rows_of(console: Console, download: str) -> list[dict[str, str]]:
+    return list(csv.DictReader(console.download(download).splitlines()))
+
+
+def test_the_pictures_download_has_the_rows_on_the_screen(site: Site, console: Console) -> None:
+    names = ["east/relay", "north/relay", "south/relay", "west/relay"]
+    load(site.cluster, [record for name in names for record in ramp(name, [0, 10])])
+    console.open(site.url, dataset="event", plot=["north/relay", "south/relay", "gone"],
+                 search="east")
+    eventually(lambda: console.texts("#picture td:nth-child(3)") ==
+               ["ok", "ok", "no such sensor", "ok"])
+    assert sorted(row["sensor"] for row in rows_of(console, "picture")) == names[:3]
+
+
+def test_the_picture_stands_still_with_its_box(site: Site, console: Console) -> None:
+    def shown() -> tuple[str, str]:
+        box, stamp = console.driver.execute_script(
+            "return [document.querySelector('#instant').value, "
+            "document.querySelector('#picture td span[title]').title]")
+        return box, stamp
+
+    def window_end() -> str:
+        return str(console.find("#to").get_attribute("value"))
+
+    site.cluster.spawn("simulate", "--seconds", 600, "--json")
+    console.open(site.url, follow=5)
+    console.find("#picture .value")
+    console.find("#instant").click()
+    for _ in range(3):
+        end = window_end()
+        eventually(lambda: window_end() != end)
+        box, stamp = shown()
+        assert np.datetime64(stamp[:-1]) <= np.datetime64(box)
+    console.driver.execute_script("document.activeElement.blur()")
+    eventually(lambda: shown()[0] != box and shown()[1] != stamp)
+
+
+@pytest.mark.parametrize("length", [2000, 8000])
+def test_a_step_goes_to_the_next_record_at_either_edge(
+        site: Site, console: Console, length: int) -> None:
+    times = [ms for ms in range(9500) if not 500 + length < ms < 507 + length]
+    load(site.cluster, ramp("pmu", times), rate=1000)
+    window = {"from": at(500), "to": at(500 + length)}
+    for start, key, end in ((500, LEFT, 499), (500 + length, RIGHT, 507 + length)):
+        console.open(site.url, dataset="event", plot="pmu", at=at(start), **window)
+        eventually(lambda: console.texts("#picture .value") == [str(start)] and console.plots())
+        console.find("body").send_keys(key)
+        eventually(lambda: console.view()["at"] != [at(start)])
+        assert console.view()["at"] == [at(end)]
+
+
+def test_a_state_with_no_rate_lasts_however_evenly_it_changed(
+        site: Site, console: Console) -> None:
+    load(site.cluster, states("relay", {500 * n: n % 2 == 1 for n in range(6)}) +
+         ramp("later", [10_000]))
+    console.open(site.url, dataset="event", plot="relay")
+    eventually(console.plots)
+    console.point(0.8).perform()
+    assert console.texts("#readout td") == ["trip", "1"]
+
+
+def test_a_brief_trip_shows_in_a_summarised_lane(site: Site, console: Console) -> None:
+    load(site.cluster, states("relay", {ms: 30_010 <= ms < 30_050 for ms in range(0, 60_000, 10)}),
+         rate=100)
+    console.open(site.url, dataset="event")
+    [[line]] = eventually(console.plots)["States"]["lines"]
+    assert "least, mean and greatest" in console.text("#plots .note") and len(set(line)) == 2
+
+
+def test_a_past_window_tells_of_a_late_record_that_comes_into_it(
+        site: Site, console: Console) -> None:
+    with ff.connect(site.cluster.file).writer() as writer:
+        first = writer.append("relay", {"trip": False}).stamp
+    site.cluster.run("at", f"{first}Z", "--wait", "60s")
+    console.open(site.url, plot="relay", **{"from": f"{first - 5000 * MS}Z", "to": f"{first}Z"})
+    eventually(console.plots)
+    site.cluster.run("write", expect=9, input=json.dumps(
+        {"sensor": "relay", "time": f"{first - 2000 * MS}Z", "values": {"trip": True}}))
+    eventually(lambda: "late records exist" in console.text("#plots .note"))
+    console.click("#late")
+    eventually(lambda: console.plots()["States"]["late"] != [[]])
+    assert 0 < console.columns_of("late") <= 3  # One mark.
+
+
+def test_large_numbers_keep_their_digits(site: Site, console: Console) -> None:
+    count, huge = 123_466_013, 2**53 + 1
+    site.cluster.run("dataset", "create", "event", "--archive")
+    site.cluster.run("write", "--dataset", "event", input="\n".join(json.dumps(
+        {"sensor": "meter", "time": at(1000 * n), "types": {"count": "int64", "huge": "int64"},
+         "values": {"count": count + n, "huge": huge * n}}) for n in range(2)))
+    site.cluster.run("dataset", "finish", "event")
+    console.open(site.url, dataset="event", list="events", where="huge > 1")
+    labels = eventually(console.plots)["count"]["labels"]
+    assert len(set(labels)) == len(labels) and str(count) in labels
+    console.point(0.3).perform()
+    assert console.texts("#readout td") == ["count", str(count)]
+    eventually(lambda: console.texts("#events td:nth-child(6)") == [str(huge)])
+
+
+def test_a_newly_ticked_sensor_is_drawn_and_downloads_hold_what_is_drawn(
+        site: Site, console: Console) -> None:
+    pmu = [{"sensor": "pmu", "time": ms, "values": {"hz": 60, "kv": 1}} for ms in range(1, 3001)]
+    load(site.cluster, pmu + states("relay", {1: False, 2000: True}))
+    console.open(site.url, dataset="event", plot="pmu")
+    console.click("#channels [name=kv]")
+    eventually(lambda: list(console.plots()) == ["hz"])
+    console.click("#sensors [name=relay]")
+    eventually(lambda: list(console.plots()) == ["hz", "States"])
+    summary = rows_of(console, "summary")
+    assert {row["channel"] for row in summary} == {"hz", "trip"}
+    [[drawn]] = console.plots()["hz"]["lines"]
+    assert len([row for row in summary if row["channel"] == "hz"]) == len(drawn)
+    console.click("#no-channels")
+    eventually(lambda: "choose channels" in console.text("#plots .note"))
+    assert not console.driver.find_elements("css selector", "#plots [data-download][href]")
+
+
+def test_following_for_days_still_shows_the_present(site: Site, console: Console) -> None:
+    site.cluster.spawn("simulate", "--seconds", 600, "--json")
+    site.cluster.run("dataset", "set", "live", "--retention", "5s", "--yes")
+    console.open(site.url, follow=3_000_000)
+    ends: set[str] = set()
+
+    def has_moved_twice() -> bool:
+        if console.texts("#picture .value"):
+            ends.add(console.find("#instant").get_attribute("value"))
+        return len(ends) > 2
+
+    eventually(has_moved_twice)
+
+
+def test_zooming_and_panning_stop_at_the_ends_of_time(site: Site, console: Console) -> None:
+    load(site.cluster, ramp("pmu", [0, 1000]))
+    console.open(site.url, dataset="event")
+    eventually(console.plots)
+    for button in ["zoom-out"] * 40 + ["earlier"] * 3:
+        console.click(f"#{button}")
+    assert [console.view()[end][0][:4] for end in ("from", "to")] == ["1824", "2116"]
 
 
 def test_it_works_over_tls(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:

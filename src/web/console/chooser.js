@@ -26,8 +26,20 @@ export function searchFilter() {
   return { sensors: name ? glob : null, tag };
 }
 
+// Sensors that have just been ticked, and whose channels are not known yet.
+const arriving = new Set();
+
+// The channels that only those have. Nobody has unticked them.
+function channelsOfArrivals(plotted) {
+  const namesOf = (isNew) => plotted.filter(({ name }) => arriving.has(name) === isNew).flatMap(({ channels }) => channels.map(({ name }) => name));
+  const [fresh, known] = [namesOf(true), namesOf(false)];
+  arriving.clear();
+  return fresh.filter((name) => !known.includes(name));
+}
+
 export function plotSensor(name, fields = {}) {
   const plot = view.plot ?? [];
+  if (!plot.includes(name)) arriving.add(name);
   change({ ...fields, plot: plot.includes(name) || plot.length >= PLOTTED_MAX ? plot : [...plot, name] });
 }
 
@@ -69,7 +81,9 @@ export class Chooser {
       load: async (query, signal) => (query.sensors.length ? readObject("sensors", query, signal) : { sensors: [] }),
       show: ({ sensors }, query) => {
         this.plotted = query.sensors.flatMap((name) => sensors.filter((each) => each.name === name));
-        render();
+        const fresh = channelsOfArrivals(this.plotted);
+        if (view.channel && fresh.length) change({ channel: [...new Set([...view.channel, ...fresh])] }, { minor: true });
+        else render();
       },
       clear: forget("plotted", "channels"),
     });

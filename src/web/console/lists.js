@@ -3,7 +3,7 @@
 import { searchFilter } from "./chooser.js";
 import { byId, counted, fill, html, LACKS_LATE, row, say, span, table } from "./page.js";
 import { flagWords, sensorLink } from "./picture.js";
-import { offerDownload, Panel, readRows } from "./server.js";
+import { keepDigits, offerDownload, Panel, readRows } from "./server.js";
 import { describe, parseInstant, showInstant, toMs } from "./time.js";
 import { change, view } from "./view.js";
 
@@ -34,10 +34,10 @@ class List {
   #rows = null;
   #marked = null;
 
-  constructor(page, noun, makeTable) {
+  constructor(page, noun, makeTable, revive) {
     Object.assign(this, { page, makeTable });
     this.panel = new Panel(byId(page), {
-      load: (query, _, signal) => readRows(page, query, signal, ROWS_MAX),
+      load: (query, _, signal) => readRows(page, query, signal, { most: ROWS_MAX, revive }),
       show: (rows, _, scene) => {
         this.#rows = rows;
         this.#fill(scene);
@@ -70,7 +70,7 @@ class List {
 
 export class Lists {
   constructor() {
-    this.events = new List("events", "event", eventsTable);
+    this.events = new List("events", "event", eventsTable, keepDigits);
     this.gaps = new List("gaps", "gap", gapsTable);
     byId("where-form").onsubmit = (event) => {
       event.preventDefault();
@@ -82,7 +82,7 @@ export class Lists {
     fill(byId("where"), view.where);
     const where = view.where.split(";").map((each) => each.trim()).filter(Boolean);
     this.events.update(scene, { ...scene.late, where });
-    // Late records may come for a gap at any time.
+    // Late records may come for a gap at any time, whatever the revision.
     this.gaps.update({ ...scene, age: [scene.age, scene.slowAge] }, {});
   }
 }

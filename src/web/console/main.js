@@ -9,9 +9,9 @@ import { byId } from "./page.js";
 import { Picture } from "./picture.js";
 import { Plots } from "./plots.js";
 import { newestRevisions } from "./server.js";
-import { floorTo, fromMs, greatest, least, roundStep } from "./time.js";
+import { floorTo, fromMs, greatest, least, roundStep, SECOND } from "./time.js";
 import { change, openDataset, view, watchView } from "./view.js";
-import { chooseWindow, Window } from "./window.js";
+import { chooseWindow, EARLIEST, Window } from "./window.js";
 
 // The catalogue and the late log may change at any time, and are read again this often.
 const SLOW_RENEWAL_MS = 5000;
@@ -21,7 +21,7 @@ const health = new Health(render);
 const chooser = new Chooser(render);
 const timeWindow = new Window();
 const plots = new Plots();
-const picture = new Picture(() => plots.sensors);
+const picture = new Picture(render);
 const lists = new Lists();
 
 const expiring = new Set(); // The datasets of which a read has been refused as expired.
@@ -31,8 +31,8 @@ const slowAge = () => Math.floor(Date.now() / SLOW_RENEWAL_MS);
 function sceneIn(bounds) {
   const { archive } = health;
   const length = view.follow && greatest(fromMs(1000 * view.follow), 1000n);
-  const to = length ? floorTo(archive ? bounds.last ?? 0n : bounds.stable, roundStep(length, 10_000)) : view.to;
-  const from = length ? to - length : view.from;
+  const to = length ? floorTo(archive ? bounds.last ?? 0n : bounds.stable, least(roundStep(length, 10_000), SECOND)) : view.to;
+  const from = length ? greatest(to - length, EARLIEST) : view.from;
   // Only this part can be read. Unless some has expired, late records may lie before the first.
   const t0 = expiring.has(view.dataset) ? greatest(from, (bounds.first ?? bounds.stable) - 1n) : from;
   const t1 = least(to, bounds.stable);
@@ -41,7 +41,7 @@ function sceneIn(bounds) {
   return {
     bounds, archive, from, to, t0, t1, read, late, at: view.at ?? t1, slowAge: slowAge(),
     wanted: [read, late, view.follow ?? [from, to]],
-    age: [t0, t1, view.late && !view.revision && slowAge()],
+    age: [t0, t1, !(view.late && view.revision) && slowAge()], // Without late records, the notice of them may change.
   };
 }
 

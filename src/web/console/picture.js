@@ -1,17 +1,14 @@
 // The picture at the chosen instant, of the plotted sensors and the page of the list.
 
 import { plotSensor, searchFilter } from "./chooser.js";
-import { byId, counted, fill, html, LACKS_LATE, row, say, span, table } from "./page.js";
-import { offerDownload, Panel, readObject } from "./server.js";
-import { describe, fromMs, greatest, parseInstant, showInstant, toMs } from "./time.js";
+import { byId, counted, html, LACKS_LATE, row, say, span, table } from "./page.js";
+import { keepDigits, offerDownload, Panel, readObject, readRows } from "./server.js";
+import { describe, greatest, least, parseInstant, showInstant, toMs } from "./time.js";
 import { view } from "./view.js";
 import { showInstantIn, typedInstant } from "./window.js";
 
 // With more channels than this in all, each sensor lists its own.
 const COLUMNS_MAX = 14;
-
-// Numbers keep the server's digits, since a 64-bit integer may not fit a Number.
-const keepDigits = (_key, value, context) => (typeof value === "number" && context?.source) || value;
 
 export const sensorLink = (name, fields) =>
   html("button", { type: "button", title: "Plot it", onclick: () => plotSensor(name, fields) }, name);
@@ -24,14 +21,14 @@ function readings({ values, units = {}, flags }) {
     ({ name, unit: Object.hasOwn(units, name) ? units[name] : "", cell: span(`value ${look}`, `${value}`) }));
 }
 
-function pictureTable(names, { at, records }) {
+function pictureTable(names, unknown, { at, records }) {
   const found = new Map(records.map((record) => [record.sensor, { record, values: readings(record) }]));
   const headingOf = ({ name, unit }) => (unit ? `${name} [${unit}]` : name);
   const columns = [...new Set([...found.values()].flatMap(({ values }) => values.map(headingOf)))];
   const listed = columns.length > COLUMNS_MAX;
   return table(["Sensor", "Age", "State", ...(listed ? ["Values"] : columns)], names.map((name) => {
     const look = view.plot?.includes(name) ? "plotted" : "";
-    if (!found.has(name)) return row([sensorLink(name), "", span("faint", "no record yet")], look);
+    if (!found.has(name)) return row([sensorLink(name), "", span("faint", unknown.includes(name) ? "no such sensor" : "no record yet")], look);
     const { record, values } = found.get(name);
     const cells = listed
       ? [span("values", ...values.map((each) => span("", span("faint", each.name), span("", each.cell, ` ${each.unit}`))))]
@@ -41,56 +38,92 @@ function pictureTable(names, { at, records }) {
   }));
 }
 
+// The stamp of these sensors' record before or after the scene's instant. Onwards it looks no further
+// than the window is long, and goes that far if there is none.
+async function stampBeside({ read, late, at, from, to, bounds }, sensors, direction) {
+  const query = { ...read, ...late, sensors };
+  if (direction < 0n) {
+    const { records } = await readObject("at", { ...query, t: at - 1n });
+    return records.length ? records.map(({ stamp }) => parseInstant(stamp)).reduce(greatest) : at;
+  }
+  const t1 = least(at + to - from, bounds.stable);
+  if (t1 <= at) return at;
+  const [next] = await readRows("range", { ...query, t0: at, t1 }, undefined, { most: 1 });
+  return next ? parseInstant(next.stamp) : t1;
+}
+
 export class Picture {
   #scene = null;
+  #plotted = [];
+  #shown = null; // The instant that was last put in the box.
+  #stepping = Promise.resolve();
 
-  // `plotted` gives the sensors of the plots, with their samples.
-  constructor(plotted) {
-    this.plotted = plotted;
+  constructor(render) {
+    const box = byId("instant");
     this.panel = new Panel(byId("picture"), {
       load: (query, _, signal) => readObject("at", query, signal, keepDigits),
-      show: (picture, { sensors }, matching) => {
-        fill(byId("instant"), showInstant(parseInstant(picture.at)));
-        this.panel.content.replaceChildren(pictureTable(sensors, picture));
+      show: (picture, query, { names, unknown, matching }) => {
+        this.#showInstant(parseInstant(picture.at));
+        this.panel.content.replaceChildren(pictureTable(names, unknown, picture));
+        const { sensors } = query;
+        offerDownload("picture", "at", { ...query, format: "csv" });
+        offerDownload("found", "at", { ...query, ...searchFilter(), format: "csv" });
+        document.querySelector("[data-download=found]").hidden = !matching.pastThePage;
         const stale = picture.records.filter(({ state }) => state !== "ok").length;
-        const part = sensors.length < matching ? `${sensors.length} of ${counted(matching, "sensor")}: those plotted, and this page of the list`
+        const part = matching.pastThePage ? `${sensors.length} of ${counted(matching.count, "sensor")}: those plotted, and this page of the list`
           : counted(sensors.length, "sensor");
         const flaws = [stale && `${stale} not reporting`, picture.lacksLate && !view.late && LACKS_LATE].filter(Boolean);
         say(this.panel.note, [part, ...flaws].join(" · "), flaws.length ? "warn" : "");
       },
+      clear: () => {
+        this.panel.content.replaceChildren();
+        for (const name of ["picture", "found"]) offerDownload(name);
+      },
     });
     byId("step-back").onclick = () => this.step(-1n);
     byId("step-on").onclick = () => this.step(1n);
+    box.addEventListener("focus", render);
     byId("instant-form").onsubmit = (event) => {
       event.preventDefault();
-      const at = this.#scene && typedInstant(byId("instant"), this.#scene.at);
+      const at = this.#scene && typedInstant(box, this.#scene.at);
       if (at === null) return;
-      byId("instant").blur();
+      box.blur();
       showInstantIn(this.#scene, at);
     };
   }
 
-  // To the next record of any plotted sensor; or, where they are summarised, by the shortest period.
-  step(direction) {
-    const scene = this.#scene;
-    if (!scene) return;
-    const sensors = this.plotted();
-    const periods = sensors.filter(({ window, samples, rate }) => rate > 0 && (window || samples.length === 0))
-      .map(({ rate }) => fromMs(1000 / rate));
-    const stamps = sensors.flatMap(({ samples }) => samples.filter(({ record }) => record).map(({ at }) => (at - scene.at) * direction));
-    const [distance = greatest((scene.to - scene.from) / 100n, 1n)] =
-      [...periods, ...stamps].filter((each) => each > 0n).sort((a, b) => Number(a - b));
-    showInstantIn(scene, scene.at + direction * distance, { minor: true });
+  // What a person has typed is left alone.
+  #showInstant(at) {
+    const box = byId("instant");
+    const typed = document.activeElement === box && box.value !== (this.#shown === null ? "" : showInstant(this.#shown));
+    this.#shown = at;
+    if (!typed && box.value !== showInstant(at)) box.value = showInstant(at);
   }
 
-  update(scene, { page, matching }, shown) {
+  // To the next record of any plotted sensor. Each step begins where the one before it ended.
+  step(direction) {
+    this.#stepping = this.#stepping.then(async () => {
+      const [scene, before] = [this.#scene, view.at];
+      if (!scene) return;
+      const at = this.#plotted.length ? await stampBeside(scene, this.#plotted, direction)
+        : scene.at + direction * greatest((scene.to - scene.from) / 100n, 1n);
+      if (view.at === before && view.dataset === scene.read.dataset) showInstantIn(scene, at, { minor: true });
+    }).catch(({ message }) => say(this.panel.note, message, "bad"));
+  }
+
+  update(scene, { page, matching, plotted }, shown) {
     this.#scene = scene;
+    const unknown = (view.plot ?? []).filter((name) => plotted && !plotted.some((each) => each.name === name));
+    this.#plotted = (view.plot ?? []).filter((name) => !unknown.includes(name));
     if (!shown) return this.panel.rest("");
-    const { read, late, at } = scene;
-    offerDownload("picture", "at", { ...read, ...late, t: at, ...searchFilter(), format: "csv" });
-    const sensors = [...new Set([...(view.plot ?? []), ...(page ?? []).map(({ name }) => name)])];
-    if (!view.follow) fill(byId("instant"), showInstant(at));
+    // The box stands still while it has the focus, so the picture does too.
+    const held = view.at === null && document.activeElement === byId("instant") ? this.#shown : null;
+    const at = held ?? scene.at;
+    const names = [...new Set([...(view.plot ?? []), ...(page ?? []).map(({ name }) => name)])];
+    const sensors = names.filter((name) => !unknown.includes(name));
+    if (!view.follow) this.#showInstant(at);
     if (sensors.length === 0) return this.panel.rest("No sensors");
-    this.panel.update([scene.wanted, view.at, sensors], [at, scene.age], { ...read, ...late, t: at, sensors }, matching);
+    const rows = { names, unknown, matching: { count: matching, pastThePage: matching > page?.length } };
+    this.panel.update([scene.wanted, view.at, held, rows], [at, scene.age], { ...scene.read, ...scene.late, t: at, sensors }, rows);
   }
 }

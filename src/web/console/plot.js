@@ -8,6 +8,7 @@ import { fromMs, ticksBetween, toMs } from "./time.js";
 export const uPlot = await import("./uplot.js").then((module) => module.default, () => null);
 
 const AXIS_WIDTH = 76;
+const DIGIT_WIDTH = 7;
 const TICK_WIDTH = 130;
 const LANE_HEIGHT = 26;
 const LANE_SWING = 0.4;
@@ -23,7 +24,16 @@ export const axis = (options) => ({
   grid: { stroke: themed("grid"), width: 1 }, ticks: { stroke: themed("grid"), width: 1, size: 4 }, ...options,
 });
 
-export const showNumber = (value) => `${Number(value.toPrecision(7))}`;
+// Seven digits, or as many as keep its units and three decimals.
+export function showNumber(value) {
+  const whole = Math.ceil(Math.log10(Math.abs(value) + 1));
+  return `${Number(value.toPrecision(Math.min(17, Math.max(7, whole + 3))))}`;
+}
+
+// A tick is round, so this drops only the error of adding up its steps.
+const showTick = (value) => `${Number(value.toPrecision(Math.abs(value) < 1e14 ? 15 : 17))}`;
+
+const axisWidth = (_, labels) => Math.max(AXIS_WIDTH, ...(labels ?? []).map(({ length }) => 12 + DIGIT_WIDTH * length));
 
 export class Plot {
   // `shared` has the window (`origin`, `from`, `to`), the picture's `at`, the readable `t0` and `t1`,
@@ -43,7 +53,7 @@ export class Plot {
       },
       axes: [
         axis({ size: 24, splits: (chart) => ticks(chart).map(({ at }) => xOf(at)), values: (chart) => ticks(chart).map(({ label }) => label) }),
-        axis({ size: AXIS_WIDTH, space: 28, values: (_, splits) => splits.map((y) => (lanes ? "" : showNumber(y))),
+        axis({ size: axisWidth, space: 28, values: (_, splits) => splits.map((y) => (lanes ? "" : showTick(y))),
           ...(lanes && { splits: () => [...traces.keys(), traces.length] }) }),
       ],
       series: [{}, ...traces.flatMap((trace, index) => ROLES.map((role) => this.#series(trace, index, role)))],
@@ -97,10 +107,15 @@ export class Plot {
   #columns({ sensor, channel }, index) {
     const base = this.#laneBase(index);
     const place = (value) => (value === null || value === undefined ? null : this.lanes ? base + Math.round(value) * LANE_SWING : value);
-    return ROLES.map((role) => sensor.samples.map(({ values, late }) => {
-      const { value, low, high } = values?.get(channel.name) ?? {};
-      return place([late ? null : value, late ? value : null, low, high][role]);
-    }));
+    let steady = 0;
+    const rows = sensor.samples.map(({ values, late }) => {
+      const { value: mean, low, high } = values?.get(channel.name) ?? {};
+      // A lane shows a change in a window of a summary, however brief it was.
+      const value = this.lanes && low !== high ? 1 - steady : mean;
+      if (low === high) steady = mean ?? steady;
+      return [late ? null : value, late ? value : null, low, high];
+    });
+    return ROLES.map((role) => rows.map((each) => place(each[role])));
   }
 
   resize(width, height) {
@@ -149,7 +164,7 @@ export class Plot {
     for (const sensor of new Set(this.traces.map((trace) => trace.sensor))) {
       for (const { at, until = at, ...sample } of sensor.samples ?? []) {
         if (sample.bad) this.#fill(chart, bad, at, until, bbox.top + bbox.height - mark, mark);
-        if (sample.late) this.#fill(chart, late, at, until, bbox.top, mark / 2);
+        if (sample.late && sample.record !== false) this.#fill(chart, late, at, until, bbox.top, mark / 2);
       }
     }
     if (this.shared.at !== null) this.#fill(chart, ink, this.shared.at, this.shared.at);

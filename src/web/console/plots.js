@@ -1,6 +1,5 @@
 // The stack of plots on one axis of time, and what the pointer does there.
 
-import { literally } from "./chooser.js";
 import { byId, counted, html, LACKS_LATE, row, say, span, swatch, themed } from "./page.js";
 import { Plot, showNumber, uPlot } from "./plot.js";
 import { offerDownload, Panel } from "./server.js";
@@ -44,11 +43,18 @@ function named(sensors) {
 }
 
 function reading(sample, { name, unit }) {
-  const { value = null, low, high } = sample?.values.get(name) ?? {};
+  const { value = null, digits } = sample?.values.get(name) ?? {};
   if (value === null) return sample?.bad ? span("bad", "bad data") : span("faint", "no data");
-  const spread = low === high ? "" : ` (${showNumber(low ?? NaN)} to ${showNumber(high ?? NaN)})`;
-  return span(sample.late ? "late" : "", `${showNumber(value)} ${unit}`, span("faint", spread),
+  const [low, high = low] = digits;
+  const spread = low === high ? "" : ` (${low} to ${high})`;
+  return span(sample.late ? "late" : "", `${spread ? showNumber(value) : low} ${unit}`, span("faint", spread),
     sample.late ? " late" : "", span("bad", sample.bad ? " and bad data" : ""));
+}
+
+// Of just what is drawn.
+function offerDownloads({ query, points }) {
+  offerDownload("range", "range", query && { ...query, format: "csv" });
+  offerDownload("summary", "summary", query && { ...query, points, format: "csv" });
 }
 
 export class Plots {
@@ -62,20 +68,22 @@ export class Plots {
   constructor() {
     this.panel = new Panel(byId("plots"), {
       load: (scene, plotted, signal) => readTraces(scene, plotted, view.channel, signal),
-      show: (answer, scene) => this.#show(answer, scene),
-      clear: () => this.#build([]),
+      show: (answer, scene) => {
+        if (uPlot) this.#show(answer, scene);
+        else say(this.panel.note, "This program was built without uPlot, so it cannot plot.", "bad");
+        offerDownloads(answer);
+      },
+      clear: () => {
+        this.#build([]);
+        offerDownloads({});
+      },
     });
     new ResizeObserver(() => this.#resize()).observe(this.panel.content);
     byId("save-image").onclick = () => this.#saveImage();
   }
 
   update(scene, plotted) {
-    const { read, late, t0, t1 } = scene;
-    const records = plotted?.length && t0 < t1 &&
-      { ...read, ...late, t0, t1, sensors: plotted.map(({ name }) => name), channels: view.channel?.map(literally), format: "csv" };
-    offerDownload("range", "range", records);
-    offerDownload("summary", "summary", records && { ...records, points: 1000 });
-    if (!uPlot) return this.panel.rest("This program was built without uPlot, so it cannot plot.", "bad");
+    const { t0, t1 } = scene;
     if (!plotted) return this.panel.element.classList.add("changing");
     if (plotted.length === 0) return this.panel.rest("Choose sensors to plot.");
     if (t0 >= t1) return this.panel.rest("The dataset has no stable records in this window.");

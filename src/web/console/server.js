@@ -51,13 +51,16 @@ async function inTurn(read) {
 const withNotice = (answer, { headers }) =>
   Object.assign(answer, { lacksLate: Number(headers.get("Freezeframe-Sensors-With-Late-Records")) > 0 });
 
+// For `revive`. Numbers keep the server's digits, since a 64-bit integer may not fit a Number.
+export const keepDigits = (_key, value, context) => (typeof value === "number" && context?.source) || value;
+
 export const readObject = (page, parameters, signal, revive) => inTurn(async () => {
   const response = await open(page, parameters, signal);
   return withNotice(JSON.parse(await response.text(), revive), response);
 });
 
 // Gives up to `most` rows, and sets `more` on the array if there were others.
-export const readRows = (page, parameters, signal, most = Infinity) => inTurn(async () => {
+export const readRows = (page, parameters, signal, { most = Infinity, revive } = {}) => inTurn(async () => {
   const response = await open(page, parameters, signal);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   const rows = withNotice([], response);
@@ -66,7 +69,7 @@ export const readRows = (page, parameters, signal, most = Infinity) => inTurn(as
     if (done) return rows;
     const lines = (rest + value).split("\n");
     rest = lines.pop();
-    for (const line of lines) rows.push(JSON.parse(line));
+    for (const line of lines) rows.push(JSON.parse(line, revive));
   }
   await reader.cancel();
   return Object.assign(rows, { length: most, more: true });

@@ -3,9 +3,10 @@
 //
 // A sensor's `samples` are, by time: {at, until, values, bad, late}. A window of a summary lasts from
 // `at` to `until`, and its values have a `low` and a `high`. A sample with no `values` is a break.
+// Numbers are for drawing, and `digits` are the server's own: a record's value, or the low and high.
 
 import { isNumeric, literally } from "./chooser.js";
-import { readObject, readRows } from "./server.js";
+import { keepDigits, readObject, readRows } from "./server.js";
 import { least, parseInstant } from "./time.js";
 
 const RECORDS_MAX = 2500; // For each sensor. Twice the windows, so that none is empty by chance.
@@ -25,6 +26,8 @@ function groupBy(rows, key) {
 
 const finite = (value) => (Number.isFinite(Number(value ?? NaN)) ? Number(value) : null);
 
+const keepExtremes = (key, ...given) => (key === "min" || key === "max" ? keepDigits(key, ...given) : given[0]);
+
 // In nanoseconds; or null for a sensor that reports only when something happens.
 function periodOf(sensor, stamps) {
   if (sensor.rate > 0) return 1e9 / sensor.rate;
@@ -36,21 +39,26 @@ function periodOf(sensor, stamps) {
 function fromRecords(sensor, records, gaps, end) {
   const stamps = records.map(({ stamp }) => parseInstant(stamp));
   const period = periodOf(sensor, stamps);
+  const states = sensor.channels.filter(({ type }) => type === "bool").map(({ name }) => name);
   const samples = [];
   records.forEach(({ values, flags }, index) => {
     const [at, next] = [stamps[index], stamps[index + 1] ?? end];
     const bad = flags.includes("bad_data");
-    const entries = bad ? [] : Object.entries(values).map(([name, value]) => [name, { value: finite(value) }]);
+    const entries = bad ? [] : Object.entries(values).map(([name, value]) => [name, { value: finite(value), digits: [typeof value === "boolean" ? Number(value) : value] }]);
     const sample = { at, values: new Map(entries), bad, late: flags.includes("late"), record: true };
     samples.push(sample);
-    if (period !== null) {
-      if (Number(next - at) > OVERDUE_PERIODS * period) samples.push({ at: at + BigInt(Math.round(period)) });
+    const overdue = period !== null && Number(next - at) > OVERDUE_PERIODS * period;
+    if (sensor.rate > 0) {
+      if (overdue) samples.push({ at: at + BigInt(Math.round(period)) });
       return;
     }
-    // Its state lasts until its next record, unless its gateway was away.
+    if (period !== null && !overdue && index + 1 < stamps.length) return;
+    // Its state lasts until its next record, unless its gateway was away. A period that is only
+    // guessed may end the line of a quantity, but says nothing of a boolean.
+    const lasting = new Map(entries.filter(([name]) => period === null || states.includes(name)));
     const away = gaps.find(({ from, to }) => to > at && from < next);
     const lasts = least(away?.from ?? next, next) - 2n;
-    if (lasts > at) samples.push({ ...sample, at: lasts, bad: false, record: false });
+    if (lasts > at) samples.push({ ...sample, at: lasts, values: lasting, bad: false, record: false });
     if (away && lasts + 1n > at) samples.push({ at: lasts + 1n });
   });
   return { samples, period, irregular: period === null };
@@ -64,7 +72,7 @@ function fromWindows(cells, finalCells) {
     const [at, until] = [parseInstant(from), parseInstant(window[0].to)];
     if (samples.length && samples.at(-1).until < at) samples.push({ at: samples.at(-1).until + 1n });
     const entries = window.map(({ channel, min, mean, max }) =>
-      [channel, { value: finite(mean), low: finite(min), high: finite(max) }]);
+      [channel, { value: finite(mean), low: finite(min), high: finite(max), digits: [min, max] }]);
     const late = finals !== null && totalOf(window) > totalOf(finals.get(from));
     samples.push({ at, until, values: new Map(entries), bad: window[0].bad > 0, late });
   }
@@ -77,17 +85,22 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
   const sensors = plotted.map((sensor) => ({ ...sensor, channels: sensor.channels.filter(wanted) }))
     .filter(({ channels }) => channels.length > 0);
   const namesOf = (some) => some.map(({ name }) => name);
-  const channels = chosen && [...new Set(sensors.flatMap((sensor) => namesOf(sensor.channels)))].map(literally);
+  // A read is refused if it names a channel that none of its sensors has.
+  const choiceOf = (some) => ({
+    sensors: namesOf(some),
+    channels: chosen && [...new Set(some.flatMap((sensor) => namesOf(sensor.channels)))].map(literally),
+  });
   let lacksLate = false;
   const rowsOf = async (page, some, more) => {
-    const rows = some.length ? await readRows(page, { ...read, t0, t1, sensors: namesOf(some), channels, ...more }, signal) : [];
+    const revive = page === "range" ? keepDigits : keepExtremes;
+    const rows = some.length ? await readRows(page, { ...read, t0, t1, ...choiceOf(some), ...more }, signal, { revive }) : [];
     lacksLate ||= rows.lacksLate && !late.with_late;
     return groupBy(rows, "sensor");
   };
   if (sensors.length === 0) return { sensors, gaps: [] };
 
   const [totals, gapRows] = await Promise.all([rowsOf("summary", sensors, late),
-    readRows("gaps", { ...read, t0, t1, sensors: namesOf(sensors) }, signal, GAPS_MAX)
+    readRows("gaps", { ...read, t0, t1, sensors: namesOf(sensors) }, signal, { most: GAPS_MAX })
       .catch(({ message }) => Object.assign([], { failure: message }))]);
   const isDense = ({ name }) => totals.get(name)?.some(({ count, bad }) => count + bad > RECORDS_MAX);
   const [dense, sparse] = [sensors.filter(isDense), sensors.filter((each) => !isDense(each))];
@@ -97,7 +110,7 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
     rowsOf("summary", dense, { points, ...late }),
     late.with_late ? rowsOf("summary", dense, { points }) : null,
     rowsOf("range", sparse, late),
-    sparse.length ? readObject("at", { ...read, ...late, t: t0, sensors: namesOf(sparse), channels }, signal) : null,
+    sparse.length ? readObject("at", { ...read, ...late, t: t0, ...choiceOf(sparse) }, signal, keepDigits) : null,
   ]);
 
   const gaps = gapRows.map(({ sensor, from, to }) => ({ sensor, from: parseInstant(from), to: parseInstant(to) }));
@@ -112,7 +125,8 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
       : fromRecords(sensor, [...own(before.records), ...(records.get(name) ?? [])], own(gaps), t1));
   }
   const unshaded = gapRows.more ? "there are more gaps than are shaded" : gapRows.failure && `gaps are not shaded: ${gapRows.failure}`;
-  return { sensors, gaps, unshaded, lacksLate };
+  const query = { ...read, ...late, t0, t1, ...choiceOf(sensors) };
+  return { sensors, gaps, unshaded, lacksLate, query, points };
 }
 
 // The sample that a sensor shows near an instant, if it has one within its period or `reach`.
@@ -123,5 +137,6 @@ export function sampleNear({ samples, period, irregular }, at, reach) {
   const distance = (sample) => Math.abs(Number(sample.at - at));
   const [nearest] = [before, after].filter((sample) => sample?.record).sort((a, b) => distance(a) - distance(b));
   if (nearest && distance(nearest) <= Math.max(Number(reach), (period ?? 0) * OVERDUE_PERIODS / 2)) return nearest;
-  return irregular && before?.values && after ? before : null;
+  if (irregular) return before?.values && after ? before : null;
+  return after?.record === false ? after : null;
 }

@@ -5,8 +5,9 @@ import { floorTo, fromMs, greatest, least, parseInstant, roundStep, SECOND, show
 import { change, view } from "./view.js";
 
 const LENGTH_MIN = 1000n;
-const [EARLIEST, LATEST] = [parseInstant("1824-01-01T00:00Z"), parseInstant("2116-01-01T00:00Z")];
+export const [EARLIEST, LATEST] = [parseInstant("1824-01-01T00:00Z"), parseInstant("2116-01-01T00:00Z")];
 const FOLLOWED_SECONDS = 10;
+const FOLLOWED_SECONDS_MAX = 6e9;
 
 // Its ends are rounded outwards, to what a person would type.
 export function showWindow(from, to, fields = {}, options = {}) {
@@ -17,14 +18,14 @@ export function showWindow(from, to, fields = {}, options = {}) {
 }
 
 export function zoom({ from, to }, factor, middle = null) {
-  if (view.follow && middle === null) return change({ follow: Number((view.follow * factor).toPrecision(3)) });
-  const centre = middle ?? (view.at > from && view.at < to ? view.at : (from + to) / 2n);
+  if (view.follow && middle === null) return change({ follow: Math.min(Number((view.follow * factor).toPrecision(3)), FOLLOWED_SECONDS_MAX) });
+  const centre = middle ?? (view.at !== null && view.at > from && view.at < to ? view.at : (from + to) / 2n);
   const scaled = (at) => centre + fromMs(toMs(at - centre) * factor);
   showWindow(scaled(from), scaled(to));
 }
 
 function pan({ from, to }, direction) {
-  const shift = direction * (to - from) / 2n;
+  const shift = least(greatest(direction * (to - from) / 2n, EARLIEST - from), LATEST - to);
   change({ from: from + shift, to: to + shift, follow: null });
 }
 
