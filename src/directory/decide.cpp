@@ -122,6 +122,10 @@ Result<Edits> edits_for(const Catalog& catalog, const CreateDataset& change) {
     return fail(ErrorCode::invalid, "dataset '{}' exists already", change.name);
   }
   if (change.rosters.empty()) return fail(ErrorCode::usage, "a dataset needs at least one group");
+  if (change.rosters.size() > catalog.racks.size()) {
+    return fail(ErrorCode::usage, "this cluster can give a dataset from 1 to {} groups",
+                catalog.racks.size());
+  }
   DatasetHead head{.name = change.name, .archive = change.archive, .settings_version = 1};
   TRY(take_options(change.options, head));
   Edits edits;

@@ -103,10 +103,13 @@ def test_sensors_are_added_renamed_and_retired_and_pictures_keep_their_bytes(
 
 
 def test_names_stay_text(cluster: Cluster) -> None:
-    name = 'Zürich "7"\x1b[31m'
+    name = 'Zürich "7"\x1b[31m\x9b32m'
     cluster.run("sensors", name, "--add", "x")
     assert list(sensors(cluster)) == [name]
-    assert "\x1b" not in cluster.run("sensors").stdout
+    shown = 'Zürich "7"\\x1b[31m\\u009b32m'
+    assert shown in cluster.run("sensors").stdout
+    cluster.run("dataset", "create", name)
+    assert shown in cluster.run("dataset", "create", name, expect=8).stderr
 
 
 def test_writers_that_register_at_once_get_one_id_for_each_name(cluster: Cluster) -> None:

@@ -28,6 +28,13 @@ TEST_F(Decide, RegisteringAgainChangesNothing) {
   EXPECT_THAT(*decide(catalog, RegisterSensors{"live", make_specs("a", 10, 0)}), IsEmpty());
 }
 
+TEST_F(Decide, ANewDatasetHasNoMoreGroupsThanThereAreNodes) {
+  const Nodes roster{NodeId{0}, NodeId{1}, NodeId{2}};
+  EXPECT_THAT(refusal_of(CreateDataset{"large", true, {}, std::vector(7, roster)}).message,
+              HasSubstr("from 1 to 6 groups"));
+  EXPECT_TRUE(change(CreateDataset{"large", true, {}, std::vector(6, roster)}));
+}
+
 TEST_F(Decide, ChannelsAndUnitsNeverChange) {
   ASSERT_TRUE(change(RegisterSensors{"live", {{"bus", {{"v", volts, "kV"}}}}}));
   EXPECT_THAT(refusal_to_register({"bus", {{"v", field_of(ChannelType::int64)}}}),
