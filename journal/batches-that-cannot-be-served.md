@@ -6,7 +6,7 @@
 
 **Fix.** `check_claims` refuses a writer's batch with a saved record or a note of an unclaimed sensor, an id of 4,000,000 or more, or a layout that no record uses. A picture then always fits in a table. Batches that are fetched from a peer or read from the log are not checked again, so stored data opens as before.
 
-**Test.** `tests/unit/group/claim_check_test.cpp`, and `tests/system/test_roles.py`.
+**Test.** `tests/unit/group/claim_check_test.cpp`, and `tests/system/test_unchecked_batches.py`.
 
 **Cost.** One pass over each batch's column of sensors. A batch with notes, rejections or several layouts is decoded twice.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A file's weight is now the greater of its entries and its bytes over 128, which bounds a merge's memory as well. The reader's limit is now the most that zstd can make of the bytes at hand, so the files that 0.2.0 wrote can be read.
 
-**Test.** `tests/unit/history/large_late_test.cpp`, and `tests/system/test_late_log.py`.
+**Test.** `tests/unit/history/large_late_test.cpp`, and `tests/system/test_large_late_records.py`.
 
 **Cost.** No change of format. Large late records take more files.
 

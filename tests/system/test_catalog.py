@@ -109,7 +109,7 @@ def test_names_stay_text(cluster: Cluster) -> None:
     shown = 'Zürich "7"\\x1b[31m\\u009b32m'
     assert shown in cluster.run("sensors").stdout
     cluster.run("dataset", "create", name)
-    assert shown in cluster.run("dataset", "create", name, expect=8).stderr
+    assert shown in cluster.run("dataset", "create", name, expect=1).stderr
 
 
 def test_writers_that_register_at_once_get_one_id_for_each_name(cluster: Cluster) -> None:

@@ -3,11 +3,9 @@
 import time
 
 from disks import fill
-from known_bugs import known_bug
 from usage import MakeCluster
 
 
-@known_bug("a node whose disk is full becomes the directory's writer, and nothing can be changed")
 def test_a_full_node_does_not_block_the_directory(make_cramped: MakeCluster) -> None:
     cluster = make_cramped({1: 200}, spares=1)
     cluster.down()  # The directory's writer is then chosen afresh.

@@ -3,13 +3,11 @@
 import time
 
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from usage import EXPIRED, MS, Record, digest, now, record, shifted, verdict, write
 
 SIZE, COUNT = 70_000, 1800
 
 
-@known_bug("large late records that compress well are merged into a file that nobody can read")
 def test_large_late_records_can_be_read_retried_and_expired(trio: Cluster) -> None:
     first = now(-3600)
 

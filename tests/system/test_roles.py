@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import shutil
 import signal
 import socket
@@ -12,7 +13,6 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import paused
 from usage import SECOND, MakeCluster, load, picture, save
 from wire import (COLLECTOR_0, address_of, answer_as, append, dial, i64, listed, message,
@@ -26,7 +26,6 @@ def cluster(make_cluster: MakeCluster) -> Cluster:
     return make_cluster(groups=1, tls=True)
 
 
-@known_bug("nodes obey a collector's Drop, and delete a group")
 def test_a_collector_cannot_drop_a_group(cluster: Cluster) -> None:
     cluster("local", "up", "--dir", cluster.dir, "--collectors", 1)
     instant = save(cluster, "relay", 42)
@@ -77,7 +76,6 @@ def final_digest(cluster: Cluster, node: int, instant: int, tries: int) -> tuple
     return None
 
 
-@known_bug("a writer forges two replicas' rows, and the third's final answer later changes")
 def test_a_writer_cannot_speak_for_replicas(cluster: Cluster) -> None:
     save(cluster, "relay", 42)
     with contextlib.ExitStack() as stack:
@@ -104,7 +102,6 @@ def test_a_writer_cannot_speak_for_replicas(cluster: Cluster) -> None:
     assert first in (None, second)
 
 
-@known_bug("a revoked node that says nothing goes on getting every batch")
 def test_a_revoked_node_hears_no_more(cluster: Cluster) -> None:
     cluster.kill(2)
     batches: list[float] = []  # When each came.
@@ -133,7 +130,6 @@ def test_a_revoked_node_hears_no_more(cluster: Cluster) -> None:
     assert max(batches) - revoked <= 3
 
 
-@known_bug("a node takes up another authority's credential, and then nobody can connect to it")
 def test_a_credential_of_another_authority_is_ignored(cluster: Cluster, tmp_path: Path) -> None:
     other = tmp_path / "other"
     other.mkdir()
@@ -142,3 +138,13 @@ def test_a_credential_of_another_authority_is_ignored(cluster: Cluster, tmp_path
     shutil.copy(other / "certs" / "node-2.pem", cluster.dir / "certs" / "node-2.pem")
     time.sleep(3)
     cluster("at", "now", "--replica", 2, "--wait", "15s")
+
+
+def test_one_credential_cannot_take_every_connection(cluster: Cluster) -> None:
+    for node in cluster.nodes:  # Each then has room for 128.
+        resource.prlimit(cluster.pid(node), resource.RLIMIT_NOFILE, (256, 256))
+    with contextlib.ExitStack() as stack:
+        for node in list(cluster.nodes) * 140:
+            with contextlib.suppress(OSError):
+                stack.enter_context(dial(cluster, node, "reader"))
+        save(cluster, "relay", 42)

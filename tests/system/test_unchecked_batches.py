@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterator
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import start_nodes
 from usage import MakeCluster, save
 from wire import (NONE, Line, append, constant, dial, i64, listed, open_stream, sized, some, table,
@@ -57,7 +56,6 @@ def unused_layouts(stream: int, stamp: int) -> bytes:
     return append(stream, 1, stamp, records, stamp)
 
 
-@known_bug("one hand-made batch makes whole pictures unreadable, also after a restart")
 @pytest.mark.parametrize("make", [unknown_sensor, move_of_an_unclaimed_sensor, unused_layouts])
 def test_a_bad_batch_leaves_pictures_readable(
         cluster: Cluster, lines: list[Line], make: Callable[[int, int], bytes]) -> None:
@@ -71,7 +69,6 @@ def test_a_bad_batch_leaves_pictures_readable(
     assert_pictures_are_read(cluster)
 
 
-@known_bug("after five batches of millions of unknown sensors, a picture aborts every replica")
 def test_batches_of_millions_of_sensors_abort_no_replica(
         cluster: Cluster, lines: list[Line]) -> None:
     stream = open_stream(lines, grace_s=3)
