@@ -19,7 +19,8 @@ import("./uplot.js").then(({ default: uPlot }) => done(uPlot.sync("plots").plots
     (y === null ? all.push([]) : all.at(-1).push(y), all), [[]]).filter((run) => run.length);
   const series = (role) => chart.data.slice(1).filter((_, n) => n % 4 === role).map(runs);
   return { title: chart.root.parentNode.querySelector("b").textContent,
-           ticks: chart.axes[0]._values, places: chart.axes[0]._splits, labels: chart.axes[1]._values,
+           ticks: chart.axes[0]._values, places: chart.axes[0]._splits,
+           labels: chart.axes[1]._values,
            lines: series(0), late: series(1), lows: series(2) };
 })));
 """
