@@ -105,7 +105,7 @@ void print_json(const Device& device) {
   };
   Json pmus = Json::array();
   for (const auto& pmu : device.config->pmus) {
-    const SensorSpec sensor = sensor_of(pmu, device.config->rate());
+    const SensorSpec sensor = sensor_of(pmu, *device.config);
     Json channels = Json::array();
     for (const Channel& channel : sensor.channels)
       channels.push_back(
@@ -138,7 +138,7 @@ void print_json(const Device& device) {
 void print_text(const Device& device) {
   Table table({"SENSOR", "CHANNEL", "TYPE", "UNIT"});
   for (const auto& pmu : device.config->pmus) {
-    const SensorSpec sensor = sensor_of(pmu, device.config->rate());
+    const SensorSpec sensor = sensor_of(pmu, *device.config);
     for (const Channel& channel : sensor.channels) {
       table.add({printable(sensor.name), printable(channel.name),
                  std::string(name_of(channel.field.type)), channel.unit});

@@ -20,7 +20,7 @@ Device::Device(DeviceSettings given, LinkHost& host, Router& router, Duration me
       measuring_time_(measuring_time) {}
 
 PmuFacts Device::describe(const c37::Pmu& pmu) const {
-  SensorSpec spec = sensor_of(pmu, config->rate());
+  SensorSpec spec = sensor_of(pmu, *config);
   if (!settings.name.empty())
     spec.name = settings.name + (config->pmus.size() == 1 ? "" : "/" + spec.name);
   spec.tags.insert(spec.tags.end(), settings.tags.begin(), settings.tags.end());

@@ -64,6 +64,9 @@ class Link {
   // Lets go of the device for good, and counts the frames that still wait for a configuration.
   void close();
 
+  // An earlier run found that only a CFG-3 has its scales.
+  void need_config3();
+
   // Why no data is coming, with the remedy. Empty while it is, and at first.
   const std::string& trouble() const { return trouble_; }
 
@@ -79,12 +82,8 @@ class Link {
   void change_sender(const std::string& host, std::uint64_t frames_given);
 
  private:
-  // A CFG-2 that a CFG-3 may be about to add to.
-  struct PendingConfig {
-    c37::Frame frame;
-    Uptime until;
-  };
-
+  std::unique_ptr<c37::StreamDecoder> make_decoder();
+  void await_config3(Uptime now);
   bool find_places(Uptime now);
   Result<> open_udp(const Places& places);
   void dial(Uptime now);
@@ -98,7 +97,7 @@ class Link {
   bool read(const Descriptor& socket, c37::FrameCutter& cutter, Instant not_before);
   bool is_own(const c37::Frame& frame, const SocketAddress& from);
   void take(const c37::Frame& frame, Instant arrival);
-  void decode(const c37::Frame& frame, Instant arrival);
+  bool is_from_sender(const SocketAddress& from) const;
   void ask(Uptime now);
   void send(c37::CommandCode code);
   void count_kernel_drops();
@@ -135,9 +134,9 @@ class Link {
   std::string sender_;
   SocketAddress last_from_;  // An address that is known to be the sender's.
   std::set<std::string> refused_senders_;
-  Bytes config2_;  // The body of the latest.
-  std::optional<PendingConfig> pending_;
-  bool has_config3_ = false;
+  c37::ConfigPtr deferred_;  // The decoder's, at the last tick.
+  Uptime deferred_since_;
+  bool had_config3_ = false;  // In an earlier run.
   LinkLosses losses_;
 
   bool heard_ = false;  // Data has come since the last tick.

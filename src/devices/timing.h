@@ -13,6 +13,10 @@ constexpr Duration retry_admission_after = directory::timing::brief_wait;
 // How long a new sender's frames wait, in case the host that its sensor came from still sends.
 constexpr Duration former_sender_wait = 2s;
 
+// A standby that is comparing values must take over before the writer's grace has run out.
+constexpr Duration watch_partner_every = 20ms;
+constexpr Duration partner_silence_max = 200ms;
+
 // --- comparison.cpp
 // A gateway that has stored nothing of a sensor for this long, and two periods, does not hear it.
 constexpr Duration compared_span = 1s;
@@ -64,7 +68,13 @@ static_assert(silence_max > 2 * ask_again_after, "a device is asked again before
 constexpr Duration config_period = 1min;  // Of a device that sends unasked.
 constexpr Duration redial_after_min = 20ms;
 constexpr Duration redial_after_max = 1s;
+
+// How long a CFG-2 waits for a CFG-3: at the least; if it has analogs and was sent unasked; and if
+// the device is known to have scales that only a CFG-3 gives.
 constexpr Duration config3_follows_within = 40ms;
+constexpr Duration unasked_config3_wait = 2s;
+constexpr Duration needed_config3_wait = config_period + 5s;
+
 constexpr Duration count_drops_every = 1s;
 
 // --- publish/client_session.cpp

@@ -8,6 +8,7 @@
 #include <boost/endian/conversion.hpp>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/fail.h"
 #include "formats/characters.h"
@@ -21,6 +22,8 @@ using boost::endian::load_big_u32;
 
 // Segments that may wait for an earlier one, before that is taken to be missing from the capture.
 constexpr std::size_t early_segments_max = 4096;
+
+constexpr std::int64_t window_usual = 1 << 20;
 
 constexpr int raw_in_files = 101;  // libpcap turns it into DLT_RAW.
 
@@ -84,7 +87,12 @@ struct Carried {
 // Takes packets apart, and puts each flow's bytes in order.
 class Flows {
  public:
-  explicit Flows(const std::function<void(const Payload&)>& each) : each_(each) {}
+  // `disordered` is what an earlier pass over the file found, and is added to.
+  Flows(const std::function<void(const Payload&)>& each, std::size_t file_size,
+        std::set<std::size_t>& disordered)
+      : each_(each),
+        reach_(static_cast<std::int64_t>(file_size) + window_usual),
+        disordered_(disordered) {}
 
   // A length of zero means that the network card was to cut the packet up.
   void take_ip(ByteSpan packet) {
@@ -110,10 +118,17 @@ class Flows {
   }
 
  private:
+  // Positions are sequence numbers that never wrap.
   struct Flow {
     std::size_t number = 0;
     std::string sender;
-    std::optional<std::int64_t> next;  // The sequence number expected, which here never wraps.
+    std::uint16_t port = 0;
+    bool is_udp = false;
+    std::optional<std::int64_t> last;  // Of the latest segment.
+    std::int64_t least = 0;
+    bool opened = false;  // A SYN has said that the least is the first.
+    std::optional<std::int64_t> next;
+    std::int64_t skipped_to = 0;  // Bytes before this were not waited for.
     std::multimap<std::int64_t, Bytes> early;
   };
 
@@ -189,7 +204,8 @@ class Flows {
       std::array<char, INET6_ADDRSTRLEN> text{};
       inet_ntop(segment.addresses.size() == 8 ? AF_INET : AF_INET6, segment.addresses.data(),
                 text.data(), text.size());
-      found->second = {flows_.size() - 1, text.data()};
+      found->second = {flow_count_++, text.data(), load_big_u16(segment.bytes.data()),
+                       segment.protocol == IPPROTO_UDP};
     }
     return found->second;
   }
@@ -197,23 +213,34 @@ class Flows {
   void take_segment(const Carried& carried) {
     const ByteSpan segment = carried.bytes;
     if (carried.protocol == IPPROTO_UDP) {
-      const Flow& flow = flow_of(carried);
-      return each_({flow.number, flow.sender, after(segment, 8), true,
-                    carried.size - std::min(carried.size, segment.size())});
+      return give(flow_of(carried), after(segment, 8), true,
+                  carried.size - std::min(carried.size, segment.size()));
     }
     if (segment.size() < 20) return;
     Flow& flow = flow_of(carried);
     const bool syn = (segment[13] & 0x02) != 0;
-    const std::uint32_t sequence = load_big_u32(&segment[4]) + (syn ? 1 : 0);
-    if (syn) close(flow);
     const ByteSpan bytes = after(segment, 4 * (segment[12] >> 4));
     if (bytes.empty() && !syn) return;
-    const std::int64_t next = flow.next.value_or(sequence);
-    const std::int64_t position =
-        next + static_cast<std::int32_t>(sequence - static_cast<std::uint32_t>(next));
-    flow.next = next;
+    const std::int64_t position = place(flow, load_big_u32(&segment[4]) + (syn ? 1 : 0), syn);
     flow.early.emplace(position, Bytes(bytes.begin(), bytes.end()));
-    drain(flow, early_segments_max);
+    if (flow.next && position < flow.skipped_to) disordered_.insert(flow.number);
+    if (!disordered_.contains(flow.number)) drain(flow, early_segments_max);
+  }
+
+  // The parts of a capture may be out of order, so only a far jump begins another connection.
+  std::int64_t place(Flow& flow, std::uint32_t sequence, bool syn) {
+    const std::int64_t last = flow.last.value_or(sequence);
+    const std::int64_t position =
+        last + static_cast<std::int32_t>(sequence - static_cast<std::uint32_t>(last));
+    const bool starts_again = syn && (flow.opened ? position != flow.least : position > flow.least);
+    if (flow.last && (starts_again || position < flow.least - reach_)) {
+      close(flow);
+      flow = {flow_count_++, flow.sender, flow.port};
+    }
+    flow.least = flow.last ? std::min(flow.least, position) : position;
+    flow.last = position;
+    flow.opened = flow.opened || syn;
+    return position;
   }
 
   void drain(Flow& flow, std::size_t kept_max) {
@@ -222,22 +249,28 @@ class Flows {
       std::int64_t next = flow.next.value_or(position);
       if (position > next) {
         if (flow.early.size() <= kept_max) return;
-        each_({flow.number, flow.sender, {}, true, static_cast<std::uint64_t>(position - next)});
-        next = position;
+        give(flow, {}, true, position - next);
       }
+      if (position > next || !flow.next) flow.skipped_to = next = position;
       const ByteSpan fresh = after(bytes, next - position);
       flow.next = next + fresh.size();
-      each_({flow.number, flow.sender, fresh});
+      give(flow, fresh, false);
     }
   }
 
   void close(Flow& flow) {
     drain(flow, 0);
-    flow.next.reset();
-    each_({flow.number, flow.sender, {}, true});
+    give(flow, {}, true);
+  }
+
+  void give(const Flow& flow, ByteSpan bytes, bool ends, std::uint64_t lost = 0) {
+    if (each_) each_({flow.number, flow.sender, flow.port, flow.is_udp, bytes, ends, lost});
   }
 
   const std::function<void(const Payload&)>& each_;
+  std::int64_t reach_;
+  std::set<std::size_t>& disordered_;  // Flows with bytes that come after their turn has passed.
+  std::size_t flow_count_ = 0;
   std::map<std::tuple<std::string, std::uint8_t, std::uint32_t>, Flow> flows_;
   Datagrams datagrams_;
 };
@@ -246,13 +279,17 @@ class Flows {
 
 Result<std::vector<std::string>> read_payloads(ByteSpan file,
                                                const std::function<void(const Payload&)>& each) {
-  Flows flows(each);
+  std::set<std::size_t> disordered;
   std::map<int, std::uint64_t> unknown;  // By link type.
-  TRY(read_packets(file, [&](int link_type, ByteSpan frame) {
-    const std::optional<ByteSpan> packet = strip_link(link_type, frame);
-    packet ? flows.take_ip(*packet) : void(++unknown[link_type]);
-  }));
-  flows.finish();
+  for (const auto& listener : {std::function<void(const Payload&)>(), each}) {
+    Flows flows(listener, file.size(), disordered);
+    unknown.clear();
+    TRY(read_packets(file, [&](int link_type, ByteSpan frame) {
+      const std::optional<ByteSpan> packet = strip_link(link_type, frame);
+      packet ? flows.take_ip(*packet) : void(++unknown[link_type]);
+    }));
+    flows.finish();
+  }
   std::vector<std::string> notes;
   notes.reserve(unknown.size());
   for (const auto& [link_type, count] : unknown) {

@@ -11,8 +11,10 @@ namespace freezeframe::formats {
 
 // Some bytes of one direction of one conversation.
 struct Payload {
-  std::size_t flow = 0;     // Counts from zero.
+  std::size_t flow = 0;     // Counts from zero. Each TCP connection has its own.
   std::string_view sender;  // Its IP address, as text.
+  std::uint16_t port = 0;   // The sender's.
+  bool is_udp = false;
   ByteSpan bytes;
   bool ends = false;       // What follows does not continue these bytes.
   std::uint64_t lost = 0;  // Bytes after these that were sent, but are not in the file.

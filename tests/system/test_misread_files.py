@@ -109,7 +109,6 @@ def import_capture(cluster: Cluster, packets: list[Packet]) -> tuple[list[int], 
     return list(map(magnitude, archived(cluster, "wire"))), ".pcap" in done.stdout + done.stderr
 
 
-@known_bug("two PMUs at two ports of one host end in one sensor")
 def test_a_port_with_no_configuration_does_not_borrow_anothers(trio: Cluster) -> None:
     pairs = zip(segments(4002, range(50), lambda _: 2000),
                 segments(4001, range(50), lambda _: 1000))
@@ -118,7 +117,6 @@ def test_a_port_with_no_configuration_does_not_borrow_anothers(trio: Cluster) ->
     assert 1000 not in volts
 
 
-@known_bug("if the parts of a rotated capture are out of order, frames vanish with no note")
 def test_parts_that_are_out_of_order_are_read_or_counted(trio: Cluster) -> None:
     volts, told = import_capture(trio, [
         *segments(4712, range(100, 200)), Packet(4712, CONFIG, 9000 + 200 * FRAME_SIZE),
@@ -126,14 +124,12 @@ def test_parts_that_are_out_of_order_are_read_or_counted(trio: Cluster) -> None:
     assert told or len(volts) == 200
 
 
-@known_bug("a capture is refused if UDP data comes before its configuration on TCP")
 def test_datagrams_may_come_before_their_configuration(trio: Cluster) -> None:
     volts, _ = import_capture(
         trio, [*datagrams(range(3)), Packet(4712, CONFIG, 1), *datagrams(range(3, 50))])
     assert [each for each in volts if each >= 3] == list(range(3, 50))
 
 
-@known_bug("if each datagram is captured twice, the frames between two outages are called wild")
 def test_a_mirrored_capture_with_outages_is_read_whole(trio: Cluster) -> None:
     heard = [*datagrams(range(3000)), *datagrams(range(3750, 5250)), *datagrams(range(6000, 9000))]
     volts, _ = import_capture(

@@ -8,6 +8,7 @@
 
 #include "base/fail.h"
 #include "formats/c37/data.h"
+#include "formats/c37/joins.h"
 #include "formats/c37/sources.h"
 #include "formats/c37/stream.h"
 #include "formats/packet_file.h"
@@ -18,8 +19,12 @@ namespace {
 
 constexpr std::size_t bytes_at_once = 64 << 10;
 
-using HostStream = std::pair<std::string, std::uint16_t>;  // A sender, and an IDCODE.
-using ThirdConfigs = std::multimap<HostStream, Retelling>;
+// What a first reading finds out for a second.
+struct Hindsight {
+  std::multimap<Origin, Retelling> thirds;
+  Joins joins;
+  std::map<StreamKey, Origin> described_by;  // For each stream that has joined others.
+};
 
 // What all the streams of a capture add to.
 struct Findings {
@@ -45,8 +50,8 @@ void note_scales(const Pmu& pmu, const std::string& name, std::set<std::string>&
 // The frames of one IDCODE in one flow.
 class CapturedStream : public StreamDecoder::Listener {
  public:
-  CapturedStream(Findings& findings, HostStream origin, const std::string& encoding)
-      : decoder(*this, SIZE_MAX, encoding), findings_(findings), origin_(std::move(origin)) {}
+  CapturedStream(Findings& findings, std::string host, const std::string& encoding)
+      : decoder(*this, {.encoding = encoding}), findings_(findings), host_(std::move(host)) {}
 
   void on_config(const ConfigPtr& config) override {
     config_ = config;
@@ -54,11 +59,11 @@ class CapturedStream : public StreamDecoder::Listener {
     targets_.clear();
     std::map<std::string, std::size_t> namesakes;
     for (const Pmu& pmu : config->pmus) {
-      Recording recording{sensor_of(pmu, config->rate())};
+      Recording recording{sensor_of(pmu, *config)};
       note_scales(pmu, recording.sensor.name, findings_.notes);
       targets_.push_back({findings_.heard.size(), recording.row_size()});
       const std::size_t place = namesakes[recording.sensor.name]++;
-      findings_.heard.push_back({std::move(recording), origin_.first, place});
+      findings_.heard.push_back({std::move(recording), host_, place});
     }
   }
 
@@ -75,8 +80,6 @@ class CapturedStream : public StreamDecoder::Listener {
     }
   }
 
-  const HostStream& origin() const { return origin_; }
-
   StreamDecoder decoder;
 
  private:
@@ -86,16 +89,15 @@ class CapturedStream : public StreamDecoder::Listener {
   };
 
   Findings& findings_;
-  HostStream origin_;
+  std::string host_;
   ConfigPtr config_;
   std::vector<Target> targets_;
 };
 
 class CaptureReader {
  public:
-  // `thirds` are the CFG-3s that the capture is known to hold.
-  CaptureReader(const FileOptions& options, ThirdConfigs thirds)
-      : options_(options), thirds_(std::move(thirds)) {}
+  CaptureReader(const FileOptions& options, Hindsight hindsight)
+      : options_(options), hindsight_(std::move(hindsight)) {}
 
   Result<> read(ByteSpan file) {
     if (is_packet_capture(file)) {
@@ -108,14 +110,16 @@ class CaptureReader {
     return {};
   }
 
-  // Empty unless some frames were read by a CFG-2.
-  ThirdConfigs thirds_to_apply() const {
-    ThirdConfigs thirds;
-    for (const auto& [key, stream] : streams_) {
-      for (const Retelling& third : stream.decoder.retellings())
-        thirds.emplace(stream.origin(), third);
+  Hindsight hindsight() const {
+    Hindsight found{.joins = find_joins(surveys_)};
+    for (const auto& [teller, key] : found.joins)
+      found.described_by[key] = surveys_.at(teller).origin;
+    if (!findings_.has_second_config) return found;
+    for (const auto& [key, survey] : surveys_) {
+      for (const Retelling& third : streams_.at(key).decoder.retellings())
+        found.thirds.emplace(survey.origin, third);
     }
-    return findings_.has_second_config ? thirds : ThirdConfigs();
+    return found;
   }
 
   Result<Contents> finish() {
@@ -123,7 +127,8 @@ class CaptureReader {
     std::uint64_t undescribed = 0;
     std::uint64_t mistimed = 0;
     for (auto& [key, stream] : streams_) {
-      doubted += stream.decoder.release_held();
+      stream.decoder.finish();
+      doubted += stream.decoder.assume_no_change();
       undescribed += stream.decoder.dropped();
       mistimed += stream.decoder.mistimed();
     }
@@ -140,15 +145,16 @@ class CaptureReader {
     note(damaged, "damaged or partial frames, left out");
     note(lost, "bytes that a device sent, but the capture lacks");
     note(mistimed, "data frames whose fraction is a second or more, left out");
-    note(undescribed, "data frames that no configuration describes, left out");
-    note(doubted, "data frames read by an earlier configuration, though a change was announced");
+    note(undescribed,
+         "data frames that no configuration in the capture is known to describe, left out");
+    note(doubted, "data frames after a break, read by the configuration from before it");
     std::ranges::move(packet_notes_, std::back_inserter(contents.notes));
     if (refusal_) contents.notes.push_back(*refusal_);
     if (!contents.recordings.empty()) {
       std::ranges::copy(findings_.notes, std::back_inserter(contents.notes));
       return contents;
     }
-    if (!refusal_ && undescribed > 0) {
+    if (!refusal_ && undescribed > 0 && findings_.heard.empty()) {
       return fail(ErrorCode::invalid,
                   "it has no CFG-2 or CFG-3 frame, without which its data cannot be read: start "
                   "the capture before the connection, or join its parts with `mergecap -a`");
@@ -176,37 +182,50 @@ class CaptureReader {
       ++frames_;
       if (frame->kind == FrameKind::command) continue;
       flow.from_device = true;
-      const Result<> taken = stream_of(payload, *frame).decoder.take(*frame, {});
+      const Result<> taken = take(payload, *frame);
       if (!taken && !refusal_)
         refusal_ = fmt::format("frame {} is left out: {}", frames_, taken.error().message);
     }
   }
 
-  // A device may answer commands on TCP and send its data on UDP. So data whose own flow has had no
-  // configuration joins the stream of that host and IDCODE that has.
-  CapturedStream& stream_of(const Payload& payload, const Frame& frame) {
-    std::pair key(payload.flow, frame.stream);
-    const bool configures = frame.kind == FrameKind::config2 || frame.kind == FrameKind::config3;
-    if (const auto own = streams_.find(key); own != streams_.end() && !configures)
-      return own->second;
-    const HostStream origin(payload.sender, frame.stream);
-    if (configures) configuring_flows_[origin] = payload.flow;
-    if (const auto other = configuring_flows_.find(origin); other != configuring_flows_.end())
-      key.first = other->second;
-    const auto [stream, added] = streams_.try_emplace(key, findings_, origin, options_.encoding);
-    if (added) {
-      for (auto [third, end] = thirds_.equal_range(origin); third != end; ++third)
-        stream->second.decoder.expect(third->second);
+  Result<> take(const Payload& payload, const Frame& frame) {
+    const StreamKey key(payload.flow, frame.stream);
+    auto survey = surveys_.find(key);
+    if (survey == surveys_.end())
+      survey = surveys_
+                   .emplace(key, Survey{{std::string(payload.sender), payload.port, frame.stream},
+                                        payload.is_udp})
+                   .first;
+    const Origin& origin = survey->second.origin;
+    StreamDecoder& own = stream_of(key, origin).decoder;
+    // What another connection was told may be out of date by now.
+    if (!payload.is_udp && !survey->second.configures && !survey->second.data) own.interrupt();
+    survey->second.add(frame);
+    const Instant arrival{std::chrono::seconds(frame.second)};
+    if (frame.kind != FrameKind::data) {
+      for (auto [join, end] = hindsight_.joins.equal_range(key); join != end; ++join)
+        std::ignore = stream_of(join->second, origin).decoder.take(frame, arrival);
     }
+    return own.take(frame, arrival);
+  }
+
+  CapturedStream& stream_of(const StreamKey& key, const Origin& origin) {
+    const auto [stream, added] =
+        streams_.try_emplace(key, findings_, origin.host, options_.encoding);
+    if (!added) return stream->second;
+    const auto joined = hindsight_.described_by.find(key);
+    const Origin& teller = joined != hindsight_.described_by.end() ? joined->second : origin;
+    for (auto [third, end] = hindsight_.thirds.equal_range(teller); third != end; ++third)
+      stream->second.decoder.expect(third->second);
     return stream->second;
   }
 
   const FileOptions& options_;
-  const ThirdConfigs thirds_;
+  const Hindsight hindsight_;
   Findings findings_;
   std::map<std::size_t, Flow> flows_;
-  std::map<std::pair<std::size_t, std::uint16_t>, CapturedStream> streams_;
-  std::map<HostStream, std::size_t> configuring_flows_;
+  std::map<StreamKey, CapturedStream> streams_;
+  std::map<StreamKey, Survey> surveys_;
   std::uint64_t frames_ = 0;
   std::optional<std::string> refusal_;
   std::vector<std::string> packet_notes_;
@@ -215,10 +234,10 @@ class CaptureReader {
 Result<Contents> read_sensors(ByteSpan file, const FileOptions& options) {
   CaptureReader first(options, {});
   TRY(first.read(file));
-  ThirdConfigs thirds = first.thirds_to_apply();
-  if (thirds.empty()) return first.finish();
+  Hindsight hindsight = first.hindsight();
+  if (hindsight.thirds.empty() && hindsight.joins.empty()) return first.finish();
   // What only a CFG-3 says is also true of the frames before it.
-  CaptureReader second(options, std::move(thirds));
+  CaptureReader second(options, std::move(hindsight));
   TRY(second.read(file));
   return second.finish();
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
 #include <complex>
 
@@ -69,11 +70,26 @@ class Transfer {
 
 }  // namespace
 
-SensorSpec sensor_of(const Pmu& pmu, double rate) {
+bool has_scales_of_config3(const Pmu& pmu) {
+  const auto phasor_has = [&](const Pmu::Phasor& phasor) {
+    return phasor.angle_offset != 0 || (pmu.float_phasors && phasor.scale != 1);
+  };
+  const auto analog_has = [&](const Pmu::Analog& analog) { return !is_verbatim(pmu, analog); };
+  return std::ranges::any_of(pmu.phasors, phasor_has) ||
+         std::ranges::any_of(pmu.analogs, analog_has);
+}
+
+SensorSpec sensor_of(const Pmu& pmu, const StreamConfig& config) {
   SensorSpec sensor{pmu.station.empty() ? fmt::format("pmu-{}", pmu.id) : pmu.station};
   sensor.tags = {{"idcode", std::to_string(pmu.id)},
                  {"nominal_hz", std::to_string(pmu.nominal_hertz)}};
-  sensor.timing.rate = rate;
+  if (config.kind == FrameKind::config3 ? has_scales_of_config3(pmu)
+                                        : !pmu.float_analogs && !pmu.analogs.empty()) {
+    sensor.tags.push_back(
+        {std::string(scales_tag),
+         std::string(config.kind == FrameKind::config3 ? scales_of_config3 : "CFG-2")});
+  }
+  sensor.timing.rate = config.rate();
   sensor.installation = {pmu.station, std::to_string(pmu.id),
                          static_cast<double>(pmu.nominal_hertz)};
   const auto add = [&](std::string name, bool verbatim, const char* unit) {

@@ -22,8 +22,15 @@ constexpr unsigned time_error_shift = 6;
 constexpr std::uint16_t time_error = 7U << time_error_shift;
 }  // namespace stat
 
+// The tag that says which frame gave a sensor's scales, where the other would give other values.
+constexpr std::string_view scales_tag = "scales";
+constexpr std::string_view scales_of_config3 = "CFG-3";
+
+// Of a PMU in a CFG-3: whether a CFG-2 might not give its values.
+bool has_scales_of_config3(const Pmu& pmu);
+
 // Named by its station, or by its id if that is blank.
-SensorSpec sensor_of(const Pmu& pmu, double rate);
+SensorSpec sensor_of(const Pmu& pmu, const StreamConfig& config);
 
 // Reads the PMU's `data_size` bytes, writes the values of its channels, and gives its STAT.
 std::uint16_t decode(const Pmu& pmu, const std::uint8_t* from, std::uint8_t* to);

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "formats/c37/capture.h"
+#include "formats/characters.h"
 #include "text/time_text.h"
 
 namespace freezeframe::formats::c37 {
@@ -89,18 +91,14 @@ void join(Recording& to, const Recording& more) {
   sort_by_time(to);
 }
 
-// A network may deliver a frame twice. Drops the copies from sorted rows, and counts them.
+// A network may deliver a frame twice. Drops the later copies, and counts them.
 std::size_t drop_copies(Recording& recording) {
+  std::set<std::tuple<SensorTime, std::uint32_t, std::string_view>> seen;
   Rows kept;
   for (std::uint32_t row = 0; row < recording.size(); ++row) {
-    const auto repeats = [&](std::size_t back) {
-      if (kept.size() < back) return false;
-      const std::uint32_t earlier = kept[kept.size() - back];
-      return recording.times[earlier] == recording.times[row] &&
-             recording.flags[earlier] == recording.flags[row] &&
-             std::ranges::equal(recording.values_of(earlier), recording.values_of(row));
-    };
-    if (!repeats(1) && !repeats(2)) kept.push_back(row);
+    if (seen.emplace(recording.times[row], recording.flags[row], as_text(recording.values_of(row)))
+            .second)
+      kept.push_back(row);
   }
   const std::size_t copies = recording.size() - kept.size();
   if (copies > 0) recording = recording.select(kept);
@@ -113,7 +111,9 @@ Contents sort_into_sensors(std::vector<Heard> heard) {
   Contents contents;
   std::vector<Heard> sources;
   std::map<std::string, std::vector<std::size_t>> by_station;
+  std::size_t copies = 0;
   for (Heard& part : heard) {
+    copies += drop_copies(part.recording);  // They would count as time that has passed.
     drop_wild_times(part.recording, contents.notes);
     if (part.recording.size() == 0) continue;
     sort_by_time(part.recording);
@@ -137,7 +137,6 @@ Contents sort_into_sensors(std::vector<Heard> heard) {
     }
     sources.push_back(std::move(part));
   }
-  std::size_t copies = 0;
   for (Heard& source : sources) {
     copies += drop_copies(source.recording);
     contents.recordings.push_back(std::move(source.recording));

@@ -1,6 +1,7 @@
 #include "formats/c37/stream.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/fail.h"
 #include "formats/c37/data.h"
@@ -11,13 +12,14 @@ namespace {
 constexpr std::uint16_t last_fragment = 0xFFFF;
 constexpr std::size_t fragments_bytes_max = 4 << 20;
 constexpr std::size_t retellings_max = 64;
-constexpr std::chrono::seconds reordering_max{2};
+
+using Sign = ChangeWatch::Sign;
 
 }  // namespace
 
-std::size_t HeldFrames::add(const Frame& frame, Instant arrival) {
-  Held& added =
-      held_.emplace_back(Held{frame, Bytes(frame.body.begin(), frame.body.end()), arrival});
+std::size_t HeldFrames::add(const Frame& frame, Instant arrival, bool interrupted) {
+  Held& added = held_.emplace_back(
+      Held{frame, Bytes(frame.body.begin(), frame.body.end()), arrival, interrupted});
   added.frame.body = added.body;
   bytes_ += sizeof(Held) + added.body.size();
   std::size_t dropped = 0;
@@ -34,13 +36,13 @@ Result<> StreamDecoder::take(const Frame& frame, Instant arrival) {
         "its frames are of version {}, and only 1 (C37.118-2005) and 2 (C37.118.2-2011) are known",
         frame.version);
   }
-  if (frame.kind == FrameKind::config2) return take_config(frame.kind, frame.body);
-  if (frame.kind == FrameKind::config3) return take_fragment(frame.body);
+  if (frame.kind == FrameKind::config2) return take_config(frame.kind, frame.body, arrival);
+  if (frame.kind == FrameKind::config3) return take_fragment(frame.body, arrival);
   if (frame.kind == FrameKind::data) take_data(frame, arrival);
   return {};
 }
 
-Result<> StreamDecoder::take_fragment(ByteSpan body) {
+Result<> StreamDecoder::take_fragment(ByteSpan body, Instant arrival) {
   if (body.size() < 2) return fail(ErrorCode::invalid, "its CFG-3 frame is empty");
   const auto index = load_big<std::uint16_t>(body.data());
   if (index <= 1) {
@@ -53,7 +55,7 @@ Result<> StreamDecoder::take_fragment(ByteSpan body) {
   }
   fragments_.insert(fragments_.end(), body.begin() + 2, body.end());
   fragment_count_ = index == last_fragment ? 0 : index;
-  return fragment_count_ == 0 ? take_config(FrameKind::config3, fragments_) : Result<>();
+  return fragment_count_ == 0 ? take_config(FrameKind::config3, fragments_, arrival) : Result<>();
 }
 
 // Only a CFG-3 has every scale and whole names, so it prevails in whichever order they come.
@@ -76,49 +78,133 @@ ConfigPtr StreamDecoder::fullest_telling(ConfigPtr config) {
   return expected != expected_.end() ? expected->third : config;
 }
 
-Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body) {
-  in_doubt_ = true;
-  const ConfigPtr told = fullest_telling(
-      std::make_shared<const StreamConfig>(TRY(parse_config(kind, body, encoding_))));
-  const StreamConfig& config = *told;
-  if (!config_ || config != *config_) {
-    changed_ = config_ != nullptr && (changed_ || !retells(*config_, config));
-    stat_offsets_ = {0};
-    for (const Pmu& pmu : config.pmus)
-      stat_offsets_.push_back(stat_offsets_.back() + pmu.data_size());
-    config_ = told;
-    just_configured_ = true;
-    listener_.on_config(config_);
+Result<> StreamDecoder::take_config(FrameKind kind, ByteSpan body, Instant arrival) {
+  Result<StreamConfig> parsed = parse_config(kind, body, options_.encoding);
+  if (!parsed) {
+    interrupt();
+    return fail(std::move(parsed.error()));
   }
-  release_held();
-  in_doubt_ = false;
+  const auto config = std::make_shared<const StreamConfig>(std::move(*parsed));
+  if (kind == FrameKind::config2 && defer(config, arrival)) return {};
+  const ConfigPtr second = deferred_;
+  const ConfigPtr told = fullest_telling(config);
+  if (second) forget_deferred();
+  if (second && retells(*second, *config)) {
+    retellings_.back().second = second;
+  } else if (second) {
+    interrupted_ = true;  // The device has changed between the two, and nothing says where.
+  }
+  apply(told, arrival);
   return {};
 }
 
-bool StreamDecoder::says_changing(const Frame& frame) const {
-  return std::any_of(stat_offsets_.begin(), stat_offsets_.end() - 1, [&](std::size_t offset) {
-    return (load_big<std::uint16_t>(&frame.body[offset]) & stat::config_changing) != 0;
-  });
+// Only a CFG-3 has the scales, so no frame is read by a CFG-2 that one may be about to follow.
+bool StreamDecoder::defer(const ConfigPtr& second, Instant arrival) {
+  if (deferred_ && *deferred_ == *second) {
+    // A device that repeats itself has sent all that it sends.
+    if (!needs_config3_) accept_deferred();
+    return deferred_ != nullptr;
+  }
+  if (deferred_) interrupt();
+  const bool is_news =
+      retold_ ? !retellings_.back().covers(*second) : !second_ || *second_ != *second;
+  const bool may_follow = options_.live && (!config_ || !retellings_.empty());
+  if (needs_config3_ ? !is_news && !in_doubt_ : !is_news || !may_follow) return false;
+  if (!in_doubt_) release_held();
+  in_doubt_ = true;
+  deferred_ = second;
+  deferred_arrival_ = arrival;
+  deferred_after_interruption_ = std::exchange(interrupted_, false);
+  return true;
+}
+
+void StreamDecoder::accept_deferred() {
+  if (!deferred_) return;
+  const bool interrupted = std::exchange(interrupted_, deferred_after_interruption_);
+  apply(fullest_telling(std::exchange(deferred_, nullptr)), deferred_arrival_);
+  for (const HeldFrames::Held& held : behind_.take()) take_data(held.frame, held.arrival);
+  interrupted_ = interrupted;
+}
+
+void StreamDecoder::forget_deferred() {
+  deferred_ = nullptr;
+  bool interrupted = deferred_after_interruption_;
+  for (const HeldFrames::Held& held : behind_.take())
+    dropped_ += held_.add(held.frame, held.arrival, std::exchange(interrupted, false));
+  interrupted_ = interrupted_ || interrupted;
+}
+
+void StreamDecoder::need_config3() {
+  needs_config3_ = true;
+  if (config_ && config_->kind == FrameKind::config2 && !deferred_) interrupt();
+}
+
+void StreamDecoder::interrupt() {
+  if (deferred_) needs_config3_ ? forget_deferred() : accept_deferred();
+  if (!in_doubt_) release_held();
+  in_doubt_ = interrupted_ = true;
+}
+
+void StreamDecoder::apply(const ConfigPtr& config, Instant arrival) {
+  if (!config_ || *config != *config_) {
+    if (!in_doubt_) release_held();
+    change_to(config, arrival);
+  } else if (in_doubt_) {
+    for (const HeldFrames::Held& held : held_.all()) {
+      if (held.interrupted) watch_.interrupt();
+      watch_.follow(held.frame, held.arrival);
+    }
+    if (interrupted_) watch_.interrupt();
+    release_held();
+  }
+  watch_.note_configuration(arrival);
+  needs_config3_ = config->kind == FrameKind::config3 &&
+                   std::ranges::any_of(config->pmus, has_scales_of_config3);
+  in_doubt_ = interrupted_ = false;
+}
+
+void StreamDecoder::change_to(const ConfigPtr& config, Instant arrival) {
+  ChangeWatch watch(config, options_.silence_max, options_.live);
+  if (config_) watch.succeed(watch_);
+  std::size_t undescribed = 0;
+  for (std::size_t place = 0; const HeldFrames::Held& held : held_.all()) {
+    if (held.interrupted) watch.interrupt();
+    if (watch.follow(held.frame, held.arrival) != Sign::none || held.interrupted)
+      undescribed = place + (watch.fits(held.frame) ? 0 : 1);
+    ++place;
+  }
+  if (interrupted_) watch.interrupt();
+  if (!watch.note_configuration(arrival) || interrupted_) undescribed = held_.all().size();
+  dropped_ += undescribed;
+  const std::deque<HeldFrames::Held> frames = held_.take();
+  for (const HeldFrames::Held& held : frames | std::views::drop(undescribed))
+    held_.add(held.frame, held.arrival, false);
+
+  changed_ = config_ ? changed_ || !retells(*config_, *config) : undescribed > 0;
+  has_changed_ = has_changed_ || changed_;
+  described_from_.reset();
+  watch_ = std::move(watch);
+  config_ = config;
+  listener_.on_config(config_);
 }
 
 void StreamDecoder::take_data(const Frame& frame, Instant arrival) {
-  if (!config_ || frame.body.size() != stat_offsets_.back()) {
+  if (deferred_) return void(dropped_ += behind_.add(frame, arrival, false));
+  if (!in_doubt_) {
+    before_ = watch_;
+    const Sign sign = watch_.follow(frame, arrival);
+    watch_.broke_with_earlier() ? drop_held() : release_held();
+    if (sign == Sign::outdated) return void(++dropped_);
+    if (sign == Sign::none) return give(frame, arrival);
     in_doubt_ = true;
-  } else if (const bool changing = says_changing(frame); changing != changing_) {
-    // Since 2011 the bit falls at the change. Before, it rose then.
-    changing_ = changing;
-    if (!just_configured_ && (!changing || frame.version == 1)) in_doubt_ = true;
+    watch_ = before_;
   }
-  just_configured_ = false;
-  if (in_doubt_) {
-    dropped_ += held_.add(frame, arrival);
-  } else {
-    give(frame, arrival);
-  }
+  dropped_ += held_.add(frame, arrival, std::exchange(interrupted_, false));
 }
 
 void StreamDecoder::give(const Frame& frame, Instant arrival) {
   if (frame.fraction >= config_->time_base) return void(++mistimed_);
+  if (!described_from_) described_from_ = time_of(frame, config_->time_base).time;
   if (changed_ || changed_at_ != SensorTime::min()) {
     const SensorTime time = time_of(frame, config_->time_base).time;
     if (std::exchange(changed_, false)) changed_at_ = time;
@@ -128,19 +214,44 @@ void StreamDecoder::give(const Frame& frame, Instant arrival) {
   listener_.on_data(frame, arrival);
 }
 
-std::size_t StreamDecoder::release_held() {
-  std::size_t released = 0;
-  held_.release([&](const Frame& frame, Instant arrival) {
-    if (config_ && frame.body.size() == stat_offsets_.back()) {
-      changing_ = says_changing(frame);
-      just_configured_ = false;
-      give(frame, arrival);
-      ++released;
-    } else {
-      ++dropped_;
-    }
-  });
-  return released;
+void StreamDecoder::release_held() {
+  if (held_.all().empty()) return;
+  for (const HeldFrames::Held& held : held_.take())
+    watch_.fits(held.frame) ? give(held.frame, held.arrival) : void(++dropped_);
+}
+
+void StreamDecoder::drop_held() { dropped_ += held_.take().size(); }
+
+void StreamDecoder::finish() {
+  if (!options_.live || !needs_config3_) accept_deferred();
+  if (!in_doubt_) release_held();
+}
+
+std::size_t StreamDecoder::assume_no_change() {
+  std::deque<HeldFrames::Held> frames = held_.take();
+  ChangeWatch unbroken = watch_;
+  const auto announces = [&](const HeldFrames::Held& held) {
+    return watch_.follow(held.frame, held.arrival) == Sign::change;
+  };
+  const auto end = std::ranges::find_if(frames, announces);
+  // The parts of a capture may be out of order, and then a change may lie before these.
+  const bool may_be_older = (has_changed_ || watch_.has_seen_a_bit()) && described_from_;
+  bool interrupted = false;
+  std::size_t given = 0;
+  std::size_t assumed = 0;
+  for (const HeldFrames::Held& held : std::ranges::subrange(frames.begin(), end)) {
+    if (!watch_.fits(held.frame) ||
+        (may_be_older && time_of(held.frame, config_->time_base).time < described_from_))
+      continue;
+    give(held.frame, held.arrival);
+    ++given;
+    // A clock that jumps and comes back is no break.
+    interrupted = interrupted || held.interrupted;
+    assumed = interrupted || unbroken.lapses(held.frame, held.arrival) ? assumed + 1 : 0;
+    if (assumed == 0) unbroken.follow(held.frame, held.arrival);
+  }
+  dropped_ += frames.size() - given;
+  return assumed;
 }
 
 }  // namespace freezeframe::formats::c37

@@ -4,11 +4,9 @@
 #include <deque>
 #include <memory>
 
-#include "formats/c37/config.h"
+#include "formats/c37/change_watch.h"
 
 namespace freezeframe::formats::c37 {
-
-using ConfigPtr = std::shared_ptr<const StreamConfig>;
 
 // A CFG-3, and the CFG-2 that it stands in for, once one has come. Many devices do not count their
 // changes, so only that CFG-2 shows that another is news.
@@ -21,37 +19,37 @@ struct Retelling {
   }
 };
 
-// Copies of frames that cannot be used yet.
+// Copies of frames that cannot be used yet, oldest first.
 class HeldFrames {
  public:
-  explicit HeldFrames(std::size_t bytes_max) : bytes_max_(bytes_max) {}
-
-  // Gives the number of old frames that were dropped to make room.
-  std::size_t add(const Frame& frame, Instant arrival);
-
-  // Calls `each(frame, arrival)` for all of them, in order, and forgets them.
-  void release(const auto& each) {
-    for (bytes_ = 0; !held_.empty(); held_.pop_front())
-      each(held_.front().frame, held_.front().arrival);
-  }
-
-  std::size_t size() const { return held_.size(); }
-
- private:
   struct Held {
     Frame frame;
     Bytes body;
     Instant arrival;
+    bool interrupted = false;  // The stream was, just before it.
   };
 
+  explicit HeldFrames(std::size_t bytes_max) : bytes_max_(bytes_max) {}
+
+  // Gives the number of old frames that were dropped to make room.
+  std::size_t add(const Frame& frame, Instant arrival, bool interrupted);
+
+  const std::deque<Held>& all() const { return held_; }
+  std::deque<Held> take() {
+    bytes_ = 0;
+    return std::exchange(held_, {});
+  }
+
+ private:
   std::size_t bytes_max_;
   std::deque<Held> held_;
   std::size_t bytes_ = 0;
 };
 
 // A data frame does not describe itself, and one that is read by the wrong configuration gives
-// wrong values without a sign. So whenever the configuration is in doubt, frames are held until
-// the next one comes.
+// wrong values without a sign. So from each point at which the configuration may have changed,
+// frames are held until one comes. If that is the last one again, it describes them all. Another
+// describes only those since the last such point, and the rest are left out.
 class StreamDecoder {
  public:
   class Listener {
@@ -65,9 +63,19 @@ class StreamDecoder {
     virtual void on_data(const Frame& frame, Instant arrival) = 0;
   };
 
-  // Past `held_bytes_max`, the oldest frames are dropped. `encoding` is that of CFG-2 names.
-  StreamDecoder(Listener& listener, std::size_t held_bytes_max, std::string encoding = {})
-      : listener_(listener), encoding_(std::move(encoding)), held_(held_bytes_max) {}
+  struct Options {
+    std::size_t held_bytes_max = SIZE_MAX;  // Past this, the oldest frames are dropped.
+    std::string encoding;                   // Of CFG-2 names.
+    Duration silence_max = announcement;    // A longer one may hide a change.
+    // A CFG-3 may be about to follow the first CFG-2. Otherwise arrivals are the frames' seconds.
+    bool live = false;
+  };
+
+  StreamDecoder(Listener& listener, Options options)
+      : listener_(listener),
+        options_(std::move(options)),
+        held_(options_.held_bytes_max),
+        behind_(options_.held_bytes_max) {}
 
   // Fails for a frame that makes no sense, which is then ignored.
   Result<> take(const Frame& frame, Instant arrival);
@@ -79,17 +87,29 @@ class StreamDecoder {
   const std::vector<Retelling>& retellings() const { return retellings_; }
 
   // The configuration may have changed, as it may while a device is disconnected.
-  void doubt() { in_doubt_ = true; }
+  void interrupt();
   bool wants_config() const { return in_doubt_; }
+
+  // Whether the device is known to have scales that only a CFG-3 gives.
+  bool needs_config3() const { return needs_config3_; }
+  void need_config3();
+
+  // A CFG-2 that is not used yet, since a CFG-3 may add to it. The caller ends the wait.
+  const ConfigPtr& deferred() const { return deferred_; }
+  void accept_deferred();
 
   // Between frames, by the last configuration.
   Duration period() const { return config_ ? config_->period() : Duration(); }
 
-  // No configuration will come. Gives the held frames that fit the last one, and counts them.
-  std::size_t release_held();
+  // No more will come. Gives the frames that have their configuration.
+  void finish();
+
+  // After that: gives the held frames up to the first sign that the last configuration has ended,
+  // and drops the rest. Counts those that it gave after a break.
+  std::size_t assume_no_change();
 
   // Data frames that wait for a configuration.
-  std::size_t held() const { return held_.size(); }
+  std::size_t held() const { return held_.all().size() + behind_.all().size(); }
 
   // Data frames that were never matched with a configuration.
   std::uint64_t dropped() const { return dropped_; }
@@ -98,33 +118,50 @@ class StreamDecoder {
   std::uint64_t mistimed() const { return mistimed_; }
 
  private:
-  Result<> take_fragment(ByteSpan body);
-  Result<> take_config(FrameKind kind, ByteSpan body);
+  Result<> take_fragment(ByteSpan body, Instant arrival);
+  Result<> take_config(FrameKind kind, ByteSpan body, Instant arrival);
+  bool defer(const ConfigPtr& second, Instant arrival);
+  void forget_deferred();
   ConfigPtr fullest_telling(ConfigPtr config);
+  void apply(const ConfigPtr& config, Instant arrival);
+  void change_to(const ConfigPtr& config, Instant arrival);
   void take_data(const Frame& frame, Instant arrival);
-  bool says_changing(const Frame& frame) const;
+  void release_held();
+  void drop_held();
   void give(const Frame& frame, Instant arrival);
 
   Listener& listener_;
-  std::string encoding_;
+  Options options_;
 
   ConfigPtr config_;
   ConfigPtr second_;  // The last CFG-2, unless a CFG-3 has come since.
   std::vector<Retelling> retellings_;
   bool retold_ = false;  // The last of those is in force.
   std::vector<Retelling> expected_;
-  std::vector<std::size_t> stat_offsets_;  // Of each PMU, and then the size of them all.
+  bool needs_config3_ = false;
+
+  ChangeWatch watch_;   // It has seen all but the frames that are in doubt.
+  ChangeWatch before_;  // That, before the last frame. A member, so that its memory is used again.
   bool in_doubt_ = true;
-  bool just_configured_ = false;  // No data frame has come since a new configuration did.
-  bool changing_ = false;         // What the last data frame said.
+  bool interrupted_ = false;  // Since the last data frame.
+
+  // Unless they are in doubt, the next frame will show whether `config_` came after their change.
+  HeldFrames held_;
+
+  ConfigPtr deferred_;
+  Instant deferred_arrival_;
+  bool deferred_after_interruption_ = false;
+  HeldFrames behind_;  // Those that came after it.
 
   // UDP reorders, so a frame from before a change may come just after it.
   bool changed_ = false;  // No data frame has been given since the configuration changed.
   SensorTime changed_at_ = SensorTime::min();
 
+  std::optional<SensorTime> described_from_;  // The first frame given under `config_`.
+  bool has_changed_ = false;                  // There was a change before that.
+
   Bytes fragments_;
   std::uint16_t fragment_count_ = 0;
-  HeldFrames held_;
   std::uint64_t dropped_ = 0;
   std::uint64_t mistimed_ = 0;
 };

@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include <boost/algorithm/hex.hpp>
 
 #include "expectations.h"
@@ -187,7 +189,8 @@ TEST(C37, FramesAfterAnAnnouncedChangeAreReadByTheNewConfiguration) {
       .data("0000 0000 0000 0001")
       .data("0400 0000 0000 0002");
   capture.data("0000 0000 0000 0003");
-  EXPECT_THAT(capture.read()->notes, Contains(says("a change was announced")));
+  EXPECT_THAT(capture.read()->notes, ElementsAre(says("known to describe, left out: 1")));
+  EXPECT_THAT(rows_in(capture.read()), ElementsAre(says(" 0 1"), says(" 0 2")));
   capture.config({.kind = FrameKind::config3, .pmus = {small_pmu(10)}});
   EXPECT_THAT(rows_in(capture.read()), ElementsAre(says(" 0 1"), says(" 0 2"), says(" 0 30")));
 }
@@ -310,7 +313,7 @@ TEST(C37, WildTimesAreLeftOutButAGapIsNot) {
   EXPECT_THAT(kept_of({unset, unset + 1, unset + 2, 0, 1, rolled_over}, notes), ElementsAre(0, 1));
   EXPECT_THAT(kept_of({0, 1, 3600, 2, -3600, 3}, notes), ElementsAre(0, 1, 2, 3));
   EXPECT_THAT(kept_of({0, 1, 90'000, 90'001}, notes), ElementsAre(0, 1, 90'000, 90'001));
-  EXPECT_THAT(notes, testing::IsEmpty());
+  EXPECT_THAT(notes, ElementsAre(says("after a break", ": 2")));
   Capture never_set;
   never_set.config({.pmus = {small_pmu()}}).data("0000 0000 0000 0001", {.second = 5});
   EXPECT_THAT(error_of(never_set.read()), says("'North'", "1970"));
@@ -367,8 +370,9 @@ struct Pcap {
     bytes.insert(bytes.end(), packet.begin(), packet.end());
   }
 
-  void add_tcp(ByteSpan stream, std::size_t first, std::size_t last) {
-    Bytes segment = hex("1268 C000");
+  void add_tcp(ByteSpan stream, std::size_t first, std::size_t last,
+               const std::string& ports = "1268 C000") {
+    Bytes segment = hex(ports);
     append_big<std::uint32_t>(segment, 0xFFFF'FFF0 + first);
     for (const ByteSpan part : {ByteSpan(tcp_rest), stream.subspan(first, last - first)})
       segment.insert(segment.end(), part.begin(), part.end());
@@ -501,6 +505,71 @@ TEST(Pcap, CountsWholeFramesThatTcpSentAndTheCaptureMissed) {
   pcap.add_tcp(stream, 0, first);
   pcap.add_tcp(stream, first + 24, stream.size());
   EXPECT_THAT(read_capture(pcap.bytes, {})->notes, ElementsAre(says("capture lacks: 24")));
+}
+
+Bytes frame_of(unsigned value, std::uint32_t second, std::uint32_t fraction = 0) {
+  return Capture()
+      .data(fmt::format("0000 0000 0000 {:04X}", value),
+            {.second = some_second + second, .fraction = fraction})
+      .bytes;
+}
+
+TEST(Pcap, AFlowTakesAnothersConfigurationOnlyIfThatIsItsDevices) {
+  const Bytes own = one_frame_of("0002");
+  const Bytes other = frame_of(1, 0);
+  const auto rows_with = [&](const auto& add_other) {
+    Pcap pcap;
+    pcap.add_tcp(own, 0, own.size());
+    add_other(pcap);
+    return rows_in(read_capture(pcap.bytes, {}));
+  };
+  const auto only_its_own = ElementsAre(says(" 0 2"));
+  const Bytes later = frame_of(1, 1);
+  EXPECT_THAT(rows_with([&](Pcap& to) { to.add_tcp(later, 0, later.size(), "1269 C000"); }),
+              only_its_own);
+  EXPECT_THAT(rows_with([&](Pcap& to) { to.add_udp(other); }), only_its_own);
+  EXPECT_THAT(rows_with([&](Pcap& to) {
+                to.add_udp(later, 4713);
+                to.add_udp(frame_of(3, 1), 4714);
+              }),
+              only_its_own);
+  EXPECT_THAT(rows_with([&](Pcap& to) { to.add_tcp(later, 0, later.size(), "1268 C001"); }),
+              ElementsAre(says(" 0 2"), says(" 0 1")));
+}
+
+TEST(Pcap, DatagramsMayComeBeforeTheirConfigurationOnTcp) {
+  const Bytes config = Capture().config({.pmus = {small_pmu()}}).bytes;
+  Pcap pcap;
+  pcap.add_udp(frame_of(1, 0));
+  pcap.add_tcp(config, 0, config.size());
+  pcap.add_udp(frame_of(2, 1));
+  EXPECT_THAT(rows_in(read_capture(pcap.bytes, {})), ElementsAre(says(" 0 1"), says(" 0 2")));
+}
+
+TEST(Pcap, TheRotatedPartsOfAConnectionAreReadInAnyOrder) {
+  Capture capture;
+  capture.config({.kind = FrameKind::config3, .pmus = {small_pmu(2)}});
+  capture.data("0000 0000 0000 0002").data("0400 0000 0000 0002").data("0000 0000 0000 0001");
+  capture.config({.kind = FrameKind::config3, .pmus = {small_pmu(4)}}).data("0000 0000 0000 0001");
+  const std::size_t part = capture.bytes.size() / 4 + 1;
+  std::array<std::size_t, 4> order{0, 1, 2, 3};
+  do {
+    Pcap pcap;
+    for (const std::size_t each : order)
+      pcap.add_tcp(capture.bytes, each * part, std::min((each + 1) * part, capture.bytes.size()));
+    EXPECT_THAT(rows_in(read_capture(pcap.bytes, {})),
+                testing::AllOf(testing::SizeIs(4), testing::Each(testing::EndsWith(" 4"))));
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(Pcap, CopiesDoNotMakeTheFramesBetweenTwoOutagesWild) {
+  Pcap pcap;
+  pcap.add_udp(Capture().config({.data_rate = 1, .pmus = {small_pmu()}}).bytes);
+  for (std::uint32_t second = 0; second < 180; ++second) {
+    if ((second >= 60 && second < 75) || (second >= 105 && second < 120)) continue;
+    for (int copy = 0; copy < 2; ++copy) pcap.add_udp(frame_of(1, second));
+  }
+  EXPECT_EQ(read_capture(pcap.bytes, {}).value().recordings.at(0).size(), 150);
 }
 
 TEST(Pcap, TwoSourcesWithOneStationAndIdAreTwoSensors) {

@@ -1,0 +1,100 @@
+#include "formats/c37/change_watch.h"
+
+#include <algorithm>
+
+#include "formats/c37/data.h"
+
+namespace freezeframe::formats::c37 {
+
+ChangeWatch::ChangeWatch(ConfigPtr config, Duration silence_max, bool live)
+    : config_(std::move(config)), silence_max_(silence_max + 2 * config_->period()), live_(live) {
+  for (const Pmu& pmu : config_->pmus)
+    pmus_.push_back({.offset = std::exchange(size_, size_ + pmu.data_size())});
+}
+
+void ChangeWatch::succeed(const ChangeWatch& former) {
+  has_seen_a_bit_ = former.has_seen_a_bit_;
+  if (former.size_ != size_ ||
+      !std::ranges::equal(pmus_, former.pmus_, {}, &Watched::offset, &Watched::offset))
+    return;
+  last_ = former.last_;
+  last_arrival_ = former.last_arrival_;
+  // A CFG-3 describes every PMU anew, but tells of no change.
+  const bool retold = retells(*former.config_, *config_);
+  const bool retimed = config_->time_base != former.config_->time_base ||
+                       config_->data_rate != former.config_->data_rate;
+  for (std::size_t i = 0; i < pmus_.size(); ++i) {
+    pmus_[i].up = former.pmus_[i].up;
+    pmus_[i].is_news = retimed || config_->pmus[i] != former.config_->pmus[i];
+    pmus_[i].replaces = pmus_[i].is_news && !retold;
+    pmus_[i].marked = !last_;
+  }
+}
+
+void ChangeWatch::interrupt() {
+  last_.reset();
+  for (Watched& pmu : pmus_) pmu.marked = true;
+}
+
+bool ChangeWatch::has_lapsed_by(Instant arrival) const {
+  return last_ && arrival - last_arrival_ > silence_max_;
+}
+
+// Frames that were only delayed, or only mistimed, hide nothing.
+bool ChangeWatch::lapses(const Frame& frame, Instant arrival) const {
+  if (!last_ || (live_ && !has_lapsed_by(arrival))) return false;
+  if (std::max(frame.fraction, last_->fraction) >= config_->time_base)
+    return has_lapsed_by(arrival);
+  const Duration step =
+      time_of(frame, config_->time_base).time - time_of(*last_, config_->time_base).time;
+  return step > silence_max_ || step < -reordering_max;
+}
+
+ChangeWatch::Sign ChangeWatch::follow(const Frame& frame, Instant arrival) {
+  const std::optional<Instant> described = std::exchange(configuration_arrival_, {});
+  broke_with_earlier_ = false;
+  if (!fits(frame)) {
+    for (Watched& pmu : pmus_) pmu.marked = true;
+    return Sign::lapse;
+  }
+  const bool lapsed = lapses(frame, arrival);
+  broke_with_earlier_ = lapsed && described;
+  const bool just_described = described && std::chrono::abs(arrival - *described) <= silence_max_;
+  Sign sign = lapsed && !just_described ? Sign::lapse : Sign::none;
+  bool outdated = false;
+  for (Watched& pmu : pmus_) {
+    sign = std::max(sign, follow(pmu, frame));
+    pmu.marked = pmu.marked || lapsed;
+    outdated = outdated || pmu.leaving;
+  }
+  last_ = frame;
+  last_->body = {};
+  last_arrival_ = arrival;
+  return sign == Sign::none && outdated ? Sign::outdated : sign;
+}
+
+ChangeWatch::Sign ChangeWatch::follow(Watched& pmu, const Frame& frame) {
+  const bool up = (load_big<std::uint16_t>(&frame.body[pmu.offset]) & stat::config_changing) != 0;
+  const bool was_up = std::exchange(pmu.up, up);
+  const bool marks = last_ && up != was_up && (was_up || frame.version == 1);
+  has_seen_a_bit_ = has_seen_a_bit_ || up;
+  const bool was_marked = std::exchange(pmu.marked, pmu.marked || marks);
+  if (!configured_) return marks ? Sign::change : Sign::none;
+  // A device may give its new configuration just before the first frame that is sent under it.
+  const bool foretold = (std::exchange(pmu.replaces, false) && !was_marked) || pmu.leaving;
+  broke_with_earlier_ = (std::exchange(pmu.is_news, false) && marks) || broke_with_earlier_;
+  // A bit that never falls announces nothing.
+  const std::chrono::seconds since(std::int64_t{frame.second} - configured_at_);
+  pmu.leaving = pmu.leaving && up && std::chrono::abs(since) <= announcement + reordering_max;
+  return marks && !foretold ? Sign::change : Sign::none;
+}
+
+bool ChangeWatch::note_configuration(Instant arrival) {
+  configuration_arrival_ = arrival;
+  if (std::exchange(configured_, true)) return true;
+  configured_at_ = last_ ? last_->second : 0;
+  for (Watched& pmu : pmus_) pmu.leaving = pmu.replaces && pmu.up && !pmu.marked;
+  return std::ranges::none_of(pmus_, &Watched::leaving);
+}
+
+}  // namespace freezeframe::formats::c37
