@@ -79,7 +79,7 @@ void Admission::reconcile() {
   if (!catalog) return try_again(catalog.error());
   const Result<const Dataset*> dataset = (*catalog)->dataset(settings_.dataset);
   if (!dataset) return try_again(dataset.error());
-  std::vector<Request> requests = decide(**dataset, survey(**dataset));
+  std::vector<Request> requests = decide(**catalog, **dataset, survey(**dataset));
   fit_lateness(**dataset, requests);
   look_for_former_writers(**catalog, requests);
   adopt_known(requests);
@@ -105,11 +105,12 @@ std::vector<Admission::Seen> Admission::survey(const Dataset& dataset) {
   });
 }
 
-std::vector<Admission::Request> Admission::decide(const Dataset& dataset,
+std::vector<Admission::Request> Admission::decide(const Catalog& catalog, const Dataset& dataset,
                                                   const std::vector<Seen>& routes) {
   const auto undecided = [](const Seen& seen) { return seen.state != State::admitted; };
   if (std::ranges::none_of(routes, undecided)) {
     others_.clear();
+    partners_.clear();
     return {};
   }
   SensorChooser chooser(dataset, settings_, names_);
@@ -118,6 +119,7 @@ std::vector<Admission::Request> Admission::decide(const Dataset& dataset,
     if (sensor != nullptr) chooser.reserve(sensor->name, seen.route->pmu.device, seen.current);
   }
   std::vector<Request> requests;
+  ClusterStatus statuses;
   for (const Seen& seen : routes) {
     if (!undecided(seen)) continue;
     Request request{seen.route, chooser.choose(seen.route->pmu, seen.regular, seen.current,
@@ -126,22 +128,52 @@ std::vector<Admission::Request> Admission::decide(const Dataset& dataset,
       shut(seen.route, State::retired, "it is retired; `sensors --restore` undoes that");
     } else if (!request.choice.refusal.empty()) {
       shut(seen.route, State::refused, request.choice.refusal);
-    } else if (!awaits_comparison(request) && !awaits_former_sender(request)) {
+    } else if (!awaits_comparison(request, catalog, statuses) && !awaits_former_sender(request)) {
       requests.push_back(std::move(request));
     }
   }
   return requests;
 }
 
-bool Admission::awaits_comparison(const Request& request) {
+bool Admission::has_own_slot(const Stream& stream) const {
+  return stream.owner.starts_with(settings_.slot + " (");
+}
+
+// `statuses` are those of the groups that have been asked.
+Comparison::Writer Admission::writer_of(const Sensor& sensor, const Catalog& catalog,
+                                        ClusterStatus& statuses) {
+  using enum Comparison::Writer;
+  if (!settings_.standby) return stranger;
+  if (!statuses.contains(sensor.group)) {
+    statuses.merge(admin_.ask_replicas({{sensor.group, replicas_of(*catalog.find(sensor.group))}},
+                                       AskStatus{}, directory::timing::brief_wait));
+  }
+  for (const auto& [node, status] : statuses[sensor.group]) {
+    const Stream* writer = status.config ? claimant_of(*status.config, sensor.id) : nullptr;
+    if (writer == nullptr || !has_own_slot(*writer)) continue;
+    partners_.insert(sensor.id);
+    const auto heard =
+        std::ranges::find(status.streams, writer->id, &ReplicaStatus::Progress::stream);
+    if (heard != status.streams.end() && heard->silent_for < timing::partner_silence_max)
+      return partner;
+  }
+  return partners_.contains(sensor.id) ? silent_partner : stranger;
+}
+
+bool Admission::awaits_comparison(const Request& request, const Catalog& catalog,
+                                  ClusterStatus& statuses) {
   using enum Comparison::Finding;
   if (!request.choice.foreign) return false;
   const Sensor& sensor = *request.choice.known;
-  const Result<Comparison::Finding> finding = comparison_.compare(*request.route, sensor.id);
+  const Comparison::Writer writer = writer_of(sensor, catalog, statuses);
+  const Result<Comparison::Finding> finding =
+      comparison_.compare(*request.route, sensor.id, writer);
   if (finding == same_source) return false;
   if (!finding) try_again(finding.error());
   if (finding == other_source) others_[request.route].insert(sensor.id);
-  retry_at_ = std::min(retry_at_, steady_now() + timing::retry_admission_after);
+  const Duration wait = writer == Comparison::Writer::partner ? timing::watch_partner_every
+                                                              : timing::retry_admission_after;
+  retry_at_ = std::min(retry_at_, steady_now() + wait);
   return true;
 }
 
@@ -264,8 +296,7 @@ void Admission::look_for_former_writers(const Catalog& catalog, std::span<const 
     const Sensor& sensor = *request->choice.known;
     for (const auto& [node, status] : statuses[sensor.group]) {
       const Stream* writer = status.config ? claimant_of(*status.config, sensor.id) : nullptr;
-      if (writer != nullptr && !writer->owner.starts_with(settings_.slot + " ("))
-        former_writers_[sensor.id] = writer->owner;
+      if (writer != nullptr && !has_own_slot(*writer)) former_writers_[sensor.id] = writer->owner;
     }
     const auto former = former_writers_.find(sensor.id);
     if (former == former_writers_.end()) continue;

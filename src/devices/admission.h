@@ -54,8 +54,12 @@ class Admission {
 
   void reconcile();
   std::vector<Seen> survey(const Dataset& dataset);
-  std::vector<Request> decide(const Dataset& dataset, const std::vector<Seen>& routes);
-  bool awaits_comparison(const Request& request);
+  std::vector<Request> decide(const Catalog& catalog, const Dataset& dataset,
+                              const std::vector<Seen>& routes);
+  bool awaits_comparison(const Request& request, const Catalog& catalog, ClusterStatus& statuses);
+  Comparison::Writer writer_of(const Sensor& sensor, const Catalog& catalog,
+                               ClusterStatus& statuses);
+  bool has_own_slot(const Stream& stream) const;
   bool awaits_former_sender(const Request& request);
   void shut(const RoutePtr& route, Route::State state, const std::string& why);
   void fit_lateness(const Dataset& dataset, const std::vector<Request>& requests);
@@ -74,7 +78,8 @@ class Admission {
   SensorDelays& delays_;
   Comparison comparison_;
   std::map<RoutePtr, std::set<SensorId>>
-      others_;  // Sensors that a comparison showed not to be its.
+      others_;                   // Sensors that a comparison showed not to be its.
+  std::set<SensorId> partners_;  // That the other of this pair was seen to write.
 
   std::set<SensorId> adopted_;
   std::map<SensorId, std::string> former_writers_;  // That still have sensors which are now ours.

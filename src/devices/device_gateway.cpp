@@ -31,6 +31,15 @@ void add(LinkLosses& sum, const LinkLosses& more) {
          sum.kernel + more.kernel};
 }
 
+void await_config3s(Feed& feed, const SensorChooser& chooser) {
+  const std::set<std::string> labels = chooser.scaled_by_config3();
+  feed.visit([&](Feed::State& state) {
+    for (const auto& device : state.devices) {
+      if (labels.contains(device->label)) device->link.need_config3();
+    }
+  });
+}
+
 }  // namespace
 
 Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cluster_file,
@@ -52,7 +61,10 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
 }
 
 Result<> DeviceGateway::connect() {
-  TRY(admin_->catalog());  // It gives up sooner than the gateway would, and so does a stop.
+  // It gives up sooner than the gateway would, and so does a stop.
+  const CatalogPtr known = TRY(admin_->catalog());
+  if (const Dataset* dataset = known->find(settings_.dataset))
+    await_config3s(*feed_, SensorChooser(*dataset, settings_, former_->gateways()));
   hooks_.metrics = [this](Metrics& page) {
     const std::lock_guard lock(metrics_mutex_);
     page.include(metrics_);

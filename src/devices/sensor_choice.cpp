@@ -4,6 +4,7 @@
 
 #include "devices/device.h"
 #include "formats/c37/capture.h"
+#include "formats/c37/data.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -31,7 +32,9 @@ bool has_same_id(const SensorSpec& spec, const std::vector<Tag>& tags) {
 // What makes a PMU the same sensor as another. The rate is part of it, since keys count reports.
 bool continues(const SensorSpec& spec, const std::vector<Channel>& channels,
                const std::vector<Tag>& tags, const Timing& timing) {
+  const std::string_view scales = value_of(tags, c37::scales_tag);
   return std::ranges::equal(spec.channels, channels, &Channel::agrees_with) &&
+         (scales.empty() || scales == value_of(spec.tags, c37::scales_tag)) &&
          spec.timing.rate == timing.rate && has_same_id(spec, tags);
 }
 
@@ -83,18 +86,45 @@ std::string SensorChooser::device_of(const Sensor& sensor) const {
   return device != devices_.end() ? device->first : "";
 }
 
+std::set<std::string> SensorChooser::scaled_by_config3() const {
+  std::set<std::string> labels;
+  for (const auto& [station, sensor] : by_station_) {
+    if (value_of(sensor->tags, c37::scales_tag) != c37::scales_of_config3) continue;
+    if (is_own(*sensor)) labels.insert(device_of(*sensor));
+    for (const auto& [label, device] : devices_) {
+      if (device->formerly == origin_of(sensor->tags)) labels.insert(label);
+    }
+  }
+  return labels;
+}
+
+// Twins had the same address, so `formerly` alone does not say which of them has moved.
+bool SensorChooser::has_word_on_another(const PmuFacts& pmu, const Sensor& sensor) const {
+  const Installation& site = pmu.spec.installation;
+  const auto [first, end] = by_station_.equal_range({site.station, site.device});
+  return std::any_of(first, end, [&](const auto& each) {
+    const Sensor& other = *each.second;
+    return &other != &sensor && origin_of(other.tags) == origin_of(sensor.tags) &&
+           continues(pmu.spec, other);
+  });
+}
+
 // A tag that a sensor lacks, as those of earlier versions do, is no reason to leave it.
 SensorChooser::Match SensorChooser::match(const PmuFacts& pmu, const Sensor& sensor) const {
   const std::string_view origin = origin_of(sensor.tags);
   const auto device = devices_.find(pmu.device);
   if (origin.empty()) return Match::gateway;
-  if (device != devices_.end() && device->second->formerly == origin) return Match::operators_word;
   const std::string_view gateway = value_of(sensor.tags, gateway_tag);
   const bool own =
       is_own(sensor) || (gateway.empty() ? !device_of(sensor).empty()
                                          : gateway == value_of(pmu.spec.tags, gateway_tag));
-  if (own && device_of(sensor) == pmu.device) return Match::both;
-  if (own) return origin == origin_of(pmu.spec.tags) ? Match::both : Match::gateway;
+  if (own && (device_of(sensor) == pmu.device || origin == origin_of(pmu.spec.tags)))
+    return Match::both;
+  if (device != devices_.end() && device->second->formerly == origin) {
+    const bool named = !device->second->name.empty() && sensor.name == pmu.spec.name;
+    if (named || !has_word_on_another(pmu, sensor)) return Match::operators_word;
+  }
+  if (own) return Match::gateway;
   if (same_address(origin, origin_of(pmu.spec.tags))) return Match::address;
   return gateway.empty() ? Match::unknown_gateway : Match::nothing;
 }
@@ -165,8 +195,11 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   const auto device = devices_.find(pmu.device);
   const bool named = device != devices_.end() && !device->second->name.empty();
   const Installation& site = pmu.spec.installation;
-  for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end; ++each)
-    consider(*each->second, named ? Match::operators_word : Match::address);
+  for (auto [each, end] = by_station_.equal_range({site.station, site.device}); each != end;
+       ++each) {
+    if (!named || match_of(*each->second) == Match::operators_word)
+      consider(*each->second, Match::address);
+  }
 
   if (choice.known != nullptr) choice.spec.name = choice.known->name;
   choice.retired = choice.known == nullptr && (same_retired || last_retired);

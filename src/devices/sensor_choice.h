@@ -1,7 +1,8 @@
 // Which sensor a PMU's records belong to.
 //
 // Stations and ids repeat, since devices leave the factory with the same ones. So a sensor is also
-// known by its device's address and by its gateway, and goes on only if one of those is the same.
+// known by its device's address and by its gateway, and goes on with another gateway only on
+// the operator's word, or if their values are seen to be the same.
 #pragma once
 
 #include <map>
@@ -39,6 +40,9 @@ class SensorChooser {
   // Whether it has been given to another gateway, or its device is no longer one of this gateway's.
   bool has_left(const Sensor& sensor) const { return !is_own(sensor) || device_of(sensor).empty(); }
 
+  // The labels of this gateway's devices that have a sensor whose scales only a CFG-3 gives.
+  std::set<std::string> scaled_by_config3() const;
+
   // Notes that a route of this device writes the sensor. A `current` one shares it with no other.
   void reserve(const std::string& name, const std::string& device, bool current);
 
@@ -49,7 +53,7 @@ class SensorChooser {
  private:
   // What a sensor has in common with a PMU, besides its station, id and channels. The more the
   // better.
-  enum class Match { nothing, unknown_gateway, gateway, address, both, operators_word };
+  enum class Match { nothing, unknown_gateway, gateway, address, operators_word, both };
 
   struct Holder {
     std::string device;
@@ -58,6 +62,7 @@ class SensorChooser {
 
   Match match(const PmuFacts& pmu, const Sensor& sensor) const;
   Choice find(const PmuFacts& pmu, const std::set<SensorId>& others) const;
+  bool has_word_on_another(const PmuFacts& pmu, const Sensor& sensor) const;
   std::string rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const;
   bool is_own(const Sensor& sensor) const;
   std::string device_of(const Sensor& sensor) const;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -148,6 +149,14 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
   return device;
 }
 
+bool hear_each_other(const DeviceSettings& one, const DeviceSettings& other) {
+  const auto sender = [](const DeviceSettings& device) {
+    return device.from.value_or(device.address.value_or(Address())).host;
+  };
+  return one.listen && one.listen == other.listen && one.interface == other.interface &&
+         sender(one) == sender(other) && (!one.id || !other.id || one.id == other.id);
+}
+
 }  // namespace
 
 std::string DeviceSettings::label() const {
@@ -210,9 +219,16 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
   std::set<std::string> labels;
   for (const toml::node& entry : *list) {
     Result<DeviceSettings> device = parse_entry(entry, interface);
-    if (device && !labels.insert(device->label()).second)
+    if (device && labels.contains(device->label()))
       device = fail_at(entry.source(), device->label() + " is listed twice");
+    if (device &&
+        std::ranges::any_of(settings.devices, std::bind_front(hear_each_other, *device))) {
+      device = fail_at(entry.source(),
+                       "another device of this host sends to the same `listen`, and their frames "
+                       "cannot be told apart: give each a port of its own");
+    }
     if (device) {
+      labels.insert(device->label());
       settings.devices.push_back(std::move(*device));
     } else {
       const std::size_t number = settings.devices.size() + settings.bad_devices.size() + 1;
@@ -221,14 +237,14 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
   }
   if (labels.empty()) return fail(ErrorCode::invalid, "{}", settings.bad_devices.front().why);
   // A restart must find its former self, and two gateways must not meet by chance. A file's name
-  // would let them, so the default follows from the devices.
+  // would let them, so the default follows from the devices. Two substations may well have the
+  // same private addresses, so a lone gateway adds its machine's name.
   const std::string first = labels.begin()->substr(0, labels.begin()->find(' '));
-  settings.slot =
-      TRY(field<std::string>(top, "slot", "devices-at-" + first.substr(first.find("//") + 2)));
+  const std::string usual_slot = "devices-at-" + first.substr(first.find("//") + 2) +
+                                 (settings.standby ? "" : "@" + host_name());
+  settings.slot = TRY(field<std::string>(top, "slot", usual_slot));
   if (settings.slot.empty()) return fail_at(top.get("slot")->source(), "a slot needs a name");
-  // Two substations may well have the same private addresses, and so the same default.
-  const bool chosen = top.contains("slot") || settings.standby;
-  settings.gateway = chosen ? settings.slot : settings.slot + "@" + host_name();
+  settings.gateway = settings.slot;
   return settings;
 }
 

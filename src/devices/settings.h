@@ -56,7 +56,7 @@ struct GatewaySettings {
   std::filesystem::path file;
   std::filesystem::path state_folder;  // The default spool, which no setting moves.
 
-  // What its sensors know it by: the slot, and its machine's name if nobody chose that slot.
+  // What its sensors know it by: the slot.
   std::string gateway;
 };
 

@@ -30,6 +30,10 @@ def wait_until_stored(cluster: Cluster, sensor: str, device: Device) -> None:
                and any(number_of(record) > since for record in stored(cluster, sensor)))
 
 
+def moving(to: Device, formerly: Device, more: str = "") -> str:
+    return f'devices = [{{ address = "{to.address}", formerly = "{formerly.address}"{more} }}]'
+
+
 def leave_records(cluster: Cluster, text: str, device: Device, how: signal.Signals,
                   registered: bool = True, file: str = "gateway.toml") -> int:
     """Ends a gateway in an outage. Gives how many of the device's frames it must have kept."""
@@ -94,7 +98,7 @@ def test_a_gateway_lets_go_of_a_sensor_that_only_its_spool_had(cluster: Cluster,
     since = len(staying.sent)
     former = start(cluster, listing(staying))
     assert former.stderr and any("reopening" in line for line in former.stderr)
-    later = start(cluster, 'slot = "later"\n' + listing(moved), "later.toml")
+    later = start(cluster, 'slot = "later"\n' + moving(moved, moved), "later.toml")
     wait_until_stored(cluster, "North", moved)
     wait_until_stored(cluster, "South", staying)
     heard = staying.sent[since:-1]
@@ -203,13 +207,29 @@ def test_a_sensor_that_names_no_gateway_is_judged_by_its_values(
     assert scales(cluster, "North") == {1}
 
 
+def test_twins_of_one_address_keep_their_own_sensors(cluster: Cluster,
+                                                     make_device: MakeDevice) -> None:
+    """One device stands for twins on several networks, whose gateways never run together."""
+    device = make_device()
+    for slot, volts_per_bit, text, name in [
+            ("a", 1, listing(device), "North"), ("b", 2, listing(device), "North~2"),
+            ("b", 2, moving(device, device), "North~2"),  # It has a sensor of its own.
+            ("c", 3, moving(device, device), "North~3"),  # It might be either of those.
+            ("d", 2, moving(device, device, ', name = "North~2"'), "North~2")]:
+        device.state = (Layout(volts_per_bit=volts_per_bit), 0)
+        gateway = start(cluster, f'slot = "{slot}"\n{text}', f"{slot}.toml")
+        wait_until_stored(cluster, name, device)
+        stop(gateway)
+    assert {name: scales(cluster, name) for name in sensors(cluster)} == {
+        "North": {1}, "North~2": {2}, "North~3": {3}}
+
+
 def test_a_device_keeps_its_sensor_as_it_moves(cluster: Cluster, make_device: MakeDevice) -> None:
     first, second, third = (make_device() for _ in range(3))
-    both = f'devices = [{{ address = "{third.address}", formerly = "{second.address}" }}]'
     for device, text, file in [(first, listing(first), "a.toml"),
                                (second, listing(second), "a.toml"),
-                               (second, 'slot = "b"\n' + listing(second), "b.toml"),
-                               (third, both, "c.toml")]:
+                               (second, 'slot = "b"\n' + moving(second, second), "b.toml"),
+                               (third, moving(third, second), "c.toml")]:
         since = len(device.sent)
         gateway = start(cluster, text, file)
         wait_until_stored(cluster, "North", device)

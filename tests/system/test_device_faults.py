@@ -72,7 +72,7 @@ def test_a_group_is_joined_on_the_interface_given(patient: Cluster, make_device:
     gateway = start(patient, f'interface = "{interface}"\ndevices = [{{ listen = "{group}" }}]')
     with checking(patient, device):
         wait_for_frames(device)
-        stop(gateway)
+    stop(gateway)
 
 
 def test_frames_heard_while_it_starts_and_restarts_are_kept(cluster: Cluster,

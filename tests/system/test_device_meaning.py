@@ -1,15 +1,31 @@
 """A device's values, times and identity reach the store as it meant them."""
 
+import struct
 import time
 from datetime import datetime
 
 from gateways import (MakeDevice, checking, kept, listing, metric, number_of, sensors, start, stop,
                       stored, wait_for_frames, with_metrics)
 from harness import Cluster, eventually, private_host
-from pmu import RATE, SYNC_LOST, Layout
+from pmu import RATE, SYNC_LOST, Layout, frame
 
 WITHIN_1_US = 4  # As a frame's time quality.
 STAT_WITHIN_10_MS = SYNC_LOST | 6 << 6
+
+
+class Counting(Layout):
+    """Its analog is the integer 3, and not a float."""
+
+    FORMATS = struct.pack(">4H", 0b0101, 1, 1, 0), struct.pack(">4H", 0b0001, 1, 1, 0)
+
+    def config(self) -> bytes:
+        return frame(3, super().config()[14:-2].replace(*self.FORMATS))
+
+    def config3(self) -> bytes:
+        return frame(5, super().config3()[14:-2].replace(*self.FORMATS))
+
+    def data(self, number: int, stat: int = 0, quality: int = 0) -> bytes:
+        return frame(0, super().data(number, stat)[14:-6] + struct.pack(">h", 3), number, quality)
 
 
 def test_a_clock_is_held_to_its_bound_and_its_delay_is_no_offset(patient: Cluster,
@@ -42,6 +58,43 @@ def test_what_only_a_cfg3_says_applies_when_it_follows_a_cfg2(patient: Cluster,
     assert {record["values"]["A0"] for record in stored(patient, name)} == {3}
 
 
+def test_counts_and_scaled_values_never_share_a_sensor(patient: Cluster,
+                                                       make_device: MakeDevice) -> None:
+    device, here = make_device(), private_host()
+    device.state = (Counting(analogs=1), 0)
+    device.data_to, device.unasked = (here, 4713), True
+    text = f'devices = [{{ listen = "{here}" }}]'
+    gateway = start(patient, text)
+    eventually(lambda: "North" in sensors(patient) and stored(patient, "North"))
+    device.config3_too = True
+    eventually(lambda: "North~2" in sensors(patient))
+    stop(gateway)
+
+    device.config3_too, since = False, len(device.sent)
+    gateway = start(patient, text)
+    wait_for_frames(device, 2 * RATE)
+    device.config3_too = True
+    waited = device.sent[-RATE]
+    eventually(lambda: waited in kept(patient, "North~2"))
+    stop(gateway)
+    assert max(kept(patient, "North")) < device.sent[since]
+    for name, value in [("North", 3), ("North~2", 6)]:
+        assert {record["values"]["A0"] for record in stored(patient, name)} <= {value}
+
+
+def test_two_devices_of_one_host_cannot_share_a_port(patient: Cluster,
+                                                     make_device: MakeDevice) -> None:
+    device, here = make_device(), private_host()
+    device.data_to = (here, 4713)
+    neighbour = device.address.split(":")[0] + ":4999"
+    gateway = start(patient, f"""devices = [
+        {{ address = "{device.address}", listen = "{here}" }},
+        {{ address = "{neighbour}", listen = "{here}" }}]""")
+    with checking(patient, device):
+        eventually(lambda: "a port of its own" in patient("status", expect=None).stdout)
+    stop(gateway)
+
+
 def test_a_second_host_is_refused_even_if_it_is_heard_first(patient: Cluster,
                                                             make_device: MakeDevice) -> None:
     own, other, here = make_device(), make_device(), private_host()
@@ -54,7 +107,7 @@ def test_a_second_host_is_refused_even_if_it_is_heard_first(patient: Cluster,
         wait_for_frames(other, 2 * RATE)
         eventually(lambda: metric(patient, "foreign_frames_total", here) > 0)
         eventually(lambda: other.address.split(":")[0] in patient("status", expect=None).stdout)
-        assert stop(gateway)[0]["foreign_frames"] >= RATE
+    assert stop(gateway)[0]["foreign_frames"] >= RATE
 
     own.skip = RATE // 2
     gateway = start(patient, text)

@@ -12,7 +12,6 @@ from typing import Any
 import pytest
 from gateways import listing, number_of
 from harness import Cluster, eventually, private_host
-from known_bugs import known_bug
 from namespaces import host_named
 from pmu import CHANGING, RATE, frame
 from scripted_pmu import (Pmu, Scripted, config, data, each_report, magnitude, report_now,
@@ -55,7 +54,6 @@ def crowd(hosts: list[str], target: tuple[str, int], own_ids: bool) -> Iterator[
             yield
 
 
-@known_bug("as a gateway starts, devices that share a port get each other's values or ids")
 @pytest.mark.parametrize("own_ids", [False, True], ids=["factory-ids", "own-ids"])
 def test_devices_that_share_a_port_are_not_mixed(cluster: Cluster, own_ids: bool) -> None:
     network = private_host().rsplit(".", 1)[0]
@@ -72,7 +70,6 @@ def test_devices_that_share_a_port_are_not_mixed(cluster: Cluster, own_ids: bool
             assert stored == {(f"S{n}", 1000 + n) for n in range(len(hosts))}
 
 
-@known_bug("one PMU's announcement hides its neighbour's change of scale")
 @pytest.mark.parametrize("version", [2, 1])
 def test_overlapping_changes_in_a_concentrator_are_each_followed(
         cluster: Cluster, version: int) -> None:
@@ -105,7 +102,6 @@ def test_overlapping_changes_in_a_concentrator_are_each_followed(
     assert wrong_volts(east) == {}
 
 
-@known_bug("a UDP device that restarts with a new scale is read by its old one")
 def test_a_udp_device_that_restarts_is_asked_for_its_configuration(cluster: Cluster) -> None:
     restart, client = 1 << 62, None
     with socket.socket(type=socket.SOCK_DGRAM) as udp:
@@ -134,7 +130,6 @@ def test_a_udp_device_that_restarts_is_asked_for_its_configuration(cluster: Clus
     assert wrong_volts(after) == {}
 
 
-@known_bug("frames of a capture from before a change are read by the configuration after it")
 @pytest.mark.parametrize("version, has_first_config", [(2, False), (1, True)],
                          ids=["begun-in-mid-stream", "version-1-frames"])
 def test_a_captures_frames_are_not_read_by_a_later_scale(
@@ -150,7 +145,6 @@ def test_a_captures_frames_are_not_read_by_a_later_scale(
     assert wrong_volts(archived(cluster, "capture")) == {}  # Leaving them out is right too.
 
 
-@known_bug("frames that await a configuration are read by it, although the scale changed between")
 def test_held_frames_are_not_read_by_a_later_scale(cluster: Cluster) -> None:
     change = report_now() + 4 * RATE
 
@@ -168,7 +162,6 @@ def test_held_frames_are_not_read_by_a_later_scale(cluster: Cluster) -> None:
     assert wrong_volts(final_records(cluster, "--with-late")) == {}
 
 
-@known_bug("after a restart, values are unscaled until a CFG-3 that follows its CFG-2 has come")
 def test_a_late_cfg3_prevails_after_a_restart(cluster: Cluster) -> None:
     cfg2 = frame(3, struct.pack(">IH16s5H16sIHHh", 10**6, 1, b"North".ljust(16), 1, 1, 0, 1, 0,
                                 b"MW".ljust(16), 1, 1, 0, RATE))
@@ -219,7 +212,6 @@ def substations(cluster: Cluster) -> Iterator[Substations]:
         yield made
 
 
-@known_bug("a twin that first starts while a substation's gateway is down takes its sensor")
 def test_a_twin_is_not_taken_for_a_device_that_moved(
         cluster: Cluster, substations: Substations) -> None:
     substations.start("alpha", 'slot = "alpha"\n').stop()
@@ -230,7 +222,6 @@ def test_a_twin_is_not_taken_for_a_device_that_moved(
     assert stored == {("PMU", 1000), ("PMU~2", 2000)}
 
 
-@known_bug("with default slots, one substation's gateway makes another's exit")
 def test_twins_with_default_slots_both_run(substations: Substations) -> None:
     alpha = substations.start("alpha")
     substations.start("bravo")

@@ -39,7 +39,7 @@ def test_every_way_of_sending_loses_nothing(patient: Cluster, make_device: MakeD
         {{ listen = "{here}:4714" }}]""")
     with checking(patient, *devices):
         wait_for_frames(tcp, 50)
-        assert stop(gateway)[0]["rejected"] == 0
+    assert stop(gateway)[0]["rejected"] == 0
 
 
 def test_damage_hanging_up_and_a_lost_replica_cost_no_frame(patient: Cluster,

@@ -39,7 +39,6 @@ def test_a_standby_takes_over_a_device_that_only_it_hears(trio: Cluster) -> None
     assert len(heard - final) == 0
 
 
-@known_bug("a new standby's on-time frames are late if their sensor has no `gateway` tag")
 def test_a_new_standby_takes_over_a_sensor_with_no_gateway_tag(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "1s")
     pair = 'slot = "pair"\nstandby = true\n'
