@@ -41,7 +41,7 @@ Result<> add(const Options& options) {
   const std::vector<Instant> span = TRY(moments.resolve(*reader, {}));
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   const std::uint32_t id = TRY(admin->add_hold({options.dataset, span[0], span[1], options.why}));
-  // Only now that every group knows of the hold can a read show that the event is safe.
+  // Nodes of an earlier release do not say what they lack.
   const Result<Picture> start = reader->at(span[0], {.wait = 0s});
   if (!start && start.error().code == ErrorCode::expired) {
     TRY(admin->change(DropHold{options.dataset, id}));

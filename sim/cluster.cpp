@@ -85,7 +85,7 @@ void Cluster::check_turn_of(NodeId node) {
   for (auto& [group, checker] : checkers_) {
     const std::optional<Hosted> found = hosted(node, group);
     if (!found) continue;
-    checker.on_clock_of(node, this->node(node).now().wall);
+    checker.on_time(world_.now());
     checker.on_turn_of(node, *found->replica);
     if (!world_.random().one_in(spot_check_odds_)) continue;
     this->node(node).post([this, node, group = group] {

@@ -181,6 +181,7 @@ void GroupChecker::on_turn_of(NodeId node, const Standing& replica) {
   for (const Stream& stream : current->streams) {
     if (!stream.closed) deliver(stream.id, replica.delivered(stream.id));
   }
+  stable_since_.try_emplace(std::max(replica.frontier(), stable_), now_);
   if (!replica.verified()) return;
   // A search for keys covers only what the replica counts as delivered.
   for (const Stream& stream : current->streams) {
@@ -208,10 +209,7 @@ void GroupChecker::on_restart_of(NodeId node, const Store& store) const {
   }
 }
 
-void GroupChecker::on_clock_of(NodeId node, Instant clock) {
-  Instant& latest = latest_clocks_.try_emplace(node, clock).first->second;
-  latest = std::max(latest, clock);
-}
+void GroupChecker::on_time(Instant now) { now_ = now; }
 
 Instant GroupChecker::sealed() const {
   Instant least = end_of_time;
@@ -224,16 +222,13 @@ Instant GroupChecker::sealed() const {
   return least;
 }
 
-// Retention follows the frontier, or a time that two replicas' clocks have reached, but it never
-// passes the frontier.
+// Only what has been stable for the retention, in true time, may go. No process's clock counts.
 bool GroupChecker::may_have_expired(Instant from, Instant to) const {
-  std::vector<Instant> clocks{beginning_of_time, beginning_of_time};
-  for (const auto& [node, clock] : latest_clocks_) clocks.push_back(clock);
-  std::ranges::sort(clocks, std::greater());
+  const auto reached = stable_since_.upper_bound(from);
+  if (reached == stable_since_.end()) return false;
   return std::ranges::any_of(settings_, [&](const Settings& settings) {
     const auto keeps = [&](const Hold& hold) { return hold.from <= from && to <= hold.to; };
-    const Instant present = std::max(stable_, clocks[1] - settings.lateness);
-    return settings.retention && from < std::min(stable_, present - *settings.retention) &&
+    return settings.retention && now_ - reached->second >= *settings.retention &&
            std::ranges::none_of(settings.holds, keeps);
   });
 }

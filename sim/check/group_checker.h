@@ -21,7 +21,7 @@ class GroupChecker {
   void on_sent(std::optional<NodeId> sender, const Message& message);
   void on_answered(Instant at) { stable_ = std::max(stable_, at); }
   void on_acked(StreamId stream, std::uint64_t number);
-  void on_clock_of(NodeId node, Instant clock);
+  void on_time(Instant now);  // The true one.
   void on_turn_of(NodeId node, const Standing& replica);
 
   // A replica whose disk was left alone must come back with all that it ever said it held.
@@ -80,7 +80,8 @@ class GroupChecker {
   Instant stable_ = beginning_of_time;
   Instant late_stable_ = beginning_of_time;  // Every revision before this has been called final.
   std::vector<Settings> settings_;
-  std::map<NodeId, Instant> latest_clocks_;
+  Instant now_ = beginning_of_time;
+  std::map<Instant, Instant> stable_since_;  // By each value of `stable_`, when it was reached.
   std::uint64_t acks_ = 0;
 };
 

@@ -1,4 +1,4 @@
-// The catalogue and its everyday changes. bootstrap.cpp and operations.cpp have the rest.
+// The catalogue and its everyday changes. The folder's other files have the rest.
 #include "admin/admin.h"
 
 #include <thread>
@@ -183,15 +183,6 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
   return ids;
 }
 
-Result<> Admin::set_dataset(const std::string& name, const DatasetOptions& options) {
-  const SetDataset set{name, options};
-  TRY(change(set));
-  Result<> told = await_settings(name);
-  if (told || !may_delete_history(set)) return told;
-  notice_(fmt::format("The change is saved, but {}.", told.error().message));
-  return {};
-}
-
 Result<> Admin::drop_dataset(const DatasetHead& dataset) {
   const CatalogPtr before = cached();
   const Nodes directory = replicas_of(before->groups.at(directory_group));
@@ -227,17 +218,6 @@ Result<> Admin::drop_dataset(const DatasetHead& dataset) {
 Result<> Admin::raise_lateness(const std::string& dataset, Duration lateness) {
   TRY(change(RaiseLateness{dataset, lateness}));
   return await_settings(dataset);
-}
-
-Result<std::uint32_t> Admin::add_hold(const AddHold& hold) {
-  TRY(change(hold));
-  const CatalogPtr catalog = cached();
-  std::uint32_t id = 0;
-  for (const EventHold& each : TRY(catalog->dataset(hold.dataset))->holds) {
-    if (each.from == hold.from && each.to == hold.to && each.why == hold.why) id = each.id;
-  }
-  TRY(await_settings(hold.dataset));
-  return id;
 }
 
 Result<> Admin::finish_dataset(const std::string& name) {
@@ -286,7 +266,13 @@ Result<> Admin::await_labels(const std::string& dataset, std::span<const SensorI
   return await_settings(dataset, homes);
 }
 
-// One replica of each group is enough, since the config that it shows is committed.
+// One replica is enough, since the config that it shows is committed.
+bool Admin::has_settings(const GroupStatus& status, const Dataset& dataset, GroupId group) {
+  const ReplicaStatus* best = best_informed(status);
+  return best != nullptr &&
+         directory::settings_agree(best->config->settings, directory::settings_for(dataset, group));
+}
+
 Result<> Admin::await_settings(const std::string& dataset,
                                const std::optional<std::set<GroupId>>& only) {
   const CatalogPtr catalog = cached();
@@ -299,11 +285,7 @@ Result<> Admin::await_settings(const std::string& dataset,
   return await_catalog(fmt::format("telling the groups of '{}'", dataset), [&](const Catalog&) {
     for (const auto& [id, status] :
          link_->poll(behind, AskStatus{}, directory::timing::brief_wait)) {
-      const ReplicaStatus* best = best_informed(status);
-      if (best != nullptr &&
-          directory::settings_agree(best->config->settings, directory::settings_for(wanted, id))) {
-        behind.erase(id);
-      }
+      if (has_settings(status, wanted, id)) behind.erase(id);
     }
     return behind.empty();
   });

@@ -95,6 +95,7 @@ class Admin {
   // `unsafe` if a group could not do without it. Done when no group has a `replacement`.
   Result<> replace(NodeId leaving, std::optional<NodeId> joining = {});
 
+  // Fails with `expired`, and leaves no hold, if a replica has let its start go.
   Result<std::uint32_t> add_hold(const AddHold& hold);
 
   // After a change to the labels of these sensors, which are sorted: returns once it has its
@@ -143,6 +144,9 @@ class Admin {
   Result<> await_state(const std::string& dataset, Dataset::State state);
   Result<> await_settings(const std::string& dataset,
                           const std::optional<std::set<GroupId>>& only = {});
+  static bool has_settings(const GroupStatus& status, const Dataset& dataset, GroupId group);
+  // Gives the parts of holds that some replica lacks.
+  Result<std::vector<Hold>> await_keeping(const std::string& dataset);
   void await_replicas();
 
   std::unique_ptr<DirectoryLink> link_;

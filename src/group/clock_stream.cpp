@@ -9,7 +9,7 @@ namespace freezeframe::protocol {
 Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Instant wanted,
                           Now now) {
   const Stream* stream = state.working() ? state.current->latest_in(clock_slot) : nullptr;
-  if (stream == nullptr) return never;
+  if (stream == nullptr || now.wall == beginning_of_time) return never;
   const auto count_by = [&](Instant instant) -> std::uint64_t {
     return (std::clamp(instant, stream->floor, end_of_time) - stream->floor) / timing::clock_step;
   };

@@ -7,7 +7,8 @@
 
 namespace freezeframe::protocol {
 
-// Raises the stream if it is open. `wanted` is the least instant that a reader waits for.
+// Raises the stream if it is open. `wanted` is the least instant that a reader waits for, and
+// `now` is a vouched one.
 Uptime raise_clock_stream(const ReplicaState& state, const PeerTable& peers, Instant wanted,
                           Now now);
 

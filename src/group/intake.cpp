@@ -4,6 +4,7 @@
 #include "base/fail.h"
 #include "group/claim_check.h"
 #include "group/timing.h"
+#include "stream/opening.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -14,6 +15,8 @@ constexpr std::size_t early_bytes_max = 2 * batch_size_max + (64 << 10);
 
 // What may wait for a slow disk. Past it, batches count as early.
 constexpr std::size_t unsynced_bytes_max = 16 << 20;
+
+constexpr Duration leap_second = 1s;
 
 std::size_t memory_of(const Batch& batch) { return batch.body.size() + 2 * sizeof batch; }
 
@@ -41,7 +44,10 @@ Result<> Intake::take_fetched(const Batch& batch) {
     return {};
   TRY(check_alone(batch));
   TRY(check_place(batch));
-  return state_.store.append_fetched(batch);
+  const std::optional<Config>& offered = state_.offered;
+  const bool is_first = offered && contains(offered->first_members, state_.self);
+  const Stream* stream = is_first ? offered->find(batch.stream) : nullptr;
+  return state_.store.append_fetched(batch, stream != nullptr && batch.number <= stream->cut.count);
 }
 
 Intake::Readiness Intake::readiness_of(const Batch& batch, Now now) const {
@@ -50,17 +56,34 @@ Intake::Readiness Intake::readiness_of(const Batch& batch, Now now) const {
   const Stream* stream = state_.committed ? state_.committed->find(batch.stream) : nullptr;
   if (stream == nullptr || batch.number > next || !has_room()) return Readiness::early;
   if (stream->slot == clock_slot || !state_.in_roster()) return Readiness::useless;
-  if (is_sealed_too_far(batch, now.wall)) {
+  if (is_too_far_ahead(batch, now.wall)) {
     RARE_PATH("intake: a seal waits for the clock");
     return Readiness::early;
   }
   return Readiness::ready;
 }
 
-bool Intake::is_sealed_too_far(const Batch& batch, Instant clock) const {
+bool Intake::is_too_far_ahead(const Batch& batch, Instant clock) const {
   if (!state_.committed) return false;
   const Settings& settings = state_.committed->settings;
-  return settings.kind == DatasetKind::live && batch.seal > clock + settings.max_skew;
+  if (settings.kind != DatasetKind::live) return false;
+  if (batch.seal > clock + settings.max_skew) return true;
+  // A record may be `max_skew` ahead of a writer's clock that is as far ahead of this one.
+  const Instant limit = clock + 2 * settings.max_skew + leap_second;
+  return batch.greatest > limit && greatest_own_time(batch) > limit;
+}
+
+// A lifted stamp follows one that is saved already, however far ahead that was let through.
+Instant Intake::greatest_own_time(const Batch& batch) const {
+  if (own_times_.size() > open_streams_max) own_times_.clear();
+  const auto [known, is_new] = own_times_.try_emplace(batch.checksum, beginning_of_time);
+  BatchContent content;
+  if (!is_new || !decode_batch(batch, content)) return known->second;
+  for (std::size_t row = 0; row < content.saved.size(); ++row) {
+    if ((content.saved.flags[row] & flag::lifted) == 0)
+      known->second = std::max(known->second, content.saved.stamp[row]);
+  }
+  return known->second;
 }
 
 bool Intake::is_past_end(const Batch& batch) const {
@@ -81,6 +104,13 @@ std::optional<Lacking> Intake::gap_before(const Poll& poll) const {
 Result<> Intake::append(const Batch& batch) {
   TRY(check_place(batch));
   TRY(check_content(batch));
+  // Or else the next term would be cut at batches that no majority can ever hold.
+  if (state_.peers_lack_room && !batch.body.empty()) {
+    RARE_PATH("intake: the peers' disks are full");
+    return fail(
+        ErrorCode::no_space,
+        "the disk of another replica is full. Make room, set a retention, or drop a dataset");
+  }
   return state_.store.append(batch);
 }
 
@@ -128,7 +158,8 @@ Uptime Intake::on_turn(Now now) {
     const Batch& batch = kept->second;
     const Readiness readiness = readiness_of(batch, now);
     if (readiness == Readiness::early) {
-      if (batch.seal > now.wall) next = now.steady + timing::clock_step;
+      if (batch.seal > now.wall || is_too_far_ahead(batch, now.wall))
+        next = now.steady + timing::clock_step;
       kept = early_.upper_bound({batch.stream, std::numeric_limits<std::uint64_t>::max()});
       continue;
     }

@@ -12,7 +12,7 @@ class Intake {
   explicit Intake(const ReplicaState& state) : state_(state) {}
 
   // From a writer. Stores the batch, or keeps it until it can be stored. An error means that the
-  // batch is invalid or that the disk is full.
+  // batch is invalid or that the disk is full. Here and in `on_turn`, `now` is a vouched one.
   Result<> offer(Batch batch, Now now);
 
   // From a peer, which has already held its seal against the clock (D2).
@@ -26,13 +26,14 @@ class Intake {
   // Nothing, unless a batch that the writer has sent is missing and could be stored.
   std::optional<Lacking> gap_before(const Poll& poll) const;
 
-  // Such a batch waits until this replica's clock has come near its seal.
-  bool is_sealed_too_far(const Batch& batch, Instant clock) const;
+  // Such a batch waits until this replica's clock has come near its seal and its stamps.
+  bool is_too_far_ahead(const Batch& batch, Instant clock) const;
 
  private:
   enum class Readiness { ready, early, useless };
 
   Readiness readiness_of(const Batch& batch, Now now) const;
+  Instant greatest_own_time(const Batch& batch) const;
   bool is_past_end(const Batch& batch) const;
   Result<> append(const Batch& batch);
   Result<> check_place(const Batch& batch) const;
@@ -44,6 +45,8 @@ class Intake {
   // and so open the next gap.
   std::map<std::pair<StreamId, std::uint64_t>, Batch> early_;
   std::size_t early_bytes_ = 0;
+  // By checksum. A batch that waits is looked at on every turn.
+  mutable std::map<std::uint64_t, Instant> own_times_;
 };
 
 }  // namespace freezeframe::protocol

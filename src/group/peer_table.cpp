@@ -6,6 +6,18 @@
 #include "group/row_tag.h"
 
 namespace freezeframe::protocol {
+namespace {
+
+std::uint64_t length_of(const std::vector<Hold>& spans) {
+  std::uint64_t length = 0;
+  for (const Hold& span : spans) {
+    length += static_cast<std::uint64_t>(span.to.time_since_epoch().count()) -
+              static_cast<std::uint64_t>(span.from.time_since_epoch().count());
+  }
+  return length;
+}
+
+}  // namespace
 
 void PeerTable::on_hello(NodeId from, const Hello& hello, Now now) {
   Entry& peer = entries_[from];
@@ -19,7 +31,6 @@ void PeerTable::on_hello(NodeId from, const Hello& hello, Now now) {
 void PeerTable::on_clock(NodeId from, Instant clock, Now now) {
   if (clock <= beginning_of_time || clock >= end_of_time) return;
   Entry& peer = entries_[from];
-  peer.clock = clock;
   peer.clock_ahead_of_uptime = clock.time_since_epoch() - now.steady.time_since_epoch();
 }
 
@@ -59,7 +70,11 @@ void PeerTable::greet(NodeId node, bool answer_wanted) const {
               answer_wanted,      proposes ? Term{} : state_.vote.promised};
   hello.knows_side_streams = true;
   hello.row_key = state_.row_key;
+  hello.settings_version = state_.latest() != nullptr ? state_.latest()->settings.version : 0;
+  hello.keeping = state_.store.keeping();
+  hello.full = state_.store.room() == Store::Room::none;
   silence_.tell(hello);
+  clock_.tell(hello);
   state_.send(peer_of(node), std::move(hello));
 }
 
@@ -172,15 +187,45 @@ Instant PeerTable::latest_clock(Now now) const {
   return latest;
 }
 
-Instant PeerTable::middle_clock(Now now) const {
-  Instant latest = now.wall;
-  Instant second = beginning_of_time;
+bool PeerTable::confirm_settings(Now now) const {
+  if (!state_.committed) return false;
+  const std::uint64_t version = state_.committed->settings.version;
+  Voters voters = present(now);
+  std::erase_if(voters, [&](const Voter& voter) {
+    if (voter.node == state_.self) return state_.latest()->settings.version > version;
+    const Hello& hello = entries_.at(voter.node).hello;
+    return hello.settings_version > version || hello.committed > state_.committed->term;
+  });
+  return is_quorum(*state_.committed, voters, false);
+}
+
+std::optional<NodeId> PeerTable::better_keeper(Now now) const {
+  const Keeping own = state_.store.keeping();
+  std::optional<NodeId> best;
+  std::uint64_t least = length_of(own.lacking);
   for (const auto& [node, peer] : entries_) {
-    if (!state_.current || !contains(state_.current->roster, node)) continue;
-    second = std::max(second, std::min(latest, peer.clock));
-    latest = std::max(latest, peer.clock);
+    const std::optional<Keeping>& theirs = peer.hello.keeping;
+    if (!peer.hello.verified || now.steady >= peer.hello_at + timing::presence || !theirs ||
+        theirs->settings_version != own.settings_version || length_of(theirs->lacking) >= least) {
+      continue;
+    }
+    best = node;
+    least = length_of(theirs->lacking);
   }
-  return second;
+  return best;
+}
+
+bool PeerTable::lack_room(Now now) const {
+  const auto is_full = [](const auto& entry) { return entry.second.hello.full; };
+  if (!state_.committed || std::ranges::none_of(entries_, is_full)) return false;
+  Nodes roomy{state_.self};
+  bool some_are_full = false;
+  for (const auto& [node, peer] : entries_) {
+    if (!contains(state_.committed->roster, node)) continue;
+    some_are_full |= peer.hello.full;
+    if (!peer.hello.full && now.steady < peer.hello_at + timing::presence) roomy.push_back(node);
+  }
+  return some_are_full && roomy.size() <= state_.committed->roster.size() / 2;
 }
 
 }  // namespace freezeframe::protocol

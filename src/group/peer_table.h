@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "group/group_clock.h"
 #include "group/quorum.h"
 #include "group/silence.h"
 
@@ -10,7 +11,8 @@ namespace freezeframe::protocol {
 
 class PeerTable {
  public:
-  PeerTable(const ReplicaState& state, const Silence& silence) : state_(state), silence_(silence) {}
+  PeerTable(const ReplicaState& state, const Silence& silence, const GroupClock& clock)
+      : state_(state), silence_(silence), clock_(clock) {}
 
   void on_hello(NodeId from, const Hello& hello, Now now);
   void on_clock(NodeId from, Instant clock, Now now);
@@ -59,9 +61,14 @@ class PeerTable {
   // What the furthest ahead of the peers' clocks says now.
   Instant latest_clock(Now now) const;
 
-  // The middle one of this clock and the peers' as last heard, or the earlier of two. So one clock
-  // alone cannot bring it forward.
-  Instant middle_clock(Now now) const;
+  // E2. Whether a quorum knows of no settings later than this replica's committed ones.
+  bool confirm_settings(Now now) const;
+
+  // E4. A peer that has lost less of the same holds.
+  std::optional<NodeId> better_keeper(Now now) const;
+
+  // Whether some are full, and too few of the others are up to make a majority with this replica.
+  bool lack_room(Now now) const;
 
  private:
   struct Entry {
@@ -69,11 +76,11 @@ class PeerTable {
     Uptime hello_at = long_ago;
     Uptime heard_at = long_ago;
     std::optional<Duration> clock_ahead_of_uptime;
-    Instant clock = beginning_of_time;
   };
 
   const ReplicaState& state_;
   const Silence& silence_;
+  const GroupClock& clock_;
   std::map<NodeId, Entry> entries_;
   Nodes rumoured_;
   Uptime greeted_at_ = long_ago;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/fail.h"
 #include "base/overloaded.h"
 #include "group/clock_stream.h"
 
@@ -61,24 +62,42 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   // It may have missed a change of roster, and be sending to none of the others.
   if (publisher_.writer_of(stream) != from) publisher_.tell_config(from);
   publisher_.follow(from, stream, append.batch.side, now);
-  // The writer is not to blame if it is this clock that is wrong.
-  const bool too_early =
-      intake_.is_sealed_too_far(append.batch, std::max(now.wall, peers_.latest_clock(now)));
+  const bool too_early = refuse_if_ahead(from, append.batch, now);
   // Any other is answered once it is synced. Unanswered, the writer would take itself for deaf.
   if (append.batch.number != state_.store.appended(stream).count + 1 && row() != nullptr) {
     state_.send(from, RowUpdate{*row()});
   }
   // What an old batch says of its writer's hearing is no news of the present.
   const bool deaf = append.deaf && !is_old(append, now);
-  const Result<> taken = intake_.offer(std::move(append.batch), now);
+  const Result<> taken = intake_.offer(std::move(append.batch), clock_.vouched(now));
   const bool unfit = too_early || (!taken && taken.error().code == ErrorCode::invalid);
   const Silence::Sign sign = deaf ? Silence::Sign::deaf : Silence::Sign::alive;
   silence_.on_batch(stream, unfit ? Silence::Sign::unfit : sign);
   if (!taken) state_.send(from, Refused{stream, taken.error()});
 }
 
+// Returns whether the writer is to blame, which it is not if it is this clock that is wrong.
+bool Replica::refuse_if_ahead(Peer from, const Batch& batch, Now now) const {
+  const auto refuse = [&](std::string why) {
+    state_.send(from, Refused{batch.stream, {ErrorCode::unavailable, std::move(why)}});
+  };
+  if (clock_.in_doubt()) {
+    refuse("the nodes' clocks disagree, or are behind the frontier; see `freezeframe status`");
+    return false;
+  }
+  const Instant clock = std::max(clock_.steadied(now).wall, peers_.latest_clock(now));
+  if (!intake_.is_too_far_ahead(batch, clock)) return false;
+  const std::chrono::duration<double> lead = std::max(batch.seal, batch.greatest) - clock;
+  refuse(
+      fmt::format("the writer's clock or the frontier is {:.1f} s ahead of the nodes' clocks; "
+                  "see `freezeframe status`",
+                  lead.count()));
+  return true;
+}
+
 // By two clocks, since one may be wild.
 bool Replica::is_old(const Append& append, Now now) const {
+  now = clock_.steadied(now);
   if (append.sent_at >= now.wall - timing::patience_min) return false;
   const Stream* own = state_.current ? state_.current->find(append.batch.stream) : nullptr;
   Duration grace = own != nullptr ? own->grace : 8 * timing::patience_min;
@@ -133,9 +152,11 @@ void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
                  [&](RowUpdate& update) {
                    delivery_.on_row(update.row);
                    peers_.on_clock(from, update.row.clock, now);
+                   if (update.row.from == from) clock_.on_row(from, update.row);
                    if (update.answer_wanted) publisher_.on_row_wanted(from, now);
                  },
                  [&](Hello& hello) {
+                   clock_.on_hello(from, hello);
                    peers_.on_hello(from, hello, now);
                    silence_.on_hello(hello);
                    proposer_.review_soon();
@@ -167,17 +188,25 @@ void Replica::advance(Now now) {
 
   // A synced vote lets the row enter a term, and that row may be the one which commits it.
   terms_.advance(now);
-  delivery_.update_row(now);
+  clock_.advance(now);
+  delivery_.update_row(clock_.steadied(now));
   terms_.advance(now);
+  clock_.advance(now);
+  now = clock_.steadied(now);
   advice_ = delivery_.advance();
   CHECK(!state_.verified || state_.current, "D7: a verified replica holds a committed config");
-  state_.store.set_clock(peers_.middle_clock(now));
+  state_.store.set_pressed(state_.store.room() != Store::Room::plenty &&
+                           peers_.confirm_settings(now));
+  state_.peers_lack_room = peers_.lack_room(now);
   silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now),
                  now.steady - std::max(peers_.last_heard_a_peer(), now.steady - 1h), now.wall);
 }
 
 Uptime Replica::on_turn(Now now) {
   if (stopped_) return never;
+  const Now vouched = clock_.vouched(now);
+  now = clock_.steadied(now);
+  copy_lost_holds(now);
   // A side stream that sealed ahead of the clock would be refused.
   const Instant revision =
       std::min(std::exchange(revision_awaited_, end_of_time), state_.store.revision_wanted());
@@ -186,15 +215,23 @@ Uptime Replica::on_turn(Now now) {
   const Publisher::Awaited awaited = std::exchange(awaited_, {});
   const Uptime next = std::min({
       publisher_.on_turn(advice_.ask, awaited, now),
-      intake_.on_turn(now),
+      intake_.on_turn(vouched),
       fetcher_.on_turn(delivery_.patience(), now),
-      raise_clock_stream(state_, peers_, awaited.held, now),
+      raise_clock_stream(state_, peers_, awaited.held, vouched),
       terms_.on_turn(now),
       peers_.on_turn(silence_.witness_needed_in(), now),
       now.steady + advice_.review_in,
   });
   next_turn_ = std::max(next, now.steady);
   return next;
+}
+
+// E4
+void Replica::copy_lost_holds(Now now) {
+  if (now.steady < copy_holds_at_ || !state_.working()) return;
+  const std::optional<NodeId> keeper = peers_.better_keeper(now);
+  copy_holds_at_ = now.steady + (keeper ? timing::copy_holds_every : timing::heartbeat);
+  if (keeper) state_.store.copy_holds(*keeper);
 }
 
 std::optional<Row> Replica::provisional_row(Instant at) const {
@@ -232,7 +269,10 @@ ReplicaStatus Replica::status(Now now) const {
   ReplicaStatus status{.role = role(),
                        .config = state_.committed ? state_.committed : state_.vote.accepted};
   delivery_.describe(status);
-  status.clock = now.wall;
+  status.clock = clock_.steadied(now).wall;
+  status.clock_jump = now.wall - status.clock;
+  status.clocks_in_doubt = clock_.in_doubt();
+  status.keeping = state_.store.keeping();
   status.intact = state_.intact();
   status.uptime = now.steady - started_at_;
   if (stopped_) status.trouble = stopped_->message;

@@ -55,6 +55,8 @@ class Replica final : public Standing {
   const ReplicaState& state() const { return state_; }
   ReplicaStatus status(Now now) const;
 
+  const GroupClock& clock() const { return clock_; }
+
   bool verified() const override { return state_.verified; }
   const Config* current() const override { return state_.current ? &*state_.current : nullptr; }
   Instant frontier() const override { return delivery_.frontier(); }
@@ -82,13 +84,16 @@ class Replica final : public Standing {
   void on_peer_message(NodeId from, GroupMessage& message, Now now);
   void on_message_while_stopped(Peer from, const GroupMessage& message);
   void on_append(Peer from, Append& append, Now now);
+  bool refuse_if_ahead(Peer from, const Batch& batch, Now now) const;
+  void copy_lost_holds(Now now);
   bool is_old(const Append& append, Now now) const;
   ReplicaStatus::Role role() const;
   void describe_wait(ReplicaStatus& status, Now now) const;
 
   ReplicaState state_;
   Silence silence_{state_};
-  PeerTable peers_{state_, silence_};
+  GroupClock clock_{state_};
+  PeerTable peers_{state_, silence_, clock_};
   Proposer proposer_;
   Terms terms_{state_, peers_, silence_, proposer_};
   Intake intake_{state_};
@@ -100,6 +105,7 @@ class Replica final : public Standing {
   Pace::Advice advice_;
   Publisher::Awaited awaited_;
   Instant revision_awaited_ = end_of_time;
+  Uptime copy_holds_at_ = long_ago;
   Uptime started_at_;
   Uptime last_turn_;
   Uptime next_turn_;

@@ -33,6 +33,7 @@ struct ReplicaState {
   std::optional<Config> current;    // The highest committed one whose cuts are held.
   Term retired_in;                  // R2. It outlasts the data that was deleted then.
   RowTable rows;
+  bool peers_lack_room = false;             // No majority could store another record.
   std::optional<Instant> revision_awaited;  // Someone here waits for side streams to seal past it.
 
   // Time for which this process has been running. Its own pauses are left out, so that it never

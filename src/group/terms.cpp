@@ -73,6 +73,9 @@ void Terms::on_committed(const Config& config, Now now) {
   if (config.term <= state_.committed_term()) return;
   const bool was_in_roster = state_.in_roster();
   state_.committed = config;
+  Nodes peers = config.replicas();
+  peers.erase(std::remove(peers.begin(), peers.end(), state_.self), peers.end());
+  state_.store.learn(config.settings, peers);
   if (was_in_roster && !state_.in_roster()) {
     RARE_PATH("replica: retired");
     retired_ = true;

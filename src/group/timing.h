@@ -76,6 +76,20 @@ constexpr Duration outage = 2 * term_timeout_min;
 constexpr Duration clock_step = 1ms;
 constexpr Duration idle_clock_step = 100 * clock_step;
 
+// A group that starts waits this long for the third clock, and as long before it tells of a doubt.
+constexpr Duration all_clocks_heard = 1s;
+
+// At such a start, the middle clock prevails over one that is behind by no more than this.
+constexpr Duration clocks_differ = 10s;
+
+// A wall clock that is further past the ceiling has jumped. The ceiling follows two that have
+// stayed there for this many times the size of their jump.
+constexpr Duration jump_min = 20ms;
+constexpr int jump_outlasted = 10;
+
+// Between two tries to copy a held span from a peer.
+constexpr Duration copy_holds_every = 2s;
+
 // A turn that comes later than it was due by more than this means that the process was paused.
 constexpr Duration turn_slack = 300us;
 

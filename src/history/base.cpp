@@ -29,6 +29,15 @@ Spans common(const Spans& a, const Spans& b) {
   return spans;
 }
 
+Spans without(const Spans& spans, const Spans& others) {
+  Spans gaps{{beginning_of_time, end_of_time}};
+  for (const Hold& other : others) {
+    gaps.back().to = other.from;
+    gaps.push_back({other.to, end_of_time});
+  }
+  return common(spans, gaps);
+}
+
 void Base::add_lapsed(Key key) {
   const auto place = std::ranges::lower_bound(lapsed, key.sensor, {}, &Key::sensor);
   if (place == lapsed.end() || place->sensor != key.sensor) {

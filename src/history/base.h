@@ -2,6 +2,7 @@
 // commit point of retention, of rewriting and of a copy.
 #pragma once
 
+#include "history/ages.h"
 #include "history/outline.h"
 #include "history/sensor_tails.h"
 #include "history/tree_file.h"
@@ -19,6 +20,7 @@ using Spans = std::vector<Hold>;
 
 Spans merged(std::vector<Hold> holds);
 Spans common(const Spans& a, const Spans& b);
+Spans without(const Spans& spans, const Spans& others);
 
 // A file of the late log. It lies in no span of the tree, so its `from` and `to` are upside down.
 struct LateRef {
@@ -63,6 +65,7 @@ struct Base {
   std::vector<Key> lapsed;
 
   LateFiles late;
+  std::optional<Ages> ages;
 
   void add_lapsed(Key key);
   bool has_lapsed(Key key) const;

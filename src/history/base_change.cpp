@@ -40,6 +40,16 @@ void note_bounds(const ChangeInputs& inputs, const std::vector<FileRef>& roots, 
   if (bounds) cache.add(newest.name, std::move(*bounds));
 }
 
+// The last of the room is for the step that will free the disk.
+Result<> check_room(const ChangeInputs& inputs) {
+  const Tree& tree = inputs.sources.tree;
+  if (inputs.step.horizon > tree.base().horizon ||
+      TRY(tree.folder().disk->free_bytes()) >= inputs.shape.reserve_bytes / 4) {
+    return {};
+  }
+  return fail(ErrorCode::no_space, "the disk is too full to rewrite the log");
+}
+
 Result<> change_late_log(ChangeInputs& inputs, BaseChange& change) {
   Base& next = change.base;
   LateWriter writer(inputs.shape, inputs.sources, next, [&](const LateEntries& expired) {
@@ -101,6 +111,7 @@ Result<BaseChange> make_change(ChangeInputs& inputs) {
   BaseChange change{tree.base()};
   BatchReader reader;
   if (inputs.step.rewrite) {
+    TRY(check_room(inputs));
     change.checkpoint = *TRY(inputs.sources.before.load(true));
     BlockWriter block(inputs.shape, change.checkpoint);
     BoundsBuilder bounds;

@@ -9,16 +9,12 @@ namespace {
 
 constexpr Duration leap_second = 1s;
 
-// The horizon moves in steps, so data outlives its retention by up to this.
-Duration stride_of(Duration retention) {
-  return std::clamp<Duration>(retention / 8, 1ns, timing::brief_retention);
-}
-
 }  // namespace
 
-Compactor::Compactor(Holdings& holdings, std::function<void()> on_installed,
+Compactor::Compactor(Holdings& holdings, Retention& retention, std::function<void()> on_installed,
                      std::function<void(const FileRef&)> on_damaged)
     : holdings_(holdings),
+      retention_(retention),
       on_installed_(std::move(on_installed)),
       on_damaged_(std::move(on_damaged)) {}
 
@@ -26,10 +22,7 @@ void Compactor::configure(const Config& config) {
   const Settings& settings = config.settings;
   configured_ = true;
   has_revisions_ = config.has_side_streams();
-  // A finished archive's frontier is plus infinity, so any retention would expire all of it.
-  retention_ = settings.kind == DatasetKind::live ? settings.retention : std::nullopt;
-  lateness_ = settings.lateness;
-  holds_ = merged(settings.holds);
+  retention_.set(settings);
   stamps_ahead_max_ = settings.lateness + settings.max_skew + leap_second;
 }
 
@@ -43,22 +36,21 @@ std::optional<BaseStep> Compactor::plan(Instant limit) const {
 
 std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
   const Base& base = *holdings_.base;
-  if (!retention_ || limit == end_of_time) return {};
-  // A full disk stalls the frontier, and would never be freed if retention followed that alone.
-  const Instant present = std::max(limit, std::min(clock_, end_of_time) - lateness_);
-  if (present - base.horizon <= *retention_) return {};
-  const Instant expiry = std::min(limit, present - *retention_);
-  if (expiry - base.horizon < stride_of(*retention_)) return {};
+  if (limit == end_of_time) return {};
+  const Instant stable = std::max(holdings_.below_frontier(), base.at());
+  const Instant expiry = std::min(std::max(limit, base.at()), retention_.expiry(stable));
+  if (expiry < base.horizon + retention_.stride()) return {};
   if (expiry <= base.at()) return BaseStep{base.at(), false, expiry};
 
-  const auto hold = std::ranges::upper_bound(holds_, base.at(), {}, &Hold::to);
-  if (hold != holds_.end() && hold->from <= base.at()) {
+  const Spans& holds = retention_.holds();
+  const auto hold = std::ranges::upper_bound(holds, base.at(), {}, &Hold::to);
+  if (hold != holds.end() && hold->from <= base.at()) {
     RARE_PATH("a hold is rewritten as it expires");
     const Instant block_end =
         holdings_.index.cut(base.at(), holdings_.shape.block_bytes, true).value_or(end_of_time);
     return BaseStep{std::min({block_end, hold->to, expiry}), true, expiry};
   }
-  Instant to = hold != holds_.end() ? std::min(hold->from, expiry) : expiry;
+  Instant to = hold != holds.end() ? std::min(hold->from, expiry) : expiry;
   // Stopping at a checkpoint saves hashing the records after it again.
   if (const Instant saved = holdings_.checkpoint_before(to).at; saved > base.at()) to = saved;
   return BaseStep{to, false, to};
@@ -68,8 +60,7 @@ std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
   const HistoryShape& shape = holdings_.shape;
   const Base& base = *holdings_.base;
   if (limit <= base.at()) return {};
-  const bool brief = retention_ && *retention_ <= timing::brief_retention;
-  const std::size_t budget = brief ? shape.brief_log_bytes : shape.log_bytes;
+  const std::size_t budget = retention_.is_brief() ? shape.brief_log_bytes : shape.log_bytes;
   const bool finished = limit == end_of_time;
   // An idle group's skips fill the log behind a few batches, which would never make a block.
   const bool clogged = holdings_.index.weight() > 0 &&
@@ -81,9 +72,17 @@ std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
   return BaseStep{cut.value_or(limit), true, base.horizon};
 }
 
+bool Compactor::needs_saving_again() const {
+  const Base& base = *holdings_.base;
+  return kept_after(base, retention_.spans_to_keep(base), base.horizon) != base.kept ||
+         holdings_.could_release_log() || retention_.has_outrun(base);
+}
+
 bool Compactor::start_next(bool thorough) {
   if (busy_) return false;
-  if (!configured_ || (!trouble_.empty() && !thorough)) return true;
+  // A replica with no room to catch up never has a current config. It knows no frontier either, so
+  // it can only let go of what is beneath its base.
+  if ((!configured_ && !retention_.is_pressed()) || (!trouble_.empty() && !thorough)) return true;
   const Base& base = *holdings_.base;
   // An idle side stream seals only when it is asked to. Meanwhile only the disk's need of room is a
   // reason to take a shorter step than the other replicas will.
@@ -92,10 +91,8 @@ bool Compactor::start_next(bool thorough) {
   const bool must_wait = step && step->to > std::max(limit, base.at());
   revision_wanted_ = must_wait ? step->to : end_of_time;
   if (must_wait) step = thorough ? plan_expiry(limit) : std::nullopt;
-  if (!step && thorough &&
-      (kept_after(base, holds_, base.horizon) != base.kept || holdings_.could_release_log())) {
+  if (!step && thorough && configured_ && needs_saving_again())
     step = BaseStep{base.at(), false, base.horizon};
-  }
   if (!step) return true;
   // The new base's sensor tails must cover all that goes beneath it.
   holdings_.infer_delivery();
@@ -116,7 +113,7 @@ void Compactor::build(const BaseStep& step) {
                           ? holdings_.sources_of(holdings_.index.overlapping(base.at(), step.to))
                           : holdings_.sources_at(step.to),
                       {},
-                      holds_,
+                      retention_.spans_to_keep(base),
                       {holdings_.sensor_tails, stamps_ahead_max_},
                       has_revisions_,
                       holdings_.frontier != end_of_time};
@@ -126,6 +123,7 @@ void Compactor::build(const BaseStep& step) {
   for (const BatchRef& batch : inputs.sources.batches)
     first_stamp = std::min(first_stamp, batch.stamps.least);
   busy_ = true;
+  began_under_ = retention_.version();
   holdings_.jobs.run(
       Lane::upkeep, [inputs = std::move(inputs)]() mutable { return make_change(inputs); },
       [this, first_stamp](Result<BaseChange> change) {
@@ -177,6 +175,7 @@ void Compactor::adopt(Base offered) {
   // The peer may still keep what has expired here, and those files were not copied.
   for (const Key& key : own.lapsed) offered.add_lapsed(key);
   busy_ = true;
+  began_under_ = retention_.version();
   commit({std::move(offered), std::move(*checkpoint), {}}, true);
 }
 
@@ -186,6 +185,7 @@ void Compactor::commit(BaseChange change, bool adopted) {
   std::ranges::sort(next.moves);
   next.moves.erase(std::unique(next.moves.begin(), next.moves.end()), next.moves.end());
   holdings_.describe_log(next);
+  next.ages = retention_.ages_to_save();
   // The new files with the old spans: the difference is what can be deleted.
   auto grown = std::make_shared<Base>();
   grown->roots = next.roots;

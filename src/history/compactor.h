@@ -4,17 +4,17 @@
 
 #include "history/base_change.h"
 #include "history/holdings.h"
+#include "history/retention.h"
 
 namespace freezeframe::storage {
 
 class Compactor {
  public:
   // `on_installed` follows each change, and `on_damaged` names a file that needs repair.
-  Compactor(Holdings& holdings, std::function<void()> on_installed,
+  Compactor(Holdings& holdings, Retention& retention, std::function<void()> on_installed,
             std::function<void(const FileRef&)> on_damaged);
 
   void configure(const Config& config);
-  void set_clock(Instant clock) { clock_ = clock; }
 
   // Starts the change that is due, if any. With `thorough` it also looks for segments to free.
   // Returns whether there is nothing to do for now.
@@ -28,6 +28,10 @@ class Compactor {
   void adopt(Base offered);
 
   bool busy() const { return busy_; }
+
+  // No change that began under settings older than these is still under way.
+  std::uint64_t settings_in_force() const { return busy_ ? began_under_ : retention_.version(); }
+
   Instant revision_wanted() const { return revision_wanted_; }  // As in a Store.
   const std::string& trouble() const { return trouble_; }
 
@@ -45,6 +49,7 @@ class Compactor {
   std::optional<BaseStep> plan(Instant limit) const;
   std::optional<BaseStep> plan_expiry(Instant limit) const;
   std::optional<BaseStep> plan_rewrite(Instant limit) const;
+  bool needs_saving_again() const;
   void build(const BaseStep& step);
   void commit(BaseChange change, bool adopted);
   void tidy(std::vector<FileRef> expired);
@@ -52,16 +57,14 @@ class Compactor {
   void rest(std::string trouble);  // Until the next thorough look.
 
   Holdings& holdings_;
+  Retention& retention_;
   const std::function<void()> on_installed_;
   const std::function<void(const FileRef&)> on_damaged_;
   bool configured_ = false;
   bool has_revisions_ = false;
   Instant revision_wanted_ = end_of_time;
-  std::optional<Duration> retention_;
-  Duration lateness_{};
-  Instant clock_ = beginning_of_time;
+  std::uint64_t began_under_ = 0;
   Instant wanted_by_peer_ = beginning_of_time;
-  Spans holds_;
   std::deque<Rewrite> rewrites_;  // As many as make an index.
   Duration stamps_ahead_max_{};   // Of the seal of their batch.
   bool busy_ = false;

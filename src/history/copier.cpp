@@ -38,18 +38,33 @@ bool list_lacking(Tree& tree, const std::vector<FileRef>& files, std::set<FileNa
   return all_here;
 }
 
+// Those of `files` that are known to be no part of the tree.
+std::set<FileName> not_in(Tree& tree, const std::deque<FileRef>& files) {
+  std::set<FileName> absent;
+  for (const FileRef& file : files) {
+    const auto found =
+        file.is_late() ? tree.base().late.refs() : tree.list([&](const FileRef& ref) {
+          return ref.from <= file.from && file.to <= ref.to;
+        });
+    if (found && std::ranges::count(*found, file.name, &FileRef::name) == 0)
+      absent.insert(file.name);
+  }
+  return absent;
+}
+
 }  // namespace
 
-Copier::Copier(Holdings& holdings, Compactor& compactor, CopySource::Send send,
-               std::function<void()> on_stopped)
+Copier::Copier(Holdings& holdings, Retention& retention, Compactor& compactor,
+               CopySource::Send send, std::function<void()> on_stopped)
     : holdings_(holdings),
+      retention_(retention),
       compactor_(compactor),
       send_(std::move(send)),
       on_stopped_(std::move(on_stopped)) {}
 
-void Copier::copy_base(NodeId from) {
+void Copier::copy_base(NodeId from, bool needed) {
   if (copy_) return;
-  copy_ = Copy{from};
+  copy_ = Copy{from, needed};
   copy_->complete = std::make_shared<std::set<FileName>>();
   for (const FileRef& root : holdings_.base->roots) copy_->complete->insert(root.name);
   for (const LateRef& late : holdings_.base->late.files) copy_->complete->insert(late.file.name);
@@ -59,8 +74,12 @@ void Copier::copy_base(NodeId from) {
 
 void Copier::on_installed() {
   if (copy_ && copy_->adopting) {
+    std::erase_if(damaged_, [&](const FileRef& ref) { return copy_->outdated.contains(ref.name); });
+    peers_asked_ = 0;
+    repair_pause_ = damaged_.empty() ? timing::repair_pause
+                                     : std::min(2 * repair_pause_, timing::repair_pause_max);
     copy_.reset();
-    damaged_.clear();  // Any that the new base shares will be found again.
+    lack_a_hold_.clear();
   }
 }
 
@@ -82,11 +101,14 @@ void Copier::on_chunk(Peer from, const FileChunk& chunk, Now now) {
 }
 
 Uptime Copier::on_turn(Now now) {
+  if (std::exchange(out_of_room_, false)) wait_for_room(now);
+  if (copy_ && awaits_room(now)) return room_at_;
   while (!job_) {
     if (!download_ && copy_) start_copy_step(now);
     if (!download_ && !copy_ && !job_) start_repair_step(now);
     if (!download_) break;
-    if (const std::optional<AskChunk> ask = download_->on_turn(now)) {
+    if (std::optional<AskChunk> ask = download_->on_turn(now)) {
+      ask->base = holdings_.base->at();
       serial_ = download_->next_serial();
       send_(peer_of(download_->peer()), *ask);
     }
@@ -128,10 +150,10 @@ void Copier::start_repair_step(Now now) {
   }
   RARE_PATH("no peer has a damaged file, so a whole base is copied");
   peers_asked_ = 0;
-  next_repair_ = now.steady + timing::repair_pause;
+  next_repair_ = now.steady + repair_pause_;
   // A file that nobody has must not keep the others waiting.
   std::rotate(damaged_.begin(), damaged_.begin() + 1, damaged_.end());
-  copy_base(peers_[whole_copies_++ % peers_.size()]);
+  copy_base(peers_[whole_copies_++ % peers_.size()], false);
   start_copy_step(now);
 }
 
@@ -152,16 +174,34 @@ void Copier::take_offer(const Bytes& bytes, Now now) {
     return base;
   };
   Result<Base> offer = parse();
-  if (!offer || offer->at() < holdings_.base->at()) return stop_copy();
-  // Nothing that has expired here comes back, so its files are not needed.
-  offer->horizon = std::max(offer->horizon, holdings_.base->horizon);
-  offer->kept = common(offer->kept, holdings_.base->kept);
+  const Base& own = *holdings_.base;
+  if (!offer || offer->at() < own.at() || would_lose_a_hold(*offer)) return stop_copy();
+  if (copy_->needed) retention_.inherit(*offer);
+  // Of what has expired here only a hold comes back, so the files of the rest are not needed.
+  Spans wanted = own.kept;
+  wanted.insert(wanted.end(), retention_.holds().begin(), retention_.holds().end());
+  offer->horizon = std::max(offer->horizon, own.horizon);
+  offer->kept = common(offer->kept, merged(std::move(wanted)));
+  if (!without(offer->kept, own.kept).empty()) {
+    RARE_PATH("a held span comes back from a peer");
+    copy_->complete->clear();
+  }
   // The copy must gain on the ingest, however fast that is, so each further round is less polite.
   if (copy_->offer_outdated)
     copy_->pause = copy_->pause == timing::chunk_pause ? timing::chunk_pause / 4 : 0ns;
   copy_->offer = std::make_shared<Base>(std::move(*offer));
   copy_->offered = now.steady;
   copy_->offer_outdated = false;
+}
+
+// E4. If every peer lacks the span, no hold of it was ever confirmed, and catching up comes first.
+bool Copier::would_lose_a_hold(const Base& offer) {
+  const Spans here = common(holdings_.base->kept, {{beginning_of_time, holdings_.settled}});
+  if (without(common(here, retention_.holds()), offer.kept).empty()) return false;
+  RARE_PATH("a peer's base lacks a held span");
+  if (!contains(lack_a_hold_, copy_->peer)) lack_a_hold_.push_back(copy_->peer);
+  return !copy_->needed ||
+         !std::ranges::all_of(peers_, [this](NodeId peer) { return contains(lack_a_hold_, peer); });
 }
 
 void Copier::find_lacking() {
@@ -177,8 +217,23 @@ void Copier::find_lacking() {
       [this](std::vector<FileRef> lacking) {
         job_ = false;
         copy_->lacking = std::move(lacking);
-        if (!copy_->lacking.empty()) return;
+        if (copy_->lacking.empty()) adopt();
+      });
+}
+
+void Copier::adopt() {
+  job_ = true;
+  holdings_.jobs.run(
+      Lane::upkeep,
+      [tree = Tree(holdings_.tree_folder, copy_->offer), damaged = damaged_]() mutable {
+        return not_in(tree, damaged);
+      },
+      [this](std::set<FileName> outdated) {
+        job_ = false;
+        if (would_lose_a_hold(*copy_->offer)) return stop_copy();
         RARE_PATH("a peer's base is adopted");
+        retention_.heed(*copy_->offer);
+        copy_->outdated = std::move(outdated);
         copy_->adopting = true;
         compactor_.adopt(*copy_->offer);
       });
@@ -188,8 +243,11 @@ void Copier::save(const FileRef& file, Bytes bytes) {
   job_ = true;
   holdings_.jobs.run(
       Lane::upkeep,
-      [folder = holdings_.tree_folder, file, bytes = std::move(bytes)]() -> Result<> {
+      [folder = holdings_.tree_folder, file, bytes = std::move(bytes),
+       reserve = holdings_.shape.reserve_bytes]() -> Result<> {
         if (!TreeFile::check(file, bytes)) return fail({ErrorCode::not_found, {}});
+        if (TRY(folder.disk->free_bytes()) < reserve / 2 + file.size)
+          return fail({ErrorCode::no_space, {}});
         return TreeFile::save_copy(folder, file, bytes);
       },
       [this, task = task_](const Result<>& saved) {
@@ -208,15 +266,25 @@ void Copier::on_file(const Result<>& saved) {
     RARE_PATH("a damaged file is repaired from a peer");
     damaged_.pop_front();
     peers_asked_ = 0;
+    repair_pause_ = timing::repair_pause;
   } else if (saved) {
     copy_->lacking.pop_back();
     copy_->setbacks = 0;
+  } else if (saved.error().code == ErrorCode::no_space) {
+    out_of_room_ = true;
   } else if (++copy_->setbacks < setbacks_max) {
     copy_->offer.reset();
     copy_->lacking.clear();
   } else {
     stop_copy();
   }
+}
+
+// With the peer's ages, the compactor can now drop what that peer has dropped.
+void Copier::wait_for_room(Now now) {
+  RARE_PATH("a copy waits for room");
+  room_at_ = now.steady + timing::room_pause;
+  stop_copy();
 }
 
 void Copier::stop_copy() {

@@ -10,13 +10,17 @@ namespace freezeframe::storage {
 class Copier {
  public:
   // `on_stopped` is called, from the `done` of a job, when the copy of a base ends with no change.
-  Copier(Holdings& holdings, Compactor& compactor, CopySource::Send send,
+  Copier(Holdings& holdings, Retention& retention, Compactor& compactor, CopySource::Send send,
          std::function<void()> on_stopped);
 
   void set_peers(Nodes peers) { peers_ = std::move(peers); }
 
-  void copy_base(NodeId from);
+  // Unless it is `needed` to catch up, no base is taken that lacks a held span which is here.
+  void copy_base(NodeId from, bool needed);
   bool copying() const { return copy_.has_value(); }
+
+  // The copy waits for the disk to have room, so the compactor should go on.
+  bool awaits_room(Now now) const { return now.steady < room_at_; }
 
   // The compactor has installed a base, or given up.
   void on_installed();
@@ -32,6 +36,7 @@ class Copier {
  private:
   struct Copy {
     NodeId peer{};
+    bool needed = false;
     std::shared_ptr<Base> offer;
     Uptime offered;
     bool offer_outdated = false;  // Files were fetched since, which may have taken long.
@@ -39,6 +44,7 @@ class Copier {
     std::shared_ptr<std::set<FileName>> complete;  // Files that are here with all beneath them.
     Duration pause = timing::chunk_pause;
     unsigned setbacks = 0;
+    std::set<FileName> outdated;  // Damaged files of ours that the offer does without.
     bool adopting = false;
   };
 
@@ -47,21 +53,29 @@ class Copier {
   void download(NodeId peer, FileName file, std::uint64_t size_max, Duration pause);
   void finish_download(Now now);
   void take_offer(const Bytes& bytes, Now now);
+  bool would_lose_a_hold(const Base& offer);
   void find_lacking();
+  void adopt();
   void save(const FileRef& file, Bytes bytes);
   void on_file(const Result<>& saved);
+  void wait_for_room(Now now);
   void stop_copy();
 
   Holdings& holdings_;
+  Retention& retention_;
   Compactor& compactor_;
   const CopySource::Send send_;
   const std::function<void()> on_stopped_;
   Nodes peers_;
 
   std::optional<Copy> copy_;
+  Nodes lack_a_hold_;  // Peers whose bases were refused for that.
+  bool out_of_room_ = false;
+  Uptime room_at_ = long_ago;
   std::deque<FileRef> damaged_;
   std::size_t peers_asked_ = 0;  // For the first of `damaged_`.
   std::size_t whole_copies_ = 0;
+  Duration repair_pause_ = timing::repair_pause;
   Uptime next_repair_ = long_ago;
 
   std::optional<Download> download_;

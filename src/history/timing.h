@@ -9,16 +9,23 @@ namespace freezeframe::storage::timing {
 constexpr Duration tick = 20ms;
 constexpr Duration slow_tick = 1s;
 
-// --- compactor.cpp
+// --- retention.cpp
 
 // With no more retention than this, data is not worth rewriting. The horizon also moves in steps of
 // an eighth of the retention, up to this.
 constexpr Duration brief_retention = 1min;
 
+// A longer step of the count is a stall or a pause, and is left out.
+constexpr Duration count_step_max = 2 * slow_tick;
+
 // --- copier.cpp, copy_source.cpp
 
 constexpr Duration chunk_pause = 4ms;
 constexpr Duration repair_pause = slow_tick;
+constexpr Duration repair_pause_max = 1min;  // If the peers' copies of the file are damaged too.
+
+// After a copy that found no room, the compactor has this long to make some.
+constexpr Duration room_pause = 2 * slow_tick;
 
 // Fetching outruns ingest many times over, so this head start is plenty.
 constexpr Duration pin_time = 1s;

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "base/host.h"
-#include "wire/epoch.h"
+#include "wire/group_messages.h"
 
 namespace freezeframe {
 
@@ -56,8 +56,12 @@ class Store {
 
   // The same for one that a peer holds. Disks fill at different batches, and an epoch whose members
   // cannot catch up with each other delivers nothing, not even the seals that retention needs. So
-  // this may use half of the room that is kept free.
-  virtual Result<> append_fetched(const Batch& batch) = 0;
+  // this may use half of the room that is kept free, or nearly all if a term waits for it.
+  virtual Result<> append_fetched(const Batch& batch, bool for_a_term) = 0;
+
+  // With `none`, batches with records are refused.
+  enum class Room { plenty, little, none };
+  virtual Room room() const = 0;
 
   // Raises a clock stream, whose batches are all empty, in one step.
   virtual void skip_to(StreamId stream, Prefix prefix) = 0;
@@ -77,6 +81,11 @@ class Store {
   // below `streams_opened`, need no longer be tracked once they are beneath the base.
   virtual void configure(const Config& current) = 0;
 
+  // A config has committed. Its settings count at once, though its cuts may never be held.
+  virtual void learn(const Settings& settings, const Nodes& peers) = 0;
+
+  virtual Keeping keeping() const = 0;
+
   // The first `count` batches of the stream are held and delivered, so their verdicts are final.
   virtual void deliver(StreamId stream, std::uint64_t count) = 0;
   virtual Instant delivered_seal(StreamId stream) const = 0;
@@ -95,8 +104,8 @@ class Store {
   // The same for every stream, side streams too, which `settled` may pass (L2).
   virtual Instant late_settled() const = 0;
 
-  // The time by which retention goes on while the frontier is stalled.
-  virtual void set_clock(Instant clock) = 0;
+  // Whether retention is to go on though the frontier is stalled (E2).
+  virtual void set_pressed(bool pressed) = 0;
 
   // ---- The base: beneath it, batches are no longer kept one by one ----
 
@@ -110,6 +119,9 @@ class Store {
   // base. It gives up if the peer falls silent. It never lowers `held`, `base` or `settled`.
   virtual void copy_base(NodeId from) = 0;
   virtual bool copying() const = 0;
+
+  // The same, for a held span that the peer keeps and this replica lacks.
+  virtual void copy_holds(NodeId from) = 0;
 };
 
 }  // namespace freezeframe

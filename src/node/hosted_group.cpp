@@ -235,11 +235,12 @@ Uptime HostedGroup::run_parts(Now now) {
   if (!rests) parts_->replica.advance(now);
   // One that has just been finished stays awake a while, to tell the others.
   if (!may_rest()) rest_.wake(now);
+  const protocol::GroupClock& clock = parts_->replica.clock();
   return std::min({
       rests || !may_rest() ? never : rest_.awake_until(),
       parts_->reads.on_turn(now),
-      parts_->keys.on_turn(now),
-      parts_->directory ? parts_->directory->on_turn(now) : never,
+      parts_->keys.on_turn(clock.steadied(now)),
+      parts_->directory ? parts_->directory->on_turn(clock.middle(now)) : never,
       rests ? never : parts_->replica.on_turn(now),
       parts_->history->on_turn(now),
   });

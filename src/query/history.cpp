@@ -60,9 +60,9 @@ class StoredHistory final : public History {
             recovered.log, [this](const Result<>& flushed) { on_flushed(flushed); },
             [this](const Error& error) { on_failed(error); }),
         compactor_(
-            holdings_, [this] { on_installed(); }, repair_),
+            holdings_, retention_, [this] { on_installed(); }, repair_),
         source_(holdings_, compactor_, send_),
-        copier_(holdings_, compactor_, send_, [this] { listener_.on_synced(); }),
+        copier_(holdings_, retention_, compactor_, send_, [this] { listener_.on_synced(); }),
         scrubber_(holdings_, repair_),
         queries_(holdings_, workers, repair_),
         lane_(group == directory_group ? Lane::archive : Lane::log),
@@ -84,8 +84,14 @@ class StoredHistory final : public History {
     return holdings_.append(batch);
   }
 
-  Result<> append_fetched(const Batch& batch) override {
-    return free_bytes_ < reserve_bytes_ / 2 ? append(batch) : holdings_.append(batch);
+  Result<> append_fetched(const Batch& batch, bool for_a_term) override {
+    const std::uint64_t floor = reserve_bytes_ / (for_a_term ? 16 : 2);
+    return free_bytes_ < floor ? append(batch) : holdings_.append(batch);
+  }
+
+  Room room() const override {
+    if (is_full()) return Room::none;
+    return free_bytes_ < 2 * reserve_bytes_ ? Room::little : Room::plenty;
   }
 
   void skip_to(StreamId stream, Prefix prefix) override {
@@ -106,11 +112,19 @@ class StoredHistory final : public History {
   void configure(const Config& current) override {
     lane_ = current.settings.kind == DatasetKind::live ? Lane::log : Lane::archive;
     compactor_.configure(current);
-    copier_.set_peers(current.replicas());
     remembered_ = {current.forgotten, current.streams_opened, {}};
     for (const Stream& stream : current.streams) remembered_.streams.insert(stream.id);
     forget_streams();
     next_slow_tick_ = next_tick_ = long_ago;
+  }
+
+  void learn(const Settings& settings, const Nodes& peers) override {
+    retention_.set(settings);
+    copier_.set_peers(peers);
+  }
+
+  Keeping keeping() const override {
+    return {compactor_.settings_in_force(), without(retention_.holds(), holdings_.base->kept)};
   }
 
   void deliver(StreamId stream, std::uint64_t count) override {
@@ -130,13 +144,14 @@ class StoredHistory final : public History {
   }
   Instant settled() const override { return holdings_.settled; }
   Instant late_settled() const override { return std::max(base(), holdings_.late_frontier); }
-  void set_clock(Instant clock) override { compactor_.set_clock(clock); }
+  void set_pressed(bool pressed) override { pressed_ = pressed; }
 
   Instant base() const override { return holdings_.base->at(); }
   std::uint64_t beneath_base(StreamId stream) const override {
     return holdings_.index[stream].base.count;
   }
-  void copy_base(NodeId from) override { copier_.copy_base(from); }
+  void copy_base(NodeId from) override { copier_.copy_base(from, true); }
+  void copy_holds(NodeId from) override { copier_.copy_base(from, false); }
   bool copying() const override { return copier_.copying(); }
 
   void query(Query query, Done<QueryAnswer> done) override {
@@ -219,7 +234,7 @@ class StoredHistory final : public History {
     if (thorough) {
       next_slow_tick_ = now.steady + timing::slow_tick;
       holdings_.reader.shrink();
-      const bool short_of_room = free_bytes_ < 2 * reserve_bytes_;
+      const bool short_of_room = room() != Room::plenty;
       holdings_.log.keep_spares(!short_of_room && !is_finished());
       if (short_of_room) cleaner_.start(free_bytes_);
     }
@@ -229,8 +244,9 @@ class StoredHistory final : public History {
     }
     if (thorough || (upkeep_is_due_ && now.steady >= next_tick_)) {
       next_tick_ = now.steady + timing::tick;
-      upkeep_is_due_ =
-          copier_.copying() || source_.pins_base(now) || !compactor_.start_next(thorough);
+      retention_.count(std::max(holdings_.below_frontier(), base()), pressed_, now.steady);
+      const bool copies = copier_.copying() && !copier_.awaits_room(now);
+      upkeep_is_due_ = copies || source_.pins_base(now) || !compactor_.start_next(thorough);
     }
     // While batches come, one of their turns will do.
     if (upkeep_is_due_) return std::min(next_tick_ + timing::tick, next_slow_tick_);
@@ -288,6 +304,7 @@ class StoredHistory final : public History {
     copier_.repair(file);
   };
   Holdings holdings_;
+  Retention retention_{*holdings_.base};
   Compactor compactor_;
   CopySource source_;
   Copier copier_;
@@ -299,6 +316,7 @@ class StoredHistory final : public History {
   Remembered remembered_;
   bool failed_ = false;
   bool awaited_ = false;
+  bool pressed_ = false;
   bool upkeep_is_due_ = false;
   Uptime next_tick_ = long_ago;
   Uptime next_slow_tick_ = long_ago;

@@ -19,6 +19,7 @@ struct AskChunk {
   std::uint64_t serial = 0;  // Repeated in the answer.
   FileName file{};
   std::uint64_t offset = 0;
+  Instant base = beginning_of_time;  // The asker's. It can adopt none that is beneath this.
 };
 
 struct FileChunk {

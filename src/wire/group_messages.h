@@ -79,6 +79,12 @@ struct Lacking {
 
 // ---- Between replicas ----
 
+// What a replica's history says of the holds.
+struct Keeping {
+  std::uint64_t settings_version = 0;  // It will delete nothing more by earlier ones.
+  std::vector<Hold> lacking;           // What had expired of their holds.
+};
+
 struct Hello {
   Incarnation incarnation{};
   Term committed;  // The latest term that the sender knows to be committed.
@@ -91,6 +97,11 @@ struct Hello {
   bool knows_side_streams = false;
   std::vector<Duration> heard_ago;  // For each of those.
   std::optional<RowKey> row_key;
+  std::optional<Instant> wall;          // Its wall clock, as it is.
+  Instant ceiling = beginning_of_time;  // The group's, if it knows one (C1).
+  std::uint64_t settings_version = 0;   // Of its latest config, committed or not.
+  std::optional<Keeping> keeping;
+  bool full = false;  // Its disk has no room for more records.
 };
 
 // Also a replica's ack to a writer.
@@ -221,6 +232,9 @@ struct ReplicaStatus {
   double growth = 0;     // Bytes a second that are added to its blocks; zero if that is unknown.
   bool dropped = false;  // It has had a Drop, and its files are gone.
   std::vector<std::string> warnings;  // Of the whole process, when asked about the directory.
+  std::optional<Keeping> keeping;
+  Duration clock_jump{};         // By this its wall clock is past `clock`, which does not follow.
+  bool clocks_in_doubt = false;  // The group has started, and takes no clock for the time (C2).
 };
 
 using GroupMessage = std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch,

@@ -232,7 +232,8 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   fill(100);
   // A base has only gained fields at its end, so the sum starts from that of the first release.
   Bytes first_base = serialize(Base());
-  first_base.resize(first_base.size() - serialize(LateFiles()).size());
+  first_base.resize(first_base.size() - serialize(LateFiles()).size() -
+                    serialize(std::optional<Ages>()).size());
   store(first_base.data(), static_cast<std::uint32_t>(first_base.size() - sizeof(std::uint32_t)));
   std::uint64_t sum = checksum(wrap(first_base));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);

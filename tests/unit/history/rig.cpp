@@ -17,7 +17,7 @@ void Rig::stop() {
 
 Result<> Rig::open() {
   history_ = TRY(History::open(disk, workers, *this, GroupId{0}, "group", *this, shape));
-  if (config_) history_->configure(*config_);
+  if (config_) configure(Config(*config_));
   return {};
 }
 
@@ -29,6 +29,9 @@ void Rig::restart() {
 
 void Rig::configure(const Config& config) {
   config_ = config;
+  Nodes peers = config.replicas();
+  peers.erase(std::remove(peers.begin(), peers.end(), node), peers.end());
+  history_->learn(config.settings, peers);
   history_->configure(config);
 }
 
@@ -41,6 +44,11 @@ void Rig::run(Duration time) {
     for (turn(); workers.run_all();) turn();
     if (now.steady == end) return;
   }
+}
+
+void Rig::settle_for(Duration time, Instant frontier) {
+  for (auto left = time / 20ms; left >= 0; --left, run(20ms))
+    history_->settle(frontier - 1ns * left);
 }
 
 void Rig::run_with(const std::vector<Rig*>& peers, Duration time) {

@@ -28,6 +28,9 @@ class Rig : public Store::Listener, public Network {
   void turn();
   void run(Duration time = 0ns);
 
+  // The same, while the frontier creeps up to `frontier`. Time spent in a stall ages nothing.
+  void settle_for(Duration time, Instant frontier);
+
   // Runs this and its peers, with their messages, for this long.
   void run_with(const std::vector<Rig*>& peers, Duration time);
 

@@ -184,8 +184,7 @@ TEST(Store, ForgetsWhatLiesPastAnEndThatItNeverHeardOf) {
   append(peer, one, 1, 1);
   append(peer, two, 1, 100);
   peer.run();
-  peer->settle(start + 100ms);
-  peer.run(1s);
+  peer.settle_for(1s, start + 100ms);
   config.streams_opened = 2;
   config.streams = {{two}};
   config.forgotten = peer->base();
@@ -208,8 +207,7 @@ TEST(Store, APeersBaseDoesNotDeliverWhatLiesPastAnEnd) {
   append(peer, one, 1, 1);
   append(peer, two, 1, 100);
   peer.run();
-  peer->settle(start + 100ms);
-  peer.run(1s);
+  peer.settle_for(1s, start + 100ms);
   stale->copy_base(peer.node);
   stale.run_with({&peer}, 100ms);
   ASSERT_GT(stale->settled(), start + 2ms);
@@ -274,8 +272,7 @@ Batch batch_rejecting(std::uint64_t seq) {
 
 void settle_all(Rig& rig) {
   rig.run();
-  rig->settle(rig->held(one).seal);
-  rig.run(2s);
+  rig.settle_for(2s, rig->held(one).seal);
 }
 
 bool has_expired(Rig& rig, std::uint64_t seq) {
@@ -329,7 +326,7 @@ TEST(Store, AnIdleGroupsLogStaysSmall) {
     rig->settle(start + 1ms * (count - 1));
     rig.run(20ms);
   }
-  EXPECT_LT(rig.disk.used_bytes(), 30 << 10);
+  EXPECT_LT(rig.disk.used_bytes() - 2 * rig.disk.files()["group/base"].size(), 29 << 10);
   rig.restart();
   EXPECT_EQ(rig->held(two), (Prefix{5000, start + 5s}));
   EXPECT_EQ(seqs_at(rig, start + 2ms), Seqs{2});
@@ -409,7 +406,7 @@ TEST(Store, ANearlyFullDiskTakesAPeersBatchesDownToHalfItsReserve) {
   std::int64_t number = 1;
   for (; rig->append(batch_of(one, number)); ++number) rig.run(1ms);
   const std::int64_t first_refused = number;
-  for (; rig->append_fetched(batch_of(one, number)); ++number) rig.run(1ms);
+  for (; rig->append_fetched(batch_of(one, number), false); ++number) rig.run(1ms);
   EXPECT_GT(number, first_refused);
   rig->save_vote({1});
   rig.run();
@@ -434,7 +431,7 @@ TEST(Store, AStreamThatIsAheadDoesNotKeepExpiredBatchesOnAFullDisk) {
     }
     const auto stall = [&] {
       rig->settle(start + 1ms * behind);
-      rig->set_clock(start + 1h);
+      rig->set_pressed(true);
     };
     stall();
     rig.disk.fail_after(3 * crash_after);

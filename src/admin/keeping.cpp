@@ -1,0 +1,96 @@
+// Holds and retention: a command succeeds only once the replicas have said what they keep.
+#include "admin/admin.h"
+#include "admin/directory_link.h"
+#include "admin/timing.h"
+#include "base/fail.h"
+#include "text/time_text.h"
+
+namespace freezeframe {
+namespace {
+
+// One of an earlier release tells only of its config.
+bool is_bound(const ReplicaStatus& replica, std::uint64_t version) {
+  if (!replica.config || !replica.intact) return false;
+  return (replica.keeping ? replica.keeping->settings_version : replica.config->settings.version) >=
+         version;
+}
+
+// A replica that is away deletes only what had outlived the old settings when they ended, and gets
+// any held span back from this majority (E4).
+bool is_bound(const GroupStatus& status, bool awaits_all) {
+  const ReplicaStatus* best = best_informed(status);
+  if (best == nullptr) return false;
+  Nodes bound;
+  for (const auto& [node, replica] : status) {
+    if (is_bound(replica, best->config->settings.version)) bound.push_back(node);
+  }
+  return best->config->is_majority(bound) && (!awaits_all || bound.size() == status.size());
+}
+
+}  // namespace
+
+Result<std::vector<Hold>> Admin::await_keeping(const std::string& dataset) {
+  TRY(await_settings(dataset));
+  const CatalogPtr catalog = cached();
+  const Dataset& wanted = *TRY(catalog->dataset(dataset));
+  std::map<GroupId, Nodes> unsure;
+  for (const GroupId id : wanted.groups) unsure[id] = replicas_of(catalog->groups.at(id));
+  const Uptime stragglers_until = link_->now().steady + timing::answer_wait;
+  std::vector<Hold> lacking;
+  TRY(await_catalog(fmt::format("telling the replicas of '{}'", dataset), [&](const Catalog&) {
+    for (const auto& [id, status] :
+         link_->poll(unsure, AskStatus{}, directory::timing::brief_wait)) {
+      if (!has_settings(status, wanted, id) ||
+          !is_bound(status, link_->now().steady < stragglers_until)) {
+        continue;
+      }
+      unsure.erase(id);
+      for (const auto& [node, replica] : status) {
+        if (replica.keeping)
+          std::ranges::copy(replica.keeping->lacking, std::back_inserter(lacking));
+      }
+    }
+    return unsure.empty();
+  }));
+  return lacking;
+}
+
+Result<> Admin::set_dataset(const std::string& name, const DatasetOptions& options) {
+  if (!options.retention) {
+    TRY(change(SetDataset{name, options}));
+    return await_settings(name);
+  }
+  const CatalogPtr before = TRY(catalog());
+  const Dataset* dataset = before->find(name);
+  const bool shortens = dataset != nullptr && options.retention->value_or(Duration::max()) <
+                                                  dataset->retention.value_or(Duration::max());
+  TRY(change(SetDataset{name, options}));
+  if (shortens) {
+    if (const Result<> told = await_settings(name); !told)
+      notice_(fmt::format("The change is saved, but {}.", told.error().message));
+    return {};
+  }
+  const Result<std::vector<Hold>> told = await_keeping(name);
+  if (told) return {};
+  return fail(told.error().code, "the change is saved, but the old retention may still delete: {}",
+              told.error().message);
+}
+
+Result<std::uint32_t> Admin::add_hold(const AddHold& hold) {
+  TRY(change(hold));
+  const CatalogPtr catalog = cached();
+  std::uint32_t id = 0;
+  for (const EventHold& each : TRY(catalog->dataset(hold.dataset))->holds) {
+    if (each.from == hold.from && each.to == hold.to && each.why == hold.why) id = each.id;
+  }
+  const std::vector<Hold> lacking = TRY(await_keeping(hold.dataset));
+  for (const Hold& span : lacking) {
+    if (span.to <= hold.from || span.from >= std::max(hold.to, hold.from + 1ns)) continue;
+    TRY(change(DropHold{hold.dataset, id}));
+    return fail(ErrorCode::expired, "no hold was added, because its start is gone: {} has expired",
+                format_instant(std::max(span.from, hold.from)));
+  }
+  return id;
+}
+
+}  // namespace freezeframe

@@ -1,0 +1,135 @@
+#include "group/group_clock.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "group/timing.h"
+
+namespace freezeframe::protocol {
+namespace {
+
+Duration offset_of(Instant instant, Now now) {
+  return instant.time_since_epoch() - now.steady.time_since_epoch();
+}
+
+Instant instant_at(Duration offset, Now now) {
+  return Instant{now.steady.time_since_epoch() + offset};
+}
+
+bool is_a_time(Instant instant) { return instant > beginning_of_time && instant < end_of_time; }
+
+}  // namespace
+
+void GroupClock::on_hello(NodeId from, const Hello& hello) {
+  readings_[from].in_hellos = hello.wall.has_value();
+  if (hello.wall) hear(from, *hello.wall);
+  // One that has left the group may have started again by itself.
+  const bool counts = state_.latest() != nullptr && contains(state_.latest()->replicas(), from);
+  if (counts && is_a_time(hello.ceiling)) ceiling_heard_ = std::max(ceiling_heard_, hello.ceiling);
+}
+
+void GroupClock::on_row(NodeId from, const Row& row) {
+  if (!readings_[from].in_hellos) hear(from, row.clock);
+}
+
+void GroupClock::hear(NodeId from, Instant wall) {
+  if (is_a_time(wall)) readings_[from].just_heard = wall;
+}
+
+void GroupClock::tell(Hello& hello) const {
+  hello.wall = now_.wall;
+  if (ceiling_) hello.ceiling = instant_at(*ceiling_, now_);
+}
+
+void GroupClock::advance(Now now) {
+  now_ = now;
+  bool news = false;
+  for (auto& [node, reading] : readings_) {
+    if (!reading.just_heard) continue;
+    reading.offset = offset_of(*std::exchange(reading.just_heard, std::nullopt), now);
+    reading.at = now.steady;
+    news = true;
+  }
+  if (const Instant heard = std::exchange(ceiling_heard_, beginning_of_time); is_a_time(heard))
+    ceiling_ = std::max(ceiling_, std::optional(offset_of(heard, now)));
+  if (!state_.current || state_.current->settings.kind != DatasetKind::live) return;
+  if (!ceiling_ && state_.working()) begin(now);
+  if (ceiling_ && news) rise(now);
+  in_doubt_ = in_doubt_ && !ceiling_;
+}
+
+std::vector<Duration> GroupClock::offsets_since(Uptime since, Now now) const {
+  std::vector<Duration> offsets{offset_of(now.wall, now)};
+  for (const auto& [node, reading] : readings_) {
+    if (reading.offset && reading.at >= since && state_.current &&
+        contains(state_.current->roster, node)) {
+      offsets.push_back(*reading.offset);
+    }
+  }
+  std::ranges::sort(offsets);
+  return offsets;
+}
+
+// C2. No replica has been running, so only the clocks can say for how long. One that is behind the
+// frontier is plainly wrong. But if one says that less time has passed, the others may be.
+void GroupClock::begin(Now now) {
+  const Config& config = *state_.current;
+  working_since_ = std::min(working_since_, now.steady);
+  const std::vector<Duration> offsets = offsets_since(long_ago, now);
+  const bool awaits_more = now.steady < working_since_ + timing::all_clocks_heard;
+  if (offsets.size() < (awaits_more ? config.roster.size() : 2)) return;
+  const Duration middle = offsets[offsets.size() - 2];
+  const auto is_credible = [&](Duration offset) {
+    return instant_at(offset, now) + config.settings.max_skew >= config.bound;
+  };
+  const bool disputed = config.bound > beginning_of_time && is_credible(offsets.front()) &&
+                        offsets.front() < middle - timing::clocks_differ;
+  if (disputed || !is_credible(middle)) {
+    RARE_PATH("clock: a group starts in doubt");
+    in_doubt_ = !awaits_more;
+    return;
+  }
+  ceiling_ = middle;
+  // The peers' readings may have waited in a queue.
+  claim_ = std::min(offset_of(now.wall, now), middle + timing::clocks_differ);
+}
+
+// C3. Clocks that were behind do get set right, so a jump is followed once it has lasted.
+void GroupClock::rise(Now now) {
+  const std::vector<Duration> offsets = offsets_since(now.steady - timing::presence, now);
+  const Duration agreed = offsets.size() < 2 ? *ceiling_ : offsets[offsets.size() - 2];
+  ceiling_ = std::max(*ceiling_, std::min(agreed, claim_));
+  if (agreed <= *ceiling_) {
+    passed_since_ = never;
+    return;
+  }
+  if (passed_since_ == never) {
+    passed_since_ = now.steady;
+    passed_by_ = Duration::max();
+  }
+  passed_by_ = std::min(passed_by_, agreed - *ceiling_);
+  if ((now.steady - passed_since_) / timing::jump_outlasted < passed_by_) return;
+  *ceiling_ += passed_by_;
+  passed_since_ = never;
+}
+
+Now GroupClock::vouched(Now now) const {
+  now.wall = ceiling_ ? std::min(now.wall, instant_at(*ceiling_, now)) : beginning_of_time;
+  return now;
+}
+
+Now GroupClock::steadied(Now now) const {
+  const bool jumped = ceiling_ && offset_of(now.wall, now) > *ceiling_ + timing::jump_min;
+  return jumped ? vouched(now) : now;
+}
+
+Now GroupClock::middle(Now now) const {
+  const std::vector<Duration> offsets = offsets_since(now.steady - timing::presence, now);
+  if (offsets.size() < 3) return now;
+  const Duration middle = offsets[offsets.size() - 2];
+  if (std::chrono::abs(middle - offset_of(now.wall, now)) > timing::presence)
+    now.wall = instant_at(middle, now);
+  return now;
+}
+
+}  // namespace freezeframe::protocol

@@ -1,0 +1,60 @@
+// The time by which a live group bounds seals and stamps (C1 to C3). What is sealed cannot be taken
+// back, so the replicas share a ceiling that runs on monotonic time, and no wall clock passes it.
+#pragma once
+
+#include <map>
+
+#include "group/state.h"
+
+namespace freezeframe::protocol {
+
+class GroupClock {
+ public:
+  explicit GroupClock(const ReplicaState& state) : state_(state) {}
+
+  void on_hello(NodeId from, const Hello& hello);
+  void on_row(NodeId from, const Row& row);  // A peer of an earlier release tells its clock so.
+  void tell(Hello& hello) const;
+
+  // Its `now` must have been read after the messages were, or they would raise the ceiling.
+  void advance(Now now);
+
+  // This wall clock, or the ceiling if that is earlier. The beginning of time until there is one.
+  Now vouched(Now now) const;
+
+  // What others are told: the ceiling if this wall clock has jumped past it, and else that clock.
+  Now steadied(Now now) const;
+
+  // With the middle one of the three wall clocks, for a group that has no ceiling.
+  Now middle(Now now) const;
+
+  // It has heard the clocks, and can take none of them for the time.
+  bool in_doubt() const { return in_doubt_; }
+
+ private:
+  // An offset is an instant less the monotonic clock. A delay can only lower one.
+  struct Reading {
+    std::optional<Instant> just_heard;
+    std::optional<Duration> offset;
+    Uptime at = long_ago;
+    bool in_hellos = false;
+  };
+
+  void hear(NodeId from, Instant wall);
+  std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
+  void begin(Now now);
+  void rise(Now now);
+
+  const ReplicaState& state_;
+  std::map<NodeId, Reading> readings_;
+  Instant ceiling_heard_ = beginning_of_time;
+  Now now_{beginning_of_time, long_ago};
+  std::optional<Duration> ceiling_;   // An offset.
+  Duration claim_ = Duration::min();  // How far it rises at once, should a peer's clock agree.
+  Uptime working_since_ = never;
+  Uptime passed_since_ = never;  // Two clocks have been past the ceiling since then,
+  Duration passed_by_{};         // by at least this.
+  bool in_doubt_ = false;
+};
+
+}  // namespace freezeframe::protocol

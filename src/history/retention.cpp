@@ -1,0 +1,64 @@
+#include "history/retention.h"
+
+#include <utility>
+
+#include "history/timing.h"
+
+namespace freezeframe::storage {
+
+void Retention::set(const Settings& settings) {
+  if (settings.version < version_) return;
+  version_ = settings.version;
+  live_ = settings.kind == DatasetKind::live;
+  // A finished archive's frontier is plus infinity, so any retention would expire all of it.
+  span_ = live_ ? settings.retention : std::nullopt;
+  holds_ = merged(settings.holds);
+}
+
+// An outage is left out, so that the operator's word of it comes before anything is deleted. But a
+// full disk stalls the frontier, and would then never be freed.
+void Retention::count(Instant stable, bool pressed, Uptime now) {
+  pressed_ = pressed;
+  if (!live_ || (stable <= stable_ && !pressed)) return;
+  const Uptime before = std::exchange(counted_to_, now);
+  if (before >= now - timing::count_step_max) ages_.count += now - before;
+  stable_ = stable;
+  ages_.note(stable);
+}
+
+void Retention::inherit(const Base& base) {
+  const std::uint64_t version = ages_.settings_version;
+  ages_ = base.ages.value_or(Ages::of_base_at(base.at()));
+  ages_.settings_version = std::max(ages_.settings_version, version);
+}
+
+void Retention::heed(const Base& base) {
+  if (!base.ages) return;
+  ages_.settings_version = std::max(ages_.settings_version, base.ages->settings_version);
+}
+
+Instant Retention::expiry(Instant stable) const {
+  if (!span_ || is_outdated()) return beginning_of_time;
+  const Instant aged = ages_.older_than(*span_);
+  // Else a backlog would expire while it is still being worked off.
+  return pressed_ || stable - aged >= *span_ ? aged : stable - *span_;
+}
+
+Duration Retention::stride() const {
+  return std::clamp<Duration>(span_.value_or(Duration::max()) / 8, 1ns, timing::brief_retention);
+}
+
+bool Retention::has_outrun(const Base& base) const {
+  const Duration saved = base.ages ? base.ages->count : 0ns;
+  return std::chrono::abs(ages_.count - saved) >= std::max(stride(), timing::slow_tick);
+}
+
+Ages Retention::ages_to_save() const {
+  Ages ages = ages_;
+  ages.settings_version = std::max(ages.settings_version, version_);
+  return ages;
+}
+
+bool Retention::is_brief() const { return span_ && *span_ <= timing::brief_retention; }
+
+}  // namespace freezeframe::storage
