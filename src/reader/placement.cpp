@@ -17,9 +17,10 @@ ChannelPlan* plan_of(Query& query) {
 }
 
 // Parts are in the order of their groups.
-auto parts_of(const Parts& parts, GroupId group) {
+std::span<const Part> parts_of(const Parts& parts, GroupId group) {
   const auto group_of = [](const Part& part) { return part.question.group; };
-  return std::ranges::equal_range(parts, group, {}, group_of);
+  return {std::ranges::lower_bound(parts, group, {}, group_of),
+          std::ranges::upper_bound(parts, group, {}, group_of)};
 }
 
 bool asks_for(const Part& part, SensorId sensor) {
