@@ -1,7 +1,6 @@
 #include "formats/c37/stream.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/fail.h"
 #include "formats/c37/data.h"
@@ -177,8 +176,8 @@ void StreamDecoder::change_to(const ConfigPtr& config, Instant arrival) {
   if (!watch.note_configuration(arrival) || interrupted_) undescribed = held_.all().size();
   dropped_ += undescribed;
   const std::deque<HeldFrames::Held> frames = held_.take();
-  for (const HeldFrames::Held& held : frames | std::views::drop(undescribed))
-    held_.add(held.frame, held.arrival, false);
+  for (std::size_t place = undescribed; place < frames.size(); ++place)
+    held_.add(frames[place].frame, frames[place].arrival, false);
 
   changed_ = config_ ? changed_ || !retells(*config_, *config) : undescribed > 0;
   has_changed_ = has_changed_ || changed_;
