@@ -1,6 +1,7 @@
 #include "formats/c37/stream.h"
 
 #include <algorithm>
+#include <boost/range/iterator_range_core.hpp>
 
 #include "base/fail.h"
 #include "formats/c37/data.h"
@@ -238,7 +239,7 @@ std::size_t StreamDecoder::assume_no_change() {
   bool interrupted = false;
   std::size_t given = 0;
   std::size_t assumed = 0;
-  for (const HeldFrames::Held& held : std::ranges::subrange(frames.begin(), end)) {
+  for (const HeldFrames::Held& held : boost::make_iterator_range(frames.begin(), end)) {
     if (!watch_.fits(held.frame) ||
         (may_be_older && time_of(held.frame, config_->time_base).time < described_from_))
       continue;
