@@ -14,6 +14,10 @@ void finish(Asker::Task& task, Result<Answer> answer) {
   if (task.done) std::exchange(task.done, nullptr)(std::move(answer));
 }
 
+tl::unexpected<Error> link_is_full() {
+  return fail(ErrorCode::overloaded, "the answers to earlier reads fill this reader's link");
+}
+
 }  // namespace
 
 Router::Router(Network& network, Nodes collectors, std::uint64_t seed, MessageSaving least)
@@ -69,9 +73,7 @@ Uptime Router::on_turn(Now now) {
 }
 
 bool Router::suits_collectors(const Asker::Task& task, Now now) const {
-  if (shares_.empty() || !task.terms.wide ||
-      shares_[share_of(task.question.group, shares_.size())].is_draining(now.steady))
-    return false;
+  if (shares_.empty() || !task.terms.wide) return false;
   const auto* picture = std::get_if<PictureQuery>(&task.question.query);
   return picture != nullptr && !task.terms.replica && !task.terms.frontier_only &&
          task.terms.deadline > now.steady && picture->at > now.wall - timing::live_age_max &&
@@ -88,6 +90,10 @@ void Router::route_waiting(Now now) {
       continue;
     }
     const std::size_t share = share_of(task.question.group, shares_.size());
+    if (shares_[share].is_draining(now.steady)) {
+      finish(task, link_is_full());
+      continue;
+    }
     const Instant at = instant_needed(task.question.query);
     ShareRead*& read = latest[share];
     if (read == nullptr || read->at != at || read->deadline() != task.terms.deadline ||
@@ -144,6 +150,12 @@ Uptime Router::ShareRead::replicas_due() const {
   return std::min(latest, on_trial ? share->failing_from : overdue);
 }
 
+// Well past its deadline, the answers that come are still for earlier reads, and late for those.
+bool Router::ShareRead::is_stuck_in_queue() const {
+  return share->late && may_be_queued() && !connected.empty() &&
+         share->answered_at > deadline() + timing::shed_after / 2;
+}
+
 // What puts a read's time off does not move its alarm, which then rings early.
 void Router::set_alarm(ShareRead& read) {
   alarms_.erase({read.alarm, read.id});
@@ -154,9 +166,7 @@ void Router::set_alarm(ShareRead& read) {
 void Router::on_alarm(const ShareReadPtr& read) {
   Share& share = *read->share;
   if (now_ >= read->replicas_due()) {
-    const bool is_queued = share.behind && read->may_be_queued() && !read->connected.empty() &&
-                           share.answered_at > read->deadline();
-    if (is_queued) return shed(read);
+    if (read->is_stuck_in_queue()) return shed(read);
     RARE_PATH("read: no collector answered in time");
     if (!share.trial && share.failing_from == never) share.trial = read->id;
     ask_replicas(read);
@@ -170,14 +180,11 @@ void Router::on_alarm(const ShareReadPtr& read) {
   set_alarm(*read);
 }
 
-void Router::shed(const ShareReadPtr& read) {
+// By value, since ending it drops the pointer in `sent_`.
+void Router::shed(ShareReadPtr read) {
   read->share->draining_through = read->share->last_sent;
   end(*read);
-  for (Asker::Task& task : read->tasks) {
-    finish(task,
-           fail(ErrorCode::overloaded,
-                "the answers to earlier reads fill this reader's link, for longer than the wait"));
-  }
+  for (Asker::Task& task : read->tasks) finish(task, link_is_full());
 }
 
 void Router::on_share(NodeId from, ShareReply&& reply) {
@@ -196,6 +203,7 @@ void Router::on_share(NodeId from, ShareReply&& reply) {
 
   const Uptime answered_before = std::exchange(share.answered_at, now_);
   share.last_answered = reply.id;
+  share.late = read ? now_ > read->deadline() : reply.id <= share.draining_through;
   share.behind = !read || now_ > read->deadline();
   if (!read || read->tasks.size() != reply.answers.size()) return;
   RARE_PATH("read: a share from a collector");

@@ -8,8 +8,8 @@
 // A full link looks like silence too, and a reader that fetched each late share again would never
 // catch up. So one read tries the other way, and the rest follow only if that one shows it better.
 //
-// If the queue on that link outlasts a read's wait, the read is refused as `overloaded`. New ones
-// then go to the replicas, newest first, so that the queue is not fed until it has drained.
+// If the queue on that link outlasts a read's wait, the read is refused as `overloaded`. So are new
+// ones until the queue has drained, since asking anyone for them would feed it.
 #pragma once
 
 #include <set>
@@ -45,12 +45,13 @@ class Router final : public Machine {
     ReadId last_answered{};
     Uptime answered_at = long_ago;
     Uptime heard_at = long_ago;
-    bool behind = false;  // The last answer came after its deadline.
+    bool behind = false;  // The last answer came after its deadline, or its read's end.
+    bool late = false;    // The same, unless another answer had ended that read.
     ReadId last_sent{};
     ReadId draining_through{};  // What had been sent when a read was last refused.
 
     bool is_draining(Uptime now) const {
-      return last_answered < draining_through && now < answered_at + timing::silence_patience;
+      return last_answered < draining_through && now < answered_at + timing::shed_after;
     }
 
     std::optional<ReadId> trial;  // The overdue read that the replicas have been asked.
@@ -76,6 +77,7 @@ class Router final : public Machine {
 
     // Whether it may be in a queue behind the answers that have been coming.
     bool may_be_queued() const { return share->last_answered < id; }
+    bool is_stuck_in_queue() const;
     Uptime twin_due() const;
     Uptime replicas_due() const;
   };
@@ -88,7 +90,7 @@ class Router final : public Machine {
   void set_alarm(ShareRead& read);
   void on_alarm(const ShareReadPtr& read);
   void on_share(NodeId from, ShareReply&& reply);
-  void shed(const ShareReadPtr& read);
+  void shed(ShareReadPtr read);
   void swap_collectors(Share& share);
   void ask_replicas(const ShareReadPtr& read);
   void end(const ShareRead& read);

@@ -146,6 +146,28 @@ TEST_F(Collectors, AReaderWhoseLinkStoodStillCatchesUp) {
   }
 }
 
+// For six seconds it passes a third of what they need.
+TEST_F(Collectors, NoReadOutstaysItsWaitBehindAFullLink) {
+  Duration worst{};
+  std::size_t ended = 0;
+  std::size_t refused_after = 0;
+  for (int picture = 0; picture < 1200; ++picture, cluster.run(9ms)) {
+    cluster.share_takes = picture < 600 ? 10ms : 7ms / 3;
+    cluster.data_takes = cluster.share_takes / 2;
+    const Instant at = report();
+    for (std::uint32_t id = 0; id < 3 * groups; ++id) cluster.node(id).frontier = at;
+    cluster.reader().pictures().read({at}, cluster.within(1s), [&, at, picture](auto read) {
+      ++ended;
+      worst = std::max(worst, cluster.now().wall - at);
+      refused_after += !read && picture >= 1000 ? 1 : 0;
+    });
+  }
+  cluster.run(100ms);
+  EXPECT_EQ(ended, 1200);
+  EXPECT_LT(worst, 1500ms);
+  EXPECT_EQ(refused_after, 0);
+}
+
 TEST_F(Collectors, ReadsThatWereAskedAheadMoveToTheTwinTogether) {
   cluster.collector(1).paused = true;
   Duration worst{};
