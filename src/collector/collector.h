@@ -34,7 +34,6 @@ class Collector final : public Machine {
       : network_(network), asker_(network, seed, {}, reads::timing::collector_evicts_one_in) {}
 
   Counts counts() const;
-  std::size_t groups_known() const { return asker_.groups_known(); }
 
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer peer, Now now) override { asker_.on_disconnect(peer, now); }

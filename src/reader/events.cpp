@@ -180,7 +180,7 @@ Result<> EventFinder::look_to_edge(std::vector<SensorId>& unknown, Instant gone,
                                    const Past& past) {
   while (!unknown.empty() && kept - gone > 1ns) {
     const Instant middle = gone + (kept - gone) / 2;
-    const Result<> looked = look_back(unknown, middle, kept, past);
+    Result<> looked = look_back(unknown, middle, kept, past);
     if (!looked && !has_expired(looked)) return looked;
     (looked ? kept : gone) = middle;
   }

@@ -7,7 +7,6 @@ import time
 
 import pytest
 from harness import Cluster
-from known_bugs import known_bug
 from nodes import memory_mb
 from served import PORT, Site
 from usage import SECOND, MakeCluster, record, save, write
@@ -24,7 +23,6 @@ def cluster(make_cluster: MakeCluster) -> Cluster:
     return cluster
 
 
-@known_bug("one read of 240 kB takes a gigabyte of a node's memory")
 def test_a_read_of_many_sensors_and_thresholds_takes_little_memory(cluster: Cluster) -> None:
     end = time.time_ns() - SECOND // 10
     plan = listed([sized(u32(0), listed([]), listed([sized()] * 10_000))])
@@ -36,7 +34,6 @@ def test_a_read_of_many_sensors_and_thresholds_takes_little_memory(cluster: Clus
     assert memory_mb(cluster.pid(0)) <= NODE_MB_MAX
 
 
-@known_bug("only the sensors of parked reads count against a reader's share of memory")
 def test_parked_reads_take_little_memory(cluster: Cluster) -> None:
     query = u8(0) + sized(i64(time.time_ns() + 3600 * SECOND), NONE, NONE, NONE, listed([]),
                           listed([sized()] * 250_000))
@@ -47,7 +44,6 @@ def test_parked_reads_take_little_memory(cluster: Cluster) -> None:
     assert memory_mb(cluster.pid(1)) <= NODE_MB_MAX
 
 
-@known_bug("a collector keeps memory for each group that it was ever asked about")
 def test_a_collector_forgets_unknown_groups(cluster: Cluster) -> None:
     cluster("local", "up", "--dir", cluster.dir, "--collectors", 1)
     about = listed([u32(0)]) + u8(0) + sized(i64(time.time_ns()))
@@ -79,20 +75,17 @@ def status_within(seconds: float, site: Site, target: str) -> int | None:
     return None
 
 
-@known_bug("one short pattern stops the other reads of `serve`, even after its client has left")
 def test_a_slow_pattern_stops_no_other_read(site: Site) -> None:
     status_within(2, site, "/v1/at?t=now&sensors=*%5B" + ":" * 4000)
     time.sleep(5)
     assert status_within(15, site, "/v1/at?t=now&sensors=toggle&wait=15s") == 200
 
 
-@known_bug("a URL with 300 conditions takes gigabytes of `serve`")
 def test_many_conditions_take_little_memory(site: Site) -> None:
     status_within(60, site, "/v1/events?t0=now-10m&t1=now&sensors=toggle" + "&where=v%3E0" * 300)
     assert memory_mb(site.process.pid) <= SERVE_MB_MAX
 
 
-@known_bug("each client of a range that has yet to read takes 100 MB of `serve`")
 def test_clients_that_read_slowly_take_little_memory(site: Site) -> None:
     site.cluster("simulate", "--seconds", 6, expect=None)
     with contextlib.ExitStack() as stack:

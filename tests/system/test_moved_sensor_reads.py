@@ -12,7 +12,6 @@ from typing import Any
 
 import pytest
 from harness import PROGRAM, Cluster
-from known_bugs import known_bug
 from namespaces import own_network
 from nodes import settle
 from usage import (MS, SECOND, Script, import_text, nanos, now, picture, place, record, rows,
@@ -35,7 +34,6 @@ def gaps(cluster: Cluster, *span: object) -> list[tuple[str, str]]:
     return [(each["from"], each["to"]) for each in found]
 
 
-@known_bug("`events` misses a trip of a sensor that moved to another group and back")
 def test_events_follow_a_move_and_a_move_back(cluster: Cluster) -> None:
     cluster("dataset", "set", "live", "--lateness", "2s")
     place(cluster, "relay", 0, "v:bool")
@@ -63,7 +61,6 @@ def test_events_follow_a_move_and_a_move_back(cluster: Cluster) -> None:
     assert events(cluster, start, end) == changes_in(rows(cluster, "range", start, end))
 
 
-@known_bug("`events --with-late` misses events if late and saved records are in two groups")
 def test_events_with_late_records_follow_a_move(cluster: Cluster) -> None:
     place(cluster, "relay", 0, "v:bool")
     script = Script(cluster)
@@ -84,7 +81,6 @@ def test_events_with_late_records_follow_a_move(cluster: Cluster) -> None:
     assert events(cluster, *span) == changes
 
 
-@known_bug("a moved sensor with no rate gets a gap for ever once its writer has been away")
 def test_a_gap_of_a_moved_sensor_ends_when_it_reports_again(cluster: Cluster) -> None:
     for name in "relay", "other":
         place(cluster, name, 0)
@@ -106,7 +102,6 @@ def test_a_gap_of_a_moved_sensor_ends_when_it_reports_again(cluster: Cluster) ->
     assert len(gaps(cluster, shifted(start, -SECOND), end)) == 1
 
 
-@known_bug("after a move, `at` tells of a late record that changes nothing in its picture")
 def test_an_older_late_record_of_a_moved_sensor_gives_no_notice(cluster: Cluster) -> None:
     place(cluster, "pmu", 0)
     script = Script(cluster)
@@ -152,7 +147,6 @@ def cut_off_with_node_3(cluster: Cluster, script: Script) -> Iterator[None]:
     subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
 
 
-@known_bug("a replica that holds a move which was never delivered gives other gaps than its peers")
 def test_a_move_that_was_never_delivered_ends_no_gap(isolated: Cluster) -> None:
     isolated.kill(3)
     subprocess.run([PROGRAM, "local", "up", "--dir", isolated.dir], env=isolated.env, group=APART,

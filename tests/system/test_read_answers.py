@@ -7,7 +7,6 @@ from typing import Any
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from python_package import freezeframe as ff
 from served import Site
 from usage import (MS, SECOND, Script, group_of, import_text, nanos, now, picture, record, rows,
@@ -18,7 +17,6 @@ def values(records: list[Any]) -> list[Any]:
     return [each["values"]["v"] for each in records]
 
 
-@known_bug("`events` loses one event and invents another once far older history has expired")
 def test_events_do_not_change_as_older_history_expires(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--retention", "36s", "--yes")
     trio("sensors", "pmu", "--add", "open:bool,hz", "--rate", 1)
@@ -40,7 +38,6 @@ def test_events_do_not_change_as_older_history_expires(trio: Cluster) -> None:
         assert (events(), events("--where", "hz < 59.5")) == ([("open", True)], []), age_s
 
 
-@known_bug("a sensor that is registered later changes a past bundle, and what a pattern selects")
 @pytest.mark.parametrize("read", ["bundle", "pattern"])
 def test_a_later_sensor_changes_no_past_read(trio: Cluster, tmp_path: Path, read: str) -> None:
     start, end = save(trio, "bay1"), save(trio, "bay2")
@@ -57,7 +54,6 @@ def test_a_later_sensor_changes_no_past_read(trio: Cluster, tmp_path: Path, read
     assert answer("after") == before
 
 
-@known_bug("`--with-late --sensors NAME` lacks late records once the name has been reused")
 def test_late_records_are_found_by_the_name_of_their_time(cluster: Cluster) -> None:
     start = save(cluster, "pmu", 60)
     end = shifted(start, 500 * MS)
@@ -75,7 +71,6 @@ def test_late_records_are_found_by_the_name_of_their_time(cluster: Cluster) -> N
         assert values(picture(cluster, end, *chosen)) == [58]
 
 
-@known_bug("`late --sensors NAME` goes by the present names, not by those of its span")
 def test_the_late_log_is_listed_by_the_names_of_its_span(trio: Cluster) -> None:
     first, second = save(trio, "pmu", 1), save(trio, "pmu", 2)
     time.sleep(1)
@@ -84,10 +79,8 @@ def test_the_late_log_is_listed_by_the_names_of_its_span(trio: Cluster) -> None:
     assert values(rows(trio, "late", first, second, "--sensors", "pmu")) == [9]
 
 
-@pytest.mark.parametrize("page, options", [
-    pytest.param("late", {}, marks=known_bug("`late` lacks a record that has had its verdict")),
-    ("range", {"with_late": "true"}),
-], ids=["late", "with-late"])
+@pytest.mark.parametrize("page, options", [("late", {}), ("range", {"with_late": "true"})],
+                         ids=["late", "with-late"])
 def test_a_read_after_a_late_verdict_has_the_record(
         trio: Cluster, page: str, options: dict[str, Any]) -> None:
     script = Script(trio)
@@ -107,7 +100,6 @@ def test_a_read_after_a_late_verdict_has_the_record(
     assert lacking == []
 
 
-@known_bug("`extent` finds no record if the only held ones are a retired sensor's")
 def test_the_extent_has_a_retired_sensors_held_records(cluster: Cluster) -> None:
     held = save(cluster, "old")
     span = shifted(held, -SECOND), shifted(held, SECOND)
@@ -119,7 +111,6 @@ def test_the_extent_has_a_retired_sensors_held_records(cluster: Cluster) -> None
     assert rows(cluster, "extent")[0]["first"] == held
 
 
-@known_bug("`summary` and `events` round an int64 to a double")
 def test_large_integers_are_not_rounded(trio: Cluster) -> None:
     trio("sensors", "meter", "--add", "v:int64")
     counts = [2**53, 2**53 + 1, 2**63 - 1]
@@ -131,7 +122,6 @@ def test_large_integers_are_not_rounded(trio: Cluster) -> None:
     assert [each["value"] for each in events] == [counts[1]]
 
 
-@known_bug("a connected Python store does not tell of a new sensor that has only late records")
 def test_python_tells_of_a_new_sensors_late_records(trio: Cluster) -> None:
     start = nanos(save(trio, "north/pmu"))
     end, store = time.time_ns(), ff.connect(trio.file)
@@ -142,9 +132,44 @@ def test_python_tells_of_a_new_sensors_late_records(trio: Cluster) -> None:
     assert store.at(end, sensors="north/*").sensors_with_late_records == ["north/recorder"]
 
 
-@known_bug("Python's `range` raises NotFound if a channel's sensors have no record yet")
 def test_python_reads_a_range_with_a_channel_that_has_no_record(trio: Cluster) -> None:
     trio("sensors", "relay", "--add", "tripped:bool")
     stamp = nanos(save(trio, "pmu"))
     found = ff.connect(trio.file).range(stamp - 1, stamp, channels=["v", "tripped"], wait="60s")
     assert len(found.load()) == 1
+
+
+def test_python_gives_large_integers_unrounded(trio: Cluster) -> None:
+    trio("sensors", "meter", "--add", "v:int64,hz")
+    large = [2**53, 2**53 + 1, 2**63 - 2, 2**63 - 1]
+    stamps = [save(trio, "meter", values={"v": value, "hz": 60}) for value in large]
+    store = ff.connect(trio.file)
+    summary = store.summary(stamps[0], stamps[3], wait="60s")
+    assert (summary["min:int64"].tolist(), summary["max:int64"].tolist()) == (
+        [large[1], None], [large[3], None])
+    assert "min:int64" not in store.summary(stamps[0], stamps[3], channels="hz").columns
+    for where, value in (f"v >= {large[1]}", large[1]), (f"v > {large[2]}", large[3]):
+        assert store.events(stamps[0], stamps[3], where=where)["value:int64"].tolist() == [value]
+
+
+def test_a_name_that_is_a_pattern_means_its_sensor_from_its_first_record(trio: Cluster) -> None:
+    before = save(trio, "bay1")
+    after = save(trio, "bay[12]")
+    assert [[each["sensor"] for each in picture(trio, instant, "--sensors", "bay[12]")]
+            for instant in (before, after)] == [["bay1"], ["bay[12]"]]
+
+
+def test_a_dataset_that_is_made_again_has_its_new_sensors_everywhere(trio: Cluster) -> None:
+    def make(sensor: str) -> None:
+        import_text(trio, f"{sensor}.csv", "time,v\n2020-01-01T00:00:00Z,1\n", "--dataset", "event")
+
+    make("old")
+    store, site = ff.connect(trio.file), Site(trio)
+    for before, name, page in ("old", "new", "late"), ("new", "newer", "sensors"):
+        assert list(store.sensors(dataset="event")) == [before]
+        site.get(page, dataset="event", sensors=before)
+        trio("dataset", "drop", "event", "--yes")
+        make(name)
+        assert list(store.sensors(dataset="event")) == [name]
+        answer = site.get(page, dataset="event", sensors=name)
+        assert page == "late" or name.encode() in answer

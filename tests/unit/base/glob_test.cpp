@@ -37,5 +37,14 @@ TEST(Glob, AgreesWithTheCLibraryOnAscii) {
   EXPECT_TRUE(glob_matches("bus[1*", "bus[12"));
 }
 
+TEST(Glob, OnlyPatternsAreLimited) {
+  using Globs = std::vector<std::string>;
+  EXPECT_TRUE(check_patterns(Globs(5000, "north/relay")));
+  EXPECT_TRUE(check_patterns(Globs(1000, "north/*")));
+  EXPECT_FALSE(check_patterns(Globs(1001, "north/*")));
+  EXPECT_FALSE(check_patterns(Globs(1, std::string(1025, '*'))));
+  EXPECT_FALSE(check_patterns(Globs(5, "*[" + std::string(1000, ':'))));
+}
+
 }  // namespace
 }  // namespace freezeframe

@@ -126,6 +126,12 @@ void FakeCluster::take_request(Machine* from, Peer to, const Message& message) {
     const ReadReply parked{read.id, ReadReply::Outcome::parked};
     letters_.push_back({to, from, {message.group, ReadMessage(parked)}});
   }
+  if (now_.steady < replica.works_until && !read.notice_only) {
+    const ReadReply working{.id = read.id,
+                            .outcome = ReadReply::Outcome::working,
+                            .progress = replica.gets_on ? replica.requests : 0};
+    letters_.push_back({to, from, {message.group, ReadMessage(working)}});
+  }
 }
 
 void FakeCluster::run(Duration duration) {
@@ -174,6 +180,7 @@ GroupId FakeCluster::group_of(NodeId id) const {
 bool FakeCluster::serve(NodeId id, const Read& read, Uptime until, Machine* asker) {
   Replica& replica = node(raw(id));
   const Shard& shard = group(raw(group_of(id)));
+  if (now_.steady < replica.works_until && !read.notice_only) return false;
   const Instant at = instant_needed(read.query);
   ReadReply reply{read.id, ReadReply::Outcome::refused, replica.frontier, replica.epoch.term,
                   shard.roster};

@@ -22,7 +22,9 @@ class FakeCluster final : public Network {
     Epoch epoch;
     bool any_two = false;
     bool paused = false;
-    bool takes_views = false;  // V5
+    Uptime works_until = long_ago;  // Its disk gives no answer before then.
+    bool gets_on = false;           // And whether it shows progress meanwhile.
+    bool takes_views = false;       // V5
     std::optional<ErrorCode> refusal;
     std::size_t drop_next = 0;  // Requests that are lost on the way.
     std::size_t requests = 0;

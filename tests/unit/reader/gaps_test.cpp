@@ -81,5 +81,24 @@ TEST(Gaps, ASensorWithNoRateHasOneOnlyWhileItsGatewayIsAway) {
       ElementsAre(gap(160, 200, 1, false)));
 }
 
+TEST(Gaps, ASilenceCountsOnlyWhileTheSensorIsInThatGroup) {
+  Dataset dataset;
+  dataset.sensors.push_back({.group = GroupId{0}, .former_groups = {GroupId{0}, GroupId{1}}});
+  GapFinder finder(dataset, {SensorId{}}, at(100), at(200));
+  const auto add = [&](std::uint32_t group, std::vector<Stretch> absences, std::int64_t left) {
+    const RangeAnswer page{.records = SharedBytes(encoded(Records())),
+                           .absences = std::move(absences)};
+    const MovedSensor move{{}, GroupId{1 - group}, at(left)};
+    EXPECT_TRUE(finder.add_page(GroupId{group}, {.content = {page, {move}}}));
+  };
+  // It is in group 1 from 120 to 170.
+  add(0, {{{}, at(110), at(115)}, {{}, at(130), at(165)}, {{}, at(190), end_of_time}}, 120);
+  add(1, {{{}, at(110), at(118)}, {{}, at(130), at(140)}, {{}, at(180), end_of_time}}, 170);
+  add(1, {}, 170);
+  EXPECT_THAT(
+      finder.finish(end_of_time),
+      ElementsAre(gap(110, 115, 0, false), gap(130, 140, 0, false), gap(190, 200, 0, false)));
+}
+
 }  // namespace
 }  // namespace freezeframe::reads

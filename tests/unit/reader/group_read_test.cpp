@@ -402,6 +402,75 @@ TEST_F(OneGroup, SilenceEndsInUnavailable) {
   EXPECT_LE(cluster.elapsed(), 4200ms);
 }
 
+TEST_F(OneGroup, AChosenWaitIsKeptWhenAGroupThatHasAnsweredFallsSilent) {
+  const auto chosen = [&](Duration wait) {
+    ReadTerms terms = cluster.within(wait);
+    terms.prompt = true;
+    return terms;
+  };
+  cluster.link_stands_until = cluster.now().steady + 800ms;  // As a first connection may.
+  ASSERT_TRUE(cluster.picture({past}, chosen(10ms)));
+
+  for_nodes({0, 1, 2}, [](auto& replica) { replica.paused = true; });
+  Duration began = cluster.elapsed();
+  EXPECT_EQ(failure(cluster.now().wall, chosen(10ms)), ErrorCode::unavailable);
+  EXPECT_LE(cluster.elapsed() - began, 111ms);
+  began = cluster.elapsed();
+  EXPECT_EQ(failure(past, chosen(10ms)), ErrorCode::unavailable);
+  EXPECT_LE(cluster.elapsed() - began, 351ms);
+
+  for_nodes({0, 1, 2}, [](auto& replica) { replica.paused = false; });
+  cluster.link_stands_until = cluster.now().steady + 800ms;
+  EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
+}
+
+TEST_F(OneGroup, AReplicaWhoseDiskHasStalledIsJoinedByAnother) {
+  for (const Instant at : {past, live}) {
+    for (std::uint32_t stalled = 0; stalled < 3; ++stalled) {
+      FakeCluster fresh(1);
+      for (std::uint32_t id = 0; id < 3; ++id) fresh.node(id).held = fresh.node(id).frontier = live;
+      fresh.node(stalled).works_until = never;
+      EXPECT_TRUE(fresh.picture({at}, fresh.within(1h)));
+      EXPECT_LE(fresh.elapsed(), timing::working_alone_max + 10ms);
+    }
+  }
+}
+
+TEST_F(OneGroup, ALongReadIsGivenUpOnlyIfItGetsNowhere) {
+  for (const std::optional<unsigned> replica : {std::optional<unsigned>(), std::optional(1U)}) {
+    ReadTerms terms = cluster.within(1s);
+    terms.replica = replica;
+    for_nodes({0, 1, 2}, [&](auto& node) { node.works_until = cluster.now().steady + 20s; });
+    for_nodes({0, 1, 2}, [](auto& node) { node.gets_on = true; });
+    EXPECT_TRUE(cluster.picture({past}, terms));
+
+    for_nodes({0, 1, 2}, [](auto& node) { node.works_until = never; });
+    for_nodes({0, 1, 2}, [](auto& node) { node.gets_on = false; });
+    const Duration began = cluster.elapsed();
+    EXPECT_THAT(cluster.picture({past}, terms).error().message, HasSubstr("its disk has stalled"));
+    EXPECT_LE(cluster.elapsed() - began, timing::stalled_after + 2s);
+  }
+}
+
+TEST(Asker, ForgetsGroupsThatNeverAnswered) {
+  FakeCluster cluster(1);
+  Asker asker(cluster, 1);
+  Now now{FakeCluster::start, Uptime(1h)};
+  std::size_t refused = 0;
+  for (std::uint32_t group = 0; group < 2000; ++group) {
+    asker.ask({{GroupId{group}, cluster.group(0).roster, PictureQuery{past}},
+               {now.steady + (group == 0 ? 5s : 0s)},
+               [&](const auto& answer) { refused += answer ? 0 : 1; }});
+  }
+  const auto run_until = [&](Uptime end) {
+    for (; now.steady < end; now.steady += 50ms) asker.on_turn(now);
+  };
+  run_until(now.steady + 4s);
+  EXPECT_EQ(asker.groups_known(), 1);
+  run_until(now.steady + 2s);
+  EXPECT_EQ(refused, 2000);
+}
+
 TEST_F(OneGroup, OneReplicasRefusalSendsTheReadToAnother) {
   for (const ErrorCode code : {ErrorCode::expired, ErrorCode::damaged, ErrorCode::overloaded}) {
     for_nodes({0, 1}, [&](auto& replica) { replica.refusal = code; });
