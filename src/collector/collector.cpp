@@ -26,9 +26,10 @@ Bytes identity_of(const std::vector<Question>& questions) {
 
 bool is_sound(const Question& question) {
   constexpr std::size_t roster_max = 8;
+  const auto* picture = std::get_if<PictureQuery>(&question.query);
   return !question.roster.empty() && question.roster.size() <= roster_max &&
-         std::ranges::none_of(question.roster, is_collector) &&
-         std::holds_alternative<PictureQuery>(question.query);
+         std::ranges::none_of(question.roster, is_collector) && picture != nullptr &&
+         picture->at >= beginning_of_time && picture->at <= end_of_time;
 }
 
 }  // namespace

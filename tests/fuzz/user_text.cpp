@@ -1,6 +1,7 @@
 // Any text, as a line for `write`, a pattern or a condition, is understood or gets an error.
 #include "base/check.h"
 #include "base/glob.h"
+#include "directory/names.h"
 #include "reader/events.h"
 #include "write/json_record.h"
 
@@ -20,7 +21,8 @@ void try_as_record(const std::string& text) {
 
 void try_as_pattern(const std::string& text) {
   const std::string glob = text.substr(0, text.size() / 2);
-  const std::string name = text.substr(glob.size());
+  std::string name = text.substr(glob.size());
+  if (!directory::check_text("a name", name)) name = "a";  // No sensor could have it.
   if (!check_patterns({&glob, 1})) return;
   const bool matches = glob_matches(glob, name);
   CHECK(is_pattern(glob) || matches == (glob == name), "plain text matches only itself");
