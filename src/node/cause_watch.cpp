@@ -120,12 +120,7 @@ void CauseWatch::on_turn(Now now) {
     sweep_at_ = now.steady + timing::await_lasts;
     std::erase_if(awaited_, [&](const auto& each) { return each.second.expires_at <= now.steady; });
   }
-  const Instant frontier = context_.replica.frontier();
-  context_.replica.hurry(frontier + 1ns);
-  // The cause may still be in its gateway, which cuts batches early only when asked to.
-  if (const std::optional<Row> row = context_.replica.provisional_row(frontier)) {
-    context_.replica.expect(row->sealed + 1ns);
-  }
+  hurry(now);
   for (const Stream& stream : context_.replica.current()->streams) {
     const std::uint64_t delivered = context_.replica.delivered(stream.id);
     std::uint64_t& scanned = scanned_[stream.id];
@@ -137,6 +132,21 @@ void CauseWatch::on_turn(Now now) {
     RARE_PATH("keys: a cause is sought in the past");
     search(std::exchange(due_, {}), beginning_of_time);
   }
+}
+
+// If the aim moved on in each turn, every writer of the group would send batches flat out for as
+// long as any cause is missing, and so take the cores that recovery needs.
+void CauseWatch::hurry(Now now) {
+  if (now.steady >= aim_again_at_) {
+    aim_again_at_ = now.steady + timing::hurry_every;
+    const Instant frontier = context_.replica.frontier();
+    const std::optional<Row> row = context_.replica.provisional_row(frontier);
+    frontier_wanted_ = frontier + 1ns;
+    // The cause may still be in its gateway, which cuts batches early only when asked to.
+    seal_wanted_ = row ? row->sealed + 1ns : frontier_wanted_;
+  }
+  context_.replica.hurry(frontier_wanted_);
+  context_.replica.expect(seal_wanted_);
 }
 
 void CauseWatch::read_tails() {

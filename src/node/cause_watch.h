@@ -32,6 +32,7 @@ class CauseWatch {
 
   CauseNews::Missing missing(const Key& key, Now now) const;
   void scan(StreamId stream, std::uint64_t first, std::uint64_t last);
+  void hurry(Now now);
   void read_tails();
   void look_back(const std::vector<Key>& keys, const std::vector<SensorTail>& tails);
   void search(std::vector<Key> keys, Instant since);
@@ -49,6 +50,9 @@ class CauseWatch {
   bool searching_the_past_ = false;
   BatchContent decoded_;
   Uptime sweep_at_ = long_ago;
+  Instant frontier_wanted_;
+  Instant seal_wanted_;
+  Uptime aim_again_at_ = long_ago;
 };
 
 }  // namespace freezeframe

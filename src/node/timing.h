@@ -9,6 +9,9 @@ namespace freezeframe::timing {
 
 constexpr Duration await_lasts = 200ms;
 
+// A little more often than a gateway repeats its question.
+constexpr Duration hurry_every = 3ms;
+
 // Most causes are younger than this, and so still in memory.
 constexpr Duration recent_cause = 20ms;
 
