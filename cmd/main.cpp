@@ -1,5 +1,3 @@
-#include <malloc.h>
-
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
@@ -9,6 +7,7 @@
 #include "base/version.h"
 #include "command.h"
 #include "freezeframe/ids.h"
+#include "runtime/heap.h"
 #include "runtime/scheduling.h"
 #include "text/cells.h"
 
@@ -52,15 +51,6 @@ int report(const Error& error) {
   return exit_code(error.code);
 }
 
-// Each change to the address space locks it. A live thread that needs more memory would then wait
-// for a background one, which may not run again for tens of milliseconds. So heaps grow in large
-// steps, which cost nothing until they are used, and freed memory is kept.
-void keep_heaps_still() {
-  constexpr int megabyte = 1 << 20;
-  mallopt(M_TOP_PAD, 64 * megabyte);
-  mallopt(M_MMAP_THRESHOLD, 8 * megabyte);
-}
-
 // These may share a machine with nodes and gateways, and nothing live waits for them.
 bool is_bulk_work(std::string_view command) {
   constexpr std::array bulk{"range", "summary", "events", "gaps",   "export",
@@ -87,7 +77,7 @@ Actions define_commands(CLI::App& app) {
 }
 
 int run(int argc, char** argv) {
-  keep_heaps_still();
+  runtime::manage_heaps();
   CLI::App app("An exact, never-changing picture of every sensor at any instant.", "freezeframe");
   app.set_version_flag("--version", release_version());
   app.require_subcommand(0, 1);

@@ -52,6 +52,10 @@ constexpr Duration log_patience_at_exit = 500ms;
 
 constexpr Duration patience_after_kill = 30s;
 
+// --- heap.cpp
+
+constexpr Duration review_heaps_every = 2s;
+
 // --- run_server.cpp
 
 // The protocol itself writes no log, so changes are found by looking. The metrics count those that

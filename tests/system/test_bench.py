@@ -334,7 +334,7 @@ def test_an_interrupted_run_ends_though_its_cluster_is_silent(cluster: Cluster,
     cluster.down()
     run = cluster.spawn("bench", scenario(tmp_path), "--cluster", cluster.file,
                         "--listen", f"{cluster.host}:7399")
-    eventually(lambda: len(os.listdir(f"/proc/{run.pid}/task")) > 2)
+    eventually(lambda: len(os.listdir(f"/proc/{run.pid}/task")) > 3)
     run.send_signal(signal.SIGTERM)
     assert run.wait(PATIENCE_S) == 1
 
