@@ -1,0 +1,25 @@
+# A backlog with causal chains never drained
+
+**How it showed.** After a storage outage of seconds, reads could be refused for as long as input went on. With the traffic
+of `long-run.toml` on 12 groups and eight cores, an outage of 8 s stalled reads for 28 s, and 34 effects were rejected.
+
+**Cause.** A link's cost grew with the backlog. Groups replayed 8 MB past their waiting effects, and so drifted apart. A
+writer had forgotten a verdict after 14 ms, so three replicas searched their logs for it. Meanwhile the sensor's later records
+joined its line, among them the next causes. A group that was ahead also made others read their whole backlogs into lines.
+
+**Fix.**
+- A writer that is asked about causes remembers the verdict and stamp of each acked record (`acked_verdicts.h`).
+- A backlog is read only 256 kB past its waiting effects. That grows to 8 MB while the oldest is stuck.
+- A writer reads on past its limits only for an effect no younger than its own oldest. The order is by base time, which
+  travels with the question, so it is the same for everyone and the oldest of all is always served.
+- A writer whose acks are slow but coming no longer says that it is stalled, and a line is searched by halves.
+
+The same outage now stalls reads for 15 s, about what it does with no chains. No effect is rejected to get out.
+
+**Tests.** `tests/unit/gateway/chains_test.cpp`, and `test_recovery.py`.
+
+**Cost.** With chains, a gateway takes about a tenth more CPU and up to 64 MB more. A question has one more field; without
+it, a writer reads on as before.
+
+**What failed.** Ordering effects by their ages deadlocks after a restart from the spool, since no two gateways agree on
+them. A fixed limit of 256 kB is worse under chaos: one slow cause then sends a whole group's records through its backlog.

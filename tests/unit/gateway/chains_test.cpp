@@ -1,0 +1,199 @@
+// What a link of a chain costs, and what waits in memory for it, must not grow with a backlog.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// Each group has a gateway of its own, whose sensors report in every round.
+class Chains : public testing::Test {
+ protected:
+  static constexpr std::uint32_t groups = 3;
+
+  void start(std::size_t sensors_each, GatewayOptions options = {}) {
+    for (std::uint32_t group = 0; group < groups; ++group) {
+      for (std::size_t each = 0; each < sensors_each; ++each)
+        sensors[group].push_back(rig.add_sensor(group, {.rate = 1000, .rising = true}));
+    }
+    for (std::uint32_t group = 0; group < groups; ++group) {
+      options.slot = fmt::format("site-{}", group);
+      gateways[group] = &rig.add_gateway(sensors[group], options);
+    }
+  }
+
+  // `causes` gives those of a group's nth sensor in this round.
+  using CausesOf = std::function<std::vector<Token>(std::uint32_t group, std::size_t nth)>;
+  void run(int rounds, const CausesOf& causes = {}) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      last = seq;
+      for (std::uint32_t group = 0; group < groups; ++group) {
+        for (std::size_t nth = 0; nth < sensors[group].size(); ++nth) {
+          gateways[group]->send({sensors[group][nth], seq, rig.now(), 0,
+                                 causes ? causes(group, nth) : std::vector<Token>()});
+        }
+      }
+    });
+  }
+
+  Token latest_of(std::uint32_t group, std::size_t nth = 0, std::int64_t ahead = -1) const {
+    return rig.token({sensors[group][nth], last + ahead});
+  }
+
+  void expect_all_saved() {
+    for (std::uint32_t group = 0; group < groups; ++group) {
+      Station& gateway = *gateways[group];
+      const std::size_t sent = last * sensors[group].size();
+      EXPECT_TRUE(rig.run_until([&] { return gateway.answers.size() == sent; }));
+      EXPECT_EQ(gateway.count(Verdict::saved), sent);
+    }
+  }
+
+  Rig rig{{.groups = groups}};
+  std::array<std::vector<SensorId>, groups> sensors;
+  std::array<Station*, groups> gateways{};
+  std::uint64_t last = 0;
+};
+
+TEST_F(Chains, ABacklogsCausesAreNotSoughtInTheLog) {
+  rig.hop = 300us;
+  start(10);
+  std::mt19937 random(1);  // NOLINT(cert-*)
+  const CausesOf some = [&](std::uint32_t group, std::size_t) {
+    // The last group has no effects, so it is soon far ahead.
+    if (group == groups - 1 || random() % 20 != 0) return std::vector<Token>();
+    return std::vector{latest_of((group + 1 + random() % 2) % groups, random() % 10)};
+  };
+  std::set<Key> sought;
+  rig.loses = [&](const KeyMessage& message) {
+    if (const auto* search = std::get_if<AwaitCauses>(&message)) {
+      for (const AwaitCauses::Cause& cause : search->causes) sought.insert(cause.key);
+    }
+    return false;
+  };
+  run(10);
+  run(50, some);
+  for (std::uint32_t group = 0; group < groups; ++group) rig.pause_group(group, true);
+  run(1500, some);
+  for (std::uint32_t group = 0; group < groups; ++group) rig.pause_group(group, false);
+  run(40, some);
+  EXPECT_LT(rig.frontier(0), rig.now() - 500ms) << "there must be a backlog left to count in";
+  const std::size_t sought_in_the_outage = sought.size();
+  run(1000, some);
+  EXPECT_GT(rig.frontier(0), rig.now() - 20ms);
+  EXPECT_EQ(sought.size(), sought_in_the_outage);
+  expect_all_saved();
+}
+
+TEST_F(Chains, AnEffectThatIsAheadDoesNotFillAnotherGatewaysBuffer) {
+  constexpr std::size_t buffer = 256 << 10;
+  start(10, {.buffer_bytes = buffer});
+  run(10);
+  rig.pause_group(0, true);
+  run(1, [&](std::uint32_t group, std::size_t) {
+    return group == 1 ? std::vector{latest_of(0, 0, 0)} : std::vector<Token>();
+  });
+  run(1000);
+  run(1, [&](std::uint32_t group, std::size_t) {
+    return group == 2 ? std::vector{latest_of(1), latest_of(0)} : std::vector<Token>();
+  });
+  run(100);
+  for (Station* gateway : gateways) EXPECT_LT(gateway->core().status().buffered_bytes, 2 * buffer);
+  rig.pause_group(0, false);
+  expect_all_saved();
+}
+
+// Each waits for a record that the next has no room to read.
+TEST_F(Chains, FullGatewaysDoNotWaitForEachOther) {
+  start(20, {.buffer_bytes = 2 << 10});
+  run(10);
+  run(1, [&](std::uint32_t group, std::size_t nth) {
+    return nth < 19 ? std::vector{latest_of((group + 1) % groups, 19, 1)} : std::vector<Token>();
+  });
+  run(50);
+  expect_all_saved();
+}
+
+TEST_F(Chains, AMissingCauseDoesNotDriveTheOtherWritersOfItsGroup) {
+  const SensorId absent = rig.add_sensor(0, {});
+  Station& silent = rig.add_gateway({absent}, {.slot = "silent"});
+  rig.on_demand = true;
+  const SensorId busy = rig.add_sensor(1, {.rising = true});
+  const SensorId gone = rig.add_sensor(1, {});
+  Station& other = rig.add_gateway({busy}, {.slot = "other"});
+  const std::uint64_t before = other.core().status().batches;
+  rig.run_rounds(300, [&](std::uint64_t seq) {
+    silent.send({absent, seq, rig.now(), 0, {rig.token({gone, seq})}});
+    other.send({busy, seq, rig.now()});
+  });
+  EXPECT_GT(silent.count(Verdict::cause_rejected), 250U);
+  EXPECT_LT(other.core().status().batches - before, 150U);
+}
+
+TEST(ManyCauses, AreAskedAboutAFewThousandAtATime) {
+  constexpr std::uint64_t count = 20'000;
+  Rig rig({.groups = 2});
+  const SensorId cause = rig.add_sensor(0);
+  const SensorId effect = rig.add_sensor(1);
+  Station& first = rig.add_gateway({cause});
+  Station& second = rig.add_gateway({effect}, {.slot = "south"});
+  std::size_t most = 0;
+  rig.loses = [&](const KeyMessage& message) {
+    if (const auto* ask = std::get_if<AskWriter>(&message)) most = std::max(most, ask->keys.size());
+    return false;
+  };
+  std::vector<Token> causes;
+  std::uint64_t ticket = 0;
+  for (std::uint64_t seq = 1; seq <= count; ++seq) {
+    ticket = first.send({cause, seq});
+    causes.push_back(rig.token({cause, seq}));
+  }
+  const Answer saved = second.write({effect, 1, {}, 0, causes});
+  EXPECT_EQ(saved.verdict, Verdict::saved);
+  EXPECT_GT(saved.stamp, first.answer(ticket).stamp);
+  for (Token& token : causes) token.key->seq += count;
+  EXPECT_EQ(second.write({effect, 2, {}, 0, causes}).verdict, Verdict::cause_rejected);
+  EXPECT_LT(most, 3000U);
+}
+
+// Whatever their spacing, order and verdicts.
+TEST(OldCauses, TheirWriterGivesTheirVerdictsAndExactStamps) {
+  Rig rig({.groups = 2, .lateness = 5ms});
+  const SensorId cause = rig.add_sensor(0);
+  const SensorId effect = rig.add_sensor(1);
+  Station& first = rig.add_gateway({cause});
+  Station& second = rig.add_gateway({effect}, {.slot = "south"});
+  first.send({cause, 1, rig.now()});
+  second.write({effect, 1, rig.now(), 0, {rig.token({cause, 1})}});
+  std::mt19937 random(2);  // NOLINT(cert-*)
+  std::uint64_t last = 1;
+  rig.run_rounds(300, [&](std::uint64_t round) {
+    const auto time = [&] {
+      if (round < 100) return rig.now();  // The second of each round is lifted.
+      return rig.now() - (random() % 10 == 0 ? 50ms : Duration(random() % 1000));
+    };
+    const std::uint64_t swapped = random() % 4 == 0 ? 1 : 0;
+    first.send({cause, last + 1 + swapped, time()});
+    if (round < 50) return void(first.send({cause, (last += 2) - swapped, time() + 500us}));
+    first.send({cause, (last += 2) - swapped, time()});
+  });
+  rig.run_for(100ms);
+  std::map<Key, CauseNews::Delivered> told;
+  second.seat.hears = [&](Message& message) {
+    const auto* news = std::get_if<WriterNews>(std::get_if<KeyMessage>(&message.body));
+    if (news == nullptr) return;
+    for (const CauseNews::Delivered& each : news->acked) told[each.key] = each;
+  };
+  for (std::uint64_t seq = 2; seq <= last; ++seq)
+    second.send({effect, seq, {}, 0, {rig.token({cause, seq})}});
+  rig.run_for(20ms);
+  ASSERT_EQ(told.size(), last - 1);
+  for (const auto& [key, each] : told) {
+    EXPECT_EQ(first.by_key.at(key).front(), std::pair(each.verdict, each.stamp)) << key.seq;
+  }
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
