@@ -9,6 +9,7 @@ Result<> Tree::open(const FileRef& ref, const std::function<Result<>(TreeFile&)>
 }
 
 Result<> Tree::blame(const FileRef& ref, Result<> outcome) {
+  if (progress_) *progress_ = true;
   // A file further down may have been blamed already, and a bad query is no file's fault.
   if (outcome || damaged_ || outcome.error().code == ErrorCode::usage) return outcome;
   damaged_ = ref;

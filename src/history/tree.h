@@ -3,6 +3,8 @@
 // with the logarithm of the history, and a summary never opens a file that lies inside one window.
 #pragma once
 
+#include <atomic>
+
 #include "history/base.h"
 #include "history/block.h"
 
@@ -20,6 +22,9 @@ class Tree {
   // The file that the last error was about, if it was about one.
   const std::optional<FileRef>& damaged() const { return damaged_; }
   void forget_damage() { damaged_.reset(); }
+
+  // This and its copies set `sign` whenever they have read a file.
+  void show_progress(std::shared_ptr<std::atomic<bool>> sign) { progress_ = std::move(sign); }
 
   Result<> open(const FileRef& ref, const std::function<Result<>(TreeFile&)>& use);
 
@@ -46,6 +51,7 @@ class Tree {
   Folder folder_;
   std::shared_ptr<const Base> base_;
   std::optional<FileRef> damaged_;
+  std::shared_ptr<std::atomic<bool>> progress_;
 };
 
 }  // namespace freezeframe::storage

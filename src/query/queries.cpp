@@ -76,15 +76,18 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
   if ((urgent ? line.started : lookups_.queued.size() + scans_.queued.size()) >= jobs_max)
     return done(too_many());
   sources.workers = &workers_;
+  const auto sign = std::make_shared<std::atomic<bool>>(true);
+  sources.tree.show_progress(sign);
   auto job = [sources = std::move(sources), work = std::move(work)]() mutable {
     BatchReader reader;
     auto result = std::make_shared<Result<T>>(work(sources, reader));
     return std::pair(std::move(result), sources.tree.damaged());
   };
   using Outcome = std::pair<std::shared_ptr<Result<T>>, std::optional<FileRef>>;
-  auto finish = [this, &line, adoptions = holdings_.adoptions, again = std::move(again),
+  auto finish = [this, &line, sign, adoptions = holdings_.adoptions, again = std::move(again),
                  done = std::move(done)](const Outcome& outcome) {
     --line.started;
+    std::erase(signs_, sign);
     line.start_jobs();
     Result<T> result = *outcome.first;
     const std::optional<FileRef>& damaged = outcome.second;
@@ -100,8 +103,10 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
     RARE_PATH("a read finds the log damaged");
     holdings_.on_failed(error);
   };
-  auto start = [this, &line, job = std::move(job), finish = std::move(finish)]() mutable {
+  auto start = [this, &line, sign, urgent, job = std::move(job),
+                finish = std::move(finish)]() mutable {
     ++line.started;
+    if (!urgent) signs_.push_back(sign);
     auto tidy_job = [job = std::move(job), spent = std::exchange(line.spent, {})]() mutable {
       spent.clear();
       return job();
@@ -111,6 +116,16 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
   if (urgent) return start();
   line.queued.emplace_back(std::move(start));
   line.start_jobs();
+}
+
+// A query that is queued gets on as the jobs before it do, and one that is parked as the edge does.
+std::uint64_t Queries::progress() {
+  if (!signs_.empty() &&
+      std::ranges::all_of(signs_, [](const auto& sign) { return sign->load(); })) {
+    for (const auto& sign : signs_) *sign = false;
+    ++rounds_;
+  }
+  return rounds_ + (parked_.empty() ? 0 : holdings_.edge->at.time_since_epoch().count());
 }
 
 void Queries::Line::start_jobs() {
@@ -181,6 +196,12 @@ Result<Sources> Queries::gather(const LateQuery& query) const {
   return holdings_.sources_of({});
 }
 
+// An open archive has no frontier to wait for, and nothing of it is final. So its late log is
+// listed as it is held, and the answer's `revision` tells which of two replicas holds more.
+bool Queries::lists_all_held(const Query& query) const {
+  return std::holds_alternative<LateQuery>(query) && holdings_.settled == beginning_of_time;
+}
+
 Result<> Queries::add_late_log(const Query& query, Sources& sources) {
   const Revision revision = revision_of(query);
   if (!revision && !std::holds_alternative<LateQuery>(query)) return {};
@@ -197,7 +218,8 @@ Result<> Queries::add_late_log(const Query& query, Sources& sources) {
     }
   }
   const bool is_notice = late_want_of(query) != LateQuery::Want::entries;
-  sources.rejected = is_notice ? holdings_.held_rejections() : holdings_.rejections();
+  sources.rejected =
+      is_notice || lists_all_held(query) ? holdings_.held_rejections() : holdings_.rejections();
   sources.late_frontier = holdings_.late_frontier;
   return {};
 }
@@ -249,12 +271,16 @@ void Queries::query(Query query, Done<QueryAnswer> done, bool urgent) {
     page_end = narrow_to_page(page, holdings_.edge->latest.rows());
     narrowed = std::make_shared<const Query>(std::move(page));
   }
+  const Revision held =
+      lists_all_held(*shared) ? Revision(holdings_.last_logged(end_of_time)) : std::nullopt;
   const Priority usual = is_of_an_instant(*shared) ? Priority::lookup : Priority::ordinary;
   run(
       urgent ? Priority::urgent : usual, std::move(*gathered),
-      [narrowed, page_end, moves = moves_for(*shared)](Sources& sources, BatchReader& reader) {
+      [narrowed, page_end, held, moves = moves_for(*shared)](Sources& sources,
+                                                             BatchReader& reader) {
         Result<QueryAnswer> whole = whole_answer(sources, reader, *narrowed, page_end);
         if (whole) whole->moves = moves;
+        if (whole && held) whole->revision = held;
         return whole;
       },
       [this, shared, urgent](Done<QueryAnswer> done) {

@@ -25,6 +25,8 @@ class Queries {
   void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
                     Done<std::vector<Batch>> done);
 
+  std::uint64_t progress();
+
   // Takes up the queries that were waiting for the edge. Returns whether there were any.
   bool resume();
 
@@ -66,6 +68,7 @@ class Queries {
   bool is_far_ahead(const Query& query) const;
 
   Result<> check_kept(Instant from, Instant to) const;
+  bool lists_all_held(const Query& query) const;
   Result<> add_late_log(const Query& query, Sources& sources);
   Result<Sources> gather(const PictureQuery& query) const;
   Result<Sources> gather(const DigestQuery& query) const;
@@ -82,6 +85,8 @@ class Queries {
   Line urgent_{Lane::query};
   Line scans_{Lane::scan};
   Line paced_{Lane::keys};
+  std::vector<std::shared_ptr<std::atomic<bool>>> signs_;  // Of progress, from each reader's job.
+  std::uint64_t rounds_ = 0;                               // In which all of those were set.
   std::deque<Parked> parked_;
   std::pair<Instant, Instant> parked_at_;  // The edge and `settled`, when they were last looked at.
   bool edge_moves_ = true;
