@@ -1,0 +1,13 @@
+# One URL and `serve`
+
+| Request | Showed as | Cause | Fix |
+|---|---|---|---|
+| A pattern of 4 kB | Other reads hung | A set searched the whole rest of the pattern at each character, under a lock that all reads need | It looks only for a class's name. Patterns are limited, and matched outside the lock and off the reader's loops. |
+| 300 conditions | 1.6 GB | A page's events were gathered at once | They are given 4,096 at a time, and conditions are limited |
+| Ranges that were not read | 100 MB each | One group's page was merged, printed and copied whole | A merged page has at most 4,096 records. Pages start small, double as they are used, and share one allowance among a reader's scans. |
+
+**Tests.** `test_costly_requests.py`, and `OnlyPatternsAreLimited`.
+
+**Cost.** A long range takes about five more round trips to reach its full pace, and many at once use smaller pages.
+
+A limit on the bytes of all patterns would have refused a thousand honest prefixes. Only sets are costly for their length, so only they have one.
