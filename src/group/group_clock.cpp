@@ -21,11 +21,15 @@ bool is_a_time(Instant instant) { return instant > beginning_of_time && instant 
 }  // namespace
 
 void GroupClock::on_hello(NodeId from, const Hello& hello) {
-  readings_[from].in_hellos = hello.wall.has_value();
+  Reading& reading = readings_[from];
+  reading.in_hellos = hello.wall.has_value();
   if (hello.wall) hear(from, *hello.wall);
-  // One that has left the group may have started again by itself.
-  const bool counts = state_.latest() != nullptr && contains(state_.latest()->replicas(), from);
-  if (counts && is_a_time(hello.ceiling)) ceiling_heard_ = std::max(ceiling_heard_, hello.ceiling);
+  if (std::exchange(reading.incarnation, hello.incarnation) != hello.incarnation) {
+    reading.ceiling.reset();
+    reading.ceiling_just_heard.reset();
+  }
+  if (is_a_time(hello.ceiling)) reading.ceiling_just_heard = hello.ceiling;
+  reading.had_no_ceiling |= !is_a_time(hello.ceiling);
 }
 
 void GroupClock::on_row(NodeId from, const Row& row) {
@@ -45,13 +49,14 @@ void GroupClock::advance(Now now) {
   now_ = now;
   bool news = false;
   for (auto& [node, reading] : readings_) {
+    if (const auto ceiling = std::exchange(reading.ceiling_just_heard, std::nullopt))
+      reading.ceiling = offset_of(*ceiling, now);
     if (!reading.just_heard) continue;
     reading.offset = offset_of(*std::exchange(reading.just_heard, std::nullopt), now);
     reading.at = now.steady;
     news = true;
   }
-  if (const Instant heard = std::exchange(ceiling_heard_, beginning_of_time); is_a_time(heard))
-    ceiling_ = std::max(ceiling_, std::optional(offset_of(heard, now)));
+  if (news || !ceiling_) inherit(now);
   if (!state_.current || state_.current->settings.kind != DatasetKind::live) return;
   if (!ceiling_ && state_.working()) begin(now);
   if (ceiling_ && news) rise(now);
@@ -68,6 +73,26 @@ std::vector<Duration> GroupClock::offsets_since(Uptime since, Now now) const {
   }
   std::ranges::sort(offsets);
   return offsets;
+}
+
+// Only from a run that shares a term with this one: a dead one's last Hello may be of any age.
+void GroupClock::inherit(Now now) {
+  const std::optional<Config>& config = state_.committed;
+  if (!config || !has_name(config->names, state_.self, state_.incarnation)) return;
+  std::optional<Duration> highest = ceiling_;
+  std::size_t cold = 1;
+  for (const auto& [node, reading] : readings_) {
+    if (!has_name(config->names, node, reading.incarnation)) continue;
+    highest = std::max(highest, reading.ceiling);
+    cold += reading.had_no_ceiling ? 1 : 0;
+  }
+  if (highest && !ceiling_) set_first_ceiling(*highest, cold >= config->replicas().size(), now);
+  ceiling_ = highest;
+}
+
+void GroupClock::set_first_ceiling(Duration offset, bool cold, Now now) {
+  ceiling_ = offset;
+  if (cold) claim_ = std::min(offset_of(now.wall, now), offset + timing::clocks_differ);
 }
 
 // C2. No replica has been running, so only the clocks can say for how long. One that is behind the
@@ -89,9 +114,7 @@ void GroupClock::begin(Now now) {
     in_doubt_ = !awaits_more;
     return;
   }
-  ceiling_ = middle;
-  // The peers' readings may have waited in a queue.
-  claim_ = std::min(offset_of(now.wall, now), middle + timing::clocks_differ);
+  set_first_ceiling(middle, true, now);
 }
 
 // C3. Clocks that were behind do get set right, so a jump is followed once it has lasted.
@@ -119,7 +142,8 @@ Now GroupClock::vouched(Now now) const {
 }
 
 Now GroupClock::steadied(Now now) const {
-  const bool jumped = ceiling_ && offset_of(now.wall, now) > *ceiling_ + timing::jump_min;
+  const bool jumped =
+      ceiling_ && offset_of(now.wall, now) > std::max(*ceiling_, claim_) + timing::jump_min;
   return jumped ? vouched(now) : now;
 }
 

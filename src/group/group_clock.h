@@ -38,19 +38,26 @@ class GroupClock {
     std::optional<Duration> offset;
     Uptime at = long_ago;
     bool in_hellos = false;
+    Incarnation incarnation{};
+    std::optional<Instant> ceiling_just_heard;
+    std::optional<Duration> ceiling;
+    bool had_no_ceiling = false;
   };
 
   void hear(NodeId from, Instant wall);
   std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
+  void inherit(Now now);
   void begin(Now now);
+  void set_first_ceiling(Duration offset, bool cold, Now now);
   void rise(Now now);
 
   const ReplicaState& state_;
   std::map<NodeId, Reading> readings_;
-  Instant ceiling_heard_ = beginning_of_time;
   Now now_{beginning_of_time, long_ago};
-  std::optional<Duration> ceiling_;   // An offset.
-  Duration claim_ = Duration::min();  // How far it rises at once, should a peer's clock agree.
+  std::optional<Duration> ceiling_;  // An offset.
+  // This clock's offset at a cold start. The ceiling may be lower only because Hellos were delayed,
+  // so it rises this far at once if a peer's clock agrees.
+  Duration claim_ = Duration::min();
   Uptime working_since_ = never;
   Uptime passed_since_ = never;  // Two clocks have been past the ceiling since then,
   Duration passed_by_{};         // by at least this.
