@@ -48,6 +48,7 @@ Cluster::Cluster(World& world, const Plan& plan)
     return std::ranges::all_of(nodes_, [this](Process* each) { return caught_up(*each->node()); });
   };
   REQUIRE(world_.run_until(created, 2s), "the groups never started\n{}", survey());
+  started_cold_ = false;
 }
 
 void Cluster::add_node(NodeId id, const HistoryShape& shape) {
@@ -86,7 +87,13 @@ void Cluster::check_turn_of(NodeId node) {
     const std::optional<Hosted> found = hosted(node, group);
     if (!found) continue;
     checker.on_time(world_.now());
+    if (found->history->room() != Store::Room::plenty) checker.on_short_of_room();
     checker.on_turn_of(node, *found->replica);
+    if (!found->replica->verified()) {
+      started_cold_ |= std::ranges::none_of(checker.latest().roster, [&, id = group](NodeId each) {
+        return answering(each, id).has_value();
+      });
+    }
     if (!world_.random().one_in(spot_check_odds_)) continue;
     this->node(node).post([this, node, group = group] {
       if (const auto subject = answering(node, group)) store_checker_.spot_check(*subject);
@@ -129,6 +136,14 @@ bool Cluster::caught_up(NodeId node) {
   });
 }
 
+bool Cluster::keeps_holds(NodeId node, GroupId group) {
+  const auto subject = answering(node, group);
+  if (!subject) return false;
+  const Keeping keeping = subject->history->keeping();
+  return keeping.settings_version == checker(group).latest().settings.version &&
+         keeping.lacking.empty();
+}
+
 std::function<bool()> Cluster::audit(NodeId node, GroupId group) {
   return [this, node, group, stable = checker(group).stable(), passed = std::make_shared<bool>(),
           ask_at = world_.now()]() mutable {
@@ -164,6 +179,12 @@ void Cluster::amend(GroupId group, const Amend& amend, std::function<bool(const 
   ask({{group, amend}, [&checker = checker(group), done = std::move(done)] {
          return done(checker.latest()) ? Nodes() : checker.latest().replicas();
        }});
+}
+
+void Cluster::change_settings(GroupId group, Settings settings) {
+  const std::uint64_t version = ++settings.version;
+  amend(group, {.settings = std::move(settings)},
+        [version](const Config& config) { return config.settings.version >= version; });
 }
 
 void Cluster::replace(GroupId group, NodeId leaving, NodeId joining) {

@@ -44,6 +44,12 @@ class Cluster {
   // Whether the node answers for every group that counts on it.
   bool caught_up(NodeId node);
 
+  // It has the group's latest settings, and lacks nothing of their holds.
+  bool keeps_holds(NodeId node, GroupId group);
+
+  // Whether some group has ever been left with no replica that had been running.
+  bool has_started_cold() const { return started_cold_; }
+
   // A condition to wait for: the replica has given every record that is stable now.
   std::function<bool()> audit(NodeId node, GroupId group);
 
@@ -52,6 +58,7 @@ class Cluster {
 
   // Asks for a change until a committed config shows it.
   void amend(GroupId group, const Amend& amend, std::function<bool(const Config&)> done);
+  void change_settings(GroupId group, Settings settings);  // It raises their version.
   void replace(GroupId group, NodeId leaving, NodeId joining);
   void cancel(GroupId group, NodeId joining);
   bool has_directory() const { return checkers_.contains(directory_group); }
@@ -84,6 +91,7 @@ class Cluster {
   std::vector<Process*> clients_;
   Nodes collectors_;
   Process* operator_ = nullptr;
+  bool started_cold_ = false;
 };
 
 }  // namespace freezeframe::sim

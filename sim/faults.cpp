@@ -31,6 +31,8 @@ Faults::Faults(Cluster& cluster, Reach reach)
   for (const Strike strike : all) {
     strikes_.insert(strikes_.end(), random_.pick({0, 0, 0, 1, 1, 3}), strike);
   }
+  bad_time_server_ = !is_calm() && random_.one_in(4);
+  if (bad_time_server_) strikes_.insert(strikes_.end(), 3, &Faults::jump_clock);
   if (cluster.has_directory()) {
     // It would undo what it had not asked for.
     std::erase(strikes_, &Faults::replace_replica);
@@ -184,9 +186,23 @@ void Faults::crash_while_writing(Process& victim) {
 
 void Faults::jump_clock(Process& victim) {
   if (is_calm() && &victim != wild_clock_) return;  // Two nodes could outvote a gateway.
+  if (bad_time_server_ && random_.one_in(2)) return jump_clocks_together();
   const Duration error = &victim == wild_clock_ ? random_.any_scale(50ms, 100h) : skew_max;
   victim.clock_error = random_.between(-error, error);
   world_.note("{}'s clock jumps to {}", victim.name(), show(victim.now().wall));
+}
+
+// To one wrong time, or back to the right one.
+void Faults::jump_clocks_together() {
+  had_several_wild_clocks_ = true;
+  const Duration size = random_.any_scale(50ms, 100h);
+  const Duration error = size * random_.pick({-1, 0, 1, 1});
+  const bool all = random_.one_in(2);
+  for (Process* process : cluster_.processes()) {
+    if (!all && random_.one_in(3)) continue;
+    process->clock_error = error;
+    world_.note("{}'s clock jumps to {}", process->name(), show(process->now().wall));
+  }
 }
 
 // ---- The network ----
@@ -331,12 +347,14 @@ void Faults::replace_replica(Process& victim) {
 void Faults::change_settings(Process& /*victim*/) {
   const auto& [group, checker] = random_.pick(cluster_.checkers());
   Settings settings = checker.latest().settings;
-  ++settings.version;
   if (settings.kind == DatasetKind::live) settings.majority_frontier = random_.one_in(3);
   if (settings.retention) settings.retention = random_.any_scale(40ms, 1s);
-  cluster_.amend(group, {.settings = settings}, [version = settings.version](const Config& config) {
-    return config.settings.version >= version;
-  });
+  if (settings.retention && random_.one_in(2)) {
+    const Instant from = world_.now() - random_.between(0ms, 2 * *settings.retention);
+    settings.holds.push_back({from, from + random_.any_scale(1ms, 300ms)});
+  }
+  if (!settings.holds.empty() && random_.one_in(6)) settings.holds.erase(settings.holds.begin());
+  cluster_.change_settings(group, std::move(settings));
 }
 
 }  // namespace freezeframe::sim

@@ -21,8 +21,9 @@ class Faults {
   // Ends every fault, and starts every process.
   void heal();
 
-  // Clock errors stay within this, except on one process in each run.
+  // Clock errors stay within this, except on one process in each run, or in some runs on any.
   static constexpr Duration skew_max = 20ms;
+  bool had_several_wild_clocks() const { return had_several_wild_clocks_; }
 
  private:
   using Strike = void (Faults::*)(Process&);
@@ -55,6 +56,7 @@ class Faults {
   void lose_all_power(Process& victim);
   void crash_while_writing(Process& victim);
   void jump_clock(Process& victim);
+  void jump_clocks_together();
 
   // Of the network.
   void cut_one_way(Process& victim);
@@ -85,6 +87,8 @@ class Faults {
   bool active_ = false;
   std::string awaited_kind_;  // The next fault strikes whoever next sends one of these.
   Process* wild_clock_ = nullptr;
+  bool bad_time_server_ = false;
+  bool had_several_wild_clocks_ = false;
   Process* bad_disk_ = nullptr;
   std::map<NodeId, Instant> harmed_at_;
   std::map<NodeId, std::vector<Backup>> backups_;

@@ -59,9 +59,27 @@ class Run {
 
   void suffer() {
     faults_.begin();
-    world_.run_for(world_.random().any_scale(100ms, 1500ms));
-    check_no_future_is_sealed();
+    const Duration time = world_.random().any_scale(100ms, 1500ms);
+    world_.run_for(time);
+    // C3: two clocks are followed through a jump that they outlast ten times over.
+    if (!may_have_started_wrong())
+      check_no_future_is_sealed(faults_.had_several_wild_clocks() ? time / 10 : 0ns);
     faults_.heal();
+  }
+
+  // A group that starts cold has only its clocks to go by. If they were wrong it waits, until the
+  // time has come or it is started again. It must still delete nothing early.
+  bool waits_for_the_time() {
+    if (!may_have_started_wrong()) return false;
+    world_.run_for(600ms);
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      if (is_live(checker) && checker.stable() > world_.now() + 1s) return true;
+      for (const NodeId node : checker.latest().roster) {
+        const auto status = cluster_.status(node, group);
+        if (status && status->clock_jump > 0ns) return true;
+      }
+    }
+    return false;
   }
 
   void recover() {
@@ -107,9 +125,14 @@ class Run {
             cluster_.survey());
   }
 
-  void check_no_future_is_sealed() {
+  bool may_have_started_wrong() const {
+    return faults_.had_several_wild_clocks() && cluster_.has_started_cold();
+  }
+
+  void check_no_future_is_sealed(Duration followed) {
     for (const auto& [group, checker] : cluster_.checkers()) {
-      const Instant limit = world_.now() + checker.latest().settings.max_skew + Faults::skew_max;
+      const Instant limit =
+          world_.now() + checker.latest().settings.max_skew + Faults::skew_max + followed;
       REQUIRE(checker.stable() <= (is_live(checker) ? limit : beginning_of_time),
               "group {} is stable at {}, at {}", raw(group), show(checker.stable()),
               show(world_.now()));
@@ -160,6 +183,7 @@ void run(World& world, Faults::Reach reach) {
     world.run_for(600ms);  // It may well stay stuck. It must not answer wrongly.
     return;
   }
+  if (run.waits_for_the_time()) return;
   run.recover();
   if (world.random().one_in(2)) run.outlive_one_node();
   run.finish_archive();

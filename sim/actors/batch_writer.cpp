@@ -70,6 +70,13 @@ void BatchWriter::send(Instant seal, std::size_t records, Now now) {
   stream_->send(seal, content, now);
 }
 
+void BatchWriter::send_stamped(Instant stamp, std::uint32_t flags, Now now) {
+  BatchContent content;
+  add(content.saved, habits_.sensors.front(), stamp);
+  content.saved.flags.back() = flags;
+  stream_->send(stream_->sent().seal, content, now);
+}
+
 // Now and then it logs the same entries again, as a gateway does whose stream has closed.
 void BatchWriter::log(std::size_t records, Now now) {
   Random& random = world_.random();

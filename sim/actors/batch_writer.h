@@ -31,6 +31,9 @@ class BatchWriter final : public Machine {
   // Seals up to `seal`, with records both beneath and past it.
   void send(Instant seal, std::size_t records, Now now);
 
+  // One record, and a seal that stays where it is.
+  void send_stamped(Instant stamp, std::uint32_t flags, Now now);
+
   // Has the replicas wait for the revision of this instant, for about a second.
   void await_revision(Now now);
 

@@ -123,7 +123,9 @@ void GroupChecker::on_committed(const Config& config) {
   if (config.term == Term() || !committed_.insert(config.term).second) return;
   on_config(config);
   if (config.term > latest_.term) latest_ = config;
-  settings_.push_back(config.settings);
+  auto& [settings, began] =
+      settings_.try_emplace(config.settings.version, config.settings, config.bound).first->second;
+  began = std::min(began, config.bound);
   for (const Stream& stream : config.streams) {
     Account& account = accounts_[stream.id];
     account.is_clock = stream.slot == clock_slot;
@@ -226,10 +228,15 @@ Instant GroupChecker::sealed() const {
 bool GroupChecker::may_have_expired(Instant from, Instant to) const {
   const auto reached = stable_since_.upper_bound(from);
   if (reached == stable_since_.end()) return false;
-  return std::ranges::any_of(settings_, [&](const Settings& settings) {
+  return std::ranges::any_of(settings_, [&](const auto& entry) {
+    const Settings& settings = entry.second.first;
     const auto keeps = [&](const Hold& hold) { return hold.from <= from && to <= hold.to; };
-    return settings.retention && now_ - reached->second >= *settings.retention &&
-           std::ranges::none_of(settings.holds, keeps);
+    if (!settings.retention || std::ranges::any_of(settings.holds, keeps)) return false;
+    // Once they have ended, only a full disk deletes any more by them, and only until it hears.
+    const auto next = settings_.upper_bound(entry.first);
+    const bool in_time = next == settings_.end() || short_of_room_ ||
+                         from + *settings.retention < next->second.second;
+    return in_time && now_ - reached->second >= *settings.retention;
   });
 }
 

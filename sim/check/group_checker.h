@@ -22,6 +22,7 @@ class GroupChecker {
   void on_answered(Instant at) { stable_ = std::max(stable_, at); }
   void on_acked(StreamId stream, std::uint64_t number);
   void on_time(Instant now);  // The true one.
+  void on_short_of_room() { short_of_room_ = true; }
   void on_turn_of(NodeId node, const Standing& replica);
 
   // A replica whose disk was left alone must come back with all that it ever said it held.
@@ -37,7 +38,7 @@ class GroupChecker {
   std::uint64_t acks() const { return acks_; }
   const Epoch& epoch() const { return epoch_; }  // The highest that has been in force.
 
-  // Whether the operator's settings, at any time, let some of this span go.
+  // Whether the operator's settings, while they lasted, let some of this span go.
   bool may_have_expired(Instant from, Instant to) const;
 
  private:
@@ -79,7 +80,9 @@ class GroupChecker {
   Epoch epoch_;
   Instant stable_ = beginning_of_time;
   Instant late_stable_ = beginning_of_time;  // Every revision before this has been called final.
-  std::vector<Settings> settings_;
+  // By version, with the least bound of a config that had them.
+  std::map<std::uint64_t, std::pair<Settings, Instant>> settings_;
+  bool short_of_room_ = false;
   Instant now_ = beginning_of_time;
   std::map<Instant, Instant> stable_since_;  // By each value of `stable_`, when it was reached.
   std::uint64_t acks_ = 0;
