@@ -18,7 +18,6 @@ def is_read(cluster: Cluster, instant: str, *args: object) -> bool:
     return not digest(cluster, instant, *args, wait="2s").startswith("exit")
 
 
-@known_bug("a retention exits 0, but never reaches a group whose disks are full")
 @pytest.mark.parametrize("disks, last_byte", [
     ({0: 130, 1: 140}, False), ({0: 300, 1: 300, 2: 300}, True),
 ], ids=["two-by-its-own-records", "all-to-the-last-byte"])
@@ -37,7 +36,6 @@ def test_a_retention_reaches_a_group_that_full_disks_have_stalled(
     eventually(lambda: digest(cluster, past, wait="2s") == EXPIRED, 30)
 
 
-@known_bug("with two disks full and a larger third, no hold is added and no retention frees them")
 @pytest.mark.parametrize("own_records", [True, False], ids=["own-records", "another-program"])
 def test_a_hold_and_a_retention_free_two_full_disks(
         make_cramped: MakeCluster, own_records: bool) -> None:
@@ -57,7 +55,6 @@ def test_a_hold_and_a_retention_free_two_full_disks(
     eventually(lambda: cluster("at", "now", "--sensors", "relay", expect=None).returncode == 0)
 
 
-@known_bug("a replica whose disk is full never applies a retention that would free it")
 def test_one_full_replica_is_freed_by_a_retention(make_cramped: MakeCluster) -> None:
     cluster = make_cramped({0: 900})
     loaded(cluster, sensors=300, rate=1000)

@@ -7,13 +7,11 @@ from pathlib import Path
 import pytest
 from disks import MB, fill, make_room
 from harness import Cluster
-from known_bugs import known_bug
 from nodes import dead, settle
 from usage import (MS, MakeCluster, agreed_digests, digests, load, loaded, now, place, save,
                    shifted, sleep_until)
 
 
-@known_bug("a replica that was away expires what a hold or a longer retention keeps")
 @pytest.mark.parametrize("change", ["hold", "retention"])
 def test_a_replica_that_was_paused_keeps_what_was_protected_meanwhile(
         trio: Cluster, change: str) -> None:
@@ -38,7 +36,6 @@ def test_a_replica_that_was_paused_keeps_what_was_protected_meanwhile(
     assert digests(trio, event) == before
 
 
-@known_bug("a replica whose disk is full deletes a held span, and a backup then lacks it")
 def test_a_replica_whose_disk_was_full_keeps_a_hold(
         make_cramped: MakeCluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
     cluster = make_cramped({2: 300})
@@ -62,7 +59,6 @@ def test_a_replica_whose_disk_was_full_keeps_a_hold(
     assert digests(restored, last) == before
 
 
-@known_bug("a hold that is confirmed at the edge of the retention is deleted all the same")
 def test_a_hold_that_races_with_expiry_is_kept_or_refused(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--retention", "2s", "--yes")
     loaded(trio, sensors=50, rate=1000)
@@ -82,7 +78,6 @@ def test_a_hold_that_races_with_expiry_is_kept_or_refused(trio: Cluster) -> None
         agreed_digests(trio, start)
 
 
-@known_bug("a longer retention exits 0 while a group is down, which then expires by the old one")
 def test_a_retention_that_was_lengthened_in_an_outage_is_obeyed(cluster: Cluster) -> None:
     cluster("dataset", "set", "live", "--retention", "15s", "--yes")
     place(cluster, "relay", 1)
@@ -94,4 +89,5 @@ def test_a_retention_that_was_lengthened_in_an_outage_is_obeyed(cluster: Cluster
         sleep_until(stamp, 22)
     time.sleep(4)
 
-    assert digests(cluster, stamp) == before or longer.returncode != 0
+    assert longer.returncode == 5 and "may still delete" in longer.stderr
+    assert digests(cluster, stamp) == before

@@ -3,12 +3,10 @@
 import time
 
 from harness import Cluster
-from known_bugs import known_bug
 from nodes import dead, settle, status
 from usage import load
 
 
-@known_bug("a replica repairs a block that no peer has from itself, and forgets the damage")
 def test_a_damaged_block_that_no_peer_has_is_mended_or_reported(trio: Cluster) -> None:
     with dead(trio, 0):  # It takes its first horizon later, so its first block is unlike theirs.
         trio("dataset", "set", "live", "--retention", "1h", "--yes")

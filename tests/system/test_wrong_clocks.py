@@ -5,7 +5,6 @@ import time
 import pytest
 from clocks import DAY, own_clock
 from harness import Cluster
-from known_bugs import known_bug
 from nodes import settle, start_nodes, status
 from usage import (agreed_digests, digests, loaded, nanos, now, picture, record, save, verdict,
                    write)
@@ -16,7 +15,6 @@ def assert_open_to_the_present(cluster: Cluster) -> None:
     assert nanos(save(cluster, "relay", 2)) <= nanos(now(1))
 
 
-@known_bug("one machine's clock deletes a group's history, and the group saves nothing more")
 @pytest.mark.parametrize("days, retention", [(1, "12h"), (40, "30d"), (40, "forever")])
 def test_a_write_on_a_node_whose_clock_is_ahead_harms_nothing(
         trio: Cluster, days: int, retention: str) -> None:
@@ -36,7 +34,6 @@ def test_a_write_on_a_node_whose_clock_is_ahead_harms_nothing(
     assert_open_to_the_present(trio)
 
 
-@known_bug("clocks that jump ahead delete history that is well within the retention")
 @pytest.mark.parametrize("wrong, writer", [(2, True), (3, True), (2, False)],
                          ids=["two", "three", "two-with-no-writer"])
 def test_clocks_that_are_ahead_together_expire_nothing(
@@ -58,7 +55,6 @@ def test_clocks_that_are_ahead_together_expire_nothing(
     assert digests(trio, stamp) == before
 
 
-@known_bug("a dead node's last clock and another's delete history within the retention")
 def test_clocks_that_are_ahead_in_turn_expire_nothing(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--retention", "30d", "--yes")
     first, second = own_clock(trio, 0), own_clock(trio, 1)
@@ -80,7 +76,6 @@ def test_clocks_that_are_ahead_in_turn_expire_nothing(trio: Cluster) -> None:
     assert digests(trio, stamp) == before
 
 
-@known_bug("two clocks that jump a day ahead make an idle group refuse the present for a day")
 def test_two_clocks_that_are_ahead_do_not_seal_an_idle_group(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "5s")
     clocks = [own_clock(trio, node) for node in (0, 1)]
@@ -98,7 +93,6 @@ def test_two_clocks_that_are_ahead_do_not_seal_an_idle_group(trio: Cluster) -> N
     assert_open_to_the_present(trio)
 
 
-@known_bug("a rename exits 0, but is in force only as much later as one node's clock was ahead")
 def test_one_clock_that_is_ahead_does_not_postpone_a_rename(trio: Cluster) -> None:
     names = [f"relay-{number}" for number in range(10)]
     write(trio, *map(record, names))
