@@ -88,6 +88,7 @@ struct RecordingFacts {
   std::optional<std::uint8_t> clock_quality;  // 0 is locked and 15 failed, as in IEEE C37.111.
   std::optional<std::uint8_t> leap_second;    // That standard's code, from 0 to 3.
   std::optional<Duration> site_utc_offset;    // Of the site's own zone.
+  std::optional<Instant> amended_at;  // If its rows are late ones, none was logged before this.
   bool operator==(const RecordingFacts&) const = default;
 };
 

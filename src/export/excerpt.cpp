@@ -50,6 +50,20 @@ Result<> add_page(const Records& page, const Dataset& dataset, Parts& parts) {
   return {};
 }
 
+// An amendment's trigger goes only with its rows, or it would change exports made before it.
+void drop_facts_of_absent_files(formats::Recording& recording, const ReadOptions& options) {
+  std::erase_if(recording.sensor.recordings, [&](const RecordingFacts& facts) {
+    if (!facts.amended_at) return false;
+    if (options.revision.value_or(end_of_time) < *facts.amended_at) return true;
+    for (std::size_t row = 0; row < recording.size(); ++row) {
+      if ((recording.flags[row] & flag::late) != 0 && recording.times[row] >= facts.first &&
+          recording.times[row] <= facts.last)
+        return false;
+    }
+    return true;
+  });
+}
+
 }  // namespace
 
 Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, const ReadOptions& options,
@@ -88,6 +102,7 @@ Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, const Rea
       return fail(ErrorCode::unavailable, "the catalogue does not have sensor {} as it is stored",
                   raw(id));
     }
+    drop_facts_of_absent_files(part.recording, options);
     excerpt.parts.push_back(std::move(part));
   }
   return excerpt;

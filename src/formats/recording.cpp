@@ -49,6 +49,9 @@ std::string describe(const Channel& channel) {
   }
   if (!channel.phase.empty()) text += fmt::format(", phase '{}'", channel.phase);
   if (!channel.circuit.empty()) text += fmt::format(", circuit '{}'", channel.circuit);
+  if (channel.skew != Duration())
+    text += fmt::format(", with a skew of {} ns", channel.skew.count());
+  if (channel.normal_state) text += fmt::format(", normally {}", *channel.normal_state);
   return text;
 }
 
@@ -69,7 +72,12 @@ Result<std::vector<std::size_t>> match(const std::vector<Channel>& wanted,
     other.field = channel.field;
     // A channel that states no ratio is taken for primary by all who read it.
     const bool loses_its_side = !channel.transformer && unit_label(other) != other.unit;
-    if (!other.agrees_with(channel) || loses_its_side) {
+    // A file that states ratios states skews too.
+    const bool other_skew =
+        other.skew != channel.skew && (other.skew != Duration() || other.transformer);
+    const bool other_state =
+        other.normal_state && channel.normal_state && other.normal_state != channel.normal_state;
+    if (!other.agrees_with(channel) || loses_its_side || other_skew || other_state) {
       return fail(ErrorCode::invalid, "its channel '{}' is {}, not {}", channel.name,
                   describe(other), describe(channel));
     }
@@ -259,12 +267,14 @@ Result<std::vector<Channel>> common_channels(const std::vector<Channel>& first,
     }
     channel.field = *field;
     // Values of no known unit or side would be taken for the other file's.
-    if (other.unit != channel.unit || other.transformer != channel.transformer) {
+    if (other.unit != channel.unit || other.transformer != channel.transformer ||
+        other.skew != channel.skew) {
       return fail(ErrorCode::invalid, "its channel '{}' is {}, not {}", channel.name,
                   describe(other), describe(channel));
     }
     if (channel.phase.empty()) channel.phase = other.phase;
     if (channel.circuit.empty()) channel.circuit = other.circuit;
+    if (!channel.normal_state) channel.normal_state = other.normal_state;
   }
   return common;
 }

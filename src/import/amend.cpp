@@ -79,7 +79,7 @@ class Amendment {
 
   Result<ImportReport> run() {
     TRY(survey());
-    TRY(register_new_sensors());
+    TRY(register_sensors());
     writers_ = TRY(SideWriters::open(admin_.cluster(), "import --amend", Admin::default_patience));
     TRY(write(std::move(kept_)));
     for (std::size_t next = sources_kept_; next < sources_.size();) {
@@ -155,6 +155,7 @@ class Amendment {
         known != nullptr ? site : new_sensors_[name].installation, recording.sensor.installation);
     if (!merged && !options_.one_source) return mismatch(merged.error());
     TRY(check_agrees_with_earlier(recording));
+    keep_facts(recording, known);
     const Instant first = recording.stamp_of(0);
     const Instant last = recording.stamp_of(recording.size() - 1);
     if (last > wall_now()) {
@@ -171,15 +172,41 @@ class Amendment {
     return {};
   }
 
-  // They get no rate, since nothing is expected of them from now on.
-  Result<> register_new_sensors() {
-    std::vector<SensorSpec> specs;
-    for (auto& [name, spec] : new_sensors_) {
+  void keep_facts(const Recording& recording, const Sensor* known) {
+    const std::string& name = recording.sensor.name;
+    for (const RecordingFacts& facts : recording.sensor.recordings) {
+      const auto is_same = [&](RecordingFacts other) {
+        other.amended_at = facts.amended_at;
+        return other == facts;
+      };
+      if (known != nullptr && std::ranges::any_of(known->recordings, is_same)) continue;
+      if (known != nullptr && known->retired) {
+        report_.notes.push_back(
+            fmt::format("{}: its trigger and clock are not kept, since '{}' is retired",
+                        recording.origin, name));
+      } else if (std::ranges::none_of(facts_[name], is_same)) {
+        facts_[name].push_back(facts);
+      }
+    }
+  }
+
+  // New ones get no rate, since nothing is expected of them from now on.
+  Result<> register_sensors() {
+    std::map<std::string, SensorSpec> changed = new_sensors_;
+    for (auto& [name, spec] : changed) {
       spec.timing.rate = 0;
-      specs.push_back(spec);
+      spec.recordings.clear();
       report_.notes.push_back(fmt::format(
           "'{}' was no sensor of '{}', and now has only late records", name, options_.dataset));
     }
+    for (auto& [name, all] : facts_) {
+      for (RecordingFacts& facts : all) facts.amended_at = wall_now();
+      if (!changed.contains(name)) changed[name] = {name, dataset().find(name)->schema->channels};
+      changed[name].recordings = all;
+    }
+    std::vector<SensorSpec> specs;
+    specs.reserve(changed.size());
+    for (auto& [name, spec] : changed) specs.push_back(std::move(spec));
     if (!specs.empty()) TRY(admin_.register_sensors(options_.dataset, specs));
     catalog_ = admin_.cached();
     return {};
@@ -273,6 +300,8 @@ class Amendment {
   const CatalogPtr first_catalog_ = catalog_;
   CapturedNames names_{first_catalog_->find(options_.dataset)};
   std::map<std::string, SensorSpec> new_sensors_;
+  std::map<std::string, std::vector<RecordingFacts>>
+      facts_;  // That the catalogue lacks, by sensor.
   std::vector<Recording> kept_;
   std::multimap<std::string, std::size_t> kept_by_name_;
   std::size_t sources_kept_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <filesystem>
 #include <numeric>
 #include <set>
 
@@ -65,6 +66,21 @@ void note_strays(const Recording& sorted, std::vector<std::string>& notes) {
       "{}: rows of '{}' that are over a year from the rest, such as {}: {}; all are kept",
       sorted.origin, sorted.sensor.name, format_instant(sorted.stamp_of(first > 0 ? 0 : last)),
       sorted.size() - (last - first)));
+}
+
+// An open archive cannot be read, so nothing shows which of the rows in that span it has. A table
+// has no name, and the next may start at the time at which one ended.
+Result<> check_is_another_file(const ImportedRows& earlier, const ImportedRows& rows,
+                               bool touches) {
+  if (std::filesystem::path(earlier.origin).filename() !=
+          std::filesystem::path(rows.origin).filename() ||
+      (touches && rows.origin == unnamed_origin))
+    return {};
+  return fail(ErrorCode::unsafe,
+              "{} has rows in the span of the {} that came from {}, but some of those are changed "
+              "or gone. An archive cannot take rows back: import into a new one, or only the rows "
+              "after {}",
+              rows.origin, earlier.count, earlier.origin, format_instant(as_instant(earlier.last)));
 }
 
 class Import {
@@ -145,10 +161,10 @@ class Import {
     ImportReport::Part shown{
         recording.sensor.name, recording.origin, recording.sensor.channels.size(), 0, 0,
         end_of_time,           beginning_of_time};
-    bool grown = false;  // It holds all of an earlier file.
+    std::set<std::uint64_t> held;  // The hashes of the earlier pieces that it holds whole.
     for (ImportPiece& piece : TRY(cut_into_pieces(std::move(recording), imports_[sensor]))) {
-      grown |= piece.known;
-      if (!piece.known) TRY(add_import(sensor, piece.rows, grown));
+      if (piece.known) held.insert(piece.rows.hash);
+      if (!piece.known) TRY(add_import(sensor, piece.rows, held));
       const bool copy = !seen_.emplace(sensor, piece.rows.session, piece.rows.hash).second;
       if (copy) {
         report_.notes.push_back(
@@ -172,7 +188,8 @@ class Import {
   }
 
   // A file may start at the time at which the last one ended. More than that suggests two sources.
-  Result<> add_import(std::size_t sensor, const ImportedRows& rows, bool grown) {
+  Result<> add_import(std::size_t sensor, const ImportedRows& rows,
+                      const std::set<std::uint64_t>& held) {
     std::vector<ImportedRows>& earlier = imports_[sensor];
     const ImportedRows* overlapped = nullptr;
     for (const ImportedRows& other : earlier) {
@@ -180,8 +197,10 @@ class Import {
       overlapped = &other;
       const bool touches = rows.first == other.last || rows.last == other.first;
       const bool same_span = rows.first == other.first && rows.last == other.last;
-      if (options_.one_source || grown || other.origin == rows.origin || (touches && !same_span))
-        continue;
+      if (held.contains(other.hash)) continue;
+      if (std::cmp_less(&other - earlier.data(), noted_[sensor]))
+        TRY(check_is_another_file(other, rows, touches && !same_span));
+      if (options_.one_source || other.origin == rows.origin || (touches && !same_span)) continue;
       return fail(
           ErrorCode::invalid,
           "{} and {} have different rows for the same span of sensor '{}'. If they have two "
@@ -230,6 +249,7 @@ class Import {
         const auto noted = existing->imports.find(registered->id);
         if (noted != existing->imports.end()) imports_.back() = noted->second;
       }
+      noted_.push_back(imports_.back().size());
     }
     SensorSpec& sensor = sensors_[found->second];
     auto common = formats::common_channels(sensor.channels, given.channels);
@@ -332,6 +352,7 @@ class Import {
   std::vector<SensorSpec> sensors_;
   std::unordered_map<std::string, std::size_t> sensor_by_name_;
   std::vector<std::vector<ImportedRows>> imports_;  // Of each sensor, those to come included.
+  std::vector<std::size_t> noted_;                  // How many of those are from earlier runs.
   std::set<std::tuple<std::size_t, std::uint32_t, std::uint64_t>> seen_;  // Sensor, session, hash.
   ImportReport report_;
   std::atomic<std::uint64_t> saved_ = 0;

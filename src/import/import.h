@@ -38,6 +38,9 @@ struct ImportReport {
 // Reads one input. If the inputs do not fit in memory together, it is called a second time.
 using ImportSource = std::function<Result<formats::Contents>()>;
 
+// The origin of a recording that gives none.
+constexpr const char* unnamed_origin = "the table";
+
 // Reads it, and checks each recording by itself.
 Result<formats::Contents> load_checked(const ImportSource& source);
 

@@ -43,7 +43,7 @@ Result<> check(const Recording& recording) {
 Result<formats::Contents> load_checked(const ImportSource& source) {
   formats::Contents contents = TRY(source());
   for (Recording& recording : contents.recordings) {
-    if (recording.origin.empty()) recording.origin = "the table";
+    if (recording.origin.empty()) recording.origin = unnamed_origin;
     TRY(check(recording));
   }
   return contents;

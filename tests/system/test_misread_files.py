@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 import pytest
 from harness import Cluster
-from known_bugs import known_bug
 from pmu import RATE
 from scripted_pmu import Pmu, config, data, magnitude
 from usage import MS, SECOND, archived, import_text, nanos
@@ -16,7 +15,6 @@ from usage import MS, SECOND, archived, import_text, nanos
 SOC = 1_580_551_205
 
 
-@known_bug("a log that dropped its oldest rows is imported again, and the shared rows are doubled")
 def test_a_file_that_changed_is_not_stored_twice(trio: Cluster) -> None:
     def log(seconds: range) -> str:
         return "time,amps\n" + "".join(f"2020-01-01T00:00:{n:02}Z,{n}\n" for n in seconds)
@@ -51,7 +49,6 @@ TABLES: dict[str, tuple[str, list[str], list[str] | None]] = {
 }
 
 
-@known_bug("a table's times are misread, or a row vanishes, with exit 0")
 @pytest.mark.parametrize("name", TABLES)
 def test_a_tables_times_are_right_or_it_is_refused(trio: Cluster, name: str) -> None:
     text, options, times = TABLES[name]
@@ -60,7 +57,6 @@ def test_a_tables_times_are_right_or_it_is_refused(trio: Cluster, name: str) -> 
         assert [each["time"][11:23] for each in archived(trio, "table")] == times
 
 
-@known_bug("a STAT word that is written as a negative number gives no flag, and no note")
 def test_a_signed_stat_is_flagged_or_named(trio: Cluster) -> None:
     text = "time,STAT,Hz\n2021-07-01T14:00:00Z,0,50\n2021-07-01T14:00:01Z,-32768,0\n"
     done = import_text(trio, "table.csv", text, "--dataset", "table", expect=None)
@@ -160,7 +156,6 @@ def says(cluster: Cluster, word: str, text: str) -> bool:
     return word in text.replace(str(cluster.dir), "")  # The folder is named for the test.
 
 
-@known_bug("through --amend, a sensor's second file loses its trigger, with no note")
 def test_the_trigger_of_an_amendment_is_kept_or_named(trio: Cluster) -> None:
     time.sleep(3)
     first = int(time.time()) - 2
@@ -170,7 +165,6 @@ def test_the_trigger_of_an_amendment_is_kept_or_named(trio: Cluster) -> None:
     assert says(trio, "trigger", said + report) or lines[7].endswith(".002000")
 
 
-@known_bug("the skew of a sensor's second file is exported as 0, with no note")
 def test_the_skew_of_a_second_file_is_kept_or_named(trio: Cluster) -> None:
     done = trio("import", recording(trio, "a", SOC), recording(trio, "b", SOC + 1, skew=250),
                 "--dataset", "two", "--sensor", "relay", expect=None)
@@ -178,9 +172,48 @@ def test_the_skew_of_a_second_file_is_kept_or_named(trio: Cluster) -> None:
     assert told or exported(trio, SOC + 1, "--dataset", "two")[0][2].split(",")[7] == "250"
 
 
-@known_bug("with no rate, stamps that count from the trigger move the first sample, with no note")
 def test_the_first_sample_is_at_the_time_that_its_file_gives(trio: Cluster) -> None:
     file = recording(trio, "early", SOC, trigger_us=2000, rates="0|0,3", first_stamp=-2000)
     done = trio("import", file, "--dataset", "early", expect=None)
     told = done.returncode == 1 or "early.cfg:" in done.stdout + done.stderr
     assert told or nanos(archived(trio, "early")[0]["time"]) == SOC * SECOND
+
+
+@pytest.mark.parametrize("seconds, name, flags", [
+    (range(2, 8), "copy/log.csv", ["--sensor", "log"]), (range(7, 9), "log.csv", []),
+    (range(2, 12), "log.csv", ["--sensor", "log"]), (range(1, 3), "log.csv", [])])
+def test_a_log_that_lost_rows_is_refused_however_it_is_given(
+        trio: Cluster, seconds: range, name: str, flags: list[str]) -> None:
+    def log(rows: range, name: str = "log.csv") -> object:
+        (path := trio.dir / name).parent.mkdir(exist_ok=True)
+        path.write_text("time,v\n" + "".join(f"2020-01-01T00:00:{n:02}Z,{n}\n" for n in rows))
+        return path
+
+    for rows in (range(6), range(8)):
+        trio("import", log(rows), "--dataset", "a", "--keep-open")
+    trio("import", log(seconds, name), "--dataset", "a", *flags, expect=8)
+    trio("import", log(range(8, 10)), "--dataset", "a")
+    assert [each["values"]["v"] for each in archived(trio, "a")] == list(range(10))
+
+
+def test_an_amendments_trigger_changes_no_earlier_export(trio: Cluster) -> None:
+    time.sleep(3)
+    first = int(time.time()) - 2
+
+    def amend(name: str, second: int, trigger_us: int) -> str:
+        file = recording(trio, name, second, trigger_us=trigger_us)
+        return str(trio.json("import", file, "--amend", "live", "--sensor", "relay",
+                             "--json").get("revision"))
+
+    def export(folder: str, second: int, revision: str) -> dict[str, str]:
+        trio("export", f"@{second * SECOND - 1}", f"@{second * SECOND + 100 * MS}", "--out",
+             trio.dir / folder, "--revision", revision, "--wait", "60s")
+        return {file.suffix: file.read_text("latin-1") for file in (trio.dir / folder).iterdir()}
+
+    revision = amend("one", first, 1000)
+    before = export("before", first, revision)
+    amend("again", first, 2000)
+    later = amend("two", first + 1, 2000)
+    assert export("after", first, revision) == before
+    assert before[".cfg"].splitlines()[7].endswith(".001000")
+    assert export("two-out", first + 1, later)[".cfg"].splitlines()[7].endswith(".002000")

@@ -93,7 +93,8 @@ Result<Int128> Timeline::by_column(std::int64_t step, std::optional<Int128> colu
       return fail(ErrorCode::invalid, "its time is before that of the sample before");
     wrapped_ += turn;
   }
-  return *column + wrapped_;
+  // The configuration gives the time of the first sample, whatever the column counts from.
+  return *column + wrapped_ - first_column_.value_or(*column);
 }
 
 Result<> Timeline::finish(std::vector<std::string>& notes) const {
@@ -104,7 +105,7 @@ Result<> Timeline::finish(std::vector<std::string>& notes) const {
                 "correct that on its line {}",
                 count_, declared, config_.count_line);
   }
-  if (!config_.has_rates() && count_ > 2 && elapsed_ == first_column_) {
+  if (!config_.has_rates() && count_ > 2 && elapsed_ == 0) {
     return fail(ErrorCode::invalid,
                 "all its samples have one time, and the configuration has no sampling rate: give "
                 "one on its line {}, and the count 1 above it",
@@ -125,6 +126,11 @@ Result<> Timeline::finish(std::vector<std::string>& notes) const {
   if (position_ > count_) {
     notes.push_back(fmt::format("samples that its numbers skip, and that are left as a gap: {}",
                                 position_ - count_));
+  }
+  if (!config_.has_rates() && first_column_.value_or(0) != 0) {
+    notes.emplace_back(
+        "its time column does not start at 0, and the first sample is put at the configuration's "
+        "first time");
   }
   if (wrapped_ > 0) notes.emplace_back("its time column passes 32 bits, and is counted on");
   if (disagreement_ > 0) {

@@ -182,6 +182,18 @@ Result<NumberStyle> find_style(const CsvHeader& header, const CsvColumns& column
               has_comma() ? "comma" : "point", quote(marks.doubtful));
 }
 
+// A program may write its times with a point, and its readings in the local way.
+char find_time_mark(const CsvHeader& header, std::size_t column, NumberStyle style) {
+  Marks marks;
+  for (const Cells& row : header.sample) marks.add(row, {.values = {{column}}});
+  if (marks.points + marks.commas > 0) return marks.points >= marks.commas ? '.' : ',';
+  if (style.grouped) return style.decimal_mark;
+  const bool in_doubt = header.separator == ';' ||
+                        marks.doubtful.find(',') != std::string_view::npos ||
+                        (header.separator != ',' && marks.suggests_thousands());
+  return in_doubt || marks.doubtful.empty() ? '\0' : '.';
+}
+
 }  // namespace
 
 Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& options) {
@@ -217,6 +229,8 @@ Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& opti
   if (columns.values.empty()) return fail(ErrorCode::invalid, "it has no column of values");
   columns.style = options.decimal_mark ? NumberStyle{*options.decimal_mark, true}
                                        : TRY(find_style(header, columns));
+  for (const std::size_t column : columns.time)
+    columns.time_marks.push_back(find_time_mark(header, column, columns.style));
   return columns;
 }
 

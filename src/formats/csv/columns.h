@@ -22,6 +22,8 @@ struct CsvColumns {
   // Rows may leave their last cell empty, so one with a cell too many has had its values shifted.
   bool may_end_empty = false;
   NumberStyle style;
+  // For each column of the time, the decimal mark of its numbers; or zero if nothing shows it.
+  std::vector<char> time_marks;
 };
 
 Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& options);

@@ -244,6 +244,15 @@ std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header
   return notes;
 }
 
+void note_stat(const StatCounts& stat, std::vector<std::string>& notes) {
+  if (stat.bad > 0)
+    notes.push_back(
+        fmt::format("rows whose STAT says not to use them, flagged bad_data: {}", stat.bad));
+  if (stat.unread > 0)
+    notes.push_back(fmt::format("sensors whose STAT is no word of 16 bits, and flags nothing: {}",
+                                stat.unread));
+}
+
 }  // namespace
 
 Result<Contents> read_csv(std::string_view bytes, const std::string& name,
@@ -285,7 +294,7 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   for (const auto& [sensor, rows] : sensors)
     contents.recordings.emplace_back(all.select(rows)).sensor.name = sensor;
   if (sensors.empty()) contents.recordings.push_back(std::move(all));
-  std::size_t bad = 0;
+  StatCounts stat;
   for (Recording& recording : contents.recordings) {
     if (const Channel* channel =
             options.sensor.empty() ? find_source_channel(recording) : nullptr) {
@@ -293,11 +302,9 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
           header, columns.values[channel - recording.sensor.channels.data()].column);
     }
     TRY(apply_unit_column(recording));
-    bad += apply_stat_column(recording);
+    apply_stat_column(recording, stat);
   }
-  if (bad > 0)
-    contents.notes.push_back(
-        fmt::format("rows whose STAT says not to use them, flagged bad_data: {}", bad));
+  note_stat(stat, contents.notes);
   return contents;
 }
 

@@ -66,7 +66,16 @@ class PieceParser {
   // A blank row, a comment, or the header again where files were joined.
   bool carries_no_data(const Cells& row) const {
     if (is_blank(row) || row == header_.cells) return true;
-    return row[0].starts_with('#') && row.size() - std::ranges::count(row, "") < columns_.width;
+    const std::size_t filled = row.size() - std::ranges::count(row, "");
+    if (!row[0].starts_with('#') || filled >= columns_.width) return false;
+    if (filled == 1 || row[0].starts_with("# ")) return true;
+    // A spreadsheet writes #VALUE!, #N/A or ##### where it has no time.
+    const auto is_value = [&](std::string_view cell) {
+      return (parse_value(cell, columns_.style).kind & (CellValue::other | CellValue::missing)) ==
+             0;
+    };
+    return std::ranges::any_of(row[0], [](char c) { return c >= 'a' && c <= 'z'; }) &&
+           std::ranges::none_of(row, is_value);
   }
 
   bool add_word(std::string_view cell, CsvPiece::Column& column) {

@@ -45,19 +45,20 @@ Result<> apply_unit_column(Recording& recording) {
   return {};
 }
 
-std::size_t apply_stat_column(Recording& recording) {
+void apply_stat_column(Recording& recording, StatCounts& counts) {
   const auto stat = find_channel(recording, ChannelType::float64, {"stat", "statword"});
-  if (!stat) return 0;
+  if (!stat) return;
   std::vector<std::size_t> bad;
   for (std::size_t row = 0; row < recording.size(); ++row) {
     const auto word = load<double>(&recording.values_of(row)[stat->first]);
     if (std::isnan(word)) continue;
-    if (word < 0 || word > UINT16_MAX || word != std::trunc(word)) return 0;  // It is no such word.
-    if ((static_cast<std::uint16_t>(word) & c37::stat::data_error) != 0) bad.push_back(row);
+    if (word < INT16_MIN || word > UINT16_MAX || word != std::trunc(word))
+      return void(++counts.unread);
+    if ((static_cast<std::int32_t>(word) & c37::stat::data_error) != 0) bad.push_back(row);
   }
   if (!bad.empty()) recording.flags.resize(recording.size());
   for (const std::size_t row : bad) recording.flags[row] |= flag::bad_data;
-  return bad.size();
+  counts.bad += bad.size();
 }
 
 }  // namespace freezeframe::formats

@@ -8,8 +8,12 @@ namespace freezeframe::formats {
 // In a long table, a column "unit" gives that of the one value. Fails if a sensor's changes.
 Result<> apply_unit_column(Recording& recording);
 
-// Flags the rows in which a PMU's STAT word says that the values are not to be used. Gives how
-// many.
-std::size_t apply_stat_column(Recording& recording);
+struct StatCounts {
+  std::size_t bad = 0;
+  std::size_t unread = 0;  // Sensors with a STAT that is no word of 16 bits, signed or not.
+};
+
+// Flags the rows in which a PMU's STAT word says that the values are not to be used.
+void apply_stat_column(Recording& recording, StatCounts& counts);
 
 }  // namespace freezeframe::formats

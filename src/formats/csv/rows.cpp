@@ -40,6 +40,7 @@ bool RowReader::take_quoted(Cells& cells) {
   const char* last = std::find(first, end_, '"');
   while (end_ - last > 1 && last[1] == '"') last = std::find(last + 2, end_, '"');
   if (last == end_) {
+    cells.emplace_back(first, last);
     at_ = end_;
     return false;
   }

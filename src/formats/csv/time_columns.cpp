@@ -48,6 +48,88 @@ Indexes time_candidates(const CsvHeader& header) {
   return best;
 }
 
+bool is_moment(std::string_view cell) {
+  const auto time = scan_time(cell);
+  return time && time->date && time->has_clock;
+}
+
+// A date and a time of day may be a local, or a rounded, copy of a whole time.
+Result<> check_is_the_only_time(const CsvHeader& header, const Indexes& pair) {
+  const std::string name = plain_name(header.headings[pair[1]].name);
+  const bool is_length =
+      std::ranges::any_of(std::array{"duration", "elapsed", "length"},
+                          [&](auto word) { return boost::contains(name, word); });
+  if (is_length) {
+    return fail(ErrorCode::invalid,
+                "{0} may be no time of day: give --time {1} for the date alone, or --time {1} "
+                "--time {2}",
+                describe_column(header, pair[1]), pair[0] + 1, pair[1] + 1);
+  }
+  for (std::size_t column = 0; column < header.headings.size(); ++column) {
+    const bool counts =
+        time_name_rank(header.headings[column].name) > 0 && header.mostly(column, [](auto cell) {
+          return parse_decimal(cell) && looks_like_time(cell);
+        });
+    if (std::ranges::count(pair, column) > 0 || (!counts && !header.mostly(column, is_moment)))
+      continue;
+    return fail(
+        ErrorCode::invalid,
+        "{} could be the time, and so could {} with {}: give --time {}, or --time {} --time {}",
+        describe_column(header, column), describe_column(header, pair[0]),
+        describe_column(header, pair[1]), column + 1, pair[0] + 1, pair[1] + 1);
+  }
+  return {};
+}
+
+// Counts in a second, if the heading is that of a part of one. Otherwise zero.
+std::uint32_t time_base_of(const Heading& heading) {
+  const std::string name = plain_name(heading.name);
+  for (const auto& [letter, prefix, base] : {std::tuple("m", "milli", 1'000U),
+                                             {"u", "micro", 1'000'000U},
+                                             {"n", "nano", 1'000'000'000U}}) {
+    const std::string symbol = letter + std::string("s");
+    if (name == symbol || name.starts_with(symbol + "ec") ||
+        name.starts_with(prefix + std::string("s")))
+      return base;
+  }
+  return 0;
+}
+
+bool never_falls(const CsvHeader& header, std::size_t column) {
+  std::vector<double> numbers;
+  for (const std::string_view cell : header.sample_of(column)) {
+    for (const char mark : {'.', ','}) {
+      const CellValue value = parse_value(cell, {mark, true});
+      if (value.kind == CellValue::other) continue;
+      numbers.push_back(value.value);
+      break;
+    }
+  }
+  return !numbers.empty() && std::ranges::is_sorted(numbers) && numbers.front() != numbers.back();
+}
+
+// --time-unit says that some column counts time, but not which. A number of samples rises too.
+Result<> check_counts_time(const CsvHeader& header, std::size_t column) {
+  const Heading& heading = header.headings[column];
+  const auto is_unit = [](const std::string& word) {
+    return word == "s" || word.starts_with("sec") || time_base_of({word}) != 0;
+  };
+  const auto is_timed = [&](const Heading& each) {
+    return is_unit(plain_name(each.unit)) || is_unit(plain_name(each.name)) || each.unit == "µs";
+  };
+  if (time_name_rank(heading.name) == 2 || header.mostly(column, looks_like_time)) return {};
+  const bool named = time_name_rank(heading.name) > 0 || is_timed(heading);
+  bool sure = heading.name.empty() || named;
+  for (std::size_t other = 0; other < header.headings.size(); ++other) {
+    if (other == column) continue;
+    const bool rivals = never_falls(header, other) && (!named || !never_falls(header, column));
+    sure = sure && !rivals && (is_timed(heading) || !is_timed(header.headings[other]));
+  }
+  if (sure) return {};
+  return fail(ErrorCode::invalid, "nothing shows that {} is the time: give --time COLUMN",
+              describe_column(header, column));
+}
+
 // Empty if there is no such pair.
 Result<Indexes> find_date_and_clock(const CsvHeader& header, const FileOptions& options) {
   Indexes dates;
@@ -79,6 +161,14 @@ Result<Indexes> find_date_and_clock(const CsvHeader& header, const FileOptions& 
 // A date alone would put a whole day's rows at its midnight.
 Result<> check_no_clock_is_missed(const CsvHeader& header, std::size_t time) {
   if (!holds_only_dates(header, time)) return {};
+  for (std::size_t other = 0; other < header.headings.size(); ++other) {
+    const auto has_clock = [](auto cell) { return is_clock(cell) || is_moment(cell); };
+    if (other == time || !header.mostly(other, has_clock)) continue;
+    return fail(ErrorCode::invalid,
+                "{0} has only dates, and {1} has times of day: give --time {2} and --time with the "
+                "column that goes with it, or --time alone with a column of whole times or dates",
+                describe_column(header, time), describe_column(header, other), time + 1);
+  }
   for (const std::size_t other : header.find_named({"time", "timeofday", "hour", "hours", "hr"})) {
     if (other == time || header.sample_of(other).empty()) continue;
     return fail(ErrorCode::invalid,
@@ -87,20 +177,6 @@ Result<> check_no_clock_is_missed(const CsvHeader& header, std::size_t time) {
                 describe_column(header, other), quote(header.sample_of(other)[0]), time + 1);
   }
   return {};
-}
-
-// Counts in a second, if the heading is that of a part of one. Otherwise zero.
-std::uint32_t time_base_of(const Heading& heading) {
-  const std::string name = plain_name(heading.name);
-  for (const auto& [letter, prefix, base] : {std::tuple("m", "milli", 1'000U),
-                                             {"u", "micro", 1'000'000U},
-                                             {"n", "nano", 1'000'000'000U}}) {
-    const std::string symbol = letter + std::string("s");
-    if (name == symbol || name.starts_with(symbol + "ec") ||
-        name.starts_with(prefix + std::string("s")))
-      return base;
-  }
-  return 0;
 }
 
 // Adds the column that holds the fraction of a time in whole seconds, if there is one.
@@ -238,6 +314,7 @@ Result<> choose_columns(const CsvHeader& header, const FileOptions& options, Csv
   if (!columns.time.empty()) return {};
   columns.time = TRY(find_date_and_clock(header, options));
   if (!columns.time.empty()) {
+    TRY(check_is_the_only_time(header, columns.time));
     TRY(check_no_part_is_missed(header, columns));
     return find_fraction(header, columns);
   }
@@ -253,6 +330,7 @@ Result<> choose_columns(const CsvHeader& header, const FileOptions& options, Csv
                 "and its time of day",
                 describe_column(header, columns.time[0]), describe_column(header, columns.time[1]));
   }
+  if (options.time_unit) TRY(check_counts_time(header, columns.time[0]));
   TRY(check_no_clock_is_missed(header, columns.time[0]));
   TRY(check_no_part_is_missed(header, columns));
   return find_fraction(header, columns);

@@ -56,6 +56,8 @@ Result<TimeReader> TimeReader::plan(const CsvHeader& header, const CsvColumns& c
   TimeReader reader;
   reader.options_ = &options;
   reader.columns_ = columns.time;
+  reader.marks_ = columns.time_marks;
+  reader.parted_by_commas_ = header.separator == ',';
   reader.headed_zone_ = columns.zone;
   reader.time_base_ = options.time_base.value_or(columns.time_base);
   const RowReader body(header.body, header.separator);
@@ -66,7 +68,7 @@ Result<TimeReader> TimeReader::plan(const CsvHeader& header, const CsvColumns& c
       TRY(reader.plan_dates(body));
       break;
     }
-    if (const auto number = parse_decimal(row[reader.columns_[0]])) {
+    if (const auto number = TRY(reader.number_in(row, 0))) {
       TRY(reader.plan_numbers(row, *number));
       break;
     }
@@ -179,8 +181,32 @@ std::optional<SensorTime> TimeReader::read_in_known_minute(const Cells& row) con
   return nanos < 60 * second && time ? std::optional(*time) : std::nullopt;
 }
 
-Result<Int128> TimeReader::read_fraction(std::string_view cell, Int128 whole) const {
-  const auto number = parse_decimal(cell);
+// Empty if the cell has no number.
+Result<std::optional<Decimal>> TimeReader::number_in(const Cells& row, std::size_t part) const {
+  const std::string_view cell = row[columns_[part]];
+  const char mark = part < marks_.size() ? marks_[part] : '.';
+  const auto groups_by = [&](char other) {
+    return other != mark && cell.find(other) != cell.npos &&
+           parse_value(cell, {other == '.' ? ',' : '.', true}).kind != CellValue::other;
+  };
+  for (const char other : {',', '.'}) {
+    if (!groups_by(other)) continue;
+    std::string digits(cell);
+    const bool could_be_decimal =
+        std::erase(digits, other) == 1 && digits.find_first_of(".,") == digits.npos;
+    if (mark != '\0' || !could_be_decimal) return parse_decimal(digits);
+    if (other == '.' && parted_by_commas_) break;
+    return fail(ErrorCode::invalid,
+                "the mark in the time {} could be for decimals or thousands: give --decimal , or "
+                "--decimal . for the file's decimal mark",
+                quote(cell));
+  }
+  return parse_decimal(cell);
+}
+
+Result<Int128> TimeReader::read_fraction(const Cells& row, Int128 whole) const {
+  const std::string_view cell = row[columns_[1]];
+  const auto number = TRY(number_in(row, 1));
   const auto scaled = number ? number->times(whole) : std::nullopt;
   const Int128 nanos = scaled ? divide_rounding(*scaled, time_base_) : -1;
   if (nanos >= 0 && nanos < whole) return nanos;
@@ -211,7 +237,7 @@ Result<Int128> TimeReader::nanos_of_local(absl::CivilMinute minute) {
 
 Result<TimeReader::Reading> TimeReader::read_number(const Cells& row) {
   const std::string_view cell = row[columns_[0]];
-  const auto number = parse_decimal(cell);
+  const auto number = TRY(number_in(row, 0));
   if (!number) return fail(ErrorCode::invalid, "the time {} is not a number", quote(cell));
   const Scale& scale = scale_of(unit_.value_or(TimeUnit::s));
   if (!options_->start && Decimal{1, number->exponent}.times(scale.nanos) > 100 * second &&
@@ -224,8 +250,7 @@ Result<TimeReader::Reading> TimeReader::read_number(const Cells& row) {
   auto nanos = number->times(scale.nanos);
   if (nanos) *nanos += options_->start ? options_->start->time_since_epoch().count() : scale.origin;
   if (nanos && columns_.size() > 1) {
-    const Int128 fraction =
-        TRY(read_fraction(row[columns_[1]], unit_ == TimeUnit::serial ? day : second));
+    const Int128 fraction = TRY(read_fraction(row, unit_ == TimeUnit::serial ? day : second));
     *nanos += fraction;
   }
   if (!options_->time_unit && !(nanos && is_recent(*nanos))) {
@@ -264,7 +289,7 @@ Result<TimeReader::Reading> TimeReader::read_written(const Cells& row) {
   Int128 nanos =
       (minute + written->within_minute - (leap_second ? 1s : 0s)).time_since_epoch().count();
   if (columns_.size() > 1 && row[columns_[1]].find(':') == std::string_view::npos) {
-    nanos += TRY(read_fraction(row[columns_[1]], second));
+    nanos += TRY(read_fraction(row, second));
   } else if (repeat == 0s) {
     remember_minute(row, minute);
   }

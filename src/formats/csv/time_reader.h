@@ -41,7 +41,8 @@ class TimeReader {
   Result<> plan_numbers(const Cells& row, const Decimal& number);
   Result<> plan_dates(RowReader body);
   std::optional<WrittenTime> scan(const Cells& row) const;
-  Result<Int128> read_fraction(std::string_view cell, Int128 whole) const;
+  Result<std::optional<Decimal>> number_in(const Cells& row, std::size_t part) const;
+  Result<Int128> read_fraction(const Cells& row, Int128 whole) const;
   Result<Reading> read_number(const Cells& row);
   Result<Reading> read_written(const Cells& row);
   Result<Int128> start_of_minute(const Cells& row, const WrittenTime& written);
@@ -51,6 +52,8 @@ class TimeReader {
 
   const FileOptions* options_ = nullptr;
   std::vector<std::size_t> columns_;
+  std::vector<char> marks_;
+  bool parted_by_commas_ = false;
   std::optional<Zone> headed_zone_;
   std::uint32_t time_base_ = 1;
   std::optional<TimeUnit> unit_;  // Empty if the times are written out.

@@ -69,6 +69,61 @@ TEST(Csv, SourcesUnderAnyHeadingAndInAnyOrderAreNotMerged) {
   EXPECT_EQ(rows_in(read(one_source)).size(), 2000);
 }
 
+TEST(Csv, ATableWithTwoTimesAsksWhichIsMeant) {
+  for (const char* table : {
+           "Stamp,Local date,Local time,v\n2021-07-01T14:00:00Z,2021-07-01,10:00:00,1\n",
+           "date,time,epoch,v\n2021-07-01,10:00:00,1625148000.02,1\n",
+           "date,start,end,v\n2021-07-01,08:37:10,08:37:12,1\n",
+           "date,occurred,v\n2021-07-01,2021-07-01 08:37:10,1\n",
+           "date,duration,v\n2021-07-01,00:05:00,1\n",
+       }) {
+    EXPECT_THAT(error_of(read(table)), says("--time")) << table;
+  }
+  EXPECT_THAT(rows_in(read("date,start,end,v\n2021-07-01,08:37:10,08:37:12,1\n",
+                           {.time_columns = {"1", "2"}})),
+              ElementsAre(says("T08:37:10")));
+}
+
+TEST(Csv, ANumberOfSamplesIsNotTakenForTheTime) {
+  const FileOptions options{.time_unit = TimeUnit::ms, .start = Instant()};
+  for (const char* table : {"Sample,Elapsed [ms],v\n1,0,5\n2,250,4\n", "No.,x,v\n1,0,5\n2,250,4\n",
+                            "1,0,5\n2,250,4\n", "Time quality,Offset,v\n0,0,5\n0,250,4\n"}) {
+    EXPECT_THAT(error_of(read(table, options)), says("--time")) << table;
+  }
+  EXPECT_THAT(rows_in(read("Elapsed [ms],v\n0,5\n250,6\n", options)), Contains(says("00.250")));
+}
+
+TEST(Csv, TimesGroupTheirThousandsAsTheTableDoes) {
+  FileOptions options{.time_unit = TimeUnit::ms, .start = Instant()};
+  for (const char* table : {"t,v\n500,1.5\n\"1,500\",2\n", "t;v\n500;1,5\n1.500;2\n",
+                            "t;v\n0.5;1,5\n1500.0;2\n", "t\tv\n0.5\t1\n1,500.0\t2\n"}) {
+    EXPECT_THAT(rows_in(read(table, options)), Contains(says(":01.500000"))) << table;
+  }
+  const char* doubtful = "t,v\n500,1\n\"1,500\",2\n";
+  EXPECT_THAT(error_of(read(doubtful, options)), says("line 3", "--decimal"));
+  options.decimal_mark = ',';
+  EXPECT_THAT(rows_in(read(doubtful, options)), Contains(says(":00.001500")));
+}
+
+TEST(Csv, ASpreadsheetsErrorIsNoRemark) {
+  for (const char* row : {"#VALUE!,18000,", "#N/A,,true", "#####,open,", "#Wert!,5,"}) {
+    EXPECT_THAT(error_of(read(fmt::format("time,a,b\n1509950000,1,2\n{}\n1509950001,1,2\n", row))),
+                says("line 3"))
+        << row;
+  }
+}
+
+TEST(Csv, AStatMayBeSignedAndIsNamedIfItIsNoWord) {
+  EXPECT_THAT(read("time,STAT\n1509950000,0\n1509950001,-32768\n")->recordings[0].flags,
+              ElementsAre(0, flag::bad_data));
+  EXPECT_THAT(read("time,STAT\n1509950000,0.5\n")->notes,
+              ElementsAre(says("STAT", "flags nothing")));
+}
+
+TEST(Csv, AQuoteThatOpensTheHeaderAndNeverClosesIsRefused) {
+  EXPECT_FALSE(read("sep=;\n\"time;v\n1509950000;1\n"));
+}
+
 TEST(Csv, AMonthsNameAndAHeadingsZoneAreNeverOverruled) {
   EXPECT_EQ(time_of("03-Apr-21 08:30", {.date_order = DateOrder::mdy}),
             "2021-04-03T08:30:00.000000000Z");
