@@ -1,19 +1,19 @@
 """Writes frames with `append_many`, and takes on a new sensor every so often."""
 
 import time
-from multiprocessing.synchronize import Event
 from typing import Any
 
 import numpy as np
 
 from .frames import ARRAYS, CHANNELS, WIDTH, Frame, check_value, name_of
+from .jobs import Flag
 from .site import PATIENCE_S, Client, outlasting_outages
 
 TYPES = dict.fromkeys(CHANNELS.names or (), "float32")
 FLUSH_EVERY_S = 0.5
 
 
-def write_arrays(client: Client, rate: int, stopping: Event) -> list[Frame]:
+def write_arrays(client: Client, rate: int, stopping: Flag) -> list[Frame]:
     """The records have no times, so a rejection is a fault of the store, and is raised."""
     freezeframe = client.package()
     frames: list[Frame] = []

@@ -8,12 +8,11 @@ import socket
 import struct
 import time
 from dataclasses import dataclass, field
-from multiprocessing.synchronize import Event
 
 import numpy as np
 
 from .frames import BOTH, CHANNELS, WIDTH, Frame, check_value, name_of
-from .jobs import SPAWN
+from .jobs import SPAWN, Flag
 
 DATA, CONFIG = 0, 3
 TURN_ON, SEND_CONFIG = 2, 5
@@ -78,7 +77,7 @@ class Concentrator:
         self._listeners: dict[socket.socket, Listener] = {}
         self._frames: list[Frame] = []
 
-    def run(self, stopping: Event) -> list[Frame]:
+    def run(self, stopping: Flag) -> list[Frame]:
         period = 10**9 // self._rate
         due = time.time_ns() // period * period
         while not stopping.is_set():

@@ -11,7 +11,6 @@ import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from multiprocessing.synchronize import Event
 from typing import Any
 
 import numpy as np
@@ -19,6 +18,7 @@ import numpy as np
 from .frames import (EVENT, GAP, LATE_SENSORS, LOW, MANGLED, PMU_LATENESS, PMUS, WIDTH, WINDOW,
                      Array, FrameRead, FrameRecord, Refusal, Subscription, may_be_renamed, name_of,
                      rows_of)
+from .jobs import Flag
 from .raw import pictures_in
 from .site import HUB, PATIENCE_S, Client, is_release_one
 from .writers import MS
@@ -75,7 +75,7 @@ class FrameReaders:
         self._store = self._package.connect(client.cluster_file)
         self._alike: dict[str, Array] = {}
 
-    def run(self, seed: int, rate: int, stopping: Event) -> FrameRecord:
+    def run(self, seed: int, rate: int, stopping: Flag) -> FrameRecord:
         with ThreadPoolExecutor(PACERS + 7) as pool:
             jobs = [pool.submit(self._pace, stopping, PACERS * 10**9 // rate, n)
                     for n in range(PACERS)]
@@ -135,20 +135,20 @@ class FrameReaders:
         with self._noting_refusals(wait_s, read.replica):
             self._perform(read, wait_s)
 
-    def _pace(self, stopping: Event, period: int, turn: int) -> None:
+    def _pace(self, stopping: Flag, period: int, turn: int) -> None:
         """Asks for an instant before it comes."""
         while not stopping.is_set():
             at = (time.time_ns() // period + 1) * period + turn * period // PACERS
             self._try(FrameRead("picture", at + 350_000 * (turn % 2)), 0.3)
 
-    def _burst(self, stopping: Event, period_s: float) -> None:
+    def _burst(self, stopping: Flag, period_s: float) -> None:
         with ThreadPoolExecutor(BURST) as pool:
             while not stopping.wait(period_s):
                 first = time.time_ns() + 20 * MS
                 reads = [FrameRead("picture", first + n * MS // 2) for n in range(BURST)]
                 list(pool.map(self._try, reads, [0.3] * BURST))
 
-    def _ask(self, stopping: Event, seed: str, period_s: float) -> None:
+    def _ask(self, stopping: Flag, seed: str, period_s: float) -> None:
         draw = random.Random(seed)
         while not stopping.wait(period_s):
             self._try(self._new(draw, time.time_ns()), draw.choice([0.02, 0.3]))
@@ -170,7 +170,7 @@ class FrameReaders:
             start = max(end - draw.randint(MS, 10**draw.choice([9, 9, 10, 11])), self._began)
         return FrameRead(kind, end, start, glob, draw.choice([None, None, 0, 1, 2]))
 
-    def _ask_with_late(self, stopping: Event, seed: int, period_s: float) -> None:
+    def _ask_with_late(self, stopping: Flag, seed: int, period_s: float) -> None:
         """Asks at the newest revision, and again at earlier ones while the late log grows."""
         draw = random.Random(seed)
         answered: list[FrameRead] = []
@@ -185,7 +185,7 @@ class FrameReaders:
             with self._noting_refusals(0.3, read.replica):
                 answered.append(self._perform(read, 0.3, with_late=True))
 
-    def _await_revisions(self, stopping: Event) -> None:
+    def _await_revisions(self, stopping: Flag) -> None:
         """Is answered just as each becomes final, and asks again once nothing is on its way."""
         answered: list[FrameRead] = []
 
@@ -199,7 +199,7 @@ class FrameReaders:
         for read in answered:
             self._perform(read, PATIENCE_S / 3, with_late=True)
 
-    def _subscribe(self, stopping: Event, seed: int, rate: int) -> None:
+    def _subscribe(self, stopping: Flag, seed: int, rate: int) -> None:
         """It now and then gives up, falls behind and resumes."""
         draw = random.Random(seed)
         self.record.subscriptions.append(given := Subscription(rate, after := time.time_ns()))
@@ -212,7 +212,7 @@ class FrameReaders:
                     given.instants.append(at := int(report.at.astype(np.int64)))
                     self._note(FrameRead("picture", at), report)
 
-    def _watch(self, stopping: Event) -> None:
+    def _watch(self, stopping: Flag) -> None:
         while not stopping.wait(2):
             with tempfile.TemporaryFile(dir=self._client.folder) as printed:
                 began = time.time_ns()
@@ -270,10 +270,10 @@ class FrameReaders:
 
 
 def read_frames(client: Client, dataset: str, began: int, seed: int, rate: int,
-                stopping: Event) -> FrameRecord:
+                stopping: Flag) -> FrameRecord:
     return FrameReaders(client, FrameRecord(dataset), began).run(seed, rate, stopping)
 
 
 def read_frames_back(client: Client, record: FrameRecord, began: int, seed: int, end: int,
-                     _: Event) -> FrameRecord:
+                     _: Flag) -> FrameRecord:
     return FrameReaders(client, record, began).read_back(seed, end)

@@ -7,7 +7,6 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
-from multiprocessing.synchronize import Event
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +14,25 @@ from .record import Record
 from .site import PATIENCE_S
 
 SPAWN = multiprocessing.get_context("spawn")
+
+
+class Flag:
+    """An event between processes. The library's hangs when it is set, if a waiter has crashed."""
+
+    def __init__(self) -> None:
+        self._raised = SPAWN.Value("b", 0, lock=False)
+
+    def set(self) -> None:
+        self._raised.value = 1
+
+    def is_set(self) -> bool:
+        return bool(self._raised.value)
+
+    def wait(self, seconds: float) -> bool:
+        deadline = time.monotonic() + seconds
+        while not self.is_set() and (left := deadline - time.monotonic()) > 0:
+            time.sleep(min(left, 0.1))
+        return self.is_set()
 
 
 def start(record: Record, job: Callable[..., None], *args: object) -> threading.Thread:
@@ -38,7 +56,7 @@ def wait_for(record: Record, what: str, done: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
-def _work(path: Path, job: Callable[..., object], args: tuple[object, ...], stop: Event) -> None:
+def _work(path: Path, job: Callable[..., object], args: tuple[object, ...], stop: Flag) -> None:
     try:
         outcome = job(*args, stop), ""
     except Exception:
@@ -54,7 +72,7 @@ class Worker:
                  *args: object) -> None:
         self._record, self._name = record, job.__name__
         self._path = Path(tempfile.mkdtemp(dir=folder)) / "outcome"
-        self.stopping = SPAWN.Event()
+        self.stopping = Flag()
         self.process = SPAWN.Process(target=_work, args=(self._path, job, args, self.stopping),
                                      daemon=True)
         self.process.start()

@@ -7,11 +7,11 @@ import dataclasses
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from multiprocessing.synchronize import Event
 
 import numpy as np
 
 from .frames import ARRAYS, PMU_LATENESS, PMUS, Array, Refusal
+from .jobs import Flag
 from .record import UNAVAILABLE, Breach, Lags, Record
 from .site import Client
 from .writers import MS
@@ -26,7 +26,7 @@ LATENESS_MAX = {"live": 300 * MS, PMUS: PMU_LATENESS, ARRAYS: 2 * MS}
 IN_STEP = [PMUS, ARRAYS]  # While their writers are well, these need not wait out a long lateness.
 
 
-def time_pictures(client: Client, datasets: list[str], period_s: float, stopping: Event) -> Lags:
+def time_pictures(client: Client, datasets: list[str], period_s: float, stopping: Flag) -> Lags:
     freezeframe = client.package()
     store = freezeframe.connect(client.cluster_file)
     lags = Lags()
