@@ -37,7 +37,7 @@ def outlasting_outages(freezeframe: Any) -> Iterator[None]:
     try:
         yield
     except freezeframe.Error as error:
-        if not isinstance(error, freezeframe.Unavailable) and "disk is full" not in str(error):
+        if not isinstance(error, freezeframe.Unavailable) and " is full" not in str(error):
             raise
 
 
