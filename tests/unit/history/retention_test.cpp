@@ -1,0 +1,139 @@
+// What may be deleted, and when (E1 to E4).
+#include "unit/history/traffic.h"
+
+namespace freezeframe::storage {
+namespace {
+
+constexpr Instant start = Traffic::start;
+constexpr StreamId stream{1};
+constexpr Hold event{start + 100ms, start + 200ms};
+
+Config keeping(std::optional<Duration> retention, std::vector<Hold> holds = {},
+               std::uint64_t version = 1) {
+  return {.roster{NodeId{0}, NodeId{1}, NodeId{2}},
+          .settings{.version = version, .retention = retention, .holds = std::move(holds)}};
+}
+
+// A record every 20 ms, as time passes.
+void live(Rig& rig, Duration time) {
+  static const Layout layout{field_of(ChannelType::boolean)};
+  const Bytes values{1};
+  for (auto left = time / 20ms; left > 0; --left) {
+    const Prefix last = rig->appended(stream);
+    const Instant at = std::max({last.seal, rig->settled(), start}) + 20ms;
+    BatchContent content;
+    content.saved.push_back({{SensorId{1}, 0, last.count + 1}, {at}, {}, 0, &layout, values});
+    ASSERT_TRUE(rig->append(encode_batch(stream, last.count + 1, at, content)));
+    rig.run();
+    rig->settle(at);
+    rig.run(20ms);
+  }
+}
+
+bool has_event(Rig& rig) { return rig.ask(DigestQuery{event.from + 50ms}).has_value(); }
+
+TEST(Retention, AFrontierThatJumpsAgesNothing) {
+  Rig rig;
+  rig.configure(keeping(2s));
+  live(rig, 1s);
+  rig.settle_for(500ms, start + 24h);
+  EXPECT_TRUE(has_event(rig));
+  rig.settle_for(1500ms, start + 25h);
+  EXPECT_FALSE(has_event(rig));
+  EXPECT_LE(rig->horizon(), start + 24h);
+}
+
+TEST(Retention, AStallAgesNothingUnlessTheDiskNeedsTheRoom) {
+  Rig rig;
+  rig.configure(keeping(2s));
+  live(rig, 1s);
+  rig.run(1min);
+  rig.settle_for(100ms, start + 1min);
+  EXPECT_TRUE(has_event(rig));
+  rig->set_pressed(true);
+  rig.run(4s);
+  EXPECT_FALSE(has_event(rig));
+}
+
+TEST(Retention, TheCountOutlastsRestartsAndAShorterRetentionUsesIt) {
+  Rig rig;
+  rig.configure(keeping(8s));
+  for (int run = 0; run < 3; ++run, rig.restart()) live(rig, 2500ms);
+  live(rig, 100ms);
+  EXPECT_TRUE(has_event(rig));
+  rig.configure(keeping(4s, {}, 2));
+  live(rig, 100ms);
+  EXPECT_FALSE(has_event(rig));
+}
+
+TEST(Retention, ACopyInheritsTheAges) {
+  Rig peer(NodeId{0});
+  Rig empty(NodeId{1});
+  for (Rig* rig : {&peer, &empty}) rig->configure(keeping(2min));
+  live(peer, 115s);
+  empty->copy_base(peer.node);
+  empty.run_with({&peer}, 5s);
+  ASSERT_FALSE(empty->copying());
+  EXPECT_TRUE(has_event(empty));
+  empty.settle_for(40s, start + 1h);
+  EXPECT_FALSE(has_event(empty));
+}
+
+TEST(Retention, NewSettingsAreInForceOnlyOnceAnEarlierStepHasEnded) {
+  Rig rig;
+  rig.configure(keeping(2s));
+  live(rig, 1s);
+  rig.configure(keeping(100ms, {}, 2));
+  rig.turn();
+  rig.configure(keeping(100ms, {event}, 3));
+  EXPECT_EQ(rig->keeping().settings_version, 2);
+  rig.run();
+  EXPECT_EQ(rig->keeping().settings_version, 3);
+  EXPECT_EQ(rig->keeping().lacking, std::vector{event});
+}
+
+// One keeps the event, and the other heard of the hold too late.
+struct LostHold : testing::Test {
+  LostHold() {
+    keeper.configure(keeping(500ms, {event}, 2));
+    loser.configure(keeping(500ms));
+    for (Rig* rig : {&keeper, &loser}) live(*rig, 2s);
+    loser.configure(keeping(500ms, {event}, 2));
+  }
+
+  Rig keeper{NodeId{0}};
+  Rig loser{NodeId{1}};
+};
+
+TEST_F(LostHold, DoesNotSpreadToAReplicaThatCatchesUp) {
+  live(loser, 1s);
+  keeper->copy_base(loser.node);
+  keeper.run_with({&loser}, 1s);
+  EXPECT_FALSE(keeper->copying());
+  EXPECT_TRUE(has_event(keeper));
+}
+
+TEST_F(LostHold, ComesBackFromAPeer) {
+  ASSERT_FALSE(has_event(loser));
+  live(keeper, 1s);
+  loser->copy_holds(keeper.node);
+  loser.run_with({&keeper}, 1s);
+  loser.restart();
+  EXPECT_TRUE(loser->keeping().lacking.empty());
+  const DigestQuery query{event.from + 50ms};
+  EXPECT_EQ(std::get<DigestSum>(loser.ask(query).value().body),
+            std::get<DigestSum>(keeper.ask(query).value().body));
+}
+
+TEST_F(LostHold, IsNotDroppedByACopyThatHasOlderSettings) {
+  Rig behind(NodeId{2});
+  behind.configure(keeping(500ms));
+  behind->copy_base(keeper.node);
+  behind.run_with({&keeper}, 1s);
+  behind.restart();
+  behind.settle_for(3s, start + 1min);
+  EXPECT_TRUE(has_event(behind));
+}
+
+}  // namespace
+}  // namespace freezeframe::storage
