@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/clock_report.h"
 #include "base/fail.h"
 #include "group/timing.h"
 #include "text/time_text.h"
@@ -189,7 +190,8 @@ std::optional<Holdup> holdup_of_live(const Survey& survey, const Group& group,
 }  // namespace
 
 std::string_view name_of(Holdup::Kind kind) {
-  constexpr std::array names{"replica", "gateway", "sensor", "archive", "lost", "empty", "disk"};
+  constexpr std::array names{"replica", "gateway", "sensor", "archive",
+                             "lost",    "empty",   "disk",   "clock"};
   return names.at(static_cast<std::size_t>(kind));
 }
 
@@ -201,6 +203,7 @@ std::optional<Holdup> holdup_of(const Survey& survey, const Group& group) {
   if (best == nullptr || lacks_majority(group, status)) return without_majority(group, status);
   if (group.id == directory_group) return std::nullopt;
   if (best->config->settings.kind == DatasetKind::live) {
+    if (std::optional<Holdup> holdup = held_by_clocks(group, status)) return holdup;
     return holdup_of_live(survey, group, status, *best);
   }
   return Holdup{.group = group.id,

@@ -17,6 +17,7 @@ struct Holdup {
     lost,     // Too few of the group's disks have its data.
     empty,    // It has no sensors, so it waits out the lateness.
     disk,     // The disks of `nodes` are full.
+    clock,    // The clocks of `nodes` cannot all be right.
   };
 
   GroupId group{};

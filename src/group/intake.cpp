@@ -69,19 +69,22 @@ bool Intake::is_too_far_ahead(const Batch& batch, Instant clock) const {
   if (settings.kind != DatasetKind::live) return false;
   if (batch.seal > clock + settings.max_skew) return true;
   // A record may be `max_skew` ahead of a writer's clock that is as far ahead of this one.
-  const Instant limit = clock + 2 * settings.max_skew + leap_second;
+  const Instant limit = clock + 2 * settings.max_skew;
   return batch.greatest > limit && greatest_own_time(batch) > limit;
 }
 
-// A lifted stamp follows one that is saved already, however far ahead that was let through.
+// A lifted stamp follows one that is saved already, however far ahead that was let through. One of
+// a leap second is that second's end.
 Instant Intake::greatest_own_time(const Batch& batch) const {
   if (own_times_.size() > open_streams_max) own_times_.clear();
   const auto [known, is_new] = own_times_.try_emplace(batch.checksum, beginning_of_time);
   BatchContent content;
   if (!is_new || !decode_batch(batch, content)) return known->second;
   for (std::size_t row = 0; row < content.saved.size(); ++row) {
-    if ((content.saved.flags[row] & flag::lifted) == 0)
-      known->second = std::max(known->second, content.saved.stamp[row]);
+    const std::uint32_t flags = content.saved.flags[row];
+    if ((flags & flag::lifted) != 0) continue;
+    const Duration moved = (flags & flag::leap_second) != 0 ? leap_second : 0ns;
+    known->second = std::max(known->second, content.saved.stamp[row] - moved);
   }
   return known->second;
 }
