@@ -68,6 +68,11 @@ struct GatewayOptions {
   // A promise that a rising sensor's records are over half its period apart. The seal then goes
   // that far past its latest, so a subscription's picture need not wait for its next.
   bool evenly_spaced = false;
+
+  // For keys that follow from their records' times: the session that a record is offered in. One
+  // that is `future` by a trusted clock is then logged in session 0, and leaves its key to the
+  // true record of that time. A `conflict` counts as lost.
+  std::function<std::uint32_t(const Offer&, const Timing&)> session_of;
 };
 
 struct GatewayStatus {

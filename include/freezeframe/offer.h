@@ -19,7 +19,8 @@ struct Offer {
   ByteSpan values;          // In the sensor's layout.
   std::span<const Token> causes;
   std::uint64_t ticket = 0;  // Any number; it comes back with the verdict.
-  Duration waited{};  // How long before this poll it arrived, if known. Sharpens corrections.
+  // How long before this poll it arrived, if known. `future` and corrections go by its arrival.
+  Duration waited{};
   // An archive judges no clock: it stamps a record this long after its time, and keeps its flags.
   Duration stamp_offset{};
 };
@@ -34,10 +35,11 @@ struct Verdicts {
   Instant seal;          // The seal that they were judged against.
   bool repeats = false;  // They are retries, or conflicts, so nothing new was stored.
   std::string_view why;  // For `overloaded`, `invalid` and `unknown`, which have no values here.
+  Life life{};           // The dataset's.
 
   std::size_t size() const { return records.size(); }
   Token token(std::size_t row) const {
-    return Token::of_record(records[row].key, group, records.stamp[row]);
+    return Token::of_record(records[row].key, group, records.stamp[row], life);
   }
 };
 

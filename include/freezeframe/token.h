@@ -16,9 +16,15 @@ struct Token {
   std::optional<Key> key;  // Empty for a read.
   GroupId group{};         // The sensor's group when the record was appended, or an earlier one.
   Instant instant;  // Of a read. For a record, a hint: it is not stamped or rejected before this.
+  std::uint16_t life = 0;  // Stands for its dataset's, unless it is 0.
 
-  static Token of_record(Key key, GroupId group, Instant not_before = beginning_of_time) {
-    return {key, group, not_before};
+  static constexpr std::uint16_t mark_of(Life life) {
+    return life == Life{} ? 0 : static_cast<std::uint16_t>(raw(life) >> 1 | 0x8000);
+  }
+
+  static Token of_record(Key key, GroupId group, Instant not_before = beginning_of_time,
+                         Life life = {}) {
+    return {key, group, not_before, mark_of(life)};
   }
   static Token of_read(Instant at) { return {std::nullopt, GroupId{}, at}; }
 

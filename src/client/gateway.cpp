@@ -124,15 +124,6 @@ class Gateway::Impl {
     });
   }
 
-  Key next_key(SensorId sensor) {
-    const auto now = static_cast<std::uint64_t>(
-        std::max(thread_.wall_clock().time_since_epoch().count(), std::int64_t{0}));
-    std::uint64_t last = last_seq_.load();
-    while (!last_seq_.compare_exchange_weak(last, std::max(last + 1, now))) {
-    }
-    return {sensor, 0, std::max(last + 1, now)};
-  }
-
   Result<> finish() {
     Result<> finished = thread_.finish();
     stop_liaison();
@@ -226,7 +217,6 @@ class Gateway::Impl {
   std::string dataset_;
   bool is_script_;
   Load load_;
-  std::atomic<std::uint64_t> last_seq_ = gateway::automatic_seq_min;
   std::atomic<bool> reported_ = false;
   std::mutex mutex_;
   std::condition_variable nudged_;
@@ -293,13 +283,14 @@ Result<> Gateway::wait_until_ready() {
 }
 
 CatalogPtr Gateway::catalog() const { return impl_->catalog(); }
-Key Gateway::next_key(SensorId sensor) { return impl_->next_key(sensor); }
+Key Gateway::next_key(SensorId sensor) { return impl_->thread().next_key(sensor); }
 
 Token Gateway::token(Key key) const {
   const CatalogPtr held = catalog();
   const Dataset& dataset = impl_->dataset_in(held);
   const Sensor* sensor = dataset.find(key.sensor);
-  return Token::of_record(key, sensor != nullptr ? sensor->group : dataset.groups.front());
+  return Token::of_record(key, sensor != nullptr ? sensor->group : dataset.groups.front(),
+                          beginning_of_time, dataset.life);
 }
 
 Result<Token> Gateway::append(const Offer& offer) {

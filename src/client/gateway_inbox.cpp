@@ -1,6 +1,7 @@
 #include "client/gateway_inbox.h"
 
 #include "base/fail.h"
+#include "runtime/clock.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -31,11 +32,13 @@ void Inbox::Parcel::link() {
 
 void Inbox::Parcel::clear() {
   offers.clear();
+  put_at.clear();
   values.clear();
   causes.clear();
 }
 
 Result<bool> Inbox::put(std::span<const Offer> offers, Duration patience) {
+  const Uptime now = steady_now();
   std::unique_lock lock(mutex_);
   const auto may_go_on = [&] { return closed_ || filling_.bytes() < parcel_bytes_max; };
   if (!may_go_on() && !has_room_.wait_for(lock, patience, may_go_on)) {
@@ -45,6 +48,7 @@ Result<bool> Inbox::put(std::span<const Offer> offers, Duration patience) {
   if (closed_) return fail(*closed_);
   const bool was_empty = filling_.offers.empty();
   filling_.offers.insert(filling_.offers.end(), offers.begin(), offers.end());
+  filling_.put_at.resize(filling_.offers.size(), now);
   for (const Offer& offer : offers) {
     filling_.values.insert(filling_.values.end(), offer.values.begin(), offer.values.end());
     filling_.causes.insert(filling_.causes.end(), offer.causes.begin(), offer.causes.end());
@@ -80,13 +84,16 @@ Source::Progress Inbox::poll(Instant /*now*/, Intake& intake) {
 
 // False if the intake filled up first.
 bool Inbox::hand_over(Intake& intake) {
-  const std::span<const Offer> offers = draining_.offers;
+  const std::span<Offer> offers = draining_.offers;
   while (next_ < offers.size() && !intake.full()) {
     std::size_t count = 0;
     for (std::size_t bytes = 0;
          next_ + count < offers.size() && count < span_offers_max && bytes < span_bytes_max;
          ++count) {
-      bytes += offers[next_ + count].values.size();
+      Offer& offer = offers[next_ + count];
+      bytes += offer.values.size();
+      const Uptime put_at = draining_.put_at[next_ + count];
+      offer.waited += std::max(turn_began_, put_at) - put_at;
     }
     intake.offer(offers.subspan(next_, count));
     next_ += count;

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "base/host.h"
 #include "freezeframe/offer.h"
 
 namespace freezeframe::gateway {
@@ -19,6 +20,9 @@ class Inbox final : public Source {
 
   // ---- On the gateway's thread ----
 
+  // The gateway's clock is about to be read for a turn. Waits are counted up to this.
+  void begin_turn(Uptime now) { turn_began_ = now; }
+
   Progress poll(Instant now, Intake& intake) override;
 
   // How many offers have been put in, and taken out.
@@ -29,6 +33,7 @@ class Inbox final : public Source {
   // The offers' spans keep only their sizes until `link` points them into the buffers.
   struct Parcel {
     std::vector<Offer> offers;
+    std::vector<Uptime> put_at;  // For each.
     Bytes values;
     std::vector<Token> causes;
 
@@ -48,6 +53,7 @@ class Inbox final : public Source {
   Parcel draining_;
   std::size_t next_ = 0;
   std::uint64_t taken_ = 0;
+  Uptime turn_began_ = long_ago;
 };
 
 }  // namespace freezeframe::gateway

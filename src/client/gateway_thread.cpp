@@ -108,6 +108,7 @@ void CoreThread::on_message(Peer from, Message&& message, Now now) {
 Uptime CoreThread::on_turn(Now /*at_start*/) {
   const Now now = loop_->now();
   const bool was_stopped = core_.fatal().has_value();
+  inbox_.begin_turn(now.steady);
   const Uptime next = core_.on_turn(now);
   if (core_.fatal() && !was_stopped) inbox_.close(*core_.fatal());
   // A source that is not being polled stays readable, and would keep the loop spinning.

@@ -41,6 +41,7 @@ class CoreThread final : private Machine {
   void remove_source(Source& source);
   GatewayReport report(const Dataset& dataset);
   std::optional<Duration> path_delay(SensorId sensor) const;
+  Key next_key(SensorId sensor) { return core_.next_key(sensor, loop_->now().steady); }
   Instant wall_clock() const { return loop_->now().wall; }
 
  private:

@@ -98,7 +98,9 @@ std::vector<Admission::Seen> Admission::survey(const Dataset& dataset) {
       const Sensor* sensor =
           route->state == State::admitted ? dataset.find(route->sensor) : nullptr;
       if (sensor != nullptr) route->group = sensor->group;
-      if (sensor != nullptr && sensor->retired) state.router.suspend(*route);
+      // A gateway of an earlier release stops a sensor's counting when it hears an uneven time.
+      if (sensor != nullptr && (sensor->retired || (route->counted && !sensor->timing.rising)))
+        state.router.suspend(*route);
       routes.push_back({route, route->state, route->sensor, route->regular, route->current});
     }
     return routes;

@@ -93,7 +93,8 @@ Result<> DeviceGateway::connect() {
                       .hooks = &hooks_,
                       .spool = settings_.spool,
                       .spool_bytes = settings_.spool_bytes.value_or(GatewayOptions().spool_bytes),
-                      .evenly_spaced = true}));
+                      .evenly_spaced = true,
+                      .session_of = session_of_frame}));
   explainer_ = gateway_.get();
   const CatalogPtr catalog = gateway_->catalog();
   if (TRY(catalog->dataset(settings_.dataset))->archive) {

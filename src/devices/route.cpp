@@ -18,16 +18,31 @@ constexpr std::uint32_t checks_min = 8;
 // A key follows from the frame's time alone. So a frame that comes twice is stored once, and a
 // restarted or standby gateway gives it the same key.
 //
-// A leap second repeats a second's numbers, so it is a session of its own, between those of its two
-// days. A time far ahead goes to the lowest session, lest every later key seem to be an old one.
-std::uint32_t session_of(const Reading& reading, ClockKind clock) {
-  const Duration time = reading.time.time_since_epoch();
-  const bool far_ahead = time > reading.arrival.time_since_epoch() + Measurement::delay_max;
-  if (far_ahead && clock == ClockKind::trusted) return 0;
-  return 2 * (time / 24h + 1) + ((reading.flags & flag::leap_second) != 0 ? 1 : 0);
+// If a sensor counts reports, a frame that is not one of them is numbered by its time.
+std::uint64_t number_of(Route& route, SensorTime time) {
+  const std::uint64_t by_time = time.time_since_epoch().count();
+  if (!route.counted || !is_regular(time, route.pmu.data_rate)) return by_time;
+  const std::uint64_t report = report_number(time, route.pmu.data_rate);
+  if (report == route.last_report && time != route.last_report_time) return by_time;
+  route.last_report = report;
+  route.last_report_time = time;
+  return report;
+}
+
+// Times are larger numbers than counts, so the two do not share a session. A leap second repeats a
+// second's numbers, so it is a session of its own, between those of its two days.
+std::uint32_t session_of(const Offer& offer, bool counted) {
+  const Duration time = offer.time.time_since_epoch();
+  const bool leap = (offer.flags & flag::leap_second) != 0;
+  if (counted && !leap && offer.key.seq == static_cast<std::uint64_t>(time.count())) return 0;
+  return 2 * (time / 24h + 1) + (leap ? 1 : 0);
 }
 
 }  // namespace
+
+std::uint32_t session_of_frame(const Offer& offer, const Timing& timing) {
+  return session_of(offer, timing.rising);
+}
 
 Route::Route(PmuFacts given, RouteLosses& counts)
     : regular(given.data_rate != 0),
@@ -70,8 +85,6 @@ void Router::suspend(Route& route) {
 
 void Router::admit(Route& route, SensorId sensor, bool counted) {
   if (route.state == Route::State::admitted) return;
-  // It may have turned out irregular while its sensor was being registered.
-  if (counted && !route.regular) return note_news();
   route.state = Route::State::admitted;
   route.sensor = sensor;
   route.counted = counted;
@@ -119,10 +132,6 @@ bool Router::drain() {
 std::uint8_t* Router::add(Route& route, const Reading& reading) {
   route.check_time(reading.time);
   route.delay.add(reading.time, reading.arrival);
-  if (route.state == Route::State::admitted && route.counted && !route.regular) [[unlikely]] {
-    // Two of its frames could get one number, so its sensor has to be declared afresh.
-    suspend(route);
-  }
   if (route.state == Route::State::admitted && route.queue.empty() && reading.arrival <= horizon_)
       [[likely]] {
     return offer(route, reading);
@@ -137,17 +146,16 @@ std::uint8_t* Router::add(Route& route, const Reading& reading) {
   return nullptr;
 }
 
-std::uint8_t* Router::offer(const Route& route, const Reading& reading) {
+std::uint8_t* Router::offer(Route& route, const Reading& reading) {
   if (offers_.size() == offers_at_once || used_ + route.values_size > values_.size()) flush();
   std::uint8_t* values = values_.data() + std::exchange(used_, used_ + route.values_size);
-  const std::uint64_t number = route.counted ? report_number(reading.time, route.pmu.data_rate)
-                                             : reading.time.time_since_epoch().count();
-  offers_.push_back(
-      {.key = {route.sensor, session_of(reading, route.pmu.spec.timing.clock), number},
-       .time = reading.time,
-       .flags = reading.flags,
-       .values = {values, route.values_size},
-       .waited = std::max<Duration>(now_ - reading.arrival, 0s)});
+  Offer& offer =
+      offers_.emplace_back(Offer{.key = {route.sensor, 0, number_of(route, reading.time)},
+                                 .time = reading.time,
+                                 .flags = reading.flags,
+                                 .values = {values, route.values_size},
+                                 .waited = std::max<Duration>(now_ - reading.arrival, 0s)});
+  offer.key.session = session_of(offer, route.counted);
   return values;
 }
 

@@ -34,7 +34,8 @@ struct Route {
 
   Route(PmuFacts given, RouteLosses& counts);
 
-  // Watches its first second, for a time that is not that of a report at the nominal rate.
+  // Watches its first second, for a time that is not that of a report at the nominal rate. That
+  // decides whether a new sensor counts reports.
   void check_time(SensorTime time) {
     if (checks_left > 0) [[unlikely]]
       check_regularity(time);
@@ -53,6 +54,8 @@ struct Route {
   bool current = true;  // Its device still sends it.
   std::uint32_t checks_left = 0;
   std::size_t values_size = 0;
+  std::uint64_t last_report = UINT64_MAX;  // That it has offered.
+  SensorTime last_report_time;
 
   Bytes queue;             // Each record is its time, its arrival, its flags and its values.
   std::size_t first = 0;   // The bytes before this have been offered.
@@ -63,6 +66,9 @@ struct Route {
   const PmuFacts pmu;
   std::string refusal;
 };
+
+// For `GatewayOptions::session_of`.
+std::uint32_t session_of_frame(const Offer& offer, const Timing& timing);
 
 using RoutePtr = std::shared_ptr<Route>;
 
@@ -106,7 +112,7 @@ class Router {
   std::size_t queued_bytes() const { return queued_bytes_; }
 
  private:
-  std::uint8_t* offer(const Route& route, const Reading& reading);
+  std::uint8_t* offer(Route& route, const Reading& reading);
   std::uint8_t* enqueue(Route& route, const Reading& reading);
   void take_off(Route& route, std::size_t bytes);
 

@@ -147,10 +147,12 @@ SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, b
         rival == pmu.device ? "change one's IDCODE" : "give one of the devices a name");
     return choice;
   }
-  // Times are larger numbers than counts, and keys must not fall.
+  // This decides how its frames are keyed, so it never changes: both of a pair must agree.
   const auto planned = planned_.find(choice.spec.name);
-  choice.spec.timing.rising = regular && (choice.known == nullptr || choice.known->timing.rising) &&
-                              (planned == planned_.end() || planned->second.timing.rising);
+  choice.spec.timing.rising =
+      choice.known != nullptr
+          ? choice.known->timing.rising && pmu.data_rate != 0
+          : regular && (planned == planned_.end() || planned->second.timing.rising);
   planned_[choice.spec.name] = choice.spec;
   reserve(choice.spec.name, pmu.device, current);
   return choice;

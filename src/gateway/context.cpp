@@ -4,11 +4,12 @@
 
 namespace freezeframe::gateway {
 
-Context::Context(Network& host_network, Setup given, CatalogPtr first_catalog)
-    : network(host_network), setup(std::move(given)), random(setup.seed) {
+Context::Context(Network& host_network, Setup given, CatalogPtr first_catalog, Now start)
+    : network(host_network), setup(std::move(given)), random(setup.seed), keys(start, setup.seed) {
   const Bytes name(setup.options.slot.begin(), setup.options.slot.end());
   slot = Slot{(is_script() ? random() : checksum(name)) | 1U};  // Zero is the clock's.
   set_catalog(std::move(first_catalog));
+  clock_confirmed = dataset->archive;
 }
 
 void Context::set_catalog(CatalogPtr latest) {
@@ -20,6 +21,23 @@ void Context::set_catalog(CatalogPtr latest) {
 
 void Context::log(const Event& event) const {
   if (setup.on_event) setup.on_event(event);
+}
+
+Instant Context::came_at(const Offer& offer) const {
+  const Instant came = clock - offer.waited;
+  if (clock_read_at - offer.waited >= raised.at) return came;
+  return std::max(came, std::min(came + raised.by, raised.to));
+}
+
+// A token of an earlier release has only its group to go by.
+bool Context::is_foreign(const Token& token) const {
+  if (!token.key) return false;
+  const std::uint16_t own = Token::mark_of(dataset->life);
+  if (token.life != 0 && own != 0 && token.life != own) return true;
+  const Group* group = catalog->find(token.group);
+  if (group != nullptr) return group->dataset != dataset->name;
+  const Life of_group = catalog->life_of(token.group);
+  return of_group != Life{} && of_group != dataset->life;
 }
 
 Nodes Context::roster_of(GroupId group) const {
@@ -54,14 +72,18 @@ void Context::give_back(std::unique_ptr<RunTable> table) {
 void Context::report(const Verdicts& verdicts) {
   answered += verdicts.size();
   if (verdicts.repeats) {
-    counts.rejected += std::ranges::count(verdicts.verdicts, Verdict::conflict);
+    const auto conflicts = std::ranges::count(verdicts.verdicts, Verdict::conflict);
+    counts.rejected += conflicts;
+    if (setup.options.session_of) counts.lost += conflicts;
   } else {
     (verdicts.verdicts[0] == Verdict::saved ? counts.saved : counts.rejected) += verdicts.size();
   }
   if (verdicts.verdicts[0] == Verdict::overloaded || verdicts.verdicts[0] == Verdict::unknown) {
     counts.lost += verdicts.size();
   }
-  if (setup.options.on_verdicts) setup.options.on_verdicts(verdicts);
+  Verdicts told = verdicts;
+  told.life = dataset->life;
+  if (setup.options.on_verdicts) setup.options.on_verdicts(told);
 }
 
 void Context::refuse(const Offer& offer, Verdict verdict, std::string_view why) {

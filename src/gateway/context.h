@@ -8,6 +8,7 @@
 #include "base/host.h"
 #include "freezeframe/gateway.h"
 #include "gateway/clock/clock_tracker.h"
+#include "gateway/door/key_maker.h"
 #include "gateway/records/parcel.h"
 #include "wire/message.h"
 
@@ -61,7 +62,19 @@ inline Uptime next_multiple(Uptime time, Duration period) {
 }
 
 struct Context {
-  Context(Network& host_network, Setup given, CatalogPtr first_catalog);
+  struct Early {
+    Held held;
+    Duration waited{};
+  };
+
+  // Moves of the clock by which sound records that came before them may seem early.
+  struct Raised {
+    Uptime at = long_ago;            // The last.
+    Duration by{};                   // In all.
+    Instant to = beginning_of_time;  // No such record came later than this.
+  };
+
+  Context(Network& host_network, Setup given, CatalogPtr first_catalog, Now start = {});
 
   void set_catalog(CatalogPtr latest);
   bool is_script() const { return setup.options.slot.empty(); }
@@ -80,9 +93,26 @@ struct Context {
   // What the clock showed then, had it never been moved.
   Instant clock_at(Uptime then) const { return clock - (clock_read_at - then); }
 
+  // In a leap second the clock repeats instants, and records of their first time are still coming.
   bool is_ahead(std::uint32_t flags, Instant base, Instant of) const {
-    return base > of + dataset->max_skew + ((flags & flag::leap_second) != 0 ? 1s : 0s);
+    return base > of + dataset->max_skew + ((flags & flag::leap_second) != 0 ? 1s : 0s) &&
+           (!leap_midnight || base > *leap_midnight);
   }
+
+  // Whether a record that is being offered was ahead when it reached its source.
+  bool came_ahead(const Offer& offer, Instant base) const {
+    return is_ahead(offer.flags, base, clock - offer.waited) &&
+           is_ahead(offer.flags, base, came_at(offer));
+  }
+
+  // A source may have timed its wait by this clock, and so have counted a move of it.
+  Instant came_at(const Offer& offer) const;
+
+  // Whether they came while the clock was ahead, so that none was seen to be `future`.
+  bool is_misjudged(const Arrival& came) const { return came.earliest < clock_lowered_at; }
+
+  // Whether it names a record of another dataset, or of another life of this one.
+  bool is_foreign(const Token& token) const;
 
   // Records that were further ahead than this when they came would have been `future`.
   Instant greatest_base_of(const Parcel& parcel) const {
@@ -102,6 +132,7 @@ struct Context {
   Network& network;
   Setup setup;
   std::mt19937_64 random;
+  KeyMaker keys;
   Slot slot{};
   CatalogPtr catalog;
   std::uint64_t catalog_fetches = 0;
@@ -117,7 +148,9 @@ struct Context {
   Now now;
   Instant clock;  // The gateway's own, as of the last turn.
   Uptime clock_read_at;
-  Uptime clock_raised_at = long_ago;    // By so much that sound records may have seemed early.
+  bool clock_confirmed = false;  // By the nodes. Until then nothing is stamped or sealed.
+  Raised raised;
+  Uptime clock_lowered_at = long_ago;   // As it was confirmed.
   Instant drained = beginning_of_time;  // Every record that had arrived by then has been offered.
   bool input_ended = false;
   bool seeks_sensors = false;  // It holds a frontier until it has reached some group of theirs.
@@ -127,7 +160,7 @@ struct Context {
 
   // Records that seem `future`, until the next turn. The process may have been paused between
   // reading its clock and taking them.
-  std::vector<Held> early;
+  std::vector<Early> early;
 
   // Takes a record that was kept for one group, whose sensor has since gone to another.
   std::function<void(Held)> reroute;

@@ -63,7 +63,7 @@ bool is_in_span(SensorTime time) {
 }  // namespace
 
 Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
-    : context_(network, std::move(setup), std::move(catalog)),
+    : context_(network, std::move(setup), std::move(catalog), now),
       clock_(now),
       causes_(context_),
       buffer_limit_(context_.setup.options.buffer_bytes),
@@ -261,8 +261,13 @@ void Core::take(Frame frame) {
   }
 }
 
-// The last record of each span bears witness to the time.
+// The last record of each span bears witness to the time. A script's are mostly timed by its own
+// wall clock, so they neither confirm that nor bring it back once the nodes have outvoted it.
 void Core::hear(const Offer& offer) {
+  if (context_.is_script() &&
+      (!context_.clock_confirmed ||
+       context_.is_ahead(offer.flags, instant_of(offer.time), context_.clock)))
+    return;
   const Place* place = place_of(offer.key.sensor);
   if (place != nullptr && place->writer->sensors().hot(place->index).trusted &&
       is_in_span(offer.time) &&
@@ -311,14 +316,30 @@ bool Core::read_clock(Now now) {
   context_.clock = reading.instant;
   context_.clock_read_at = now.steady;
   context_.leap_midnight = clock_.leap_midnight();
-  if (reading.moved == Duration::zero()) return false;
-  context_.log({.kind = Event::Kind::own_clock_moved, .by = reading.moved});
-  if (reading.moved > context_.dataset->max_skew / 2) context_.clock_raised_at = now.steady;
+  if (reading.moved != Duration::zero()) note_clock_moved(reading.moved);
+  if (clock_.confirmed() && !std::exchange(context_.clock_confirmed, true)) {
+    context_.keys.on_clock_confirmed(context_.clock, now.steady);
+  }
+  return reading.moved != Duration::zero();
+}
+
+void Core::note_clock_moved(Duration by) {
+  const Uptime now = context_.now.steady;
+  context_.log({.kind = Event::Kind::own_clock_moved, .by = by});
+  if (by > context_.dataset->max_skew / 2 || (by < 0ns && context_.leap_midnight)) {
+    context_.raised = {now, context_.raised.by + std::chrono::abs(by),
+                       std::max(context_.clock, context_.clock - by)};
+  }
+  if (by < 0ns) context_.clock_lowered_at = context_.clock_confirmed ? long_ago : now;
   context_.drained = std::min(context_.drained, context_.clock);
   for (Polled& polled : sources_) polled.drained = std::min(polled.drained, context_.clock);
-  if (reading.moved < 0ns && reading.moved > -drained_move_max) return true;
-  for (auto& [group, writer] : writers_) writer.sensors().shift_clocks(reading.moved);
-  return true;
+  if (by < 0ns && by > -drained_move_max) return;
+  for (auto& [group, writer] : writers_) writer.sensors().shift_clocks(by);
+}
+
+void Core::hear_node(GroupId group, NodeId node, Instant clock, Uptime not_before) {
+  clock_.hear_node(node, clock, not_before);
+  clock_.hear_replica(group, node, clock, context_.now.steady);
 }
 
 void Core::on_message(Peer from, Message&& message, Now now) {
@@ -332,7 +353,8 @@ void Core::on_message(Peer from, Message&& message, Now now) {
   const auto writer = writers_.find(message.group);
   if (const auto* update = std::get_if<RowUpdate>(body); update && writer != writers_.end()) {
     causes_.hear_node(update->row.from, update->row.clock);
-    clock_.hear_node(update->row.from, update->row.clock, writer->second.made_after(update->row));
+    hear_node(message.group, update->row.from, update->row.clock,
+              writer->second.made_after(update->row));
   }
   const auto any = all_writers_.find(message.group);
   if (body != nullptr && any != all_writers_.end()) any->second->on_message(node_of(from), *body);
@@ -343,7 +365,7 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
   if (const auto* news = std::get_if<CauseNews>(&message)) causes_.on_news(from, group, *news);
   if (const auto* news = std::get_if<WriterNews>(&message)) causes_.on_news(from, group, *news);
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && frontier->reading) {
-    clock_.hear_node(from, frontier->reading->clock, frontier->reading->asked_at);
+    hear_node(group, from, frontier->reading->clock, frontier->reading->asked_at);
   }
   if (const auto* ask = std::get_if<AskWriter>(&message); ask && writers_.contains(group)) {
     for (const AskWriter::Handed& each : ask->handed) {
@@ -392,11 +414,9 @@ Uptime Core::on_turn(Now now) {
 }
 
 void Core::judge_early() {
-  for (const Held& held : std::exchange(context_.early, {})) {
-    Offer offer = held.offer();
-    if (context_.is_ahead(offer.flags, held.base, context_.clock)) offer.flags |= came_early;
-    const Place* place = place_of(held.key.sensor);
-    place->live().take_observed(place->index, offer, held.base);
+  for (const Context::Early& early : std::exchange(context_.early, {})) {
+    const Place* place = place_of(early.held.key.sensor);
+    place->live().take_early(place->index, early);
   }
 }
 
@@ -496,7 +516,7 @@ bool Core::finished() const {
 }
 
 Uptime Core::oldest_pending() const {
-  Uptime oldest = context_.early.empty() ? never : context_.early.front().arrival.earliest;
+  Uptime oldest = context_.early.empty() ? never : context_.early.front().held.arrival.earliest;
   if (!remains_.empty()) oldest = long_ago;
   for (const auto& [group, writer] : all_writers_)
     oldest = std::min(oldest, writer->oldest_pending());

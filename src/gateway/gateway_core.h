@@ -37,6 +37,9 @@ class Core final : public Machine, private Intake {
   void offer(std::span<const Offer> offers, Now now);
   bool full() const override;
 
+  // From any thread.
+  Key next_key(SensorId sensor, Uptime now) { return context_.keys.next(sensor, now); }
+
   // Makes a script open its streams though it has nothing to send.
   void wake(Now now);
 
@@ -109,6 +112,8 @@ class Core final : public Machine, private Intake {
   const Place* place_for_leftovers(SensorId id);
   void judge_early();
   bool read_clock(Now now);
+  void note_clock_moved(Duration by);
+  void hear_node(GroupId group, NodeId node, Instant clock, Uptime not_before);
   Uptime poll_sources();
   Uptime drain_late();
   Uptime tend_spool();

@@ -29,10 +29,11 @@ GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
 
 std::size_t GroupWriter::take(std::uint32_t index, Frame frame) {
   const Offer& first = frame.front();
-  if (!door_.is_usual(index, first) || (first.flags & flag::unlocked) != 0 ||
-      group_.is_ahead(first.flags, instant_of(first.time))) {
-    return 0;
-  }
+  if (!door_.is_usual(index, first) || (first.flags & flag::unlocked) != 0) return 0;
+  frame = {frame.begin(), std::ranges::find_if(frame, [&](const Offer& each) {
+             return context_.came_ahead(each, instant_of(first.time));
+           })};
+  if (frame.empty()) return 0;
   frame = frame.first(group_.sensors.observe(index, frame));
   if (frame.empty()) return 0;
   touched_ = true;
@@ -70,11 +71,22 @@ void GroupWriter::take_slowly(std::uint32_t index, Offer offer, std::uint32_t fl
     offer.flags |= flag::leap_second;
     base = *context_.leap_midnight;
   }
-  if (group_.is_ahead(offer.flags, base)) {
-    context_.early.emplace_back(offer, base, context_.arrival());
+  if (!is_untimed(flags) && context_.came_ahead(offer, base)) {
+    context_.early.push_back({Held(offer, base, context_.arrival()), offer.waited});
   } else {
-    take_observed(index, offer, base);
+    take_observed(index, offer, base, context_.arrival());
   }
+}
+
+// Here, and for every way in, a record is found to be `future`.
+void GroupWriter::take_early(std::uint32_t index, const Context::Early& early) {
+  const Held& held = early.held;
+  Offer offer = held.offer();
+  offer.waited = early.waited;
+  if (context_.came_ahead(offer, held.base)) group_.sensors.set_came_early(index, offer, true);
+  Arrival arrival = held.arrival;
+  arrival.latest = context_.now.steady;
+  take_observed(index, offer, held.base, arrival);
 }
 
 void GroupWriter::take_handed(std::uint32_t index, const Offer& offer) {
@@ -89,13 +101,14 @@ void GroupWriter::take_handed(std::uint32_t index, const Offer& offer) {
   take(index, Held(offer, base, arrival));
 }
 
-void GroupWriter::take_observed(std::uint32_t index, const Offer& offer, Instant base) {
+void GroupWriter::take_observed(std::uint32_t index, const Offer& offer, Instant base,
+                                const Arrival& arrival) {
   // The records of a sensor that is leaving must all be at hand when it goes.
   if (flowing_ ||
       (group_.sensors.hot(index).apart && group_.sensors[index].presence == Presence::leaving)) {
-    let_in(index, offer, base, context_.arrival());
+    let_in(index, offer, base, arrival);
   } else {
-    group_.backlog.keep(index, offer, base);
+    group_.backlog.keep(index, offer, base, arrival);
   }
 }
 
@@ -150,7 +163,8 @@ bool GroupWriter::replay() {
 // Were a backlog much dearer than the present, a busy gateway would never catch up.
 std::size_t GroupWriter::replay_plain(Frame frame, Instant stamp, const Arrival& arrival) {
   const Offer& first = frame.front();
-  if (frame.size() == 1 || stamp != instant_of(first.time)) return 0;
+  if (frame.size() == 1 || stamp != instant_of(first.time) || context_.is_misjudged(arrival))
+    return 0;
   const std::optional<std::uint32_t> index = group_.sensors.find_here(first.key.sensor);
   if (!index || !door_.is_usual(*index, first)) return 0;
   frame = frame.first(group_.sensors.count_trusted(*index, frame));
@@ -174,7 +188,8 @@ void GroupWriter::replay(Offer& offer, Instant stamp, const Arrival& arrival) {
 }
 
 std::size_t GroupWriter::drain_late() {
-  const bool settled = group_.stream.is_open() ? loaded_ : group_.stream.standing_by();
+  const bool settled =
+      group_.stream.is_open() ? loaded_ : group_.stream.standing_by() && context_.clock_confirmed;
   return (group_.claims.stopped() ? context_.spool == nullptr : settled) ? late_.step() : 0;
 }
 
@@ -263,7 +278,7 @@ void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& messa
   late_.on_message(group, message);
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && group == group_.id) {
     watch_.on_frontier(*frontier);
-    if (group_.stream.standing_by()) standby_.on_frontier();
+    if (group_.stream.standing_by() && context_.clock_confirmed) standby_.on_frontier();
   }
 }
 
@@ -327,7 +342,10 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
   if (writer == nullptr) return std::min(next, next_start());
   stream.pass_on_hearing();
   if (context_.now.steady < kept_open_until_) next = std::min(next, kept_open_until_);
-  if (!stream.closing()) next = std::min(next, tend_claims());
+  // Until its clock is confirmed it takes no sensor on, and so judges no record.
+  if (!stream.closing()) {
+    next = std::min(next, context_.clock_confirmed ? tend_claims() : watch_.ask_for_clocks());
+  }
   if (context_.setup.options.standby && !stream.opened()) {
     writer->take_over_after(standby_.patience(), standby_.hears_from());
   }

@@ -44,7 +44,7 @@ class GroupWriter final : public Writer {
     std::uint32_t flags = offer.flags;
     const Instant base = group_.sensors.observe(index, offer, flags);
     const bool taken =
-        flowing_ &&
+        flowing_ && !context_.came_ahead(offer, base) &&
         (live_.save_if_plain(index, offer, flags, base) ||
          (flags == offer.flags && live_.reorder(index, offer, base, context_.arrival())));
     if (!taken) return take_slowly(index, offer, flags, base);
@@ -61,8 +61,8 @@ class GroupWriter final : public Writer {
   // From the other of a pair, which hands it over again for as long as the group lacks it.
   void take_handed(std::uint32_t index, const Offer& offer);
 
-  // One that has its base time, and is not `future` unless its flags say so.
-  void take_observed(std::uint32_t index, const Offer& offer, Instant base);
+  // One that seemed `future` by a clock that may have been stale.
+  void take_early(std::uint32_t index, const Context::Early& early);
 
   // ---- Events ----
 
@@ -124,6 +124,7 @@ class GroupWriter final : public Writer {
 
   void take_unusual(std::uint32_t index, Offer offer);
   void take_slowly(std::uint32_t index, Offer offer, std::uint32_t flags, Instant base);
+  void take_observed(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
   void let_in(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
   void cut_if_full() {
     if (group_.drafts.open().full()) [[unlikely]]

@@ -8,6 +8,16 @@
 namespace freezeframe {
 namespace {
 
+// The life is printed above the group's number, where an earlier release takes both for a group
+// that it has not heard of, and goes by the sensor.
+constexpr std::uint32_t life_shift = 16;
+constexpr std::uint32_t has_life = 1U << 31;
+
+std::uint32_t place_of(const Token& token) {
+  const bool fits = raw(token.group) >> life_shift == 0;
+  return fits ? std::uint32_t{token.life} << life_shift | raw(token.group) : raw(token.group);
+}
+
 std::string with_checksum(const std::string& body) {
   const Bytes bytes(body.begin(), body.end());
   return fmt::format("{}-{:04x}", body, checksum(bytes) & 0xFFFF);
@@ -28,7 +38,7 @@ Number take_field(std::string_view& text) {
 std::string format_token(const Token& token) {
   const auto instant = static_cast<std::uint64_t>(token.instant.time_since_epoch().count());
   if (!token.key) return with_checksum(fmt::format("r-{:x}", instant));
-  return with_checksum(fmt::format("k-{:x}-{:x}-{:x}-{:x}-{:x}", instant, raw(token.group),
+  return with_checksum(fmt::format("k-{:x}-{:x}-{:x}-{:x}-{:x}", instant, place_of(token),
                                    raw(token.key->sensor), token.key->session, token.key->seq));
 }
 
@@ -38,7 +48,9 @@ Result<Token> parse_token(std::string_view text) {
   Token token;
   token.instant = Instant{Duration{static_cast<std::int64_t>(take_field<std::uint64_t>(rest))}};
   if (text.starts_with('k')) {
-    token.group = GroupId{take_field<std::uint32_t>(rest)};
+    const auto place = take_field<std::uint32_t>(rest);
+    if ((place & has_life) != 0) token.life = static_cast<std::uint16_t>(place >> life_shift);
+    token.group = GroupId{place - (std::uint32_t{token.life} << life_shift)};
     token.key = Key{SensorId{take_field<std::uint32_t>(rest)}, take_field<std::uint32_t>(rest),
                     take_field<std::uint64_t>(rest)};
   }

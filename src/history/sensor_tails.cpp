@@ -26,7 +26,37 @@ Item& find_or_add(std::vector<Item>& items, SensorId sensor, std::size_t& guess)
   return items[place];
 }
 
-VECTORISED void add_keys(std::vector<SensorTails::Keys>& all, const Records& records, bool saved) {
+void add_key(SensorTails::Keys& keys, const Key& key) {
+  if (key.session == 0 && keys.last_session > 0) {
+    keys.last_of_session_0 = std::max(keys.last_of_session_0, key.seq);
+  } else if (key.session > 0 && keys.last_session == 0) {
+    keys.last_of_session_0 = keys.last_seq;
+  }
+  if (std::tie(key.session, key.seq) > std::tie(keys.last_session, keys.last_seq)) {
+    keys.last_session = key.session;
+    keys.last_seq = key.seq;
+  }
+}
+
+// Of a saved record and its sensor's latest, keeps the earlier if the later does not stand for it.
+void add_count(SensorTails& tails, SensorTails::Keys& keys, const Count& added, bool is_latest) {
+  const Key latest{keys.sensor, keys.session, keys.seq};
+  if (keys.stamp == beginning_of_time) {
+    keys.count_began = added.first;
+    return;
+  }
+  const bool one_count = is_of_one_count(added.greatest, latest);
+  if (!one_count || is_latest != (added.greatest > latest)) [[unlikely]] {
+    std::size_t guess = 0;
+    find_or_add(tails.others, keys.sensor, guess).counts.add(is_latest ? keys.count() : added);
+  }
+  if (one_count) keys.count_began = std::min(keys.count_began, added.first);
+  if (!one_count && is_latest) keys.count_began = added.first;
+}
+
+// An archive's stamps follow no order, so it has no use for counts.
+VECTORISED void add_keys(SensorTails& tails, const Records& records, bool saved, bool live) {
+  std::vector<SensorTails::Keys>& all = tails.keys;
   std::size_t guess = 0;
   for (std::size_t row = 0; row < records.size(); ++row) {
     // Sensors with phases of their own come in no order, and thousands do not fit the cache.
@@ -34,19 +64,20 @@ VECTORISED void add_keys(std::vector<SensorTails::Keys>& all, const Records& rec
       const std::size_t likely = raw(records.sensor[row + prefetch_ahead]) - raw(all[0].sensor);
       if (likely < all.size()) __builtin_prefetch(&all[likely], 1);
     }
-    const std::uint32_t session = records.session[row];
-    const std::uint64_t seq = records.seq[row];
-    if (!saved && is_amendment({records.sensor[row], session, seq})) continue;
-    SensorTails::Keys& keys = find_or_add(all, records.sensor[row], guess);
-    if (std::tie(session, seq) > std::tie(keys.last_session, keys.last_seq)) {
-      keys.last_session = session;
-      keys.last_seq = seq;
-    }
-    if (saved && records.rank(row) > std::tie(keys.stamp, keys.logical, keys.session, keys.seq)) {
-      keys.stamp = records.stamp[row];
-      keys.logical = records.logical[row];
-      keys.session = session;
-      keys.seq = seq;
+    const Key key{records.sensor[row], records.session[row], records.seq[row]};
+    if (!saved && is_amendment(key)) continue;
+    SensorTails::Keys& keys = find_or_add(all, key.sensor, guess);
+    add_key(keys, key);
+    if (!saved) continue;
+    const bool is_latest =
+        records.rank(row) > std::tie(keys.stamp, keys.logical, keys.session, keys.seq);
+    const Stamp stamp{records.stamp[row], records.logical[row]};
+    if (live) add_count(tails, keys, {key, stamp, stamp.instant}, is_latest);
+    if (is_latest) {
+      keys.stamp = stamp.instant;
+      keys.logical = stamp.logical;
+      keys.session = key.session;
+      keys.seq = key.seq;
       keys.time = records.time[row];
       keys.flags = records.flags[row];
     }
@@ -75,12 +106,13 @@ std::uint64_t SensorTails::count(StreamId stream) const {
 
 Result<> SensorTails::add(const std::vector<BatchRef>& batches, BatchReader& reader) {
   for (const BatchRef& batch : batches) {
+    const bool live = batch.seal != beginning_of_time;
     if (const Records* round = last_round_of(batch)) {
-      add_keys(keys, *round, true);
+      add_keys(*this, *round, true, live);
     } else {
       const BatchContent& content = *TRY(reader.read(batch));
-      add_keys(keys, content.saved, true);
-      add_keys(keys, content.rejected, false);
+      add_keys(*this, content.saved, true, live);
+      add_keys(*this, content.rejected, false, live);
       add_notes(notes, content.notes, batch.seal);
     }
     const auto found = std::ranges::find(progress, batch.stream, &Progress::stream);
@@ -96,6 +128,7 @@ std::optional<SensorTail> SensorTails::tail(SensorId sensor) const {
   SensorTail tail{sensor};
   if (known != nullptr) {
     tail.last_key = Key{sensor, known->last_session, known->last_seq};
+    tail.last_of_session_0 = known->last_session > 0 ? known->last_of_session_0 : known->last_seq;
     if (known->stamp != beginning_of_time) {
       tail.latest = {{sensor, known->session, known->seq},
                      {known->stamp, known->logical},
@@ -107,7 +140,16 @@ std::optional<SensorTail> SensorTails::tail(SensorId sensor) const {
     tail.move = noted->move;
     tail.clock = noted->clock;
   }
+  if (const Others* more = find(others, sensor)) tail.counts = more->counts;
   return tail;
+}
+
+Counts SensorTails::counts(SensorId sensor) const {
+  const Keys* known = find(keys, sensor);
+  const Others* more = find(others, sensor);
+  Counts all = more != nullptr ? more->counts : Counts();
+  if (known != nullptr && known->stamp != beginning_of_time) all.add(known->count());
+  return all;
 }
 
 }  // namespace freezeframe::storage

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/batch_reader.h"
+#include "wire/counts.h"
 
 namespace freezeframe::storage {
 
@@ -18,6 +19,17 @@ struct SensorTails {
     std::uint64_t seq = 0;
     SensorTime time;
     std::uint32_t flags = 0;
+    // Where an earlier release has left them, these two are not known.
+    Instant count_began = beginning_of_time;       // The first stamp of that record's count.
+    std::uint64_t last_of_session_0 = UINT64_MAX;  // Once `last_session` is above it.
+
+    Count count() const { return {{sensor, session, seq}, {stamp, logical}, count_began}; }
+  };
+
+  // What `Keys` does not show of a sensor that has had several counts, or one out of order.
+  struct Others {
+    SensorId sensor{};
+    Counts counts;
   };
 
   struct Notes {
@@ -35,6 +47,7 @@ struct SensorTails {
   std::vector<Keys> keys;    // By sensor.
   std::vector<Notes> notes;  // By sensor.
   std::vector<Progress> progress;
+  std::vector<Others> others;  // By sensor.
 
   // How many of the stream's batches are included.
   std::uint64_t count(StreamId stream) const;
@@ -43,6 +56,9 @@ struct SensorTails {
   Result<> add(const std::vector<BatchRef>& batches, BatchReader& reader);
 
   std::optional<SensorTail> tail(SensorId sensor) const;
+
+  // All of them, with the latest record's.
+  Counts counts(SensorId sensor) const;
 };
 
 }  // namespace freezeframe::storage

@@ -151,7 +151,7 @@ void KeyService::answer(RequestKey request, const AskVerdicts& ask) {
     if (!found) return void(requests_.erase(request));
     reply(request, FoundVerdicts{request.second, SharedBytes(encoded(found->saved)),
                                  SharedBytes(encoded(found->rejected)), std::move(found->reasons),
-                                 std::move(found->expired)});
+                                 std::move(found->expired), std::move(found->retained)});
   };
   context_.history.find_keys(ask.keys, ask.since, done, ask.until, ask.paced);
 }
@@ -161,7 +161,7 @@ void KeyService::answer(RequestKey request, const AskKeys& ask) {
                      term = context_.replica.current()->term](Result<FoundRuns> found) {
     if (!found) return void(requests_.erase(request));
     reply(request, KnownKeys{request.second, std::move(found->known), std::move(found->expired),
-                             frontier, term});
+                             frontier, term, std::move(found->retained)});
   };
   context_.history.find_runs({ask.keys, ask.since, ask.until, true}, done);
 }

@@ -9,6 +9,41 @@
 namespace freezeframe::storage {
 namespace {
 
+// Which of a sensor's keys may have had a verdict that has expired. None that has is left out.
+class Passed {
+ public:
+  // `latest` is its last saved record at the horizon.
+  Passed(const Base& base, SensorId sensor, std::optional<Key> latest)
+      : base_(base), latest_(latest), counts_(base.sensor_tails.counts(sensor)) {
+    const auto is_of_unknown_age = [](const Count& count) {
+      return count.first == beginning_of_time;
+    };
+    if (std::ranges::any_of(counts_.kept, is_of_unknown_age)) {
+      unlisted_through_ = base.sensor_tails.tail(sensor).value().last_key;
+    }
+  }
+
+  bool has(const Key& key) const {
+    const auto lapsed = std::ranges::lower_bound(base_.lapsed, key);
+    if (lapsed != base_.lapsed.end() && lapsed->sensor == key.sensor) return true;
+    if (!latest_) return false;
+    const Count* count = counts_.find(key);
+    if (counts_.may_have_forgotten(key) || (count == nullptr && key <= unlisted_through_))
+      return true;
+    const bool of_latest = is_of_one_count(key, *latest_);
+    if ((of_latest || unlisted_through_) && key <= *latest_) return true;
+    // A count that goes on past the horizon had got no further than its latest record there.
+    return count != nullptr && key.seq <= count->greatest.seq &&
+           (of_latest ? count->last.instant : count->first) <= base_.horizon;
+  }
+
+ private:
+  const Base& base_;
+  std::optional<Key> latest_;
+  Counts counts_;
+  std::optional<Key> unlisted_through_;  // An earlier release listed no counts.
+};
+
 class KeySearch {
  public:
   // The records go to `verdicts`, unless that is null.
@@ -27,20 +62,24 @@ class KeySearch {
     TRY(search_log());
     TRY(search_files(sources_.tree.base().roots));
     TRY(search_late_log());
-    const std::vector<Key> passed = TRY(expired_through());
+    const Base& base = sources_.tree.base();
+    const std::vector<Key> latest = TRY(keys_at_horizon());
     FoundRuns runs;
     std::size_t place = 0;
     for (const KeyRun& run : keys_.runs()) {
-      const auto last = std::ranges::lower_bound(passed, run.first.sensor, {}, &Key::sensor);
-      const bool any_expired = last != passed.end() && last->sensor == run.first.sensor;
+      const SensorId sensor = run.first.sensor;
+      const auto last = std::ranges::lower_bound(latest, sensor, {}, &Key::sensor);
+      const bool any_expired = last != latest.end() && last->sensor == sensor;
+      const Passed passed(base, sensor, any_expired ? std::optional(*last) : std::nullopt);
       for (Key key = run.first; key.seq - run.first.seq < run.count; ++key.seq) {
         if (found_[place++]) {
           append_key(runs.known, key);
-        } else if (any_expired && key <= *last) {
+        } else if (passed.has(key)) {
           append_key(runs.expired, key);
         }
       }
     }
+    if (!runs.expired.empty()) runs.retained.spans = base.kept;
     return runs;
   }
 
@@ -170,18 +209,18 @@ class KeySearch {
     return take(conflicts, conflicts.rows_where([](std::size_t) { return true; }));
   }
 
-  // By sensor. A key has expired if its sensor had got past it by the horizon.
-  Result<std::vector<Key>> expired_through() {
-    Base passed{.lapsed = sources_.tree.base().lapsed};
+  // Of each sensor's latest record there, in order.
+  Result<std::vector<Key>> keys_at_horizon() {
+    std::vector<Key> keys;
     const Instant horizon = sources_.tree.base().horizon;
-    if (left_ == 0 || after_ >= horizon || horizon == beginning_of_time) return passed.lapsed;
+    if (left_ == 0 || after_ >= horizon || horizon == beginning_of_time) return keys;
     // The horizon is never above the base, so the picture there needs no batch.
     std::vector<BatchRef> batches = std::exchange(sources_.batches, {});
     Result<Records> taken = picture_at(sources_, reader_, {horizon, sensors_left()});
     sources_.batches = std::move(batches);
     const Records picture = TRY(std::move(taken));
-    for (std::size_t row = 0; row < picture.size(); ++row) passed.add_lapsed(picture[row].key);
-    return passed.lapsed;
+    for (std::size_t row = 0; row < picture.size(); ++row) keys.push_back(picture[row].key);
+    return keys;
   }
 
   Sources& sources_;
@@ -201,6 +240,7 @@ class KeySearch {
 Result<FoundKeys> search_verdicts(Sources& sources, BatchReader& reader, const KeySought& sought) {
   FoundKeys found;
   const FoundRuns runs = TRY(KeySearch(sources, reader, sought, &found).run());
+  found.retained = runs.retained;
   for (const KeyRun& run : runs.expired) {
     for (Key key = run.first; key.seq - run.first.seq < run.count; ++key.seq) {
       found.expired.push_back(key);

@@ -62,6 +62,7 @@ struct FoundVerdicts {
   SharedBytes rejected;
   std::vector<Verdict> reasons;
   std::vector<Key> expired;  // They may have had a verdict that is now past retention.
+  Retained retained;
 };
 
 // Which of many keys have a verdict, saved or rejected: for a backlog, and as a standby's evidence.
@@ -85,6 +86,7 @@ struct KnownKeys {
   KeyRuns expired;
   Instant frontier;  // The search covered every batch up to a seal at this instant.
   Term term;         // No stream opened after this has raised that frontier.
+  Retained retained;
 };
 
 // Asks to be told when these records are delivered.

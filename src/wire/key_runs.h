@@ -7,6 +7,7 @@
 
 #include "freezeframe/ids.h"
 #include "freezeframe/time.h"
+#include "wire/epoch.h"
 
 namespace freezeframe {
 
@@ -48,10 +49,17 @@ struct KeySought {
   bool paced = false;  // Nothing live waits for it.
 };
 
+// What helps to tell whether a key that may have expired really has.
+struct Retained {
+  std::vector<Hold> spans;  // Every verdict of a record with a time in these is still kept.
+  KeyRuns lapsed;           // But for these, which are known to have been rejected.
+};
+
 // A key that is in neither has no verdict in the group.
 struct FoundRuns {
   KeyRuns known;
   KeyRuns expired;  // Not found, but they may have had a verdict past retention.
+  Retained retained;
 };
 
 // `key` must not be below any that `runs` has.

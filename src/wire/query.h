@@ -9,6 +9,8 @@
 #include "wire/aggregate.h"
 #include "wire/batch.h"
 #include "wire/channel_plan.h"
+#include "wire/counts.h"
+#include "wire/key_runs.h"
 #include "wire/stretches.h"
 
 namespace freezeframe {
@@ -222,6 +224,9 @@ struct SensorTail {
   std::optional<Saved> latest;
   std::optional<SensorNote::Move> move;
   std::optional<Bytes> clock;
+  std::uint64_t last_of_session_0 =
+      UINT64_MAX;  // Saved or rejected. An earlier release did not say.
+  Counts counts;   // Of its saved records, where `latest` does not show how far they have got.
 };
 
 // A key that is in none of these has no verdict in this group.
@@ -230,6 +235,7 @@ struct FoundKeys {
   Records rejected;  // Only of keys that are not in `saved`, each once.
   std::vector<Verdict> reasons;
   std::vector<Key> expired;  // Not found, but they may have had a verdict past retention.
+  Retained retained;
 };
 
 }  // namespace freezeframe

@@ -8,7 +8,6 @@ import pytest
 from clocks import Clock
 from gateways import listing
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead, paused
 from pmu import RATE
 from scripted_pmu import Counting, Scripted, data, magnitude, report_now
@@ -20,7 +19,6 @@ def reasons_for(cluster: Cluster, place: int) -> list[str]:
     return [each["reason"] for each in late_log(cluster) if magnitude(each) == place]
 
 
-@known_bug("a frame from the future that waited out an outage is saved, and moves sound frames")
 @pytest.mark.parametrize("ahead_s, stopped, killed_again", [
     (3, False, False), (1.5, False, False), (3, True, False), (3, False, True),
 ], ids=["on-its-route", "under-two-seconds-ahead", "after-a-clean-stop", "in-a-waiting-file"])
@@ -59,7 +57,6 @@ def test_a_frame_from_the_future_that_waited_is_rejected(
         assert nanos(each["stamp"]) == nanos(counting.time_of(magnitude(each)))
 
 
-@known_bug("a frame from the future that was spooled is logged as late, and shown at its time")
 def test_a_spooled_frame_from_the_future_is_not_in_the_late_view(
         trio: Cluster, counting: Counting) -> None:
     trio("dataset", "set", "live", "--lateness", "200ms")
@@ -78,7 +75,6 @@ def test_a_spooled_frame_from_the_future_is_not_in_the_late_view(
     assert magnitude(picture(trio, counting.time_of(wild), "--with-late")[0]) != wild
 
 
-@known_bug("frames from the future keep their keys, so the true frames of those instants vanish")
 @pytest.mark.parametrize("ahead", [RATE // 2, RATE], ids=["half-a-second", "a-second"])
 def test_sound_frames_after_a_glitch_of_the_clock_are_kept(
         trio: Cluster, counting: Counting, ahead: int) -> None:
@@ -96,7 +92,6 @@ def test_sound_frames_after_a_glitch_of_the_clock_are_kept(
     assert set(range(len(counting.sent))) - set(counting.wild) - kept == set()
 
 
-@known_bug("frames whose stamps leave the grid collide on keys, and are in no log")
 def test_frames_with_uneven_stamps_are_kept(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "2s")
     uneven = range(0)
@@ -115,7 +110,6 @@ def test_frames_with_uneven_stamps_are_kept(trio: Cluster) -> None:
     assert sent - kept == set()
 
 
-@known_bug("frames that are in flight at a leap second are rejected as from the future")
 def test_frames_in_flight_at_a_leap_second_are_saved(tmp_path: Path) -> None:
     midnight = nanos("2027-07-01T00:00:00.000000000Z") // SECOND
     pending, occurred = 0x10, 0x20

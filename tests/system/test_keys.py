@@ -38,7 +38,6 @@ def test_two_slots_that_hear_a_moved_device_keep_each_frame_once(
     assert_each_frame_once(cluster)
 
 
-@known_bug("one of a pair whose clock is behind gives frames other keys, so they are kept twice")
 def test_a_pair_with_one_clock_behind_keeps_each_frame_once(
         trio: Cluster, counting: Counting) -> None:
     trio("dataset", "set", "live", "--lateness", "500ms")
@@ -57,7 +56,6 @@ def test_a_pair_with_one_clock_behind_keeps_each_frame_once(
     assert_each_frame_once(trio)
 
 
-@known_bug("uneven stamps as a standby starts give each frame two keys, and a takeover loses them")
 def test_a_pair_agrees_on_keys_although_stamps_were_uneven(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "2s")
     shaky = range(0)
@@ -85,7 +83,6 @@ def test_a_pair_agrees_on_keys_although_stamps_were_uneven(trio: Cluster) -> Non
     assert set(alone) <= set(map(number_of, final_records(trio)))
 
 
-@known_bug("a retry of an expired key is saved again, and its old value returns to the picture")
 def test_an_expired_key_is_not_saved_again(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--retention", "2s")
     breaker, control = (record(name, seq=1) for name in ("breaker", "control"))
@@ -96,12 +93,8 @@ def test_an_expired_key_is_not_saved_again(trio: Cluster) -> None:
     assert verdict(trio, breaker) == "unknown"
 
 
-@pytest.mark.parametrize("between", [
-    None,
-    pytest.param({}, marks=known_bug("a record with no `seq` makes a sensor forget its count")),
-    pytest.param({"session": 2, "seq": 1},
-                 marks=known_bug("a record of another session makes a sensor forget its count")),
-], ids=["nothing", "no-seq", "another-session"])
+@pytest.mark.parametrize("between", [None, {}, {"session": 2, "seq": 1}],
+                         ids=["nothing", "no-seq", "another-session"])
 def test_a_lower_seq_is_out_of_order_whatever_came_between(
         trio: Cluster, between: Record | None) -> None:
     save(trio, "relay", 5, seq=5)
@@ -110,7 +103,6 @@ def test_a_lower_seq_is_out_of_order_whatever_came_between(
     assert verdict(trio, record("relay", 3, seq=3)) == "out_of_order"
 
 
-@known_bug("once a higher key has expired, a new late record under a hold is `unknown`")
 def test_a_late_record_under_a_hold_is_logged(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--retention", "3s", "--lateness", "2s", "--yes")
     trio("hold", "add", now(-1), now(5), "--why", "the event")
@@ -121,7 +113,6 @@ def test_a_late_record_under_a_hold_is_logged(trio: Cluster) -> None:
     assert verdict(trio, delayed) == "late"
 
 
-@known_bug("once anything of its sensor has expired, a frame from the far future is in no log")
 def test_a_frame_from_the_far_future_is_logged_under_a_retention(
         trio: Cluster, counting: Counting) -> None:
     trio("dataset", "set", "live", "--retention", "3s", "--lateness", "2s", "--yes")
@@ -134,7 +125,6 @@ def test_a_frame_from_the_far_future_is_logged_under_a_retention(
     assert [each["reason"] for each in logged if magnitude(each) == wild] == ["future"]
 
 
-@known_bug("an effect is saved although its cause was rejected in another dataset")
 def test_a_cause_of_another_dataset_is_not_taken_for_a_record_of_this_one(trio: Cluster) -> None:
     trio("dataset", "create", "other")
     save(trio, "bystander", seq=1)
@@ -143,7 +133,6 @@ def test_a_cause_of_another_dataset_is_not_taken_for_a_record_of_this_one(trio: 
     assert verdict(trio, record("breaker", causes=[cause["token"]])) == "cause_rejected"
 
 
-@known_bug("a record with 60,000 causes gets no verdict, and its gateway spins")
 def test_a_record_with_very_many_missing_causes_gets_a_verdict(trio: Cluster) -> None:
     save(trio, "relay")
     bodies = [f"k-1-0-0-1-{number:x}" for number in range(60_000)]
@@ -152,7 +141,6 @@ def test_a_record_with_very_many_missing_causes_gets_a_verdict(trio: Cluster) ->
         "cause_rejected", "invalid")
 
 
-@known_bug("`flush` returns before a record from the future has its verdict, and raises nothing")
 def test_flush_waits_for_the_verdict_of_a_record_from_the_future(trio: Cluster) -> None:
     def rejects(writer: ff.Writer) -> bool:
         try:

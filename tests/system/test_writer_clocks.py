@@ -5,12 +5,10 @@ import time
 import pytest
 from clocks import DAY, HOUR, Clock
 from harness import Cluster
-from known_bugs import known_bug
 from usage import (MakeCluster, nanos, now, picture, place, record, records_stored, save, verdict,
                    write)
 
 
-@known_bug("a script whose clock is ahead has records saved in the future, and sound ones follow")
 @pytest.mark.parametrize("groups, ahead_s, runs", [(3, HOUR, 15), (2, DAY, 60)],
                          ids=["an-hour", "a-day"])
 def test_no_record_is_saved_ahead_of_the_nodes_clocks(
@@ -34,14 +32,12 @@ def test_no_record_is_saved_ahead_of_the_nodes_clocks(
     assert [each["values"]["v"] for each in picture(cluster, now(0.3))] == [2] * groups
 
 
-@known_bug("with a clock before 2006, a new record is answered `saved` and is not stored")
 def test_runs_with_a_very_old_clock_do_not_share_keys(trio: Cluster) -> None:
     old = Clock(trio.dir, 946_684_800 - int(time.time()))
     verdicts = [verdict(trio, record("breaker", value), env=old.env) for value in (1, 0, 1)]
     assert (verdicts, records_stored(trio)) == (["saved"] * 3, 3)
 
 
-@known_bug("once a record from a clock that was ahead has expired, new ones are `unknown`")
 def test_a_record_from_a_clock_that_was_ahead_shuts_out_no_later_one(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--retention", "4s", "--yes")
     [first] = write(trio, record("relay", 0), env=Clock(trio.dir, HOUR).env)

@@ -59,6 +59,9 @@ OwnClock::Reading OwnClock::read(Now now) {
     const Duration wanted = verdict(wall_offset) - offset_;
     const Duration before = std::exchange(proposed_, wanted);
     if (abs(wanted - before) <= abs(wanted) / 2) reading.moved = std::exchange(proposed_, 0ns);
+    // A slow link keeps any one reading from agreeing, but not the bounds of a whole hearing.
+    const bool settled = reading.moved == wanted || abs(wanted) < nodes_alone_min;
+    confirmed_ = confirmed_ || (settled && heard_.nodes.size() >= 2);
     heard_ = {};
     hearing_length_ = wanted != 0ns ? hearing_first : std::min(2 * hearing_length_, hearing_max);
     hearing_end_ = now.steady + hearing_length_;
@@ -116,6 +119,14 @@ void OwnClock::hear_node(NodeId node, Instant its_clock, Uptime not_before) {
   bounds.latest = std::max(bounds.latest, its_clock);
   bounds.most = std::min(bounds.most, offset_of(its_clock, not_before));
   ++heard_.rows;
+}
+
+// One machine may have several nodes, but never two of one group.
+void OwnClock::hear_replica(GroupId group, NodeId node, Instant its_clock, Uptime now) {
+  const Instant own{now.time_since_epoch() + offset_};
+  if (confirmed_ || its_clock <= own - nodes_alone_min || its_clock >= own + nodes_alone_min)
+    return;
+  confirmed_ = agreeing_.try_emplace(group, node).first->second != node;
 }
 
 void OwnClock::hear_sensor(Instant its_clock, Uptime now) {

@@ -24,6 +24,12 @@ class OwnClock {
   // a message will not do: it was read before the message was, on a busy machine long before.
   void hear_node(NodeId node, Instant its_clock, Uptime not_before);
 
+  // The same reading, as a vote for this clock. Two of one group confirm it.
+  void hear_replica(GroupId group, NodeId node, Instant its_clock, Uptime now);
+
+  // Whether the nodes have agreed with it, or have set it right. Until then it may be anything.
+  bool confirmed() const { return confirmed_; }
+
   // What a sensor's clock showed at some time before `now`.
   void hear_sensor(Instant its_clock, Uptime now);
 
@@ -53,6 +59,8 @@ class OwnClock {
   Duration wall_error_{};
   Duration proposed_{};  // The move that the last hearing called for.
   bool differed_ = false;
+  bool confirmed_ = false;
+  boost::container::flat_map<GroupId, NodeId> agreeing_;
   std::optional<Instant> leap_midnight_;
   Testimony heard_;
   Duration hearing_length_;

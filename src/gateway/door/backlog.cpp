@@ -2,13 +2,13 @@
 
 namespace freezeframe::gateway {
 
-void Backlog::keep(std::uint32_t index, const Offer& offer, Instant base) {
+void Backlog::keep(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival) {
   const Hot& hot = sensors_.hot(index);
   if (is_untimed(offer.flags) && !hot.apart) {
     sensors_.set_apart(index);
     close();  // So that this follows the sensor's earlier records.
   }
-  Parcel& parcel = open_parcel(hot.apart, context_.arrival());
+  Parcel& parcel = open_parcel(hot.apart, arrival);
   add_to(parcel, offer, base, hot.layout);
   if (is_untimed(offer.flags)) {
     parcel.greatest_base = end_of_time;

@@ -18,7 +18,7 @@ class Backlog : public ParcelQueue {
   Backlog(Context& context, GroupId group, Sensors& sensors)
       : ParcelQueue(context, group), sensors_(sensors) {}
 
-  void keep(std::uint32_t index, const Offer& offer, Instant base);
+  void keep(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
 
   // These came before all that it has, and hold the seal until they are judged.
   void put_back(const std::vector<Held>& records);

@@ -68,7 +68,7 @@ bool Door::reject_at_once(std::uint32_t index, const Offer& offer, Instant base)
       sensors.open_window(index, group_.drafts.seal());
     }
   }
-  group_.drafts.open().reject(offer, base, Verdict::late, hot.layout, hot.latest);
+  group_.drafts.open().reject(offer, base, verdict_when_late(offer.flags), hot.layout, hot.latest);
   group_.waiting.stir(index);  // That may have been the record that it lacked.
   return true;
 }

@@ -4,16 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "freezeframe/ids.h"
+#include "wire/counts.h"
 
 namespace freezeframe::gateway {
-
-// Keys that a gateway makes up are in session 0 and count nanoseconds since 1970, so no two runs
-// share one. They leave gaps, and promise no order.
-constexpr std::uint64_t automatic_seq_min = std::uint64_t{1} << 60;
-constexpr bool is_automatic(const Key& key) {
-  return key.session == 0 && key.seq >= automatic_seq_min;
-}
 
 class SeenKeys {
  public:
@@ -35,6 +28,7 @@ class SeenKeys {
   void cover(const Key& key);
 
   std::optional<Key> greatest(SensorId sensor) const;
+  std::uint64_t greatest_automatic() const { return automatic_seq_; }
 
  private:
   struct Number {

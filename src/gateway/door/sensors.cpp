@@ -105,6 +105,13 @@ bool Sensors::follows_gap(std::uint32_t index, const Key& key, Instant seal) con
   return earlier && earlier->seq > 0 && fits(index, *earlier, end_of_time);
 }
 
+// An earlier release kept no automatic key of a sensor that had others too.
+void Sensors::inherit(std::uint32_t index, SensorTail tail) {
+  if (tail.last_of_session_0 == UINT64_MAX)
+    tail.last_of_session_0 = context_.keys.bound(context_.clock);
+  stamper(index).inherit(tail);
+}
+
 void Sensors::pass(std::uint32_t index, const Key& key) {
   if (!stampers_[index].take_skipped(key)) stamper(index).pass(key);
 }
@@ -188,6 +195,27 @@ Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp)
   if (!corrected && !(tracked && clock.corrects())) return instant_of(offer.time);
   offer.flags |= flag::corrected;
   return nearest_stampable(clock.base_of(offer.time, ClockClaim(offer.flags)));
+}
+
+// Two gateways may differ on a tracked clock for as long as one has not measured it, and must still
+// agree on keys.
+void Sensors::set_came_early(std::uint32_t index, Offer& offer, bool early) const {
+  offer.flags = early ? offer.flags | came_early : offer.flags & ~came_early;
+  const auto& session_of = context_.setup.options.session_of;
+  const Timing& timing = clocks_[index].timing();
+  if (session_of && timing.clock == ClockKind::trusted) {
+    offer.key.session = early ? 0 : session_of(offer, timing);
+  }
+}
+
+// Only its own clock, or the gateway's, having since been set right changes how it came.
+void Sensors::review_early(std::uint32_t index, Offer& offer, Instant base, bool base_fell,
+                           const Arrival& arrival) const {
+  const bool marked = (offer.flags & came_early) != 0;
+  if (is_untimed(offer.flags) || (marked && !base_fell && arrival.earliest >= context_.raised.at))
+    return;
+  const bool early = context_.is_ahead(offer.flags, base, context_.clock_at(arrival.latest));
+  if (early != marked) set_came_early(index, offer, early);
 }
 
 std::size_t Sensors::save(std::uint32_t index, Frame frame) {

@@ -92,6 +92,9 @@ class Sensors {
   // Whether a key before this one is still to come, with no saved record between the two.
   bool follows_gap(std::uint32_t index, const Key& key, Instant seal) const;
 
+  // Takes in what an earlier writer left.
+  void inherit(std::uint32_t index, SensorTail tail);
+
   // The key is about to be rejected.
   void pass(std::uint32_t index, const Key& key);
 
@@ -165,18 +168,17 @@ class Sensors {
   // The same number, for a frame that has been observed already.
   std::size_t count_trusted(std::uint32_t index, Frame frame) const;
 
+  // Marks the record as `future` by the clock as it came, or takes that back.
+  void set_came_early(std::uint32_t index, Offer& offer, bool early) const;
+
   // The base time of a record that was kept with this stamp: less any lift, and with any correction
-  // that has been inherited since.
+  // that has been inherited since. That may change whether it came early, and so its key.
   Instant base_again(std::uint32_t index, Offer& offer, Instant stamp,
                      const Arrival& arrival) const {
     const bool stands = hot_[index].trusted && (offer.flags & flag::lifted) == 0;
     const Instant base = stands ? stamp : work_out_base(index, offer, stamp);
-    if ((offer.flags & came_early) != 0) [[unlikely]] {
-      // It only seemed early if its own clock, or the gateway's, has since been set right.
-      const bool doubtful = base < stamp || arrival.earliest < context_.clock_raised_at;
-      if (doubtful && !context_.is_ahead(offer.flags, base, context_.clock_at(arrival.latest)))
-        offer.flags &= ~came_early;
-    }
+    if ((offer.flags & came_early) != 0 || context_.is_misjudged(arrival)) [[unlikely]]
+      review_early(index, offer, base, base < stamp, arrival);
     return base;
   }
 
@@ -234,6 +236,8 @@ class Sensors {
   }
 
   void note_rate(double rate);
+  void review_early(std::uint32_t index, Offer& offer, Instant base, bool base_fell,
+                    const Arrival& arrival) const;
   Instant observe_clock(std::uint32_t index, const Offer& offer, std::uint32_t& flags);
   Instant work_out_base(std::uint32_t index, Offer& offer, Instant stamp) const;
 

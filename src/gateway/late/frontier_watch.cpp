@@ -16,6 +16,19 @@ Uptime FrontierWatch::ask(bool urgently) {
   return next_multiple(asked_at_, step);
 }
 
+// The answers say nothing of moves, so they raise no frontier here.
+Uptime FrontierWatch::ask_for_clocks() {
+  const StreamWriter* writer = group_.stream.writer();
+  if (writer == nullptr) return never;
+  const Duration step = writer->config() != nullptr ? period / 5 : 2 * period;
+  if (context_.now.steady >= clocks_asked_at_ + step) {
+    clocks_asked_at_ = context_.now.steady;
+    const Message ask{group_.id, KeyMessage{AskFrontier{end_of_time, clocks_asked_at_}}};
+    for (const NodeId node : writer->replicas()) context_.network.send(peer_of(node), ask);
+  }
+  return clocks_asked_at_ + step;
+}
+
 void FrontierWatch::on_frontier(const Frontier& answer) {
   if (answer.since > frontier_) return;
   // A later term may have closed this gateway's stream, and a successor's seals then raised it.

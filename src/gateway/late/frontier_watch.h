@@ -19,6 +19,9 @@ class FrontierWatch {
   Uptime ask(bool urgently);
   void on_frontier(const Frontier& answer);
 
+  // Asks every replica for its clock. Call it in each turn until the gateway's own is confirmed.
+  Uptime ask_for_clocks();
+
   // A sensor has come, whose moves are known only up to here.
   void doubt_after(Instant instant) { frontier_ = std::min(frontier_, instant); }
 
@@ -31,6 +34,7 @@ class FrontierWatch {
   Instant frontier_ = beginning_of_time;
   Uptime asked_at_ = long_ago;
   Uptime heard_at_ = long_ago;
+  Uptime clocks_asked_at_ = long_ago;
   std::size_t asks_ = 0;
 };
 

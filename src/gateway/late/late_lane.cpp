@@ -106,8 +106,11 @@ std::size_t LateLane::unpack(Parcel parcel, Take take) {
   parcel.records->for_each([&](Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
     const std::optional<std::uint32_t> index = sensors.find_here(offer.key.sensor);
     if (!index) return context_.reroute(Held(offer, stamp, parcel.arrival));
-    take(Item{*index, offer, sensors.base_again(*index, offer, stamp, parcel.arrival),
-              parcel.arrival});
+    const Key key = offer.key;
+    const Item item{*index, offer, sensors.base_again(*index, offer, stamp, parcel.arrival),
+                    parcel.arrival};
+    // Nothing has been asked about a key that it has only now been given.
+    offer.key == key ? take(item) : defer(item);
   });
   context_.give_back(std::move(parcel.records));
   return parcel.count;
@@ -119,9 +122,10 @@ std::size_t LateLane::pass_skipped(const Parcel& parcel) {
   std::size_t passed = 0;
   if (!group_.side.is_open() || parcel.records->bytes() < Parcel::bytes_max / 4) return passed;
   const Instant through = std::min(watch_.frontier(), group_.drafts.seal());
-  bool stopped = false;
+  bool stopped = context_.is_misjudged(parcel.arrival);
   parcel.records->for_each([&](const Offer& offer, Instant base, std::uint32_t /*layout*/) {
-    stopped = stopped || base > through || (offer.flags & (own_base | flag::lifted)) != 0 ||
+    stopped = stopped || base > through ||
+              (offer.flags & (own_base | flag::lifted | came_early)) != 0 ||
               !group_.sensors.pass_if_skipped(offer.key);
     passed += stopped ? 0 : 1;
   });
@@ -181,7 +185,7 @@ std::size_t LateLane::resolve(Parcel parcel) {
       arrival.origin = Origin::own;  // So the next look-up asks what its verdict is.
       return doubtful_.add(item.offer, item.base, layout, arrival);
     }
-    if (lookup_.settle(item.offer, layout, origin)) return;
+    if (lookup_.settle(item.offer, item.base, layout, item.arrival)) return;
     // A short search proves nothing, and the live lane may be about to judge another copy.
     if (origin == Origin::overheard || group_.waiting.has(item.index, key) ||
         group_.sensors[item.index].unsure_until >= lookup_.asked_at() ||
@@ -243,7 +247,8 @@ bool LateLane::log(const Item& item, Instant frontier) {
     if (!group_.sensors.is_ready(item.index)) return false;
     Link unused;
     group_.drafts.open().include(item.arrival);
-    group_.drafts.open().reject(item.offer, item.base, Verdict::late, layout, unused);
+    group_.drafts.open().reject(item.offer, item.base, verdict_when_late(item.offer.flags), layout,
+                                unused);
     return true;
   }
   // Another gateway may give the record another base time, and must find that one late too.

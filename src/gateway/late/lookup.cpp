@@ -90,6 +90,7 @@ void Lookup::on_message(GroupId from, const KeyMessage& message) {
   const auto* known = std::get_if<KnownKeys>(&message);
   if (known != nullptr && known->request == round_->request) {
     std::tie(round_->known, round_->expired) = std::tie(known->known, known->expired);
+    round_->retained = {known->retained};
   } else if (found == nullptr || found->request != round_->request || !take(*found)) {
     return;
   }
@@ -115,11 +116,43 @@ bool Lookup::take(const FoundVerdicts& found) {
   round.rejected.append(rejected, 0, rejected.size());
   round.expired_keys.insert(round.expired_keys.end(), found.expired.begin(), found.expired.end());
   std::ranges::sort(round.expired_keys);
+  round.expired_keys.erase(std::unique(round.expired_keys.begin(), round.expired_keys.end()),
+                           round.expired_keys.end());
   round.expired = runs_of(round.expired_keys);
+  if (!found.expired.empty()) round.retained.push_back(found.retained);
   return true;
 }
 
-bool Lookup::settle(const Offer& offer, std::uint32_t layout, Origin origin) {
+bool Lookup::is_retained(const Key& key, Instant from, Instant to) const {
+  const auto covers = [&](const Hold& span) { return span.from < from && to <= span.to; };
+  return std::ranges::all_of(round_->retained, [&](const Retained& each) {
+    return !contains(each.lapsed, key) && std::ranges::any_of(each.spans, covers);
+  });
+}
+
+// The replicas know only that the key is below one that has expired. But a first attempt would have
+// been found if the key was made, or the record is timed, within what they keep.
+bool Lookup::has_expired(const Offer& offer, Instant base, const Arrival& arrival) const {
+  if (!contains(round_->expired, offer.key)) return false;
+  const bool timed = !is_untimed(offer.flags);
+  if (const auto age = context_.keys.age_of(offer.key, context_.now.steady)) {
+    const Instant made = context_.clock_at(context_.now.steady - *age);
+    if (is_retained(offer.key, made - (timed ? group_.stream.lateness() : 0ns), end_of_time))
+      return false;
+  }
+  const Duration margin = (offer.flags & flag::corrected) != 0 ? context_.dataset->max_skew : 0ns;
+  if (!timed || !is_retained(offer.key, base - margin, base + margin)) return true;
+  // One that came on time and behind its count is an old key with a new time.
+  const Sensors& sensors = group_.sensors;
+  const std::optional<std::uint32_t> index = sensors.find(offer.key.sensor);
+  return index && sensors.is_ready(*index) && (offer.flags & came_early) == 0 &&
+         base >= context_.clock_at(arrival.latest) - group_.stream.lateness() &&
+         !sensors.fits(*index, offer.key, group_.drafts.seal());
+}
+
+bool Lookup::settle(const Offer& offer, Instant base, std::uint32_t layout,
+                    const Arrival& arrival) {
+  const Origin origin = arrival.origin;
   CHECK(answered(), "a look-up is used before its answer");
   const auto found = round_->verdicts.find(offer.key);
   if (found != round_->verdicts.end() && is_owed_a_verdict(origin)) {
@@ -129,7 +162,7 @@ bool Lookup::settle(const Offer& offer, std::uint32_t layout, Origin origin) {
   } else if (found != round_->verdicts.end() || contains(round_->known, offer.key)) {
     CHECK(!is_owed_a_verdict(origin), "a record is dropped that is owed a verdict");
     ++context_.answered;
-  } else if (contains(round_->expired, offer.key)) {
+  } else if (has_expired(offer, base, arrival)) {
     context_.refuse(offer, Verdict::unknown, "its key is older than the dataset's retention");
   } else {
     return false;

@@ -42,7 +42,7 @@ class Lookup {
   bool found_all() const { return !round_->runs.empty() && round_->known == round_->runs; }
 
   // False if the key has no verdict. Otherwise the offer is answered, by the next `report`.
-  bool settle(const Offer& offer, std::uint32_t layout, Origin origin);
+  bool settle(const Offer& offer, Instant base, std::uint32_t layout, const Arrival& arrival);
   void report();
 
  private:
@@ -58,6 +58,7 @@ class Lookup {
     KeyRuns runs;
     KeyRuns known;
     KeyRuns expired;
+    std::vector<Retained> retained;  // From each group that has named any of those.
     Records saved;
     Records rejected;
     std::vector<Key> expired_keys;
@@ -67,6 +68,8 @@ class Lookup {
   template <class Ask>
   Ask& start(Ask ask, const Scope& scope);
   bool take(const FoundVerdicts& found);
+  bool is_retained(const Key& key, Instant from, Instant to) const;
+  bool has_expired(const Offer& offer, Instant base, const Arrival& arrival) const;
 
   Context& context_;
   GroupState& group_;

@@ -64,7 +64,7 @@ void SideStream::log(const Offer& offer, Instant base, std::uint32_t layout, con
   draft.include(arrival);
   draft.set_seal_before(frontier_ = frontier);
   Link unused;
-  draft.reject(offer, base, Verdict::late, layout, unused);
+  draft.reject(offer, base, verdict_when_late(offer.flags), layout, unused);
   if (draft.bytes() >= Parcel::bytes_max) send_all();
 }
 

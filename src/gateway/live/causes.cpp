@@ -41,6 +41,7 @@ Causes::Outcome Causes::outcome_of(std::span<const Token> causes, GroupState& gr
                                    Effect effect) {
   Outcome all{State::delivered};
   for (const Token& token : causes) {
+    if (context_.is_foreign(token)) return {State::failed};
     effect.lateness = group.stream.lateness();
     const auto neighbour = token.key ? group.sensors.find(token.key->sensor) : std::nullopt;
     const std::optional<Judged> near =

@@ -49,7 +49,7 @@ void Doubts::on_message(GroupId from, const KeyMessage& message) {
     group_.waiting.erase_if(line, [&](Held& held) {
       if (held.search != Search::under_way) return false;
       held.search = Search::found_nothing;
-      return lookup_.settle(held.offer(), layout, held.arrival.origin);
+      return lookup_.settle(held.offer(), held.base, layout, held.arrival);
     });
   }
   lookup_.report();

@@ -99,6 +99,12 @@ void LiveLane::release(Waiting::Line& line) {
     Offer offer = held.offer();
     held.base = group_.sensors.base_again(index, offer, held.base, held.arrival);
     held.flags = offer.flags;
+    if (offer.key != held.key) [[unlikely]] {
+      Held rekeyed(offer, held.base, held.arrival);
+      group_.waiting.pop_front(line);
+      group_.waiting.push(index, std::move(rekeyed));
+      continue;
+    }
     const bool ready = group_.sensors.is_ready(index);
     const bool gone = (held.search == Search::none || !ready) &&
                       door_.turn_away(index, offer, held.base, held.arrival);
@@ -126,7 +132,7 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
     return Wait::look_up;
   }
   if (group_.is_late(index, offer.flags, base)) {
-    reject(index, offer, base, Verdict::late);
+    reject(index, offer, base, verdict_when_late(offer.flags));
   } else if (!is_untimed(offer.flags) && is_future(offer.flags, base)) {
     reject(index, offer, base, Verdict::future);
   } else {
@@ -179,13 +185,17 @@ void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least
     sensors.check_rising(index, offer.key, base);
   }
   Stamper& stamper = sensors.stamper(index);
-  const std::optional<Stamp> stamp = stamper.place(offer.key, base, std::max(Stamp{base}, least));
+  const bool timed = !is_untimed(offer.flags);
+  const std::optional<Stamp> stamp =
+      stamper.place(offer.key, base, timed, std::max(Stamp{base}, least));
   if (!stamp) return reject(index, offer, base, Verdict::out_of_order);
   Hot& hot = sensors.hot(index);
   const std::uint32_t lifted = *stamp > Stamp{base} ? flag::lifted : 0;
   group_.drafts.open().save(offer, offer.flags | lifted, *stamp, hot.layout, hot.latest);
   stamper.forget_gaps(seal);
-  if (sensors[index].rising && sensors.clock(index).steady() &&
+  // A device's frame that is numbered by its time is not evenly spaced.
+  const bool uneven = context_.setup.options.session_of && is_automatic(offer.key);
+  if (sensors[index].rising && sensors.clock(index).steady() && !uneven &&
       stamper.reported() <= context_.clock + ahead_slack &&
       (offer.flags & (flag::untimed | flag::leap_second)) == 0) {
     sensors.set_reported(

@@ -54,17 +54,17 @@ bool inherit_recent(Sensors& sensors, const Tails& tails) {
 }
 
 void inherit(Sensors& sensors, std::uint32_t index, const SensorTail* tail) {
-  if (sensors[index].carried) sensors.stamper(index).inherit(*sensors[index].carried);
+  if (sensors[index].carried) sensors.inherit(index, *sensors[index].carried);
   if (tail == nullptr) return;
-  sensors.stamper(index).inherit(*tail);
+  sensors.inherit(index, *tail);
   inherit_correction(sensors, index, inheritance_in(*tail));
 }
 
 void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail) {
   const Inheritance left = inheritance_in(tail);
-  Stamper& stamper = sensors.stamper(index) = {};
+  sensors.stamper(index) = {};
   for (const auto& each : {sensors[index].carried, left.tail, std::optional(tail)}) {
-    if (each) stamper.inherit(*each);
+    if (each) sensors.inherit(index, *each);
   }
   std::vector<Stay>& stays = sensors[index].stays;
   for (Stay& stay : stays) stay.last.reset();  // It may have been back since.

@@ -49,7 +49,7 @@ bool Sealer::hands_over() const {
 }
 
 Instant Sealer::furthest_seal() {
-  if (hands_over()) return seal();
+  if (hands_over() || !context_.clock_confirmed) return seal();
   const Instant reached = std::max(least_reported(), waited_out());
   const Instant limit = group_.waiting.seal_limit();
   // Just past the floor, so that two groups with one floor do not wait for each other.

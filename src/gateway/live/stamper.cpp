@@ -27,9 +27,36 @@ bool Stamper::continues(const Key& key) const {
          !is_automatic(latest(key.sensor));
 }
 
+bool Stamper::is_ahead_in_another_count(const Key& key) const {
+  if (is_automatic(key)) return true;
+  const Count* count = others_.find(key);
+  return count != nullptr ? key.seq > count->greatest.seq : !others_.may_have_forgotten(key);
+}
+
+std::uint64_t Stamper::next_seq_in_count_of(const Key& key) const {
+  if (continues(key)) return seq_ + 1;
+  const Count* count = others_.find(key);
+  return count != nullptr ? count->greatest.seq + 1 : 0;
+}
+
+Stamp Stamper::last_through_session(std::uint32_t session) const {
+  Stamp last{beginning_of_time};
+  for (const Count& count : others_.kept) {
+    if (count.greatest.session <= session) last = std::max(last, count.last);
+  }
+  return last;
+}
+
+// The first that does not end below the key.
+std::vector<Stamper::Gap>::const_iterator Stamper::gap_from(const Key& key) const {
+  return std::ranges::lower_bound(gaps_, std::pair(key.session, key.seq), {},
+                                  [](const Gap& gap) { return std::pair(gap.session, gap.last); });
+}
+
 std::vector<Stamper::Gap>::const_iterator Stamper::gap_of(const Key& key) const {
-  const auto gap = std::ranges::lower_bound(gaps_, key.seq, {}, &Gap::last);
-  return gap != gaps_.end() && gap->first <= key.seq && continues(key) ? gap : gaps_.end();
+  const auto gap = gap_from(key);
+  const bool inside = gap != gaps_.end() && gap->session == key.session && gap->first <= key.seq;
+  return inside ? gap : gaps_.end();
 }
 
 bool Stamper::is_in_gap(const Key& key, Instant seal) const {
@@ -37,28 +64,40 @@ bool Stamper::is_in_gap(const Key& key, Instant seal) const {
   return gap != gaps_.end() && gap->above.instant > seal;
 }
 
-std::optional<Stamp> Stamper::place(const Key& key, Instant base, Stamp least) {
+std::optional<Stamp> Stamper::place(const Key& key, Instant base, bool timed, Stamp least) {
   pass(key);
   if (!is_ahead(key)) return fill_gap(key, base, least);
-  const std::uint64_t skipped = continues(key) ? key.seq - seq_ - 1 : 0;
-  advance(key, base, least > stamp_ ? least : successor_of(stamp_, skipped));
-  return stamp_;
+  const bool counted = !is_automatic(key);
+  const bool lower = timed && counted && key.session < session_;
+  const Stamp below = lower ? last_through_session(key.session) : stamp_;
+  const std::uint64_t next = counted ? next_seq_in_count_of(key) : key.seq;
+  const Stamp stamp = least > below ? least : successor_of(below, next > 0 ? key.seq - next : 0);
+  if (key.seq > next) open_gap({key.session, next, key.seq - 1, below, stamp, base_});
+  note_saved(key, base, stamp);
+  return stamp;
 }
 
-void Stamper::advance(const Key& key, Instant base, Stamp stamp) {
-  const bool same_count = continues(key);
-  if (!same_count) gaps_.clear();
-  const std::uint64_t first = same_count ? seq_ + 1 : 0;
-  if (key.seq > first && !is_automatic(key)) {
-    if (gaps_.size() >= gaps_max) {
-      gaps_[1].base_below = gaps_[0].base_below;
-      gaps_.erase(gaps_.begin());
-    }
-    gaps_.push_back({first, key.seq - 1, stamp_, stamp, base_});
+void Stamper::open_gap(const Gap& gap) {
+  if (gaps_.size() >= gaps_max) {
+    gaps_[1].base_below = gaps_[0].base_below;
+    gaps_.erase(gaps_.begin());
   }
-  any_saved_ = true;
-  session_ = key.session;
-  seq_ = key.seq;
+  gaps_.insert(gap_from({{}, gap.session, gap.last}), gap);
+}
+
+void Stamper::note_saved(const Key& key, Instant base, Stamp stamp) {
+  if (continues(key)) {
+    seq_ = std::max(seq_, key.seq);
+  } else if (stamp <= stamp_) {
+    others_.add({key, stamp});
+  } else {
+    if (any_saved_ && !is_of_one_count(key, latest({}))) others_.add({latest({}), stamp_});
+    const Count* before = is_automatic(key) ? nullptr : others_.find(key);
+    seq_ = before != nullptr ? std::max(key.seq, before->greatest.seq) : key.seq;
+    session_ = key.session;
+    any_saved_ = true;
+  }
+  if (stamp <= stamp_) return;
   stamp_ = stamp;
   base_ = base;
 }
@@ -71,15 +110,15 @@ std::optional<Stamp> Stamper::fill_gap(const Key& key, Instant base, Stamp least
   if (stamp >= gap.above) return std::nullopt;
   auto next = gaps_.erase(found);
   if (key.seq < gap.last)
-    next = gaps_.insert(next, {key.seq + 1, gap.last, stamp, gap.above, base});
+    next = gaps_.insert(next, {key.session, key.seq + 1, gap.last, stamp, gap.above, base});
   if (key.seq > gap.first) {
-    gaps_.insert(next, {gap.first, key.seq - 1, gap.below, stamp, gap.base_below});
+    gaps_.insert(next, {key.session, gap.first, key.seq - 1, gap.below, stamp, gap.base_below});
   }
   return stamp;
 }
 
 void Stamper::forget_gaps(Instant seal) {
-  // Stamps rise with sequence numbers, so the gaps that are passed come first.
+  // Stamps rise with keys, so the gaps that are passed come first. Any other goes later.
   const auto open =
       std::ranges::find_if(gaps_, [&](const Gap& gap) { return gap.above.instant > seal; });
   gaps_.erase(gaps_.begin(), open);
@@ -104,17 +143,37 @@ void Stamper::pass_through(const Key& key) { seen_.cover(key); }
 
 void Stamper::inherit(const Key& key, Stamp stamp) {
   seen_.cover(key);
-  if (stamp > stamp_) advance(key, beginning_of_time, stamp);
+  // What precedes the first of another count is not known, so that leaves no gap.
+  const std::uint64_t next = next_seq_in_count_of(key);
+  if (stamp > stamp_ && key.seq > next && !is_automatic(key) && (continues(key) || !any_saved_)) {
+    open_gap({key.session, next, key.seq - 1, stamp_, stamp, base_});
+  } else if (const auto gap = gap_of(key); gap != gaps_.end()) {
+    // It was saved in a group that the sensor has left.
+    const Gap rest{key.session, key.seq + 1,    gap->last, std::max(gap->below, stamp),
+                   gap->above,  gap->base_below};
+    gaps_.erase(gap);
+    if (key.seq < rest.last) open_gap(rest);
+  }
+  note_saved(key, beginning_of_time, stamp);
 }
 
 void Stamper::inherit(const SensorTail& tail) {
   if (tail.latest) inherit(tail.latest->key, tail.latest->stamp);
-  if (tail.last_key) seen_.cover(*tail.last_key);
+  for (const Count& count : tail.counts.kept) {
+    if (continues(count.greatest)) seq_ = std::max(seq_, count.greatest.seq);
+  }
+  others_.add(tail.counts);
+  if (!tail.last_key) return;
+  seen_.cover(*tail.last_key);
+  const Key automatic{tail.sensor, 0, tail.last_of_session_0};
+  if (tail.last_key->session > 0 && is_automatic(automatic)) seen_.cover(automatic);
 }
 
 SensorTail Stamper::tail(SensorId sensor) const {
   SensorTail tail{sensor, seen_.greatest(sensor)};
   if (any_saved_) tail.latest = {latest(sensor), stamp_};
+  tail.last_of_session_0 = seen_.greatest_automatic();
+  tail.counts = others_;
   return tail;
 }
 

@@ -26,12 +26,15 @@ class Stamper {
   // Whether it lies between two saved records, with room for a stamp above the seal.
   bool is_in_gap(const Key& key, Instant seal) const;
 
-  // Whether it comes after every saved record of the same count.
-  bool is_ahead(const Key& key) const { return !continues(key) || key.seq > seq_; }
+  // Whether it comes after every saved record of the same count. Not if that may be forgotten.
+  bool is_ahead(const Key& key) const {
+    return continues(key) ? key.seq > seq_ : is_ahead_in_another_count(key);
+  }
 
   // Gives the key its verdict: the least stamp from `least` on that is above the sensor's records
-  // of lower number, or nothing if that is not below those of higher number.
-  std::optional<Stamp> place(const Key& key, Instant base, Stamp least);
+  // of lower number, or nothing if that is not below those of higher number in its session. One
+  // with no time of its own is above those of every other session too.
+  std::optional<Stamp> place(const Key& key, Instant base, bool timed, Stamp least);
 
   // The key got its verdict without being placed.
   void pass(const Key& key) { seen_.add(key); }
@@ -61,6 +64,7 @@ class Stamper {
  private:
   // Sequence numbers that were skipped, between two saved records.
   struct Gap {
+    std::uint32_t session = 0;
     std::uint64_t first = 0;
     std::uint64_t last = 0;
     Stamp below;
@@ -71,8 +75,13 @@ class Stamper {
   Key latest(SensorId sensor) const { return {sensor, session_, seq_}; }
   std::vector<Gap>::const_iterator gap_of(const Key& key) const;
   bool continues(const Key& key) const;
+  bool is_ahead_in_another_count(const Key& key) const;
+  std::uint64_t next_seq_in_count_of(const Key& key) const;
+  Stamp last_through_session(std::uint32_t session) const;
+  std::vector<Gap>::const_iterator gap_from(const Key& key) const;
+  void open_gap(const Gap& gap);
   std::optional<Stamp> fill_gap(const Key& key, Instant base, Stamp least);
-  void advance(const Key& key, Instant base, Stamp stamp);
+  void note_saved(const Key& key, Instant base, Stamp stamp);
 
   // Of the latest saved record.
   std::uint64_t seq_ = 0;
@@ -81,7 +90,8 @@ class Stamper {
   std::uint32_t session_ = 0;
   bool any_saved_ = false;
 
-  std::vector<Gap> gaps_;  // In the latest session, rising.
+  std::vector<Gap> gaps_;  // By key.
+  Counts others_;          // It may also have an earlier state of the latest record's count.
   SeenKeys seen_;
 };
 

@@ -17,6 +17,11 @@ inline void drop_own_flags(Records& records) {
   for (std::uint32_t& flags : records.flags) flags &= ~came_early;
 }
 
+// The verdict of a record that is beneath the seal. Its time having passed does not make it true.
+constexpr Verdict verdict_when_late(std::uint32_t flags) {
+  return (flags & came_early) != 0 ? Verdict::future : Verdict::late;
+}
+
 constexpr bool is_untimed(std::uint32_t flags) { return (flags & flag::untimed) != 0; }
 constexpr Instant instant_of(SensorTime time) { return Instant{time.time_since_epoch()}; }
 

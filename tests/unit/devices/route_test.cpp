@@ -3,6 +3,7 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <fstream>
+#include <set>
 
 #include "base/bytes.h"
 #include "devices/waiting_files.h"
@@ -79,15 +80,41 @@ TEST_F(Routes, WhatArrivesDuringAPauseWaitsForTheNextReadingOfTheClock) {
 
 TEST_F(Routes, AnUnevenTimeIsNeverKeyedByItsCount) {
   router.admit(*route, SensorId{7}, true);
-  turn(router, taken, start + 1s);
-  hear(router, *route, 0);
-  hear(router, *route, 0, 9ms);
+  turn(router, taken, start + 1min);
+  for (std::uint16_t report = 0; report < 200; ++report) {
+    for (const Duration off : {0ms, 2ms, 9ms, 11ms}) hear(router, *route, report, off);
+  }
+  ASSERT_EQ(taken.keys.size(), 800U);
+  EXPECT_EQ(std::set(taken.keys.begin(), taken.keys.end()).size(), 800U);
+  EXPECT_EQ(taken.keys[796].seq, first_report + 199);
+}
+
+TEST_F(Routes, BothOfAPairGiveAFrameOneKeyWhateverElseEachHasHeard) {
+  Router other{1 << 20};
+  const RoutePtr its_route = other.add_route(facts(), losses);
+  Taken its_taken;
   router.admit(*route, SensorId{7}, true);
-  EXPECT_EQ(route->state, Route::State::waiting);
-  router.admit(*route, SensorId{7}, false);
   turn(router, taken, start + 1s);
-  ASSERT_EQ(taken.keys.size(), 2U);
-  EXPECT_LT(taken.keys[0], taken.keys[1]);
+  turn(other, its_taken, start + 1s);
+  hear(other, *its_route, 0, 8ms);
+  other.admit(*its_route, SensorId{7}, true);
+  turn(other, its_taken, start + 1s);
+  for (const auto& [report, off] : {std::pair(1, 0ms), {2, 8ms}, {3, 1ms}}) {
+    hear(router, *route, report, off);
+    hear(other, *its_route, report, off);
+  }
+  ASSERT_EQ(its_taken.keys.size(), 4U);
+  EXPECT_EQ(taken.keys, std::vector(its_taken.keys.begin() + 1, its_taken.keys.end()));
+}
+
+TEST_F(Routes, AKeyDoesNotDependOnTheGatewaysClock) {
+  router.admit(*route, SensorId{7}, true);
+  turn(router, taken, start + 1s);
+  for (const Duration behind : {0s, 30s}) {
+    router.add(*route, {SensorTime{start.time_since_epoch()}, start - behind});
+  }
+  router.flush();
+  EXPECT_EQ(taken.keys.at(0), taken.keys.at(1));
 }
 
 TEST_F(Routes, WhatFindsNoRoomOrIsRefusedIsCounted) {

@@ -1,7 +1,6 @@
 // A record is judged by when it came, however long it has waited since.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -13,6 +12,7 @@ class Waited : public testing::Test {
   void offer(std::vector<SensorId> sensors, std::uint64_t seq, Duration waited) {
     const double value = 0;
     std::vector<Offer> offers;
+    offers.reserve(sensors.size());
     for (const SensorId sensor : sensors) {
       offers.push_back({.key = {sensor, 1, seq},
                         .time = SensorTime{rig.now().time_since_epoch()},
@@ -36,27 +36,23 @@ class Waited : public testing::Test {
 };
 
 TEST_F(Waited, AsItsSensorsFirstRecord) {
-  const ExpectedToFail known_fault;
   offer({one}, 1, 1500ms);
   EXPECT_EQ(verdict(one, 1), Verdict::future);
 }
 
 TEST_F(Waited, AsAPlainRecord) {
-  const ExpectedToFail known_fault;
   offer({one}, 1, 0ms);
   offer({one}, 2, 1500ms);
   EXPECT_EQ(verdict(one, 2), Verdict::future);
 }
 
 TEST_F(Waited, InAFrame) {
-  const ExpectedToFail known_fault;
   offer({one, two}, 1, 0ms);
   offer({one, two}, 2, 1500ms);
   EXPECT_EQ(verdict(two, 2), Verdict::future);
 }
 
 TEST_F(Waited, AfterAGap) {
-  const ExpectedToFail known_fault;
   offer({one}, 1, 0ms);
   offer({one}, 75, 1500ms);
   EXPECT_EQ(verdict(one, 75), Verdict::future);
@@ -81,7 +77,6 @@ TEST(WaitedAcrossAMoveOfTheClock, IsNotFuture) {
 
 // `flush` returns once `oldest_pending` is later than the turn in which the record was offered.
 TEST(Flush, WaitsForAnEarlyRecordWithNoStream) {
-  const ExpectedToFail known_fault;
   Rig rig({});
   const SensorId sensor = rig.add_sensor(0);
   Station& script = rig.add_gateway({sensor}, {});
@@ -91,6 +86,138 @@ TEST(Flush, WaitsForAnEarlyRecordWithNoStream) {
   ASSERT_TRUE(rig.run_until([&] { return script.core().status().offered == 1; }));
   ASSERT_TRUE(rig.run_until([&] { return script.core().oldest_pending() > offered_at; }));
   EXPECT_TRUE(script.answers.contains(ticket));
+}
+
+TEST(FutureThatIsLateToo, IsLoggedAsFuture) {
+  for (const int rounds : {1, 2000}) {  // In a live batch, and by the side stream.
+    Rig rig({});
+    const SensorId sensor = rig.add_sensor(0);
+    Station& gateway = rig.add_gateway({sensor});
+    gateway.seat.cut_off_from = GroupId{0};
+    rig.run_for(1s);
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      gateway.send({sensor, seq, rig.now() + 200ms});
+    });
+    rig.run_for(1s);
+    gateway.seat.cut_off_from.reset();
+    rig.run_for(1s);
+    EXPECT_EQ(gateway.count(Verdict::future), rounds);
+  }
+}
+
+// ---- The gateway's clock ----
+
+TEST(WrongClockAtTheStart, StampsNothingAndRejectsNothingSound) {
+  for (const Duration error : {Duration{24h}, Duration{700ms}, Duration{-700ms}, Duration{-24h}}) {
+    Rig rig({.groups = 2, .lateness = 200ms});
+    const SensorId untimed = rig.add_sensor(0);
+    const SensorId timed = rig.add_sensor(0);
+    const SensorId far = rig.add_sensor(1);
+    rig.gateway_clock_error = error;
+    rig.pause_group(1, true);  // So its guard keeps the seal low.
+    Station& gateway = rig.add_gateway({untimed, timed, far}, {.slot = "north"}, false);
+    const std::uint64_t sound = gateway.send({timed, 1, rig.now()});
+    const std::uint64_t wild = gateway.send({timed, 2, rig.now() + 110ms});
+    const Answer answer = gateway.write({untimed, 1});
+    EXPECT_LT(std::chrono::abs(answer.stamp.instant - rig.now()), 5ms) << error.count();
+    EXPECT_EQ(name_of(gateway.answer(sound).verdict), "saved") << error.count();
+    EXPECT_EQ(name_of(gateway.answer(wild).verdict), "future") << error.count();
+  }
+}
+
+TEST(WrongClockAtTheStart, IsNotVouchedForByAScriptsOwnTimes) {
+  Rig rig({.lateness = 2h});
+  const SensorId sensor = rig.add_sensor(0);
+  rig.gateway_clock_error = 1h;
+  Station& script = rig.add_gateway({sensor}, {}, false);
+  rig.run_rounds(200, [&](std::uint64_t seq) { script.send({sensor, seq, rig.now() + 1h}); });
+  rig.run_for(100ms);
+  EXPECT_EQ(script.count(Verdict::future), 200U);
+}
+
+TEST(SlowLink, DoesNotKeepTheClockFromBeingConfirmed) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor}, {.slot = "north"}, false);
+  gateway.seat.hears = [](Message& message) {
+    auto* frontier = std::get_if<Frontier>(std::get_if<KeyMessage>(&message.body));
+    if (frontier != nullptr)
+      frontier->reading = {frontier->reading->asked_at - 160ms, frontier->reading->clock - 80ms};
+    auto* update = std::get_if<RowUpdate>(std::get_if<GroupMessage>(&message.body));
+    if (update != nullptr) update->row.clock = beginning_of_time;
+  };
+  EXPECT_EQ(gateway.write({sensor, 1}).verdict, Verdict::saved);
+  EXPECT_EQ(gateway.core().wall_clock_error(), 0ns);
+}
+
+TEST(FramesInFlightAtALeapSecond, AreSaved) {
+  constexpr Instant midnight{std::chrono::sys_days{std::chrono::year{2030} / 7 / 1}};
+  Rig rig({.lateness = 200ms, .start = midnight - 500ms});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  rig.run_rounds(1000, [&](std::uint64_t seq) {
+    for (Seat* seat : {&gateway.seat, &rig.node(0), &rig.node(1), &rig.node(2)}) {
+      seat->clock_error = rig.now() >= midnight ? -1s : 0s;
+    }
+    const Instant taken = rig.now() - 80ms;
+    const bool inside = taken >= midnight;
+    if (seq > 100)
+      gateway.send(
+          {sensor, seq, taken - (inside ? 1s : 0s), 0, {}, inside ? flag::leap_second : 0});
+  });
+  rig.run_for(1s);
+  EXPECT_EQ(gateway.count(Verdict::saved), 900U);
+}
+
+// ---- Keys that follow from times ----
+
+class KeyedByTime : public testing::Test {
+ protected:
+  static GatewayOptions options(bool standby = false) {
+    return {.slot = "north", .standby = standby, .session_of = [](auto&&...) { return 1U; }};
+  }
+  Reading frame(Duration ahead = {}) {
+    const Instant time = rig.now() + ahead;
+    return {sensor, static_cast<std::uint64_t>(time.time_since_epoch() / 1ms), time, ++value};
+  }
+
+  Rig rig{{.lateness = 200ms}};
+  SensorId sensor = rig.add_sensor(0);
+  double value = 0;
+};
+
+TEST_F(KeyedByTime, AFalseTimeLeavesItsKeyToTheTrueFrame) {
+  Station& gateway = rig.add_gateway({sensor}, options());
+  rig.run_rounds(600,
+                 [&](std::uint64_t round) { gateway.send(frame(round / 50 == 1 ? 150ms : 0ms)); });
+  rig.run_for(100ms);
+  EXPECT_EQ(gateway.count(Verdict::future), 50U);
+  EXPECT_EQ(gateway.count(Verdict::saved), 550U);
+}
+
+TEST_F(KeyedByTime, AFrameThatIsInNoLogIsCountedAsLost) {
+  Station& gateway = rig.add_gateway({sensor}, options());
+  Reading reading = frame();
+  ASSERT_EQ(gateway.write(reading).verdict, Verdict::saved);
+  ++reading.value;
+  ASSERT_EQ(gateway.write(reading).verdict, Verdict::conflict);
+  EXPECT_EQ(gateway.core().status().lost, 1U);
+}
+
+TEST_F(KeyedByTime, AStandbyWhoseClockIsBehindLogsNothingThatIsSaved) {
+  Station& writer = rig.add_gateway({sensor}, options(true));
+  rig.gateway_clock_error = -30s;
+  Station& standby = rig.add_gateway({sensor}, options(true), false);
+  standby.seat.cut_off_from = GroupId{0};
+  rig.run_rounds(1000, [&](std::uint64_t round) {
+    if (round == 300) standby.seat.cut_off_from.reset();
+    const Reading heard = frame();
+    for (Station* each : {&writer, &standby}) each->send(heard);
+  });
+  rig.run_for(1s);
+  EXPECT_EQ(writer.count(Verdict::saved), 1000U);
+  EXPECT_EQ(standby.answers.size(), 0U);
+  EXPECT_EQ(standby.core().status().pending, 0U);
 }
 
 }  // namespace

@@ -1,7 +1,8 @@
 // A key has one verdict and one record, whatever other keys its sensor has had.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
+#include <set>
+
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -13,7 +14,6 @@ Reading automatic(SensorId sensor, std::uint64_t nth, double value = 0) {
 
 // The acks are lost, so the spool has both records, and so has the group.
 TEST(AutomaticKey, IsNotSavedAgainFromASpool) {
-  const ExpectedToFail known_fault;
   Rig rig({});
   MemoryDisk spool;
   rig.spool = &spool;
@@ -32,7 +32,6 @@ TEST(AutomaticKey, IsNotSavedAgainFromASpool) {
 
 // Two threads take keys in one order, and append in the other. The sensor once had a `seq`.
 TEST(AutomaticKey, IsNotSavedAgainByARetry) {
-  const ExpectedToFail known_fault;
   Rig rig({});
   const SensorId sensor = rig.add_sensor(0);
   Station& first = rig.add_gateway({sensor});
@@ -46,7 +45,6 @@ TEST(AutomaticKey, IsNotSavedAgainByARetry) {
 }
 
 TEST(AutomaticKey, KeepsItsRejection) {
-  const ExpectedToFail known_fault;
   Rig rig({});
   const SensorId sensor = rig.add_sensor(0);
   Station& first = rig.add_gateway({sensor});
@@ -61,7 +59,6 @@ TEST(AutomaticKey, KeepsItsRejection) {
 }
 
 TEST(AutomaticKey, IsStillACauseAfterARestart) {
-  const ExpectedToFail known_fault;
   Rig rig({});
   const SensorId sensor = rig.add_sensor(0);
   const SensorId relay = rig.add_sensor(0);
@@ -75,6 +72,162 @@ TEST(AutomaticKey, IsStillACauseAfterARestart) {
   Station& other = rig.add_gateway({relay}, {.slot = "south"});
   EXPECT_EQ(other.write({.sensor = relay, .seq = 1, .causes = {rig.token(cause)}}).verdict,
             Verdict::saved);
+}
+
+// The nodes are of a release that kept no automatic key of such a sensor.
+TEST(AutomaticKey, IsLookedUpIfItsSensorsTailDoesNotSay) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& first = rig.add_gateway({sensor});
+  const Stamp stamp = first.write(automatic(sensor, 1)).stamp;
+  ASSERT_EQ(first.write({.sensor = sensor, .seq = 1}).verdict, Verdict::saved);
+  rig.run_for(50ms);
+  first.kill();
+  Station& second = rig.add_gateway({sensor}, {.slot = "north"}, false);
+  second.seat.hears = [](Message& message) {
+    auto* tails = std::get_if<Tails>(std::get_if<KeyMessage>(&message.body));
+    if (tails != nullptr) tails->tails.at(0).last_of_session_0 = SensorTail().last_of_session_0;
+  };
+  EXPECT_EQ(second.write(automatic(sensor, 1)).stamp, stamp);
+  EXPECT_EQ(rig.stored().size(), 2U);
+}
+
+// With no time, and with a key that the gateway makes now.
+Reading unkeyed(Station& gateway, SensorId sensor) {
+  const Key key = gateway.core().next_key(sensor, gateway.seat.now().steady);
+  return {.sensor = sensor, .seq = key.seq, .session = key.session};
+}
+
+TEST(AutomaticKey, IsNotSharedByRunsThatStartAtOneReadingOfTheirClocks) {
+  for (const Instant wall : {Instant{-1h}, Instant{24h}, Instant{1'500'000'000s}}) {
+    std::set<Key> keys;
+    for (std::uint64_t run = 1; run <= 20; ++run) {
+      KeyMaker maker({wall, Uptime{1s}}, run * 0x9E3779B97F4A7C15);
+      for (int nth = 0; nth < 5; ++nth) keys.insert(maker.next(SensorId{0}, Uptime{1s}));
+    }
+    EXPECT_EQ(keys.size(), 100U);
+    EXPECT_TRUE(std::ranges::all_of(keys, is_automatic));
+  }
+}
+
+TEST(AutomaticKey, CatchesUpWithTheNodesClocks) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  rig.gateway_clock_error = -std::chrono::years(30);
+  Station& gateway = rig.add_gateway({sensor});
+  const Instant made{Duration{unkeyed(gateway, sensor).seq}};
+  EXPECT_LT(std::chrono::abs(made - rig.now()), 5ms);
+}
+
+// ---- Sessions ----
+
+class Sessions : public testing::TestWithParam<bool> {
+ protected:
+  // The parameter says whether each record goes through another run of the gateway.
+  Answer write(std::uint32_t session, std::uint64_t seq, std::optional<Instant> time = {}) {
+    if (GetParam()) {
+      gateway->kill();
+      gateway = &rig.add_gateway({sensor});
+    }
+    return gateway->write({.sensor = sensor, .seq = seq, .time = time, .session = session});
+  }
+
+  Rig rig{{.lateness = 1s}};
+  SensorId sensor = rig.add_sensor(0);
+  Station* gateway = &rig.add_gateway({sensor});
+};
+
+INSTANTIATE_TEST_SUITE_P(WithRestarts, Sessions, testing::Bool());
+
+TEST_P(Sessions, ACountKeepsItsOrderAcrossOtherKeys) {
+  using Other = std::pair<std::uint32_t, std::uint64_t>;
+  std::uint64_t seq = 0;
+  for (const auto& [session, number] : {Other{0, automatic_seq_min}, {9, 1}, {2, 1}, {0, 1}}) {
+    seq += 10;
+    ASSERT_EQ(write(5, seq).verdict, Verdict::saved);
+    ASSERT_EQ(write(session, number).verdict, Verdict::saved);
+    EXPECT_EQ(name_of(write(5, seq - 2).verdict), "out_of_order") << session;
+  }
+}
+
+TEST_P(Sessions, ACountThatMayBeForgottenTakesNoRecord) {
+  for (std::uint32_t session = 10; session < 40; ++session) {
+    ASSERT_EQ(write(session, 5).verdict, Verdict::saved);
+  }
+  for (std::uint32_t session = 10; session < 40; ++session) {
+    EXPECT_EQ(name_of(write(session, 3).verdict), "out_of_order") << session;
+  }
+  EXPECT_EQ(write(38, 6).verdict, Verdict::saved);
+  EXPECT_EQ(write(9, 1).verdict, Verdict::saved);
+}
+
+TEST_P(Sessions, ALowerSessionIsNotLiftedPastAHigher) {
+  rig.run_for(1s);
+  const Instant start = rig.now();
+  ASSERT_EQ(write(1, 1, start - 300ms).verdict, Verdict::saved);
+  ASSERT_EQ(write(2, 1, start).verdict, Verdict::saved);
+  EXPECT_EQ(write(1, 2, start - 200ms).stamp, Stamp{start - 200ms});
+  EXPECT_EQ(write(1, 3, start - 250ms).stamp, (Stamp{start - 200ms, 1}));
+}
+
+// ---- Retention ----
+
+class Expired : public testing::Test {
+ protected:
+  void outlast_retention() {
+    rig.run_rounds(3000, [&](std::uint64_t seq) { busy.send({other, seq, rig.now()}); });
+  }
+  std::string_view verdict_of(const Reading& reading) {
+    return name_of(gateway->write(reading).verdict);
+  }
+  void restart() {
+    gateway->kill();
+    gateway = &rig.add_gateway({sensor});
+  }
+
+  Rig rig{{.retention = 300ms}};
+  SensorId sensor = rig.add_sensor(0);
+  SensorId other = rig.add_sensor(0);
+  Station& busy = rig.add_gateway({other}, {.slot = "south"});
+  Station* gateway = &rig.add_gateway({sensor});
+};
+
+TEST_F(Expired, AKeyOfAnyCountIsUnknown) {
+  const std::vector<Reading> old{{.sensor = sensor, .seq = 1, .session = 3},
+                                 automatic(sensor, 7),
+                                 {.sensor = sensor, .seq = 1, .session = 2},
+                                 automatic(sensor, 5)};
+  for (const Reading& each : old) ASSERT_EQ(verdict_of(each), "saved");
+  outlast_retention();
+  for (const Reading& each : old) EXPECT_EQ(verdict_of(each), "unknown") << each.session;
+  EXPECT_EQ(verdict_of({.sensor = sensor, .seq = 2, .session = 2}), "saved");
+  EXPECT_EQ(verdict_of({.sensor = sensor, .seq = 1, .session = 1}), "saved");
+  restart();
+  for (const Reading& each : old) EXPECT_EQ(verdict_of(each), "unknown") << each.session;
+}
+
+TEST_F(Expired, AKeyThatThisRunHasJustMadeIsNew) {
+  for (const Duration error : {Duration{1h}, Duration{-1h}, Duration{0h}}) {
+    gateway->kill();
+    rig.gateway_clock_error = error;
+    gateway = &rig.add_gateway({sensor}, {.slot = "north"}, false);
+    const Reading first = unkeyed(*gateway, sensor);
+    EXPECT_EQ(verdict_of(first), "saved") << error / 1h;
+    EXPECT_EQ(verdict_of(unkeyed(*gateway, sensor)), "saved") << error / 1h;
+    outlast_retention();
+    EXPECT_EQ(verdict_of(first), "unknown") << error / 1h;
+  }
+}
+
+TEST_F(Expired, ALowerKeyWhoseTimeIsKeptIsLogged) {
+  const Reading old{sensor, 5, rig.now()};
+  ASSERT_EQ(verdict_of(old), "saved");
+  restart();
+  outlast_retention();
+  EXPECT_EQ(verdict_of({sensor, 2, rig.now() - 100ms}), "late");
+  EXPECT_EQ(verdict_of({sensor, 3, rig.now() + 1h}), "future");
+  EXPECT_EQ(verdict_of({sensor, 4, old.time}), "unknown");
+  EXPECT_EQ(verdict_of({sensor, 5, rig.now()}), "unknown");
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ Stamp the_long_way(Stamper& stamper, const Key& key, Instant base, Instant seal)
     stamper.pass(key);
     return {beginning_of_time, 1};
   }
-  return stamper.place(key, base, {base}).value_or(Stamp{beginning_of_time, 2});
+  return stamper.place(key, base, true, {base}).value_or(Stamp{beginning_of_time, 2});
 }
 
 TEST(Window, GivesTheVerdictsAndStampsOfItsStamper) {

@@ -234,6 +234,12 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   Bytes first_base = serialize(Base());
   first_base.resize(first_base.size() - serialize(LateFiles()).size() -
                     serialize(std::optional<Ages>()).size());
+  // So have its sensor tails, which follow its checkpoint: one list.
+  const std::size_t tails_at = sizeof(std::uint32_t) + serialize(CheckpointEntry()).size();
+  const auto tails_size = load<std::uint32_t>(&first_base[tails_at]);
+  store(&first_base[tails_at], static_cast<std::uint32_t>(tails_size - sizeof(std::uint32_t)));
+  const auto last_list = first_base.begin() + static_cast<std::ptrdiff_t>(tails_at + tails_size);
+  first_base.erase(last_list, last_list + sizeof(std::uint32_t));
   store(first_base.data(), static_cast<std::uint32_t>(first_base.size() - sizeof(std::uint32_t)));
   std::uint64_t sum = checksum(wrap(first_base));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);

@@ -125,6 +125,7 @@ void Traffic::add_record(std::uint32_t index, Instant seal, BatchContent& conten
   SensorTail& tail = tails_[index];
   const Key key{id_of(index), 7, tail.last_key ? tail.last_key->seq + 1 + below(20) / 19 : 1};
   tail.last_key = key;
+  tail.last_of_session_0 = 0;
   // On a coarse grid, so that many stamps tie. An archive's come in any order.
   Stamp stamp{start + 250us * (1 + below(400)), static_cast<std::uint32_t>(below(8) / 7)};
   if (config.settings.kind == DatasetKind::live) {
