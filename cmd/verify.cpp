@@ -27,6 +27,7 @@ Result<> run(Reading& reading, const CLI::App& app, BundleCheck check) {
   TRY(reading.check());
   if (reading.notation() == Notation::csv || given("--dataset"))
     return fail(ErrorCode::usage, "--bundle takes neither --dataset nor --format csv");
+  check.insists = std::ranges::count(app.parse_order(), app.get_option("--cluster")) > 0;
   check.wait = reading.options().wait;
   check.json = reading.notation() == Notation::json;
   return verify_bundle(check);

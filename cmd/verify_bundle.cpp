@@ -12,7 +12,38 @@
 namespace freezeframe {
 namespace {
 
-Result<> check_against_store(const BundleCheck& check, const bundle::Verified& verified) {
+// A group remembers only its latest silences, and forgets one only for a later.
+class Silences {
+ public:
+  explicit Silences(std::string cluster_file) : cluster_file_(std::move(cluster_file)) {}
+
+  Result<bool> may_have_forgotten(const Sensor& sensor, Instant from) {
+    if (!sensor.former_groups.empty()) return true;
+    if (!status_) {
+      const auto admin = TRY(Admin::connect(cluster_file_, Role::reader));
+      TRY(admin->catalog(Admin::default_patience));
+      status_ = admin->status();
+    }
+    bool answered = false;
+    for (const auto& [node, replica] : (*status_)[sensor.group]) {
+      if (!replica.config) continue;
+      const std::vector<Absence>& known = replica.config->absences;
+      if (!known.empty() && known.front().from >= from) return true;
+      answered = true;
+    }
+    if (answered) return false;
+    return fail(ErrorCode::unavailable, "no replica of group {} gives its status",
+                raw(sensor.group));
+  }
+
+ private:
+  std::string cluster_file_;
+  std::optional<ClusterStatus> status_;
+};
+
+// Gives the number of gaps that it could not check.
+Result<std::uint64_t> check_against_store(const BundleCheck& check,
+                                          const bundle::Verified& verified) {
   if (check.cluster_file.empty()) return fail(ErrorCode::usage, "no cluster is given");
   const std::string id = TRY(read_cluster_file(check.cluster_file)).id;
   if (id != verified.head.cluster) {
@@ -20,14 +51,18 @@ Result<> check_against_store(const BundleCheck& check, const bundle::Verified& v
                 printable(verified.head.cluster), id);
   }
   const auto reader = TRY(Reader::connect(check.cluster_file, verified.head.dataset));
-  return bundle::verify_against(*reader, check.wait, check.folder, verified);
+  Silences silences(check.cluster_file);
+  return bundle::verify_against(*reader, check.wait, check.folder, verified,
+                                std::bind_front(&Silences::may_have_forgotten, &silences));
 }
 
-// A bundle travels, and $FREEZEFRAME_CLUSTER may name any cluster, or one that is down. Only
-// --cluster insists on the store's word.
-bool insists_on_store(const BundleCheck& check) {
-  const char* ambient = std::getenv("FREEZEFRAME_CLUSTER");  // NOLINT(concurrency-mt-unsafe)
-  return !check.cluster_file.empty() && (ambient == nullptr || check.cluster_file != ambient);
+std::string describe(const Result<std::uint64_t>& unconfirmed) {
+  if (!unconfirmed) return "It was not checked against the store: " + unconfirmed.error().message;
+  if (*unconfirmed == 0) return "The store has the same records.";
+  return fmt::format(
+      "The store has the same records, but may have forgotten {} of its gaps, which are not "
+      "confirmed.",
+      *unconfirmed);
 }
 
 }  // namespace
@@ -40,8 +75,8 @@ Result<> verify_bundle(const BundleCheck& check) {
   if (!check.key.empty()) key = TRY(read_public_key(check.key));
   const Result<bundle::Verified> verified = bundle::verify_files(check.folder, key.get());
   if (!verified) return about_it(verified.error());
-  const Result<> stored = check_against_store(check, *verified);
-  if (!stored && (stored.error().code == ErrorCode::mismatch || insists_on_store(check)))
+  const Result<std::uint64_t> stored = check_against_store(check, *verified);
+  if (!stored && (stored.error().code == ErrorCode::mismatch || check.insists))
     return about_it(stored.error());
 
   const bundle::Head& head = verified->head;
@@ -60,7 +95,8 @@ Result<> verify_bundle(const BundleCheck& check) {
                                {"manifest_sha256", sum},
                                {"signer", head.signer.empty() ? Json() : Json(head.signer)},
                                {"signer_checked", key != nullptr},
-                               {"store_checked", stored.has_value()}}));
+                               {"store_checked", stored.has_value()},
+                               {"gaps_unconfirmed", stored.value_or(head.gaps)}}));
   }
   return emit(
       fmt::format("{} is whole: {} files, with {} records of '{}' in ({}, {}]{}\n"
@@ -72,8 +108,7 @@ Result<> verify_bundle(const BundleCheck& check) {
                       ? "It is not signed."
                       : fmt::format("It is signed by {}{}", head.signer,
                                     key ? ", the key given." : "; --key checks whose key that is."),
-                  stored ? "The store has the same records."
-                         : "It was not checked against the store: " + stored.error().message));
+                  describe(stored)));
 }
 
 }  // namespace freezeframe

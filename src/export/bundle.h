@@ -1,6 +1,7 @@
 // A fault report's evidence: a folder that anyone can check, with or without the cluster.
 #pragma once
 
+#include "export/bundle_claims.h"
 #include "export/bundle_format.h"
 #include "export/signature.h"
 
@@ -23,8 +24,10 @@ struct Verified {
 // given and did not sign it.
 Result<Verified> verify_files(const std::filesystem::path& folder, const EVP_PKEY* signer);
 
-// Reads it again, and fails with `mismatch` if the store gives anything else.
-Result<> verify_against(Reader& reader, Duration wait, const std::filesystem::path& folder,
-                        const Verified& bundle);
+// Reads it again, and fails with `mismatch` unless the store gives every file. Gives the number of
+// its gaps that the store may have forgotten.
+Result<std::uint64_t> verify_against(Reader& reader, Duration wait,
+                                     const std::filesystem::path& folder, const Verified& bundle,
+                                     const MayHaveForgotten& may_have_forgotten);
 
 }  // namespace freezeframe::bundle

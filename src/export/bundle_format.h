@@ -38,12 +38,16 @@ std::string print_manifest(const Sums& sums);
 std::string print_catalogue(const Excerpt& excerpt);
 std::string print_gaps(const Excerpt& excerpt, std::span<const Gap> gaps);
 
+// Of one line of each. A gap comes with its sensor's name, and no id.
+Result<SensorId> parse_catalogue_line(std::string_view line);
+Result<std::pair<std::string, Gap>> parse_gap_line(std::string_view line);
+
 struct Written {
   Excerpt excerpt;
   std::vector<ExportedSensor> sensors;
 };
 
-// Reads what the head names, and writes it as CSV and COMTRADE.
-Result<Written> write_records(Reader& reader, const Head& head, Output& output);
+// Reads what the head names, and writes it as CSV.
+Result<Excerpt> write_records(Reader& reader, const Head& head, Output& output);
 
 }  // namespace freezeframe::bundle

@@ -2,12 +2,12 @@
 
 import hashlib
 import json
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from harness import Cluster
-from known_bugs import known_bug
+from harness import Cluster, eventually
 from usage import import_text, write
 
 
@@ -76,7 +76,6 @@ def deep_json(bundle: Path) -> None:
     (bundle / "bundle.json").write_text('{"format":' + "[" * 10**6 + "]" * 10**6 + "}")
 
 
-@known_bug("a bundle that was changed, and given a new manifest, verifies or crashes `verify`")
 @pytest.mark.parametrize("change", [
     value_and_cluster, false_gap, second_catalogue_entry, count_of_records, notes_of_a_header,
     added_file, added_link, deep_json])
@@ -91,7 +90,6 @@ def test_a_changed_bundle_is_refused(
     assert verify(trio, bundle, trio.file.name if change is value_and_cluster else "none.toml") > 0
 
 
-@known_bug("the store vouches for a gap in which it has records")
 def test_a_gap_that_never_was_is_a_mismatch(trio: Cluster, tmp_path: Path) -> None:
     text = "time,amps\n" + "".join(f"2020-01-01T00:00:0{n}Z,{n}\n" for n in range(9))
     import_text(trio, "relay.csv", text, "--dataset", "shot")
@@ -102,7 +100,6 @@ def test_a_gap_that_never_was_is_a_mismatch(trio: Cluster, tmp_path: Path) -> No
     assert verify(trio, bundle) == 7
 
 
-@known_bug("a genuine bundle is refused once its catalogue passes 16 MiB")
 def test_a_bundle_of_40_000_sensors_verifies(trio: Cluster, tmp_path: Path) -> None:
     values = dict.fromkeys("va vb vc ia ib ic hz rocof".split(), 1)
     answers = write(trio, *({"sensor": f"north/pmu-{n:05}", "values": values,
@@ -111,3 +108,44 @@ def test_a_bundle_of_40_000_sensors_verifies(trio: Cluster, tmp_path: Path) -> N
     assert {each["status"] for each in answers} == {"saved"}
     trio("export", "now-10m", "now", "--bundle", tmp_path / "bundle", "--wait", "60s", timeout=300)
     assert verify(trio, tmp_path / "bundle") == 0
+
+
+def test_the_silences_of_a_sensor_with_no_rate_are_compared_both_ways(
+        trio: Cluster, tmp_path: Path) -> None:
+    line = '{"sensor": "breaker", "values": {"open": false}}\n'
+    first = json.loads(trio("write", input=line).stdout)["stamp"]
+    writer = trio.spawn("write")
+    assert writer.stdin and writer.stdout
+    print(line, file=writer.stdin, flush=True)
+    second = json.loads(writer.stdout.readline())["stamp"]
+    trio("export", "now-5m", second, "--bundle", quiet := tmp_path / "quiet", "--wait", "60s")
+    assert verify(trio, quiet) == 0
+    gap = {"sensor": "breaker", "from": first, "to": second, "late_records": 0}
+    (quiet / "gaps.jsonl").write_text(json.dumps(gap, separators=(",", ":")) + "\n")
+    write_manifest(quiet)
+    assert "what the store lacks" in trio("verify", "--bundle", quiet, expect=7).stderr
+
+    writer.send_signal(signal.SIGSTOP)
+    eventually(lambda: trio("gaps", second, "now", "--json", "--wait", "60s").stdout)
+    trio("export", first, "now", "--bundle", silent := tmp_path / "silent", "--wait", "60s")
+    writer.kill()
+    trio("write", input=line)
+    assert trio.json("verify", "--bundle", silent, "--json")["gaps_unconfirmed"] == 0
+    (silent / "gaps.jsonl").write_text("")
+    write_manifest(silent)
+    assert "lacks what the store has" in trio("verify", "--bundle", silent, expect=7).stderr
+
+
+def test_a_sensor_that_had_not_reported_may_be_listed_as_the_store_has_it(
+        trio: Cluster, tmp_path: Path) -> None:
+    """Version 0.2.0 listed it."""
+    write(trio, {"sensor": "ct", "values": {"i": 2140}, "units": {"i": "A"}})
+    trio("export", "now-1m", "now", "--bundle", bundle := tmp_path / "bundle", "--wait", "60s")
+    write(trio, {"sensor": "later", "values": {"i": 1}, "units": {"i": "A"}})
+    [entry] = json.loads((bundle / "catalogue.json").read_text())
+    for name, code in [("later", 0), ("forged", 7)]:
+        entries = [entry, entry | {"name": name, "id": 1, "records": 0}]
+        (bundle / "catalogue.json").write_text("[" + ",".join(
+            json.dumps(each, separators=(",", ":")) + "\n" for each in entries) + "]\n")
+        write_manifest(bundle)
+        assert verify(trio, bundle) == code
