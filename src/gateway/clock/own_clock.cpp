@@ -24,6 +24,9 @@ constexpr Duration hearing_first = 4ms;
 constexpr Duration hearing_max = 256ms;
 constexpr std::size_t rows_min = 12;
 
+// No clock drifts by more than one part in this many.
+constexpr int drift_parts = 2000;
+
 constexpr Duration leap_slack = 50ms;
 
 Duration offset_of(Instant instant, Uptime now) {
@@ -35,7 +38,8 @@ Duration offset_of(Instant instant, Uptime now) {
 OwnClock::OwnClock(Now now)
     : offset_(offset_of(now.wall, now.steady)),
       hearing_length_(hearing_first),
-      hearing_end_(now.steady + hearing_first) {}
+      hearing_end_(now.steady + hearing_first),
+      agreed_at_(now.steady) {}
 
 OwnClock::Reading OwnClock::read(Now now) {
   for (auto& [node, bounds] : heard_.nodes) {
@@ -56,7 +60,12 @@ OwnClock::Reading OwnClock::read(Now now) {
     heard_ = {};
   } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min) {
     // A pause of the gateway can mislead one hearing, so the next has to bear it out.
-    const Duration wanted = verdict(wall_offset) - offset_;
+    Duration wanted = verdict(wall_offset) - offset_;
+    if (have_nodes_jumped_back(wanted, wall_offset, now.steady)) {
+      wanted = 0ns;
+    } else {
+      agreed_at_ = now.steady;
+    }
     const Duration before = std::exchange(proposed_, wanted);
     if (abs(wanted - before) <= abs(wanted) / 2) reading.moved = std::exchange(proposed_, 0ns);
     // A slow link keeps any one reading from agreeing, but not the bounds of a whole hearing.
@@ -71,6 +80,14 @@ OwnClock::Reading OwnClock::read(Now now) {
   wall_error_ = stepped ? wall_offset - offset_ : Duration::zero();
   if (leap_midnight_ && reading.instant >= *leap_midnight_) leap_midnight_.reset();
   return reading;
+}
+
+// If they alone are suddenly far behind a clock that they agreed with and that has not stepped, it
+// is theirs that are wrong. Following them would make sound records `future`; not to only delays
+// those.
+bool OwnClock::have_nodes_jumped_back(Duration wanted, Duration wall_offset, Uptime now) const {
+  return confirmed_ && !heard_.sensors && abs(wall_offset - offset_) < nodes_alone_min &&
+         -wanted > 2 * nodes_alone_min + (now - agreed_at_) / drift_parts;
 }
 
 // The offset to go on with: the middle one of its own, the nodes' and the sensors'.

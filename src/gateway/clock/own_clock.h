@@ -54,6 +54,7 @@ class OwnClock {
   };
 
   Duration verdict(Duration wall_offset) const;
+  bool have_nodes_jumped_back(Duration wanted, Duration wall_offset, Uptime now) const;
 
   Duration offset_;  // This clock minus the monotonic one.
   Duration wall_error_{};
@@ -65,6 +66,7 @@ class OwnClock {
   Testimony heard_;
   Duration hearing_length_;
   Uptime hearing_end_;
+  Uptime agreed_at_;  // When a hearing last ended with no such jump.
 };
 
 }  // namespace freezeframe::gateway

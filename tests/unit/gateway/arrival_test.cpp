@@ -135,6 +135,19 @@ TEST(WrongClockAtTheStart, IsNotVouchedForByAScriptsOwnTimes) {
   EXPECT_EQ(script.count(Verdict::future), 200U);
 }
 
+TEST(NodesThatJumpBack, MakeNoRecordOfARunningScriptFuture) {
+  Rig rig({.lateness = 10s});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& script = rig.add_gateway({sensor}, {});
+  rig.run_rounds(3000, [&](std::uint64_t round) {
+    for (const std::uint32_t node : {0, 1})
+      rig.node(node).clock_error = round / 1000 == 1 ? -30s : 0s;
+    if (round % 300 == 0) script.send({sensor, round / 300, rig.now()});
+  });
+  rig.run_for(2s);
+  EXPECT_EQ(script.count(Verdict::saved), 10U);
+}
+
 TEST(SlowLink, DoesNotKeepTheClockFromBeingConfirmed) {
   Rig rig({});
   const SensorId sensor = rig.add_sensor(0);
