@@ -1,0 +1,19 @@
+# A frame from the future was saved after it had waited
+
+**How it showed.** A gateway started in an outage and heard one frame 3 s ahead. It was saved, and the next 149 sound frames were
+lifted to its stamp. No pair and no kill were needed.
+
+**Cause.** `future` was judged in four places, each by the present clock. Routes, waiting files and sockets said how long a frame
+had waited, and nothing read that. `append` did not say at all.
+
+**Fix.** Every short cut now steps aside for a record that was ahead when it reached its source, and `GroupWriter::take_early`
+alone marks it. `append` counts its wait. A wait that spans a raising of the clock is shortened by that much, and what came while
+an unconfirmed clock was ahead is judged again.
+
+**Tests.** `Waited.*`, `WaitedAcrossAMoveOfTheClock`, `WrongClockAtTheStart`,
+`test_a_frame_from_the_future_that_waited_is_rejected`.
+
+**Cost.** One comparison for each record, and one reading of the monotonic clock for each `append`.
+
+**Considered.** Marking at once when a wait is given. A source that times its waits by its own clock would then have a sound
+record marked after a pause, so the mark still waits for the next reading of the clock.
