@@ -159,9 +159,12 @@ void GroupChecker::deliver(StreamId stream, std::uint64_t count) {
     REQUIRE(content.rejected.empty() || account.reach >= late_stable_,
             "batch {} of stream {} is logged at {}, but revisions were final up to {}",
             batch.number, raw(stream), show(account.reach), show(late_stable_));
+    // A record that the frontier has passed is `future` if it came so, and otherwise `late`.
+    const auto is_passed = [](Verdict reason) {
+      return reason == Verdict::late || reason == Verdict::future;
+    };
     REQUIRE(!batch.side ||
-                (content.is_only_rejections() &&
-                 std::ranges::count(content.reasons, Verdict::late) == std::ssize(content.reasons)),
+                (content.is_only_rejections() && std::ranges::all_of(content.reasons, is_passed)),
             "side stream {} decides what only a sensor's writer may", raw(stream));
     truth_.add(group_, stream, account.reach, content);
   }
