@@ -8,6 +8,7 @@ namespace freezeframe::storage {
 namespace {
 
 constexpr Duration leap_second = 1s;
+constexpr std::ptrdiff_t closed_streams_max = 64;
 
 }  // namespace
 
@@ -23,6 +24,12 @@ void Compactor::configure(const Config& config) {
   configured_ = true;
   has_revisions_ = config.has_side_streams();
   retention_.set(settings);
+  closed_seals_.clear();
+  for (const Stream& stream : config.streams) {
+    if (stream.closed && settings.kind == DatasetKind::live)
+      closed_seals_.push_back(stream.cut.seal);
+  }
+  std::ranges::sort(closed_seals_);
   stamps_ahead_max_ = settings.lateness + settings.max_skew + leap_second;
 }
 
@@ -47,7 +54,7 @@ std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
   if (hold != holds.end() && hold->from <= base.at()) {
     RARE_PATH("a hold is rewritten as it expires");
     const Instant block_end =
-        holdings_.index.cut(base.at(), holdings_.shape.block_bytes, true).value_or(end_of_time);
+        holdings_.index.cut(base.at(), shape_.block_bytes, true).value_or(end_of_time);
     return BaseStep{std::min({block_end, hold->to, expiry}), true, expiry};
   }
   Instant to = hold != holds.end() ? std::min(hold->from, expiry) : expiry;
@@ -57,7 +64,7 @@ std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
 }
 
 std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
-  const HistoryShape& shape = holdings_.shape;
+  const HistoryShape& shape = shape_;
   const Base& base = *holdings_.base;
   if (limit <= base.at()) return {};
   const std::size_t budget = retention_.is_brief() ? shape.brief_log_bytes : shape.log_bytes;
@@ -66,10 +73,28 @@ std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
   const bool clogged = holdings_.index.weight() > 0 &&
                        holdings_.log.stored_bytes() > 2 * budget + 8 * shape.segment_bytes;
   const bool wanted = base.at() < wanted_by_peer_ && holdings_.index.weight() < shape.block_bytes;
-  if (holdings_.index.weight() <= budget && !finished && !clogged && !wanted) return {};
-  const std::optional<Instant> cut = holdings_.index.cut(base.at(), shape.block_bytes, true);
+  const bool due = holdings_.index.weight() > budget || finished || clogged || wanted;
+  const std::optional<Instant> crowded = due ? std::nullopt : past_closed_streams();
+  if (!due && !crowded) return {};
+  std::optional<Instant> cut = holdings_.index.cut(base.at(), shape.block_bytes, true);
+  if (crowded) cut = std::min(cut.value_or(end_of_time), *crowded);
   if (cut && *cut > limit) return {};
   return BaseStep{cut.value_or(limit), true, base.horizon};
+}
+
+// It goes by the base's picture, so that replicas still cut their blocks alike.
+void Compactor::fit_shape() {
+  const Instant at = holdings_.base->at();
+  if (std::exchange(fitted_at_, at) == at) return;
+  const auto checkpoint = holdings_.checkpoint_before(at).load(false);
+  if (checkpoint) shape_ = holdings_.shape.fitted_to((*checkpoint)->latest.rows());
+}
+
+// A config forgets a closed stream only beneath the base, which scripts alone would seldom raise.
+std::optional<Instant> Compactor::past_closed_streams() const {
+  const auto above = std::ranges::lower_bound(closed_seals_, holdings_.base->at());
+  if (closed_seals_.end() - above <= closed_streams_max) return std::nullopt;
+  return above[closed_streams_max * 3 / 4] + 1ns;
 }
 
 bool Compactor::needs_saving_again() const {
@@ -84,6 +109,7 @@ bool Compactor::start_next(bool thorough) {
   // it can only let go of what is beneath its base.
   if ((!configured_ && !retention_.is_pressed()) || (!trouble_.empty() && !thorough)) return true;
   const Base& base = *holdings_.base;
+  fit_shape();
   // An idle side stream seals only when it is asked to. Meanwhile only the disk's need of room is a
   // reason to take a shorter step than the other replicas will.
   std::optional<BaseStep> step = plan(holdings_.below_frontier());
@@ -107,7 +133,7 @@ void Compactor::build(const BaseStep& step) {
         "L3: only what is final goes beneath the base");
   CHECK(step.rewrite || step.to == base.at() || step.to <= step.horizon,
         "P2: only what has expired is dropped");
-  ChangeInputs inputs{holdings_.shape,
+  ChangeInputs inputs{shape_,
                       step,
                       step.rewrite
                           ? holdings_.sources_of(holdings_.index.overlapping(base.at(), step.to))

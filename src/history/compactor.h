@@ -49,6 +49,8 @@ class Compactor {
   std::optional<BaseStep> plan(Instant limit) const;
   std::optional<BaseStep> plan_expiry(Instant limit) const;
   std::optional<BaseStep> plan_rewrite(Instant limit) const;
+  void fit_shape();
+  std::optional<Instant> past_closed_streams() const;
   bool needs_saving_again() const;
   void build(const BaseStep& step);
   void commit(BaseChange change, bool adopted);
@@ -60,6 +62,9 @@ class Compactor {
   Retention& retention_;
   const std::function<void()> on_installed_;
   const std::function<void(const FileRef&)> on_damaged_;
+  HistoryShape shape_ = holdings_.shape;
+  Instant fitted_at_ = beginning_of_time;
+  std::vector<Instant> closed_seals_;  // Of the config's closed streams, in order.
   bool configured_ = false;
   bool has_revisions_ = false;
   Instant revision_wanted_ = end_of_time;

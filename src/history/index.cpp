@@ -101,30 +101,38 @@ class BandTotals {
   std::map<SensorId, Tally> tallies_;
 };
 
-Result<> total_block(TreeFile& file, std::uint32_t child, std::size_t strip_records,
-                     TotalsBySensor& all) {
+bool fits(const SensorTotals& totals, const std::vector<FileRef>& children) {
+  if (totals.child >= children.size() || totals.channels.size() != totals.layout.size()) {
+    return false;
+  }
+  return !totals.strip || totals.strip->size <= children[totals.child].size;
+}
+
+Result<> total_band_of_block(TreeFile& file, std::size_t number, std::uint32_t child,
+                             std::size_t strip_records, TotalsBySensor& all) {
   const FileContents& contents = file.contents();
   const std::size_t slices = contents.slice_starts.size();
+  const std::size_t first = number * slices;
   Records rows{.layouts = contents.layouts};
   RunCodec codec;
   const std::function<void()> prefetch = [&] { file.prefetch({0}, contents.part_sizes.size()); };
-  for (std::size_t first = 0; first < contents.bands.size() * slices; first += slices) {
-    const auto tiles = TRY(file.read(first, first + slices, prefetch));
-    BandTotals band(child, strip_records);
-    for (std::size_t part = first; part < first + slices; ++part) {
-      for (codec::Reader tile(tiles[part - first]); !tile.at_end();) {
-        rows.clear();
-        TRY(codec.get_range(TRY(RunCodec::next(tile)), beginning_of_time, end_of_time, rows));
-        if (!rows.empty()) band.add(rows, file.offset_of(part), file.offset_of(part + 1));
-      }
+  const auto tiles = TRY(file.read(first, first + slices, prefetch));
+  BandTotals band(child, strip_records);
+  for (std::size_t part = first; part < first + slices; ++part) {
+    for (codec::Reader tile(tiles[part - first]); !tile.at_end();) {
+      rows.clear();
+      TRY(codec.get_range(TRY(RunCodec::next(tile)), beginning_of_time, end_of_time, rows));
+      if (!rows.empty()) band.add(rows, file.offset_of(part), file.offset_of(part + 1));
     }
-    band.finish(tiles.front().data(), file.offset_of(first), all);
   }
+  band.finish(tiles.front().data(), file.offset_of(first), all);
   return {};
 }
 
-Result<> total_index(TreeFile& file, std::uint32_t child, TotalsBySensor& all) {
-  const std::vector<SensorTotals> parts = TRY(read_totals(file, {}));
+Result<> total_band_of_index(TreeFile& file, std::size_t number, std::uint32_t child,
+                             TotalsBySensor& all) {
+  const std::vector<SensorTotals> parts =
+      TRY(read_totals(file, std::vector{file.contents().bands[number]}));
   for (const SensorTotals& part : parts) {
     std::vector<SensorTotals>& list = all[part.sensor];
     if (list.empty() || list.back().child != child || list.back().layout != part.layout) {
@@ -143,11 +151,26 @@ Result<> total_index(TreeFile& file, std::uint32_t child, TotalsBySensor& all) {
   return {};
 }
 
-bool fits(const SensorTotals& totals, const std::vector<FileRef>& children) {
-  if (totals.child >= children.size() || totals.channels.size() != totals.layout.size()) {
-    return false;
+// A child of the index that is being written, and how many of its bands have been added up.
+struct Source {
+  TreeFile file;
+  std::size_t done = 0;
+
+  // The least sensor that may still be to come; above any id at the end.
+  std::uint64_t next() const {
+    const std::vector<SensorId>& bands = file.contents().bands;
+    return done < bands.size() ? raw(bands[done]) : UINT64_MAX;
   }
-  return !totals.strip || totals.strip->size <= children[totals.child].size;
+};
+
+void write_before(std::uint64_t sensor, TotalsBySensor& all, TreeFileWriter& index) {
+  for (; !all.empty() && raw(all.begin()->first) < sensor; all.erase(all.begin())) {
+    auto& [id, totals] = *all.begin();
+    std::ranges::stable_sort(totals, {}, &SensorTotals::child);
+    index.contents.bands.push_back(id);
+    codec::Writer(index.bytes()).put(totals);
+    index.end_part();
+  }
 }
 
 }  // namespace
@@ -186,23 +209,30 @@ Result<FileRef> write_index(Tree& tree, std::span<const FileRef> children,
                             std::size_t strip_records) {
   CHECK(!children.empty() && std::ranges::is_sorted(children, {}, &FileRef::from),
         "an index lists its children in order of time");
-  TotalsBySensor all;
+  std::vector<Source> sources;
   TimeSpan rejected;
-  for (std::uint32_t child = 0; child < children.size(); ++child) {
-    TRY(tree.open(children[child], [&](TreeFile& file) {
-      return children[child].level == 0 ? total_block(file, child, strip_records, all)
-                                        : total_index(file, child, all);
+  for (const FileRef& child : children) {
+    TRY(tree.open(child, [&](TreeFile& file) -> Result<> {
+      sources.push_back({std::move(file)});
+      return {};
     }));
-    rejected.cover(children[child].rejected);
+    rejected.cover(child.rejected);
   }
   TreeFileWriter index;
   index.contents.from = children.front().from;
   index.contents.to = children.back().to;
   index.contents.children.assign(children.begin(), children.end());
-  for (const auto& [sensor, totals] : all) {
-    index.contents.bands.push_back(sensor);
-    codec::Writer(index.bytes()).put(totals);
-    index.end_part();
+  // The children are read side by side, so only a band of each is ever held as totals.
+  for (TotalsBySensor all;;) {
+    const auto least = std::ranges::min_element(sources, {}, &Source::next);
+    write_before(least->next(), all, index);
+    if (least->next() == UINT64_MAX) break;
+    const auto child = static_cast<std::uint32_t>(least - sources.begin());
+    const std::size_t band = least->done++;
+    TRY(tree.blame(children[child],
+                   children[child].level == 0
+                       ? total_band_of_block(least->file, band, child, strip_records, all)
+                       : total_band_of_index(least->file, band, child, all)));
   }
   return index.save(tree.folder(), children.front().level + 1, rejected);
 }

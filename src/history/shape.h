@@ -28,6 +28,7 @@ struct HistoryShape {
   std::size_t brief_log_bytes = 512 << 20;
   // The log that makes one block: 1,000 records of each of 400 sensors.
   std::size_t block_bytes = 10 << 20;
+  std::size_t block_bytes_max = 256 << 20;  // With many sensors; see `fitted_to`.
   // A picture decodes one slice of a block: this many records for each sensor, or in all.
   std::size_t slice_records_per_sensor = 64;
   std::size_t slice_records = 4096;
@@ -44,6 +45,10 @@ struct HistoryShape {
   std::uint64_t reserve_bytes = 64 << 20;
   // Between two passes of the scrubber.
   Duration scrub_rest = 10min;
+
+  // For a group with this picture. An index has totals for each sensor and channel in each child,
+  // however few its records there. So with many, blocks are larger, and an index has fewer.
+  HistoryShape fitted_to(const Records& picture) const;
 
   // A few records fill a segment, a block and an index.
   static HistoryShape tiny();

@@ -4,12 +4,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import memory_mb
 from usage import load, records_stored, save, within
 
 
-@known_bug("each run of `write` leaves a closed stream in the config, and slows every later term")
 def test_closed_streams_are_forgotten_in_a_group_that_only_scripts_write(trio: Cluster) -> None:
     def run_scripts(sensor: str) -> None:
         for _ in range(80):
@@ -23,7 +21,6 @@ def test_closed_streams_are_forgotten_in_a_group_that_only_scripts_write(trio: C
     assert vote.stat().st_size <= 20_000
 
 
-@known_bug("with many slow sensors, the index takes more disk than the records, and gigabytes")
 def test_many_slow_sensors_do_not_swell_the_index(trio: Cluster) -> None:
     def sizes() -> list[int]:
         files = (trio.data_dir(0) / "group-0" / "history").glob("?" * 16)
