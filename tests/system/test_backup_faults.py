@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 from disks import MB, fill, small_disks
 from harness import PATIENCE_S, Cluster, eventually
-from known_bugs import known_bug
 from nodes import kill_nodes, start_again_with_nothing, start_nodes, status
 from usage import (MS, SECOND, MakeCluster, Script, archived, group_of, import_text, load, loaded,
                    nanos, now, place, record, records_stored, rows, save, write)
@@ -139,7 +138,6 @@ def test_a_backup_is_recent_although_the_lateness_is_long(trio: Cluster, vault: 
     assert trio.json("backup", "--to", vault, "--json")["at"] >= stamp
 
 
-@known_bug("after a restore, a retry of a moved sensor's key has no answer or a second verdict")
 def test_moved_sensors_keep_their_keys_through_a_restore(
         make_cluster: MakeCluster, vault: Path) -> None:
     cluster = make_cluster(groups=3)

@@ -18,7 +18,6 @@ from pathlib import Path
 import pytest
 from gateways import settings
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from usage import EXPIRED, agreed_digests, digests, write
 
 ARCHIVES = sorted((Path(__file__).parent / "old_data").glob("storage-*.tar.xz"))
@@ -116,7 +115,6 @@ def test_a_moved_sensors_keys_are_known_in_each_of_its_groups(old: Cluster) -> N
     assert_moved_keys_are_known(old, old)
 
 
-@known_bug("after a restore, a retry of a moved sensor's key has no answer or a second verdict")
 @written_by("5bf9aa5")
 def test_a_moved_sensors_keys_are_known_once_its_backup_is_restored(
         old: Cluster, trio: Cluster) -> None:

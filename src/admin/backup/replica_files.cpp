@@ -1,5 +1,6 @@
 #include "admin/backup/replica_files.h"
 
+#include "gateway/live/notes.h"
 #include "history/shape.h"
 
 namespace freezeframe::backup {
@@ -28,6 +29,7 @@ Result<storage::BatchEntry> restored(Batch batch, Instant logged, Cut cut, Renum
   for (SensorNote& note : content.notes) {
     if (!note.move) continue;
     note.move->group = renumber(note.move->group);
+    gateway::renumber_groups(note.clock, renumber);
     changed = true;
   }
   if (changed) batch = encode_batch(batch.stream, batch.number, batch.seal, content, batch.side);
@@ -73,9 +75,11 @@ Result<> make_replica_files(const BackupFolder& folder, const GroupCopy& group, 
   TRY(make_log(folder, group, base, cut, renumber, sink));
   base.first_ordinal = 0;
   base.clocks.clear();
+  if (base.ages) base.ages->settings_version = 0;  // It must not be above the new group's.
   for (MovedSensor& move : base.moves) move.group = renumber(move.group);
   for (storage::SensorTails::Notes& notes : base.sensor_tails.notes) {
     if (notes.move) notes.move->group = renumber(notes.move->group);
+    gateway::renumber_groups(notes.clock, renumber);
   }
   return sink({SeedFile::Kind::base}, storage::wrap(serialize(base)));
 }

@@ -73,4 +73,13 @@ void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail)
   inherit_correction(sensors, index, left);
 }
 
+void renumber_groups(std::optional<Bytes>& clock, const std::function<GroupId(GroupId)>& renumber) {
+  if (!clock) return;
+  Result<Inheritance> left = deserialize<Inheritance>(*clock);
+  if (!left || (left->stays.empty() && left->former_groups.empty())) return;
+  for (GroupId& group : left->former_groups) group = renumber(group);
+  for (Stay& stay : left->stays) stay.group = renumber(stay.group);
+  clock = serialize(*left);
+}
+
 }  // namespace freezeframe::gateway

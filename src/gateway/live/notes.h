@@ -19,4 +19,7 @@ void inherit(Sensors& sensors, std::uint32_t index, const SensorTail* tail);
 // The same from a tail that says that the sensor has moved on.
 void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail);
 
+// For a restore, which gives groups new ids. `clock` is that of a SensorNote.
+void renumber_groups(std::optional<Bytes>& clock, const std::function<GroupId(GroupId)>& renumber);
+
 }  // namespace freezeframe::gateway
