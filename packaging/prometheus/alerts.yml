@@ -27,11 +27,20 @@ groups:
           summary: No replica of group {{ $labels.group }} can answer for the last second.
 
       - alert: FreezeframeGroupDown
-        expr: sum by (group) (freezeframe:replica_working) < 2
+        expr: |
+          sum by (group) (freezeframe:replica_working) < 2
+          or count by (group) (freezeframe_replica_missing) >= 2
         for: 1m
         labels: {severity: page}
         annotations:
           summary: Group {{ $labels.group }} has fewer than two working replicas.
+
+      - alert: FreezeframeReplicaMissing
+        expr: count by (instance) (freezeframe_replica_missing) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} of its replicas."
 
       - alert: FreezeframeReplicaFailed
         expr: freezeframe_replica_state{state="failed"} == 1

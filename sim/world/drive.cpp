@@ -170,8 +170,22 @@ Result<std::shared_ptr<File>> Drive::create(const std::string& path) {
 
 Result<> Drive::rename(const std::string& from, const std::string& to) {
   TRY(begin_change(false));
+  if (!TRY(list(from)).empty()) return rename_folder(from, to);
   TRY(open(from));
   change_name({from, to, visible_.at(from)});
+  return {};
+}
+
+// As in a journal, the changes beneath it become durable with it.
+Result<> Drive::rename_folder(const std::string& from, const std::string& to) {
+  for (const auto& [folder, changes] : std::exchange(unsynced_, {})) {
+    for (const NameChange& change : changes) change.apply(durable_);
+  }
+  for (const auto& [path, inode] : Names(durable_)) {
+    if (!path.starts_with(from + "/")) continue;
+    NameChange{path, to + path.substr(from.size()), inode}.apply(durable_);
+  }
+  visible_ = durable_;
   return {};
 }
 

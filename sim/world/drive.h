@@ -77,6 +77,7 @@ class Drive final : public Disk {
   };
 
   Result<> begin_change(bool needs_space);
+  Result<> rename_folder(const std::string& from, const std::string& to);
   void change_name(NameChange change);
   bool is_in_last_writes(const std::string& path, std::uint64_t offset) const;
 

@@ -50,6 +50,12 @@ bool has_formed(const GroupStatus& status) {
   });
 }
 
+// An earlier release tells only of the groups that it is asked about.
+bool shows_data(const ClusterStatus::value_type& group) {
+  const auto was_used = [](const auto& each) { return each.second.node_was_used; };
+  return has_formed(group.second) || std::ranges::any_of(group.second, was_used);
+}
+
 Error silence_of(const Nodes& nodes, const GroupStatus& status) {
   std::vector<std::uint32_t> silent;
   for (const NodeId node : nodes) {
@@ -101,8 +107,7 @@ Result<> Admin::make_directory() {
     const auto silent = std::ranges::find_if(
         asked, [&](const auto& each) { return status[each.first].size() < each.second.size(); });
     if (silent == asked.end()) {
-      const auto has_data = [](const auto& each) { return has_formed(each.second); };
-      if (was_created(cluster()) || std::ranges::any_of(status, has_data)) {
+      if (was_created(cluster()) || std::ranges::any_of(status, shows_data)) {
         return fail(directory_lost(cluster()));
       }
       const Nodes roster(nodes.begin(), nodes.begin() + roster_size);

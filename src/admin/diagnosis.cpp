@@ -145,6 +145,24 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
   }
 }
 
+// A node that has lost its disk is a member of its live groups long before it has its archives.
+void warn_of_missing_replicas(const Survey& survey, Diagnosis& diagnosis) {
+  std::map<NodeId, std::vector<GroupId>> missing;
+  for (const auto& [id, group] : survey.catalog->groups) {
+    if (group.state == Group::State::forming || survey.catalog->restoring != 0) continue;
+    for (const auto& [node, replica] : survey.status.at(id)) {
+      const bool is_blank = replica.role == ReplicaStatus::Role::absent ||
+                            (replica.role == ReplicaStatus::Role::recovering && !replica.intact);
+      if (is_blank && std::ranges::count(group.roster, node) > 0) missing[node].push_back(id);
+    }
+  }
+  for (const auto& [node, groups] : missing) {
+    diagnosis.warnings.push_back(
+        fmt::format("node {} has yet to get its copy of {}{}", raw(node), describe_group(groups[0]),
+                    groups.size() > 1 ? fmt::format(" and of {} more", groups.size() - 1) : ""));
+  }
+}
+
 void warn_of_nodes(const Survey& survey, Diagnosis& diagnosis) {
   Nodes down;
   const NodeDiagnosis* first_full = nullptr;
@@ -323,6 +341,7 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
         "change");
   }
   warn_of_groups(survey, diagnosis);
+  warn_of_missing_replicas(survey, diagnosis);
   warn_of_nodes(survey, diagnosis);
   warn_of_processes(survey, diagnosis);
   warn_of_versions(diagnosis);

@@ -64,7 +64,11 @@ ClusterStatus DirectoryLink::poll(const std::map<GroupId, Nodes>& replicas,
   directory::StatusPoll poll(loop_->network(), replicas, request);
   const auto done = [&] { return poll.done(); };
   run(poll, {}, done, wait);
-  return poll.answers();
+  ClusterStatus answers = poll.answers();
+  for (auto& [group, status] : answers) {
+    discount_strangers(status, client_.catalog().life_of(group));
+  }
+  return answers;
 }
 
 std::optional<int> DirectoryLink::process_of(NodeId node) {

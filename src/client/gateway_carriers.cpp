@@ -97,9 +97,10 @@ void Carriers::add(std::unique_ptr<EventLoop> loop) {
 }
 
 void Carriers::send(Peer to, const Message& message) {
-  if (carriers_.empty()) return network->send(to, message);
+  Message marked{message.group, message.body, life};
+  if (carriers_.empty()) return network->send(to, marked);
   Carrier& carrier = *carriers_[raw(message.group) % carriers_.size()];
-  carrier.outgoing.put({to, message});
+  carrier.outgoing.put({to, std::move(marked)});
   carrier.loop().wake();
 }
 

@@ -30,6 +30,8 @@ class Carriers final : public Interposer {
   // As EventLoop::explain.
   Error explain(Error error) const;
 
+  Life life{};  // Of the gateway's dataset. Each message says it, so that no other life takes one.
+
  private:
   class Carrier;
 

@@ -20,6 +20,7 @@ Bytes identity_of(const std::vector<Question>& questions) {
     writer.put(question.group);
     writer.put(question.query);
     writer.put(question.groups_known);
+    writer.put(question.life);
   }
   return bytes;
 }

@@ -65,6 +65,13 @@ void DirectoryClient::on_message(Peer from, Message&& message, Now now) {
 }
 
 void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
+  if (is_of_another_life(entries)) {
+    if (!entries.from_writer) return;
+    trouble_ = Error{ErrorCode::not_found,
+                     "the cluster has started again, or lost a part of its catalogue, since this "
+                     "program began; start it again"};
+    return cancel();
+  }
   if (entries.from_writer) {
     if (writer_ != from) send_at_ = now.steady;
     writer_ = from;
@@ -95,6 +102,13 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
   }
 }
 
+bool DirectoryClient::is_of_another_life(const Entries& entries) const {
+  if (catalog_->version == 0) return false;
+  return entries.first.value_or(first_checksum_) != first_checksum_ ||
+         (entries.after == catalog_->version &&
+          entries.last_skipped.value_or(last_checksum_) != last_checksum_);
+}
+
 Result<> DirectoryClient::take(ByteSpan encoded) {
   const Result<Entry> entry = deserialize<Entry>(encoded);
   if (!entry) {
@@ -103,6 +117,8 @@ Result<> DirectoryClient::take(ByteSpan encoded) {
         "entry {} of the catalogue cannot be read; this program may be older than the nodes",
         catalog_->version + 1);
   }
+  last_checksum_ = checksum(encoded);
+  if (catalog_->version == 0) first_checksum_ = last_checksum_;
   if (std::exchange(shared_, false)) catalog_ = std::make_shared<Catalog>(*catalog_);
   return apply_entry(*entry, *catalog_);
 }
@@ -155,7 +171,9 @@ void DirectoryClient::survey(Now now) {
 }
 
 void DirectoryClient::send(NodeId to, DirectoryMessage::Body body) {
-  network_.send(peer_of(to), {directory_group, DirectoryMessage{id_, std::move(body)}});
+  // Another life must make no change for this client, but its entries show what has happened.
+  const Life life = std::holds_alternative<AskEntries>(body) ? Life{} : catalog_->life;
+  network_.send(peer_of(to), {directory_group, DirectoryMessage{id_, std::move(body)}, life});
 }
 
 }  // namespace freezeframe::directory

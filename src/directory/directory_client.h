@@ -30,7 +30,8 @@ class DirectoryClient final : public Machine {
   // Otherwise the last request can have no effect.
   bool request_was_sent() const { return request_was_sent_; }
 
-  // Set once an entry could not be read, as when a newer version wrote it.
+  // Set once an entry could not be read, as when a newer version wrote it; or once the directory
+  // has turned out to be another than the one that gave the catalogue.
   const std::optional<Error>& trouble() const { return trouble_; }
 
   // It changes only while `busy`.
@@ -50,6 +51,7 @@ class DirectoryClient final : public Machine {
  private:
   void begin(Now now);
   void on_entries(NodeId from, const Entries& entries, Now now);
+  bool is_of_another_life(const Entries& entries) const;
   Result<> take(ByteSpan encoded);
   void give_up_on(NodeId replica, Now now);
   Nodes known_replicas() const;
@@ -60,6 +62,8 @@ class DirectoryClient final : public Machine {
   std::vector<NodeId> nodes_;
   std::mt19937_64 random_;
   std::shared_ptr<Catalog> catalog_ = std::make_shared<Catalog>();
+  std::uint64_t first_checksum_ = 0;  // Of the entries that it has.
+  std::uint64_t last_checksum_ = 0;
   bool shared_ = false;
   std::optional<std::vector<SharedBytes>> entries_;
   std::optional<Error> trouble_;

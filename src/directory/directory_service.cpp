@@ -97,7 +97,9 @@ class DirectoryService::Impl {
 
   void on(Peer from, RequestId id, const AskEntries& request, Now now) {
     Entries answer{.version = log_.entries().size(), .from_writer = is_writer(now)};
+    answer.first = log_.checksum_of(1);
     if (request.after) {
+      answer.last_skipped = log_.checksum_of(*request.after);
       answer.after = *request.after;
       answer.entries = log_.page(answer.after);
     }

@@ -14,13 +14,19 @@ constexpr std::size_t page_size = 512 << 10;
 Uptime EntryLog::follow(Now now) {
   const Config* config = replica_.current();
   if (config == nullptr || reading_) return never;
-  const Stream* stream = config->find(stream_);
-  while (stream != nullptr && stream->closed && taken_ >= stream->cut.count) {
-    stream_ = StreamId{raw(stream_) + 1};
+  // A forced recovery leaves a gap in the ids, and may lose what this node's writer had acked.
+  auto stream = std::ranges::lower_bound(config->streams, stream_, {}, &Stream::id);
+  if (stream != config->streams.end() && stream->closed && taken_ > stream->cut.count) {
+    entries_.clear();
     taken_ = 0;
-    stream = config->find(stream_);
+    stream = config->streams.begin();
   }
-  if (stream == nullptr) return never;
+  for (; stream != config->streams.end(); ++stream, taken_ = 0) {
+    stream_ = stream->id;
+    if (!stream->closed || taken_ < stream->cut.count) break;
+    stream_ = StreamId{raw(stream_) + 1};
+  }
+  if (stream == config->streams.end()) return never;
   const std::uint64_t delivered = stream->closed ? stream->cut.count : replica_.delivered(stream_);
   if (taken_ >= delivered) return never;
   if (now.steady < read_at_) return read_at_;
@@ -46,6 +52,11 @@ void EntryLog::take(const Batch& batch) {
   CHECK(decode_batch(batch, content), "a delivered batch decodes");
   ++taken_;
   if (!content.edits.empty()) entries_.emplace_back(std::move(content.edits));
+}
+
+std::optional<std::uint64_t> EntryLog::checksum_of(std::uint64_t number) const {
+  if (number == 0 || number > entries_.size()) return std::nullopt;
+  return checksum(entries_[number - 1].span());
 }
 
 std::vector<SharedBytes> EntryLog::page(std::uint64_t after) const {

@@ -27,6 +27,8 @@ class EntryLog {
   // The entries that follow `after`, as many as make one message.
   std::vector<SharedBytes> page(std::uint64_t after) const;
 
+  std::optional<std::uint64_t> checksum_of(std::uint64_t number) const;  // From 1.
+
  private:
   Standing& replica_;
   Store& store_;

@@ -4,12 +4,39 @@
 
 #include "base/fail.h"
 #include "directory/placement.h"
+#include "wire/message.h"
 
 namespace freezeframe {
 
 bool is_verified(const ReplicaStatus& replica) {
   using Role = ReplicaStatus::Role;
   return replica.config && (replica.role == Role::member || replica.role == Role::learner);
+}
+
+void discount_if_foreign(ReplicaStatus& replica, Life life) {
+  if (!differ(replica.life, life)) return;
+  replica = {.role = ReplicaStatus::Role::failed,
+             .clock = replica.clock,
+             .trouble =
+                 "its folder is from another life of the cluster or of the dataset; stop the "
+                 "node, and move that folder away",
+             .version = replica.version};
+}
+
+void discount_strangers(GroupStatus& status, Life life) {
+  const Config* highest = nullptr;
+  for (auto& [node, replica] : status) {
+    discount_if_foreign(replica, life);
+    if (!replica.intact || !replica.config) continue;
+    if (highest == nullptr || replica.config->term > highest->term) highest = &*replica.config;
+  }
+  if (highest == nullptr) return;
+  for (auto& [node, replica] : status) {
+    if (!replica.config || highest->continues({node, replica.config->term}, replica.branch))
+      continue;
+    replica.intact = false;
+    if (is_verified(replica)) replica.role = ReplicaStatus::Role::recovering;
+  }
 }
 
 const ReplicaStatus* best_informed(const GroupStatus& status) {

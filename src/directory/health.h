@@ -15,6 +15,12 @@ using ClusterStatus = std::map<GroupId, GroupStatus>;
 // Whether it has caught up since it started, so that its config is a committed one.
 bool is_verified(const ReplicaStatus& replica);
 
+// Makes a replica that is of another life than the catalogue's count as one that has failed.
+void discount_if_foreign(ReplicaStatus& replica, Life life);
+
+// The same for each. And a disk of a branch that was abandoned does not count as intact.
+void discount_strangers(GroupStatus& status, Life life);
+
 // The verified replica with the latest epoch. Null if there is none.
 const ReplicaStatus* best_informed(const GroupStatus& status);
 

@@ -99,7 +99,8 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   ReplicaStatus& kept = watch.status[from] = status;
   if (kept.config) kept.config->streams = std::vector<Stream>();
   watch.silent_for[from] = {};
-  if (status.role != ReplicaStatus::Role::failed) watch.dead_for[from] = {};
+  discount_if_foreign(kept, watch.life);
+  if (kept.role != ReplicaStatus::Role::failed) watch.dead_for[from] = {};
   watch.news = true;
   awake_.insert(group);
   due_ = long_ago;
@@ -107,8 +108,10 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
 
 void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
   catalog_changed_ = true;
+  if (watches_[directory_group].life != catalog.life) hasten(directory_group);
   for (const Edit& edit : entry.edits) {
     if (std::holds_alternative<SetRestoring>(edit)) due_ = long_ago;
+    if (std::holds_alternative<PutNodes>(edit)) due_ = place_at_ = long_ago;
     if (const auto* put = std::get_if<PutGroup>(&edit)) hasten(put->group.id);
     if (const auto* put = std::get_if<PutDataset>(&edit)) {
       if (put->head.state == Dataset::State::dropped) {
@@ -141,7 +144,8 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
   }
   Edits edits;
   if (now.steady >= drop_at_) send_drops(catalog, now);
-  due_ = drop_at_;
+  if (now.steady >= place_at_) send_placements(catalog, now);
+  due_ = std::min(drop_at_, place_at_);
   std::size_t archives_replaced = 0;
   for (const GroupId id : take_awake(catalog, now)) {
     const Group& group = catalog.groups.at(id);
@@ -283,13 +287,26 @@ std::set<NodeId> Reconciler::running_spares(const Catalog& catalog, Now now) {
   return running;
 }
 
+// A node that has lost its disk cannot know what it lacks.
+void Reconciler::send_placements(const Catalog& catalog, Now now) {
+  std::map<NodeId, std::vector<AskStatus::Placed>> placed;
+  for (const auto& [id, group] : catalog.groups) {
+    if (group.state == Group::State::forming || catalog.restoring != 0) continue;
+    for (const NodeId node : group.roster) placed[node].push_back({id, catalog.life_of(id)});
+  }
+  for (const auto& [node, rack] : catalog.racks) {
+    network_.send(peer_of(node), {directory_group, AskStatus{std::move(placed[node])}});
+  }
+  place_at_ = now.steady + timing::quiet_interval_max;
+}
+
 // A node that is down hears of it when it is back, from here or from a peer.
 void Reconciler::send_drops(const Catalog& catalog, Now now) {
   std::map<NodeId, std::size_t> sent;
   for (const auto& [group, nodes] : catalog.dropped_groups) {
     for (const NodeId node : nodes) {
       if (deleted_.contains({group, node}) || ++sent[node] > drops_per_round) continue;
-      network_.send(peer_of(node), {group, Drop{}});
+      network_.send(peer_of(node), {group, Drop{}, catalog.life_of(group)});
     }
   }
   drop_at_ = sent.empty() ? never : now.steady + quiet_interval(catalog);
@@ -325,10 +342,11 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
 
   const Config* config = config_of(watch.status);
   const GroupMessage request = request_for(catalog, group, config);
+  watch.life = catalog.life_of(group.id);
   // A round that was cut short counts for what it lasted, or frequent changes would hide a death.
   const Duration round = std::min(now.steady, watch.asked_at + watch.interval) - watch.asked_at;
   for (const NodeId node : replicas) {
-    network_.send(peer_of(node), {group.id, request});
+    network_.send(peer_of(node), {group.id, request, watch.life});
     watch.silent_for[node] += round;
     watch.dead_for[node] += round;
   }

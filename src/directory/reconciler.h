@@ -31,6 +31,7 @@ class Reconciler {
     std::map<NodeId, Duration> silent_for;  // Since each last answered.
     std::map<NodeId, Duration> dead_for;    // Since each last answered with a working disk.
     std::optional<Instant> listed_at;       // A bound of the anchor, once it lists this group.
+    Life life{};
     Uptime asked_at = long_ago;
     Uptime ask_at = long_ago;
     Duration interval{};  // Planned between the last round of asking and the next.
@@ -47,6 +48,7 @@ class Reconciler {
   static Uptime rests_until(const Catalog& catalog, const Group& group, const Watch& watch);
   void ask(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   void hasten(GroupId group);
+  void send_placements(const Catalog& catalog, Now now);
   void send_drops(const Catalog& catalog, Now now);
 
   Network& network_;
@@ -61,6 +63,7 @@ class Reconciler {
   Uptime spares_known_at_ = never;
   std::set<std::pair<GroupId, NodeId>> deleted_;  // Replicas of dropped groups that have said so.
   Uptime drop_at_ = long_ago;
+  Uptime place_at_ = long_ago;
 };
 
 }  // namespace freezeframe::directory

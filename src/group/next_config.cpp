@@ -104,6 +104,66 @@ Nodes first_members(const Config& config, const Reports& reports) {
   return members;
 }
 
+// I4. A disk of another branch counts as an empty one, which it will be once it sees the config.
+Reports on_branch_of(const Config& base, Reports reports) {
+  for (auto& [node, report] : reports) {
+    const Term accepted = report.accepted ? report.accepted->term : Term{};
+    if (base.continues({node, accepted}, report.branch)) continue;
+    RARE_PATH("term: a reporter is of another branch");
+    report = {.term = report.term, .retired_in = report.retired_in, .settled = end_of_time};
+  }
+  return reports;
+}
+
+bool are_enough(const Config& base, const Reports& reports, const Voters& voters,
+                bool trust_disks) {
+  if (!is_quorum(base, voters, trust_disks)) return false;
+  // A replica that missed its Create would be the one bad disk that the new group can bear.
+  const auto blank = [](const auto& each) { return !each.second.accepted; };
+  return trust_disks || (!is_superseded(base, reports) &&
+                         (base.term != Term{} || std::ranges::none_of(reports, blank)));
+}
+
+// Once a majority has accepted that an archive is finished, no replica can have more of it.
+bool is_finished_for_good(const Config& base, const Reports& reports) {
+  Nodes holders;
+  for (const auto& [node, report] : reports) {
+    if (report.intact && report.accepted && report.accepted->term == base.term)
+      holders.push_back(node);
+  }
+  return base.finished() && base.is_majority(holders);
+}
+
+// I4. The abandoned branch has given out stream ids that no reporter knows of. And a reporter that
+// was catching up may have copied a base from it, which all must then have.
+void begin_branch(Config& config, Term term, const Reports& reports) {
+  RARE_PATH("term: forced");
+  Recovery recovery{term};
+  const Instant cut_at = config.bound;
+  for (const auto& [node, report] : reports) {
+    if (!report.accepted) continue;
+    recovery.heard.push_back({node, report.accepted->term});
+    config.bound = std::max(config.bound, report.settled);
+    if (report.base > cut_at) config.forgotten = std::max(config.forgotten, report.base);
+  }
+  // One with no config has told of no stream, but may have been copying from the others.
+  for (const auto& [node, report] : reports) {
+    if (!report.accepted && report.settled <= config.bound) recovery.heard.push_back({node});
+  }
+  recovery.bound = config.bound;
+  config.recovery = std::move(recovery);
+  config.streams_opened = std::max(config.streams_opened, term.counter);
+}
+
+// An earlier release leaves the branch out of the configs that it builds.
+Recovery latest_branch_in(const Reports& reports) {
+  Recovery recovery;
+  for (const auto& [node, report] : reports) {
+    recovery.term = std::max(recovery.term, report.branch.value_or(Term{}));
+  }
+  return recovery;
+}
+
 }  // namespace
 
 Duration agreed_silence(const Reports& reports, NodeId proposer, StreamId stream) {
@@ -125,23 +185,25 @@ const Config* base_of(const Reports& reports) {
   return base;
 }
 
-std::optional<Config> next_config(const Wedge& wedge, const Reports& reports,
+std::optional<Config> next_config(const Wedge& wedge, const Reports& all_reports,
                                   const Requests& requests, Circumstances circumstances,
                                   bool trust_disks) {
   const NodeId proposer = wedge.term.proposer;
-  const Config* base = base_of(reports);
-  if (base == nullptr || !reports.contains(proposer) || !may_propose(*base, proposer)) return {};
+  const Config* base = base_of(all_reports);
+  if (base == nullptr || !all_reports.contains(proposer) || !may_propose(*base, proposer))
+    return {};
+  const Reports reports = on_branch_of(*base, all_reports);
   Voters voters;
   for (const auto& [node, report] : reports)
     voters.push_back({node, report.verified, report.intact});
-  if (!is_quorum(*base, voters, trust_disks)) return {};
-  if (!trust_disks && is_superseded(*base, reports)) return {};
-  // A replica that missed its Create would be the one bad disk that the new group can bear.
-  const auto blank = [](const auto& each) { return !each.second.accepted; };
-  if (base->term == Term{} && !trust_disks && std::ranges::any_of(reports, blank)) return {};
+  if (!are_enough(*base, reports, voters, trust_disks)) return {};
 
   Config config = *base;
+  if (!config.recovery) config.recovery = latest_branch_in(reports);
   trim(config, reports);
+  if (!are_enough(*base, reports, voters, false) && !is_finished_for_good(*base, reports)) {
+    begin_branch(config, wedge.term, reports);
+  }
   forget_old_streams(config, reports);
   circumstances.silent_for = [&](StreamId stream) {
     return agreed_silence(reports, proposer, stream);

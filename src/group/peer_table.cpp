@@ -24,7 +24,9 @@ void PeerTable::on_hello(NodeId from, const Hello& hello, Now now) {
   peer.hello = hello;
   peer.hello_at = now.steady;
   const Term mine = state_.committed_term();
-  if (hello.committed < mine) state_.send(peer_of(from), Committed{*state_.committed});  // T6
+  if (hello.committed < mine && state_.latest()->shares_branch(*state_.committed)) {
+    state_.send(peer_of(from), Committed{*state_.committed});  // T6
+  }
   if (hello.answer_wanted || hello.committed > mine) greet(from);
 }
 
@@ -66,13 +68,15 @@ Uptime PeerTable::on_turn(Duration answers_wanted_in, Now now) {
 void PeerTable::greet(NodeId node, bool answer_wanted) const {
   const bool proposes = state_.latest() != nullptr && may_propose(*state_.latest(), state_.self);
   Hello hello{state_.incarnation, state_.committed_term(),
-              state_.verified,    state_.intact(),
+              state_.trusted(),   state_.intact(),
               answer_wanted,      proposes ? Term{} : state_.vote.promised};
   hello.knows_side_streams = true;
   hello.row_key = state_.row_key;
   hello.settings_version = state_.latest() != nullptr ? state_.latest()->settings.version : 0;
   hello.keeping = state_.store.keeping();
   hello.full = state_.store.room() == Store::Room::none;
+  hello.branch = state_.vote.origin.branch;
+  hello.accepted = state_.accepted_term();
   silence_.tell(hello);
   clock_.tell(hello);
   state_.send(peer_of(node), std::move(hello));
@@ -93,7 +97,7 @@ Nodes PeerTable::replicas() const {
 }
 
 Voters PeerTable::present(Now now) const {
-  Voters voters{{state_.self, state_.verified, state_.intact()}};
+  Voters voters{{state_.self, state_.trusted(), state_.intact()}};
   for (const auto& [node, peer] : entries_) {
     if (now.steady < peer.hello_at + timing::presence) {
       voters.push_back({node, peer.hello.verified, peer.hello.intact});
@@ -156,6 +160,14 @@ bool PeerTable::is_left_to_others(Term term, Now now) const {
            const Entry& peer = entry.second;
            return now.steady < peer.hello_at + timing::presence && peer.hello.awaited > term;
          });
+}
+
+bool PeerTable::may_copy_from(NodeId node) const {
+  const Config* config = state_.offered ? &*state_.offered : state_.latest();
+  if (config == nullptr || !config->recovery || config->recovery->term == Term{}) return true;
+  const auto peer = entries_.find(node);
+  return peer != entries_.end() && peer->second.hello_at != long_ago &&
+         config->continues({node, peer->second.hello.accepted}, peer->second.hello.branch);
 }
 
 bool PeerTable::is_genuine(const Row& row) const {

@@ -52,6 +52,9 @@ class PeerTable {
   // Whether a peer that may not propose has promised a term past this one, while none is verified.
   bool is_left_to_others(Term term, Now now) const;
 
+  // I4. Not if its history may be of a branch that was abandoned.
+  bool may_copy_from(NodeId node) const;
+
   // D9. Whether a peer really sent this row, which a writer has passed on.
   bool is_genuine(const Row& row) const;
 

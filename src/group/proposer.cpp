@@ -52,7 +52,8 @@ std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
   Circumstances known = circumstances(now);
   known.know_side_streams = know_side_streams_;
   const bool trust =
-      requests_.trusts_disks(now) && std::ranges::all_of(known.present, [&](const Voter& voter) {
+      forcing_ && requests_.trusts_disks(now) &&
+      std::ranges::all_of(known.present, [&](const Voter& voter) {
         return reports_.contains(voter.node) || !contains(peers_.replicas(), voter.node);
       });
   std::optional<Config> config = next_config(*proposal_, reports_, requests_, known, trust);
@@ -79,6 +80,12 @@ std::optional<Wedge> Proposer::on_turn(Now now) {
   if (promises_since_commit_ > 0) RARE_PATH("term: retried after a timeout");
   counter_seen_ =
       1 + std::max({counter_seen_, state_.vote.promised.counter, state_.committed_term().counter});
+  // I4. It must outrank whatever terms the missing replicas had, those of other recoveries too.
+  forcing_ = requests_.trusts_disks(now) && !has_verified_majority(now);
+  if (forcing_) {
+    const std::int64_t clock = std::max<std::int64_t>(now.wall.time_since_epoch() / 1ms, 0);
+    counter_seen_ = std::max<std::uint64_t>(counter_seen_ + timing::forced_term_leap, clock);
+  }
   proposal_ = Wedge{{counter_seen_, state_.self, state_.incarnation}, peers_.names(), true};
   know_side_streams_ = peers_.know_side_streams();
   reports_.clear();
@@ -124,11 +131,15 @@ bool Proposer::may_try(Now now) const {
   if (peers_.is_left_to_others(config.term, now) && state_.in_roster()) return true;
   if (!has_quorum(now)) return false;
   if (may_propose(config, state_.self)) return true;
+  return contains(config.roster, state_.self) && !has_verified_majority(now);
+}
+
+bool Proposer::has_verified_majority(Now now) const {
   Nodes verified;
   for (const Voter& voter : peers_.present(now)) {
     if (voter.verified) verified.push_back(voter.node);
   }
-  return contains(config.roster, state_.self) && !config.is_majority(verified);
+  return state_.latest()->is_majority(verified);
 }
 
 bool Proposer::has_quorum(Now now) const {

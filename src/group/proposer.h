@@ -42,6 +42,7 @@ class Proposer {
  private:
   void review(Now now);
   bool may_try(Now now) const;
+  bool has_verified_majority(Now now) const;
   bool needs_a_term(Now now) const;
   void note_overruled_silences(const Config& config, Now now);
   bool is_in_the_way(const Stream& stream) const;
@@ -59,6 +60,7 @@ class Proposer {
   std::optional<Wedge> proposal_;
   std::map<StreamId, Uptime> overruled_until_;  // A reporter had heard these more lately.
   Nodes know_side_streams_;                     // Of those that it names.
+  bool forcing_ = false;                        // Its counter has leapt, so it may trust disks.
   Reports reports_;
   std::uint64_t counter_seen_ = 0;
   unsigned promises_since_commit_ = 0;

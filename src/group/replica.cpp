@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "base/fail.h"
 #include "base/overloaded.h"
 #include "group/clock_stream.h"
@@ -16,6 +17,36 @@ Replica::Replica(NodeId self, GroupId group, Network& network, Store& store, std
       started_at_(now.steady),
       last_turn_(now.steady),
       next_turn_(now.steady) {}
+
+bool Replica::admits(Peer from, const Message& message, Now now) {
+  if (outlived() || !lives_.admits(from, message, now)) return false;
+  if (!stopped_) lives_.learn(from, message);
+  const bool brings_data = std::get_if<Fetched>(std::get_if<GroupMessage>(&message.body)) ||
+                           std::get_if<FileChunk>(std::get_if<CopyMessage>(&message.body));
+  return !brings_data || peers_.may_copy_from(node_of(from));
+}
+
+std::optional<Replica::Pledges> Replica::pledges() const {
+  const Result<Vote> synced = deserialize<Vote>(state_.store.vote());
+  if (!state_.trusted() || !synced || !synced->accepted) return std::nullopt;
+  Pledges pledges{synced->promised, synced->accepted->term};
+  for (const Config* config : {&*synced->accepted, state_.latest()}) {
+    for (const Stream& stream : config->streams) {
+      if (!stream.closed) pledges.held[stream.id] = state_.store.held(stream.id).count;
+    }
+  }
+  return pledges;
+}
+
+void Replica::carry_on_from(const Pledges& pledges) {
+  const auto is_held = [this](const auto& each) {
+    return state_.store.held(each.first).count >= each.second;
+  };
+  state_.unbroken = state_.intact() && state_.vote.promised >= pledges.promised &&
+                    state_.accepted_term() >= pledges.accepted &&
+                    std::ranges::all_of(pledges.held, is_held);
+  if (state_.unbroken) RARE_PATH("replica: its disk failed, and lost nothing");
+}
 
 void Replica::on_message(Peer from, GroupMessage&& message, Now now) {
   if (stopped_) return on_message_while_stopped(from, message);
@@ -275,7 +306,9 @@ ReplicaStatus Replica::status(Now now) const {
   status.keeping = state_.store.keeping();
   status.intact = state_.intact();
   status.uptime = now.steady - started_at_;
-  if (stopped_) status.trouble = stopped_->message;
+  status.life = state_.vote.origin.life;
+  status.branch = state_.vote.origin.branch;
+  status.trouble = stopped_ ? stopped_->message : lives_.trouble(now);
   if (!status.config) return status;
   for (const Stream& stream : status.config->streams) {
     if (stream.closed) continue;

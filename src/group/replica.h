@@ -4,9 +4,11 @@
 //   Fetcher    gets the ones that were missed           Proposer   starts a term when one is needed
 //   Delivery   keeps the row, the view and the frontier PeerTable      knows which peers are up
 //   Publisher  sends the row to writers and peers       Silence    times each writer's grace
+//   Lives      keeps out what belongs to another life
 #pragma once
 
 #include "group/fetcher.h"
+#include "group/lives.h"
 #include "group/publisher.h"
 #include "group/standing.h"
 #include "group/terms.h"
@@ -21,6 +23,8 @@ class Replica final : public Standing {
   Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
           RowKey row_key, Now now);
 
+  // Whether a message of any family may reach this replica, its store or its services.
+  bool admits(Peer from, const Message& message, Now now);
   void on_message(Peer from, GroupMessage&& message, Now now);
   // By any service of the group.
   void on_client_heard(Peer client, Now now) { peers_.on_client_heard(client, now); }
@@ -31,6 +35,15 @@ class Replica final : public Standing {
   // The store can take no more writes. From here on the replica sends no row and casts no vote,
   // but still answers for all that is beneath its frontier.
   void stop(const Error& why) { stopped_ = why; }
+
+  // S3. What the disk of a trusted replica had synced when its store failed.
+  struct Pledges {
+    Term promised;
+    Term accepted;
+    std::map<StreamId, std::uint64_t> held;
+  };
+  std::optional<Pledges> pledges() const;
+  void carry_on_from(const Pledges& pledges);
 
   // A batch shows that its writer's link is overloaded. So that writer is not to blame if nothing
   // comes of its other streams, in any group.
@@ -51,6 +64,8 @@ class Replica final : public Standing {
 
   // It has been replaced, and its data may go. `committed` says by whom.
   bool retired() const { return terms_.retired(); }
+  // Its data is of another life, or of an abandoned branch. It must be set aside.
+  bool outlived() const { return terms_.abandoned() || lives_.disowned(); }
   void recall_retirement(Term term) { state_.retired_in = term; }
   const ReplicaState& state() const { return state_; }
   ReplicaStatus status(Now now) const;
@@ -96,6 +111,7 @@ class Replica final : public Standing {
   PeerTable peers_{state_, silence_, clock_};
   Proposer proposer_;
   Terms terms_{state_, peers_, silence_, proposer_};
+  Lives lives_{state_, terms_};
   Intake intake_{state_};
   Fetcher fetcher_{state_, peers_, intake_};
   Delivery delivery_{state_};

@@ -22,7 +22,9 @@ bool ReplicaState::intact() const {
     return count >= stream.cut.count || stream.slot == clock_slot ||
            (count == 0 && store.base() > stream.cut.seal);
   };
+  // I4. It may have begun to fetch a branch of which it has accepted no config yet.
   return vote.accepted && !store.damaged() &&
+         (!vote.accepted->recovery || vote.accepted->recovery->term == vote.origin.branch) &&
          (vote.overruled || std::ranges::all_of(vote.accepted->streams, accounted_for));
 }
 
@@ -55,11 +57,11 @@ Prefix ReplicaState::held(const Stream& stream) const {
 }
 
 void ReplicaState::send(Peer to, GroupMessage message) const {
-  network.send(to, {group, std::move(message)});
+  network.send(to, {group, std::move(message), shown_life});
 }
 
 void ReplicaState::send_to_others(const Nodes& nodes, GroupMessage message) const {
-  const Message wrapped{group, std::move(message)};
+  const Message wrapped{group, std::move(message), shown_life};
   for (const NodeId node : nodes) {
     if (node != self) network.send(peer_of(node), wrapped);
   }

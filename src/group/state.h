@@ -8,12 +8,20 @@
 
 namespace freezeframe::protocol {
 
+// Whose data a replica holds.
+struct Origin {
+  Life life{};
+  Nodes marked;  // I2. Peers that have shown that life.
+  Term branch;
+};
+
 // What a replica keeps on disk of the terms that it has taken part in.
 struct Vote {
   Term promised;
   std::optional<Config> accepted;
   // A later config has committed and ended a stream, perhaps short of its cut in `accepted`.
   bool overruled = false;
+  Origin origin;
 };
 
 // Only `Terms` changes the vote, the configs and `verified`. Only `Delivery` adds rows.
@@ -28,6 +36,9 @@ struct ReplicaState {
   Vote vote;
   bool vote_synced = true;
   bool verified = false;
+  // S3. Its store has been opened again since it was verified, and had lost nothing.
+  bool unbroken = false;
+  Life shown_life{};                // In each message. It is the vote's, once that is synced.
   std::optional<Config> offered;    // Names this replica, and waits until its cuts are held (T5).
   std::optional<Config> committed;  // The highest known to be committed.
   std::optional<Config> current;    // The highest committed one whose cuts are held.
@@ -48,6 +59,11 @@ struct ReplicaState {
 
   // The disk has a config, holds that config's cuts and shows no damage. It may still be old.
   bool intact() const;
+
+  // Its disk is not an old one, so its word counts towards a majority (T3).
+  bool trusted() const { return verified || unbroken; }
+
+  Term accepted_term() const { return vote.accepted ? vote.accepted->term : Term{}; }
 
   // The members are getting on without this replica, and it has much to fetch.
   bool far_behind() const;

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "wire/message.h"
 
 namespace freezeframe::protocol {
 
@@ -9,6 +10,8 @@ Terms::Terms(ReplicaState& state, PeerTable& peers, const Silence& silence, Prop
     : state_(state), peers_(peers), silence_(silence), proposer_(proposer) {
   // A vote that cannot be read is an empty disk, which has promised nothing (S2).
   state_.vote = deserialize<Vote>(state_.store.vote()).value_or(Vote{});
+  const Life unknown = state_.vote.accepted ? from_before_lives : no_config_yet;
+  state_.shown_life = is_known(state_.vote.origin.life) ? state_.vote.origin.life : unknown;
 }
 
 void Terms::on_create(const Config& config) {
@@ -37,9 +40,11 @@ void Terms::on_wedge(const Wedge& wedge, Now now) {
 // Rows stopped when the promise was made, so `held` is now at least what any of them said.
 void Terms::report(Now now) {
   CHECK(state_.vote_synced, "a report waits until its promise is on disk");
-  Report report{state_.vote.promised, state_.verified, state_.intact(), state_.vote.accepted};
+  Report report{state_.vote.promised, state_.trusted(), state_.intact(), state_.vote.accepted};
   report.base = state_.store.base();
   report.retired_in = state_.retired_in;
+  report.branch = state_.vote.origin.branch;
+  report.settled = state_.store.settled();
   if (report.accepted) {
     for (const Stream& stream : report.accepted->streams) {
       const bool folded = stream.closed && state_.store.beneath_base(stream.id) >= stream.cut.count;
@@ -66,11 +71,39 @@ void Terms::on_report(NodeId from, Report report, Now now) {
 void Terms::on_install(const Config& config) {
   if (!has_name(config.names, state_.self, state_.incarnation)) return;
   if (!contains(config.replicas(), state_.self)) return;
-  if (!state_.offered || config.term > state_.offered->term) state_.offered = config;
+  if (config.term < state_.vote.promised || config.term < state_.committed_term()) return;
+  if ((state_.offered && config.term <= state_.offered->term) || !can_follow(config)) return;
+  state_.offered = config;
+  if (!state_.vote.accepted) join_branch_of(config);
+  // A commit that it was still catching up with may be one that the recovery gives up.
+  if (state_.committed && !state_.committed->shares_branch(config))
+    state_.committed = state_.current;
+}
+
+// I4. A config of a branch that this replica has left is lower than its own, and is ignored.
+bool Terms::can_follow(const Config& config) {
+  const Term branch = state_.vote.origin.branch;
+  if (!config.recovery || config.recovery->term == branch) return true;
+  if (config.term < std::max(state_.accepted_term(), branch)) return false;
+  // It may have gone on by the old branch since it was heard, with no config to show for that.
+  const bool was_heard = config.continues({state_.self, state_.accepted_term()}, branch) &&
+                         state_.store.settled() <= config.recovery->bound;
+  if (was_heard || state_.store.blank()) return true;
+  RARE_PATH("replica: its branch was abandoned");
+  abandoned_ = true;
+  return false;
+}
+
+// The store writes in order, so this is on disk before any batch of that branch.
+void Terms::join_branch_of(const Config& config) {
+  if (!config.recovery || state_.vote.origin.branch == config.recovery->term) return;
+  state_.vote.origin.branch = config.recovery->term;
+  save_origin();
 }
 
 void Terms::on_committed(const Config& config, Now now) {
-  if (config.term <= state_.committed_term()) return;
+  if (config.term <= state_.committed_term() || !can_follow(config)) return;
+  join_branch_of(config);
   const bool was_in_roster = state_.in_roster();
   state_.committed = config;
   Nodes peers = config.replicas();
@@ -98,6 +131,10 @@ void Terms::on_committed(const Config& config, Now now) {
 
 void Terms::advance(Now now) {
   if (!state_.vote_synced) state_.vote_synced = state_.store.vote() == vote_bytes_;
+  const Life life = state_.vote.origin.life;
+  if (is_known(life) && state_.shown_life != life && state_.store.vote() == vote_bytes_) {
+    state_.shown_life = life;
+  }
   if (state_.vote_synced && std::exchange(report_owed_, false)) report(now);
   notice_commit(state_.vote.accepted, now);
   notice_commit(state_.offered, now);
@@ -119,7 +156,9 @@ void Terms::accept_offered() {
   if (!may_accept || !holds_all_of(config)) return;
   if (state_.store.damaged()) state_.store.mark_repaired();
   if (config.term > vote.promised) report_owed_ = false;
-  state_.vote = {config.term, std::exchange(state_.offered, std::nullopt)};
+  Origin origin = vote.origin;
+  if (config.recovery) origin.branch = config.recovery->term;
+  state_.vote = {config.term, std::exchange(state_.offered, std::nullopt), false, origin};
   save_vote();
 }
 
@@ -169,8 +208,12 @@ Uptime Terms::on_turn(Now now) {
 
 void Terms::save_vote() {
   CHECK(!state_.vote.overruled || state_.vote.accepted, "only an accepted config is overruled");
-  vote_bytes_ = serialize(state_.vote);
   state_.vote_synced = false;
+  save_origin();
+}
+
+void Terms::save_origin() {
+  vote_bytes_ = serialize(state_.vote);
   state_.store.save_vote(vote_bytes_);
 }
 

@@ -25,8 +25,16 @@ class Terms {
   // A committed config has dropped this replica from the roster, so its data may go.
   bool retired() const { return retired_; }
 
+  // I4. The group has gone on by a branch that this replica's data is no part of.
+  bool abandoned() const { return abandoned_; }
+
+  // Saves a change of the vote's origin. No promise waits for that.
+  void save_origin();
+
  private:
   void save_vote();
+  bool can_follow(const Config& config);
+  void join_branch_of(const Config& config);
   void report(Now now);
   void accept_offered();
   void notice_commit(const std::optional<Config>& config, Now now);
@@ -40,6 +48,7 @@ class Terms {
   Bytes vote_bytes_;
   bool report_owed_ = false;
   bool retired_ = false;
+  bool abandoned_ = false;
 };
 
 }  // namespace freezeframe::protocol

@@ -96,4 +96,7 @@ constexpr Duration turn_slack = 300us;
 // A writer that has not been heard for this long is sent no more rows.
 constexpr Duration writer_lifetime = 10s;
 
+// I4. The least by which a forced term's counter rises, for when the clock is no help.
+constexpr std::uint64_t forced_term_leap = 1'000'000;
+
 }  // namespace freezeframe::protocol::timing

@@ -44,6 +44,9 @@ class Store {
   virtual Prefix held(StreamId stream) const = 0;
   virtual Prefix appended(StreamId stream) const = 0;
 
+  // It has no batch of any stream, and no base.
+  virtual bool blank() const = 0;
+
   // Whether every call so far has reached the disk.
   virtual bool synced() const = 0;
 

@@ -12,6 +12,7 @@
 #include "node/key_service.h"
 #include "node/read_service.h"
 #include "node/timing.h"
+#include "wire/life_marker.h"
 
 namespace freezeframe {
 namespace {
@@ -35,10 +36,13 @@ void erase_but_for_retirement(const storage::Folder& folder, Term term) {
 
 // The mark comes first, so that a crash part-way leaves nothing that looks like a replica. If the
 // disk is too full even for that, it comes last.
-Result<> erase_for_good(Disk& disk, const std::string& folder) {
+Result<> erase_for_good(Disk& disk, const std::string& folder, Life life) {
   const auto mark = [&]() -> Result<> {
     const std::string path = folder + std::string(dropped_suffix);
-    if (!disk.open(path)) TRY(disk.create(path));
+    if (!disk.open(path)) {
+      const std::shared_ptr<File> file = TRY(disk.create(path));
+      if (file->write(0, storage::wrap(serialize(life)))) std::ignore = file->sync();
+    }
     return disk.sync_folder("");
   };
   const Result<> marked = mark();
@@ -49,6 +53,24 @@ Result<> erase_for_good(Disk& disk, const std::string& folder) {
     std::ignore = disk.remove(path);
   }
   return marked ? marked : mark();
+}
+
+Life life_in_mark(Disk& disk, const std::string& folder) {
+  const Result<std::shared_ptr<File>> file = disk.open(folder + std::string(dropped_suffix));
+  Bytes bytes = storage::wrap(serialize(Life{}));
+  if (!file || !storage::read_exactly(**file, 0, bytes)) return {};
+  const Result<ByteSpan> payload = storage::unwrap(bytes);
+  return payload ? deserialize<Life>(*payload).value_or(Life{}) : Life{};
+}
+
+Result<> move_aside(Disk& disk, const std::string& folder) {
+  const std::vector<std::string> names = TRY(disk.list(""));
+  for (std::size_t number = 1;; ++number) {
+    const std::string name = fmt::format("{}{}{}", folder, former_infix, number);
+    if (std::ranges::binary_search(names, name)) continue;
+    TRY(disk.rename(folder, name));
+    return disk.sync_folder("");
+  }
 }
 
 Error dropped_error() { return {ErrorCode::not_found, "its dataset was dropped"}; }
@@ -93,8 +115,10 @@ void refuse_if_read(const Node::Host& host, Peer from, const Message& message,
 
 // In order of dependence, so that each is destroyed before what it uses.
 struct HostedGroup::Parts {
-  Parts(Node::Host& host, GroupId group, std::unique_ptr<History> opened, Now now)
-      : history(std::move(opened)),
+  Parts(Node::Host& host, GroupId group, std::unique_ptr<LifeMarker> marker,
+        std::unique_ptr<History> opened, Now now)
+      : copies(std::move(marker)),
+        history(std::move(opened)),
         replica(host.id, group, host.network, *history, host.random(), host.row_key, now),
         reads({host.id, group, host.network, replica, *history, host.random()}),
         keys({host.id, group, host.network, replica, *history, host.random()}) {
@@ -102,6 +126,7 @@ struct HostedGroup::Parts {
       directory.emplace(host.id, host.network, replica, *history, host.random());
   }
 
+  std::unique_ptr<LifeMarker> copies;  // The store's network.
   std::unique_ptr<History> history;
   protocol::Replica replica;
   ReadService reads;
@@ -132,6 +157,7 @@ HostedGroup::HostedGroup(Node::Host& host, GroupId group, bool dropped,
       group_(group),
       dropped_(dropped),
       workers_(host.workers, std::move(on_job_done)) {
+  if (dropped) life_ = life_in_mark(host.disk, folder_of(group));
   if (!dropped) open(now);
 }
 
@@ -139,6 +165,55 @@ HostedGroup::~HostedGroup() = default;
 
 protocol::Replica* HostedGroup::replica() { return parts_ ? &parts_->replica : nullptr; }
 History* HostedGroup::history() { return parts_ ? parts_->history.get() : nullptr; }
+
+bool HostedGroup::admits(Peer from, const Message& message, Now now) {
+  const auto* body = std::get_if<GroupMessage>(&message.body);
+  bool admitted =
+      parts_ ? parts_->replica.admits(from, message, now) : !differ(life_, message.life);
+  if (parts_) {
+    life_ = parts_->replica.state().vote.origin.life;
+    parts_->copies->life = parts_->replica.state().shown_life;
+  }
+  if (const auto* drop = std::get_if<Drop>(body)) {
+    // A peer's mark may be of any life, unless it says which.
+    const bool life_is_open = !parts_ && !dropped_ && !is_known(life_);
+    if (drop->passed_on && (is_known(life_) ? message.life != life_ : life_is_open))
+      admitted = false;
+    if (admitted && !is_known(life_)) life_ = message.life;
+  }
+  if (admitted) return true;
+  const auto* hello = std::get_if<Hello>(body);
+  if (phase_ == Phase::deleted && hello != nullptr && hello->verified) forget_drop();
+  if (!is_node(from) && differ(life_, message.life)) refuse_stranger(from, message);
+  return false;
+}
+
+// It may be this replica that is the stranger, so the client is not told to give up.
+void HostedGroup::refuse_stranger(Peer from, const Message& message) const {
+  const Error error{ErrorCode::unavailable,
+                    "its data is of another life of the dataset than this program knows"};
+  refuse_if_read(host_, from, message, {.trouble = error.message});
+  const auto* body = std::get_if<GroupMessage>(&message.body);
+  if (const auto* poll = std::get_if<Poll>(body); poll != nullptr || std::get_if<Open>(body)) {
+    const StreamId stream = poll != nullptr ? poll->stream : StreamId{};
+    host_.network.send(from, {group_, Refused{stream, error}});
+  }
+}
+
+// It was a group of another life that was dropped, and this one has its id.
+void HostedGroup::forget_drop() {
+  phase_ = Phase::closing;
+  after(
+      Lane::upkeep,
+      [&disk = host_.disk, mark = folder_of(group_) + std::string(dropped_suffix)] {
+        if (disk.remove(mark)) std::ignore = disk.sync_folder("");
+      },
+      [this] {
+        dropped_ = false;
+        life_ = {};
+        phase_ = Phase::closed;
+      });
+}
 
 void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
   dropped_ = dropped_ || is_one_of<Drop>(message);
@@ -150,11 +225,20 @@ void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
 
 void HostedGroup::answer_as_dropped(Peer from, const GroupMessage& message) const {
   const auto send = [&](GroupMessage answer) {
-    host_.network.send(from, {group_, std::move(answer)});
+    host_.network.send(from, {group_, std::move(answer), life_});
   };
-  if (is_one_of<Hello>(message)) send(Drop{});
+  if (is_one_of<Hello>(message)) send(Drop{.passed_on = true});
   if (is_one_of<Open>(message)) send(Refused{StreamId{}, dropped_error()});
   if (const auto* poll = std::get_if<Poll>(&message)) send(Refused{poll->stream, dropped_error()});
+}
+
+bool HostedGroup::was_used() const {
+  const Config* config = parts_ ? parts_->replica.state().latest() : nullptr;
+  return !parts_ || (config != nullptr && config->term != Term{});
+}
+
+bool HostedGroup::lacks(Life life) const {
+  return differ(life_, life) || (parts_ && parts_->replica.state().latest() == nullptr);
 }
 
 bool HostedGroup::may_rest() const {
@@ -218,6 +302,10 @@ Uptime HostedGroup::on_turn(Now now) {
     if (phase_ == Phase::running || phase_ == Phase::failed || phase_ == Phase::writable) close();
     return never;
   }
+  if (phase_ == Phase::running && parts_->replica.outlived()) {
+    outlived_ = true;
+    close();
+  }
   if (phase_ == Phase::running && parts_->replica.retired()) {
     retired_by_ = parts_->replica.state().committed;
     close();
@@ -225,7 +313,7 @@ Uptime HostedGroup::on_turn(Now now) {
   if (phase_ == Phase::failed && failure_.code != ErrorCode::no_space) parts_.reset();
   if (phase_ == Phase::failed && now.steady >= probe_at_) probe(now);
   if (phase_ == Phase::writable) close();
-  if (phase_ == Phase::closed) open(now);
+  if (phase_ == Phase::closed) outlived_ ? set_aside() : open(now);
   return std::min(parts_ ? run_parts(now) : never, phase_ == Phase::failed ? probe_at_ : never);
 }
 
@@ -250,7 +338,26 @@ void HostedGroup::on_failed(const Error& error) {
   RARE_PATH("node: store failed");
   phase_ = Phase::failed;
   failure_ = error;
-  if (parts_) parts_->replica.stop(error);
+  if (!parts_) return;
+  pledges_ = parts_->replica.pledges();
+  parts_->replica.stop(error);
+}
+
+// I3, I4. It may be the only copy of what it holds, so it is left for the operator to delete.
+void HostedGroup::set_aside() {
+  phase_ = Phase::closing;
+  const auto result = std::make_shared<Result<>>();
+  after(
+      Lane::upkeep,
+      [&disk = host_.disk, folder = folder_of(group_), result] {
+        *result = move_aside(disk, folder);
+      },
+      [this, result] {
+        phase_ = Phase::closed;
+        outlived_ = false;
+        life_ = {};
+        if (!*result) on_failed(result->error());
+      });
 }
 
 void HostedGroup::probe(Now now) {
@@ -272,8 +379,8 @@ void HostedGroup::delete_files(Now now) {
   const auto result = std::make_shared<Result<>>();
   after(
       Lane::upkeep,
-      [&disk = host_.disk, folder = folder_of(group_), result] {
-        *result = erase_for_good(disk, folder);
+      [&disk = host_.disk, folder = folder_of(group_), life = life_, result] {
+        *result = erase_for_good(disk, folder, life);
       },
       [this, result] { phase_ = *result ? Phase::deleted : Phase::closed; });
 }
@@ -308,17 +415,20 @@ void HostedGroup::close() {
 void HostedGroup::open(Now now) {
   CHECK(!parts_, "two stores never share a folder");
   const Result<Term> retired_in = read_retirement({&host_.disk, folder_of(group_)});
+  auto marker = std::make_unique<LifeMarker>(host_.network);
   Result<std::unique_ptr<History>> history =
-      retired_in ? History::open(host_.disk, workers_, host_.network, group_, folder_of(group_),
-                                 *this, host_.shape)
+      retired_in ? History::open(host_.disk, workers_, *marker, group_, folder_of(group_), *this,
+                                 host_.shape)
                  : fail(retired_in.error());
   if (!history) {
     on_failed(history.error());
     probe_at_ = now.steady + timing::probe_disk_every;
     return;
   }
-  parts_ = std::make_unique<Parts>(host_, group_, std::move(*history), now);
+  parts_ = std::make_unique<Parts>(host_, group_, std::move(marker), std::move(*history), now);
   parts_->replica.recall_retirement(*retired_in);
+  if (const auto pledges = std::exchange(pledges_, {})) parts_->replica.carry_on_from(*pledges);
+  life_ = parts_->replica.state().vote.origin.life;
   phase_ = Phase::running;
   // A retired replica stays on, empty, to tell stray writers and readers where the group went.
   if (retired_by_) parts_->replica.learn(*std::exchange(retired_by_, std::nullopt), now);

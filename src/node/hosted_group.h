@@ -12,8 +12,11 @@ namespace freezeframe {
 std::string folder_of(GroupId group);
 std::optional<GroupId> group_in(const std::string& folder);
 
-// With the folder's name, an empty file which says that the group was dropped.
+// With the folder's name, a file which says that the group was dropped, and may give its life.
 constexpr std::string_view dropped_suffix = ".dropped";
+
+// With the folder's name and a number: where data of another life, or branch, is set aside.
+constexpr std::string_view former_infix = ".former-";
 
 // Tells a reader to ask another replica, so that it need not wait to find out.
 void refuse_if_read(const Node::Host& host, Peer from, const Message& message,
@@ -26,6 +29,8 @@ class HostedGroup final : private Store::Listener {
               Now now);
   ~HostedGroup() override;
 
+  // Any other message must go no further. A client is told why.
+  bool admits(Peer from, const Message& message, Now now);
   void on_group_message(Peer from, GroupMessage&& message, Now now);
   void on_message(Peer from, Message&& message, Now now);  // Of the other families.
   void on_disconnect(Peer peer, Now now);
@@ -35,6 +40,12 @@ class HostedGroup final : private Store::Listener {
   void overhear(NodeId from, GroupId group, const GroupMessage& message, Now now);
 
   ReplicaStatus status(Now now) const;
+
+  // It has had a term here, or its files cannot be read to tell.
+  bool was_used() const;
+
+  // It has no config, or only one of another life.
+  bool lacks(Life life) const;
 
   // It is a finished archive, or has nothing here. Then it needs a turn only when one is due, and
   // after a message or a job.
@@ -77,7 +88,10 @@ class HostedGroup final : private Store::Listener {
   void on_failed(const Error& error) override;
 
   void answer_as_dropped(Peer from, const GroupMessage& message) const;
+  void refuse_stranger(Peer from, const Message& message) const;
+  void forget_drop();
   void delete_files(Now now);
+  void set_aside();
   void open(Now now);
   void close();
   void probe(Now now);
@@ -93,6 +107,9 @@ class HostedGroup final : private Store::Listener {
   std::unique_ptr<Parts> parts_;
   Phase phase_ = Phase::closed;
   Error failure_;
+  Life life_{};            // As last known, for while there is no replica.
+  bool outlived_ = false;  // Set until its folder has been set aside.
+  std::optional<protocol::Replica::Pledges> pledges_;  // Of the last replica, if its store failed.
   std::optional<Config> retired_by_;  // Set until the files are wiped and the store reopened.
   Uptime probe_at_ = long_ago;
   std::shared_ptr<void> alive_ = std::make_shared<char>();

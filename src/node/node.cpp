@@ -14,6 +14,17 @@ namespace {
 // Each costs some memory and a few files even when idle. Past this, a Create goes unanswered.
 constexpr std::size_t groups_max = 16384;
 
+// For the directory to tell a node that started empty what it lacks. One that is down never does.
+constexpr Duration placement_wait = 5s;
+
+std::string warning_of(const std::vector<std::string>& former_folders) {
+  return fmt::format(
+      "`{}`{} in its data folder was set aside, as data of another life of its group or from "
+      "before a forced recovery. Delete it if it is of no use",
+      former_folders.front(),
+      former_folders.size() > 1 ? fmt::format(", like {} more,", former_folders.size() - 1) : "");
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk, Workers& workers,
@@ -27,6 +38,7 @@ Result<std::unique_ptr<Node>> Node::open(NodeId id, Network& network, Disk& disk
     const bool dropped = std::ranges::binary_search(folders, name + std::string(dropped_suffix));
     if (const std::optional<GroupId> group = group_in(name)) node->host(*group, dropped, now);
   }
+  if (node->groups_.empty()) node->placement_due_ = now.steady + placement_wait;
   return node;
 }
 
@@ -49,19 +61,27 @@ HostedGroup* Node::find(GroupId group) {
 }
 
 void Node::on_message(Peer from, Message&& message, Now now) {
-  if (auto* body = std::get_if<GroupMessage>(&message.body)) {
-    on_group_message(from, message.group, std::move(*body), now);
+  if (std::holds_alternative<GroupMessage>(message.body)) {
+    on_group_message(from, std::move(message), now);
   } else if (auto* seed = std::get_if<Seed>(std::get_if<CopyMessage>(&message.body))) {
     take_seed(host_, from, message.group, std::move(*seed), find(message.group) != nullptr);
   } else if (HostedGroup* group = find(message.group)) {
     schedule_.notify(message.group);
-    group->on_message(from, std::move(message), now);
+    if (group->admits(from, message, now)) group->on_message(from, std::move(message), now);
   } else {
     refuse_if_read(host_, from, message, ReplicaStatus{});
   }
 }
 
-void Node::on_group_message(Peer from, GroupId group, GroupMessage&& message, Now now) {
+void Node::on_group_message(Peer from, Message&& whole, Now now) {
+  const GroupId group = whole.group;
+  auto& message = std::get<GroupMessage>(whole.body);
+  if (auto* ask = std::get_if<AskStatus>(&message); ask != nullptr && ask->placed) {
+    if (!is_node(from)) return;
+    placed_ = std::move(*ask->placed);
+    placement_due_ = long_ago;
+    return;
+  }
   // A node that has lost its disk, or is a newcomer, learns of its groups from their Hellos.
   if (is_one_of<Create>(message) || (is_node(from) && is_one_of<Hello>(message))) {
     host(group, false, now);
@@ -77,17 +97,28 @@ void Node::on_group_message(Peer from, GroupId group, GroupMessage&& message, No
   }
   const bool wants_status = is_one_of<Create, Amend, AskStatus, Drop>(message);
   HostedGroup* hosted = find(group);
-  const auto* append = std::get_if<Append>(&message);
-  if (append != nullptr && hosted != nullptr) look_for_congestion(*hosted, from, *append, now);
-  if (hosted != nullptr) {
-    schedule_.notify(group);
+  if (hosted != nullptr) schedule_.notify(group);
+  if (hosted != nullptr && hosted->admits(from, whole, now)) {
+    if (const auto* append = std::get_if<Append>(&message)) {
+      look_for_congestion(*hosted, from, *append, now);
+    }
     hosted->on_group_message(from, std::move(message), now);
   }
-  if (!wants_status) return;
+  if (wants_status) send_status(from, group, now);
+}
+
+void Node::send_status(Peer to, GroupId group, Now now) {
+  const HostedGroup* hosted = find(group);
   ReplicaStatus status = hosted != nullptr ? hosted->status(now) : ReplicaStatus{};
   status.version = release_version();
-  if (group == directory_group) status.warnings = warnings_;
-  host_.network.send(from, {group, std::move(status)});
+  if (group == directory_group) {
+    status.warnings = warnings_;
+    if (!former_folders_.empty()) status.warnings.push_back(warning_of(former_folders_));
+    status.node_was_used = std::ranges::any_of(groups_, [&](const auto& each) {
+      return each.first != directory_group && each.second->was_used();
+    });
+  }
+  host_.network.send(to, {group, std::move(status)});
 }
 
 // P10. All a writer's streams share its link to this node. A batch that is out of turn, or old,
@@ -125,7 +156,22 @@ bool Node::on_live_path() const {
 std::map<GroupId, ReplicaStatus> Node::status(Now now) const {
   std::map<GroupId, ReplicaStatus> statuses;
   for (const auto& [id, group] : groups_) statuses[id] = group->status(now);
+  add_missing(statuses, placed_.size());
   return statuses;
+}
+
+void Node::add_missing(std::map<GroupId, ReplicaStatus>& statuses, std::size_t count_max) const {
+  for (const auto& [id, life] : placed_) {
+    const auto hosted = groups_.find(id);
+    if (hosted != groups_.end() && !hosted->second->lacks(life)) continue;
+    if (count_max-- == 0) break;
+    statuses[id] = {.trouble = "this node should have a replica of it, and has none",
+                    .missing = true};
+  }
+}
+
+bool Node::awaits_placement(Now now) const {
+  return now.steady < placement_due_ && !groups_.empty();
 }
 
 std::map<GroupId, ReplicaStatus> Node::notable_status(Now now) const {
@@ -138,6 +184,7 @@ std::map<GroupId, ReplicaStatus> Node::notable_status(Now now) const {
   for (const auto& [id, group] : schedule_.active()) {
     if (!group->may_rest()) statuses[id] = group->status(now);
   }
+  add_missing(statuses, unwell_max);
   return statuses;
 }
 

@@ -43,21 +43,30 @@ class Node final : public Machine {
   // The same but for finished archives that are well, which may be thousands.
   std::map<GroupId, ReplicaStatus> notable_status(Now now) const;
 
+  // It started on an empty disk, has been given replicas, and may lack others that it will hear of.
+  bool awaits_placement(Now now) const;
+
   // What the process has to say in `status`, apart from any group.
   void set_warnings(std::vector<std::string> warnings) { warnings_ = std::move(warnings); }
+  void set_former_folders(std::vector<std::string> names) { former_folders_ = std::move(names); }
 
   // Null if the group is not hosted here.
   HostedGroup* find(GroupId group);
 
  private:
-  void on_group_message(Peer from, GroupId group, GroupMessage&& message, Now now);
+  void on_group_message(Peer from, Message&& whole, Now now);
+  void add_missing(std::map<GroupId, ReplicaStatus>& statuses, std::size_t count_max) const;
+  void send_status(Peer to, GroupId group, Now now);
   void host(GroupId group, bool dropped, Now now);
   void look_for_congestion(HostedGroup& hosted, Peer from, const Append& append, Now now);
 
   Host host_;
   Schedule::Groups groups_;
   Schedule schedule_{groups_};
+  std::vector<AskStatus::Placed> placed_;
+  Uptime placement_due_ = long_ago;
   std::vector<std::string> warnings_;
+  std::vector<std::string> former_folders_;
 };
 
 }  // namespace freezeframe

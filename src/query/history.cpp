@@ -76,6 +76,10 @@ class StoredHistory final : public History {
 
   Prefix held(StreamId stream) const override { return holdings_.index[stream].held; }
   Prefix appended(StreamId stream) const override { return holdings_.index[stream].appended; }
+  bool blank() const override {
+    const auto has_some = [](const auto& each) { return each.second.appended.count > 0; };
+    return base() == beginning_of_time && std::ranges::none_of(holdings_.index.streams(), has_some);
+  }
   bool synced() const override { return holdings_.log.synced(); }
   std::size_t unsynced_bytes() const override { return holdings_.log.unsynced_bytes(); }
 

@@ -270,7 +270,7 @@ void GroupRead::send(const Leg& leg, Now now) {
             .slack = saving_.slack,
             .wanted_epoch = fast_ ? wanted_ : std::nullopt};
   if (saving_.subscribes && leg.provisional()) read.subscription = link_.subscribe(leg.node, now);
-  network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read))});
+  network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read)), question_.life});
 }
 
 bool GroupRead::fast_path_failed(Now now) {

@@ -58,6 +58,7 @@ void Placement::absorb(const Catalog& catalog, const Dataset& dataset) {
     place(sensor.id, sensor.group);
   });
   absorbed_ = dataset.sensors;
+  life_ = dataset.life;
   for (const GroupId id : dataset.groups) {
     if (const Group* group = catalog.find(id)) {
       add_group(id, Nodes(group->roster.begin(), group->roster.end()));
@@ -106,7 +107,7 @@ Result<Parts> Placement::plan(Query query) const {
     const auto add = [&, &group = group, &roster = roster](std::vector<SensorId> share) {
       if (plan != nullptr) *plan = plan_for(whole_plan, share);
       if (wanted) *selection = std::move(share);
-      parts.push_back({{group, roster, query, everywhere ? listed_by_anchor_ : UINT32_MAX}});
+      parts.push_back({{group, roster, query, everywhere ? listed_by_anchor_ : UINT32_MAX, life_}});
     };
     std::vector<SensorId> share = wanted ? std::move(shares[group]) : std::vector<SensorId>();
     if (auto whole = take_whole(share, whole_plan); !whole.empty()) add(std::move(whole));

@@ -47,6 +47,7 @@ class Placement {
   const Groups* groups_of(SensorId sensor) const;
 
   std::map<GroupId, Nodes> rosters_;  // Empty for a group that is known only by hearsay.
+  Life life_{};
   std::uint64_t version_ = 0;
   std::uint64_t labels_version_ = 0;
   std::uint64_t omissions_version_ = 0;

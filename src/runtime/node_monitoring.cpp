@@ -72,7 +72,10 @@ void add_node_metrics(Metrics& metrics, const NodeStatus& status) {
   double archives = 0;
   double archive_bytes = 0;
   for (const auto& [group, replica] : status) {
-    if (is_sound_archive(replica)) {
+    if (replica.missing) {
+      metrics.gauge("replica_missing", "1 for a replica that this node should have, and lacks.", 1,
+                    {{"group", group_label(group)}});
+    } else if (is_sound_archive(replica)) {
       ++archives;
       archive_bytes += static_cast<double>(replica.stored_bytes);
     } else if (replica.role != Standing::absent) {
@@ -88,6 +91,9 @@ Result<> node_health(const NodeStatus& status) {
     if (replica.role == Standing::failed) {
       return fail(ErrorCode::failed, "group {} has failed: {}", group_label(group),
                   replica.trouble);
+    }
+    if (replica.missing) {
+      return fail(ErrorCode::unavailable, "group {}: {}", group_label(group), replica.trouble);
     }
     if (replica.full) {
       return fail(ErrorCode::no_space, "group {} takes no records: {}", group_label(group),

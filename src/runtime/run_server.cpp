@@ -7,7 +7,7 @@
 
 #include "base/version.h"
 #include "collector/collector.h"
-#include "node/node.h"
+#include "node/hosted_group.h"
 #include "runtime/ballast.h"
 #include "runtime/clock.h"
 #include "runtime/data_folder.h"
@@ -47,6 +47,24 @@ Hooks with_core(Hooks hooks, const ClusterFile& cluster, const NodeEntry& self) 
   return hooks;
 }
 
+std::vector<std::string> folders_set_aside(Disk& disk) {
+  std::vector<std::string> names = disk.list("").value_or(std::vector<std::string>());
+  std::erase_if(
+      names, [](const std::string& name) { return name.find(former_infix) == std::string::npos; });
+  return names;
+}
+
+void keep_listing_former_folders(EventLoop& loop, Node& node, Disk& disk) {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  loop.workers().run(
+      Lane::upkeep, [&disk, names] { *names = folders_set_aside(disk); },
+      [&loop, &node, &disk, names] {
+        node.set_former_folders(std::move(*names));
+        loop.at(steady_now() + timing::tend_ballast_every,
+                [&loop, &node, &disk] { keep_listing_former_folders(loop, node, disk); });
+      });
+}
+
 void keep_logging_changes(EventLoop& loop, Node& node, const NodeStatus& before) {
   loop.at(steady_now() + timing::log_changes_every, [&loop, &node, before] {
     const NodeStatus after = node.notable_status(loop.now());
@@ -68,7 +86,12 @@ void keep_tending_ballast(EventLoop& loop, const std::filesystem::path& folder) 
 void monitor(EventLoop& loop, Node& node) {
   loop.monitor(
       {.metrics = [&](Metrics& metrics) { add_node_metrics(metrics, node.status(loop.now())); },
-       .health = [&] { return node_health(node.notable_status(loop.now())); }});
+       .health = [&]() -> Result<> {
+         TRY(node_health(node.notable_status(loop.now())));
+         if (!node.awaits_placement(loop.now())) return {};
+         return fail(ErrorCode::unavailable,
+                     "it started empty, and has yet to hear which replicas it lacks");
+       }});
   keep_logging_changes(loop, node, {});
 }
 
@@ -136,6 +159,7 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
   if (listening) {
     monitor(*loop, *node);
     keep_tending_ballast(*loop, folder);
+    keep_listing_former_folders(*loop, *node, *disk);
     log_event(Level::info, "node_started",
               {{"node", std::to_string(raw(id))},
                {"address", self->address.text()},

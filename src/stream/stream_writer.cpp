@@ -282,6 +282,12 @@ void StreamWriter::judge_stream() {
     state_ = State::closed;
     return;
   }
+  const Term branch = config_->recovery ? config_->recovery->term : branch_;
+  if (std::exchange(branch_, branch) != branch && mine->cut.count < acked_) {
+    RARE_PATH("writer: a forced recovery lost acked batches");
+    state_ = State::closed;
+    return;
+  }
   CHECK(mine->cut.count <= sent_.count, "a cut is past the last batch sent");
   CHECK(!mine->closed || mine->cut.count >= acked_, "P2: a stream ended before an acked batch");
   acked_ = std::max(acked_, mine->cut.count);

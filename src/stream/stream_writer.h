@@ -152,6 +152,7 @@ class StreamWriter {
   Open open_;
   State state_ = State::opening;
   std::optional<Config> config_;
+  Term branch_;  // I4. Of the last config by which its stream was judged.
   std::optional<Error> trouble_;
   Nodes replicas_;
   std::vector<Follower> followers_;

@@ -212,6 +212,10 @@ struct Entries {
   std::vector<SharedBytes> entries;
   std::uint64_t version = 0;  // Of the sender, which may have more than fit here.
   bool from_writer = false;   // Otherwise there may be newer ones.
+  // Checksums of its first entry, and of entry `after`, if it has them. A cluster that has started
+  // again, or whose directory has lost entries, has others than its clients do.
+  std::optional<std::uint64_t> first;
+  std::optional<std::uint64_t> last_skipped;
 };
 
 // The answer is a Changed.

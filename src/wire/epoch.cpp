@@ -35,6 +35,11 @@ bool Config::is_majority(const Nodes& nodes) const {
   return covers_majority(nodes, roster) && (!joint || covers_majority(nodes, next_roster));
 }
 
+bool Config::continues(const Recovery::Heard& disk, std::optional<Term> branch) const {
+  return !recovery || !branch || branch == recovery->term ||
+         std::ranges::count(recovery->heard, disk) > 0;
+}
+
 const Stream* Config::find(StreamId id) const {
   const auto found = std::ranges::lower_bound(streams, id, {}, &Stream::id);
   return found != streams.end() && found->id == id ? &*found : nullptr;
@@ -55,6 +60,7 @@ Config first_config(const Nodes& roster, const Settings& settings, Instant bound
   config.roster = roster;
   config.bound = bound;
   config.settings = settings;
+  config.recovery.emplace();
   return config;
 }
 

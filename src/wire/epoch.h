@@ -113,6 +113,20 @@ using Names = std::vector<Name>;
 
 bool has_name(const Names& names, NodeId node, Incarnation incarnation);
 
+// I4. A forced term starts a new branch of the group's history. Of the disks of any other branch,
+// only those that it heard are known to hold nothing that it lacks.
+struct Recovery {
+  struct Heard {
+    NodeId node{};
+    Term accepted;
+    bool operator==(const Heard&) const = default;
+  };
+
+  Term term;  // It names the branch. Zero for the first.
+  std::vector<Heard> heard;
+  Instant bound;
+};
+
 struct Config {
   Term term;
   Nodes roster;
@@ -130,8 +144,15 @@ struct Config {
   // L1. Set for good once the whole roster of a live group knows of side streams: the first
   // revision of its late log.
   std::optional<Instant> revisions_from;
-  std::vector<Absence> absences;  // The latest, oldest first. No rule depends on them.
+  std::vector<Absence> absences;     // The latest, oldest first. No rule depends on them.
+  std::optional<Recovery> recovery;  // The last. Empty if an earlier release built this config.
 
+  bool shares_branch(const Config& other) const {
+    return !recovery || !other.recovery || recovery->term == other.recovery->term;
+  }
+
+  // Whether that replica's disk, of that branch, may go on under this config.
+  bool continues(const Recovery::Heard& disk, std::optional<Term> branch) const;
   bool has_side_streams() const { return revisions_from.has_value(); }
   Nodes replicas() const;  // Of both rosters.
   bool is_majority(const Nodes& nodes) const;

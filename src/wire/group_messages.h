@@ -101,7 +101,9 @@ struct Hello {
   Instant ceiling = beginning_of_time;  // The group's, if it knows one (C1).
   std::uint64_t settings_version = 0;   // Of its latest config, committed or not.
   std::optional<Keeping> keeping;
-  bool full = false;  // Its disk has no room for more records.
+  bool full = false;           // Its disk has no room for more records.
+  std::optional<Term> branch;  // As in a Report.
+  Term accepted;
 };
 
 // Also a replica's ack to a writer.
@@ -151,6 +153,13 @@ struct Report {
   std::vector<Entry> entries;  // For the streams of `accepted`.
   Instant base = beginning_of_time;
   Term retired_in;  // The committed term that once dropped the sender from the roster, if any did.
+  std::optional<Term> branch;  // I4. Of its data. An earlier release gives none.
+  Instant settled = beginning_of_time;
+};
+
+// I3. The sender refuses this incarnation, whose data is of another life.
+struct Disown {
+  Incarnation incarnation{};
 };
 
 struct Install {
@@ -187,10 +196,20 @@ struct Amend {
   bool trust_disks = false;              // Counts undamaged disks as verified, for a few seconds.
 };
 
-struct AskStatus {};
+struct AskStatus {
+  struct Placed {
+    GroupId group{};
+    Life life{};
+  };
+
+  // From the directory's writer, which then wants no answer: the replicas that the node must have.
+  std::optional<std::vector<Placed>> placed;
+};
 
 // From a node: the group's dataset was dropped, so delete its files. The answer is a ReplicaStatus.
-struct Drop {};
+struct Drop {
+  bool passed_on = false;  // By a peer, and not from the directory.
+};
 
 struct ReplicaStatus {
   enum class Role : std::uint8_t {
@@ -235,10 +254,14 @@ struct ReplicaStatus {
   std::optional<Keeping> keeping;
   Duration clock_jump{};         // By this its wall clock is past `clock`, which does not follow.
   bool clocks_in_doubt = false;  // The group has started, and takes no clock for the time (C2).
+  Life life{};                   // Of its data.
+  std::optional<Term> branch;    // As in a Report.
+  bool node_was_used = false;    // When asked about the directory: it has had any group at all.
+  bool missing = false;  // For the node's own monitoring: the catalogue has it here, and it is not.
 };
 
 using GroupMessage = std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch,
                                   Fetched, Wedge, Nack, Report, Install, Committed, Create, Amend,
-                                  AskStatus, ReplicaStatus, Drop, Lacking>;
+                                  AskStatus, ReplicaStatus, Drop, Lacking, Disown>;
 
 }  // namespace freezeframe

@@ -72,6 +72,7 @@ struct Question {
   Nodes roster;  // From the catalogue. The replicas themselves may know better.
   Query query;
   std::uint32_t groups_known = 0;  // As in a Read.
+  Life life{};                     // Of the dataset.
 };
 
 // Always final.

@@ -54,6 +54,24 @@ tests:
           - exp_labels: {severity: ticket, job: freezeframe, instance: a}
             exp_annotations: {summary: "a does not answer."}
 
+  - name: a group's nodes start on empty folders, and another node lacks an archive
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_replica_missing{job="freezeframe",instance="a",group="1"}', values: 1x100}
+      - {series: 'freezeframe_replica_missing{job="freezeframe",instance="b",group="1"}', values: 1x40 stale}
+      - {series: 'freezeframe_replica_missing{job="freezeframe",instance="a",group="7"}', values: 1x100}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: FreezeframeGroupDown
+        exp_alerts:
+          - exp_labels: {severity: page, group: 1}
+            exp_annotations: {summary: "Group 1 has fewer than two working replicas."}
+      - eval_time: 20m
+        alertname: FreezeframeReplicaMissing
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a lacks 2 of its replicas."}
+
   - name: no node was ever seen
     interval: 15s
     input_series:

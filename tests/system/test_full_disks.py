@@ -5,7 +5,6 @@ import time
 import pytest
 from disks import MB, fill, make_room
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import held_by, state_of, status
 from usage import EXPIRED, MakeCluster, digest, loaded, now, save
 
@@ -68,7 +67,6 @@ def test_one_full_replica_is_freed_by_a_retention(make_cramped: MakeCluster) -> 
                and is_read(cluster, now(-1), "--replica", 0), 90)
 
 
-@known_bug("with one node dead, a disk that was full for a moment stops the group for good")
 def test_a_group_with_a_dead_node_outlasts_a_passing_disk_error(make_cramped: MakeCluster) -> None:
     cluster = make_cramped({1: 300}, spares=1)
     loaded(cluster, sensors=400, rate=1000)

@@ -6,12 +6,10 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
-from known_bugs import known_bug
 from nodes import dead, kill_nodes, start_again_with_nothing, start_nodes
 from usage import MakeCluster, agreed_digests, digests, now, rows, save
 
 
-@known_bug("one node on a folder of another life takes over its healthy group")
 @pytest.mark.parametrize("origin", ["before-starting-again", "another-cluster"])
 def test_a_foreign_folder_changes_no_answer(
         make_cluster: MakeCluster, tmp_path: Path, origin: str) -> None:
@@ -38,7 +36,6 @@ def test_a_foreign_folder_changes_no_answer(
     assert after[2] in (before[2], "exit 5")  # It may be refused.
 
 
-@known_bug("after a forced recovery, the node that was given up makes the replicas differ")
 @pytest.mark.parametrize("writes", [3, 12], ids=["soon", "many-terms-later"])
 def test_a_node_that_returns_after_a_forced_recovery_changes_no_answer(
         trio: Cluster, writes: int) -> None:

@@ -3,12 +3,10 @@
 import time
 
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead, healthy, held_by, page, settle, start_nodes, status
 from usage import import_text, place, save
 
 
-@known_bug("a lost group has no metrics, and every /healthz is 200")
 def test_a_group_that_starts_on_empty_folders_raises_the_alarm(cluster: Cluster) -> None:
     place(cluster, "relay", 1)
     save(cluster, "relay")
@@ -23,7 +21,6 @@ def test_a_group_that_starts_on_empty_folders_raises_the_alarm(cluster: Cluster)
                            for node in cluster.nodes), 15)
 
 
-@known_bug("a node on a new disk is healthy, with no warning, while it lacks most archives")
 def test_a_wiped_node_is_not_well_until_it_has_its_archives(trio: Cluster) -> None:
     def replicas() -> int:
         return len(list(trio.data_dir(0).glob("*/vote")))

@@ -4,7 +4,6 @@ import time
 from pathlib import Path
 
 from harness import PATIENCE_S, Cluster
-from known_bugs import known_bug
 from usage import MakeCluster, load, within
 
 
@@ -23,7 +22,6 @@ def test_a_replacement_outlasts_the_drop_of_a_dataset(make_cluster: MakeCluster)
     assert replacing.returncode == 0, errors
 
 
-@known_bug("a restored cluster's lost directory is made again, although other nodes have data")
 def test_the_data_of_other_nodes_keeps_a_lost_directory_from_being_made_again(
         trio: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
     trio("dataset", "create", "east")

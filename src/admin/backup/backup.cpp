@@ -115,7 +115,9 @@ class Backup {
   }
 
   GroupCopier& copier_for(const Group& group) {
-    return copiers_.try_emplace(group.id, calls_, folder_, group, last_.find(group.id))
+    return copiers_
+        .try_emplace(group.id, calls_, folder_, group, admin_.cached()->life_of(group.id),
+                     last_.find(group.id))
         .first->second;
   }
 

@@ -19,14 +19,16 @@ tl::unexpected<Error> moved_on(NodeId node) {
 }
 
 tl::unexpected<Error> lacks_records(GroupId group) {
-  return fail(ErrorCode::unsafe,
-              "{} has lost records that the backup there has, as by a forced recovery. Keep that "
-              "backup, and give another folder",
-              describe_group(group));
+  return fail(
+      ErrorCode::unsafe,
+      "{} may have lost records that the backup there has, as by a forced recovery. Keep that "
+      "backup, and give another folder",
+      describe_group(group));
 }
 
 // Whether `now` has every stream that was copied under `then`, or has folded it into its base.
 bool carries_on(const Config& now, const Config& then) {
+  if (now.recovery && now.recovery->term != then.recovery.value_or(Recovery()).term) return false;
   return std::ranges::all_of(then.streams, [&](const Stream& copied) {
     const Stream* stream = now.find(copied.id);
     if (stream == nullptr)
@@ -37,11 +39,12 @@ bool carries_on(const Config& now, const Config& then) {
 
 }  // namespace
 
-GroupCopier::GroupCopier(NodeCalls& calls, BackupFolder& folder, const Group& group,
+GroupCopier::GroupCopier(NodeCalls& calls, BackupFolder& folder, const Group& group, Life life,
                          const GroupCopy* last)
     : calls_(calls),
       folder_(folder),
       roster_(group.roster.begin(), group.roster.end()),
+      life_(life),
       last_(last),
       copy_(last != nullptr ? *last : GroupCopy{group.id, group.roster.back()}) {
   copy_.digest.reset();
@@ -99,6 +102,7 @@ Result<> GroupCopier::catch_up(bool new_base) {
 
 Result<ReplicaStatus> GroupCopier::status_of(NodeId node) {
   ReplicaStatus status = TRY(calls_.status(node, copy_.id));
+  discount_if_foreign(status, life_);
   if (is_verified(status)) return status;
   return fail(ErrorCode::unavailable, "{} has not caught up{}{}", name_of(node),
               status.trouble.empty() ? "" : ": ", status.trouble);

@@ -10,7 +10,8 @@ namespace freezeframe::backup {
 
 class GroupCopier {
  public:
-  GroupCopier(NodeCalls& calls, BackupFolder& folder, const Group& group, const GroupCopy* last);
+  GroupCopier(NodeCalls& calls, BackupFolder& folder, const Group& group, Life life,
+              const GroupCopy* last);
 
   // Turns to the replica with the highest frontier, if that is over `slack` ahead of the present
   // one's: one that is full or cut off stays verified. Gives the clocks of those that answered.
@@ -49,6 +50,7 @@ class GroupCopier {
   NodeCalls& calls_;
   BackupFolder& folder_;
   Nodes roster_;
+  Life life_;
   const GroupCopy* last_;
   GroupCopy copy_;
   Instant revised_to_ = beginning_of_time;

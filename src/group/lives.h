@@ -1,0 +1,35 @@
+// I1 to I3: keeps a replica apart from any other life of its cluster or its dataset.
+#pragma once
+
+#include "group/terms.h"
+#include "wire/message.h"
+
+namespace freezeframe::protocol {
+
+class Lives {
+ public:
+  Lives(ReplicaState& state, Terms& terms) : state_(state), terms_(terms) {}
+
+  // Whether the message is of this replica's life. One that is not must have no effect.
+  bool admits(Peer from, const Message& message, Now now);
+
+  // Takes note of the life that an admitted message shows. It may write the vote.
+  void learn(Peer from, const Message& message);
+
+  // Two peers have refused this replica, so its data is to be set aside.
+  bool disowned() const { return disowned_by_.size() >= 2; }
+
+  // For `status`. Empty unless it has lately refused a peer, or been refused.
+  std::string trouble(Now now) const;
+
+ private:
+  bool is_foreign(Peer from, Life life) const;
+  void refuse(NodeId node, Life life, const Hello& hello, Now now);
+
+  ReplicaState& state_;
+  Terms& terms_;
+  Nodes disowned_by_;
+  std::map<NodeId, Uptime> refused_at_;
+};
+
+}  // namespace freezeframe::protocol
