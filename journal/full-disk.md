@@ -20,11 +20,8 @@ Worse, `dataset set --retention` exited 5, and then took effect when the disk wa
 
 ## Which clock retention follows
 
-A replica's own clock would let one wrong clock delete history. The middle of three needs two to be wrong, and the frontier and the
-holds still bound it. The peers' clocks are used as last heard, and not carried forward, so a stale one only delays expiry. The
-simulator's checker had to learn the same rule; it still fails any expiry past the frontier, or past what two clocks have reached.
-
-The price: after a stall longer than the retention, the backlog expires as it arrives, and a `watch` that waited gets `expired`.
+It first followed the middle of the three wall clocks. That was a mistake: [two wrong clocks deleted history](wrong-clocks-deleted-history.md).
+It now follows a count of monotonic time, which goes on in a stall only while the disk is nearly full.
 
 ## A second trap
 

@@ -143,6 +143,16 @@ TEST_F(Damage, InAFileThatNoPeerHasIsRepairedByTakingAPeersBase) {
   traffic.check_all(rig);
 }
 
+TEST_F(Damage, ThatAPeersBaseSharesStaysNamed) {
+  fill(100);
+  const std::string path = tree_of(rig).begin()->first;
+  flip(path, 0);
+  ASSERT_TRUE(peer.disk.remove(path));
+  rig.run_with({&peer}, 10s);
+  for (int look = 0; look < 20; ++look, rig.run_with({&peer}, 100ms))
+    ASSERT_NE(rig->usage().trouble.find(path), std::string::npos);
+}
+
 TEST_F(Damage, IsNotCopied) {
   fill(100);
   flip(tree_of(rig).begin()->first, 0);
