@@ -3,18 +3,31 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "devices/sensor_choice.h"
 #include "formats/c37/capture.h"
+#include "formats/c37/data.h"
 
 namespace freezeframe {
 namespace {
 
 using formats::c37::host_tag;
 
-std::string_view host_of(const SensorSpec& sensor) {
-  const auto tag = std::ranges::find(sensor.tags, host_tag, &Tag::key);
+std::string_view tag_of(const SensorSpec& sensor, std::string_view key) {
+  const auto tag = std::ranges::find(sensor.tags, key, &Tag::key);
   return tag != sensor.tags.end() ? std::string_view(tag->value) : std::string_view();
+}
+
+std::string_view host_of(const SensorSpec& sensor) { return tag_of(sensor, host_tag); }
+
+// Another device of that host, or values that another frame has scaled.
+bool is_apart(const SensorSpec& known, const SensorSpec& given) {
+  return std::ranges::any_of(std::array{formats::c37::port_tag, formats::c37::scales_tag},
+                             [&](std::string_view key) {
+                               return !tag_of(known, key).empty() && !tag_of(given, key).empty() &&
+                                      tag_of(known, key) != tag_of(given, key);
+                             });
 }
 
 }  // namespace
@@ -41,8 +54,8 @@ std::string CapturedNames::choose(const formats::Recording& recording,
     if (!known) return possible.empty() ? name : possible;
     const std::string& id = known->installation.device;
     formats::Recording empty{given};
-    if (taken.contains(name) || (!id.empty() && id != given.installation.device) ||
-        !fit(empty, known->channels))
+    if (taken.contains(name) || is_apart(*known, given) ||
+        (!id.empty() && id != given.installation.device) || !fit(empty, known->channels))
       continue;
     if (host_of(*known) == host_of(given)) return name;
     if (possible.empty() && (host_of(*known).empty() || host_of(given).empty())) possible = name;

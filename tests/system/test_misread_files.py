@@ -94,14 +94,17 @@ def datagrams(numbers: range) -> list[Packet]:
     return [Packet(4713, data(SOC * RATE + n, (0, n))) for n in numbers]
 
 
-def import_capture(cluster: Cluster, packets: list[Packet]) -> tuple[list[int], bool]:
+def import_capture(cluster: Cluster, packets: list[Packet], *flags: str,
+                   name: str = "wire.pcap") -> tuple[list[int], bool]:
     """The magnitudes that were stored, and whether there was a note or an error about the file."""
     content = [struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1)]
     for number, packet in enumerate(packets):
         whole = packet.ethernet(number)
         second, part = divmod(number, RATE)
         content += struct.pack("<4I", SOC + second, part * 20_000, len(whole), len(whole)), whole
-    done = import_text(cluster, "wire.pcap", b"".join(content), "--dataset", "wire", expect=None)
+    done = import_text(cluster, name, b"".join(content), "--dataset", "wire", *flags, expect=None)
+    if "--keep-open" in flags:
+        return [], False
     return list(map(magnitude, archived(cluster, "wire"))), ".pcap" in done.stdout + done.stderr
 
 
@@ -111,6 +114,17 @@ def test_a_port_with_no_configuration_does_not_borrow_anothers(trio: Cluster) ->
     volts, _ = import_capture(trio, [Packet(4002, CONFIG, 9000 - len(CONFIG)),
                                      *(each for pair in pairs for each in pair)])
     assert 1000 not in volts
+
+
+def test_the_ports_of_one_host_keep_their_sensors_from_file_to_file(trio: Cluster) -> None:
+    def connection(port: int, first: int) -> list[Packet]:
+        return [Packet(port, CONFIG, 9000 + first * FRAME_SIZE - len(CONFIG)),
+                *segments(port, range(first, first + 5), lambda _: port)]
+
+    import_capture(trio, connection(4001, 0) + connection(4002, 10), "--keep-open")
+    import_capture(trio, connection(4002, 20) + connection(4001, 20), name="next.pcap")
+    assert {(each["sensor"], magnitude(each)) for each in archived(trio, "wire")} == {
+        ("North", 4001), ("North~2", 4002)}
 
 
 def test_parts_that_are_out_of_order_are_read_or_counted(trio: Cluster) -> None:

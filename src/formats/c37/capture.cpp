@@ -19,6 +19,9 @@ namespace {
 
 constexpr std::size_t bytes_at_once = 64 << 10;
 
+// A device that dials out has another of these for each connection.
+constexpr std::uint16_t chosen_ports_from = 32'768;
+
 // What a first reading finds out for a second.
 struct Hindsight {
   std::multimap<Origin, Retelling> thirds;
@@ -50,8 +53,12 @@ void note_scales(const Pmu& pmu, const std::string& name, std::set<std::string>&
 // The frames of one IDCODE in one flow.
 class CapturedStream : public StreamDecoder::Listener {
  public:
-  CapturedStream(Findings& findings, std::string host, const std::string& encoding)
-      : decoder(*this, {.encoding = encoding}), findings_(findings), host_(std::move(host)) {}
+  CapturedStream(Findings& findings, std::string host, std::uint16_t port,
+                 const std::string& encoding)
+      : decoder(*this, {.encoding = encoding}),
+        findings_(findings),
+        host_(std::move(host)),
+        port_(port) {}
 
   void on_config(const ConfigPtr& config) override {
     config_ = config;
@@ -63,7 +70,7 @@ class CapturedStream : public StreamDecoder::Listener {
       note_scales(pmu, recording.sensor.name, findings_.notes);
       targets_.push_back({findings_.heard.size(), recording.row_size()});
       const std::size_t place = namesakes[recording.sensor.name]++;
-      findings_.heard.push_back({std::move(recording), host_, place});
+      findings_.heard.push_back({std::move(recording), host_, place, port_});
     }
   }
 
@@ -90,6 +97,7 @@ class CapturedStream : public StreamDecoder::Listener {
 
   Findings& findings_;
   std::string host_;
+  std::uint16_t port_;
   ConfigPtr config_;
   std::vector<Target> targets_;
 };
@@ -196,22 +204,23 @@ class CaptureReader {
                    .emplace(key, Survey{{std::string(payload.sender), payload.port, frame.stream},
                                         payload.is_udp})
                    .first;
-    const Origin& origin = survey->second.origin;
-    StreamDecoder& own = stream_of(key, origin).decoder;
+    StreamDecoder& own = stream_of(key, survey->second).decoder;
     // What another connection was told may be out of date by now.
     if (!payload.is_udp && !survey->second.configures && !survey->second.data) own.interrupt();
     survey->second.add(frame);
     const Instant arrival{std::chrono::seconds(frame.second)};
     if (frame.kind != FrameKind::data) {
       for (auto [join, end] = hindsight_.joins.equal_range(key); join != end; ++join)
-        std::ignore = stream_of(join->second, origin).decoder.take(frame, arrival);
+        std::ignore = stream_of(join->second, survey->second).decoder.take(frame, arrival);
     }
     return own.take(frame, arrival);
   }
 
-  CapturedStream& stream_of(const StreamKey& key, const Origin& origin) {
-    const auto [stream, added] =
-        streams_.try_emplace(key, findings_, origin.host, options_.encoding);
+  CapturedStream& stream_of(const StreamKey& key, const Survey& source) {
+    const Origin& origin = source.origin;
+    const bool serves = !source.is_udp && origin.port < chosen_ports_from;
+    const auto [stream, added] = streams_.try_emplace(key, findings_, origin.host,
+                                                      serves ? origin.port : 0, options_.encoding);
     if (!added) return stream->second;
     const auto joined = hindsight_.described_by.find(key);
     const Origin& teller = joined != hindsight_.described_by.end() ? joined->second : origin;

@@ -9,6 +9,9 @@ namespace freezeframe::formats::c37 {
 // The tag that says which host a capture has a PMU from.
 constexpr std::string_view host_tag = "host";
 
+// And the TCP port that it serves there, since a terminal server has one for each device.
+constexpr std::string_view port_tag = "port";
+
 // Also true of raw bytes that start in the middle of a frame.
 bool is_capture(ByteSpan file);
 

@@ -77,9 +77,16 @@ void drop_wild_times(Recording& recording, std::vector<std::string>& notes) {
   recording = recording.select(rows);
 }
 
+bool share_a_time(const Recording& one, const Recording& other) {
+  return std::ranges::any_of(
+      other.times, [&](SensorTime time) { return std::ranges::binary_search(one.times, time); });
+}
+
 bool is_same_source(const Heard& known, const Heard& other) {
   const SensorSpec& sensor = known.recording.sensor;
-  return known.place == other.place && sensor.channels == other.recording.sensor.channels &&
+  const bool same_port = known.port == other.port || known.port == 0 || other.port == 0;
+  return (same_port || share_a_time(known.recording, other.recording)) &&
+         known.place == other.place && sensor.channels == other.recording.sensor.channels &&
          sensor.tags == other.recording.sensor.tags &&
          !contradict(known.recording, other.recording);
 }
@@ -139,6 +146,8 @@ Contents sort_into_sensors(std::vector<Heard> heard) {
   }
   for (Heard& source : sources) {
     copies += drop_copies(source.recording);
+    if (source.port != 0)
+      source.recording.sensor.tags.push_back({std::string(port_tag), std::to_string(source.port)});
     contents.recordings.push_back(std::move(source.recording));
   }
   if (copies > 0)

@@ -8,8 +8,9 @@ namespace freezeframe::formats::c37 {
 // One PMU's frames in one stream, under one configuration, in the order in which they came.
 struct Heard {
   Recording recording;
-  std::string sender;     // Empty if the capture does not say.
-  std::size_t place = 0;  // Among the PMUs of its frame that have its name.
+  std::string sender;      // Empty if the capture does not say.
+  std::size_t place = 0;   // Among the PMUs of its frame that have its name.
+  std::uint16_t port = 0;  // That it serves by TCP, or else zero.
 };
 
 // Joins those that are one PMU heard on several connections, and names the others apart. Leaves
