@@ -1,7 +1,8 @@
 # One libFuzzer program for each file here. `run` configures the build that they need.
 set(parsers runtime/cluster_file runtime/address runtime/whole_file text/time_text text/cells
             text/channel_columns bench/load/scenario bench/load/scenario_file devices/settings
-            runtime/frames runtime/log write/json_record write/json_values)
+            runtime/frames runtime/log write/json_record write/json_values
+            export/bundle_parsing)
 list(TRANSFORM parsers REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0.cpp")
 file(GLOB_RECURSE formats CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/formats/*.cpp)
 file(GLOB world CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/sim/world/*.cpp)
