@@ -47,6 +47,20 @@ void Base::add_lapsed(Key key) {
   }
 }
 
+void Base::add_lapsed(const KeyRun& run) {
+  const auto join = [](KeyRun& first, const KeyRun& next) {
+    if (next.first > first.last() && !first.is_followed_by(next.first)) return false;
+    first.count = std::max(first.count, next.last().seq - first.first.seq + 1);
+    return true;
+  };
+  auto place = std::ranges::upper_bound(lapsed_runs, run.first, {}, &KeyRun::first);
+  const bool joined = place != lapsed_runs.begin() && join(*std::prev(place), run);
+  place = joined ? std::prev(place) : lapsed_runs.insert(place, run);
+  auto next = std::next(place);
+  while (next != lapsed_runs.end() && join(*place, *next)) ++next;
+  lapsed_runs.erase(std::next(place), next);
+}
+
 bool Base::has_lapsed(Key key) const {
   const auto place = std::ranges::lower_bound(lapsed, key);
   return place != lapsed.end() && place->sensor == key.sensor;

@@ -7,6 +7,7 @@
 #include "history/sensor_tails.h"
 #include "history/tree_file.h"
 #include "wire/epoch.h"
+#include "wire/key_runs.h"
 
 namespace freezeframe::storage {
 
@@ -60,15 +61,18 @@ struct Base {
   std::uint64_t first_ordinal = 0;   // The log before this entry is no longer needed.
   std::vector<StreamPrefix> clocks;  // What its skips came to.
 
-  // By sensor: the greatest key whose rejection has expired. A rejected record goes with its batch,
-  // whatever its own time, so the picture at the horizon cannot tell.
+  // By sensor: the greatest key whose rejection has expired, of those not in `lapsed_runs`. A
+  // rejected record goes with its batch, whatever its own time, so the picture at the horizon
+  // cannot tell.
   std::vector<Key> lapsed;
 
   LateFiles late;
   std::optional<Ages> ages;
+  KeyRuns lapsed_runs;  // Each sensor's greatest few such keys, exactly.
 
   void add_lapsed(Key key);
-  bool has_lapsed(Key key) const;
+  void add_lapsed(const KeyRun& run);
+  bool has_lapsed(Key key) const;  // By `lapsed` alone.
 
   Instant at() const { return checkpoint.at; }
   bool keeps(Instant from, Instant to) const;

@@ -9,6 +9,8 @@
 namespace freezeframe::storage {
 namespace {
 
+constexpr std::ptrdiff_t lapsed_runs_max = 8;  // For each sensor.
+
 // Puts an index over each full set of roots of one level. A damaged child only postpones that.
 Result<> index_roots(Tree& tree, const HistoryShape& shape, BaseChange& change) {
   const std::size_t fanout = shape.fanout;
@@ -95,9 +97,17 @@ void Lapses::note(const Records& rejected, Instant reach, Base& base) const {
   for (std::size_t row = 0; row < rejected.size(); ++row) {
     const Key key = position_of(rejected, row).key;
     if (is_amendment(key) || base.has_lapsed(key)) continue;
+    base.add_lapsed(KeyRun{key});
+    KeyRuns& runs = base.lapsed_runs;
+    const auto least = std::ranges::lower_bound(runs, Key{key.sensor}, {}, &KeyRun::first);
+    if (runs.end() - least <= lapsed_runs_max || least[lapsed_runs_max].first.sensor != key.sensor)
+      continue;
+    const Key dropped = least->last();
+    runs.erase(least);
     const auto latest = sensor_tails->tail(key.sensor).value_or(SensorTail()).latest;
-    if (latest && latest->key < key && latest->stamp.instant - stamps_ahead_max > reach) continue;
-    base.add_lapsed(key);
+    if (latest && latest->key < dropped && latest->stamp.instant - stamps_ahead_max > reach)
+      continue;
+    base.add_lapsed(dropped);
   }
 }
 

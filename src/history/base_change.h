@@ -12,9 +12,9 @@ struct BaseStep {
   Instant horizon;       // Or the new base, if that is earlier.
 };
 
-// Notes the keys of rejections that expire. Each stands for all lower keys of its sensor too. So
-// one is left out if the sensor has since gone back to lower keys, or they would be refused for
-// ever.
+// Notes the keys of rejections that expire. Past a few runs of them, the least stands for all lower
+// keys of its sensor too. So it is left out if the sensor has since gone back to lower keys, or
+// they would be refused for ever.
 struct Lapses {
   std::shared_ptr<const SensorTails> sensor_tails;
   Duration stamps_ahead_max;

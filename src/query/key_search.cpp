@@ -24,8 +24,7 @@ class Passed {
   }
 
   bool has(const Key& key) const {
-    const auto lapsed = std::ranges::lower_bound(base_.lapsed, key);
-    if (lapsed != base_.lapsed.end() && lapsed->sensor == key.sensor) return true;
+    if (base_.has_lapsed(key)) return true;
     if (!latest_) return false;
     const Count* count = counts_.find(key);
     if (counts_.may_have_forgotten(key) || (count == nullptr && key <= unlisted_through_))
@@ -74,6 +73,9 @@ class KeySearch {
       for (Key key = run.first; key.seq - run.first.seq < run.count; ++key.seq) {
         if (found_[place++]) {
           append_key(runs.known, key);
+        } else if (contains(base.lapsed_runs, key)) {
+          append_key(runs.expired, key);
+          append_key(runs.retained.lapsed, key);
         } else if (passed.has(key)) {
           append_key(runs.expired, key);
         }

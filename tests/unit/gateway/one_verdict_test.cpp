@@ -219,6 +219,16 @@ TEST_F(Expired, AKeyThatThisRunHasJustMadeIsNew) {
   }
 }
 
+TEST_F(Expired, ARejectionIsRememberedAndShutsOutNoLowerKey) {
+  const Reading wild{sensor, 1000, rig.now() + 6s};
+  ASSERT_EQ(verdict_of(wild), "future");
+  restart();
+  outlast_retention();
+  EXPECT_EQ(verdict_of({sensor, 1}), "saved");
+  outlast_retention();
+  EXPECT_EQ(verdict_of(wild), "unknown");
+}
+
 TEST_F(Expired, ALowerKeyWhoseTimeIsKeptIsLogged) {
   const Reading old{sensor, 5, rig.now()};
   ASSERT_EQ(verdict_of(old), "saved");

@@ -314,6 +314,7 @@ TEST(Store, OneWildKeyDoesNotExpireAllThatFollow) {
     }
     ASSERT_GT(rig->horizon(), start + 400ms);
     EXPECT_FALSE(has_expired(rig, 2002)) << log_bytes;
+    EXPECT_TRUE(has_expired(rig, 1'000'000)) << log_bytes;
   }
 }
 
