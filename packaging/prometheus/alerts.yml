@@ -29,14 +29,14 @@ groups:
       - alert: FreezeframeGroupDown
         expr: |
           sum by (group) (freezeframe:replica_working) < 2
-          or count by (group) (freezeframe_replica_missing) >= 2
+          or sum by (group) (freezeframe_replica_missing) >= 2
         for: 1m
         labels: {severity: page}
         annotations:
           summary: Group {{ $labels.group }} has fewer than two working replicas.
 
       - alert: FreezeframeReplicaMissing
-        expr: count by (instance) (freezeframe_replica_missing) > 0
+        expr: sum by (instance) (freezeframe_replica_missing) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -72,14 +72,13 @@ void add_node_metrics(Metrics& metrics, const NodeStatus& status) {
   double archives = 0;
   double archive_bytes = 0;
   for (const auto& [group, replica] : status) {
-    if (replica.missing) {
-      metrics.gauge("replica_missing", "1 for a replica that this node should have, and lacks.", 1,
-                    {{"group", group_label(group)}});
-    } else if (is_sound_archive(replica)) {
+    if (is_sound_archive(replica)) {
       ++archives;
       archive_bytes += static_cast<double>(replica.stored_bytes);
-    } else if (replica.role != Standing::absent) {
-      add_replica_metrics(metrics, group, replica);
+    } else if (replica.role != Standing::absent || replica.missing) {
+      metrics.gauge("replica_missing", "1 for a replica that this node should have, and lacks.",
+                    replica.missing ? 1 : 0, {{"group", group_label(group)}});
+      if (!replica.missing) add_replica_metrics(metrics, group, replica);
     }
   }
   metrics.gauge("finished_archives", "Sound replicas of finished archives.", archives);

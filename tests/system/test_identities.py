@@ -5,9 +5,13 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import Cluster
-from nodes import dead, kill_nodes, start_again_with_nothing, start_nodes
-from usage import MakeCluster, agreed_digests, digests, now, rows, save
+from harness import Cluster, eventually
+from nodes import dead, healthy, kill_nodes, settle, start_again_with_nothing, start_nodes
+from usage import MakeCluster, Script, agreed_digests, digests, group_of, now, place, rows, save
+
+
+def warnings(cluster: Cluster) -> str:
+    return str(cluster("status", expect=None).stdout)
 
 
 @pytest.mark.parametrize("origin", ["before-starting-again", "another-cluster"])
@@ -29,11 +33,71 @@ def test_a_foreign_folder_changes_no_answer(
     with dead(cluster, 2):
         shutil.rmtree(cluster.data_dir(2))
         old_disk.rename(cluster.data_dir(2))
-    time.sleep(5)
 
-    after = digests(cluster, stamp, wait="10s")
-    assert after[:2] == before[:2]
-    assert after[2] in (before[2], "exit 5")  # It may be refused.
+    eventually(lambda: "was set aside" in warnings(cluster))
+    settle(cluster)
+    assert digests(cluster, stamp) == before
+    assert (cluster.data_dir(2) / "group-0.former-1" / "vote").exists()
+    for folder in cluster.data_dir(2).glob("*.former-1"):
+        shutil.rmtree(folder)
+    eventually(lambda: "was set aside" not in warnings(cluster))
+
+
+def test_a_foreign_folder_waits_by_name_while_its_group_has_no_majority(
+        trio: Cluster, tmp_path: Path) -> None:
+    save(trio, "old-relay")
+    trio.down()
+    trio.data_dir(2).rename(tmp_path / "old-disk")
+    start_again_with_nothing(trio)
+    stamp = save(trio, "new-relay", 7)
+    before = agreed_digests(trio, stamp)
+
+    with dead(trio):
+        shutil.rmtree(trio.data_dir(2))
+        (tmp_path / "old-disk").rename(trio.data_dir(2))
+    eventually(lambda: "refuses node 2, whose data is of another life" in warnings(trio))
+    assert digests(trio, stamp, wait="1s") == ["exit 5"] * 3
+
+    trio.wipe(2)
+    start_nodes(trio, 2)
+    settle(trio)
+    assert digests(trio, stamp) == before
+
+
+def test_a_whole_group_of_another_life_neither_answers_nor_takes_records(
+        cluster: Cluster, tmp_path: Path) -> None:
+    place(cluster, "old-relay", 1)
+    save(cluster, "old-relay")
+    cluster.down()
+    for node in 3, 4, 5:
+        cluster.data_dir(node).rename(tmp_path / f"old-{node}")
+    start_again_with_nothing(cluster)
+    cluster("sensors", "first", "second", "--add", "v")
+    cluster("sensors", "second", "--move-to", 1)
+
+    with dead(cluster, 3, 4, 5):
+        for node in 3, 4, 5:
+            shutil.rmtree(cluster.data_dir(node))
+            (tmp_path / f"old-{node}").rename(cluster.data_dir(node))
+
+    eventually(lambda: "another life" in cluster("status").stdout)
+    eventually(lambda: not healthy(cluster, 3))
+    assert "another life" in cluster("at", "now", "--wait", "2s", expect=4).stderr
+
+
+def test_a_drop_in_another_life_deletes_nothing(trio: Cluster, tmp_path: Path) -> None:
+    trio("dataset", "drop", "live", "--yes")
+    trio.down()
+    trio.data_dir(2).rename(tmp_path / "old-disk")
+    start_again_with_nothing(trio)
+    stamp = save(trio, "relay")
+    before = agreed_digests(trio, stamp)
+
+    with dead(trio, 2):
+        shutil.rmtree(trio.data_dir(2))
+        (tmp_path / "old-disk").rename(trio.data_dir(2))
+
+    eventually(lambda: digests(trio, stamp, wait="1s") == before)
 
 
 @pytest.mark.parametrize("writes", [3, 12], ids=["soon", "many-terms-later"])
@@ -55,6 +119,32 @@ def test_a_node_that_returns_after_a_forced_recovery_changes_no_answer(
     expected = rows(trio, *read, 1)
 
     start_nodes(trio, 0)
-    time.sleep(5)
 
+    eventually(lambda: "`group-0.former-1`" in warnings(trio) or "1 more" in warnings(trio))
+    settle(trio)
     assert [rows(trio, *read, replica) for replica in range(3)] == [expected] * 3
+
+
+def test_a_running_writer_and_a_paused_replica_outlast_a_forced_recovery(cluster: Cluster) -> None:
+    cluster("replace", "--after", "never")
+    save(cluster, "first")
+    save(cluster, "relay")
+    assert group_of(cluster, "relay") == 1
+    script = Script(cluster)
+    script.save("relay", 2)
+    cluster.kill(5)
+    script.keep_saving(0.5, "relay", value=3)
+
+    with cluster.paused(3):
+        cluster.wipe(4)
+        start_nodes(cluster, 4, 5)
+        eventually(lambda: "Recovered" in cluster(
+            "recover", "--trust-disks", "--yes", expect=None).stdout)
+        read = "range", "@0", script.save("relay", 4), "--replica"
+        expected = rows(cluster, *read, 1)
+        assert expected[-1]["values"]["v"] == 4
+
+    eventually(lambda: "was set aside" in warnings(cluster))
+    script.save("relay", 5)
+    settle(cluster)
+    assert [rows(cluster, *read, replica) for replica in range(3)] == [expected] * 3

@@ -1,0 +1,18 @@
+# Many slow sensors swelled the index
+
+**How it showed.** With 50,000 sensors at 4 records a second, 267 MB of records took 727 MB of disk, and each node 1.4 GB of
+memory.
+
+**Cause.** An index has about 770 bytes for each such sensor in each of 16 blocks, and a block of 10 MB had only a few
+records of each. All those totals were held as objects, and then again as bytes.
+
+**Fix.** The children are read side by side, a band at a time, and the files are the same bytes. A block is now at least four
+times its totals, going by the base's picture, so replicas still cut alike. An index that would pass 64 MB has fewer
+children, down to four.
+
+**Test.** `test_many_slow_sensors_do_not_swell_the_index`.
+
+**Cost.** Past about 3,400 sensors in a group the log is longer, up to 270 MB, so a start and a search for one recent sensor
+take longer. Past about 85,000 the blocks stop growing.
+
+**What failed.** An index with no totals would be smaller still, but the last release would read it as having no records.
