@@ -92,14 +92,16 @@ struct GatewayStatus {
   std::uint64_t streams_opened = 0;
   std::size_t buffered_bytes = 0;
   std::optional<Error> trouble;  // What is keeping records from their verdicts, if known.
-  bool stopped = false;          // Another gateway took the slot, or the archive was finished.
+  bool stopped = false;          // The slot was taken, or the dataset finished or dropped.
 
   std::uint64_t late_backlog = 0;  // Of the pending: those that no seal waits for.
   std::uint64_t lost = 0;          // `overloaded` or `unknown`, or damaged in the spool.
-  std::optional<Span> lost_span;   // The last run was killed, and may have lost what came in this.
+  std::optional<Span> lost_span;   // A kill, or damage to the spool, may have lost what came in it.
   std::uint64_t spooled_bytes = 0;
   std::uint64_t spool_failures = 0;    // How often it has become full, or its disk has failed.
   std::optional<Error> spool_trouble;  // While that lasts.
+  std::uint64_t unsent =
+      0;  // In the spool, but of an earlier dataset of this name. They stay there.
 };
 
 // Thread-safe. It owns two threads: one stamps and sends, and one talks to the directory. For each

@@ -193,7 +193,10 @@ class Gateway::Impl {
 
   void keep_in_touch() {
     while (rest()) {
-      if (admin_->catalog(timing::refresh_wait)) {
+      const Result<CatalogPtr> fetched = admin_->catalog(timing::refresh_wait);
+      if (!fetched && fetched.error().code == ErrorCode::not_found) {
+        thread_.call([&](Core& core, Now /*now*/) { core.stop(fetched.error()); });
+      } else if (fetched) {
         // Without the directory this is the old catalogue, which shows nothing to be missing.
         const auto tell = admin_->stale() ? &Core::set_catalog : &Core::on_catalog_fetched;
         thread_.call([&](Core& core, Now /*now*/) { (core.*tell)(catalog()); });

@@ -7,7 +7,9 @@
 #include <charconv>
 #include <mutex>
 
-#include "base/codec.h"
+#include "formats/characters.h"
+#include "gateway/spool/marker.h"
+#include "gateway/spool/spool.h"
 #include "runtime/data_folder.h"
 #include "runtime/whole_file.h"
 
@@ -59,34 +61,31 @@ std::map<std::uint64_t, std::string> record_files_in(const fs::path& folder) {
 Result<> move_file(const fs::path& from, const fs::path& to) {
   if (::rename(from.c_str(), to.c_str()) == 0) return sync_names_in(to.parent_path());
   if (errno != EXDEV) return fail_errno("move", from.string());
-  TRY(replace_whole_file(to, TRY(read_whole_file(from)), Secrecy::owner_only));
+  TRY(replace_whole_file(to, TRY(read_whole_file(from, SIZE_MAX)), Secrecy::owner_only));
   if (::unlink(from.c_str()) != 0) return fail_errno("remove", from.string());
   return {};
 }
 
-// The marker of a run that was killed. Among another run's files, the last entry no longer shows
-// until when it lived, so all from its start is in doubt.
+// The marker of a run that was killed. Of two, the longer span stands.
 Result<> move_marker(const fs::path& from, const fs::path& to) {
-  const std::array markers{read_whole_file(from / "running"), read_whole_file(to / "running")};
-  if (!markers[0] && !markers[1]) return {};
-  std::string marker = markers[0].value_or("");
-  if (markers[1] || !record_files_in(to).empty()) {
-    Instant began = end_of_time;
-    for (const Result<std::string>& each : markers) {
-      if (each && each->size() >= sizeof began)
-        began = std::min(began, load<Instant>(reinterpret_cast<const std::uint8_t*>(each->data())));
-    }
-    const std::array both{began, began};
-    marker.assign(reinterpret_cast<const char*>(both.data()), sizeof both);
+  const std::array markers{from / Spool::marker_path, to / Spool::marker_path};
+  std::error_code error;
+  if (!fs::exists(markers[0], error) && !error) return {};
+  Instant lost_from = end_of_time;
+  for (const fs::path& path : markers) {
+    if (!fs::exists(path, error) && !error) continue;
+    const std::string marker = TRY(read_whole_file(path));
+    lost_from = std::min(lost_from, decode_marker(formats::as_bytes(marker)).value_or(Instant{}));
   }
-  TRY(replace_whole_file(to / "running", marker, Secrecy::owner_only));
-  ::unlink((from / "running").c_str());
+  TRY(replace_whole_file(markers[1], formats::as_text(encode_marker(lost_from, lost_from)),
+                         Secrecy::owner_only));
+  ::unlink(markers[0].c_str());
   return {};
 }
 
 Result<> move_spool(const fs::path& from, const fs::path& to) {
   std::error_code error;
-  if (!fs::is_empty(from, error)) TRY(move_marker(from, to));
+  TRY(move_marker(from, to));
   const auto present = record_files_in(to);
   std::uint64_t serial = present.empty() ? 0 : present.rbegin()->first + 1;
   for (const auto& [former, name] : record_files_in(from))

@@ -1,5 +1,7 @@
 #include "client/gateway_thread.h"
 
+#include <fmt/ranges.h>
+
 #include "client/timing.h"
 #include "runtime/log.h"
 #include "text/time_text.h"
@@ -8,8 +10,17 @@ namespace freezeframe::gateway {
 namespace {
 
 std::string describe(const GatewayStatus::Span& lost) {
-  return fmt::format("its last run was killed, so what it heard from {} to {} may be lost",
-                     format_instant(lost.from), format_instant(lost.to));
+  return fmt::format(
+      "its last run was killed or its spool is damaged, so what it heard from {} to {} may be lost",
+      format_instant(lost.from), format_instant(lost.to));
+}
+
+std::string describe_unsent(const Core& core) {
+  const std::vector<std::string>& files = core.spool()->unsent_files();
+  return fmt::format(
+      "its spool holds {} records of an earlier dataset or cluster of the same name, which are not "
+      "sent: remove {} once they are not wanted",
+      core.status().unsent, fmt::join(files, ", "));
 }
 
 std::unique_ptr<Interposer> network_hook_of(const GatewayOptions& options) {
@@ -29,6 +40,7 @@ CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr 
       core_(hook_ ? *hook_ : static_cast<Interposer&>(carriers_), observed(std::move(setup)),
             std::move(catalog), loop_->now()) {
   core_.add_source(inbox_);
+  carriers_.life = core_.life();
   carriers_.machine = this;
   if (!hook_) return;
   hook_->network = &carriers_;
@@ -43,6 +55,7 @@ CoreThread::~CoreThread() {
 Setup CoreThread::observed(Setup setup) {
   setup.spool_disk = spool_disk_.get();
   setup.workers = &loop_->workers();
+  if (hooks_ != nullptr) setup.lost_from = hooks_->lost_from;
   setup.options.on_verdicts = [this, listener = setup.options.on_verdicts](const Verdicts& each) {
     rejections_.add(each, core_.clock());
     if (listener) listener(each);
@@ -107,10 +120,12 @@ void CoreThread::on_message(Peer from, Message&& message, Now now) {
 // The clock is read afresh, since arrivals are timed by it.
 Uptime CoreThread::on_turn(Now /*at_start*/) {
   const Now now = loop_->now();
-  const bool was_stopped = core_.fatal().has_value();
   inbox_.begin_turn(now.steady);
   const Uptime next = core_.on_turn(now);
-  if (core_.fatal() && !was_stopped) inbox_.close(*core_.fatal());
+  if (core_.fatal() && !std::exchange(stopped_, true)) inbox_.close(*core_.fatal());
+  if (hooks_ != nullptr && hooks_->on_spool_safe && core_.has_spool()) {
+    hooks_->on_spool_safe(core_.spool()->safe_through());
+  }
   // A source that is not being polled stays readable, and would keep the loop spinning.
   if (!sources_.empty() && core_.full() == watching_) {
     watching_ = !watching_;
@@ -219,7 +234,7 @@ Result<> CoreThread::spool_the_rest() {
   loop_->call([&] {
     while (!sources_.empty()) drop(*sources_.back());
     core_.spool_all();
-    tell_of_lost_span();
+    tell_of_losses();
   });
   return wait_for([&](Core& core) -> std::optional<Result<>> {
     if (inbox_.taken_count() < inbox_.put_count() || !core.spooled_all()) return std::nullopt;
@@ -230,8 +245,11 @@ Result<> CoreThread::spool_the_rest() {
   });
 }
 
-// By the first report, the streams have shown how long the last run lived.
-void CoreThread::tell_of_lost_span() {
+void CoreThread::tell_of_losses() {
+  const std::size_t unsent = core_.has_spool() ? core_.spool()->unsent_files().size() : 0;
+  if (std::exchange(unsent_files_told_, unsent) != unsent) {
+    log_event(Level::error, "records_unsent", {{"why", describe_unsent(core_)}});
+  }
   const std::optional<GatewayStatus::Span> lost = core_.status().lost_span;
   if (!lost || std::exchange(told_of_lost_span_, true)) return;
   log_event(Level::warning, "span_may_be_lost",
@@ -267,7 +285,8 @@ GatewayReport CoreThread::report(const Dataset& dataset) {
     rejections = rejections_;
     wall_error = core_.wall_clock_error();
     status = core_.status();
-    tell_of_lost_span();
+    if (status.unsent > 0) report.alarms.push_back(describe_unsent(core_));
+    tell_of_losses();
   });
   for (std::optional next = SensorId{0}; next;) {
     next = loop_->call([&] { return core_.report_clocks(*next, report.clocks); });

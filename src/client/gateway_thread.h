@@ -57,7 +57,7 @@ class CoreThread final : private Machine {
   Result<> wait_for(const Goal& goal, Uptime deadline_max);
   Result<> flush(Uptime deadline_max);
   Result<> spool_the_rest();
-  void tell_of_lost_span();
+  void tell_of_losses();
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer peer, Now now) override { core_.on_disconnect(peer, now); }
   Uptime on_turn(Now now) override;
@@ -80,6 +80,8 @@ class CoreThread final : private Machine {
   std::vector<Source*> sources_;
   bool watching_ = true;
   bool started_ = false;
+  bool stopped_ = false;
+  std::size_t unsent_files_told_ = 0;
   bool told_of_lost_span_ = false;
   std::list<Waiter> waiters_;
 };

@@ -52,6 +52,7 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
   self->feed_ = TRY(Feed::open(settings.devices, {timing::measuring_time, queued_bytes_max}));
   self->former_ = std::make_unique<FormerRuns>(settings, self->admin_->cluster().id);
   self->files_ = std::make_unique<WaitingFiles>(self->former_->waiting_folders(), *self->feed_);
+  self->hooks_.lost_from = self->files_->lost_from();
   self->cluster_file_ = cluster_file;
   self->settings_ = std::move(settings);
   self->opened_ = steady_now();
@@ -77,6 +78,7 @@ Result<> DeviceGateway::connect() {
     return alarms;
   };
   hooks_.path_delay = [this](SensorId sensor) { return delays_.greatest_of(sensor); };
+  hooks_.on_spool_safe = [this](Uptime through) { files_->on_spool_safe(through); };
   former_->take_over_spools();
   inherited_.emplace();
   gateway_ = TRY(Gateway::open(
@@ -95,6 +97,7 @@ Result<> DeviceGateway::connect() {
                       .spool_bytes = settings_.spool_bytes.value_or(GatewayOptions().spool_bytes),
                       .evenly_spaced = true,
                       .session_of = session_of_frame}));
+  hooks_.lost_from.reset();
   explainer_ = gateway_.get();
   const CatalogPtr catalog = gateway_->catalog();
   if (TRY(catalog->dataset(settings_.dataset))->archive) {
@@ -119,6 +122,7 @@ Result<> DeviceGateway::step() {
     return {};
   }
   const GatewayStatus status = gateway_->status();
+  if (status.stopped && status.trouble->code != ErrorCode::denied) return fail(*status.trouble);
   if (status.stopped) {
     return fail(ErrorCode::unsafe,
                 "another gateway has taken the slot '{}': give each its own slot, or set standby = "
@@ -195,16 +199,12 @@ std::size_t DeviceGateway::devices_admitted() {
 
 void DeviceGateway::keep(const std::stop_token& stop) {
   Uptime store_at = long_ago;
-  Uptime spent_since = never;
   Uptime write_metrics_at = settings_.metrics.empty() ? never : long_ago;
   while (!stop.stop_requested()) {
     if (!polled_) feed_->listen();
     if (const Uptime now = steady_now(); now >= store_at) {
       store_at = now + timing::store_every;
-      const bool was_spent = files_->spent();
       store_waiting(timing::store_after);
-      spent_since = was_spent && files_->spent() ? std::min(spent_since, now) : never;
-      if (spent_since != never && now - spent_since >= timing::handed_over_after) files_->remove();
     }
     if (const Uptime now = steady_now(); now >= write_metrics_at) {
       write_metrics_at = now + std::max(timing::store_every, timing::metrics_age_per_device *
@@ -255,8 +255,8 @@ DeviceGateway::Totals DeviceGateway::finish() {
   }
   if (!totals.records.spool_trouble) totals.kept = totals.records.pending;
   stop_keeper();
-  if (totals.finished && files_->spent()) files_->remove();
   store_waiting(0s);
+  files_->close();
   feed_->visit([&](Feed::State& state) {
     totals.unoffered = state.inherited;
     for (const RoutePtr& route : state.router.routes())

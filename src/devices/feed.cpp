@@ -37,6 +37,7 @@ Source::Progress Feed::poll(Instant now, Intake& intake) {
   if (router.drain()) offered_through_ = host_.swept;
   const bool swept = closed_ || sweep(&intake);
   router.flush();
+  state_.offered_at = steady_now();
   if (router.drained()) offered_through_ = host_.swept = closed_ ? now : host_.swept;
   return {now + timing::poll_period, !swept || !router.drained(), offered_through_};
 }
@@ -84,6 +85,7 @@ bool Feed::sweep(const Intake* intake) {
   host_.readable.clear();
   next_readable_ = 0;
   host_.swept = sweep_began_;
+  state_.read_through = sweep_began_ - timing::gathering_max;
   // A link that had nothing then was silent until then, however long this process has paused since.
   if (host_.sweep_began >= tick_at_) {
     tick_at_ = host_.sweep_began + timing::tick_period;

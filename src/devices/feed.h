@@ -18,8 +18,10 @@ class Feed : public Source {
   struct State {
     Router router;
     std::vector<std::unique_ptr<Device>> devices;
-    RouteLosses inherited;  // Of records that an earlier run left waiting.
-    Duration lateness{};    // The dataset's, once it is known.
+    RouteLosses inherited;                     // Of records that an earlier run left waiting.
+    Duration lateness{};                       // The dataset's, once it is known.
+    Instant read_through = beginning_of_time;  // No frame that came by then is in a socket.
+    Uptime offered_at = long_ago;              // No record has left its route since.
   };
 
   static Result<std::unique_ptr<Feed>> open(const std::vector<DeviceSettings>& settings,

@@ -72,6 +72,9 @@ class Link {
 
   std::optional<std::uint16_t> stream() const { return stream_; }
   LinkLosses losses() const;
+
+  // When the first of the frames came that wait for a configuration, or `end_of_time`.
+  Instant holds_from() const { return decoder_ ? decoder_->holds_from() : end_of_time; }
   bool buffer_capped() const { return buffer_capped_; }
 
   // Where the settings name no host, only the first that is heard counts. Otherwise it is empty.

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "base/codec.h"
+#include "devices/timing.h"
 #include "formats/characters.h"
 #include "runtime/log.h"
 #include "runtime/whole_file.h"
@@ -46,22 +47,24 @@ std::size_t read_entries(ByteSpan file, std::map<std::uint32_t, Entry>& routes) 
   return 0;
 }
 
-std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder) {
-  std::vector<std::filesystem::path> paths;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
-    if (entry.path().extension() == extension) paths.push_back(entry.path());
-  }
-  return paths;
+Instant earliest_arrival(const Route& route, std::size_t from) {
+  return from < route.queue.size() ? load<Instant>(&route.queue[from + sizeof(SensorTime)])
+                                   : end_of_time;
 }
 
 }  // namespace
 
 WaitingFiles::WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed)
-    : folder_(folders.back()), feed_(feed) {
+    : folder_(folders.back()),
+      feed_(feed),
+      safe_through_(feed.now() - gateway::Spool::span_slack),
+      marker_(folders, safe_through_),
+      lost_from_(marker_.lost_from()) {
+  std::ignore = marker_.state(safe_through_);  // Each `store` tries again, and tells.
   std::map<std::filesystem::path, std::filesystem::path> by_name;  // Oldest first.
   for (const std::filesystem::path& folder : folders) {
-    for (const std::filesystem::path& path : files_in(folder)) by_name[path.filename()] = path;
+    for (const std::filesystem::path& path : RunFile::all_in(folder, extension))
+      by_name[path.filename()] = path;
   }
   for (const auto& [name, path] : by_name) take_up(path);
 }
@@ -75,22 +78,28 @@ std::vector<std::filesystem::path> WaitingFiles::unused_folders(
   std::vector<std::filesystem::path> folders;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(spool, error)) {
-    if (std::ranges::any_of(files_in(entry), is_unused)) folders.push_back(entry);
+    if (std::ranges::any_of(RunFile::all_in(entry, extension), is_unused)) folders.push_back(entry);
   }
   return folders;
 }
 
 void WaitingFiles::take_up(const std::filesystem::path& path) {
-  Descriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  // One that is locked is that of a gateway that still runs.
-  if (descriptor && ::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) return;
-  const Result<std::string> text = read_whole_file(path);
+  std::optional<RunFile> file = RunFile::take_up(path);
+  if (!file) return;
+  const Result<std::string> text = read_whole_file(path, SIZE_MAX);
   if (!text) return log_event(Level::error, "spool_failed", {{"why", text.error().message}});
   std::map<std::uint32_t, Entry> routes;
   if (const std::size_t unread = read_entries(formats::as_bytes(*text), routes); unread > 0) {
     log_event(
         Level::warning, "waiting_records_lost",
         {{"file", path}, {"why", fmt::format("its last {} bytes are torn or damaged", unread)}});
+    // Its first records may have waited long for it, as on a full disk.
+    Instant from = file->made_at() - timing::handed_over_after;
+    for (const auto& [number, entry] : routes) {
+      if (!entry.records.empty())
+        from = std::min(from, load<Instant>(&entry.records[sizeof(SensorTime)]));
+    }
+    lost_from_ = std::min(lost_from_.value_or(from), from);
   }
   feed_.visit([&](Feed::State& state) {
     for (auto& [number, entry] : routes) {
@@ -99,10 +108,17 @@ void WaitingFiles::take_up(const std::filesystem::path& path) {
           ->current = false;
     }
   });
-  inherited_.push_back({path, std::move(descriptor)});
+  inherited_.push_back(std::move(*file));
 }
 
 Result<> WaitingFiles::store(Duration waited) {
+  const Result<> stored = store_due(waited);
+  note_moment(stored.has_value());
+  const Result<> stated = use_moments();
+  return stored ? stated : stored;
+}
+
+Result<> WaitingFiles::store_due(Duration waited) {
   // What a failed write left comes first, so that memory does not grow while the disk is full.
   TRY(write());
   const Instant arrived_by = waited > 0s ? feed_.now() - waited : end_of_time;
@@ -119,6 +135,7 @@ Result<> WaitingFiles::store(Duration waited) {
   });
   for (auto& [route, records] : due) {
     const auto [known, is_new] = numbers_.try_emplace(route, numbers_.size());
+    ++entries_;
     append_entry(unwritten_, {known->second, is_new ? std::optional(route->pmu) : std::nullopt,
                               std::move(records)});
   }
@@ -127,43 +144,53 @@ Result<> WaitingFiles::store(Duration waited) {
 
 Result<> WaitingFiles::write() {
   if (unwritten_.empty()) return {};
-  if (!own_.descriptor) {
-    TRY(make_folders(folder_));
-    own_.path = folder_ /
-                fmt::format("{}-{}{}", wall_now().time_since_epoch().count(), getpid(), extension);
-    // It is locked before it has its name, lest a gateway that is starting take it up.
-    const std::string draft = own_.path.string() + ".new";
-    Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-    if (!file || ::flock(file.get(), LOCK_EX) != 0 ||
-        ::rename(draft.c_str(), own_.path.c_str()) != 0)
-      return fail_errno("create", own_.path.string());
-    own_.descriptor = std::move(file);
-    TRY(sync_names_in(folder_));
-  }
+  if (!own_.descriptor) own_ = TRY(RunFile::create(folder_, extension));
   while (!unwritten_.empty()) {
     const ssize_t written = ::write(own_.descriptor.get(), unwritten_.data(), unwritten_.size());
     if (written < 0) return fail_errno("write", own_.path.string());
     unwritten_.erase(unwritten_.begin(), unwritten_.begin() + written);
   }
-  if (::fdatasync(own_.descriptor.get()) != 0) return fail_errno("sync", own_.path.string());
-  return {};
+  if (::fdatasync(own_.descriptor.get()) == 0) return {};
+  torn_ = true;
+  return fail_errno("sync", own_.path.string());
 }
 
-bool WaitingFiles::spent() {
-  if (inherited_.empty() && numbers_.empty()) return false;
-  return feed_.visit([](Feed::State& state) {
-    return std::ranges::all_of(state.router.routes(),
-                               [](const RoutePtr& route) { return route->stored <= route->first; });
+void WaitingFiles::note_moment(bool stored) {
+  feed_.visit([&](Feed::State& state) {
+    Instant heard = state.read_through;
+    for (const auto& device : state.devices) heard = std::min(heard, device->link.holds_from());
+    bool spent = true;
+    for (const RoutePtr& route : state.router.routes()) {
+      heard = std::min(heard, earliest_arrival(*route, std::max(route->first, route->stored)));
+      spent = spent && route->stored <= route->first;
+    }
+    const bool known = heard != beginning_of_time && (spent || (stored && !torn_));
+    moments_.add(state.offered_at, {known ? heard - gateway::Spool::span_slack : safe_through_,
+                                    spent ? std::optional(entries_) : std::nullopt});
   });
 }
 
-void WaitingFiles::remove() {
-  inherited_.push_back(std::exchange(own_, {}));
-  for (const File& file : std::exchange(inherited_, {})) {
-    if (file.descriptor) ::unlink(file.path.c_str());
+Result<> WaitingFiles::use_moments() {
+  const Uptime through = spool_safe_through_;
+  if (through > long_ago) marker_.remove_inherited();
+  if (const std::optional<Moment> moment = moments_.take_through(through)) {
+    safe_through_ = moment->safe_through;
+    if (moment->spent_after == entries_ && through > long_ago) remove();
   }
+  return marker_.state(safe_through_);
+}
+
+void WaitingFiles::close() {
+  const Uptime offered_at = feed_.visit([](Feed::State& state) { return state.offered_at; });
+  if (offered_at <= spool_safe_through_.load()) marker_.remove();
+}
+
+void WaitingFiles::remove() {
+  own_.remove();
+  for (RunFile& file : std::exchange(inherited_, {})) file.remove();
   numbers_.clear();
   unwritten_.clear();
+  torn_ = false;
 }
 
 }  // namespace freezeframe::devices

@@ -1,12 +1,15 @@
 // Keeps on disk the records that wait on a route, as they do while the cluster cannot register
-// their sensor. The next run takes them up. docs/stored-formats.md has the format.
+// their sensor. The next run takes them up, and reports the span that a kill may have lost.
+// docs/stored-formats.md has the format.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <map>
 
 #include "devices/feed.h"
-#include "runtime/descriptor.h"
+#include "devices/run_marker.h"
+#include "gateway/spool/safety.h"
 
 namespace freezeframe::devices {
 
@@ -18,29 +21,47 @@ class WaitingFiles {
   // The folders within `spool` that have such a file which no gateway has taken up.
   static std::vector<std::filesystem::path> unused_folders(const std::filesystem::path& spool);
 
-  // Writes and syncs the records of each route whose first has waited this long.
+  // Earlier runs may have lost what they heard from this on.
+  std::optional<Instant> lost_from() const { return lost_from_; }
+
+  // From any thread. The gateway's spool has that span, and all that had left its route by then and
+  // has no verdict.
+  void on_spool_safe(Uptime through) { spool_safe_through_ = through; }
+
+  // Writes and syncs the records of each route whose first has waited this long. Then says what is
+  // safe, and removes the files once the spool answers for all their records.
   Result<> store(Duration waited);
 
-  // Whether every record in the files has left its route.
-  bool spent();
-
-  void remove();
+  // Call it once nothing more is heard, and whatever `store` could not keep is counted.
+  void close();
 
  private:
-  struct File {
-    std::filesystem::path path;
-    Descriptor descriptor;  // Locked.
+  // Holds once all that the gateway had been offered by then is safe.
+  struct Moment {
+    Instant safe_through;
+    std::optional<std::uint64_t> spent_after;  // This many entries, all their records had left.
   };
 
   void take_up(const std::filesystem::path& path);
+  Result<> store_due(Duration waited);
   Result<> write();
+  void note_moment(bool stored);
+  Result<> use_moments();
+  void remove();
 
   std::filesystem::path folder_;
   Feed& feed_;
-  std::vector<File> inherited_;
-  File own_;
+  Instant safe_through_;
+  RunMarker marker_;
+  std::optional<Instant> lost_from_;
+  std::atomic<Uptime> spool_safe_through_ = long_ago;
+  gateway::Moments<Moment> moments_;
+  std::vector<RunFile> inherited_;
+  RunFile own_;
   std::map<RoutePtr, std::uint32_t> numbers_;  // Of the routes that `own_` describes.
+  std::uint64_t entries_ = 0;
   Bytes unwritten_;
+  bool torn_ = false;  // A sync of `own_` has failed.
 };
 
 }  // namespace freezeframe::devices

@@ -136,6 +136,7 @@ Result<> apply_entry(const Entry& entry, Catalog& catalog) {
     const auto* put = std::get_if<PutDataset>(&edit);
     if (put != nullptr && catalog.find(put->head.name) == nullptr) {
       catalog.datasets[put->head.name].life = life;
+      catalog.datasets[put->head.name].created = entry.time;
     }
     TRY(std::visit([&](const auto& each) { return apply_edit(each, catalog); }, edit));
   }

@@ -43,8 +43,9 @@ struct Setup {
   std::string owner;       // Names this gateway in others' errors, and in `status`.
   std::uint64_t seed = 0;  // Random, and different at each start.
   std::function<void(const Event&)> on_event;
-  Disk* spool_disk = nullptr;  // With no disk there is no spool.
-  Workers* workers = nullptr;  // For that disk.
+  Disk* spool_disk = nullptr;        // With no disk there is no spool.
+  Workers* workers = nullptr;        // For that disk.
+  std::optional<Instant> lost_from;  // Its sources' earlier runs may have lost all from then on.
 };
 
 // Where a draft is spread out in columns, to be encoded or reported. All share it, so it stays in
@@ -134,6 +135,7 @@ struct Context {
   std::mt19937_64 random;
   KeyMaker keys;
   Slot slot{};
+  std::uint64_t run = 0;  // Higher for a later run of the slot. Zero for a script or a pair.
   CatalogPtr catalog;
   std::uint64_t catalog_fetches = 0;
   const Dataset* dataset = nullptr;

@@ -69,6 +69,9 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
       buffer_limit_(context_.setup.options.buffer_bytes),
       late_paid_at_(now.steady) {
   read_clock(now);
+  if (!context_.is_script() && !context_.setup.options.standby) {
+    context_.run = std::max<std::int64_t>(now.wall.time_since_epoch().count(), 1);
+  }
   context_.reroute = [this](Held held) {
     const Place* place = place_of(held.key.sensor);
     if (place == nullptr) return refuse(held.offer());
@@ -80,20 +83,15 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
 
 void Core::recover() {
   context_.spool = &spool_.emplace(context_, *context_.setup.spool_disk, *context_.setup.workers);
-  remains_ = spool_->recover();
+  spool_->recover(context_.setup.lost_from);
   take_remains();
 }
 
-// The catalogue may be older than the spool, if the directory is away. Then a group's records stay
-// in the spool until it has their sensors, or is known to be whole.
 void Core::take_remains() {
-  for (auto entry = remains_.begin(); entry != remains_.end();) {
-    auto& [group, remains] = *entry;
-    std::erase_if(remains.sensors,
-                  [this](SensorId id) { return place_for_leftovers(id) != nullptr; });
-    const bool waits = !remains.sensors.empty() && context_.catalog_fetches == 0;
-    if (!waits && !remains.parcels.empty()) writer_of(group).take(std::move(remains.parcels));
-    entry = waits ? std::next(entry) : remains_.erase(entry);
+  if (!spool_) return;
+  for (auto& [group, remains] : spool_->take_remains()) {
+    for (const SensorId id : remains.sensors) place_for_leftovers(id);
+    writer_of(group).take(std::move(remains.parcels));
   }
 }
 
@@ -215,6 +213,7 @@ std::span<const Offer> Core::take_some(std::span<const Offer> offers) {
     Frame frame;
     const Place* place = nullptr;
   };
+  const std::span<const Offer> first = offers;
   boost::container::static_vector<Placed, frames_at_once> frames;
   while (!offers.empty() && frames.size() < frames_at_once) {
     const Frame frame = frame_at(offers);
@@ -230,6 +229,7 @@ std::span<const Offer> Core::take_some(std::span<const Offer> offers) {
   for (const auto& [frame, place] : frames) {
     if (place != nullptr) place->live().prefetch(place->index, frame.front().time);
   }
+  if (context_.is_script()) note_times(first.first(first.size() - offers.size()));
   for (const auto& [frame, place] : frames) {
     if (frame.size() == 1) {
       take(place, frame.front());
@@ -238,6 +238,12 @@ std::span<const Offer> Core::take_some(std::span<const Offer> offers) {
     }
   }
   return offers;
+}
+
+void Core::note_times(std::span<const Offer> offers) {
+  for (const Offer& offer : offers) {
+    if (const Place* place = place_of(offer.key.sensor)) place->live().note_time(offer);
+  }
 }
 
 const Core::Place* Core::place_of(SensorId sensor) const {
@@ -399,6 +405,7 @@ Uptime Core::on_turn(Now now) {
     next = std::min(next, writer->judge(news));
   }
   if (!moves_.empty()) advance_moves();
+  if (finish_asked_at_ != never && !finishing_) finish_writers();
   const bool guarded = lift_guards();
   if (causes_.has_outcomes() && now.steady >= forget_at_) {
     forget_at_ = now.steady + forget_every;
@@ -483,9 +490,9 @@ Uptime Core::tend_spool() {
   if (now < spool_at_ && !spool_->closing()) return spool_at_;
   if (spool_->closing()) judge_early();  // There may be no next turn.
   spool_at_ = now + Spool::review_every;
-  for (auto& [group, writer] : writers_)
-    writer.spool(spool_->closing() ? now : now - Spool::patience);
-  spool_->flush(oldest_pending());
+  const Uptime arrived_by = spool_->closing() ? now : now - Spool::patience;
+  for (auto& [group, writer] : writers_) writer.spool(arrived_by);
+  spool_->flush(arrived_by, oldest_pending());
   return spool_at_;
 }
 
@@ -503,8 +510,8 @@ void Core::end_input() {
 }
 
 void Core::finish() {
-  finishing_ = true;
-  for (auto& [group, writer] : all_writers_) writer->finish();
+  finish_asked_at_ = std::min(finish_asked_at_, context_.now.steady);
+  finish_writers();
 }
 
 // ---- State ----
@@ -517,7 +524,7 @@ bool Core::finished() const {
 
 Uptime Core::oldest_pending() const {
   Uptime oldest = context_.early.empty() ? never : context_.early.front().held.arrival.earliest;
-  if (!remains_.empty()) oldest = long_ago;
+  if (spool_ && spool_->has_remains()) oldest = long_ago;
   for (const auto& [group, writer] : all_writers_)
     oldest = std::min(oldest, writer->oldest_pending());
   return oldest;

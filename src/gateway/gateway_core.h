@@ -57,6 +57,10 @@ class Core final : public Machine, private Intake {
 
   // Somebody has been told of `status().lost_span`, so the next run need not repeat it.
   void on_lost_span_told() { spool_->on_lost_span_told(); }
+  const Spool* spool() const { return spool_ ? &*spool_ : nullptr; }
+
+  // Refuses every record from now on, and leaves to the spool what has no verdict.
+  void stop(Error why) { fatal_ = fatal_.value_or(std::move(why)); }
 
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer /*peer*/, Now /*now*/) override {}
@@ -77,6 +81,7 @@ class Core final : public Machine, private Intake {
   std::optional<SensorId> report_clocks(SensorId next, std::vector<ClockReport>& clocks) const;
   const std::optional<Error>& fatal() const { return fatal_; }
   Instant clock() const { return context_.clock; }
+  Life life() const { return context_.dataset->life; }
   Duration wall_clock_error() const { return clock_.wall_error(); }
 
  private:
@@ -104,6 +109,7 @@ class Core final : public Machine, private Intake {
   std::span<const Offer> take_some(std::span<const Offer> offers);
   void take(const Place* place, const Offer& offer);
   void take(Frame frame);
+  void note_times(std::span<const Offer> offers);
   void hear(const Offer& offer);
   void refuse(const Offer& offer);
   void recover();
@@ -129,13 +135,13 @@ class Core final : public Machine, private Intake {
   void plan_move(SensorId sensor);
   void advance_moves();
   bool advance(SensorId sensor, Move& move);
+  void finish_writers();
   bool lift_guards();
   void hand_over(GroupWriter& from);
 
   Context context_;
   OwnClock clock_;
   std::optional<Spool> spool_;
-  std::map<GroupId, Spool::Remains> remains_;
   Causes causes_;
   std::map<GroupId, GroupWriter> writers_;
   std::map<GroupId, ArchiveWriter> archive_writers_;
@@ -152,6 +158,7 @@ class Core final : public Machine, private Intake {
   Uptime spool_at_ = long_ago;
   Uptime forget_at_ = long_ago;
   std::optional<Error> fatal_;
+  Uptime finish_asked_at_ = never;
   bool finishing_ = false;
   bool rerouted_ = false;  // A record has gone to a group whose part of the turn may be over.
 };

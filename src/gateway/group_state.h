@@ -43,6 +43,11 @@ struct GroupState {
   Context& context;
   const GroupId id;
 
+  // What a script has offered here. The frontier waits for it unless that shows there is no need.
+  bool had_recent = false;
+  bool had_old = false;
+  bool had_untimed = false;
+
   Sensors sensors;
   Backlog backlog;
 

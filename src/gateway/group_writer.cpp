@@ -14,6 +14,9 @@ using Presence = SensorState::Presence;
 // Of the backlog. Judging all of it in one turn would make the gateway seem silent.
 constexpr std::size_t replayed_per_turn = 4096;
 
+// A script's record that is this much later than `lateness` allows is no near miss.
+constexpr Duration old_beyond = 1s;
+
 }  // namespace
 
 GroupWriter::GroupWriter(Context& context, Causes& causes, GroupId group)
@@ -55,6 +58,13 @@ void GroupWriter::take(std::vector<Parcel> parcels) {
   group_.backlog.push_front(std::move(parcels));
   flowing_ = flowing_ && group_.backlog.empty();
   loaded_ = loaded_ && group_.backlog.empty();  // This floor may not be the one that decides.
+}
+
+void GroupWriter::note_time(const Offer& offer) {
+  if (group_.had_recent) return;
+  const Duration age_max = context_.limits.lateness + context_.limits.correction_max + old_beyond;
+  const bool old = instant_of(offer.time) < context_.clock - offer.waited - age_max;
+  (is_untimed(offer.flags) ? group_.had_untimed : old ? group_.had_old : group_.had_recent) = true;
 }
 
 void GroupWriter::take_unusual(std::uint32_t index, Offer offer) {
@@ -229,6 +239,15 @@ bool GroupWriter::is_quiet() const {
          group_.side.drafts().oldest() == never;
 }
 
+// P10. With no stream, the frontier could pass an idle script's next record.
+bool GroupWriter::expects_times() const {
+  if (!group_.had_recent && (group_.had_old || group_.had_untimed)) return false;
+  for (std::uint32_t index = 0; index < group_.sensors.size(); ++index) {
+    if (group_.sensors[index].is_here() && !group_.sensors[index].released) return true;
+  }
+  return false;
+}
+
 bool GroupWriter::wants_stream() const {
   if (group_.claims.stopped() || group_.stream.fatal()) return false;
   if (context_.now.steady < kept_open_until_ && group_.stream.is_open()) return true;
@@ -238,7 +257,7 @@ bool GroupWriter::wants_stream() const {
   // A successor may have to follow a sensor through other groups before it is back in this one.
   if (!group_.sensors.any_present())
     return group_.stream.opened() ? awaits_a_sensor_ || sealer_.guard() : visiting_;
-  return !is_idle();
+  return !is_idle() || expects_times();
 }
 
 // Were the stream closed before the other of a pair asks to have it, the clock would seal the
@@ -258,6 +277,14 @@ void GroupWriter::start_or_end_streams() {
   const bool wanted = wants_stream();
   if (!wanted) group_.side.finish();
   if (wanted && !context_.is_script()) group_.side.start(stream().replicas());
+  // A stream keeps its sensors, so an idle script lets go of them by way of a new one.
+  const bool rests = wanted && is_idle() && is_quiet() && group_.sensors.any_present();
+  group_.claims.set_resting(rests);
+  if (rests && group_.stream.has_claims()) {
+    RARE_PATH("gateway: an idle script lets go");
+    group_.stream.leave();
+    on_closed();
+  }
   start_or_end_stream(wanted);
 }
 
@@ -289,14 +316,6 @@ void GroupWriter::on_opened(const StreamWriter& writer) {
   acked_seal_ = writer.sent().seal;
   sealer_.on_opened();
   late_.restart();
-  if (context_.spool != nullptr && !context_.setup.options.standby) {
-    for (const Stream& former : writer.config()->streams) {
-      if (former.slot == context_.slot && former.closed && former.cut.count > 0 &&
-          acked_batches_ == 0) {
-        context_.spool->narrow_lost_span(former.cut.seal);
-      }
-    }
-  }
 }
 
 void GroupWriter::on_loaded() {
@@ -323,7 +342,6 @@ void GroupWriter::on_closed() {
 
 bool GroupWriter::on_acked(const Batch& batch) {
   acked_seal_ = batch.seal;
-  ++acked_batches_;
   std::erase_if(noted_moves_, [&](const NotedMove& noted) {
     if (noted.batch == batch.number) departures_.push_back(noted.departure);
     return noted.batch == batch.number;
@@ -425,6 +443,7 @@ void GroupWriter::note_move(std::uint32_t index, SensorNote::Move move) {
 Migrant GroupWriter::release(const Departure& departure) {
   const std::uint32_t index = departure.index;
   doubts_.restart();
+  standby_.on_sensors_changed();
   Migrant migrant = group_.sensors.take_out(index);
   migrant.waiting = group_.waiting.take(index);
   give_up(index);
@@ -449,6 +468,7 @@ void GroupWriter::receive(std::uint32_t index, Migrant migrant) {
   const bool seamless = migrant.state.claim == Claim::held && sensors.holds(index);
   if (seamless) migrant.stamper.inherit(sensors.stamper(index).tail(migrant.state.id));
   keep_open_for_the_other();
+  standby_.on_sensors_changed();
   migrant.state.presence = Presence::here;
   migrant.state.unsure_until = context_.now.steady;
   watch_.doubt_after(migrant.state.arrived_after);

@@ -64,6 +64,9 @@ class GroupWriter final : public Writer {
   // One that seemed `future` by a clock that may have been stale.
   void take_early(std::uint32_t index, const Context::Early& early);
 
+  // Call it for each of a script's records.
+  void note_time(const Offer& offer);
+
   // ---- Events ----
 
   void on_message(NodeId from, const GroupMessage& message) override;
@@ -136,6 +139,7 @@ class GroupWriter final : public Writer {
   void replay(Offer& offer, Instant stamp, const Arrival& arrival);
 
   bool is_quiet() const;
+  bool expects_times() const;
   bool wants_stream() const;
   void keep_open_for_the_other();
   void start_stream() override;
@@ -144,7 +148,7 @@ class GroupWriter final : public Writer {
   void on_loaded();
   void pass_beneath_seal();
   void on_closed() override;
-  void on_config() override { standby_.on_config(); }
+  void on_config() override { standby_.on_sensors_changed(); }
   bool on_acked(const Batch& batch) override;
   void load(std::uint32_t index, const SensorTail* tail) override;
 
@@ -158,7 +162,6 @@ class GroupWriter final : public Writer {
   std::vector<NotedMove> noted_moves_;
   std::vector<Departure> departures_;
   Instant acked_seal_ = beginning_of_time;
-  std::uint64_t acked_batches_ = 0;
   Uptime kept_open_until_ = long_ago;
   bool awaits_a_sensor_ = false;
   bool visiting_ = false;

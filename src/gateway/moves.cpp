@@ -16,6 +16,9 @@ using Presence = SensorState::Presence;
 // A group that has not acked for this many times `takeover_after` may be out of reach.
 constexpr int takeovers_waited = 3;
 
+// For a group that is out of reach. The move is then left to the sensor's next writer.
+constexpr Duration last_moves_wait = 500ms;
+
 void Core::plan_move(SensorId sensor) {
   if (context_.dataset->find(sensor)->group != places_[raw(sensor)].writer->group()) {
     moves_.try_emplace(sensor);
@@ -45,6 +48,20 @@ void Core::advance_moves() {
       from.live().sealer().pin(*move.after);
     }
   }
+}
+
+// A script that always ends first would never carry out a move.
+void Core::finish_writers() {
+  const auto is_under_way = [this](const auto& each) {
+    const Place& from = places_[raw(each.first)];
+    return from.writer->sensors().holds(from.index);
+  };
+  if (context_.is_script() && context_.now.steady < finish_asked_at_ + last_moves_wait &&
+      std::ranges::any_of(moves_, is_under_way)) {
+    return;
+  }
+  finishing_ = true;
+  for (auto& [group, writer] : all_writers_) writer->finish();
 }
 
 // True once there is nothing more to do.
@@ -78,7 +95,8 @@ bool Core::advance(SensorId sensor, Move& move) {
   const Instant after =
       std::max({from.writer->drafts().seal(), to.drafts().seal(), state.arrived_after + 1ns});
   // The new seal may have been running ahead of this sensor. Expecting it has slowed that seal.
-  const bool safe = after <= from.live().sealer().safe_through(from.index);
+  const bool ended = finish_asked_at_ != never && from.writer->oldest_pending() == never;
+  const bool safe = ended || after <= from.live().sealer().safe_through(from.index);
   if (!to.sensors().holds(move.to.index) || !safe) return false;
   if (options.standby && to.acked_seal() < after) {
     // A gateway that is cut off from the new group must not hold the old one up.

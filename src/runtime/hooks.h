@@ -25,6 +25,10 @@ struct Hooks {
   std::function<std::vector<std::string>()> alarms;  // Likewise. Any thread may call it.
   // Likewise. The longest that a sensor's records have lately taken to reach the gateway.
   std::function<std::optional<Duration>(SensorId)> path_delay;
+  // Likewise. The source's earlier runs may have lost what they heard from this on.
+  std::optional<Instant> lost_from;
+  // Called in each turn with `Spool::safe_through`.
+  std::function<void(Uptime)> on_spool_safe;
 };
 
 }  // namespace freezeframe

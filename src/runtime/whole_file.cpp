@@ -10,9 +10,6 @@
 namespace freezeframe {
 namespace {
 
-// Stops a wrong path, such as that of a log segment or a device, from filling memory.
-constexpr std::size_t file_size_max = 16 << 20;
-
 Result<> write_new_file(const std::string& path, std::string_view content, mode_t mode) {
   const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file) return fail_errno("create", path);
@@ -27,18 +24,18 @@ Result<> write_new_file(const std::string& path, std::string_view content, mode_
 
 }  // namespace
 
-Result<std::string> read_whole_file(const std::filesystem::path& path) {
+Result<std::string> read_whole_file(const std::filesystem::path& path, std::size_t size_max) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return fail_errno("read", path.native());
   std::string content;
   std::array<char, 16384> piece{};
-  while (content.size() <= file_size_max) {
+  while (content.size() <= size_max) {
     const ssize_t got = ::read(file.get(), piece.data(), piece.size());
     if (got < 0) return fail_errno("read", path.native());
     if (got == 0) return content;
     content.append(piece.data(), static_cast<std::size_t>(got));
   }
-  return fail(ErrorCode::invalid, "{} is larger than {} MiB", path.native(), file_size_max >> 20);
+  return fail(ErrorCode::invalid, "{} is larger than {} MiB", path.native(), size_max >> 20);
 }
 
 std::string last_line_of(const std::filesystem::path& file) {

@@ -7,7 +7,9 @@
 
 namespace freezeframe {
 
-Result<std::string> read_whole_file(const std::filesystem::path& path);
+// The limit stops a wrong path, such as that of a log segment or a device, from filling memory.
+Result<std::string> read_whole_file(const std::filesystem::path& path,
+                                    std::size_t size_max = 16 << 20);
 
 // For quoting a log in an error: "nothing" if the file is empty or cannot be read.
 std::string last_line_of(const std::filesystem::path& file);

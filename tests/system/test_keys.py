@@ -7,7 +7,6 @@ import pytest
 from clocks import HOUR, Clock
 from gateways import MakeDevice, listing, number_of
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import paused
 from pmu import RATE
 from python_package import freezeframe as ff
@@ -24,7 +23,6 @@ def assert_each_frame_once(cluster: Cluster, since: str = "@1") -> None:
     assert [frame for frame, count in copies.items() if count > 1] == []
 
 
-@known_bug("after a move, each frame that two gateways hear is both saved and late")
 def test_two_slots_that_hear_a_moved_device_keep_each_frame_once(
         make_cluster: MakeCluster, make_device: MakeDevice) -> None:
     cluster = make_cluster(groups=1, spares=3)

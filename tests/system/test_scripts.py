@@ -12,7 +12,6 @@ from site_gateway import Gateway
 from usage import Script, now, place, record, save, verdict
 
 
-@known_bug("a storage fault makes an on-time record late, if its script was idle for a second")
 @pytest.mark.parametrize("fault", ["all-paused", "two-restarted-beside-a-gateway"])
 def test_an_idle_scripts_record_is_saved_through_an_outage(
         trio: Cluster, counting: Counting, fault: str) -> None:
@@ -49,7 +48,6 @@ def test_a_killed_script_lets_go_of_an_archives_sensors(trio: Cluster) -> None:
     eventually(lambda: verdict(trio, second, "--dataset", "old") == "saved", 20)
 
 
-@known_bug("a script that sends only late records holds other sensors' pictures for the lateness")
 def test_a_scripts_late_records_hold_up_no_picture(trio: Cluster, counting: Counting) -> None:
     trio("dataset", "set", "live", "--lateness", "10s")
     trio("sensors", "relay", "--add", "v")
@@ -65,7 +63,6 @@ def test_a_scripts_late_records_hold_up_no_picture(trio: Cluster, counting: Coun
             reader = trio.spawn("at", "now", "--sensors", "North", "--wait", "6s")
 
 
-@known_bug("short scripts go on writing a moved sensor to its former group")
 def test_short_scripts_follow_a_move(cluster: Cluster) -> None:
     for name in (names := [f"relay-{number}" for number in range(4)]):  # It is a race.
         place(cluster, name, 0)

@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 from gateways import MakeDevice, listing, number_of, sensors
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead, kill_nodes, paused, start_again_with_nothing, status
 from pmu import RATE
 from scripted_pmu import (PERIOD_NS, Counting, Pmu, config, data, magnitude, report_now,
@@ -28,7 +27,6 @@ def drop_and_make_again(cluster: Cluster) -> None:
     cluster("dataset", "create", "live", "--lateness", "1s")
 
 
-@known_bug("a spool of an earlier cluster or dataset goes to other sensors, or waits unreported")
 @pytest.mark.parametrize("history", ["started-again", "restored", "dropped"])
 def test_a_spool_of_another_life_goes_to_no_other_sensor_and_is_not_forgotten(
         trio: Cluster, make_device: MakeDevice, tmp_path: Path, history: str) -> None:
@@ -61,7 +59,6 @@ def test_a_spool_of_another_life_goes_to_no_other_sensor_and_is_not_forgotten(
     assert warnings or totals["kept"] == 0
 
 
-@known_bug("a dropped dataset's spool makes its gateway claim an unrelated sensor of the next")
 def test_a_dropped_datasets_spool_claims_no_sensor_of_the_next(
         trio: Cluster, counting: Counting) -> None:
     leave_a_spool(trio, listing(counting))
@@ -75,7 +72,6 @@ def test_a_dropped_datasets_spool_claims_no_sensor_of_the_next(
         gateway.stop()
 
 
-@known_bug("behind a dropped dataset's records, no later file of the spool is removed")
 def test_a_dropped_datasets_records_do_not_pin_the_spool(trio: Cluster, counting: Counting) -> None:
     old = leave_a_spool(trio, listing(counting)).spool_files()
     assert old
@@ -87,7 +83,6 @@ def test_a_dropped_datasets_records_do_not_pin_the_spool(trio: Cluster, counting
     eventually(lambda: not gateway.spool_files() - old, 20)
 
 
-@known_bug("a gateway spools on in silence once its dataset is dropped")
 def test_a_gateway_fails_once_its_dataset_is_dropped(trio: Cluster, counting: Counting) -> None:
     gateway = Gateway(trio, listing(counting))
     drop_and_make_again(trio)
@@ -100,7 +95,6 @@ def test_a_gateway_fails_once_its_dataset_is_dropped(trio: Cluster, counting: Co
     assert totals["kept"] == 0 or "spool" in said or "records_unsent" in gateway.log()
 
 
-@known_bug("one flipped bit in a spool's label loses the rest of that file, and nothing is counted")
 def test_records_behind_a_damaged_label_are_reported(trio: Cluster, counting: Counting) -> None:
     files = leave_a_spool(trio, listing(counting), seconds=2).spool_files()
     largest = max(files, key=lambda file: file.stat().st_size)
@@ -115,7 +109,6 @@ def test_records_behind_a_damaged_label_are_reported(trio: Cluster, counting: Co
             or "neither stored nor logged" in said)
 
 
-@known_bug("a gateway that is killed before it has reached the cluster loses frames unreported")
 def test_a_kill_before_the_cluster_is_reached_is_reported(
         trio: Cluster, counting: Counting) -> None:
     trio("dataset", "set", "live", "--lateness", "2s")
@@ -147,7 +140,6 @@ def test_a_kill_before_the_cluster_is_reached_is_reported(
     assert [each for each in missing if not any(each in span for span in spans)] == []
 
 
-@known_bug("a kill loses the frames that awaited a configuration, outside the reported span")
 def test_frames_that_await_a_configuration_are_kept_or_reported_after_a_kill(
         trio: Cluster, make_device: MakeDevice) -> None:
     trio("dataset", "set", "live", "--lateness", "1s")

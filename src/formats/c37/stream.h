@@ -35,6 +35,7 @@ class HeldFrames {
   std::size_t add(const Frame& frame, Instant arrival, bool interrupted);
 
   const std::deque<Held>& all() const { return held_; }
+  Instant first_arrival() const { return held_.empty() ? end_of_time : held_.front().arrival; }
   std::deque<Held> take() {
     bytes_ = 0;
     return std::exchange(held_, {});
@@ -110,6 +111,7 @@ class StreamDecoder {
 
   // Data frames that wait for a configuration.
   std::size_t held() const { return held_.all().size() + behind_.all().size(); }
+  Instant holds_from() const { return std::min(held_.first_arrival(), behind_.first_arrival()); }
 
   // Data frames that were never matched with a configuration.
   std::uint64_t dropped() const { return dropped_; }

@@ -44,7 +44,7 @@ struct SensorState {
   Claim claim = Claim::wanted;
   Presence presence = Presence::here;
   std::optional<Rival> rival;
-  bool moved_away = false;  // By the other of a pair. Its tail will say where.
+  bool moved_away = false;  // By another writer. Its tail will say where.
   // Its tail has shown it here until then. A replica also lists moves that were never delivered.
   Instant stayed_until = beginning_of_time;
   Uptime denied_at = long_ago;

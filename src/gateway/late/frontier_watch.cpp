@@ -37,16 +37,14 @@ void FrontierWatch::on_frontier(const Frontier& answer) {
   for (const MovedSensor& move : answer.moves) {
     const std::optional<std::uint32_t> index = group_.sensors.find(move.sensor);
     if (!index) continue;
-    SensorState& sensor = group_.sensors[*index];
+    const SensorState& sensor = group_.sensors[*index];
     // A sensor's own writer reads its moves with its tail.
     if (sensor.presence != SensorState::Presence::here || move.after <= sensor.arrived_after ||
-        move.after < sensor.stayed_until ||
-        (group_.stream.opened() && (sensor.rival || group_.sensors.holds(*index)))) {
+        move.after < sensor.stayed_until || group_.sensors.holds(*index)) {
       continue;
     }
     frontier = std::min(frontier, move.after);
-    sensor.moved_away = true;
-    group_.claims.on_news();
+    group_.claims.on_moved_away(*index);
   }
   frontier_ = std::max(frontier_, frontier);
   heard_at_ = context_.now.steady;

@@ -62,6 +62,16 @@ bool Claims::try_again(std::uint32_t index) {
   return true;
 }
 
+void Claims::on_moved_away(std::uint32_t index) {
+  SensorState& sensor = sensors_[index];
+  sensor.moved_away = changed_ = true;
+  if (sensor.claim != Claim::denied || stopped_) return;
+  const std::optional<SensorState::Rival> rival = sensor.rival;
+  want(index);
+  sensor.rival = rival;  // So it holds no seal meanwhile.
+  if (rival) sensor.rival->seen_writing_for = {};
+}
+
 bool Claims::has_loaded() const {
   const auto has_rival = [&](std::uint32_t index) { return sensors_[index].rival.has_value(); };
   return std::ranges::all_of(unsettled_, has_rival);
@@ -134,7 +144,7 @@ bool Claims::tend_rivals(const StreamWriter& writer) {
 
 std::vector<SensorId> Claims::to_open_with() const {
   std::vector<SensorId> wanted;
-  for (const std::uint32_t index : unsettled_) {
+  for (const std::uint32_t index : unsettled()) {
     if (!sensors_[index].rival) wanted.push_back(sensors_[index].id);
   }
   return wanted;
@@ -150,7 +160,7 @@ std::vector<SensorId> Claims::to_claim(const StreamWriter& writer) const {
 }
 
 bool Claims::take_due() {
-  if (unsettled_.empty()) return false;
+  if (unsettled().empty()) return false;
   return std::exchange(changed_, false) || context_.now.steady >= claim_at_;
 }
 
@@ -160,14 +170,16 @@ void Claims::ask(StreamWriter& writer, bool standing_by) {
     const std::vector<SensorId> wanted = to_claim(writer);
     if (!wanted.empty()) writer.claim(wanted);
   }
-  if (!loading_ && (open_ || standing_by)) start_loading(writer);
+  if (!loading_ && open_) start_loading(writer, true);
+  if (!loading_ && (open_ || standing_by)) start_loading(writer, false);
 }
 
-void Claims::start_loading(const StreamWriter& writer) {
-  Loading loading{.authoritative = open_};
+void Claims::start_loading(const StreamWriter& writer, bool authoritative) {
+  Loading loading{.authoritative = authoritative};
   for (const std::uint32_t index : unsettled_) {
     const SensorState& sensor = sensors_[index];
-    if (open_ ? writer.holds(sensor.id) : sensor.moved_away) loading.indexes.push_back(index);
+    if (authoritative ? writer.holds(sensor.id) : sensor.moved_away)
+      loading.indexes.push_back(index);
     if (loading.indexes.size() == loading_sensors_max) break;
   }
   if (loading.indexes.empty()) return;
@@ -175,15 +187,15 @@ void Claims::start_loading(const StreamWriter& writer) {
   loading.ask.request = context_.random();
   for (const std::uint32_t index : loading.indexes) {
     loading.ask.sensors.push_back(sensors_[index].id);
-    if (open_) sensors_[index].claim = Claim::loading;
+    if (authoritative) sensors_[index].claim = Claim::loading;
   }
-  if (open_) loading.ask.term = writer.config()->term;
-  if (open_ && !context_.dataset->archive) loading.ask.recent_after = writer.sent().seal;
+  if (authoritative) loading.ask.term = writer.config()->term;
+  if (authoritative && !context_.dataset->archive) loading.ask.recent_after = writer.sent().seal;
   loading_ = std::move(loading);
 }
 
 Uptime Claims::on_turn(const StreamWriter& writer) {
-  if (unsettled_.empty()) return never;
+  if (unsettled().empty()) return never;
   if (!loading_) return claim_at_;
   if (context_.now.steady >= loading_->ask_at) {
     loading_->ask_at = context_.now.steady + ask_every;
@@ -203,7 +215,7 @@ void Claims::settle(std::uint32_t index) {
 void Claims::end_loading() {
   std::erase_if(unsettled_,
                 [&](std::uint32_t index) { return sensors_[index].claim == Claim::held; });
-  changed_ = std::exchange(loading_, std::nullopt)->authoritative;
+  changed_ = std::exchange(loading_, std::nullopt)->authoritative || open_;
 }
 
 }  // namespace freezeframe::gateway

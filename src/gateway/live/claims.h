@@ -12,7 +12,7 @@ class Claims {
   struct Loading {
     AskTails ask;
     std::vector<std::uint32_t> indexes;
-    bool authoritative = false;  // Else it only looks for moves, while standing by.
+    bool authoritative = false;  // Else it only looks for moves, while another writes them.
     Uptime ask_at = long_ago;
   };
 
@@ -26,8 +26,14 @@ class Claims {
   void on_opened();
   void on_closed();
 
-  // The config has changed, or a sensor is heard to have moved away.
+  // The config has changed.
   void on_news() { changed_ = true; }
+
+  // Another writer is heard to have moved the sensor. Its tail is read, to learn where.
+  void on_moved_away(std::uint32_t index);
+
+  // Meanwhile nothing is asked for, so a stream that opens has no sensor.
+  void set_resting(bool resting) { resting_ = resting; }
 
   // Denies every sensor, for good.
   void stop(const std::string& why);
@@ -47,7 +53,7 @@ class Claims {
   // Denies the sensors whose rivals are alive. True if it has found a new rival.
   bool tend_rivals(const StreamWriter& writer);
 
-  // While standing by, only the tails of sensors that have moved away are of use.
+  // Of sensors that another writes, only the tails of those that have moved away are of use.
   void ask(StreamWriter& writer, bool standing_by);
 
   Uptime on_turn(const StreamWriter& writer);
@@ -61,14 +67,16 @@ class Claims {
   bool has_loaded() const;
 
   // Their claims are wanted or loading.
-  std::span<const std::uint32_t> unsettled() const { return unsettled_; }
+  std::span<const std::uint32_t> unsettled() const {
+    return resting_ ? std::span<const std::uint32_t>() : unsettled_;
+  }
 
  private:
   bool try_again(std::uint32_t index);
   void deny(std::uint32_t index, std::string why);
   bool is_alive(const StreamWriter& writer, const Stream& stream, SensorState::Rival& rival) const;
   std::vector<SensorId> to_claim(const StreamWriter& writer) const;
-  void start_loading(const StreamWriter& writer);
+  void start_loading(const StreamWriter& writer, bool authoritative);
 
   Context& context_;
   const GroupId group_;
@@ -77,6 +85,7 @@ class Claims {
   std::vector<std::uint32_t> unsettled_;
   std::optional<Loading> loading_;
   bool open_ = false;
+  bool resting_ = false;
   bool changed_ = false;
   Uptime claim_at_ = never;
   std::optional<std::string> stopped_;

@@ -109,6 +109,17 @@ bool MainStream::standing_by() const {
          (context_.setup.options.standby || last_stream_ != StreamId{});
 }
 
+bool MainStream::has_claims() const {
+  const Stream* own = is_open() ? writer_->config()->find(writer_->stream()) : nullptr;
+  return own != nullptr && !own->claims.empty();
+}
+
+bool MainStream::has_company() const {
+  return std::ranges::any_of(writer_->config()->streams, [this](const Stream& stream) {
+    return stream.writer_holds_frontier() && stream.slot != context_.slot;
+  });
+}
+
 Duration MainStream::lateness() const {
   // A change reaches the catalogue and the group at different times, and the longer is safe.
   const Config* config = writer_ ? writer_->config() : nullptr;

@@ -32,6 +32,14 @@ class MainStream {
   // Closes the open stream once all is acked.
   void finish();
 
+  // The next stream is to take this one's place, with no break in which the frontier could pass.
+  // Call `on_closed` next.
+  void leave() { closing_ = true; }
+
+  // Whether the open stream has any sensor; and whether another writer's holds the frontier too.
+  bool has_claims() const;
+  bool has_company() const;
+
   // Each of these leaves no writer.
   void on_closed();
   void on_refused(bool try_again_at_once);

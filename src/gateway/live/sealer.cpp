@@ -38,6 +38,13 @@ Instant Sealer::safe_through(std::uint32_t index) const {
                   std::min(reached, group_.waiting.seal_limit_of(group_.waiting.line_of(index))));
 }
 
+// P12. A script that sends only old records keeps no reader from other writers' sensors.
+Duration Sealer::lateness() const {
+  const bool yields = group_.had_old && !group_.had_recent && group_.stream.is_open() &&
+                      group_.stream.writer()->is_awaited() && group_.stream.has_company();
+  return yields ? 0ns : group_.stream.lateness();
+}
+
 Instant Sealer::least_reported() {
   return group_.sensors.least_reported(std::max(seal(), waited_out()));
 }
@@ -62,7 +69,7 @@ Pacer::State Sealer::pace(bool prompt) {
   return {seal(),
           group_.stream.writer()->awaited(),
           least_reported(),
-          group_.stream.lateness(),
+          lateness(),
           group_.drafts.unacked_batches(),
           prompt || (context_.is_script() && !group_.drafts.open().empty()),
           group_.drafts.open().urgent(),

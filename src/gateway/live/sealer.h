@@ -44,7 +44,8 @@ class Sealer {
 
  private:
   Instant seal() const { return group_.drafts.seal(); }
-  Instant waited_out() const { return group_.backlog.timed_drained() - group_.stream.lateness(); }
+  Instant waited_out() const { return group_.backlog.timed_drained() - lateness(); }
+  Duration lateness() const;
   bool hands_over() const;
   Instant least_reported();
   Instant furthest_seal();

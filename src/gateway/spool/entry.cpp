@@ -8,8 +8,6 @@
 namespace freezeframe::gateway {
 namespace {
 
-constexpr std::size_t head_size = sizeof(std::uint32_t) + sizeof(std::uint64_t);
-
 // Several times the largest that is written.
 constexpr std::size_t part_size_max = 16 << 20;
 
@@ -60,7 +58,7 @@ void encode_entry(SpoolLabel label, RunTable& records, Records& scratch, Bytes& 
 }
 
 Result<SpoolLabel> read_label(File& file, std::uint64_t& offset) {
-  const Bytes head = TRY(read_exactly(file, offset, head_size, std::nullopt));
+  const Bytes head = TRY(read_exactly(file, offset, entry_head_size, std::nullopt));
   const auto sum = load<std::uint64_t>(&head[sizeof(std::uint32_t)]);
   return deserialize<SpoolLabel>(
       TRY(read_exactly(file, offset, load<std::uint32_t>(head.data()), sum)));
@@ -81,6 +79,25 @@ Result<SpoolBody> read_entry(File& file, std::uint64_t& offset) {
     body.tickets.insert(body.tickets.end(), stored.counts[run], stored.tickets[run]);
   }
   return body;
+}
+
+// A label gives its size twice, which rules out nearly every other place without a checksum.
+Result<std::uint64_t> find_entry(File& file, std::uint64_t offset, std::uint64_t end) {
+  constexpr std::size_t sizes_end = entry_head_size + sizeof(std::uint32_t);
+  for (Bytes bytes(Parcel::bytes_max); offset + sizes_end <= end;) {
+    const std::size_t size = TRY(file.read(offset, bytes));
+    if (size < sizes_end) break;
+    for (std::size_t at = 0; at + sizes_end <= size && offset < end; ++at, ++offset) {
+      const std::uint64_t fields = load<std::uint32_t>(&bytes[at + entry_head_size]);
+      if (fields < sizeof(Instant) || fields > end - offset ||
+          load<std::uint32_t>(&bytes[at]) != fields + sizeof(std::uint32_t)) {
+        continue;
+      }
+      std::uint64_t past = offset;
+      if (read_label(file, past)) return offset;
+    }
+  }
+  return end;
 }
 
 void SpoolBody::add_to(RunTable& table, Layouts& layouts, bool with_tickets,

@@ -6,6 +6,9 @@
 
 namespace freezeframe::gateway {
 
+// The label's size and checksum.
+constexpr std::size_t entry_head_size = sizeof(std::uint32_t) + sizeof(std::uint64_t);
+
 struct SpoolLabel {
   Instant arrived;  // The first of the records.
   Instant written;
@@ -16,6 +19,10 @@ struct SpoolLabel {
   std::vector<SensorId> sensors;  // Those that no earlier entry of the file has named.
   std::uint32_t body_size = 0;
   std::uint64_t body_checksum = 0;
+  Life life{};  // Of the dataset, in which alone its sensors' and group's ids mean anything.
+  // The same in all of a file's labels, so that any of them bounds what the others' loss costs: a
+  // record that was heard before this has its verdict, or is in an earlier file.
+  Instant heard_after;
 };
 
 // An entry's body, decoded.
@@ -35,5 +42,8 @@ void encode_entry(SpoolLabel label, RunTable& records, Records& scratch, Bytes& 
 // These block, and move `offset` past what they have read.
 Result<SpoolLabel> read_label(File& file, std::uint64_t& offset);
 Result<SpoolBody> read_entry(File& file, std::uint64_t& offset);
+
+// Where the first sound label at or after `offset` is, or else `end`. It blocks.
+Result<std::uint64_t> find_entry(File& file, std::uint64_t offset, std::uint64_t end);
 
 }  // namespace freezeframe::gateway

@@ -2,7 +2,8 @@
 // docs/stored-formats.md has the bytes.
 //
 // Nothing is taken out of it. A file is removed once every record that had arrived by its last
-// write has a verdict, so a restart may offer some records again.
+// write has a verdict, so a restart may offer some records again. Its marker states up to when all
+// that the gateway has heard is safe, and after a kill the span is reported from that alone.
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -11,10 +12,18 @@
 
 #include "gateway/context.h"
 #include "gateway/records/parcel.h"
+#include "gateway/spool/safety.h"
 
 namespace freezeframe::gateway {
 
 struct SpoolFile {
+  // What becomes of it once nothing waits for it.
+  enum class End : std::uint8_t {
+    removed,
+    set_aside,  // Some of it is damaged.
+    stays,      // Some of it could not be read, so the next run tries again.
+  };
+
   std::string path;
   std::uint64_t size = 0;     // With what is still to be written.
   std::uint64_t written = 0;  // This much can be read back.
@@ -22,6 +31,8 @@ struct SpoolFile {
   bool torn = false;          // A sync has failed, which may have undone writes.
   Uptime begun;
   Uptime newest = long_ago;  // None of its records arrived after this.
+  Instant heard_after;       // As in its labels.
+  End end = End::removed;
   Bytes pending;
   boost::unordered_flat_set<SensorId> sensors;  // That its entries have named.
 };
@@ -34,6 +45,12 @@ class Spool {
   static constexpr Duration review_every = 50ms;
   static constexpr Duration loss_max = 200ms;
 
+  // A record's time is a little before its arrival, and a span should cover both.
+  static constexpr Duration span_slack = 50ms;
+
+  // It exists from the start of a run until its clean end.
+  static constexpr const char* marker_path = "running";
+
   // What earlier runs left for one group.
   struct Remains {
     std::vector<Parcel> parcels;  // In order of arrival.
@@ -43,8 +60,15 @@ class Spool {
   Spool(Context& context, Disk& disk, Workers& workers)
       : context_(context), disk_(disk), workers_(workers) {}
 
-  // Call it first, and once. It blocks.
-  std::map<GroupId, Remains> recover();
+  // Call it first, and once. It blocks. Earlier runs' sources may have lost all from `lost_from`
+  // on.
+  void recover(std::optional<Instant> lost_from);
+
+  // What can be offered again by the present catalogue. The rest waits for a later one, or is of
+  // another life of the dataset. Such files are never sent, and never removed.
+  std::map<GroupId, Remains> take_remains();
+  bool has_remains() const { return !left_.empty(); }
+  const std::vector<std::string>& unsent_files() const { return unsent_files_; }
 
   // Whether such records are to be written in this review. After a failed write, any may be
   // missing.
@@ -59,16 +83,17 @@ class Spool {
   // Starts to bring back a parcel's records. True once it has them, less any that are damaged.
   bool read(Parcel& parcel);
 
-  // Ends a review: starts its writes, and removes the files that nothing older still needs.
-  void flush(Uptime oldest_pending);
+  // Ends a review of all that had arrived by then: starts its writes, and removes the files that
+  // nothing older still needs.
+  void flush(Uptime arrived_by, Uptime oldest_pending);
+
+  // Every record offered by then has its verdict, or would outlast a loss of power.
+  Uptime safe_through() const { return vouches_ ? safety_.offered_through() : long_ago; }
 
   // Once all is written and synced, this leaves word that the run lost nothing, unless it did.
   void close();
   bool closing() const { return closing_; }
-  bool closed() const { return marked_closed_ && jobs_ == 0; }
-
-  // The run before this one is known to have lived until then.
-  void narrow_lost_span(Instant alive_at);
+  bool closed() const { return ended_clean_.has_value() && jobs_ == 0; }
 
   // P11. Until then, a kill of this run too leaves that span to the next one.
   void on_lost_span_told();
@@ -79,11 +104,37 @@ class Spool {
  private:
   using FilePtr = std::shared_ptr<SpoolFile>;
 
-  Result<> recover_marker();
-  Result<> recover_file(const std::string& path, std::vector<std::pair<Instant, Parcel>>& parcels,
-                        std::set<SensorId>& sensors);
+  // An error may pass. But the seal may be waiting, so what cannot be read soon is counted as lost.
+  static constexpr int read_tries_max = 4;
+
+  // A file of an earlier run.
+  struct Left {
+    FilePtr file;
+    GroupId group{};
+    Life life{};
+    Instant written;
+    std::set<SensorId> sensors;
+    std::vector<std::pair<Instant, Parcel>> parcels;  // With when they arrived.
+  };
+
+  // recovery.cpp
+  bool recover_marker(bool listed);
+  void add_to_lost_span(Instant from);
+  void recover_file(const std::string& path, GroupId group, bool killed);
+  Result<> read_labels(Left& left, bool killed);
+  void order_what_is_left();
+  bool is_of_another_life(const Left& left) const;
+  bool is_in_catalog(const Left& left) const;
+  void leave_unsent(const Left& left);
+
+  static Result<> put_marker(Disk& disk, ByteSpan marker);
   bool any_torn() const { return std::ranges::any_of(files_, &SpoolFile::torn); }
-  void write_marker(Instant unspooled_from, std::function<void(bool)> done = {});
+  bool owes_lost_span() const { return owed_from_ != end_of_time; }
+  Instant heard_safely_through() const;
+  void tend_marker();
+  void write_marker(std::function<void(bool)> done = {});
+  void end(bool clean);
+  void start_read(Parcel& parcel);
   void end_trouble();
   const FilePtr& file_for(GroupId group);
   void start_write(const FilePtr& file);
@@ -106,18 +157,25 @@ class Spool {
 
   Instant started_;
   Uptime started_at_;
-  Instant unspooled_before_ = end_of_time;  // The last run may have lost all from then on.
-  bool owes_lost_span_ = false;
-  Instant owed_from_;
-  bool ending_trouble_ = false;
+  std::vector<Left> left_;
+  std::vector<std::string> unsent_files_;
+  Instant owed_from_ = end_of_time;  // The start of a lost span that nobody has been told of.
+
+  Safety safety_;
+  Instant began_;  // As in the marker.
+  Instant stated_;
+  bool marked_ = false;   // The marker is whole and synced.
+  bool vouches_ = false;  // It has been, so the spans of earlier runs are in it or are told.
+  bool marking_ = false;
+
   std::optional<Error> trouble_;
-  Instant unspooled_from_;  // When that began.
+  std::uint64_t setbacks_ = 0;  // Each refusal, and each job that has failed.
   Uptime troubled_at_ = long_ago;
   Uptime retry_at_ = long_ago;
   bool rewriting_ = false;
   bool refused_ = false;  // A write, in this review.
   bool closing_ = false;
-  bool marked_closed_ = false;
+  std::optional<bool> ended_clean_;  // As the marker was last made to say.
 };
 
 }  // namespace freezeframe::gateway

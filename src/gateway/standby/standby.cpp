@@ -25,13 +25,19 @@ constexpr Duration review_every = 100ms;
 
 }  // namespace
 
+// Sources that have offered nothing yet may be waiting for the gateway to be ready.
+Uptime Standby::hearing_since() const {
+  return hearing_since_.value_or(group_.backlog.empty() ? context_.now.steady : adopted_at_);
+}
+
 bool Standby::begin() {
-  if (!hearing_since_) hearing_since_ = context_.now.steady;
+  hearing_since_ = hearing_since();
   return !std::exchange(stood_by_, true);
 }
 
 void Standby::on_adopted() {
-  if (hearing_since_) hearing_since_ = context_.now.steady;
+  adopted_at_ = context_.now.steady;
+  if (hearing_since_) hearing_since_ = adopted_at_;
   unwritten_.reset();
 }
 
@@ -40,7 +46,11 @@ std::vector<SensorId> Standby::find_unwritten() const {
   const Config& config = *group_.stream.writer()->config();
   std::vector<SensorId> mine = group_.claims.to_open_with();
   std::ranges::sort(mine);
-  const std::vector<SensorId>& theirs = config.latest_in(context_.slot)->claims;
+  // A stream keeps its claims of sensors that have moved away.
+  std::vector<SensorId> theirs = config.latest_in(context_.slot)->claims;
+  std::erase_if(theirs, [this](SensorId sensor) {
+    return group_.sensors.find(sensor) && !group_.sensors.find_here(sensor);
+  });
   std::vector<SensorId> more;
   if (!std::ranges::includes(mine, theirs)) return more;
   std::ranges::set_difference(mine, theirs, std::back_inserter(more));
@@ -80,7 +90,7 @@ void Standby::on_frontier() {
 }
 
 void Standby::end() {
-  if (!hearing_since_) hearing_since_ = context_.now.steady;
+  hearing_since_ = hearing_since();
   if (!std::exchange(stood_by_, false)) return;
   RARE_PATH("gateway: a standby took over");
   took_over_at_ = context_.now.steady;
@@ -88,8 +98,7 @@ void Standby::end() {
 }
 
 Instant Standby::hears_from() const {
-  const Uptime since = hearing_since_.value_or(context_.now.steady);
-  return context_.clock_at(since) + group_.stream.lateness() + start_slack;
+  return context_.clock_at(hearing_since()) + group_.stream.lateness() + start_slack;
 }
 
 // After an outage the writer has to reconnect and get through a backlog. Taking over then would

@@ -17,7 +17,9 @@ class Standby {
 
   // Call it on each message while standing by. False if that was so already.
   bool begin();
-  void on_config() { unwritten_.reset(); }
+
+  // The writer's sensors, or this gateway's, have changed.
+  void on_sensors_changed() { unwritten_.reset(); }
   void on_frontier();
 
   // The stream is this gateway's own, and its sensors are loaded.
@@ -36,6 +38,7 @@ class Standby {
   bool knows_moves_through(Instant instant) const;
 
  private:
+  Uptime hearing_since() const;
   std::vector<SensorId> find_unwritten() const;
   bool has_unwritten_record(const Parcel& parcel);
 
@@ -44,6 +47,7 @@ class Standby {
   const FrontierWatch& watch_;
   const LateLane& late_;
   bool stood_by_ = false;
+  Uptime adopted_at_ = context_.now.steady;
   std::optional<Uptime> hearing_since_;
   std::optional<std::vector<SensorId>> unwritten_;  // Sorted. Found when first needed.
   Uptime overlooked_at_ = long_ago;                 // When a record of one was last passed.

@@ -155,7 +155,7 @@ class Waiting : public testing::Test {
       feed->visit([&](Feed::State& state) { hear(state.router, *route, report); });
       files.store(0s).value();
     }
-    EXPECT_FALSE(files.spent());
+    files.close();
     EXPECT_THAT(inherited(), IsEmpty()) << "it is still in use";
     path = *std::filesystem::directory_iterator(folder);
     const std::string text = read_whole_file(path).value();

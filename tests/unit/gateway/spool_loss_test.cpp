@@ -1,7 +1,6 @@
 // What a spool loses is counted, or lies in the span that it reports.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -28,7 +27,6 @@ class Spooled : public testing::Test {
 
 // Both jobs end before the gateway's next turn, the failed write first.
 TEST_F(Spooled, AStopOnAFullDiskIsNotClean) {
-  const ExpectedToFail known_fault;
   Station& first = rig.add_gateway({near, far});
   rig.pause_group(1, true);
   disk.set_capacity(disk.used_bytes());
@@ -51,7 +49,6 @@ TEST_F(Spooled, AStopOnAFullDiskIsNotClean) {
 }
 
 TEST_F(Spooled, TheLostSpanCoversWhatASlowDiskHadNotTaken) {
-  const ExpectedToFail known_fault;
   Station& first = rig.add_gateway({near, far});
   send_for(first, 100);
   first.seat.stalled = true;
@@ -69,7 +66,6 @@ TEST_F(Spooled, TheLostSpanCoversWhatASlowDiskHadNotTaken) {
 
 // The disk is sound. After a pause, one group's file is written and the kill comes before the next.
 TEST_F(Spooled, TheLostSpanCoversTheFilesThatAReviewHadNotReached) {
-  const ExpectedToFail known_fault;
   Station& first = rig.add_gateway({near, far});
   rig.run_for(500ms);
   for (const std::uint32_t group : {0, 1}) rig.pause_group(group, true);
@@ -90,7 +86,6 @@ TEST_F(Spooled, TheLostSpanCoversTheFilesThatAReviewHadNotReached) {
 
 // The slot is run from another machine, with another spool, while this one is down.
 TEST_F(Spooled, TheLostSpanIsNotNarrowedByAnotherRunOfTheSlot) {
-  const ExpectedToFail known_fault;
   Station& first = rig.add_gateway({near, far});
   send_for(first, 300);
   const Instant killed = rig.now();
@@ -106,7 +101,6 @@ TEST_F(Spooled, TheLostSpanIsNotNarrowedByAnotherRunOfTheSlot) {
 }
 
 TEST_F(Spooled, RecordsBehindADamagedLabelAreCounted) {
-  const ExpectedToFail known_fault;
   Station& first = rig.add_gateway({near, far});
   first.seat.cut_off_from = GroupId{1};
   rig.pause_group(1, true);
@@ -125,9 +119,116 @@ TEST_F(Spooled, RecordsBehindADamagedLabelAreCounted) {
       << missing() << " are missing, and " << status.lost << " are counted";
 }
 
+class Left : public Spooled {
+ protected:
+  // A clean stop, with all of `far` in the spool.
+  void leave() {
+    Station& first = rig.add_gateway({near, far});
+    rig.run_for(1s);
+    heard_from = rig.now();
+    first.seat.cut_off_from = GroupId{1};
+    send_for(first, 1000);
+    first.stop();
+    for (const auto& [name, bytes] : disk.files()) {
+      if (name.ends_with("-1.spool")) path = name;
+    }
+  }
+
+  void change_dataset(const std::function<void(Dataset&)>& change) {
+    const auto changed = std::make_shared<Catalog>(*rig.catalog());
+    change(changed->datasets["live"]);
+    rig.first_catalog = changed;
+  }
+
+  void expect_unsent() {
+    const Bytes before = disk.files().at(path);
+    Station& second = rig.add_gateway({near, far});
+    rig.run_for(2s);
+    EXPECT_TRUE(second.recovered.empty());
+    EXPECT_GE(second.core().status().unsent, 1000U);
+    EXPECT_EQ(second.core().status().pending, 0U);
+    second.stop();
+    EXPECT_EQ(disk.files().at(path), before);
+  }
+
+  Instant heard_from;
+  std::string path;
+};
+
+TEST_F(Left, DamageCostsOnlyItsEntryAndIsSpannedUntilThatIsTold) {
+  leave();
+  Bytes bytes = disk.files().at(path);
+  bytes.at(2) ^= 1;
+  disk.put(path, bytes);
+  rig.add_gateway({near, far}, {.slot = "north"}, false).kill();
+  Station& second = rig.add_gateway({near, far});
+  rig.run_for(2s);
+  EXPECT_GE(second.recovered.size(), 950U);
+  EXPECT_LT(second.recovered.size(), 1000U);
+  EXPECT_LE(second.core().status().lost_span.value().from, heard_from);
+  EXPECT_GE(second.core().status().lost_span.value().from, heard_from - 300ms);
+  EXPECT_TRUE(disk.files().contains(path));
+  second.core().on_lost_span_told();
+  second.stop();
+  EXPECT_EQ(disk.files(), (std::map<std::string, Bytes>{{path + ".damaged", bytes}}));
+}
+
+TEST_F(Left, AFileThatIsCutShortAfterACleanStopIsSpanned) {
+  leave();
+  Bytes bytes = disk.files().at(path);
+  bytes.pop_back();
+  disk.put(path, bytes);
+  EXPECT_LE(rig.add_gateway({near, far}).core().status().lost_span.value().from, heard_from);
+}
+
+TEST_F(Left, RecordsOfAnotherLifeAreKeptForThatLife) {
+  change_dataset([](Dataset& dataset) { dataset.life = Life{1}; });
+  leave();
+  change_dataset([](Dataset& dataset) { dataset.life = Life{3}; });
+  expect_unsent();
+  change_dataset([](Dataset& dataset) { dataset.life = Life{1}; });
+  Station& third = rig.add_gateway({near, far});
+  rig.run_for(2s);
+  EXPECT_GE(third.recovered.size(), 1000U);
+}
+
+TEST_F(Left, RecordsWithNoLifeGoToNoDatasetThatIsYoungerThanThey) {
+  leave();
+  rig.run_for(2s);
+  change_dataset([&](Dataset& dataset) { dataset.created = rig.now(); });
+  expect_unsent();
+}
+
+TEST_F(Spooled, TheLostSpanOutlastsALossOfPowerWhileSyncsStall) {
+  Station& first = rig.add_gateway({near, far});
+  send_for(first, 300);
+  first.seat.cut_off_from = GroupId{1};
+  first.seat.stalled = true;
+  const Instant lost_from = rig.now();
+  for (int round = 0; round < 20; ++round) {
+    send_for(first, 50);
+    while (first.seat.workers.step(Lane::archive)) {
+    }
+  }
+  first.kill();
+  const Bytes marker = disk.files().at("running");
+  disk.lose_power();
+  disk.put("running", marker);
+  EXPECT_LE(rig.add_gateway({near, far}).core().status().lost_span.value().from, lost_from);
+}
+
+TEST_F(Spooled, TheLostSpanCoversWhatASourceHadNotOffered) {
+  Station& first = rig.add_gateway({near, far});
+  send_for(first, 300);
+  first.per_poll = 0;
+  const Instant lost_from = rig.now();
+  send_for(first, 1000);
+  first.kill();
+  EXPECT_LE(rig.add_gateway({near, far}).core().status().lost_span.value().from, lost_from);
+}
+
 // The dataset has been dropped and made again, so the spool's group is no more.
 TEST_F(Spooled, RecordsOfAGroupThatIsGoneDoNotPinTheSpool) {
-  const ExpectedToFail known_fault;
   Station& first = rig.add_gateway({near, far});
   first.seat.cut_off_from = GroupId{1};
   send_for(first, 200);

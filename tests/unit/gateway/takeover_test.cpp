@@ -9,7 +9,6 @@ namespace {
 
 // Two gateways with slots of their own hear one sensor. The first writes it, and then moves it.
 TEST(SecondWriter, DoesNotLogWhatTheFirstSavesAfterAMove) {
-  const ExpectedToFail known_fault;
   Rig rig({.groups = 2});
   const SensorId sensor = rig.add_sensor(0);
   const SensorId stays = rig.add_sensor(0);
@@ -46,9 +45,25 @@ TEST(FormerSelf, DoesNotPushItsSuccessorOutOfANewGroup) {
   EXPECT_EQ(successor.count(Verdict::unknown), 0U);
 }
 
+// The first answers to the one that has heard the record are lost.
+TEST(Standby, ThatHasHeardForLongerGoesFirst) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  const GatewayOptions pair{.slot = "north", .standby = true, .takeover_after = 200ms};
+  rig.add_gateway({sensor}, pair).kill();
+  Station& elder = rig.add_gateway({sensor}, pair, false);
+  elder.seat.deaf = true;
+  rig.run_for(5ms);
+  const std::uint64_t ticket = elder.send({sensor, 1, rig.now()});
+  rig.run_for(5ms);
+  rig.add_gateway({sensor}, pair);
+  rig.run_for(5ms);
+  elder.seat.deaf = false;
+  EXPECT_EQ(elder.answer(ticket).verdict, Verdict::saved);
+}
+
 // The writer of group 1 cannot follow the sensor there, since it cannot reach its first group.
 TEST(Standby, TakesOverForASensorThatItHasFollowedIntoTheGroup) {
-  const ExpectedToFail known_fault;
   Rig rig({.groups = 2});
   const SensorId mover = rig.add_sensor(0);
   const SensorId resident = rig.add_sensor(1);

@@ -1,0 +1,15 @@
+# An idle script's on-time record was late
+
+**How it showed.** After a second's rest, a script's record was `late` if it came in an outage of its group, or beside rising sensors with any `lateness`.
+
+**Cause.** To let go of its sensors, an idle script closed its stream, and then nothing held the frontier for it.
+
+**Fix.** It puts in that stream's place one with no sensors, in one term. That seals `lateness` behind the clock, and claims them again with the next
+record. A script that has given only untimed or old records closes its stream as before.
+
+**Tests.** `IdleScript.*`, `test_an_idle_scripts_record_is_saved_through_an_outage`, and the simulator's idle scripts.
+
+**Cost.** An idle script that gives times sends 40 empty batches a second, counts among a group's 256 writers, and keeps pictures `lateness` behind.
+
+**What cannot be mended.** Beside rising sensors, the present is stable within milliseconds. A record that is timed before its script has
+started is then past a stable instant, and must be `late`. To save it, every picture would have to wait the `lateness` for a writer that may never come.

@@ -1,0 +1,210 @@
+// What a spool finds at its start: records to offer again, and spans that may be lost.
+#include <charconv>
+
+#include "base/check.h"
+#include "gateway/spool/entry.h"
+#include "gateway/spool/marker.h"
+#include "gateway/spool/spool.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// Where a span begins if nothing is left to tell.
+constexpr Instant any_time{};
+
+// Between the directory's clock and a gateway's.
+constexpr Duration clock_slack = 1s;
+
+// Names are SERIAL-GROUP.spool.
+std::optional<std::pair<std::uint64_t, GroupId>> parse_name(std::string_view name) {
+  std::uint64_t serial = 0;
+  std::uint32_t group = 0;
+  const char* dash = std::from_chars(name.begin(), name.end(), serial).ptr;
+  if (dash != name.end()) std::from_chars(dash + 1, name.end(), group);
+  if (name != fmt::format("{}-{}.spool", serial, group)) return std::nullopt;
+  return std::pair(serial, GroupId{group});
+}
+
+// A lost label takes with it the names of sensors that later entries have too.
+void add_sensors_of_entry(File& file, std::uint64_t offset, std::set<SensorId>& sensors) {
+  if (const Result<SpoolBody> body = read_entry(file, offset)) {
+    sensors.insert(body->records.sensor.begin(), body->records.sensor.end());
+  }
+}
+
+}  // namespace
+
+void Spool::recover(std::optional<Instant> lost_from) {
+  started_ = context_.clock;
+  started_at_ = context_.now.steady;
+  Result<std::vector<std::string>> names = disk_.list("");
+  if (!names) {
+    // The files are left for the next run, and no new one may have the name of any.
+    next_serial_ = (context_.random() >> 2) | (std::uint64_t{1} << 62);
+    on_trouble(names.error());
+    names.emplace();
+  }
+  const bool killed = recover_marker(std::ranges::count(*names, marker_path) > 0);
+  if (lost_from) add_to_lost_span(*lost_from);
+  for (const std::string& name : *names) {
+    const auto parsed = parse_name(name);
+    if (!parsed) continue;
+    next_serial_ = std::max(next_serial_, parsed->first + 1);
+    recover_file(name, parsed->second, killed);
+  }
+  began_ = stated_ = std::min(started_, owed_from_);
+  const Result<> marked = put_marker(disk_, encode_marker(began_, stated_));
+  vouches_ = marked_ = marked.has_value();
+  if (!marked) on_trouble(marked.error());
+  // After a kill they may be only in the kernel's memory, and this run reports no loss from before
+  // it.
+  for (const FilePtr& file : files_) unsynced_.insert(file->path);
+  start_sync();
+  order_what_is_left();
+}
+
+bool Spool::recover_marker(bool listed) {
+  const Result<std::shared_ptr<File>> file = disk_.open(marker_path);
+  if (!file && !listed) return false;
+  Bytes marker(marker_size);
+  marker.resize(file ? (*file)->read(0, marker).value_or(0) : 0);
+  add_to_lost_span(decode_marker(marker).value_or(any_time));
+  return true;
+}
+
+// A clock that is now behind the last run's must not empty the span.
+void Spool::add_to_lost_span(Instant from) {
+  from = std::clamp(from, any_time, end_of_time - loss_max);
+  std::optional<GatewayStatus::Span>& span = context_.counts.lost_span;
+  const Instant to = from < started_ ? started_ : from + loss_max;
+  owed_from_ = std::min(owed_from_, from);
+  span = {owed_from_, std::max(to, span ? span->to : to)};
+}
+
+void Spool::recover_file(const std::string& path, GroupId group, bool killed) {
+  Left left;
+  Result<> read;
+  for (int tries = 0; tries == 0 || (!read && tries < read_tries_max); ++tries) {
+    left = {.file = std::make_shared<SpoolFile>(SpoolFile{.path = path, .begun = long_ago}),
+            .group = group};
+    read = read_labels(left, killed);
+  }
+  SpoolFile& file = *left.file;
+  if (is_of_another_life(left)) return leave_unsent(left);
+  if (!read) file.end = SpoolFile::End::stays;
+  if (file.end != SpoolFile::End::removed) {
+    RARE_PATH("gateway: a file of the spool is damaged");
+    add_to_lost_span(file.heard_after);
+    const Error why = read ? Error{ErrorCode::damaged, "it is damaged"} : read.error();
+    on_trouble({why.code, fmt::format("{}: {}", path, why.message)});
+  }
+  bytes_ += file.size;
+  files_.push_back(left.file);
+  left_.push_back(std::move(left));
+}
+
+// A kill may have cut the last entry short, which the marker's span covers.
+Result<> Spool::read_labels(Left& left, bool killed) {
+  SpoolFile& file = *left.file;
+  const std::shared_ptr<File> opened = TRY(disk_.open(file.path));
+  file.size = file.written = TRY(opened->size());
+  for (std::uint64_t offset = 0; offset < file.size;) {
+    const std::uint64_t start = offset;
+    const Result<SpoolLabel> label = read_label(*opened, offset);
+    if (!label && label.error().code != ErrorCode::damaged) return fail(label.error());
+    if (label) {
+      left.life = label->life;
+      left.written = std::max(left.written, label->written);
+      file.heard_after = label->heard_after;
+      offset += label->body_size;
+    }
+    if (!label || offset > file.size) {
+      const bool cut_short = label || file.size - start < entry_head_size;
+      if (!killed || !cut_short) file.end = SpoolFile::End::set_aside;
+      offset = TRY(find_entry(*opened, start + 1, file.size));
+      continue;
+    }
+    left.sensors.insert(label->sensors.begin(), label->sensors.end());
+    if (file.end != SpoolFile::End::removed) add_sensors_of_entry(*opened, start, left.sensors);
+    left.parcels.emplace_back(label->arrived,
+                              Parcel{.count = label->count,
+                                     .drained = label->drained,
+                                     .greatest_base = label->greatest_base,
+                                     .has_untimed = label->has_untimed,
+                                     .extent = {{left.file, start, offset - start}}});
+  }
+  return {};
+}
+
+// Their arrivals become uptimes from before this run, in the same order.
+void Spool::order_what_is_left() {
+  std::vector<std::pair<Left*, std::pair<Instant, Parcel>*>> all;
+  for (Left& left : left_) {
+    for (auto& dated : left.parcels) all.emplace_back(&left, &dated);
+  }
+  std::ranges::stable_sort(all, {}, [](const auto& each) { return each.second->first; });
+  Uptime order = long_ago;
+  for (const auto& [left, dated] : all) {
+    dated->second.arrival = {order += 1ns, started_at_, never, Origin::recovered};
+    left->file->newest = order;
+    context_.counts.offered += dated->second.count;
+  }
+  if (!all.empty()) RARE_PATH("gateway: a spool is recovered");
+}
+
+// An earlier release wrote down no life. Its dataset at least cannot be younger than its records.
+bool Spool::is_of_another_life(const Left& left) const {
+  const Dataset& dataset = *context_.dataset;
+  if (left.life != Life{} && dataset.life != Life{}) return left.life != dataset.life;
+  return !left.parcels.empty() && dataset.created && left.written + clock_slack < *dataset.created;
+}
+
+bool Spool::is_in_catalog(const Left& left) const {
+  const auto is_known = [this](SensorId id) { return context_.dataset->find(id) != nullptr; };
+  return left.parcels.empty() ||
+         (!context_.roster_of(left.group).empty() && std::ranges::all_of(left.sensors, is_known));
+}
+
+void Spool::leave_unsent(const Left& left) {
+  RARE_PATH("gateway: a spool is of another life");
+  std::uint64_t count = 0;
+  for (const auto& [arrived, parcel] : left.parcels) count += parcel.count;
+  context_.counts.unsent += count;
+  unsent_files_.push_back(left.file->path);
+}
+
+// The catalogue may be older than the spool, if the directory is away. Then a group's records stay
+// in the spool until it has the group and their sensors, or is known to be whole.
+std::map<GroupId, Spool::Remains> Spool::take_remains() {
+  std::set<GroupId> waiting;
+  std::erase_if(left_, [&](const Left& left) {
+    if (is_in_catalog(left)) return false;
+    if (context_.catalog_fetches == 0) {
+      waiting.insert(left.group);
+      return false;
+    }
+    const std::uint64_t before = context_.counts.unsent;
+    leave_unsent(left);
+    context_.answered += context_.counts.unsent - before;
+    bytes_ -= left.file->size;
+    std::erase(files_, left.file);
+    return true;
+  });
+  std::map<GroupId, Remains> remains;
+  for (Left& left : std::exchange(left_, {})) {
+    if (waiting.contains(left.group)) {
+      left_.push_back(std::move(left));
+    } else if (!left.parcels.empty()) {
+      remains[left.group].sensors.merge(left.sensors);
+      for (auto& dated : left.parcels)
+        remains[left.group].parcels.push_back(std::move(dated.second));
+    }
+  }
+  for (auto& [group, each] : remains) {
+    std::ranges::sort(each.parcels, {},
+                      [](const Parcel& parcel) { return parcel.arrival.earliest; });
+  }
+  return remains;
+}
+
+}  // namespace freezeframe::gateway
