@@ -86,6 +86,13 @@ TEST_P(RandomHistory, WithRetentionAndHolds) {
   settings.holds.pop_back();
   rig.configure(traffic.config);
   live(traffic, rig, 20);
+  // Nothing expires until that much time has really passed, and this frontier has outrun it.
+  for (const Instant reached = traffic.frontier(); traffic.frontier() == reached;) traffic.grow(1);
+  traffic.append_to(rig);
+  rig.run();
+  for (const StreamId stream : {StreamId{1}, StreamId{2}})
+    rig->deliver(stream, rig->held(stream).count);
+  rig.settle_for(*settings.retention + 100ms, traffic.frontier());
   EXPECT_GT(rig->horizon(), traffic.frontier() - *settings.retention * 5 / 4 - 1ms);
   EXPECT_LT(rig->horizon(), traffic.frontier() - *settings.retention);
   EXPECT_GT(traffic.expired, 0);
