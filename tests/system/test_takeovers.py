@@ -4,7 +4,6 @@ import time
 
 from gateways import listing, number_of, sensors
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from pmu import RATE
 from scripted_pmu import Pmu, Scripted, config, data, report_now
 from site_gateway import Gateway, final_records, late_log
@@ -14,7 +13,6 @@ def sound(number: int, _: int) -> bytes:
     return data(number, (0, number))
 
 
-@known_bug("a device that only the standby hears is late indefinitely")
 def test_a_standby_takes_over_a_device_that_only_it_hears(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "1s")
     cut = False

@@ -21,6 +21,9 @@ constexpr Duration retry_after = 100ms;
 // A record that only its sensor's writer can judge is kept this long while that is a rival.
 constexpr Duration rival_outwaited = 1min;
 
+// By then a standby that keeps up has logged a record that the frontier has passed.
+constexpr Duration miss_age_max = 1s;
+
 // A standby asks about a sensor's keys as one run, across gaps of up to this many.
 constexpr std::uint64_t run_gap_max = 16;
 
@@ -61,6 +64,7 @@ LateLane::LateLane(GroupState& group, const FrontierWatch& watch)
 
 void LateLane::restart() {
   lookup_.end();
+  misses_.clear();
   group_.late.push_front(doubtful_.take_all());
   retry_at_ = long_ago;
 }
@@ -257,8 +261,19 @@ bool LateLane::log(const Item& item, Instant frontier) {
   const Duration margin = shared ? 0ns : 2 * context_.limits.correction_max;
   if (item.base + margin > frontier) return false;
   if (!group_.sensors.is_ready(item.index)) RARE_PATH("gateway: a standby logs a record");
+  if (group_.stream.standing_by()) note_miss(item);
   group_.side.log(item.offer, item.base, layout, item.arrival, frontier);
   return true;
+}
+
+// What an outage has left behind says nothing of what the writer hears now.
+void LateLane::note_miss(const Item& item) {
+  const Duration lateness = group_.stream.lateness();
+  if (item.base < context_.clock_at(item.arrival.earliest) - lateness ||
+      item.base < context_.clock - lateness - miss_age_max)
+    return;
+  misses_.add(item.offer.key.sensor, item.base, group_.sensors.clock(item.index).timing().rate,
+              context_.now.steady);
 }
 
 void LateLane::defer(const Item& item) {

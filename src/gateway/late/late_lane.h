@@ -10,6 +10,7 @@
 
 #include "gateway/late/frontier_watch.h"
 #include "gateway/late/lookup.h"
+#include "gateway/late/misses.h"
 
 namespace freezeframe::gateway {
 
@@ -39,6 +40,7 @@ class LateLane {
     return group_.late.count() + doubtful_.count() + deferred_.count();
   }
   Uptime oldest() const;
+  const Misses& misses() const { return misses_; }
 
  private:
   struct Item {
@@ -60,6 +62,7 @@ class LateLane {
   void place(const Item& item, Held::Search search, Instant frontier);
   void hand_to_writer(const Item& item);
   bool log(const Item& item, Instant frontier);
+  void note_miss(const Item& item);
   void defer(const Item& item);
 
   Context& context_;
@@ -68,6 +71,7 @@ class LateLane {
   ParcelQueue doubtful_;
   ParcelQueue deferred_;
   Lookup lookup_;
+  Misses misses_;
   std::size_t asked_ = 0;  // How many of the doubtful parcels the look-up is for.
   std::set<Key> placed_;   // Of their keys.
   std::vector<AskWriter::Handed> handed_;

@@ -41,16 +41,26 @@ void Standby::on_adopted() {
   unwritten_.reset();
 }
 
-// None unless this gateway could write all that the other does, or the two would take turns.
-std::vector<SensorId> Standby::find_unwritten() const {
-  const Config& config = *group_.stream.writer()->config();
+std::vector<SensorId> Standby::own_sensors() const {
   std::vector<SensorId> mine = group_.claims.to_open_with();
   std::ranges::sort(mine);
-  // A stream keeps its claims of sensors that have moved away.
-  std::vector<SensorId> theirs = config.latest_in(context_.slot)->claims;
+  return mine;
+}
+
+// A stream keeps its claims of sensors that have moved away.
+std::vector<SensorId> Standby::writers_sensors() const {
+  std::vector<SensorId> theirs = group_.stream.writer()->config()->latest_in(context_.slot)->claims;
   std::erase_if(theirs, [this](SensorId sensor) {
     return group_.sensors.find(sensor) && !group_.sensors.find_here(sensor);
   });
+  return theirs;
+}
+
+// None unless this gateway could write all that the other does, or the two would take turns.
+std::vector<SensorId> Standby::find_unwritten() const {
+  const Config& config = *group_.stream.writer()->config();
+  const std::vector<SensorId> mine = own_sensors();
+  const std::vector<SensorId> theirs = writers_sensors();
   std::vector<SensorId> more;
   if (!std::ranges::includes(mine, theirs)) return more;
   std::ranges::set_difference(mine, theirs, std::back_inserter(more));
@@ -75,15 +85,29 @@ bool Standby::has_unwritten_record(const Parcel& parcel) {
   return found;
 }
 
+void Standby::review_misses() {
+  const Uptime now = context_.now.steady;
+  const std::vector<SensorId> missed = late_.misses().lasting(now);
+  if (missed.empty() && !relief_.listens()) return;
+  const std::vector<SensorId> theirs = writers_sensors();
+  if (relief_.is_due(missed, theirs, now) && std::ranges::includes(own_sensors(), theirs))
+    relieve_until_ = now + overlooked_for;
+}
+
 void Standby::on_frontier() {
   if (context_.now.steady >= reviewed_at_ + review_every) {
     reviewed_at_ = context_.now.steady;
     draining_ = late_.oldest() < reviewed_at_ - old_backlog;
+    review_misses();
   }
   Backlog& backlog = group_.backlog;
   while (!backlog.empty() && context_.greatest_base_of(backlog.front()) <= watch_.frontier()) {
     Parcel parcel = backlog.pop_front();
     if (has_unwritten_record(parcel)) overlooked_at_ = context_.now.steady;
+    if (relief_.listens() && parcel.records) {
+      parcel.records->for_each(
+          [&](const Offer& offer, Instant, std::uint32_t) { relief_.hear(offer.key.sensor); });
+    }
     parcel.arrival.origin = std::max(parcel.arrival.origin, Origin::overheard);
     group_.late.push_back(std::move(parcel));
   }
@@ -94,6 +118,7 @@ void Standby::end() {
   if (!std::exchange(stood_by_, false)) return;
   RARE_PATH("gateway: a standby took over");
   took_over_at_ = context_.now.steady;
+  relief_.end(took_over_at_);
   group_.backlog.mark_overheard();
 }
 
@@ -107,9 +132,10 @@ Duration Standby::patience() const {
   const Duration least = context_.setup.options.takeover_after;
   const Duration lateness = group_.stream.lateness();
   const Instant frontier = std::max(watch_.frontier(), context_.clock - 1h);
-  if (context_.now.steady < overlooked_at_ + overlooked_for && frontier >= hears_from() &&
-      context_.now.steady >= took_over_at_ + rest_after_takeover && unwritten_ &&
-      !unwritten_->empty()) {
+  const bool overlooked =
+      context_.now.steady < overlooked_at_ + overlooked_for && unwritten_ && !unwritten_->empty();
+  if ((overlooked || context_.now.steady < relieve_until_) && frontier >= hears_from() &&
+      context_.now.steady >= took_over_at_ + rest_after_takeover) {
     return 0ns;
   }
   Duration wanted = std::max(least, (context_.clock - lateness - frontier) / 4);

@@ -3,10 +3,11 @@
 // What the standby hears waits in its backlog, where a takeover finds it. Once the frontier has
 // passed a parcel, none of it can be saved any more, and it goes down the late lane. That drops a
 // record only on evidence that the group has its key, and logs any other. So a standby takes over
-// only from silence, or from a writer that has taken on only some of its sensors.
+// only from silence, or from a writer that has taken on, or still hears, only some of its sensors.
 #pragma once
 
 #include "gateway/late/late_lane.h"
+#include "gateway/standby/relief.h"
 
 namespace freezeframe::gateway {
 
@@ -39,8 +40,11 @@ class Standby {
 
  private:
   Uptime hearing_since() const;
+  std::vector<SensorId> own_sensors() const;
+  std::vector<SensorId> writers_sensors() const;
   std::vector<SensorId> find_unwritten() const;
   bool has_unwritten_record(const Parcel& parcel);
+  void review_misses();
 
   Context& context_;
   GroupState& group_;
@@ -51,6 +55,8 @@ class Standby {
   std::optional<Uptime> hearing_since_;
   std::optional<std::vector<SensorId>> unwritten_;  // Sorted. Found when first needed.
   Uptime overlooked_at_ = long_ago;                 // When a record of one was last passed.
+  Relief relief_;
+  Uptime relieve_until_ = long_ago;
   Uptime took_over_at_ = long_ago;
   Uptime reviewed_at_ = long_ago;
   bool draining_ = false;  // As of then.

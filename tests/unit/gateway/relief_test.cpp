@@ -1,0 +1,59 @@
+// One of a pair stops hearing some of the sensors that both have taken on.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+class Deafness : public testing::Test {
+ protected:
+  using Deaf = std::set<std::size_t>;  // Places among the sensors.
+
+  // Gives the number of takeovers.
+  int run(Duration span, const Deaf& writers, const Deaf& standbys) {
+    int takeovers = 0;
+    rig.run_rounds(static_cast<int>(span / 1ms), [&](std::uint64_t round) {
+      const bool writes = standby.core().status().groups_writing > 0;
+      takeovers += std::exchange(standby_writes, writes) != writes ? 1 : 0;
+      for (std::size_t place = 0; round % 20 == 0 && place < sensors.size(); ++place) {
+        const Reading reading{sensors[place], round / 20, rig.now()};
+        if (!writers.contains(place)) writer.send(reading);
+        if (!standbys.contains(place)) standby.send(reading);
+      }
+    });
+    return takeovers;
+  }
+
+  static constexpr Timing timing{.rate = 50, .rising = true};
+  const GatewayOptions paired{.slot = "north", .standby = true};
+  Rig rig{{.lateness = 50ms}};
+  std::vector<SensorId> sensors{rig.add_sensor(0, timing), rig.add_sensor(0, timing),
+                                rig.add_sensor(0, timing)};
+  Station& writer = rig.add_gateway(sensors, paired);
+  Station& standby = rig.add_gateway(sensors, paired);
+  bool standby_writes = false;
+};
+
+TEST_F(Deafness, AStandbyTakesOverEvenIfAnotherSensorIsSilentForBoth) {
+  EXPECT_EQ(run(1s, {}, {}), 0);
+  EXPECT_EQ(run(3s, {0, 1}, {1}), 1);
+  const std::size_t late = standby.count(Verdict::late);
+  EXPECT_EQ(run(3s, {0, 1}, {1}), 0);
+  EXPECT_EQ(standby.count(Verdict::late), late);
+}
+
+TEST_F(Deafness, AShortLossMovesNothing) {
+  for (int round = 0; round < 4; ++round) EXPECT_EQ(run(700ms, {0}, {}) + run(100ms, {}, {}), 0);
+}
+
+TEST_F(Deafness, IfEachLacksSomeTheOneThatHearsMoreKeepsTheGroup) {
+  EXPECT_LE(run(6s, {0}, {1, 2}), 2);
+  EXPECT_EQ(run(6s, {0}, {1, 2}), 0);
+  EXPECT_FALSE(standby_writes);
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
