@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t overlap_records_max = 1 << 20;
 constexpr std::size_t overlap_values_max = 32 << 20;
 
+constexpr std::size_t small_record_bytes = 64;
+
 std::size_t records_straddling(const std::vector<BatchRef>& batches, Instant instant) {
   std::size_t records = 0;
   for (const BatchRef& batch : batches) {
@@ -42,15 +44,19 @@ Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches
   for (bool more = true; more;) {
     const std::size_t overlap =
         std::min(records_straddling(batches, start_of(query)), overlap_records_max);
-    query.records_max = std::max(slice_size(), overlap);
-    PageBuilder builder(query, overlap > slice_size() ? overlap_values_max : page_values_max,
-                        std::move(rows_));
+    // If the picture's records are large, a slice's own must still take about as much room.
+    const std::size_t carried = checkpoint_.latest.rows().values.size();
+    const std::size_t matching = carried > page_values_max ? carried / small_record_bytes : 0;
+    const std::size_t size = std::max(slice_size(), std::min(matching, overlap_records_max));
+    const std::size_t values_max = overlap > size ? overlap_values_max : page_values_max;
+    query.records_max = std::max(size, overlap);
+    PageBuilder builder(query, std::max(values_max, carried), std::move(rows_));
     TRY(builder.add_saved(batches, reader));
     RangePage page = builder.finish();
     more = page.cut_short;
     if (more) query.after = position_of(page.records, page.records.size() - 1);
     tell(page.records);
-    add_slices(std::move(page.records));
+    add_slices(std::move(page.records), size);
     if (more && bytes_ >= 2 * shape_.block_bytes) {
       RARE_PATH("a block ends early");
       query.to = query.after->stamp.instant;
@@ -61,15 +67,18 @@ Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches
   return {};
 }
 
-void BlockWriter::add_slices(Records sorted) {
-  if (sorted.size() <= slice_size()) {
+void BlockWriter::add_slices(Records sorted) { add_slices(std::move(sorted), 0); }
+
+void BlockWriter::add_slices(Records sorted, std::size_t size_min) {
+  const auto size = [&] { return std::max(slice_size(), size_min); };
+  if (sorted.size() <= size()) {
     rows_ = std::move(sorted);
     if (!rows_.empty()) add_slice();
     return;
   }
   rows_ = {.layouts = sorted.layouts};
   for (std::size_t first = 0, last = 0; first < sorted.size(); first = last) {
-    last = std::min(first + slice_size(), sorted.size());
+    last = std::min(first + size(), sorted.size());
     rows_.clear();
     rows_.append(sorted, first, last);
     add_slice();

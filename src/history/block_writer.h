@@ -34,6 +34,7 @@ class BlockWriter {
   };
 
   std::size_t slice_size() const;
+  void add_slices(Records sorted, std::size_t size_min);
   void add_slice();  // Of `rows_`.
   void put_runs(Slice& slice, std::span<const std::uint32_t> rows, std::size_t own);
   void put_bands();

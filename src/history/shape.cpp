@@ -14,7 +14,8 @@ HistoryShape HistoryShape::fitted_to(const Records& picture) const {
     totals += sensor_bytes + channel_bytes * picture.layouts[layout].size();
   }
   HistoryShape fitted = *this;
-  fitted.block_bytes = std::max(block_bytes, std::min(4 * totals, block_bytes_max));
+  fitted.block_bytes =
+      std::max(block_bytes, std::min(4 * std::max(totals, picture.values.size()), block_bytes_max));
   fitted.log_bytes += fitted.block_bytes - block_bytes;
   fitted.fanout = std::min(fanout, std::max(index_bytes_max / totals, fanout_min));
   return fitted;

@@ -48,6 +48,7 @@ struct HistoryShape {
 
   // For a group with this picture. An index has totals for each sensor and channel in each child,
   // however few its records there. So with many, blocks are larger, and an index has fewer.
+  // Each block repeats the picture, so they are also larger if that is.
   HistoryShape fitted_to(const Records& picture) const;
 
   // A few records fill a segment, a block and an index.
