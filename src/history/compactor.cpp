@@ -208,9 +208,7 @@ void Compactor::adopt(Base offered) {
 
 void Compactor::commit(BaseChange change, bool adopted) {
   Base& next = change.base;
-  next.moves.insert(next.moves.end(), holdings_.moves.begin(), holdings_.moves.end());
-  std::ranges::sort(next.moves);
-  next.moves.erase(std::unique(next.moves.begin(), next.moves.end()), next.moves.end());
+  holdings_.add_moves(next);
   holdings_.describe_log(next);
   next.ages = retention_.ages_to_save();
   // The new files with the old spans: the difference is what can be deleted.

@@ -278,7 +278,10 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     };
     context_.history.query(std::move(read.query), std::move(done));
   }
-  if (running_.contains(job)) send(ticket.peer, reply_to(ticket, Outcome::working));
+  if (!running_.contains(job)) return;
+  ReadReply working = reply_to(ticket, Outcome::working);
+  working.progress = context_.history.progress();
+  send(ticket.peer, std::move(working));
 }
 
 void ReadService::park(const Ticket& ticket, Read&& read, Now now) {

@@ -164,6 +164,7 @@ class StoredHistory final : public History {
   void query_urgently(Query query, Done<QueryAnswer> done) override {
     queries_.query(std::move(query), std::move(done), true);
   }
+  std::uint64_t progress() override { return queries_.progress(); }
   void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) override {
     queries_.tails(std::move(sensors), std::move(done));
   }

@@ -39,6 +39,9 @@ class History : public Store {
   // any reader.
   virtual void query_urgently(Query query, Done<QueryAnswer> done) = 0;
 
+  // It changes between two calls only if readers' queries have all got somewhere meanwhile.
+  virtual std::uint64_t progress() = 0;
+
   // The tails of those of `sensors` that this group has heard of, in the order asked.
   virtual void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) = 0;
 

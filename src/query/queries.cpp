@@ -37,6 +37,12 @@ tl::unexpected<Error> too_many() {
   return fail(ErrorCode::overloaded, "{} queries are waiting for the disk", jobs_max);
 }
 
+std::uint64_t batches_held(const BatchIndex& index) {
+  std::uint64_t count = 0;
+  for (const auto& [stream, state] : index.streams()) count += state.held.count;
+  return count;
+}
+
 // `page_end` is that of a picture which has been narrowed to a page.
 Result<QueryAnswer> whole_answer(Sources& sources, BatchReader& reader, const Query& query,
                                  std::optional<SensorId> page_end) {
@@ -64,10 +70,11 @@ constexpr auto never_again = [](auto&&) { CHECK(false, "a read of the log blamed
 
 template <class T, class Work, class Again>
 void Queries::run(Priority priority, Sources sources, Work work, Again again, Done<T> done) {
-  const bool lookup = priority == Priority::lookup;
+  const bool large = priority == Priority::large;
+  const bool lookup = priority == Priority::lookup || large;
   holdings_.reader.stay_in_memory(inline_bytes_max, lookup);
   const bool paced = priority == Priority::paced;
-  if (Result<T> result = paced ? would_block() : work(sources, holdings_.reader);
+  if (Result<T> result = paced || large ? would_block() : work(sources, holdings_.reader);
       result || result.error().code != ErrorCode::overloaded) {
     return done(std::move(result));
   }
@@ -130,6 +137,14 @@ std::uint64_t Queries::progress() {
 
 void Queries::Line::start_jobs() {
   for (; started < started_max && !queued.empty(); queued.pop_front()) queued.front()();
+}
+
+Queries::Priority Queries::priority_of(const Query& query) const {
+  if (!is_of_an_instant(query)) return Priority::ordinary;
+  const auto* picture = std::get_if<PictureQuery>(&query);
+  const bool is_large = holdings_.edge->latest.rows().values.size() > picture_page_bytes &&
+                        (picture == nullptr || !picture->last_only);
+  return is_large ? Priority::large : Priority::lookup;
 }
 
 // After a stall, each of a hundred live reads a second would scan the same backlog, more slowly
@@ -197,7 +212,7 @@ Result<Sources> Queries::gather(const LateQuery& query) const {
 }
 
 // An open archive has no frontier to wait for, and nothing of it is final. So its late log is
-// listed as it is held, and the answer's `revision` tells which of two replicas holds more.
+// listed as it is held, and the answer tells which of two replicas holds more.
 bool Queries::lists_all_held(const Query& query) const {
   return std::holds_alternative<LateQuery>(query) && holdings_.settled == beginning_of_time;
 }
@@ -271,16 +286,13 @@ void Queries::query(Query query, Done<QueryAnswer> done, bool urgent) {
     page_end = narrow_to_page(page, holdings_.edge->latest.rows());
     narrowed = std::make_shared<const Query>(std::move(page));
   }
-  const Revision held =
-      lists_all_held(*shared) ? Revision(holdings_.last_logged(end_of_time)) : std::nullopt;
-  const Priority usual = is_of_an_instant(*shared) ? Priority::lookup : Priority::ordinary;
+  const std::uint64_t held = lists_all_held(*shared) ? batches_held(holdings_.index) : 0;
   run(
-      urgent ? Priority::urgent : usual, std::move(*gathered),
+      urgent ? Priority::urgent : priority_of(*shared), std::move(*gathered),
       [narrowed, page_end, held, moves = moves_for(*shared)](Sources& sources,
                                                              BatchReader& reader) {
         Result<QueryAnswer> whole = whole_answer(sources, reader, *narrowed, page_end);
-        if (whole) whole->moves = moves;
-        if (whole && held) whole->revision = held;
+        if (whole) std::tie(whole->moves, whole->batches_held) = std::tie(moves, held);
         return whole;
       },
       [this, shared, urgent](Done<QueryAnswer> done) {

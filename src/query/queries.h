@@ -37,7 +37,8 @@ class Queries {
   // Writers and lagging peers wait for `urgent` work, so it goes ahead of reads of history.
   // A `lookup` is short, and has a lane of its own. So has a `paced` search of keys, which never
   // runs on the machine's thread.
-  enum class Priority { ordinary, lookup, urgent, paced };
+  // A `large` lookup would hold that thread up even if all were in memory.
+  enum class Priority { ordinary, lookup, large, urgent, paced };
 
   // The jobs of one lane.
   struct Line {
@@ -65,6 +66,7 @@ class Queries {
   template <class T, class Search>
   void search_keys(KeySought sought, Search search, Done<T> done);
 
+  Priority priority_of(const Query& query) const;
   bool is_far_ahead(const Query& query) const;
 
   Result<> check_kept(Instant from, Instant to) const;

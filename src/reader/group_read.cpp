@@ -188,8 +188,10 @@ void GroupRead::take_one_of_two(Leg& leg, Answer answer) {
     first_of_two_ = std::move(answer);
     return;
   }
-  const bool is_later = std::tie(answer.content.revision, answer.frontier) >
-                        std::tie(first_of_two_->content.revision, first_of_two_->frontier);
+  const auto reach_of = [](const Answer& each) {
+    return std::tie(each.content.revision, each.frontier, each.content.batches_held);
+  };
+  const bool is_later = reach_of(answer) > reach_of(*first_of_two_);
   std::vector<SensorId> named;
   std::ranges::set_union(answer.content.late_sensors, first_of_two_->content.late_sensors,
                          std::back_inserter(named));

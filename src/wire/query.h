@@ -207,6 +207,7 @@ struct QueryAnswer {
   std::uint64_t omissions_version = 0;  // From the group's settings.
   // For `sensors_in_picture`: their latest late records, since another group may have later ones.
   std::vector<RangePosition> late_latest;
+  std::uint64_t batches_held = 0;  // For the late log of an open archive, which has no revisions.
 };
 
 // ---- For a sensor's next writer. These cover every delivered batch, stable or not ----

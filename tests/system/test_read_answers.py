@@ -173,3 +173,13 @@ def test_a_dataset_that_is_made_again_has_its_new_sensors_everywhere(trio: Clust
         assert list(store.sensors(dataset="event")) == [name]
         answer = site.get(page, dataset="event", sensors=name)
         assert page == "late" or name.encode() in answer
+
+
+def test_an_open_archive_lists_a_record_as_soon_as_it_is_rejected(trio: Cluster) -> None:
+    trio("dataset", "create", "past", "--archive")
+    foreign = Script(trio).write(record("relay", time=now(-60)))["token"]
+    script, site = Script(trio, "--dataset", "past"), Site(trio)
+    for number in range(1, 51):
+        answer = script.write(record("relay", number, time=f"@{number}", causes=[foreign]))
+        assert answer["status"] == "cause_rejected"
+        assert len(site.get("late", dataset="past", all="true").splitlines()) == number

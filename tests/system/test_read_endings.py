@@ -12,14 +12,12 @@ from pathlib import Path
 
 import pytest
 from harness import PATIENCE_S, Cluster, eventually
-from known_bugs import known_bug
 from nodes import paused
 from served import PORT, Site
 from usage import (import_text, load, now, picture, record, records_stored, rows, save, shifted,
                    within, write)
 
 
-@known_bug("an HTTP/1.0 answer that is cut short ends with an ordinary close, and looks whole")
 @pytest.mark.parametrize("cut", ["client-rests", "serve-is-stopped"])
 def test_an_http_1_0_answer_is_whole_or_reset(trio: Cluster, cut: str) -> None:
     trio("dataset", "set", "live", "--lateness", "1s")
@@ -60,7 +58,6 @@ def stalled(files: list[Path]) -> Iterator[None]:
         yield
 
 
-@known_bug("reads that go to a replica whose disk has stalled wait for it, past any --wait")
 def test_one_stalled_disk_hangs_no_read(trio: Cluster) -> None:
     text = "time,hz\n" + "".join(f"2020-01-01T00:00:{second:02}Z,60\n" for second in range(60))
     import_text(trio, "pmu.csv", text, "--dataset", "event")
@@ -74,9 +71,15 @@ def test_one_stalled_disk_hangs_no_read(trio: Cluster) -> None:
             readers.append(trio.spawn(*read))
             time.sleep(0.2)
         assert within(20, lambda: all(reader.poll() is not None for reader in readers))
+        assert [reader.returncode for reader in readers] == [0] * 30
+
+        # These have no other replica to ask.
+        alone = [trio.spawn(*read, "--replica", 2), trio.spawn("verify", *read[1:])]
+        for reader in alone:
+            assert "its disk has stalled" in reader.communicate(timeout=30)[1]
+            assert reader.returncode == 5
 
 
-@known_bug("if one group's part of a picture passes 32 MiB, `at` and `range` never end")
 @pytest.mark.parametrize("read", ["at", "range"])
 def test_a_read_of_a_very_large_picture_ends(trio: Cluster, read: str) -> None:
     trio("dataset", "set", "live", "--lateness", "1s")
@@ -86,20 +89,21 @@ def test_a_read_of_a_very_large_picture_ends(trio: Cluster, read: str) -> None:
 
     args = [last, "--format", "raw"] if read == "at" else [shifted(last, -1), last, "--json"]
     reader = trio.spawn(read, *args, "--wait", "10s", stdout=subprocess.DEVNULL)
-    assert "it is silent" not in reader.communicate(timeout=29)[1]
+    assert (reader.communicate(timeout=PATIENCE_S)[1].count("silent"), reader.returncode) == (0, 0)
 
 
-@known_bug("valid records whose picture passes 32 MiB in one group make it unreadable")
 def test_a_picture_of_saved_records_can_be_read_however_large(trio: Cluster) -> None:
     blob = "0x" + os.urandom(128 << 10).hex()
     answers = write(trio, *(record(f"recorder-{n}", blob, types={"v": "blob"}) for n in range(260)))
-    assert "saved" in [each["status"] for each in answers]
+    assert [each["status"] for each in answers] == ["saved"] * 260
     instant = now()
     trio("verify", instant, "--wait", "60s")
-    trio("at", instant, "--format", "raw", "--wait", "10s", text=False, timeout=40)
+    found = picture(trio, instant)
+    assert [(each["sensor"], each["values"]["v"] == blob) for each in found] == [
+        (f"recorder-{n}", True) for n in range(260)]
+    assert len(picture(trio, instant, "--with-late", "--sensors", "*[0-8]")) == 234
 
 
-@known_bug("a read with `wait=10ms` is held for a second when a group does not answer")
 def test_a_read_does_not_outstay_its_bound(cluster: Cluster) -> None:
     save(cluster, "relay")
     site = Site(cluster)
