@@ -17,3 +17,8 @@ an unconfirmed clock was ahead is judged again.
 
 **Considered.** Marking at once when a wait is given. A source that times its waits by its own clock would then have a sound
 record marked after a pause, so the mark still waits for the next reading of the clock.
+
+**Found afterwards.** Going by arrivals made sound frames `future` if they had waited on disk from a run whose clock was behind,
+and that clock was then set right. Waiting files and the spool now note the monotonic clock too, so the next run allows for the
+step: `test_waiting_frames_are_judged_by_a_clock_that_was_set_right_between_two_runs`. Across a restart of the machine nothing
+tells a wrong gateway from a wrong device, and the recorded arrivals stand.

@@ -10,7 +10,8 @@ namespace freezeframe::devices {
 
 class ArrivalClock {
  public:
-  Instant now() const { return Instant{steady_now().time_since_epoch() + offset_}; }
+  Instant at(Uptime then) const { return Instant{then.time_since_epoch() + offset_}; }
+  Instant now() const { return at(steady_now()); }
 
   // Takes a reading of the gateway's clock. False if it is out of step with the last: that clock
   // has moved, or the process was paused after reading it.

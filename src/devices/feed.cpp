@@ -106,9 +106,10 @@ void Feed::plan() {
     state_.devices[index]->gather_for(plan[index], state_.lateness);
 }
 
-Instant Feed::now() {
+Now Feed::both_clocks() {
   const std::lock_guard lock(mutex_);
-  return host_.clock.now();
+  const Uptime steady = steady_now();
+  return {host_.clock.at(steady), steady};
 }
 
 }  // namespace freezeframe::devices

@@ -42,7 +42,8 @@ class Feed : public Source {
     return task(state_);
   }
 
-  Instant now();
+  Instant now() { return both_clocks().wall; }
+  Now both_clocks();
 
  private:
   Feed(std::unique_ptr<runtime::Poller> poller, Limits limits);

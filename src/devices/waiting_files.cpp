@@ -19,7 +19,17 @@ struct Entry {
   std::uint32_t route = 0;
   std::optional<PmuFacts> pmu;  // In a route's first entry.
   Bytes records;
+  std::optional<Now> written;  // By the clock that timed their arrivals.
 };
+
+// That clock may have been wrong, and set right since. Nothing can be told of one before the
+// machine's restart.
+void retime_arrivals(Entry& entry, std::size_t stride, Now now) {
+  if (!entry.written || entry.written->steady > now.steady) return;
+  const Duration step = (now.wall - entry.written->wall) - (now.steady - entry.written->steady);
+  for (std::size_t at = sizeof(SensorTime); at < entry.records.size(); at += stride)
+    store(&entry.records[at], load<Instant>(&entry.records[at]) + step);
+}
 
 void append_entry(Bytes& to, const Entry& entry) {
   const Bytes body = serialize(entry);
@@ -29,7 +39,7 @@ void append_entry(Bytes& to, const Entry& entry) {
 }
 
 // Ends at the first entry that is torn or damaged, and gives the number of bytes from there on.
-std::size_t read_entries(ByteSpan file, std::map<std::uint32_t, Entry>& routes) {
+std::size_t read_entries(ByteSpan file, Now now, std::map<std::uint32_t, Entry>& routes) {
   for (codec::Reader reader(file); !reader.at_end();) {
     const std::size_t left = reader.left();
     const auto sum = reader.next<std::uint64_t>();
@@ -42,6 +52,7 @@ std::size_t read_entries(ByteSpan file, std::map<std::uint32_t, Entry>& routes) 
     if (!route.pmu) return left;
     const std::size_t stride = Reading::stored_size + size_of(layout_of(route.pmu->spec.channels));
     if (entry->records.size() % stride != 0) return left;
+    retime_arrivals(*entry, stride, now);
     route.records.insert(route.records.end(), entry->records.begin(), entry->records.end());
   }
   return 0;
@@ -89,7 +100,9 @@ void WaitingFiles::take_up(const std::filesystem::path& path) {
   const Result<std::string> text = read_whole_file(path, SIZE_MAX);
   if (!text) return log_event(Level::error, "spool_failed", {{"why", text.error().message}});
   std::map<std::uint32_t, Entry> routes;
-  if (const std::size_t unread = read_entries(formats::as_bytes(*text), routes); unread > 0) {
+  if (const std::size_t unread =
+          read_entries(formats::as_bytes(*text), feed_.both_clocks(), routes);
+      unread > 0) {
     log_event(
         Level::warning, "waiting_records_lost",
         {{"file", path}, {"why", fmt::format("its last {} bytes are torn or damaged", unread)}});
@@ -137,7 +150,7 @@ Result<> WaitingFiles::store_due(Duration waited) {
     const auto [known, is_new] = numbers_.try_emplace(route, numbers_.size());
     ++entries_;
     append_entry(unwritten_, {known->second, is_new ? std::optional(route->pmu) : std::nullopt,
-                              std::move(records)});
+                              std::move(records), feed_.both_clocks()});
   }
   return write();
 }

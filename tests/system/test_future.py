@@ -57,6 +57,31 @@ def test_a_frame_from_the_future_that_waited_is_rejected(
         assert nanos(each["stamp"]) == nanos(counting.time_of(magnitude(each)))
 
 
+@pytest.mark.parametrize("error_s", [-30, 30], ids=["behind", "ahead"])
+def test_waiting_frames_are_judged_by_a_clock_that_was_set_right_between_two_runs(
+        trio: Cluster, counting: Counting, error_s: int) -> None:
+    trio("dataset", "set", "live", "--lateness", "2s")
+    text = 'slot = "site"\n' + listing(counting)
+    gateway = Gateway(trio, text)
+    with paused(trio):
+        gateway.kill()
+        counting.wait_for_links(0)
+        gateway = Gateway(trio, text, wait=False, env=Clock(trio.dir, error_s).env)
+        counting.wait_for_links(1)
+        time.sleep(0.5)
+        wild = counting.send_one_ahead(3)
+        time.sleep(0.5)
+        gateway.stop()
+        counting.wait_for_links(0)
+        gateway = Gateway(trio, text, wait=False)
+        sleep_until(counting.time_of(wild), 0.5)
+    gateway.wait_until_ready()
+    eventually(lambda: reasons_for(trio, wild))
+    gateway.stop()
+
+    assert [magnitude(each) for each in late_log(trio) if each["reason"] == "future"] == [wild]
+
+
 def test_a_spooled_frame_from_the_future_is_not_in_the_late_view(
         trio: Cluster, counting: Counting) -> None:
     trio("dataset", "set", "live", "--lateness", "200ms")

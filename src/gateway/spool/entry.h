@@ -23,6 +23,7 @@ struct SpoolLabel {
   // The same in all of a file's labels, so that any of them bounds what the others' loss costs: a
   // record that was heard before this has its verdict, or is in an earlier file.
   Instant heard_after;
+  std::optional<Uptime> unconfirmed_at;  // When it was written, if `written` was not confirmed.
 };
 
 // An entry's body, decoded.

@@ -79,6 +79,10 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   SpoolLabel stored{earliest < started_at_ ? beginning_of_time : context_.clock_at(earliest),
                     context_.clock, label.drained, context_.greatest_base_of(label),
                     label.has_untimed};
+  if (!context_.clock_confirmed) {
+    stored.unconfirmed_at = context_.clock_read_at;
+    stored.greatest_base = label.greatest_base;
+  }
   stored.life = context_.dataset->life;
   stored.heard_after = file->heard_after;
   for (const RunTable::Run& run : records.runs()) {

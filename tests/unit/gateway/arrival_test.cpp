@@ -135,6 +135,28 @@ TEST(WrongClockAtTheStart, IsNotVouchedForByAScriptsOwnTimes) {
   EXPECT_EQ(script.count(Verdict::future), 200U);
 }
 
+TEST(WrongClockAtTheStart, MakesNoSpooledRecordFutureOnceItIsSetRight) {
+  Rig rig({});
+  MemoryDisk spool;
+  rig.spool = &spool;
+  const SensorId sensor = rig.add_sensor(0);
+  Station& earlier = rig.add_gateway({sensor});
+  rig.pause_group(0, true);
+  earlier.kill();
+  rig.gateway_clock_error = -30s;
+  Station& behind = rig.add_gateway({sensor}, {.slot = "north"}, false);
+  behind.seat.mute = true;
+  rig.run_rounds(200, [&](std::uint64_t seq) { behind.send({sensor, seq, rig.now()}); });
+  behind.stop();
+  rig.gateway_clock_error = 0s;
+  rig.pause_group(0, false);
+  Station& right = rig.add_gateway({sensor});
+  rig.run_for(200ms);
+  ASSERT_EQ(right.recovered.size(), 200U);
+  for (const auto& [key, verdict] : right.recovered)
+    ASSERT_EQ(name_of(verdict), "saved") << key.seq;
+}
+
 TEST(NodesThatJumpBack, MakeNoRecordOfARunningScriptFuture) {
   Rig rig({.lateness = 10s});
   const SensorId sensor = rig.add_sensor(0);
