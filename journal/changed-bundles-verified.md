@@ -9,7 +9,8 @@ variable by their values, followed links, and read the catalogue with a function
 
 **Fix.** It checks each listed gap and idle sensor against the store, then writes the whole bundle again, to nowhere, and compares every
 sum. Only what a growing late log explains may differ. A silence that a group may have forgotten is counted as not confirmed. Links
-and other folders are refused, JSON is read only eight deep, and large files by lines.
+and other folders are refused, JSON is read only eight deep, and large files by lines. A bundle of `--current-names`, which failed after any
+rename, is compared under former names too.
 
 **Tests.** `test_changed_bundles.py`.
 

@@ -16,6 +16,9 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t faults_named_max = 10;
 
+// Each costs another read of the span.
+constexpr std::size_t former_names_max = 100;
+
 // All that the manifest lists, but the CSV.
 Result<> write_rest(Written& written, Head head, const EVP_PKEY* key, Output& output) {
   const Excerpt& excerpt = written.excerpt;
@@ -114,6 +117,41 @@ Result<> verify_signature(const fs::path& folder, const Head& head, const std::s
               fingerprint_of(*expected));
 }
 
+// It writes the bundle again, to nowhere, so that no file goes uncompared.
+Result<std::uint64_t> compare(Reader& reader, Duration wait, const fs::path& folder,
+                              const Verified& bundle, const MayHaveForgotten& may_have_forgotten,
+                              std::optional<Instant> names_at) {
+  Head head = bundle.head;
+  head.options.wait = wait;
+  Output output;
+  Result<Excerpt> read = write_records(reader, head, output, names_at);
+  if (!read && read.error().code == ErrorCode::not_found)
+    return fail(ErrorCode::mismatch, "the store does not have it: {}", read.error().message);
+  Written written{TRY(std::move(read))};
+  const std::uint64_t unconfirmed =
+      TRY(rewind(written.excerpt, head.options, folder, may_have_forgotten));
+  Owned<EVP_PKEY> key;
+  if (!head.signer.empty()) key = TRY(read_public_key(folder / signer_file));
+  TRY(write_rest(written, head, key.get(), output));
+  if (const std::string faults = differences(output.sums(), bundle.sums); !faults.empty())
+    return fail(ErrorCode::mismatch, "it is not what the store has: {}", faults);
+  return unconfirmed;
+}
+
+// Newest first: for each change of the catalogue's labels, the last instant before it.
+std::vector<Instant> ends_of_former_names(const Dataset& dataset) {
+  std::map<std::uint64_t, Instant, std::greater<>> by_version;
+  for (const LabelChange& change : dataset.label_changes) {
+    Instant& end = by_version.try_emplace(change.version, end_of_time).first->second;
+    end = std::min(end, change.after.value_or(end_of_time));
+  }
+  std::vector<Instant> ends;
+  for (const auto& [version, end] : by_version) {
+    if (ends.size() < former_names_max) ends.push_back(end);
+  }
+  return ends;
+}
+
 }  // namespace
 
 Result<> check_free(const fs::path& folder) {
@@ -158,25 +196,21 @@ Result<Verified> verify_files(const fs::path& folder, const EVP_PKEY* signer) {
   return Verified{std::move(head), std::move(sums)};
 }
 
-// It writes the bundle again, to nowhere, so that no file goes uncompared.
 Result<std::uint64_t> verify_against(Reader& reader, Duration wait, const fs::path& folder,
                                      const Verified& bundle,
                                      const MayHaveForgotten& may_have_forgotten) {
-  Head head = bundle.head;
-  head.options.wait = wait;
-  Output output;
-  Result<Excerpt> read = write_records(reader, head, output);
-  if (!read && read.error().code == ErrorCode::not_found)
-    return fail(ErrorCode::mismatch, "the store does not have it: {}", read.error().message);
-  Written written{TRY(std::move(read))};
-  const std::uint64_t unconfirmed =
-      TRY(rewind(written.excerpt, head.options, folder, may_have_forgotten));
-  Owned<EVP_PKEY> key;
-  if (!head.signer.empty()) key = TRY(read_public_key(folder / signer_file));
-  TRY(write_rest(written, head, key.get(), output));
-  if (const std::string faults = differences(output.sums(), bundle.sums); !faults.empty())
-    return fail(ErrorCode::mismatch, "it is not what the store has: {}", faults);
-  return unconfirmed;
+  const auto differs = [](const auto& result) {
+    return !result && result.error().code == ErrorCode::mismatch;
+  };
+  Result<std::uint64_t> today = compare(reader, wait, folder, bundle, may_have_forgotten, {});
+  if (!differs(today) || !bundle.head.options.current_names) return today;
+  const CatalogView catalog =
+      TRY(reader.catalog_at(bundle.head.to, {.wait = wait, .current_names = true}));
+  for (const Instant names_at : ends_of_former_names(*catalog.dataset)) {
+    auto then = compare(reader, wait, folder, bundle, may_have_forgotten, names_at);
+    if (!differs(then)) return then;
+  }
+  return today;
 }
 
 }  // namespace freezeframe::bundle

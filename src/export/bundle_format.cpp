@@ -118,12 +118,13 @@ std::string print_gaps(const Excerpt& excerpt, std::span<const Gap> gaps) {
   return freezeframe::print_gaps(*excerpt.dataset, gaps, Notation::json);
 }
 
-Result<Excerpt> write_records(Reader& reader, const Head& head, Output& output) {
+Result<Excerpt> write_records(Reader& reader, const Head& head, Output& output,
+                              std::optional<Instant> names_at) {
   Excerpt excerpt;
   TRY(output.add(records_file, [&](const Output::Append& append) -> Result<> {
     CsvWriter csv(append);
     excerpt = TRY(read_excerpt(reader, head.from, head.to, head.options,
-                               std::bind_front(&CsvWriter::add, &csv)));
+                               std::bind_front(&CsvWriter::add, &csv), names_at));
     return csv.finish();
   }));
   return excerpt;

@@ -48,6 +48,7 @@ struct Written {
 };
 
 // Reads what the head names, and writes it as CSV.
-Result<Excerpt> write_records(Reader& reader, const Head& head, Output& output);
+Result<Excerpt> write_records(Reader& reader, const Head& head, Output& output,
+                              std::optional<Instant> names_at = {});
 
 }  // namespace freezeframe::bundle

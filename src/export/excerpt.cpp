@@ -64,11 +64,24 @@ void drop_facts_of_absent_files(formats::Recording& recording, const ReadOptions
   });
 }
 
+// Turns the selection into ids, since the reader would go by today's names.
+Result<CatalogView> catalog_named_at(Reader& reader, Instant to, Instant names_at,
+                                     ReadOptions& options) {
+  const SensorFilter filter = std::exchange(options.filter, {});
+  const auto past =
+      std::make_shared<const Dataset>(TRY(reader.catalog_at(to, options)).dataset->as_of(names_at));
+  options.sensors = past->select(filter);
+  CatalogView catalog = TRY(reader.catalog_at(to, options));
+  catalog.dataset = past;
+  return catalog;
+}
+
 }  // namespace
 
-Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, const ReadOptions& options,
-                             const EachPage& each) {
-  const CatalogView catalog = TRY(reader.catalog_at(to, options));
+Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptions options,
+                             const EachPage& each, std::optional<Instant> names_at) {
+  const CatalogView catalog = TRY(names_at ? catalog_named_at(reader, to, *names_at, options)
+                                           : reader.catalog_at(to, options));
   const Dataset& dataset = *catalog.dataset;
   Excerpt excerpt{from, to, catalog.dataset};
   Parts parts;

@@ -27,8 +27,9 @@ struct Excerpt {
 using EachPage = std::function<Result<>(const CatalogView& catalog, const Records& page)>;
 
 // `each`, if given, also sees the range go by. Fails as a range does; and with `not_found` if there
-// is no record, or `usage` past 1 GiB.
-Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, const ReadOptions& options,
-                             const EachPage& each = {});
+// is no record, or `usage` past 1 GiB. With `current_names`, `names_at` says when they were
+// current.
+Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptions options,
+                             const EachPage& each = {}, std::optional<Instant> names_at = {});
 
 }  // namespace freezeframe

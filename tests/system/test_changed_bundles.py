@@ -149,3 +149,18 @@ def test_a_sensor_that_had_not_reported_may_be_listed_as_the_store_has_it(
             json.dumps(each, separators=(",", ":")) + "\n" for each in entries) + "]\n")
         write_manifest(bundle)
         assert verify(trio, bundle) == code
+
+
+def test_a_bundle_of_current_names_verifies_after_they_change(trio: Cluster,
+                                                              tmp_path: Path) -> None:
+    answers = write(trio, *({"sensor": name, "values": {"i": 2140}} for name in ("ct", "vt")))
+    end = max(answer["stamp"] for answer in answers)
+    trio("sensors", "ct", "--rename", "north/ct")
+    trio("export", "now-5m", end, "--sensors", "north/*", "--current-names", "--bundle",
+         bundle := tmp_path / "bundle", "--wait", "60s")
+    for old, new in [("vt", "north/vt"), ("north/ct", "south/ct")]:
+        trio("sensors", old, "--rename", new)
+        assert verify(trio, bundle) == 0
+    edit(bundle / "records.csv", lambda old: old.replace("2140", "140"))
+    write_manifest(bundle)
+    assert verify(trio, bundle) == 7
