@@ -8,6 +8,8 @@
 sensors. A page with late records is cut by size too, since it could hold a first record of every sensor. Any other answer that would not fit is refused with its size,
 and a collector gives up a share that would not, so that its readers ask the replicas.
 
+Our first version built pages on the machine's thread, like any picture in memory. At 150 MB the repeats of one request silenced the node, so large ones go to a worker.
+
 **Tests.** Two in `test_read_endings.py`, and `LargePicture` in the history's unit tests.
 
 **Cost.** A round trip for each 8 MiB, and one more copy at the reader. `PictureQuery` and `PictureAnswer` have trailing fields. Only a reader that asks for pages gets them,

@@ -12,5 +12,6 @@ reads, at once, until the collector's queue has drained or has been silent for 0
 **Cost.** Reads that would have been answered many seconds late are refused. While the link is too thin, spells of answers and of refusals take turns.
 
 **What failed.** We first sent new reads to the replicas meanwhile, whose window serves the newest first. In the test that fed the very queue which was to drain, and the reader never recovered.
+That version also used a refused read after freeing it, which crashed readers and the simulator; the same test shows that.
 
 **Not taken.** Holding reads back by the age of the oldest share: a reader cannot tell a queue from a dataset's `lateness`, so a long lateness would have delayed sound reads.

@@ -122,7 +122,8 @@ void DatasetReads::read_without_retired(PictureQuery query, const ReadTerms& ter
     const auto heard = gatherer.update([](Placement& map) { return map.omissions_version(); });
     if (!picture || known->knows_labels(heard)) return done(std::move(picture));
     if (fetches == fetches_max) return done(catalog_too_old());
-    loops.refresh([=, this] { read_without_retired(query, terms, shown, done, fetches + 1); });
+    loops.refresh_within(
+        terms, [=, this] { read_without_retired(query, terms, shown, done, fetches + 1); });
   });
 }
 

@@ -11,7 +11,7 @@ namespace freezeframe::reads {
 ReadTerms terms_of(Duration wait, std::optional<unsigned> replica) {
   return {.deadline = steady_now() + std::clamp(wait, Duration{}, for_ever),
           .replica = replica,
-          .prompt = wait > Duration{}};
+          .wait = std::max(wait, Duration{})};
 }
 
 ReadTerms terms_of(const ReadOptions& options) { return terms_of(options.wait, options.replica); }

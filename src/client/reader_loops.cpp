@@ -1,6 +1,7 @@
 #include "client/reader_loops.h"
 
 #include "base/fail.h"
+#include "client/timing.h"
 #include "reader/router.h"
 #include "runtime/clock.h"
 #include "wire/message.h"
@@ -41,7 +42,14 @@ class ReaderLoops::Shard final : public Machine {
     empty_inbox();
     const Uptime due = router_.on_turn(now);
     is_urgent_ = router_.is_urgent(now);
-    return due;
+    while (!timed_.empty() && timed_.begin()->first <= now.steady)
+      timed_.extract(timed_.begin()).mapped()();
+    return std::min(due, timed_.empty() ? never : timed_.begin()->first);
+  }
+
+  // A job that is not due by the time that the loop stops never runs.
+  void run_at(Uptime when, std::function<void()> job) {
+    loop_->post([this, when, job = std::move(job)] { timed_.emplace(when, job); });
   }
 
   // An analyst's large answers must not hold up batches on the same machine.
@@ -64,6 +72,7 @@ class ReaderLoops::Shard final : public Machine {
 
   std::unique_ptr<EventLoop> loop_;
   Router router_;
+  std::multimap<Uptime, std::function<void()>> timed_;
   std::atomic<bool> is_urgent_ = false;
   std::atomic<bool> lent_urgency_ = false;
   std::mutex mutex_;
@@ -124,6 +133,24 @@ void ReaderLoops::refresh(std::function<void()> done) {
   }
   refreshes_.push_back(std::move(done));
   changed_.notify_one();
+}
+
+// The fetch goes on, so the next read has its result.
+void ReaderLoops::refresh_within(const ReadTerms& terms, std::function<void()> done) {
+  const Uptime now = steady_now();
+  if (terms.wait == 0ns || terms.deadline > now + freezeframe::timing::fixing_wait)
+    return refresh(std::move(done));
+  struct Once {
+    std::function<void()> done;
+    std::atomic<bool> called = false;
+  };
+  const auto first = [once = std::shared_ptr<Once>(new Once{std::move(done)})] {
+    if (!once->called.exchange(true)) std::exchange(once->done, nullptr)();
+  };
+  const Duration grace = std::clamp(terms.wait / 4, freezeframe::timing::refresh_grace_min,
+                                    freezeframe::timing::refresh_grace_max);
+  helper_->run_at(std::max(terms.deadline, now + grace), first);
+  refresh(first);
 }
 
 void ReaderLoops::offload(std::function<void()> job) {

@@ -23,6 +23,7 @@ class ReaderLoops final : public Dispatcher {
 
   void dispatch(std::vector<Asker::Task> tasks) override;
   void refresh(std::function<void()> done) override;
+  void refresh_within(const ReadTerms& terms, std::function<void()> done) override;
   void offload(std::function<void()> job) override;
 
   // As EventLoop::explain.

@@ -16,6 +16,12 @@ constexpr Duration fixing_pause = directory::timing::busy_interval_min;
 // Beyond the dataset's lateness, for the side streams to seal the newest revision.
 constexpr Duration revision_slack = 250ms;
 
+// --- reader_loops.cpp
+
+// Past its deadline, a read gives the directory a quarter of its wait, within these bounds.
+constexpr Duration refresh_grace_min = 50ms;
+constexpr Duration refresh_grace_max = 250ms;
+
 // --- gateway.cpp
 
 constexpr Duration refresh_every = 1s;

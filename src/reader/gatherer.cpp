@@ -98,7 +98,8 @@ void Gatherer::on_page(const std::shared_ptr<Attempt>& attempt, std::size_t part
                      on_page(attempt, part, std::move(next), earlier);
                    }};
   std::get<PictureQuery>(task.question.query).after = picture->next;
-  task.terms.wide = task.terms.prompt = false;
+  task.terms.wide = false;
+  task.terms.wait = {};  // It takes as long as its size needs.
   dispatcher_.dispatch({std::move(task)});
 }
 
@@ -132,7 +133,7 @@ void Gatherer::conclude(Attempt& last) {
 }
 
 void Gatherer::refresh_and_retry(Request request, Error error) {
-  dispatcher_.refresh([this, request = std::move(request), error = std::move(error)] {
+  dispatcher_.refresh_within(request.terms, [this, request, error = std::move(error)] {
     if (update([](Placement& known) { return known.version(); }) != request.version) {
       return attempt(request);
     }

@@ -20,6 +20,11 @@ class Dispatcher {
   // `done`.
   virtual void refresh(std::function<void()> done) = 0;
 
+  // The same, but if the caller chose a wait, `done` comes soon after that is over in any case.
+  virtual void refresh_within(const ReadTerms& /*terms*/, std::function<void()> done) {
+    refresh(std::move(done));
+  }
+
   // Runs a long job where it holds up no Asker.
   virtual void offload(std::function<void()> job) = 0;
 };

@@ -59,7 +59,6 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   }
   leg.silent_since = never;
   leg.refusal.reset();
-  heard_ = true;
   if (reply.outcome != Outcome::working) leg.working_since = leg.stalled_at = never;
   if (reply.answer && !is_understood(question_.query, *reply.answer)) {
     reply = {.error = Error{ErrorCode::unavailable, "its release is too old for this read"}};
@@ -92,6 +91,7 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
 
 // An earlier release says nothing of its progress, and is believed.
 void GroupRead::on_working(Leg& leg, const ReadReply& reply, Now now) {
+  promised_ = true;
   leg.working_since = std::min(leg.working_since, now.steady);
   if (std::exchange(leg.progress, reply.progress) != reply.progress || !reply.progress ||
       leg.stalled_at == never) {

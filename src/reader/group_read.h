@@ -129,8 +129,8 @@ class GroupRead {
   GroupLink& link_;
   Network& network_;
 
-  const bool live_;  // Its instant was of the present when it began.
-  bool heard_ = false;
+  const bool live_;        // Its instant was of the present when it began.
+  bool promised_ = false;  // A replica has been working on it, so a large answer may be on its way.
   bool fast_;
   MessageSaving saving_;
   Duration straggle_;  // How long a member may trail.

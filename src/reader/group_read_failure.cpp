@@ -26,7 +26,7 @@ bool GroupRead::is_permanent(ErrorCode code) {
 
 // How long silence may last. A group that has never been heard may still be connecting.
 Duration GroupRead::patience() const {
-  if (!terms_.prompt || heard_ || link_.frontier() == beginning_of_time)
+  if (terms_.wait == 0ns || promised_ || link_.frontier() == beginning_of_time)
     return timing::silence_patience;
   return live_ ? timing::last_word_of_two : timing::prompt_patience;
 }

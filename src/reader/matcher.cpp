@@ -108,7 +108,7 @@ void Matcher::ask_groups(const MatchPtr& match) {
 
 void Matcher::catch_up(const MatchPtr& match) {
   if (++match->fetches > fetches_max) return match->done(catalog_too_old());
-  gatherer_.dispatcher().refresh([this, match] {
+  gatherer_.dispatcher().refresh_within(match->terms, [this, match] {
     update(*match);
     if (!match->is_new_enough()) return catch_up(match);
     if (!match->asked) return finish(match);

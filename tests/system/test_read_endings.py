@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 from harness import PATIENCE_S, Cluster, eventually
 from nodes import paused
+from python_package import freezeframe as ff
 from served import PORT, Site
 from usage import (import_text, load, now, picture, record, records_stored, rows, save, shifted,
                    within, write)
@@ -102,6 +103,22 @@ def test_a_picture_of_saved_records_can_be_read_however_large(trio: Cluster) -> 
     assert [(each["sensor"], each["values"]["v"] == blob) for each in found] == [
         (f"recorder-{n}", True) for n in range(260)]
     assert len(picture(trio, instant, "--with-late", "--sensors", "*[0-8]")) == 234
+
+
+def test_a_read_does_not_wait_long_for_a_directory_that_is_silent_too(cluster: Cluster) -> None:
+    save(cluster, "relay")
+    store = ff.connect(cluster.file)
+    store.at("now", wait="60s")
+
+    def seconds_taken() -> float:
+        began = time.monotonic()
+        with pytest.raises(ff.Unavailable):
+            store.at("now", wait="10ms")
+        return time.monotonic() - began
+
+    with paused(cluster, 0, 1, 2):
+        # Waiting for the directory makes it at least 0.31 s. One is enough on a busy machine.
+        assert within(30, lambda: seconds_taken() < 0.3)
 
 
 def test_a_read_does_not_outstay_its_bound(cluster: Cluster) -> None:

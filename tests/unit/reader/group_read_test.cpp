@@ -405,7 +405,7 @@ TEST_F(OneGroup, SilenceEndsInUnavailable) {
 TEST_F(OneGroup, AChosenWaitIsKeptWhenAGroupThatHasAnsweredFallsSilent) {
   const auto chosen = [&](Duration wait) {
     ReadTerms terms = cluster.within(wait);
-    terms.prompt = true;
+    terms.wait = wait;
     return terms;
   };
   cluster.link_stands_until = cluster.now().steady + 800ms;  // As a first connection may.
