@@ -133,6 +133,10 @@ class Stage {
       add_writer(line);
     } else if (verb == "send") {
       send(line);
+    } else if (verb == "stamp") {
+      stamp(line);
+    } else if (verb == "keep") {
+      keep(line);
     } else if (verb == "await-revision") {
       Process& self = process(line);
       self.post([&self] { writer_in(self).await_revision(self.now()); });
@@ -213,6 +217,20 @@ class Stage {
     world_.run_for(2ms);
   }
 
+  void stamp(Line& line) {
+    Process& self = process(line);
+    const Instant at = world_.now() + line.duration_option("ahead").value_or(0ms);
+    const std::uint32_t flags = line.option("flag") == "lifted" ? flag::lifted : 0;
+    self.post([&self, at, flags] { writer_in(self).send_stamped(at, flags, self.now()); });
+  }
+
+  void keep(Line& line) {
+    Settings settings = checker().latest().settings;
+    const Instant from = world_.now() - line.duration(line.word());
+    settings.holds.push_back({from, world_.now() - line.duration(line.word())});
+    cluster_.change_settings(the_group, std::move(settings));
+  }
+
   std::function<bool()> condition(Line& line) {
     const std::string what = line.word();
     if (what == "open" || what == "closed") {
@@ -240,6 +258,16 @@ class Stage {
     }
     if (what == "revised") {
       return [this, at = world_.now()] { return checker().late_stable() > at; };
+    }
+    if (what == "keeps") {
+      return [this, id = node(line)] { return cluster_.keeps_holds(id, the_group); };
+    }
+    if (what == "expired") {
+      const Instant at = world_.now() - line.duration_option("ago").value_or(0ms);
+      return [this, id = node(line), at] {
+        const auto subject = cluster_.answering(id, the_group);
+        return subject && subject->history->horizon() > at;
+      };
     }
     if (what == "verified") {
       return [this, id = node(line)] { return cluster_.answering(id, the_group).has_value(); };

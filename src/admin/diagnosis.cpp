@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/clock_report.h"
 #include "admin/sensor_listing.h"
 #include "admin/timing.h"
 #include "base/fail.h"
@@ -344,6 +345,7 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset) {
   warn_of_missing_replicas(survey, diagnosis);
   warn_of_nodes(survey, diagnosis);
   warn_of_processes(survey, diagnosis);
+  std::ranges::move(clock_warnings(survey), std::back_inserter(diagnosis.warnings));
   warn_of_versions(diagnosis);
   return diagnosis;
 }

@@ -29,6 +29,7 @@ void StatusPoll::on_disconnect(Peer peer, Now /*now*/) {
 
 Uptime StatusPoll::on_turn(Now now) {
   if (now.steady >= ask_at_) {
+    if (auto* ask = std::get_if<AskStatus>(&request_)) ask->clock = now.wall;
     for (const auto& [node, group] : awaited_) network_.send(peer_of(node), {group, request_});
     ask_at_ = now.steady + timing::repeat_every;
   }

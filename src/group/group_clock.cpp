@@ -40,6 +40,10 @@ void GroupClock::hear(NodeId from, Instant wall) {
   if (is_a_time(wall)) readings_[from].just_heard = wall;
 }
 
+void GroupClock::on_client_clock(Instant clock) {
+  if (!ceiling_ && is_a_time(clock)) client_clock_ = clock;
+}
+
 void GroupClock::tell(Hello& hello) const {
   hello.wall = now_.wall;
   if (ceiling_) hello.ceiling = instant_at(*ceiling_, now_);
@@ -114,7 +118,26 @@ void GroupClock::begin(Now now) {
     in_doubt_ = !awaits_more;
     return;
   }
+  if (lacks_a_witness(instant_at(middle, now), now)) {
+    in_doubt_ = contradicted_ && !awaits_more;
+    return;
+  }
   set_first_ceiling(middle, true, now);
+}
+
+// Nodes that all boot with a wrong date take it for a long outage. A client may know better, and a
+// time server may yet set them right.
+bool GroupClock::lacks_a_witness(Instant time, Now now) {
+  const Instant bound = state_.current->bound;
+  if (bound == beginning_of_time || time <= bound + timing::long_outage) return false;
+  const auto agrees = [&](Instant clock) {
+    return clock > time - timing::long_outage && clock < time + timing::long_outage;
+  };
+  const Instant client = std::exchange(client_clock_, beginning_of_time);
+  if (agrees(client) || agrees(awaited_)) return false;
+  RARE_PATH("clock: a long outage awaits a witness");
+  contradicted_ |= client >= bound && client < time;
+  return contradicted_ || now.steady < working_since_ + timing::long_outage;
 }
 
 // C3. Clocks that were behind do get set right, so a jump is followed once it has lasted.

@@ -16,6 +16,10 @@ class GroupClock {
   void on_row(NodeId from, const Row& row);  // A peer of an earlier release tells its clock so.
   void tell(Hello& hello) const;
 
+  // A client's clock, and an instant that a reader waits for.
+  void on_client_clock(Instant clock);
+  void on_awaited(Instant at) { awaited_ = at; }
+
   // Its `now` must have been read after the messages were, or they would raise the ceiling.
   void advance(Now now);
 
@@ -48,6 +52,7 @@ class GroupClock {
   std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
   void inherit(Now now);
   void begin(Now now);
+  bool lacks_a_witness(Instant time, Now now);
   void set_first_ceiling(Duration offset, bool cold, Now now);
   void rise(Now now);
 
@@ -59,8 +64,11 @@ class GroupClock {
   // so it rises this far at once if a peer's clock agrees.
   Duration claim_ = Duration::min();
   Uptime working_since_ = never;
-  Uptime passed_since_ = never;  // Two clocks have been past the ceiling since then,
-  Duration passed_by_{};         // by at least this.
+  Uptime passed_since_ = never;               // Two clocks have been past the ceiling since then,
+  Duration passed_by_{};                      // by at least this.
+  Instant client_clock_ = beginning_of_time;  // The latest since it last looked.
+  Instant awaited_ = beginning_of_time;
+  bool contradicted_ = false;
   bool in_doubt_ = false;
 };
 

@@ -79,6 +79,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
                  [&](Create& create) { terms_.on_create(create.config); },
                  [&](Amend& amend) { proposer_.on_request(amend, now); },
+                 [&](AskStatus& ask) { clock_.on_client_clock(ask.clock.value_or(end_of_time)); },
                  [](auto& /*other*/) {},
              },
              message);
@@ -89,6 +90,7 @@ void Replica::on_append(Peer from, Append& append, Now now) {
     if (peers_.is_genuine(row)) delivery_.on_row(row);
   }
   delivery_.on_ack_times(append.ack_times);
+  clock_.on_client_clock(append.sent_at);
   const StreamId stream = append.batch.stream;
   // It may have missed a change of roster, and be sending to none of the others.
   if (publisher_.writer_of(stream) != from) publisher_.tell_config(from);
@@ -290,6 +292,7 @@ void Replica::await_revision(Instant revision) {
 }
 
 void Replica::expect(Instant at) {
+  clock_.on_awaited(at);
   const Row* row = delivery_.row();
   if (row == nullptr || at <= row->sealed || at == awaited_.held) return;
   awaited_.held_next = std::min(awaited_.held_next, std::max(awaited_.held, at));

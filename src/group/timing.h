@@ -82,6 +82,10 @@ constexpr Duration all_clocks_heard = 1s;
 // At such a start, the middle clock prevails over one that is behind by no more than this.
 constexpr Duration clocks_differ = 10s;
 
+// If the clocks say that it was down for longer than this, it waits as long for a client whose
+// clock is within this of theirs.
+constexpr Duration long_outage = 1min;
+
 // A wall clock that is further past the ceiling has jumped. The ceiling follows two that have
 // stayed there for this many times the size of their jump.
 constexpr Duration jump_min = 20ms;

@@ -204,6 +204,7 @@ struct AskStatus {
 
   // From the directory's writer, which then wants no answer: the replicas that the node must have.
   std::optional<std::vector<Placed>> placed;
+  std::optional<Instant> clock;  // The asker's (C2).
 };
 
 // From a node: the group's dataset was dropped, so delete its files. The answer is a ReplicaStatus.

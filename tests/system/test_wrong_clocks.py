@@ -1,11 +1,12 @@
 """Nodes whose wall clocks are wrong may cost time, but delete nothing and seal no future."""
 
+import json
 import time
 
 import pytest
-from clocks import DAY, own_clock
-from harness import Cluster
-from nodes import settle, start_nodes, status
+from clocks import DAY, Clock, own_clock
+from harness import Cluster, eventually
+from nodes import held_by, kill_nodes, settle, start_nodes, status
 from usage import (agreed_digests, digests, loaded, nanos, now, picture, record, save, verdict,
                    write)
 
@@ -107,3 +108,47 @@ def test_one_clock_that_is_ahead_does_not_postpone_a_rename(trio: Cluster) -> No
         time.sleep(2)
 
     assert sorted(each["sensor"] for each in picture(trio, "now")) == [f"new-{n}" for n in names]
+
+
+def test_a_running_group_saves_the_present_through_a_jump_and_names_the_clocks(
+        trio: Cluster) -> None:
+    clocks = [own_clock(trio, node) for node in trio.nodes]
+    for clock in clocks:
+        clock.set(DAY)
+    eventually(lambda: "the clock of nodes 0, 1 and 2 is" in str(status(trio)["warnings"]))
+    assert_open_to_the_present(trio)
+
+
+@pytest.mark.parametrize("wrong", [2, 3])
+def test_nodes_that_boot_with_a_wrong_date_wait_and_say_why(trio: Cluster, wrong: int) -> None:
+    trio("dataset", "set", "live", "--retention", "1h", "--yes")
+    stamp = save(trio, "relay")
+    before = agreed_digests(trio, stamp)
+    clock = Clock(trio.dir, 40 * DAY)
+
+    kill_nodes(trio, *trio.nodes)
+    start_nodes(trio, *range(wrong), env=clock.env)
+    start_nodes(trio, *range(wrong, 3))
+    eventually(lambda: trio("status", expect=None).returncode == 0 and held_by(trio) == "clock")
+    refused = trio("write", "--wait", "3s", input=json.dumps(record("relay")), expect=None)
+    assert refused.returncode != 0 and "clock" in refused.stdout + refused.stderr
+    clock.set(0)
+    eventually(lambda: held_by(trio) != "clock")
+
+    assert digests(trio, stamp) == before
+    assert_open_to_the_present(trio)
+
+
+def test_a_cluster_that_was_off_for_a_day_comes_back_and_has_expired_nothing(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--retention", "1h", "--yes")
+    stamp = save(trio, "relay")
+    before = agreed_digests(trio, stamp)
+    tomorrow = Clock(trio.dir, DAY)
+
+    kill_nodes(trio, *trio.nodes)
+    start_nodes(trio, *trio.nodes, env=tomorrow.env)
+    [answer] = write(trio, record("relay", 2), args=["--wait", "30s"], env=tomorrow.env)
+
+    assert answer["status"] == "saved" and nanos(answer["stamp"]) > nanos(now(DAY - 60))
+    time.sleep(2)
+    assert digests(trio, stamp) == before
