@@ -40,6 +40,8 @@ Log::Log(Folder folder, Jobs& jobs, std::size_t segment_bytes, RecoveredLog& rec
 EntryPlace Log::append(LogEntry entry) {
   if (vote_is_stale_) queue_vote();
   if (offset_ >= capacity_) start_segment();
+  witnessed_ = synced_ordinal_;
+  if (std::holds_alternative<BatchEntry>(entry)) batches_end_ = next_ordinal_ + 1;
   SegmentUse& last = segments_.back();
   if (waiting_.empty() || waiting_.back().segment != last.segment ||
       !waiting_.back().tail.empty()) {

@@ -26,6 +26,9 @@ class Log {
   // Starts to write and sync all that is waiting, unless a flush is under way.
   void flush(Lane lane);
 
+  // The last batch is synced, but no later entry says so. Damage to it would pass for a torn write.
+  bool lacks_witness() const { return synced() && witnessed_ < batches_end_; }
+
   bool waiting() const { return !waiting_.empty(); }
   bool synced() const { return waiting_.empty() && !flushing_; }
   std::uint64_t synced_ordinal() const { return synced_ordinal_; }  // All before it are.
@@ -88,6 +91,8 @@ class Log {
   bool flushing_ = false;
   std::uint64_t next_ordinal_;
   std::uint64_t synced_ordinal_;
+  std::uint64_t witnessed_ = 0;  // As `synced_ordinal_` was at the last entry.
+  std::uint64_t batches_end_ = 0;
   std::uint64_t written_bytes_ = 0;
   std::uint64_t synced_bytes_ = 0;
 };

@@ -242,6 +242,12 @@ class StoredHistory final : public History {
       const bool short_of_room = room() != Room::plenty;
       holdings_.log.keep_spares(!short_of_room && !is_finished());
       if (short_of_room) cleaner_.start(free_bytes_);
+      // The directory or an open archive may write nothing more for days. This entry ends no
+      // stream.
+      if (lane_ == Lane::archive && !is_full() && !is_finished() && holdings_.log.lacks_witness()) {
+        holdings_.log.append(EndEntry{});
+        holdings_.log.flush(lane_);
+      }
     }
     if (thorough ||
         holdings_.log.written_bytes() > measured_at_ + holdings_.shape.reserve_bytes / 8) {

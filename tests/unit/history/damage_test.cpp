@@ -238,6 +238,30 @@ TEST_F(Damage, InTheLogWhileRunningStopsTheStore) {
 
 // A change here is a change of the files. Old ones must still open, so add one to old_data/; and
 // the version must rise, unless earlier programs can read the new ones.
+TEST_F(Damage, TheLastBatchOfAnIdleArchiveIsNoTornWrite) {
+  Traffic archive(3, DatasetKind::archive);
+  archive.grow(3);
+  rig.configure(archive.config);
+  archive.feed(rig);
+  rig.run(2 * timing::slow_tick);
+  const Batch& last = archive.streams.back().back();
+  ASSERT_EQ(rig->held(last.stream).count, last.number);
+
+  std::size_t flips = 0;
+  for (const auto& [path, bytes] : rig.disk.files()) {
+    for (auto frame = next_frame(bytes, 0); frame;
+         frame = next_frame(bytes, frame->offset + frame->size)) {
+      const auto* entry = std::get_if<BatchEntry>(&*frame->entry);
+      if (entry == nullptr || entry->batch.checksum != last.checksum) continue;
+      flip(path, frame->offset + frame->size - 1);
+      ++flips;
+    }
+  }
+  ASSERT_EQ(flips, 1);
+  rig.restart();
+  EXPECT_TRUE(rig->damaged());
+}
+
 TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   fill(100);
   // A base has only gained fields at its end, so the sum starts from that of the first release.
