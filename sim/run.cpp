@@ -73,7 +73,7 @@ class Run {
     if (!may_have_started_wrong()) return false;
     world_.run_for(600ms);
     for (const auto& [group, checker] : cluster_.checkers()) {
-      if (is_live(checker) && checker.stable() > world_.now() + 1s) return true;
+      if (is_live(checker) && checker.reach() > world_.now() + 1s) return true;
       for (const NodeId node : checker.latest().roster) {
         const auto status = cluster_.status(node, group);
         if (status && status->clock_jump > 0ns) return true;

@@ -216,6 +216,12 @@ void GroupChecker::on_restart_of(NodeId node, const Store& store) const {
 
 void GroupChecker::on_time(Instant now) { now_ = now; }
 
+Instant GroupChecker::reach() const {
+  Instant reach = stable_;
+  for (const auto& [stream, account] : accounts_) reach = std::max(reach, account.reach);
+  return reach;
+}
+
 Instant GroupChecker::sealed() const {
   Instant least = end_of_time;
   for (const Stream& stream : latest_.streams) {

@@ -30,6 +30,7 @@ void Retention::inherit(const Base& base) {
   const std::uint64_t version = ages_.settings_version;
   ages_ = base.ages.value_or(Ages::of_base_at(base.at()));
   ages_.settings_version = std::max(ages_.settings_version, version);
+  counted_to_ = long_ago;  // The peer has counted the time since.
 }
 
 void Retention::heed(const Base& base) {

@@ -79,6 +79,19 @@ TEST(Retention, ACopyInheritsTheAges) {
   EXPECT_FALSE(has_event(empty));
 }
 
+TEST(Retention, ACopyDoesNotCountItsOwnWaitOnTopOfThePeers) {
+  Rig peer(NodeId{0});
+  Rig behind(NodeId{1});
+  for (Rig* rig : {&peer, &behind}) rig->configure(keeping(2500ms));
+  live(behind, 40ms);
+  behind.run(1500ms);
+  live(peer, 1540ms);
+  behind->copy_base(peer.node);
+  behind.run_with({&peer}, 100ms);
+  behind.settle_for(500ms, start + 1h);
+  EXPECT_TRUE(has_event(behind));
+}
+
 TEST(Retention, NewSettingsAreInForceOnlyOnceAnEarlierStepHasEnded) {
   Rig rig;
   rig.configure(keeping(2s));
