@@ -144,7 +144,9 @@ void ReaderLoops::refresh_within(const ReadTerms& terms, std::function<void()> d
     std::function<void()> done;
     std::atomic<bool> called = false;
   };
-  const auto first = [once = std::shared_ptr<Once>(new Once{std::move(done)})] {
+  const auto once = std::make_shared<Once>();
+  once->done = std::move(done);
+  const auto first = [once] {
     if (!once->called.exchange(true)) std::exchange(once->done, nullptr)();
   };
   const Duration grace = std::clamp(terms.wait / 4, freezeframe::timing::refresh_grace_min,
