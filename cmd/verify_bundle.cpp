@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "export/bundle.h"
+#include "group/absences.h"
 #include "operator.h"
 #include "reading.h"
 #include "runtime/cluster_file.h"
@@ -12,10 +13,11 @@
 namespace freezeframe {
 namespace {
 
-// A group remembers only its latest silences, and forgets one only for a later.
+// A group remembers only its latest silences.
 class Silences {
  public:
-  explicit Silences(std::string cluster_file) : cluster_file_(std::move(cluster_file)) {}
+  Silences(std::string cluster_file, std::size_t sensors)
+      : cluster_file_(std::move(cluster_file)), sensors_(sensors) {}
 
   Result<bool> may_have_forgotten(const Sensor& sensor, Instant from) {
     if (!sensor.former_groups.empty()) return true;
@@ -28,7 +30,9 @@ class Silences {
     for (const auto& [node, replica] : (*status_)[sensor.group]) {
       if (!replica.config) continue;
       const std::vector<Absence>& known = replica.config->absences;
-      if (!known.empty() && known.front().from >= from) return true;
+      if ((known.empty() || known.front().from >= from) &&
+          protocol::may_have_forgotten_absence(*replica.config, sensors_))
+        return true;
       answered = true;
     }
     if (answered) return false;
@@ -38,6 +42,7 @@ class Silences {
 
  private:
   std::string cluster_file_;
+  std::size_t sensors_;  // Of the dataset.
   std::optional<ClusterStatus> status_;
 };
 
@@ -51,7 +56,7 @@ Result<std::uint64_t> check_against_store(const BundleCheck& check,
                 printable(verified.head.cluster), id);
   }
   const auto reader = TRY(Reader::connect(check.cluster_file, verified.head.dataset));
-  Silences silences(check.cluster_file);
+  Silences silences(check.cluster_file, reader->dataset()->sensors.size());
   return bundle::verify_against(*reader, check.wait, check.folder, verified,
                                 std::bind_front(&Silences::may_have_forgotten, &silences));
 }

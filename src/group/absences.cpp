@@ -8,10 +8,12 @@ namespace {
 // Every term writes the config to disk, so the list stays under 16 KB, but for its last entry.
 constexpr std::size_t bytes_max = 16 << 10;
 
+std::size_t bytes_of(std::size_t sensors) { return sizeof(Absence) + sensors * sizeof(SensorId); }
+
 void forget_oldest(std::vector<Absence>& absences) {
   std::size_t bytes = 0;
   for (std::size_t i = absences.size(); i-- > 0;) {
-    bytes += sizeof(Absence) + absences[i].sensors.size() * sizeof(SensorId);
+    bytes += bytes_of(absences[i].sensors.size());
     if (bytes <= bytes_max || i + 1 == absences.size()) continue;
     absences.erase(absences.begin(), absences.begin() + static_cast<std::ptrdiff_t>(i) + 1);
     return;
@@ -19,6 +21,13 @@ void forget_oldest(std::vector<Absence>& absences) {
 }
 
 }  // namespace
+
+// Room is made only for another, which may itself have been dropped as empty since.
+bool may_have_forgotten_absence(const Config& config, std::size_t sensors) {
+  std::size_t bytes = 2 * bytes_of(sensors);
+  for (const Absence& absence : config.absences) bytes += bytes_of(absence.sensors.size());
+  return bytes > bytes_max;
+}
 
 void begin_absence(Config& config, const Stream& stream) {
   if (stream.claims.empty()) return;

@@ -164,3 +164,30 @@ def test_a_bundle_of_current_names_verifies_after_they_change(trio: Cluster,
     edit(bundle / "records.csv", lambda old: old.replace("2140", "140"))
     write_manifest(bundle)
     assert verify(trio, bundle) == 7
+
+
+def test_a_silence_that_the_store_has_forgotten_is_not_vouched_for(
+        trio: Cluster, tmp_path: Path) -> None:
+    """A group has room for one silence of so many sensors."""
+    trio("sensors", *(f"s{n}" for n in range(2500)), "--add", "v")
+
+    def write_and_die() -> None:
+        writer = trio.spawn("write", "--wait", "60s")
+        assert writer.stdin and writer.stdout
+        for first in range(0, 2500, 100):
+            for n in range(first, first + 100):
+                print(json.dumps({"sensor": f"s{n}", "values": {"v": 1}}), file=writer.stdin)
+            writer.stdin.flush()
+            answers = [json.loads(writer.stdout.readline()) for _ in range(100)]
+        writer.kill()
+        stamp = answers[-1]["stamp"]
+        eventually(lambda: trio("gaps", stamp, "now", "--sensors", "s2499", "--json", "--wait",
+                                "60s").stdout)
+
+    write_and_die()
+    trio("export", "now-5m", "now", "--sensors", "s0", "--bundle", bundle := tmp_path / "bundle",
+         "--wait", "60s")
+    write_and_die()
+    write_and_die()
+    report = trio.json("verify", "--bundle", bundle, "--json", "--cluster", trio.file)
+    assert report["store_checked"] and report["gaps_unconfirmed"] > 0
