@@ -9,6 +9,7 @@ sensors. A page with late records is cut by size too, since it could hold a firs
 and a collector gives up a share that would not, so that its readers ask the replicas.
 
 Our first version built pages on the machine's thread, like any picture in memory. At 150 MB the repeats of one request silenced the node, so large ones go to a worker.
+That at first went by the saved picture alone, and a picture of large late records did the same.
 
 **Tests.** Two in `test_read_endings.py`, and `LargePicture` in the history's unit tests.
 

@@ -139,12 +139,16 @@ void Queries::Line::start_jobs() {
   for (; started < started_max && !queued.empty(); queued.pop_front()) queued.front()();
 }
 
-Queries::Priority Queries::priority_of(const Query& query) const {
+// Late records that are in the log may all be in memory too.
+Queries::Priority Queries::priority_of(const Query& query, const Sources& sources) const {
   if (!is_of_an_instant(query)) return Priority::ordinary;
   const auto* picture = std::get_if<PictureQuery>(&query);
-  const bool is_large = holdings_.edge->latest.rows().values.size() > picture_page_bytes &&
-                        (picture == nullptr || !picture->last_only);
-  return is_large ? Priority::large : Priority::lookup;
+  if (picture != nullptr && picture->last_only) return Priority::lookup;
+  std::size_t bytes = holdings_.edge->latest.rows().values.size();
+  for (const auto& section : sources.rejected) {
+    for (const Section::Member& member : section->members()) bytes += member.place.size;
+  }
+  return bytes > picture_page_bytes ? Priority::large : Priority::lookup;
 }
 
 // After a stall, each of a hundred live reads a second would scan the same backlog, more slowly
@@ -286,9 +290,10 @@ void Queries::query(Query query, Done<QueryAnswer> done, bool urgent) {
     page_end = narrow_to_page(page, holdings_.edge->latest.rows());
     narrowed = std::make_shared<const Query>(std::move(page));
   }
+  const Priority priority = urgent ? Priority::urgent : priority_of(*shared, *gathered);
   const std::uint64_t held = lists_all_held(*shared) ? batches_held(holdings_.index) : 0;
   run(
-      urgent ? Priority::urgent : priority_of(*shared), std::move(*gathered),
+      priority, std::move(*gathered),
       [narrowed, page_end, held, moves = moves_for(*shared)](Sources& sources,
                                                              BatchReader& reader) {
         Result<QueryAnswer> whole = whole_answer(sources, reader, *narrowed, page_end);

@@ -66,7 +66,7 @@ class Queries {
   template <class T, class Search>
   void search_keys(KeySought sought, Search search, Done<T> done);
 
-  Priority priority_of(const Query& query) const;
+  Priority priority_of(const Query& query, const Sources& sources) const;
   bool is_far_ahead(const Query& query) const;
 
   Result<> check_kept(Instant from, Instant to) const;

@@ -129,6 +129,30 @@ TEST_F(LargePicture, IsNotBuiltOnTheMachinesThread) {
   EXPECT_TRUE(answered);
 }
 
+TEST(LargeRecords, ThatAreLateAreNotPicturedOnTheMachinesThread) {
+  static const Layout layout{{ChannelType::blob, 512 << 10}};
+  Rig rig({}, HistoryShape());
+  const Bytes values(layout[0].size);
+  for (std::uint32_t number = 1; number <= 20; ++number) {
+    BatchContent content;
+    content.rejected.push_back({{SensorId{number}}, {start}, {}, 0, &layout, values});
+    content.reasons.push_back(Verdict::late);
+    ASSERT_TRUE(rig->append(encode_batch(one, number, start + 1ms * number, content)));
+  }
+  ASSERT_TRUE(rig->append(encode_batch(one, 21, start + 1s, {})));
+  rig.run();
+  rig->deliver(one, 21);
+  rig->settle(start + 1s, start + 1s);
+  rig.run(1s);
+  const PictureQuery query{.at = start, .revision = start + 20ms, .takes_pages = true};
+  ASSERT_TRUE(std::get<PictureAnswer>(rig.ask(query).value().body).next);  // They are now cached.
+  bool answered = false;
+  rig->query(query, [&](const auto&) { answered = true; });
+  EXPECT_FALSE(answered);
+  rig.run();
+  EXPECT_TRUE(answered);
+}
+
 TEST(LargeRecords, TakeLittleMoreRoomInBlocksThanTheyHave) {
   constexpr std::uint32_t count = 6 * 40;
   static const Layout layout{{ChannelType::blob, 512 << 10}};
