@@ -124,6 +124,7 @@ class Record:
 
     dataset: str = "live"
     timed: bool = False  # The machine has cores to spare, so a delay is the store's own.
+    old_readers: bool = False  # They are of the release that is upgraded from.
     origin: int = 0  # Before every record.
     wall_at_zero: int = 0  # Of the monotonic clock.
     writes: list[Write] = field(default_factory=list)
@@ -148,8 +149,9 @@ class Record:
 
     def beside(self, dataset: str) -> "Record":
         """A record of another dataset, which the same faults meet."""
-        self.others.append(Record(dataset, self.timed, self.origin, self.wall_at_zero,
-                                  wrong_clocks=self.wrong_clocks, cuts=self.cuts))
+        self.others.append(Record(dataset, self.timed, self.old_readers, self.origin,
+                                  self.wall_at_zero, wrong_clocks=self.wrong_clocks,
+                                  cuts=self.cuts))
         return self.others[-1]
 
     def wall(self, moment: float) -> int:

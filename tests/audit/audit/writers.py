@@ -36,7 +36,7 @@ class Pipe:
 
     def __init__(self, client: Client, host: str, record: Record, tokens: Tokens,
                  wait_s: int = 20) -> None:
-        self._host = host
+        self._host, self._log = host, client.folder / f"{host}.log"
         self.process = client.spawn(host, "write", "--dataset", record.dataset,
                                     "--wait", f"{wait_s}s",
                                     stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -97,8 +97,11 @@ class Pipe:
                 self._tokens.late_time = write.time
         self.ended = time.monotonic()
         # Exit 5 is a writer that gave up, 9 one with rejections, and -9 our own doing.
-        if self.process.wait() not in (0, 5, 9, -9):
+        if self.process.wait() not in (0, 5, 9, -9) and not self._gave_up_on_full_disks():
             self._record.troubles.append(f"`write` exited {self.process.returncode}")
+
+    def _gave_up_on_full_disks(self) -> bool:
+        return self.process.returncode == 1 and b"no_space" in self._log.read_bytes()[-2000:]
 
 
 class Writer:
