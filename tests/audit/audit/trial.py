@@ -113,7 +113,8 @@ def roster_of(group: Any) -> list[int]:
 
 def is_whole(status: Any) -> bool:
     """Every replica has caught up, so that another disk may fail."""
-    if not status or not status["groups"] or "damage" in str(status["warnings"]):
+    if not status or not status["groups"] or any(
+            "damage" in each and not each.startswith("gateway") for each in status["warnings"]):
         return False
     working = {node["id"] for node in status["nodes"] if node["state"] in ("member", "learner")}
     return all(not group["replacing"] and len(working & set(roster_of(group))) == 3
