@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -117,6 +118,31 @@ TEST(AutomaticKey, CatchesUpWithTheNodesClocks) {
   Station& gateway = rig.add_gateway({sensor});
   const Instant made{Duration{unkeyed(gateway, sensor).seq}};
   EXPECT_LT(std::chrono::abs(made - rig.now()), 5ms);
+}
+
+// It reaches one of a pair early and the other late, and the other logs it between the first's
+// look-up and its own entry. The log keeps one entry, but each tells its caller its own reason.
+TEST(Pair, ThatHearsARecordAtDifferentTimesGivesOneReason) {
+  const ExpectedToFail known_fault;
+  for (int answers : {1, 2, 3}) {
+    Rig rig({});
+    const SensorId sensor = rig.add_sensor(0);
+    Station& writer = rig.add_gateway({sensor}, {.slot = "north", .standby = true});
+    Station& standby = rig.add_gateway({sensor}, {.slot = "north", .standby = true});
+    const Reading reading{sensor, 1, rig.now() + 150ms};
+    standby.seat.hears = [&](Message& message) {
+      if (std::get_if<KnownKeys>(std::get_if<KeyMessage>(&message.body)) != nullptr &&
+          --answers == 0)
+        standby.seat.paused = true;
+    };
+    standby.send(reading);
+    rig.run_until([&] { return standby.seat.paused && rig.now() > *reading.time + 10ms; }, 1s);
+    const Verdict verdict = writer.write(reading).verdict;
+    standby.seat.paused = false;
+    rig.run_for(300ms);
+    for (const auto& [ticket, answer] : standby.answers)
+      EXPECT_EQ(name_of(answer.verdict), name_of(verdict));
+  }
 }
 
 // ---- Sessions ----
