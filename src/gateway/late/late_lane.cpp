@@ -245,6 +245,14 @@ void LateLane::hand_to_writer(const Item& item) {
                      {offer.causes.begin(), offer.causes.end()}});
 }
 
+// A correction follows the gateway's own clock, and so may be as wrong as that was.
+Instant LateLane::base_by_a_right_clock(const Item& item, Instant frontier) const {
+  const Instant time = instant_of(item.offer.time);
+  if (time <= item.base + context_.limits.correction_max) return item.base;
+  const bool is_behind = context_.clock + context_.dataset->max_skew < frontier;
+  return is_behind ? time : std::min(time, context_.clock_at(item.arrival.latest));
+}
+
 bool LateLane::log(const Item& item, Instant frontier) {
   const std::uint32_t layout = group_.sensors.hot(item.index).layout;
   if (!group_.side.is_open()) {
@@ -260,6 +268,7 @@ bool LateLane::log(const Item& item, Instant frontier) {
                       group_.sensors.clock(item.index).timing().clock != ClockKind::tracked;
   const Duration margin = shared ? 0ns : 2 * context_.limits.correction_max;
   if (item.base + margin > frontier) return false;
+  if (!shared && base_by_a_right_clock(item, frontier) + margin > frontier) return false;
   if (!group_.sensors.is_ready(item.index)) RARE_PATH("gateway: a standby logs a record");
   if (group_.stream.standing_by()) note_miss(item);
   group_.side.log(item.offer, item.base, layout, item.arrival, frontier);

@@ -122,7 +122,7 @@ TEST(AutomaticKey, CatchesUpWithTheNodesClocks) {
 
 // It reaches one of a pair early and the other late, and the other logs it between the first's
 // look-up and its own entry. The log keeps one entry, but each tells its caller its own reason.
-TEST(Pair, ThatHearsARecordAtDifferentTimesGivesOneReason) {
+TEST(BothOfAPair, ThatHearARecordAtDifferentTimesGiveOneReason) {
   const ExpectedToFail known_fault;
   for (int answers : {1, 2, 3}) {
     Rig rig({});
@@ -143,6 +143,32 @@ TEST(Pair, ThatHearsARecordAtDifferentTimesGivesOneReason) {
     for (const auto& [ticket, answer] : standby.answers)
       EXPECT_EQ(name_of(answer.verdict), name_of(verdict));
   }
+}
+
+// Its corrections go back with its clock, so every record seems long past.
+TEST(BothOfAPair, AStandbyWhoseClockWentBackLogsNothingThatIsYetToBeSaved) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0, {.rate = 1000, .clock = ClockKind::tracked});
+  const GatewayOptions pair{.slot = "north", .grace = 4s, .standby = true, .takeover_after = 2s};
+  Station& writer = rig.add_gateway({sensor}, pair);
+  Station& standby = rig.add_gateway({sensor}, pair);
+  const auto send = [&](std::uint64_t seq) {
+    for (Station* each : {&writer, &standby}) each->send({sensor, seq, rig.now()});
+  };
+  rig.run_rounds(500, send);
+  standby.seat.clock_error = -1h;
+  standby.seat.hears = [](Message& message) {
+    auto* frontier = std::get_if<Frontier>(std::get_if<KeyMessage>(&message.body));
+    if (frontier != nullptr) frontier->reading->clock -= 1h;
+  };
+  rig.run_rounds(1000, send);
+  ASSERT_LT(standby.core().clock(), rig.now() - 59min);
+  writer.seat.mute = true;
+  rig.run_rounds(400, send);
+  writer.seat.mute = false;
+  rig.run_rounds(1000, send);
+  EXPECT_EQ(writer.count(Verdict::saved), 2900U);
+  EXPECT_EQ(standby.count(Verdict::late), 0U);
 }
 
 // ---- Sessions ----
