@@ -383,7 +383,8 @@ void AnswerChecker::retire_hops(Entry& entry, Elapsed time) {
   for (; entry.hops_retired < hops.size(); ++entry.hops_retired) {
     const Hop& hop = hops[entry.hops_retired];
     const Links::End end{entry.facts.stamp_of(hop.number), entry.facts.known_not_stored(hop.number),
-                         entry.cause_rejected.contains(hop.number), arrival_of(entry, hop.number)};
+                         entry.cause_rejected.contains(hop.number), arrival_of(entry, hop.number),
+                         in_outage(entry, hop.number)};
     if ((end.stamp ? std::min(end.stamp->time, hop.taken) : hop.taken) >= time) return;
     if (hop.has_effect) links_.post(fleet_, entry.sensor, hop.number, true, end, findings_);
     if (hop.has_cause) {

@@ -77,6 +77,7 @@ class Links {
     bool not_stored = false;  // If it has neither, its outcome is unknown.
     bool cause_rejected = false;
     Elapsed arrival{};
+    bool in_outage = false;  // It arrived in one that ended its gateway's stream.
   };
 
   // Each link is posted twice, by its cause and by its effect, and checked the second time.

@@ -43,7 +43,8 @@ void Links::post(const Fleet& fleet, SensorIndex cause_sensor, Number cause_numb
 
   if (effect.stamp && !cause.stamp && !cause.not_stored) return;
   ++findings.links_checked;
-  if (effect.cause_rejected && cause.stamp &&
+  // P12: an effect cannot wait for a gateway that is past its grace, whatever that saves on return.
+  if (effect.cause_rejected && cause.stamp && !cause.in_outage &&
       cause.arrival <= effect.arrival + fleet.scenario().cluster.lateness &&
       ++findings.effects_wrongly_rejected == 1) {
     findings.note(fmt::format(

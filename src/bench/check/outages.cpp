@@ -31,6 +31,8 @@ void Outages::add(Outage outage) {
     const Span both{std::max(outage.from, other.from), std::min(outage.until, other.until)};
     on_silence(outage, both);
     on_silence(other, both);
+    on_death_beside(outage, other);
+    on_death_beside(other, outage);
   }
   outages_.push_back(outage);
 }
@@ -40,6 +42,15 @@ void Outages::on_silence(const Outage& outage, Span silence) {
   excused_.push_back(
       {silence.from - outage.stalled_before - unacked_,
        outage.dead ? silence.from : silence.until + outage.stalled_after + reopening});
+}
+
+// For what arrives while one of a pair is dead, the other is a lone gateway. The frontier need not
+// wait for it beyond its grace, however soon the first is back.
+void Outages::on_death_beside(const Outage& death, const Outage& other) {
+  if (!death.dead || other.dead || other.until - other.from < stream_may_close_after) return;
+  const Span alone{std::max(death.from, other.from), std::min(death.until, other.until)};
+  if (alone.from < alone.until && death.until < other.until)
+    excused_.push_back({alone.from - unacked_, alone.until + reopening});
 }
 
 bool Outages::excuse_late(Elapsed arrival) const {

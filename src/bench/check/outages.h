@@ -59,6 +59,7 @@ class Outages {
   };
 
   void on_silence(const Outage& outage, Span silence);
+  void on_death_beside(const Outage& death, const Outage& other);
 
   bool paired_;
   Duration unacked_;  // How long a record may wait for its ack when nothing is wrong.

@@ -71,7 +71,9 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
 }
 
 void Feed::start(Cursor& cursor) {
-  const Elapsed since = from_ - fleet_[cursor.sensor].latest_arrival(0s);
+  const Script* const script = cohort(cursor.cohort).script;
+  const Elapsed since = (script != nullptr ? script->held_since(from_) : from_) -
+                        fleet_[cursor.sensor].latest_arrival(0s);
   cursor.regulars = fleet_[cursor.sensor].regular_before(since);
   const auto first_hop = static_cast<std::uint32_t>(hops_.size());
   for (SensorIndex sensor = cursor.sensor; sensor < cursor.sensor + cursor.sensors; ++sensor) {

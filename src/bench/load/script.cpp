@@ -68,6 +68,12 @@ Elapsed Script::hurry(Elapsed unhurried) const {
   return phase.start + times(unhurried - phase.unhurried_start, 1 / phase.pace);
 }
 
+Elapsed Script::held_since(Elapsed time) const {
+  const auto holds = [time](const Phase& phase) { return phase.held_until >= time; };
+  const auto first = std::ranges::find_if(phases_, holds);
+  return first != phases_.end() ? std::min(time, first->start) : time;
+}
+
 Duration Script::clock_error(Elapsed time) const { return phase_at(time).clock_error_at(time); }
 
 }  // namespace freezeframe::bench

@@ -22,6 +22,9 @@ class Script {
   // When a record that would arrive at `time` does arrive.
   Elapsed release(Elapsed time) const { return std::max(time, phase_at(time).held_until); }
 
+  // Whatever would have arrived before this has arrived by `time`, and some of the rest is held.
+  Elapsed held_since(Elapsed time) const;
+
   bool clock_steps_back() const { return clock_steps_back_; }
 
  private:

@@ -384,6 +384,24 @@ TEST_F(ChainTest, CatchesAnEffectThatIsRejectedThoughItsCauseIsSaved) {
   EXPECT_EQ(checker_.finish().effects_wrongly_rejected, 1);
 }
 
+TEST_F(ChainTest, PassesThatIfTheCauseCameWhileItsGatewayWasOutForItsGrace) {
+  const Elapsed taken = fleet_[cause_.sensor].taken(cause_.number);
+  checker_.on_outage(
+      {.gateway = fleet_[cause_.sensor].gateway(), .from = taken - 500ms, .until = taken + 1ms});
+  ack(cause_.sensor, cause_.number);
+  tell(effect_.sensor, effect_.number, Verdict::cause_rejected);
+  EXPECT_EQ(checker_.finish().effects_wrongly_rejected, 0);
+}
+
+TEST_F(ChainTest, StillCatchesThatAfterAShorterOutage) {
+  const Elapsed taken = fleet_[cause_.sensor].taken(cause_.number);
+  checker_.on_outage(
+      {.gateway = fleet_[cause_.sensor].gateway(), .from = taken - 400ms, .until = taken + 1ms});
+  ack(cause_.sensor, cause_.number);
+  tell(effect_.sensor, effect_.number, Verdict::cause_rejected);
+  EXPECT_EQ(checker_.finish().effects_wrongly_rejected, 1);
+}
+
 TEST_F(ChainTest, PassesAnEffectThatIsRejectedWithItsCause) {
   tell(cause_.sensor, cause_.number, Verdict::late);
   tell(effect_.sensor, effect_.number, Verdict::cause_rejected);

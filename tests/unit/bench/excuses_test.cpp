@@ -70,6 +70,16 @@ TEST(Outages, ASilenceExcusesOnlyWhatArrivedInItOrJustAfter) {
   EXPECT_TRUE(excuses(false, {{.from = 1s, .until = 2s, .stalled_before = 100ms}}, 900ms));
 }
 
+TEST(Outages, OneOfAPairIsALoneGatewayForWhatArrivesWhileTheOtherIsDead) {
+  const Outage brief_death{.standby = true, .from = 1500ms, .until = 1600ms, .dead = true};
+  EXPECT_TRUE(excuses(true, {long_pause, brief_death}, 1550ms));
+  EXPECT_FALSE(excuses(true, {long_pause, brief_death}, 1400ms));
+  EXPECT_FALSE(excuses(true, {long_pause, brief_death}, 1800ms));
+  EXPECT_FALSE(excuses(true, {{.from = 1400ms, .until = 1700ms}, brief_death}, 1550ms));
+  EXPECT_FALSE(excuses(true, {{.from = 1s, .until = 1580ms}, brief_death}, 1550ms));
+  EXPECT_FALSE(excuses(true, {long_pause, {.standby = true, .from = 1500ms, .until = 1600ms}}));
+}
+
 TEST(Outages, OnlyADeathExcusesAMissingVerdict) {
   Outages alone({});
   alone.add(long_pause);

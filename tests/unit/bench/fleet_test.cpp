@@ -144,6 +144,15 @@ TEST(Feed, SensorsInStepKeepTheirOwnCountsThroughHopsAndHoldsFromAnyStart) {
   }
 }
 
+TEST(Feed, OneThatStartsDuringAHoldGivesAllThatWasHeld) {
+  const Fleet fleet(scenario_of(R"(
+    sensors = [{count = 3}]
+    events = [{at = "200ms", for = "200ms", do = "hold", target = "*"}]
+  )"));
+  const std::size_t held_and_later = fleet[0].count_before(600ms) - fleet[0].count_before(200ms);
+  EXPECT_EQ(feed_all(fleet, 300ms, 600ms).arrived.size(), 3 * held_and_later);
+}
+
 TEST(Values, ManyAtOnceAreTheSameAsOneAtATime) {
   for (const std::uint32_t channels : {3, 6, 14}) {
     const SensorClass kind{.channels = channels};
