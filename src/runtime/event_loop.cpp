@@ -29,7 +29,7 @@ class EventLoop::State final : public Network {
       : hooks(std::move(options.hooks)),
         must_be_heard(options.must_be_heard),
         poller(std::move(new_poller)),
-        workers(mailbox, options.disk_in_memory),
+        workers(mailbox, options.disk_in_memory, options.must_be_heard),
         endpoint(cluster, options.node, std::move(tls), *poller, workers,
                  [this](Peer from, Message&& message) {
                    if (ring) ring->add(EventRing::Step::received, now().wall, from, message);
@@ -63,7 +63,8 @@ class EventLoop::State final : public Network {
       due = take_turns();
       transport.flush();
       if (ring) ring->add({.time = now().wall, .step = EventRing::Step::flushed});
-      priority.set_needed(machine.on_live_path());
+      priority.set_needed(machine.on_live_path() &&
+                          (must_be_heard || !workers.are_starved(now_.steady)));
       priority.review(now_.steady);
       endpoint.has_live_priority = priority.held();
     }

@@ -3,11 +3,20 @@
 
 #include <sched.h>
 
+#include <map>
 #include <optional>
+#include <span>
 
 #include "base/host.h"
+#include "runtime/timing.h"
 
 namespace freezeframe::runtime {
+
+// Of a thread, since its start.
+struct CoreTime {
+  Duration ran{};
+  Duration waited{};  // For a core.
+};
 
 // Gives the calling thread the lowest real-time priority while this object lasts, so that other
 // work never delays a batch. All live threads share that one priority, so none preempts another.
@@ -67,8 +76,26 @@ class Contention {
   Duration waited_;
 };
 
+// Live threads can take every core between them. Then retention stops, no picture is kept up to
+// date, and the log and its index grow for as long as the load lasts. So a node whose workers
+// starve gives its priority up for a while, and takes batches only as fast as it can digest them.
+class Starvation {
+ public:
+  // Call these on the live thread. The second takes the ids of the workers that must keep up.
+  bool is_due(Uptime now) const { return now >= reviewed_ + timing::review_workers_every; }
+  void review(Uptime now, std::span<const pid_t> workers);
+
+  bool lasts(Uptime now) const { return now < until_; }
+
+ private:
+  std::map<pid_t, CoreTime> workers_;
+  Duration own_{};
+  Uptime reviewed_ = long_ago;
+  Uptime until_ = long_ago;
+};
+
 // For a worker thread, at its start.
-void schedule_as_lane(Lane lane);
+void schedule_as_lane(Lane lane, bool is_live);
 
 // The core for process `index` of `count` that share this machine, if they so outnumber the cores
 // that moving them about would cost more than it gains. The last core is left for readers.

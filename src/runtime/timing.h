@@ -68,6 +68,10 @@ constexpr Duration tend_ballast_every = 1s;
 
 constexpr Duration review_load_every = 100ms;
 
+// A starved thread's waits are counted only when it runs, which the kernel allows once a second.
+constexpr Duration review_workers_every = 1s;
+constexpr Duration starvation_lasts = 5 * review_workers_every;
+
 // --- worker_threads.cpp
 
 // A loop that is held up for much more than a batch period answers its peers and readers late.

@@ -1,5 +1,7 @@
 #include "runtime/worker_threads.h"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <deque>
@@ -41,10 +43,11 @@ struct SharedWork {
 
 class WorkerThreads::Thread {
  public:
-  Thread(Lane lane, Mailbox& mailbox)
-      : thread_([this, lane, &mailbox] {
-          schedule_as_lane(lane);
-          serve(lane, mailbox);
+  Thread(Lane lane, Mailbox& mailbox, bool must_be_heard = false)
+      : thread_([this, lane, &mailbox, must_be_heard] {
+          id_ = gettid();
+          schedule_as_lane(lane, must_be_heard);
+          serve(lane, mailbox, must_be_heard);
         }) {}
 
   ~Thread() {
@@ -55,6 +58,8 @@ class WorkerThreads::Thread {
     changed_.notify_one();
     thread_.join();
   }
+
+  pid_t id() const { return id_; }  // Zero until it has begun.
 
   void add(Job job) {
     {
@@ -74,9 +79,9 @@ class WorkerThreads::Thread {
     return job;
   }
 
-  void serve(Lane lane, Mailbox& mailbox) {
+  void serve(Lane lane, Mailbox& mailbox, bool must_be_heard) {
     std::optional<LivePriority> priority;
-    if (lane == Lane::log) priority.emplace();
+    if (lane == Lane::log || must_be_heard) priority.emplace(nullptr, must_be_heard);
     while (std::optional<Job> job = next()) {
       job->work();
       job->work = nullptr;  // Here, since closing a removed file can take long.
@@ -89,11 +94,12 @@ class WorkerThreads::Thread {
   std::condition_variable changed_;
   std::deque<Job> jobs_;
   bool stopping_ = false;
+  std::atomic<pid_t> id_ = 0;
   std::thread thread_;
 };
 
-WorkerThreads::WorkerThreads(Mailbox& mailbox, bool disk_in_memory)
-    : mailbox_(mailbox), disk_in_memory_(disk_in_memory) {}
+WorkerThreads::WorkerThreads(Mailbox& mailbox, bool disk_in_memory, bool of_gateway)
+    : mailbox_(mailbox), disk_in_memory_(disk_in_memory), of_gateway_(of_gateway) {}
 
 WorkerThreads::~WorkerThreads() { stop(); }
 
@@ -134,7 +140,10 @@ void WorkerThreads::share(std::size_t count, const std::function<void(std::size_
 
 void WorkerThreads::run_on_thread(Lane lane, Job job) {
   std::unique_ptr<Thread>& thread = threads_.at(static_cast<std::size_t>(lane));
-  if (!thread) thread = std::make_unique<Thread>(lane, mailbox_);
+  // Starved, they would leave a backlog in memory. They also share locks with the gateway's thread,
+  // those of the heaps among them, and it would seem silent while it waited for one.
+  const bool spools = of_gateway_ && (lane == Lane::archive || lane == Lane::lookup);
+  if (!thread) thread = std::make_unique<Thread>(lane, mailbox_, spools);
   thread->add(std::move(job));
 }
 
@@ -166,6 +175,18 @@ void WorkerThreads::finish_inline_jobs() {
   between_steps_ = false;
   for (const Job& job : finishing_) job.done();
   finishing_.clear();
+}
+
+bool WorkerThreads::are_starved(Uptime now) {
+  if (starvation_.is_due(now)) {
+    std::vector<pid_t> ids;
+    for (const Lane lane : {Lane::archive, Lane::query, Lane::upkeep}) {
+      const std::unique_ptr<Thread>& thread = threads_.at(static_cast<std::size_t>(lane));
+      if (thread && thread->id() != 0) ids.push_back(thread->id());
+    }
+    starvation_.review(now, ids);
+  }
+  return starvation_.lasts(now);
 }
 
 void WorkerThreads::stop() {

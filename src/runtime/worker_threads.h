@@ -7,6 +7,7 @@
 
 #include "base/host.h"
 #include "runtime/mailbox.h"
+#include "runtime/scheduling.h"
 
 namespace freezeframe::runtime {
 
@@ -14,7 +15,8 @@ namespace freezeframe::runtime {
 // takes. So the log lane runs inline, on the loop's thread between turns, until the disk is slow.
 class WorkerThreads final : public Workers {
  public:
-  WorkerThreads(Mailbox& mailbox, bool disk_in_memory);
+  // `of_gateway` gives the lanes of its spool the live priority.
+  WorkerThreads(Mailbox& mailbox, bool disk_in_memory, bool of_gateway = false);
   ~WorkerThreads() override;
 
   void run(Lane lane, std::function<void()> job, std::function<void()> done) override;
@@ -26,6 +28,9 @@ class WorkerThreads final : public Workers {
   // Two steps, so that the loop can take in what arrived meanwhile before any `done` runs.
   void run_inline_jobs();
   void finish_inline_jobs();
+
+  // Whether those that keep up with the log have lately had too little of the cores.
+  bool are_starved(Uptime now);
 
   // Waits for the jobs that are running, and drops the rest.
   void stop();
@@ -44,6 +49,7 @@ class WorkerThreads final : public Workers {
 
   Mailbox& mailbox_;
   bool disk_in_memory_;
+  bool of_gateway_;
   std::vector<Job> inline_jobs_;
   std::vector<Job> finishing_;
   bool between_steps_ = false;
@@ -52,6 +58,7 @@ class WorkerThreads final : public Workers {
   Duration usual_log_job_{};  // Written by the log lane, and read only while that is idle.
   std::atomic<std::uint64_t> log_jobs_ = 0;
   Uptime scans_rest_until_ = long_ago;  // Only their lane touches it.
+  Starvation starvation_;
   std::array<std::unique_ptr<Thread>, all_lanes.size()> threads_;
   std::vector<std::unique_ptr<Thread>> helpers_;  // Of the scan lane, whose thread starts them.
 };

@@ -2,6 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+#include <thread>
+
+#include "runtime/clock.h"
+
 namespace freezeframe::runtime {
 namespace {
 
@@ -13,6 +18,45 @@ TEST(WorkerThreads, SharedWorkIsAllDoneOnceByTheTimeItReturns) {
     workers.share(calls.size(), [&](std::size_t number) { ++calls[number]; });
     ASSERT_EQ(calls, std::vector<int>(calls.size(), 1));
   }
+}
+
+TEST(WorkerThreads, AGatewaysSpoolHasItsPriority) {
+  if (!LivePriority().held()) GTEST_SKIP() << "real-time priority is not granted here";
+  Mailbox mailbox;
+  for (const bool of_gateway : {false, true}) {
+    WorkerThreads workers(mailbox, false, of_gateway);
+    for (const Lane lane : {Lane::archive, Lane::lookup}) {
+      const auto policy = std::make_shared<std::promise<int>>();
+      std::future<int> found = policy->get_future();
+      workers.run(
+          lane, [policy] { policy->set_value(sched_getscheduler(0) & ~SCHED_RESET_ON_FORK); }, {});
+      EXPECT_EQ(found.get() == SCHED_RR, of_gateway);
+    }
+  }
+}
+
+// They share a core, on which upkeep gets a tenth of what an ordinary thread does.
+TEST(WorkerThreads, ALiveThreadLearnsThatItLeavesItsWorkersNoTime) {
+  Mailbox mailbox;
+  WorkerThreads workers(mailbox, false);
+  EXPECT_FALSE(workers.are_starved(steady_now()));
+  cpu_set_t core{};
+  CPU_SET(sched_getcpu(), &core);
+  std::atomic<bool> starved = false;
+  const Uptime deadline = steady_now() + 60s;
+  const auto upkeep = [&] {
+    sched_setaffinity(0, sizeof core, &core);
+    yield_to_live_path(9);  // For a margin.
+    while (!starved && steady_now() < deadline) continue;
+  };
+  workers.run(Lane::upkeep, upkeep, {});
+  std::thread([&] {
+    sched_setaffinity(0, sizeof core, &core);
+    while (!starved && steady_now() < deadline) starved = workers.are_starved(steady_now());
+  }).join();
+  EXPECT_TRUE(starved);
+  workers.stop();
+  EXPECT_FALSE(workers.are_starved(steady_now() + 1min));
 }
 
 }  // namespace
