@@ -211,6 +211,7 @@ void CauseWatch::search(std::vector<Key> keys, Instant since) {
     if (whole) searching_the_past_ = false;
     if (!found) return awaited_.clear();
     announce(found->saved, found->rejected, found->reasons);
+    announce_expired(found->expired);
     for (const Key& key : keys) {
       const auto entry = awaited_.find(key);
       if (entry == awaited_.end()) continue;
@@ -219,6 +220,18 @@ void CauseWatch::search(std::vector<Key> keys, Instant since) {
     }
   };
   context_.history.find_keys(keys, std::max(since, hinted), take);
+}
+
+// Or else the asker would wait until the cause's writer had read all its backlog.
+void CauseWatch::announce_expired(const std::vector<Key>& keys) {
+  std::map<Peer, CauseNews> news;
+  for (const Key& key : keys) {
+    const auto entry = awaited_.extract(key);
+    if (entry.empty()) continue;
+    for (const Peer peer : entry.mapped().peers)
+      news[peer].delivered.push_back({key, Verdict::unknown});
+  }
+  send(std::move(news));
 }
 
 void CauseWatch::announce(const Records& saved, const Records& rejected,
@@ -239,6 +252,10 @@ void CauseWatch::announce(const Records& saved, const Records& rejected,
       }
     }
   }
+  send(std::move(news));
+}
+
+void CauseWatch::send(std::map<Peer, CauseNews> news) {
   for (auto& [peer, message] : news) {
     context_.network.send(peer, {context_.group, KeyMessage{std::move(message)}});
   }

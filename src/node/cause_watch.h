@@ -36,6 +36,8 @@ class CauseWatch {
   void read_tails();
   void look_back(const std::vector<Key>& keys, const std::vector<SensorTail>& tails);
   void search(std::vector<Key> keys, Instant since);
+  void send(std::map<Peer, CauseNews> news);
+  void announce_expired(const std::vector<Key>& keys);
   void announce(const Records& saved, const Records& rejected, const std::vector<Verdict>& reasons);
 
   ServiceContext context_;
