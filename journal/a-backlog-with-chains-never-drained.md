@@ -16,7 +16,7 @@ joined its line, among them the next causes. A group that was ahead also made ot
 
 The same outage now stalls reads for 15 s, about what it does with no chains. No effect is rejected to get out.
 
-**Tests.** `tests/unit/gateway/chains_test.cpp`, and `test_recovery.py`.
+**Tests.** `tests/unit/gateway/chains_test.cpp`.
 
 **Cost.** With chains, a gateway takes about a tenth more CPU and up to 64 MB more. A question has one more field; without
 it, a writer reads on as before.

@@ -7,7 +7,7 @@ busy. One with 10,000 was answered at once.
 cause is ruled out only by several answers in a row. Many records with a few causes each could do the same.
 
 **Fix.** A gateway asks about 2,048 causes at a time, oldest first. Each group's oldest effect always has one under way
-besides, since all the others may be waiting for it.
+besides, since all the others may be waiting for it. A record with over 65,536 is `invalid`.
 
 **Tests.** `ManyCauses.AreAskedAboutAFewThousandAtATime`, and `test_a_record_with_very_many_missing_causes_gets_a_verdict`.
 

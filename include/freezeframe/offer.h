@@ -9,6 +9,9 @@
 
 namespace freezeframe {
 
+// A record that names more causes is `invalid`.
+constexpr std::size_t causes_max = 1 << 16;
+
 // A record on its way in. It borrows its values and causes until the call that takes it returns.
 struct Offer {
   // A sensor counts up by one within a session, and a new session should have a higher number. A

@@ -17,11 +17,17 @@ constexpr Duration idle_after = 1s;
 constexpr double late_allowance_max = 1 << 16;
 constexpr std::size_t late_per_turn = 4096;
 
+// To a burst at the sources. One that is always behind must not stop the late lanes for good.
+constexpr Duration late_gives_way_for = 100ms;
+
 // Late records, and a standby's, have at least this much memory of their own.
 constexpr std::size_t late_bytes_min = 64 << 20;
 
 // A full buffer takes this much more in a turn while a cause is waited for that it has not read.
 constexpr std::size_t buffer_stretch = 64 << 10;
+
+// It gives that cause up for lost at twice its size, or twice this.
+constexpr std::size_t stretched_bytes_min = 8 << 20;
 
 // Nobody waits for a gateway that writes nothing, and records cost half as much a few at a time.
 constexpr Duration standby_gathers_for = 3ms;
@@ -432,8 +438,10 @@ Uptime Core::poll_sources() {
   const bool idle = context_.setup.options.standby && std::ranges::all_of(writers_, is_standing_by);
   const Duration patience = idle ? standby_gathers_for : 0ms;
   buffer_limit_ = context_.setup.options.buffer_bytes;
-  if (must_read_on(all_writers_))
-    buffer_limit_ = std::max(buffer_limit_, pressure() + buffer_stretch);
+  const std::size_t used = pressure();
+  context_.has_memory_to_spare = used < buffer_limit_ / 4;
+  context_.is_out_of_memory = used / 2 > std::max(buffer_limit_, stretched_bytes_min);
+  if (must_read_on(all_writers_)) buffer_limit_ = std::max(buffer_limit_, used + buffer_stretch);
   if (spool_ && spool_->closing()) buffer_limit_ += pressure();
   Uptime next = never;
   Instant drained = context_.clock;
@@ -466,9 +474,13 @@ Uptime Core::drain_late() {
   const double earned =
       late_per_offered * fresh + (idle ? late_per_idle_second : late_per_second) * elapsed.count();
   late_allowance_ = std::min(late_allowance_max, late_allowance_ + earned);
+  if (context_.drained >= context_.clock || full()) sources_read_at_ = now;
   if (std::ranges::none_of(writers_, [](const auto& each) { return each.second.has_late(); }))
     return never;
   shed();
+  // P12: the seal waits until the sources are read.
+  if (now > sources_read_at_ && now < sources_read_at_ + late_gives_way_for)
+    return now + full_poll_after;
   std::size_t done = 0;
   auto entry = writers_.lower_bound(late_next_);
   for (std::size_t passed = 0; passed < writers_.size(); ++entry) {

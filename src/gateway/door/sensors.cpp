@@ -139,6 +139,12 @@ void Sensors::open_window(std::uint32_t index, Instant seal) {
 
 bool Sensors::check_size(std::uint32_t index, const Offer& offer) const {
   if (has_right_size(index, offer)) return true;
+  if (offer.causes.size() > causes_max) {
+    context_.refuse(
+        offer, Verdict::invalid,
+        fmt::format("it names {} causes, and the most is {}", offer.causes.size(), causes_max));
+    return false;
+  }
   context_.refuse(
       offer, Verdict::invalid,
       fmt::format("it has {} bytes of values, and its channels take {}", offer.values.size(),

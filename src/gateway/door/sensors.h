@@ -147,10 +147,11 @@ class Sensors {
   }
 
   bool has_right_size(std::uint32_t index, const Offer& offer) const {
-    return offer.values.size() == context_.layouts.values_size(hot_[index].layout);
+    return offer.values.size() == context_.layouts.values_size(hot_[index].layout) &&
+           offer.causes.size() <= causes_max;
   }
 
-  // Refuses the record if its values are not of that size.
+  // Refuses the record if its values are not of that size, or it has too many causes.
   bool check_size(std::uint32_t index, const Offer& offer) const;
 
   // Notes an arrival and gives its base time. Adds to `flags` if that is corrected.

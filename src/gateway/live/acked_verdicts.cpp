@@ -17,30 +17,35 @@ constexpr std::ptrdiff_t overtakes_max = 64;
 
 }  // namespace
 
-bool AckedVerdicts::Run::lengthen(const Run& next) {
-  if (next.seq - seq != count || next.seq < seq || next.session != session ||
-      next.logical != logical || next.verdict != verdict || count == UINT16_MAX) {
+[[gnu::always_inline]] inline bool AckedVerdicts::Run::lengthen(const Key& key, Verdict its_verdict,
+                                                                Stamp stamp) {
+  if (key.seq <= seq || key.seq - seq != count || key.session != session ||
+      stamp.logical != logical || its_verdict != verdict || count == UINT16_MAX) {
     return false;
   }
-  if (count == 1 && next.first >= first && next.first <= first + Duration{UINT32_MAX}) {
-    step_ns = static_cast<std::uint32_t>((next.first - first).count());
+  if (count == 1 && stamp.instant >= first && stamp.instant <= first + Duration{UINT32_MAX}) {
+    step_ns = static_cast<std::uint32_t>((stamp.instant - first).count());
   }
-  if (next.first != first + Duration{step_ns} * count) return false;
+  if (stamp.instant != first + Duration{step_ns} * count) return false;
   ++count;
   return true;
 }
 
 void AckedVerdicts::add(const Draft& draft, const Sensors& sensors) {
-  runs_.resize(sensors.size());
+  latest_.resize(sensors.size());
+  earlier_.resize(sensors.size());
   draft.for_each_verdict([&](const Key& key, Verdict verdict, Stamp stamp) {
     const std::optional<std::uint32_t> index = sensors.find(key.sensor);
     if (!index || verdict == Verdict::future) return;
-    add(runs_[*index], {key.seq, stamp.instant, key.session, stamp.logical, 0, 1, verdict});
+    Run& latest = latest_[*index];
+    if (latest.lengthen(key, verdict, stamp)) return;
+    Run other{key.seq, stamp.instant, key.session, stamp.logical, 0, 1, verdict};
+    if (other.number() >= latest.number()) std::swap(other, latest);
+    if (other.count > 0) keep(earlier_[*index], other);
   });
 }
 
-void AckedVerdicts::add(std::vector<Run>& runs, const Run& run) {
-  if (!runs.empty() && runs.back().lengthen(run)) return;
+void AckedVerdicts::keep(std::vector<Run>& runs, const Run& run) {
   if (runs.size() == runs.capacity()) make_room(runs);
   auto place = runs.end();
   for (; place != runs.begin() && run.number() < std::prev(place)->number(); --place) {
@@ -63,26 +68,28 @@ void AckedVerdicts::make_room(std::vector<Run>& runs) {
 }
 
 void AckedVerdicts::clear() {
-  for (const std::vector<Run>& runs : std::exchange(runs_, {})) {
+  latest_ = {};
+  for (const std::vector<Run>& runs : std::exchange(earlier_, {})) {
     context_.acked_verdict_bytes -= runs.capacity() * sizeof(Run);
   }
 }
 
 std::optional<Judged> AckedVerdicts::find(std::uint32_t index, const Key& key) const {
-  if (index >= runs_.size()) return std::nullopt;
-  const std::vector<Run>& runs = runs_[index];
-  const auto after =
-      std::ranges::upper_bound(runs, std::pair(key.session, key.seq), {}, &Run::number);
-  if (after == runs.begin()) return std::nullopt;
-  const Run& run = *std::prev(after);
+  if (index >= latest_.size()) return std::nullopt;
+  const std::vector<Run>& runs = earlier_[index];
+  const std::pair number(key.session, key.seq);
+  const auto after = std::ranges::upper_bound(runs, number, {}, &Run::number);
+  const bool is_latest = number >= latest_[index].number();
+  if (!is_latest && after == runs.begin()) return std::nullopt;
+  const Run& run = is_latest ? latest_[index] : *std::prev(after);
   if (run.session != key.session || key.seq - run.seq >= run.count) return std::nullopt;
   const auto nth = static_cast<std::int64_t>(key.seq - run.seq);
   return Judged{{key, {run.first + Duration{run.step_ns} * nth, run.logical}}, run.verdict};
 }
 
 bool AckedVerdicts::may_get(std::uint32_t index, const Key& key) const {
-  if (index >= runs_.size() || runs_[index].empty()) return false;
-  const Run& last = runs_[index].back();
+  if (index >= latest_.size() || latest_[index].count == 0) return false;
+  const Run& last = latest_[index];
   return std::pair(key.session, key.seq) > std::pair(last.session, last.seq + (last.count - 1));
 }
 

@@ -31,18 +31,21 @@ class AckedVerdicts {
     std::uint32_t session = 0;
     std::uint32_t logical = 0;
     std::uint32_t step_ns = 0;
-    std::uint16_t count = 1;
+    std::uint16_t count = 0;
     Verdict verdict = Verdict::saved;
 
     auto number() const { return std::pair(session, seq); }
-    bool lengthen(const Run& next);
+    bool lengthen(const Key& key, Verdict its_verdict, Stamp stamp);
   };
 
-  void add(std::vector<Run>& runs, const Run& run);
+  void keep(std::vector<Run>& runs, const Run& run);
   void make_room(std::vector<Run>& runs);
 
   Context& context_;
-  std::vector<std::vector<Run>> runs_;  // By sensor, and then in order of their keys.
+  // By sensor: the run of its greatest key, which is all that the usual record touches; and the
+  // others, in order of their keys.
+  std::vector<Run> latest_;
+  std::vector<std::vector<Run>> earlier_;
 };
 
 }  // namespace freezeframe::gateway

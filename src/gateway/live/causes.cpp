@@ -13,6 +13,11 @@ using State = Causes::Outcome::State;
 // while the writer holds the cause.
 constexpr Duration step = 4ms;
 
+// While a backlog drains, answers are slow for want of cores, and searches would take still more.
+// So an effect that has waited long gives a writer longer, which adds little to its wait.
+constexpr int age_per_doubt = 4;
+constexpr Duration doubt_after_max = 250ms;
+
 // Repeating more questions than this would leave no time to hear the answers.
 constexpr std::size_t under_way_max = 2048;
 
@@ -399,12 +404,15 @@ void Causes::ask(const Key& key, Inquiry& inquiry, bool is_repeat) {
                                  inquiry.effect.holds_seal,
                                  !inquiry.effect.first_in_line,
                                  inquiry.urgent_for};
+  const Duration patience = std::clamp(detail.age / age_per_doubt, doubt_after, doubt_after_max);
   bool all_answered = inquiry.asks++ > 0;
   for (auto& [group, evidence] : inquiry.groups) {
     if (evidence.ruled_out) continue;
     const bool answered = std::exchange(evidence.answered, false);
     all_answered = all_answered && answered;
-    evidence.in_log = evidence.in_log || (!answered && now >= evidence.heard_at + doubt_after);
+    // A writer that has not been asked for a while has not been silent.
+    if (answered) evidence.heard_at = std::max(evidence.heard_at, now - 2 * step);
+    evidence.in_log = evidence.in_log || (!answered && now >= evidence.heard_at + patience);
     const Nodes replicas = replicas_to_ask(group, !answered);
     if (replicas.empty()) {
       evidence.ruled_out = context_.catalog_fetches >= inquiry.catalog_sure_at;

@@ -89,6 +89,20 @@ Uptime Questions::review() {
   return next;
 }
 
+// The oldest effect of all is always read on for, so groups never wait for each other. But one that
+// is ahead would have another take its whole backlog into memory.
+bool Questions::reads_on_for(const Question& question) const {
+  return question.urgent && question.urgent_for <= oldest_effect_;
+}
+
+bool Questions::is_overdue(const Question& question) const {
+  // One that is stopping reads its sources no more, and its successor may be offered the cause.
+  if (context_.spool != nullptr && context_.spool->closing()) return false;
+  // The last resort, for a cause that is nowhere near its effect in a backlog.
+  if (context_.is_out_of_memory && reads_on_for(question)) return true;
+  return group_.backlog.drained() >= context_.clock_at(question.due_by);
+}
+
 // For a key that is not new.
 void Questions::look_for(std::uint32_t index, const Key& key, Question& question) const {
   question.judged = acked_.find(index, key);
@@ -131,9 +145,7 @@ bool Questions::answer(const Key& key, Question& question,
   }
 
   const Waiting::Line* line = group_.waiting.line_of(*index);
-  // One that is stopping reads its sources no more, and its successor may be offered the cause.
-  const bool overdue = group_.backlog.drained() >= context_.clock_at(question.due_by) &&
-                       (context_.spool == nullptr || !context_.spool->closing());
+  const bool overdue = is_overdue(question);
   const bool passed =
       is_new && !context_.dataset->archive && !sensors.fits(*index, key, group_.drafts.seal());
   if (line == nullptr || repeated || !is_new || ((overdue || passed) && !question.in_line)) {
@@ -142,10 +154,7 @@ bool Questions::answer(const Key& key, Question& question,
   if (question.holds_seal && question.in_line) causes_.on_seal_held(line->front().causes);
   if (question.urgent) {
     if (question.in_line) causes_.insist(line->front().causes, question.urgent_for);
-    // The oldest of all is always read on for, so groups never wait for each other. But one that is
-    // ahead would have another take its whole backlog into memory.
-    if ((question.in_line ? line->wait == Wait::gap : !overdue) &&
-        question.urgent_for <= oldest_effect_) {
+    if ((question.in_line ? line->wait == Wait::gap : !overdue) && reads_on_for(question)) {
       input_wanted_for_ = std::min(input_wanted_for_, question.urgent_for);
     }
   }

@@ -58,6 +58,8 @@ class Questions {
 
   bool remembers() const;
   void insist();
+  bool reads_on_for(const Question& question) const;
+  bool is_overdue(const Question& question) const;
   void look_for(std::uint32_t index, const Key& key, Question& question) const;
   bool answer(const Key& key, Question& question, const std::function<WriterNews&()>& news);
   WriterNews::Held held(const Key& key, const Waiting::Line* line) const;

@@ -190,6 +190,7 @@ class Drafts {
 
   // Whether no more should be judged until some are acked.
   bool is_saturated() const;
+  void set_deaf(bool deaf) { deaf_ = deaf; }
 
   std::size_t unacked_batches() const { return sent_.size() - acked_; }
   std::size_t unacked_bytes() const { return unacked_bytes_ + open_->bytes(); }
@@ -209,6 +210,7 @@ class Drafts {
   std::deque<std::unique_ptr<Draft>> sent_;
   std::size_t acked_ = 0;  // How many of `sent_`.
   std::size_t unacked_bytes_ = 0;
+  bool deaf_ = false;  // No replica is heard, so the batches may be delivered all the same.
   std::vector<std::unique_ptr<Draft>> spare_;
 };
 

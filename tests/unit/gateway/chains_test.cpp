@@ -76,12 +76,12 @@ TEST_F(Chains, ABacklogsCausesAreNotSoughtInTheLog) {
   run(10);
   run(50, some);
   for (std::uint32_t group = 0; group < groups; ++group) rig.pause_group(group, true);
-  run(1500, some);
+  run(6000, some);
   for (std::uint32_t group = 0; group < groups; ++group) rig.pause_group(group, false);
   run(40, some);
   EXPECT_LT(rig.frontier(0), rig.now() - 500ms) << "there must be a backlog left to count in";
   const std::size_t sought_in_the_outage = sought.size();
-  run(1000, some);
+  run(2000, some);
   EXPECT_GT(rig.frontier(0), rig.now() - 20ms);
   EXPECT_EQ(sought.size(), sought_in_the_outage);
   expect_all_saved();
@@ -132,6 +132,70 @@ TEST_F(Chains, AMissingCauseDoesNotDriveTheOtherWritersOfItsGroup) {
   EXPECT_LT(other.core().status().batches - before, 150U);
 }
 
+TEST_F(Chains, AWriterThatIsSlowToAnswerAfterAnOutageIsNotDoubted) {
+  start(1);
+  run(10);
+  rig.pause_group(0, true);
+  run(1, [&](std::uint32_t group, std::size_t) {
+    return group == 1 ? std::vector{latest_of(0, 0, 0)} : std::vector<Token>();
+  });
+  run(1, [&](std::uint32_t group, std::size_t) {
+    return group == 2 ? std::vector{latest_of(1)} : std::vector<Token>();
+  });
+  run(1000);
+  std::size_t searches = 0;
+  rig.loses = [&](const KeyMessage& message) {
+    const auto* search = std::get_if<AwaitCauses>(&message);
+    if (search != nullptr && search->causes.front().key.sensor == sensors[1][0]) ++searches;
+    return false;
+  };
+  gateways[1]->seat.paused = true;
+  run(100);
+  EXPECT_EQ(searches, 0U);
+  gateways[1]->seat.paused = false;
+  rig.pause_group(0, false);
+  expect_all_saved();
+}
+
+// The other's effect is the older, and this one's whole backlog is behind a younger.
+TEST_F(Chains, ACauseThatNeverComesDoesNotTakeAWholeBacklogIntoMemory) {
+  start(2, {.buffer_bytes = 1 << 20});
+  run(10);
+  const Instant then = rig.now();
+  const SensorId flood = sensors[0][0];
+  const SensorId effect = sensors[1][0];
+  gateways[0]->per_poll = 1000;
+  gateways[0]->send({flood, last + 1, then + 1us, 0, {rig.token({effect, last + 2})}});
+  constexpr std::uint64_t count = 200'000;
+  for (std::uint64_t nth = 2; nth <= count; ++nth)
+    gateways[0]->send({flood, last + nth, then + 1us + Duration(nth)});
+  const Token never_sent = rig.token({sensors[0][1], last + 1});
+  const std::uint64_t ticket = gateways[1]->send({effect, last + 1, then, 0, {never_sent}});
+  gateways[1]->send({effect, last + 2, then + 1ns});
+  std::size_t most = 0;
+  EXPECT_TRUE(rig.run_until([&] {
+    most = std::max(most, gateways[0]->core().status().buffered_bytes);
+    return gateways[0]->answers.size() == 2 * last + count;
+  }));
+  EXPECT_LT(most, 24U << 20);
+  EXPECT_EQ(gateways[1]->answer(ticket).verdict, Verdict::cause_rejected);
+  EXPECT_EQ(gateways[0]->count(Verdict::saved), 2 * last + count);
+}
+
+TEST(ExpiredCause, ItsEffectDoesNotWaitForItsWritersBacklog) {
+  Rig rig({.groups = 2, .retention = 100ms, .shape = HistoryShape::tiny()});
+  const SensorId cause = rig.add_sensor(0);
+  const SensorId effect = rig.add_sensor(1);
+  Station& first = rig.add_gateway({cause});
+  Station& second = rig.add_gateway({effect}, {.slot = "south"});
+  std::uint64_t last = 0;
+  rig.run_rounds(2000, [&](std::uint64_t seq) { first.send({cause, last = seq, rig.now()}); });
+  first.per_poll = 0;
+  first.send({cause, last + 1, rig.now()});
+  const std::uint64_t ticket = second.send({effect, 1, rig.now(), 0, {rig.token({cause, 1})}});
+  EXPECT_EQ(second.answer(ticket).verdict, Verdict::cause_rejected);
+}
+
 TEST(ManyCauses, AreAskedAboutAFewThousandAtATime) {
   constexpr std::uint64_t count = 20'000;
   Rig rig({.groups = 2});
@@ -156,6 +220,10 @@ TEST(ManyCauses, AreAskedAboutAFewThousandAtATime) {
   for (Token& token : causes) token.key->seq += count;
   EXPECT_EQ(second.write({effect, 2, {}, 0, causes}).verdict, Verdict::cause_rejected);
   EXPECT_LT(most, 3000U);
+  causes.resize(causes_max + 1, causes.front());
+  const Answer refused = second.write({effect, 3, {}, 0, causes});
+  EXPECT_EQ(refused.verdict, Verdict::invalid);
+  EXPECT_EQ(refused.why, "it names 65537 causes, and the most is 65536");
 }
 
 // Whatever their spacing, order and verdicts.

@@ -1,0 +1,15 @@
+# A burst of late records held the seal
+
+**How it showed.** In `scenarios/traffic/held-causes.toml`, reads stalled for 34 to 43 ms where 20 are allowed.
+
+**Cause.** Causes played no part. 200,000 held records came at once, and the seal waits until the source has been read, since
+on-time records may be behind them. The late lane logged them in those same turns, which doubled the wait.
+
+**Fix.** The late lanes wait while the sources are behind, but for 100 ms at most, so that a source which is always behind
+does not stop them.
+
+**Tests.** `Pressure.ABurstOfLateRecordsIsLoggedOnlyOnceTheSourceHasBeenRead`, and `Pressure.ASourceThatIsAlwaysBehindDoesNotStopTheLateLane`.
+
+**Cost.** A late record's verdict may come 100 ms later.
+
+**What remains.** The burst still has to be read, at about 100 ns a record, so that scenario stalls for 19 to 29 ms and can still fail.

@@ -1,0 +1,83 @@
+// On-time records come first, whatever else a gateway has to keep or do.
+#include <gtest/gtest.h>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// A hundred sensors at a thousand records a second, which fill 8 MB of drafts in about a second.
+class Pressure : public testing::Test {
+ protected:
+  void start(GatewayOptions options) {
+    for (int each = 0; each < 100; ++each)
+      sensors.push_back(rig.add_sensor(0, {.rate = 1000, .rising = true}));
+    gateway = &rig.add_gateway(sensors, std::move(options));
+  }
+
+  void run(int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      for (const SensorId sensor : sensors) gateway->send({sensor, seq, rig.now()});
+      sent += sensors.size();
+      stall = std::max(stall, rig.now() - rig.frontier());
+    });
+  }
+
+  Rig rig{{}};
+  std::vector<SensorId> sensors;
+  Station* gateway = nullptr;
+  std::size_t sent = 0;
+  Duration stall{};
+};
+
+TEST_F(Pressure, ADeafGatewayGoesOnWritingPastItsUsualLimit) {
+  start({.slot = "north", .grace = 100ms});
+  run(20);
+  gateway->seat.deaf = true;
+  run(2000);
+  gateway->seat.deaf = false;
+  run(100);
+  rig.run_for(20ms);
+  EXPECT_EQ(gateway->count(Verdict::saved), sent);
+  EXPECT_EQ(gateway->core().status().streams_opened, 1U);
+  EXPECT_LT(stall, 100ms);
+}
+
+TEST_F(Pressure, ADeafGatewayLeavesMostOfItsBufferToWhatCanBeSpooled) {
+  MemoryDisk spool;
+  rig.spool = &spool;
+  start({.slot = "north", .buffer_bytes = 20 << 20});
+  rig.pause_group(0, true);
+  run(3000);
+  EXPECT_LT(gateway->core().status().buffered_bytes, 16U << 20);
+}
+
+TEST_F(Pressure, ABurstOfLateRecordsIsLoggedOnlyOnceTheSourceHasBeenRead) {
+  constexpr std::uint64_t burst = 20'000;
+  const SensorId slow = rig.add_sensor(0);
+  const SensorId prompt = rig.add_sensor(0);
+  Station& station = rig.add_gateway({slow, prompt});
+  rig.run_for(100ms);
+  station.per_poll = 100;
+  for (std::uint64_t seq = 1; seq <= burst; ++seq) station.send({slow, seq, rig.now() - 50ms});
+  station.send({prompt, 1, rig.now()});
+  ASSERT_TRUE(rig.run_until([&] { return station.core().status().offered > burst; }));
+  EXPECT_GT(station.core().status().late_backlog, burst / 3);
+  ASSERT_TRUE(rig.run_until([&] { return station.count(Verdict::late) == burst; }));
+  EXPECT_EQ(station.count(Verdict::saved), 1U);
+}
+
+TEST_F(Pressure, ASourceThatIsAlwaysBehindDoesNotStopTheLateLane) {
+  const SensorId slow = rig.add_sensor(0);
+  Station& station = rig.add_gateway({slow});
+  rig.run_for(100ms);
+  station.per_poll = 10;
+  for (std::uint64_t seq = 1; seq <= 100'000; ++seq) station.send({slow, seq, rig.now() - 50ms});
+  rig.run_for(300ms);
+  const GatewayStatus status = station.core().status();
+  EXPECT_LT(status.offered, 100'000U);
+  EXPECT_LT(status.late_backlog, status.offered / 4);
+}
+
+}  // namespace
+}  // namespace freezeframe::gateway
