@@ -11,6 +11,7 @@
 #include "client/timing.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
+#include "stream/opening.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -22,7 +23,7 @@ using gateway::Event;
 std::string owner_name(const GatewayOptions& options) {
   std::array<char, 256> host{};
   gethostname(host.data(), host.size() - 1);
-  return fmt::format("{} (process {} on {})", options.slot.empty() ? "a script" : options.slot,
+  return fmt::format("{} (process {} on {})", options.slot.empty() ? script_owner : options.slot,
                      getpid(), host.data());
 }
 

@@ -67,7 +67,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  },
                  [&](Poll& poll) {
                    publisher_.follow(from, poll.stream, poll.side, now);
-                   if (poll.side) silence_.on_batch(poll.stream, Silence::Sign::alive);
+                   if (poll.side || poll.idle) silence_.on_batch(poll.stream, Silence::Sign::alive);
                    publisher_.on_poll(from, poll);
                    if (const auto gap = intake_.gap_before(poll)) state_.send(from, *gap);
                  },

@@ -91,6 +91,7 @@ bool apply_open(Config& config, const Open& open, std::optional<Duration> after_
   stream.owner = open.owner;
   stream.hears_from = open.hears_from;
   stream.answers_for_causes = open.answers_for_causes;
+  stream.run = open.run;
   stream.claims = open.claims;
   end_absences(config, stream);
   open_side_stream(config, open.with_side, open);
@@ -226,12 +227,13 @@ bool Requests::close_streams(Config& config, const Circumstances& circumstances)
   bool changed = false;
   for (Stream& stream : config.streams) {
     if (stream.closed || stream.slot == clock_slot) continue;
-    const bool silent = config.settings.kind == DatasetKind::live &&
-                        circumstances.silent_for(stream.id) >= stream.grace;
+    const bool silent =
+        closes_if_silent(stream, config) && circumstances.silent_for(stream.id) >= stream.grace;
     if (silent) RARE_PATH("term: silent stream closed");
     const bool finished =
         finishes_.contains({stream.id, {}}) || finishes_.contains({{}, stream.nonce});
-    if (silent && !finished) begin_absence(config, stream);
+    if (silent && !finished && config.settings.kind == DatasetKind::live)
+      begin_absence(config, stream);
     if (silent || finished) {
       close(stream);
       changed = true;

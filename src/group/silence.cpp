@@ -1,6 +1,7 @@
 #include "group/silence.h"
 
 #include "base/check.h"
+#include "stream/opening.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -60,8 +61,7 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
       const Instant due = clock - state_.current->settings.lateness;
       entry.seal_age = due - std::max({seal, stream.floor, due - 1h});
     }
-    if (working && stream.writer_holds_frontier() &&
-        state_.current->settings.kind == DatasetKind::live) {
+    if (working && stream.writer_holds_frontier() && closes_if_silent(stream, *state_.current)) {
       witness_needed_in_ =
           std::min({witness_needed_in_, touch_lasts(stream.grace) / 2 - out_of_touch_for,
                     stream.grace / 2 - entry.spell.length});

@@ -6,6 +6,10 @@
 
 namespace freezeframe {
 
+bool closes_if_silent(const Stream& stream, const Config& config) {
+  return config.settings.kind == DatasetKind::live || stream.owner.starts_with(script_owner);
+}
+
 const Stream* claimant_of(const Config& config, SensorId sensor) {
   for (const Stream& stream : config.streams) {
     if (std::ranges::binary_search(stream.claims, sensor)) return &stream;

@@ -10,6 +10,13 @@ namespace freezeframe {
 // side streams again.
 constexpr std::size_t open_streams_max = 256;
 
+// A script's `owner` begins with this.
+constexpr std::string_view script_owner = "a script";
+
+// An archive waits for a slot's next run. But a script has none, and would keep its sensors for
+// ever.
+bool closes_if_silent(const Stream& stream, const Config& config);
+
 // The open stream that has claimed the sensor, or null.
 const Stream* claimant_of(const Config& config, SensorId sensor);
 

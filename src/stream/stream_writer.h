@@ -62,6 +62,12 @@ class StreamWriter {
   // Changes `after_silence` and `hears_from`, from the next request on.
   void take_over_after(Duration silence, Instant hears_from);
 
+  // Changes `run` and `after_silence`, likewise.
+  void open_as_run(std::uint64_t run, std::optional<Duration> silence) {
+    open_.run = run;
+    open_.after_silence = silence;
+  }
+
   // Takes back the request to open, which could otherwise open a stream that nobody writes. The
   // writer is of no more use.
   void withdraw() { broadcast(Finish{.withdrawn = open_.nonce}); }
@@ -107,6 +113,9 @@ class StreamWriter {
 
   // How many batches of any open stream are delivered, as far as this writer has heard.
   std::uint64_t delivered(StreamId stream) const { return rows_.delivered(stream); }
+
+  // The group's frontier, likewise. It needs a config.
+  Instant stable() const { return rows_.stable(config_->term); }
 
   // Closes the stream once every batch is acked. Send nothing more.
   void finish() { finishing_ = true; }

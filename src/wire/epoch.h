@@ -92,6 +92,7 @@ struct Stream {
   // It claims no sensor and carries only the late log. Its floor and seals are of logging time.
   bool side = false;
   bool answers_for_causes = false;  // As in its Open.
+  std::uint64_t run = 0;            // Likewise.
 
   bool holds_frontier() const { return !closed && !side; }
   bool writer_holds_frontier() const { return holds_frontier() && slot != clock_slot; }

@@ -26,6 +26,7 @@ struct Open {
   bool side = false;                // Only for a config that `has_side_streams`.
   Nonce with_side{};                // Of a side stream to open in the same term, if the group can.
   bool answers_for_causes = false;  // The writer says whether it holds one, if asked.
+  std::uint64_t run = 0;            // Higher for a later run of the slot. Zero if it is not known.
 };
 
 // How long a replica took to ack a batch. Only the writer can time all the replicas alike.

@@ -38,7 +38,6 @@ def test_a_new_scripts_record_is_saved_beside_rising_sensors(trio: Cluster) -> N
     assert verdict(trio, record("relay", time=now())) == "saved"
 
 
-@known_bug("a `write` to an archive that is killed keeps its sensors for ever")
 def test_a_killed_script_lets_go_of_an_archives_sensors(trio: Cluster) -> None:
     trio("dataset", "create", "old", "--archive")
     script = Script(trio, "--dataset", "old")

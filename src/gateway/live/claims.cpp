@@ -103,13 +103,17 @@ void Claims::stop(const std::string& why) {
 // ---- Rivals ----
 
 // P10. A dead writer's stream stays open for as long as its group is down, so only the time in
-// which it is seen to write counts. An archive's stream is never closed for silence.
+// which it is seen to write counts. Its last batches may go on arriving out of a queue, but their
+// seals are old. A stream that is never closed for silence is not worth waiting for.
 bool Claims::is_alive(const StreamWriter& writer, const Stream& stream,
                       SensorState::Rival& rival) const {
   const Uptime now = context_.now.steady;
   const Duration elapsed = now - std::exchange(rival.looked_at, now);
   const std::uint64_t delivered = writer.delivered(stream.id);
-  if (std::exchange(rival.delivered, delivered) != delivered || context_.dataset->archive) {
+  const Instant recent = context_.clock - writer.config()->settings.lateness - stream.grace;
+  const bool writes = std::exchange(rival.delivered, delivered) != delivered &&
+                      (context_.dataset->archive || writer.stable() >= recent - rival_slack);
+  if (writes || !closes_if_silent(stream, *writer.config())) {
     rival.seen_writing_for += std::min(elapsed, 2 * ask_every);
   }
   return rival.seen_writing_for >= stream.grace + rival_slack;

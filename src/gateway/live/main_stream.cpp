@@ -26,14 +26,28 @@ void MainStream::start(std::vector<SensorId> claims, Duration patience, Nonce si
                                .grace = context_.grace(),
                                .claims = std::move(claims),
                                .with_side = side};
-  if (context_.setup.options.standby) {
-    stream.after_silence = patience;
-  } else if (last_stream_ != StreamId{} && !context_.is_script()) {
-    // Only a gateway's first stream may push another aside (G3).
-    stream.after_silence = context_.grace();
-  }
+  if (context_.setup.options.standby) stream.after_silence = patience;
   if (!writer_) asked_at_ = context_.now.steady;
   writer_.emplace(context_.network, std::move(stream));
+  if (context_.run != 0) rank_this_run();
+}
+
+// G3. A later run pushes an earlier aside, and never the other way. A pair, or an earlier release,
+// has no number, and then only a gateway's first stream in the group may.
+std::optional<Duration> MainStream::silence_before_opening(const Stream* latest) const {
+  const bool numbered = latest != nullptr && latest->run != 0;
+  const bool pushes = numbered ? latest->run < context_.run : last_stream_ == StreamId{};
+  return pushes ? std::nullopt : std::optional(context_.grace());
+}
+
+// Until its first stream opens, a run is later than any that it hears of, whatever their clocks.
+void MainStream::rank_this_run() {
+  const Config* config = writer_->config();
+  const Stream* latest = config != nullptr ? config->latest_in(context_.slot) : nullptr;
+  if (latest != nullptr && context_.counts.streams_opened == 0 && latest->run != context_.run) {
+    context_.run = std::max(context_.run, latest->run + 1);
+  }
+  writer_->open_as_run(context_.run, silence_before_opening(latest));
 }
 
 bool MainStream::asks_the_wrong_nodes() const {
@@ -48,6 +62,7 @@ MainStream::News MainStream::on_message(NodeId from, const GroupMessage& message
   const Config* config = writer_->config();
   news.config = config != nullptr && std::exchange(term_seen_, config->term) != config->term;
   if (news.config) replicas_ = writer_->replicas();
+  if (writer_->state() == StreamWriter::State::opening && context_.run != 0) rank_this_run();
   if (writer_->state() != StreamWriter::State::open) {
     note_fatal();
   } else if (!std::exchange(opened_, true)) {
@@ -105,8 +120,10 @@ void MainStream::abandon() {
 bool MainStream::standing_by() const {
   if (!writer_ || opened_ || !writer_->taken_over()) return false;
   // A replica that is behind may still show this gateway's own last stream as open.
-  return writer_->config()->latest_in(context_.slot)->id > last_stream_ &&
-         (context_.setup.options.standby || last_stream_ != StreamId{});
+  const Stream* latest = writer_->config()->latest_in(context_.slot);
+  return latest->id > last_stream_ &&
+         (context_.setup.options.standby ||
+          (last_stream_ != StreamId{} && silence_before_opening(latest)));
 }
 
 bool MainStream::has_claims() const {

@@ -64,6 +64,8 @@ class MainStream {
   const std::optional<Error>& fatal() const { return fatal_; }
 
  private:
+  std::optional<Duration> silence_before_opening(const Stream* latest) const;
+  void rank_this_run();
   void note_fatal();
 
   Context& context_;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "node/hosted_group.h"
+#include "stream/opening.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::gateway {
@@ -34,15 +35,16 @@ Station::Station(Rig& rig, Seat& its_seat, GatewayOptions options) : seat(its_se
     }
   };
   if (!rig.on_demand) options.unawaited_period = options.batch_period;
-  Setup setup{options,
-              fmt::format("gateway {}", raw(seat.peer) & 0xFF),
-              raw(seat.peer),
-              [this](const Event& event) {
-                events.push_back(event);
-                wants_catalog = wants_catalog || event.kind == Event::Kind::catalog_needed;
-              },
-              rig.spool,
-              &seat.workers};
+  Setup setup{
+      options,
+      fmt::format("{} {}", options.slot.empty() ? script_owner : "gateway", raw(seat.peer) & 0xFF),
+      raw(seat.peer),
+      [this](const Event& event) {
+        events.push_back(event);
+        wants_catalog = wants_catalog || event.kind == Event::Kind::catalog_needed;
+      },
+      rig.spool,
+      &seat.workers};
   CatalogPtr catalog = rig.first_catalog ? rig.first_catalog : rig.catalog();
   seat.machine = std::make_unique<Core>(seat, std::move(setup), std::move(catalog), seat.now());
   core().add_source(*this);

@@ -49,6 +49,45 @@ TEST(IdleScript, ThatGivesNoTimesHoldsNoFrontier) {
   EXPECT_GT(rig.frontier(), rig.now() - 20ms);
 }
 
+TEST(DeadScript, IsNoRivalInAnArchiveAsALiveOneIs) {
+  Rig rig({.archive = true});
+  const SensorId relay = rig.add_sensor(0);
+  Station& first = rig.add_gateway({relay}, {});
+  ASSERT_EQ(first.write({relay, 1, rig.now()}).verdict, Verdict::saved);
+  rig.run_for(900ms);
+  EXPECT_EQ(first.core().status().streams_opened, 1U);
+  first.kill();
+  EXPECT_EQ(rig.add_gateway({relay}, {}, false).write({relay, 2, rig.now()}).verdict,
+            Verdict::saved);
+}
+
+// Its batches have been queueing at the replicas, and come out slowly.
+TEST(DeadScript, IsNoRivalWhileItsOldBatchesArrive) {
+  Rig rig({});
+  const SensorId relay = rig.add_sensor(0);
+  Station& first = rig.add_gateway({relay}, {});
+  std::deque<Message> queue;
+  rig.node(0).hears = [&](Message& message) {
+    const auto* body = std::get_if<GroupMessage>(&message.body);
+    if (body != nullptr && std::holds_alternative<Append>(*body)) queue.push_back(message);
+  };
+  rig.pause_group(0, true);
+  rig.run_rounds(600, [&](std::uint64_t seq) { first.send({relay, seq}); });
+  first.kill();
+  rig.node(0).hears = {};
+  for (const std::uint32_t node : {0, 1, 2}) rig.node(node).inbox.clear();
+  rig.pause_group(0, false);
+  Station& second = rig.add_gateway({relay}, {}, false);
+  const std::uint64_t ticket = second.send({relay, 1000});
+  ASSERT_GE(queue.size(), 50U);
+  for (int nth = 0; nth < 50; ++nth, queue.pop_front()) {
+    for (const std::uint32_t node : {0, 1, 2})
+      rig.carry(first.seat.peer, rig.node(node).peer, queue.front());
+    rig.run_for(20ms);
+  }
+  EXPECT_EQ(second.answer(ticket).verdict, Verdict::saved);
+}
+
 TEST(ShortScript, CarriesOutAMoveBeforeItEnds) {
   Rig rig({.groups = 2, .lateness = 1s});
   const SensorId relay = rig.add_sensor(0);

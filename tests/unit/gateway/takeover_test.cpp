@@ -1,7 +1,6 @@
 // Who writes a sensor, after a move or a restart.
 #include <gtest/gtest.h>
 
-#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -30,7 +29,6 @@ TEST(SecondWriter, DoesNotLogWhatTheFirstSavesAfterAMove) {
 }
 
 TEST(FormerSelf, DoesNotPushItsSuccessorOutOfANewGroup) {
-  const ExpectedToFail known_fault;
   Rig rig({.groups = 2});
   const SensorId sensor = rig.add_sensor(0);
   Station& former = rig.add_gateway({sensor});
@@ -43,6 +41,25 @@ TEST(FormerSelf, DoesNotPushItsSuccessorOutOfANewGroup) {
   rig.run_rounds(2000, [&](std::uint64_t seq) { successor.send({sensor, seq, rig.now()}); });
   EXPECT_FALSE(successor.core().status().stopped);
   EXPECT_EQ(successor.count(Verdict::unknown), 0U);
+}
+
+// The successor's clock is behind, and it has been paused for longer than its grace.
+TEST(FormerSelf, GivesWayAgainToASuccessorThatComesBack) {
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& former = rig.add_gateway({sensor});
+  former.seat.paused = true;
+  rig.gateway_clock_error = -50ms;
+  Station& successor = rig.add_gateway({sensor});
+  successor.seat.paused = true;
+  rig.run_for(1s);
+  former.seat.inbox.clear();
+  former.seat.paused = false;
+  rig.run_for(200ms);
+  successor.seat.paused = false;
+  rig.run_for(200ms);
+  EXPECT_EQ(successor.write({sensor, 1}).verdict, Verdict::saved);
+  EXPECT_TRUE(former.core().status().stopped);
 }
 
 // The first answers to the one that has heard the record are lost.
