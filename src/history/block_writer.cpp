@@ -48,7 +48,10 @@ Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches
     const std::size_t carried = checkpoint_.latest.rows().values.size();
     const std::size_t matching = carried > page_values_max ? carried / small_record_bytes : 0;
     const std::size_t size = std::max(slice_size(), std::min(matching, overlap_records_max));
-    const std::size_t values_max = overlap > size ? overlap_values_max : page_values_max;
+    // A page is at most one slice, which is mostly overhead if it has few records of each sensor.
+    const std::size_t values_max =
+        overlap > size ? overlap_values_max
+                       : std::clamp(shape_.block_bytes / 4, page_values_max, overlap_values_max);
     query.records_max = std::max(size, overlap);
     PageBuilder builder(query, std::max(values_max, carried), std::move(rows_));
     TRY(builder.add_saved(batches, reader));

@@ -27,7 +27,7 @@ def test_many_slow_sensors_do_not_swell_the_index(trio: Cluster) -> None:
         return [file.stat().st_size for file in files]
 
     writer = load(trio, 50_000, 4)
-    within(90, lambda: len(sizes()) >= 17)  # Sixteen blocks have an index.
+    eventually(lambda: len(sizes()) >= 5, 600)  # Four such blocks have an index.
     writer.kill()
     time.sleep(3)
 
