@@ -5,6 +5,7 @@
 | A pattern of 4 kB | Other reads hung | A set searched the whole rest of the pattern at each character, under a lock that all reads need | It looks only for a class's name. Patterns are limited, and matched outside the lock and off the reader's loops. |
 | 300 conditions | 1.6 GB | A page's events were gathered at once | They are given 4,096 at a time, and conditions are limited |
 | Ranges that were not read | 100 MB each | One group's page was merged, printed and copied whole | A merged page has at most 4,096 records. Pages start small, double as they are used, and share one allowance among a reader's scans. |
+| Large pictures, not read or watched at 1,000 a second | A picture for each client, or a hundred | Only their number was limited | Large answers share 512 MiB, and so do a subscription's pictures |
 
 **Tests.** `test_costly_requests.py`, and `OnlyPatternsAreLimited`.
 

@@ -14,6 +14,21 @@ namespace {
 // Pictures that may be ready and not yet taken. At 40,000 sensors each takes 3 MB.
 constexpr std::size_t ready_max = 8;
 
+// Nor are more asked for at once than fit in this. The reference load has room for 0.1 s of them.
+constexpr std::size_t asked_bytes_max = 512 << 20;
+
+std::size_t pictures_that_fit(std::size_t rows, std::size_t value_bytes) {
+  constexpr std::size_t row_bytes = 48;
+  return std::max<std::size_t>(asked_bytes_max / (1 + rows * row_bytes + value_bytes), 1);
+}
+
+// Until a picture has shown how much is selected.
+std::size_t pictures_that_fit(const Dataset& dataset) {
+  std::size_t value_bytes = 0;
+  for (const Sensor& sensor : dataset.sensors) value_bytes += size_of(sensor.schema->layout);
+  return pictures_that_fit(dataset.sensors.size(), value_bytes);
+}
+
 }  // namespace
 
 class Subscription::Impl {
@@ -22,7 +37,8 @@ class Subscription::Impl {
       : reader_(reader),
         schedule_(schedule),
         options_(std::move(options)),
-        next_(schedule.first_after(after)) {}
+        next_(schedule.first_after(after)),
+        asked_max_(pictures_that_fit(*reader.dataset())) {}
 
   Instant next_time() const { return schedule_.time_of(next_); }
 
@@ -38,6 +54,7 @@ class Subscription::Impl {
       return fail(std::move(picture.error()));
     }
     asked_.pop_front();
+    asked_max_ = pictures_that_fit(picture->records->size(), picture->records->values.size());
     return TimedPicture{schedule_.time_of(next_++), std::move(*picture)};
   }
 
@@ -49,7 +66,7 @@ class Subscription::Impl {
     if (!asked_.empty() && first_unasked() > now + timing::ahead_min) return;
     const bool behind = schedule_.instant_of(next_ + ready_max) < now;
     do {
-      if (behind && asked_.size() >= ready_max) return;
+      if ((behind && asked_.size() >= ready_max) || asked_.size() >= asked_max_) return;
       ask(first_unasked(), now);
     } while (first_unasked() <= now + timing::ahead_max);
   }
@@ -67,6 +84,7 @@ class Subscription::Impl {
   reads::ReportSchedule schedule_;
   ReadOptions options_;
   std::int64_t next_;
+  std::size_t asked_max_;
   std::deque<std::future<Result<Picture>>> asked_;  // From `next_` on.
 };
 

@@ -29,7 +29,8 @@ class Response {
   std::string type{json_type};
   std::vector<std::pair<std::string, std::string>> headers;
 
-  // Both block while the client is behind, and fail once it has gone.
+  // Both block while the client is behind, and fail once it has gone. An answer that begins with a
+  // large piece is `overloaded` if too many such wait for their clients.
   Result<> write(std::string_view text);
   Result<> flush();
 
@@ -42,7 +43,7 @@ class Response {
   void refuse(const Error& error);
 
  protected:
-  ~Response() = default;
+  ~Response();
 
   // Sends what is held, after the head if that has not gone yet.
   virtual Result<> send(bool last) = 0;
@@ -51,6 +52,7 @@ class Response {
 
  private:
   bool written_ = false;
+  std::size_t counted_ = 0;  // Among the bytes of those.
 };
 
 // Runs on a thread of its own, so it may block. An error that it returns becomes the response.

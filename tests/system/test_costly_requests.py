@@ -6,7 +6,7 @@ import socket
 import time
 
 import pytest
-from harness import Cluster
+from harness import Cluster, eventually
 from nodes import memory_mb
 from served import PORT, Site
 from usage import SECOND, MakeCluster, record, save, write
@@ -94,3 +94,18 @@ def test_clients_that_read_slowly_take_little_memory(site: Site) -> None:
             client.sendall(b"GET /v1/range?t0=now-10m&t1=now HTTP/1.1\r\n\r\n")
         time.sleep(8)
         assert memory_mb(site.process.pid, "VmRSS") <= SERVE_MB_MAX
+
+
+def test_large_pictures_take_bounded_memory(trio: Cluster) -> None:
+    blob = "0x" + "00" * (1 << 20)
+    write(trio, *(record(f"wave-{n}", blob, types={"v": "blob"}) for n in range(30)))
+    site = Site(trio)
+
+    with contextlib.ExitStack() as stack:
+        statuses = []
+        for _ in range(10):  # Each answer has 60 MiB.
+            client = stack.enter_context(socket.create_connection((trio.host, PORT)))
+            client.sendall(b"GET /v1/at?t=now&wait=60s HTTP/1.1\r\n\r\n")
+            statuses.append(int(client.recv(12, socket.MSG_WAITALL)[9:]))
+        assert statuses == [200] * 8 + [429] * 2
+    eventually(lambda: site.get("at", t="now", wait="60s"))
