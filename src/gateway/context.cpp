@@ -9,6 +9,7 @@ Context::Context(Network& host_network, Setup given, CatalogPtr first_catalog, N
   const Bytes name(setup.options.slot.begin(), setup.options.slot.end());
   slot = Slot{(is_script() ? random() : checksum(name)) | 1U};  // Zero is the clock's.
   set_catalog(std::move(first_catalog));
+  started_at = start.steady;
   clock_confirmed = dataset->archive;
 }
 

@@ -136,6 +136,7 @@ struct Context {
   KeyMaker keys;
   Slot slot{};
   std::uint64_t run = 0;  // Higher for a later run of the slot. Zero for a script or a pair.
+  Uptime started_at;
   CatalogPtr catalog;
   std::uint64_t catalog_fetches = 0;
   const Dataset* dataset = nullptr;

@@ -81,12 +81,21 @@ void MainStream::pass_on_hearing() {
   }
 }
 
+// A wrong clock may have given a dead forerunner the higher number, but no seal from after its
+// death.
+bool MainStream::has_a_successor() const {
+  const Config* config = writer_->config();
+  const Stream* latest = config != nullptr ? config->latest_in(context_.slot) : nullptr;
+  return latest != nullptr && context_.run != 0 && latest->run > context_.run &&
+         context_.clock_confirmed && latest->cut.seal > context_.clock_at(context_.started_at);
+}
+
 void MainStream::note_fatal() {
   const Config* config = writer_->config();
   if (config != nullptr && config->finished()) {
     fatal_ = Error{ErrorCode::unsafe, "the archive is finished, and so final"};
-  } else if (writer_->state() == StreamWriter::State::opening && standing_by() &&
-             !context_.setup.options.standby) {
+  } else if (writer_->state() == StreamWriter::State::opening && !context_.setup.options.standby &&
+             (standing_by() || has_a_successor())) {
     fatal_ =
         Error{ErrorCode::denied, fmt::format("{} has taken this gateway's place in group {}",
                                              config->latest_in(context_.slot)->owner, raw(group_))};

@@ -66,6 +66,7 @@ class MainStream {
  private:
   std::optional<Duration> silence_before_opening(const Stream* latest) const;
   void rank_this_run();
+  bool has_a_successor() const;
   void note_fatal();
 
   Context& context_;

@@ -39,8 +39,24 @@ TEST(FormerSelf, DoesNotPushItsSuccessorOutOfANewGroup) {
   rig.run_rounds(300, [&](std::uint64_t seq) { successor.send({sensor, seq, rig.now()}); });
   former.core().set_catalog(rig.catalog());
   rig.run_rounds(2000, [&](std::uint64_t seq) { successor.send({sensor, seq, rig.now()}); });
+  EXPECT_TRUE(former.core().status().stopped);
   EXPECT_FALSE(successor.core().status().stopped);
   EXPECT_EQ(successor.count(Verdict::unknown), 0U);
+}
+
+// The successor's first stream is in a group that knows nothing of the slot.
+TEST(FormerSelf, ThatIsDeadLocksNobodyOutByItsClock) {
+  Rig rig({.groups = 2});
+  const SensorId old = rig.add_sensor(0);
+  const SensorId fresh = rig.add_sensor(1);
+  rig.gateway_clock_error = 24h;
+  Station& former = rig.add_gateway({old});
+  rig.run_for(200ms);
+  former.kill();
+  rig.gateway_clock_error = {};
+  Station& successor = rig.add_gateway({fresh});
+  ASSERT_TRUE(successor.core().adopt({&old, 1}, successor.seat.now()));
+  EXPECT_EQ(successor.write({old, 1}).verdict, Verdict::saved);
 }
 
 // The successor's clock is behind, and it has been paused for longer than its grace.
