@@ -42,7 +42,7 @@ Faults::Faults(Cluster& cluster, Reach reach)
     strikes_ = {&Faults::reset_connections};
     for (const Strike strike :
          {&Faults::pause, &Faults::stop, &Faults::kill, &Faults::lose_power, &Faults::isolate,
-          &Faults::isolate, &Faults::fill_disk, &Faults::fail_disk}) {
+          &Faults::isolate, &Faults::fill_disk, &Faults::fail_disk, &Faults::slow_disk}) {
       strikes_.insert(strikes_.end(), random_.pick({0, 0, 3}), strike);
     }
     mean_gap_ = random_.any_scale(30ms, 500ms);
@@ -256,7 +256,7 @@ void Faults::reset_connections(Process& victim) {
 
 void Faults::slow_disk(Process& victim) {
   world_.note("{}'s disk is slow", victim.name());
-  victim.job_time_max = random_.any_scale(1ms, 50ms);
+  victim.job_time_max = random_.any_scale(1ms, victim.node() ? 50ms : 500ms);
   undo_later([&victim] { victim.job_time_max = Process::usual_job_time_max; });
 }
 

@@ -23,6 +23,9 @@ constexpr Duration link_time = 1ms;
 // What a tracked clock's correction may be off by.
 constexpr Duration tracking_error = 1ms;
 
+// A script's devices may fall silent then, for long enough that it lets go of them.
+constexpr Instant idle_from = start_of_run + 30ms;
+
 bool may_have_expired(Cluster& cluster, Instant taken) {
   constexpr Duration clock_offset_max = 10ms;
   const Instant from = std::max(taken, start_of_run - 1000h) - clock_offset_max;
@@ -64,6 +67,10 @@ Grid::Grid(Cluster& cluster, Faults::Reach reach)
   }
   if (dataset().groups.size() > 1 && !dataset().archive && random_.one_in(2)) move_a_sensor();
   if (reach == Faults::Reach::gateways_only) watch_gateways();
+  // The first must keep its sensors, or it would rightly refuse their records.
+  if (reach == Faults::Reach::storage_only && !dataset().archive && random_.one_in(4)) {
+    add_second_slot();
+  }
 }
 
 Grid::Device Grid::draw_device(std::size_t site) {
@@ -106,23 +113,48 @@ void Grid::add_site(std::size_t site) {
   options.unawaited_period = random_.between(batch_period_max_ / 2, batch_period_max_);
   options.batch_period =
       std::clamp<Duration>(options.unawaited_period / random_.pick({1, 4}), 1ms, 8ms);
-  // A script's stream is never taken over, and in an archive nothing else would close it.
-  if (dataset().archive || !random_.one_in(6)) {
+  if (!random_.one_in(6)) {
     options.slot = fmt::format("site-{}", site);
     options.standby = !dataset().archive && random_.one_in(3);
     options.takeover_after = 10 * options.batch_period;
+  } else {
+    const Instant until = idle_from + (random_.one_in(2) ? random_.between(1s, 1300ms) : 0ns);
+    for (const SensorId id : sensors) devices_[raw(id)].idles_until = until;
   }
   if (random_.one_in(8)) options.buffer_bytes = 64 << 10;
   if (!options.slot.empty() && !dataset().archive && !random_.one_in(3)) {
     options.spool = "spool";
     if (random_.one_in(8)) options.spool_bytes = 16 << 10;
   }
-  // A span that is lost is reported by the gateway's clock, which must then be right.
   const bool replays =
-      options.spool.empty() || reach_ >= Faults::Reach::within_model || random_.one_in(3);
+      options.spool.empty() || reach_ == Faults::Reach::beyond_model || random_.one_in(3);
   published_.reset();
+  const bool lone = !options.slot.empty() && !options.standby && !dataset().archive;
   sites_.emplace_back(cluster_, samples_,
-                      Substation::Setup{sensors, options, replays, [this] { return catalog(); }});
+                      Substation::Setup{.sensors = sensors,
+                                        .options = options,
+                                        .replays = replays,
+                                        .catalog = [this] { return catalog(); },
+                                        .has_former_run = lone && random_.one_in(4),
+                                        .spool_decays = !replays && random_.one_in(4)});
+}
+
+// A gateway with a slot of its own that hears some of the first site's devices too.
+void Grid::add_second_slot() {
+  if (!sites_[0].ready()) return world_.after(5ms, [this] { add_second_slot(); });
+  std::vector<SensorId> sensors;
+  for (const Device& device : devices_) {
+    if (device.site == 0 && device.flags != flag::untimed && device.idles_until <= idle_from) {
+      sensors.push_back(device.last.sensor);
+    }
+  }
+  if (sensors.empty()) return;
+  Substation& second = second_slot_.emplace(
+      cluster_, samples_,
+      Substation::Setup{.sensors = sensors,
+                        .options = {.slot = "second", .grace = 500ms, .spool = "spool"},
+                        .catalog = [this] { return catalog(); }});
+  for (const SensorId id : sensors) devices_[raw(id)].overheard_by = &second;
 }
 
 CatalogPtr Grid::catalog() {
@@ -140,6 +172,7 @@ CatalogPtr Grid::catalog() {
 
 void Grid::report(Device& device) {
   world_.after(device.period, [this, &device] { report(device); });
+  if (world_.now() >= idle_from && world_.now() < device.idles_until) return;
   std::vector<Token> causes = random_.one_in(cause_odds_) ? draw_causes() : std::vector<Token>();
   ++device.count;
   if (random_.one_in(mishap_odds_)) return;  // It is lost on its way.
@@ -168,13 +201,9 @@ void Grid::send(Device& device, Sample& sample) {
   const Instant now = world_.now();
   if (random_.one_in(30 * mishap_odds_)) device.held_until = now + random_.any_scale(5ms, 300ms);
   const Duration jitter = device.in_step ? 0ns : random_.between(0ms, jitter_max);
-  const Duration delay =
+  Duration delay =
       std::max(path_delay + (random_.one_in(mishap_odds_) ? random_.any_scale(1ms, 40ms) : jitter),
                std::max(device.held_until, now) - now);
-  // Nothing shows that a record is missing before a sensor's first, or how long one with no time
-  // of its own has been on its way.
-  const bool may_be_overtaken =
-      delay > path_delay + jitter && (device.first_arrival > now || device.flags == flag::untimed);
   const auto deliver = [&](Duration after, Substation::Hearers hearers) {
     world_.after(after, [&site, hearers, key = sample.key] { site.arrive(key, hearers); });
   };
@@ -182,13 +211,23 @@ void Grid::send(Device& device, Sample& sample) {
     deliver(delay + random_.any_scale(10us, 300ms), Substation::everyone);
   }
   // The paths to the two of a pair may differ.
+  sample.first_heard = now + delay;
+  Substation::Hearers rest = Substation::everyone;
   if (site.is_pair() && random_.one_in(mishap_odds_)) {
     const Substation::Hearers first = random_.pick({1, 2});
     deliver(delay, first);
-    if (random_.one_in(2)) deliver(delay + random_.any_scale(100us, 100ms), ~first);
-    return;
+    if (random_.one_in(2)) return;
+    delay += random_.any_scale(100us, 100ms);
+    rest = ~first;
   }
-  deliver(delay, Substation::everyone);
+  deliver(delay, rest);
+  // Nothing shows that a record is missing before a sensor's first, or how long one with no time
+  // of its own has been on its way.
+  const bool may_be_overtaken =
+      delay > path_delay + jitter && (device.first_arrival > now || device.flags == flag::untimed);
+  if (Substation* second = device.overheard_by) {
+    world_.after(delay, [second, key = sample.key] { second->arrive(key, Substation::everyone); });
+  }
   device.first_arrival = std::min(device.first_arrival, now + delay);
 
   if (reach_ >= Faults::Reach::within_model || !site.ready()) return;
@@ -208,7 +247,6 @@ void Grid::send(Device& device, Sample& sample) {
 
 // P12, and the bound on stalls: no traffic and no gateway that comes back holds the frontier.
 void Grid::watch_gateways() {
-  if (!checks_stalls_) return;
   world_.after(Outages::watch_period, [this] { watch_gateways(); });
   Instant held_until = start_of_run;
   Instant sealed = world_.now();
@@ -224,7 +262,10 @@ void Grid::watch_gateways() {
         samples_.on_lapse(sensor.id, world_.now());
     }
   }
-  if (dataset().archive) return;
+  if (checks_stalls_ && !dataset().archive) check_stalls(held_until);
+}
+
+void Grid::check_stalls(Instant held_until) {
   for (const auto& [group, checker] : cluster_.checkers()) {
     // The clock stream steps seldom while nobody reads, so a first writer's floor may be old.
     if (checker.sealed() == end_of_time) no_writer_at_[group] = world_.now();
@@ -253,10 +294,7 @@ std::vector<Token> Grid::draw_causes() {
       continue;
     }
     if (random_.one_in(100)) key.session = 0;
-    if (names_later_records_ && random_.one_in(4)) {
-      key.seq += 1 + random_.below(2);
-      samples_.allow_cycles();
-    }
+    if (names_later_records_ && random_.one_in(4)) key.seq += 1 + random_.below(2);
     causes.push_back(Token::of_record(key, dataset().find(key.sensor)->group));
   }
   return causes;
@@ -289,7 +327,8 @@ std::function<std::string()> Grid::expect_progress() {
       if (const auto key = sites_[site].unanswered_before(since))
         return "a verdict on " + show(*key);
     }
-    return {};
+    const auto key = second_slot_ ? second_slot_->unanswered_before(since) : std::nullopt;
+    return key ? "the second slot's verdict on " + show(*key) : "";
   };
 }
 

@@ -31,14 +31,18 @@ class Grid final : public Workload {
     Instant first_arrival = end_of_time;     // At all its site's gateways.
     std::uint64_t spell = 0;                 // Records sent since `spell_from`.
     Instant spell_from = start_of_run;
+    Instant idles_until = beginning_of_time;  // From soon after the start.
+    Substation* overheard_by = nullptr;       // A gateway with another slot.
   };
 
   void add_site(std::size_t site);
+  void add_second_slot();
   Device draw_device(std::size_t site);
   void report(Device& device);
   void send(Device& device, Sample& sample);
   std::vector<Token> draw_causes();
   void watch_gateways();
+  void check_stalls(Instant held_until);
   void move_a_sensor();
   CatalogPtr catalog();
   Dataset& dataset() { return catalog_.datasets["live"]; }
@@ -55,6 +59,7 @@ class Grid final : public Workload {
   CatalogPtr published_;
   std::deque<Device> devices_;  // By sensor id.
   std::deque<Substation> sites_;
+  std::optional<Substation> second_slot_;
   std::uint64_t cause_odds_;
   std::uint64_t mishap_odds_;                     // Of each thing that can go wrong with a record.
   bool names_later_records_ = random_.one_in(8);  // As causes, which may then form cycles.

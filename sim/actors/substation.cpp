@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gateway/gateway_core.h"
+#include "stream/opening.h"
 
 namespace freezeframe::sim {
 namespace {
@@ -24,12 +25,13 @@ void trace(const World& world, const Process& process, const gateway::Event& eve
 
 gateway::Setup setup_of(const GatewayOptions& options, Process& process, World& world) {
   const bool spools = !options.spool.empty();
-  return {options,
-          process.name(),
-          world.random().next(),
-          std::bind_front(trace, std::cref(world), std::cref(process)),
-          spools ? &process.drive() : nullptr,
-          spools ? &process : nullptr};
+  return {
+      options,
+      options.slot.empty() ? fmt::format("{} ({})", script_owner, process.name()) : process.name(),
+      world.random().next(),
+      std::bind_front(trace, std::cref(world), std::cref(process)),
+      spools ? &process.drive() : nullptr,
+      spools ? &process : nullptr};
 }
 
 }  // namespace
@@ -42,7 +44,8 @@ class Substation::Station final : public Machine, private Source {
         world_(site.cluster_.world()),
         process_(process),
         index_(index),
-        core_(process, setup_of(site.options_, process, world_), catalog, process.now()) {
+        core_(process, setup_of(counting_refusals(site.options_), process, world_), catalog,
+              process.now()) {
     if (catalog != site.catalog_()) {
       const Duration away = world_.random().any_scale(10ms, 500ms);
       refresh_at_ = process.now().steady + away;
@@ -52,9 +55,9 @@ class Substation::Station final : public Machine, private Source {
     if (process.starts() > 1) site.outages_.on_out(index, world_.now(), Outages::Kind::dead);
     REQUIRE(core_.adopt(site.sensors_, process.now()), "a gateway refuses its sensors");
     core_.add_source(*this);
+    if (core_.has_spool()) core_.on_lost_span_told();
     if (!site.replays_) {
       site.forgive_losses(index, core_.status());
-      if (core_.has_spool()) core_.on_lost_span_told();
       return;
     }
     for (const auto& [key, heard] : site.unanswered_) {
@@ -91,10 +94,11 @@ class Substation::Station final : public Machine, private Source {
     const Uptime due = core_.on_turn(now);
     if (stopping_) site_.outages_.on_out(index_, world_.now(), Outages::Kind::stopping);
     if (stopping_ && core_.spooled_all()) exit();
-    if (process_.drive().troubled()) {
-      const GatewayStatus status = core_.status();
-      site_.runs_[index_].spool_failing = status.spool_trouble.has_value();
-      site_.runs_[index_].counted_lost += status.lost - std::exchange(lost_, status.lost);
+    Run& run = site_.runs_[index_];
+    run.spool_lagged |= process_.job_time_max > Process::usual_job_time_max;
+    if (process_.drive().troubled() || site_.spool_decays_) {
+      const std::uint64_t lost = core_.status().lost - refused_;
+      run.counted_lost += lost - std::exchange(lost_, lost);
     }
     if (!site_.ready_) {
       const GatewayStatus status = core_.status();
@@ -104,6 +108,15 @@ class Substation::Station final : public Machine, private Source {
   }
 
  private:
+  GatewayOptions counting_refusals(GatewayOptions options) {
+    options.on_verdicts = [this, listener = options.on_verdicts](const Verdicts& verdicts) {
+      const Verdict first = verdicts.verdicts[0];
+      if (first == Verdict::unknown || first == Verdict::overloaded) refused_ += verdicts.size();
+      listener(verdicts);
+    };
+    return options;
+  }
+
   void exit() {
     stopping_ = false;
     site_.runs_[index_].stopped_cleanly = true;
@@ -113,7 +126,7 @@ class Substation::Station final : public Machine, private Source {
     });
   }
 
-  Progress poll(Instant /*now*/, Intake& intake) override {
+  Progress poll(Instant now, Intake& intake) override {
     std::vector<Offer> offers;
     while (!arrived_.empty() && !intake.full()) {
       for (; !arrived_.empty() && offers.size() < offers_at_once; arrived_.pop_front()) {
@@ -121,7 +134,7 @@ class Substation::Station final : public Machine, private Source {
         const Sample& sample = site_.samples_.at(key);
         if (const auto heard = site_.unanswered_.find(key);
             heard != site_.unanswered_.end() && !heard->second.offered[index_]) {
-          heard->second.offered[index_] = Offered{world_.now(), site_.runs_[index_].running};
+          heard->second.offered[index_] = Offered{now, site_.runs_[index_].running};
         }
         offers.push_back(
             {key, sample.time, sample.flags, sample.values, sample.causes, 0, world_.now() - at});
@@ -135,6 +148,7 @@ class Substation::Station final : public Machine, private Source {
   World& world_;
   Process& process_;
   std::size_t index_;
+  std::uint64_t refused_ = 0;  // These are counted as lost too, and excuse no other.
   gateway::Core core_;
   std::deque<std::pair<Key, Instant>> arrived_;
   Uptime refresh_at_ = long_ago;
@@ -149,27 +163,44 @@ Substation::Substation(Cluster& cluster, Samples& samples, Setup setup)
       sensors_(std::move(setup.sensors)),
       options_(std::move(setup.options)),
       replays_(setup.replays),
+      spool_decays_(setup.spool_decays),
       catalog_(std::move(setup.catalog)),
       outages_({options_.standby ? 2U : 1U, options_.slot.empty(), *options_.grace,
-                options_.unawaited_period}) {
+                options_.unawaited_period, options_.takeover_after}) {
   cluster.world().note(
       "a site: slot '{}'{}{}{}, grace {}, periods {} and {}, buffer {}, sensors from {}",
       options_.slot, is_pair() ? ", a pair" : "", options_.spool.empty() ? "" : ", a spool",
       replays_ ? ", replays" : "", show(start_of_run + *options_.grace),
       show(start_of_run + options_.batch_period), show(start_of_run + options_.unawaited_period),
       options_.buffer_bytes, raw(sensors_.front()));
+  if (setup.has_former_run) {
+    former_.emplace(cluster, options_, sensors_, catalog_, [this] { gateways_[0]->start(); });
+  }
   options_.on_verdicts = [this](const Verdicts& verdicts) { on_verdicts(verdicts); };
   for (std::size_t index = 0; index < (is_pair() ? 2 : 1); ++index) {
     Process& process = cluster.add_client(
         fmt::format("g{}", cluster.clients().size()), [this, index](Process& self) {
+          before_start(index, self);
           return std::make_unique<Station>(*this, self, index, catalog_to_start_with());
         });
     if (!options_.spool.empty()) {
       process.on_stop = [&process] { static_cast<Station*>(process.machine())->stop(); };
     }
     gateways_.push_back(&process);
-    process.start();
+    if (!former_) process.start();
   }
+}
+
+void Substation::before_start(std::size_t gateway, Process& process) {
+  if (former_) former_->on_successor_started();
+  Run& run = runs_.at(gateway);
+  Drive& drive = process.drive();
+  run.unmarked =
+      !run.stopped_cleanly && drive.troubled() && !drive.open(gateway::Spool::marker_path);
+  if (!spool_decays_ || process.starts() == 1) return;
+  cluster_.world().note("{}'s spool is damaged", process.name());
+  drive.flip_a_bit(false);
+  run.spool_lagged = true;
 }
 
 // With the directory away, it may be from before the moves, and before their groups were made.
@@ -206,6 +237,7 @@ void Substation::arrive(const Key& key, Hearers hearers) {
 }
 
 Instant Substation::watch(Instant sealed) {
+  outages_.on_sealed(sealed);
   const Instant now = cluster_.world().now();
   for (std::size_t index = 0; index < gateways_.size(); ++index) {
     const Process& gateway = *gateways_[index];
@@ -232,12 +264,12 @@ Instant Substation::watch(Instant sealed) {
 void Substation::forgive_losses(std::size_t gateway, const GatewayStatus& successor) {
   Run& run = runs_.at(gateway);
   const bool clean = std::exchange(run.stopped_cleanly, false);
-  const bool spool_sufficed = !gateways_.at(gateway)->drive().troubled() &&
+  const bool spool_sufficed = !gateways_.at(gateway)->drive().troubled() && !run.spool_lagged &&
                               options_.spool_bytes == GatewayOptions().spool_bytes;
   for (auto& [key, heard] : unanswered_) {
     const std::optional<Offered> offered = heard.offered.at(gateway);
-    const bool reported = run.spool_failing || (offered && successor.lost_span &&
-                                                successor.lost_span->from <= offered->at);
+    const bool reported = run.unmarked || (offered && successor.lost_span &&
+                                           successor.lost_span->from <= offered->at);
     if (offered &&
         (!reported || (spool_sufficed && (clean || offered->running < run.running - unspooled))))
       continue;

@@ -1,6 +1,7 @@
 // One site: the product's gateway, perhaps with a standby, and the records that await verdicts.
 #pragma once
 
+#include "actors/former_run.h"
 #include "check/samples.h"
 #include "cluster.h"
 #include "freezeframe/gateway.h"
@@ -19,6 +20,8 @@ class Substation {
     // down. If not, it has only its spool.
     bool replays = true;
     std::function<CatalogPtr()> catalog;  // Gives the latest, in place of the directory.
+    bool has_former_run = false;
+    bool spool_decays = false;  // A bit of it may flip between two runs.
   };
 
   Substation(Cluster& cluster, Samples& samples, Setup setup);
@@ -42,7 +45,7 @@ class Substation {
   class Station;
 
   struct Offered {
-    Instant at;
+    Instant at;          // By its gateway's clock.
     Duration running{};  // As in its gateway's Run.
   };
 
@@ -58,12 +61,14 @@ class Substation {
     Instant could_send_at = beginning_of_time;
     bool was_paused = false;
     bool stopped_cleanly = false;
-    bool spool_failing = false;      // It then cannot even leave word of what it loses.
-    std::uint64_t counted_lost = 0;  // With all earlier ones.
+    bool unmarked = false;           // Its disk would not take even the word that it runs.
+    bool spool_lagged = false;       // Ever. Then a kill may lose more than the last moments.
+    std::uint64_t counted_lost = 0;  // As unreadable, with all earlier ones.
     std::vector<Fabric::BlockId> blocks;
   };
 
   CatalogPtr catalog_to_start_with();
+  void before_start(std::size_t gateway, Process& process);
   void forgive_losses(std::size_t gateway, const GatewayStatus& successor);
   void on_verdicts(const Verdicts& verdicts);
 
@@ -72,6 +77,8 @@ class Substation {
   std::vector<SensorId> sensors_;
   GatewayOptions options_;
   bool replays_;
+  bool spool_decays_;
+  std::optional<FormerRun> former_;
   std::function<CatalogPtr()> catalog_;
   CatalogPtr first_catalog_ = catalog_();
   std::vector<Process*> gateways_;

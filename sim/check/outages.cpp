@@ -22,7 +22,7 @@ constexpr Duration margin = 5ms;
 void Outages::on_out(std::size_t gateway, Instant now, Kind kind) {
   std::vector<Span>& spans = spans_.at(gateway);
   if (spans.empty() || now > spans.back().until + site_.batch_period + margin) {
-    spans.push_back({now, now});
+    spans.push_back({.from = now, .until = now, .sealed = sealed_});
   }
   last_out_ = now;
   spans.back().until = std::max(spans.back().until, now);
@@ -35,9 +35,19 @@ void Outages::on_out(std::size_t gateway, Instant now, Kind kind) {
   if (now > unbroken.until + watch_period || (unbroken.dead && !dead)) unbroken.from = now;
   unbroken.until = now;
   unbroken.dead = dead;
-  const bool awaits_grace = dead && (site_.script || site_.gateways > 1);
-  held_until_ = std::max(
-      held_until_, awaits_grace ? now + site_.grace : std::min(now, unbroken.from + site_.grace));
+  Instant held = std::min(now, unbroken.from + site_.grace);
+  if (dead && site_.gateways > 1 && has_sound_partner(gateway, spans.back().from)) {
+    const Duration patience = std::max(site_.takeover_after, site_.grace * 3 / 4);
+    held = unbroken.from + std::min(patience, site_.grace);
+  } else if (dead && (site_.script || site_.gateways > 1)) {
+    held = now + site_.grace;
+  }
+  held_until_ = std::max(held_until_, held);
+}
+
+bool Outages::has_sound_partner(std::size_t gateway, Instant since) const {
+  const std::vector<Span>& spans = spans_.at(1 - gateway);
+  return spans.empty() || spans.back().until + reopening < since;
 }
 
 void Outages::on_directory_away(std::size_t gateway, Instant now, Instant until) {
@@ -54,6 +64,15 @@ bool Outages::may_close_streams(const Span& span) const {
 }
 
 bool Outages::excuse(Instant arrival, Duration unacked) const {
+  return excuse(arrival, [&](const Span& span) { return span.from - unacked <= arrival; });
+}
+
+bool Outages::excuse_timed(Instant arrival) const {
+  return excuse(arrival, [&](const Span& span) { return span.sealed <= arrival + margin; });
+}
+
+bool Outages::excuse(Instant arrival,
+                     const std::function<bool(const Span&)>& finds_it_unsaved) const {
   const auto excuses = [&](const std::vector<Span>& spans) {
     Instant closed_until = beginning_of_time;
     for (const Span& span : spans) {
@@ -61,7 +80,7 @@ bool Outages::excuse(Instant arrival, Duration unacked) const {
       if (site_.gateways == 1 && !may_close_streams(span) && span.from > closed_until) continue;
       const Duration awaited = span.dead && site_.script ? site_.grace : 0ns;
       closed_until = std::max(closed_until, span.until + awaited + reopening);
-      if (span.from - unacked <= arrival && arrival <= closed_until) return true;
+      if (finds_it_unsaved(span) && arrival <= closed_until) return true;
     }
     return false;
   };

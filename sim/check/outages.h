@@ -2,6 +2,7 @@
 // rejection of an on-time record (P10), or a frontier that stands still (P12).
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "freezeframe/time.h"
@@ -15,6 +16,7 @@ class Outages {
     bool script = false;  // Its successor cannot take its streams over.
     Duration grace{};
     Duration batch_period{};  // The longest.
+    Duration takeover_after{};
   };
 
   explicit Outages(const Site& site)
@@ -31,6 +33,10 @@ class Outages {
   // Whether the site's streams may have been closed with this record still to be saved. A record
   // waits up to `unacked` for its ack.
   bool excuse(Instant arrival, Duration unacked) const;
+
+  // The same for one with a time, which an outage cannot harm once every seal has passed it.
+  bool excuse_timed(Instant arrival) const;
+  void on_sealed(Instant sealed) { sealed_ = sealed; }
 
   // One of its cuts has begun or ended, so it may be heard again, and have a new grace.
   void on_break(std::size_t gateway) { unbroken_.at(gateway) = {}; }
@@ -54,11 +60,15 @@ class Outages {
     Instant until;
     bool dead = false;
     bool stopped = false;
+    Instant sealed = beginning_of_time;  // As it began.
   };
 
   bool may_close_streams(const Span& span) const;
+  bool excuse(Instant arrival, const std::function<bool(const Span&)>& finds_it_unsaved) const;
+  bool has_sound_partner(std::size_t gateway, Instant since) const;
 
   Site site_;
+  Instant sealed_ = beginning_of_time;
   Instant last_out_ = beginning_of_time;
   Instant held_until_ = beginning_of_time;
   std::vector<std::vector<Span>> spans_;  // For each gateway.

@@ -1,6 +1,7 @@
 #include "check/samples.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "world/world.h"
@@ -54,10 +55,12 @@ int Samples::links_pending_at(Instant then) const {
   return longest;
 }
 
-// Until it is in a log, any outage that has begun may have kept it from there. That it had not
-// waited for too long by then is P12's concern.
+// An outage may have kept it from a log until the seals had passed it; or, if it holds none, until
+// it is in one. That it had not waited for too long by then is P12's concern.
 bool Samples::must_be_saved(const Sample& sample) const {
-  return sample.on_time && sample.outages != nullptr && !sample.outages->excuse(sample.arrival, 1h);
+  if (!sample.on_time || sample.outages == nullptr) return false;
+  return !(sample.may_be_late ? sample.outages->excuse_timed(sample.arrival)
+                              : sample.outages->excuse(sample.arrival, 1h));
 }
 
 void Samples::check_rejected(const Record& record, Verdict reason) {
@@ -91,8 +94,9 @@ void Samples::check_rejected(const Record& record, Verdict reason) {
 bool Samples::has_lapsed(const Token& cause, const Sample& effect) const {
   const Sample& sample = at(*cause.key);
   const auto lapsed = lapsed_at_.find(cause.key->sensor);
-  return lapsed != lapsed_at_.end() && lapsed->second >= std::min(sample.arrival, effect.arrival) &&
-         sample.saved_at > effect.arrival && sample.outages != nullptr &&
+  return lapsed != lapsed_at_.end() &&
+         lapsed->second >= std::min(sample.first_heard, effect.first_heard) &&
+         sample.saved_at > effect.first_heard && sample.outages != nullptr &&
          sample.outages->excuse(sample.arrival, std::max(lapsed->second - sample.arrival, 0ns));
 }
 
@@ -101,15 +105,36 @@ bool Samples::came_in_time(const Token& cause, const Sample& effect) const {
   const Truth::Entry* entry = truth_.find(*cause.key);
   if (entry == nullptr || entry->verdict != Verdict::saved) return false;
   const Sample& sample = at(*cause.key);
-  return sample.arrival < effect.arrival + rules_.lateness && sample.outages != nullptr;
+  return sample.arrival < effect.first_heard + rules_.lateness && sample.outages != nullptr;
+}
+
+// A record waits for its causes, and for the earlier ones of its sensor.
+bool Samples::is_in_a_cycle(const Key& effect) const {
+  std::set<Key> seen;
+  for (std::vector<Key> next{effect}; !next.empty();) {
+    const auto found = samples_.find(next.back());
+    next.pop_back();
+    if (found == samples_.end()) continue;
+    std::vector<Key> awaited;
+    for (const Token& cause : found->second.causes) {
+      if (cause.key) awaited.push_back(*cause.key);
+    }
+    if (found != samples_.begin() && std::prev(found)->first.sensor == found->first.sensor) {
+      awaited.push_back(std::prev(found)->first);
+    }
+    if (std::ranges::count(awaited, effect) > 0) return true;
+    std::ranges::copy_if(awaited, std::back_inserter(next),
+                         [&](const Key& key) { return seen.insert(key).second; });
+  }
+  return false;
 }
 
 void Samples::check_rejected_effects() const {
-  if (cycles_) return;
   for (const Key& key : rejected_effects_) {
     const Sample& effect = at(key);
     const auto in_time = [&](const Token& cause) { return came_in_time(cause, effect); };
-    REQUIRE(effect.outages == nullptr || !std::ranges::all_of(effect.causes, in_time),
+    REQUIRE(effect.outages == nullptr || !std::ranges::all_of(effect.causes, in_time) ||
+                is_in_a_cycle(key),
             "{} is cause_rejected, though its causes are saved and came in time", show(key));
   }
 }

@@ -21,6 +21,7 @@ struct Sample {
 
   // Set if clocks are right, its site's outages are known, and it reached all the site's gateways.
   const Outages* outages = nullptr;
+  Instant first_heard;  // By either of a pair.
   Instant arrival;
   bool on_time = false;  // It arrived within `lateness`.
 };
@@ -51,9 +52,6 @@ class Samples {
   // In a group that the sensor has been in, its stream has just ended, or it has none.
   void on_lapse(SensorId sensor, Instant now) { lapsed_at_[sensor] = now; }
 
-  // Some effect names a record that has yet to be taken, so effects may wait for each other.
-  void allow_cycles() { cycles_ = true; }
-
   // The longest chain of effects, of those taken by then, that were in no log yet. Each link waits
   // for the one before to be delivered.
   int links_pending_at(Instant then) const;
@@ -64,6 +62,7 @@ class Samples {
  private:
   bool must_be_saved(const Sample& sample) const;
   bool came_in_time(const Token& cause, const Sample& effect) const;
+  bool is_in_a_cycle(const Key& effect) const;
   bool has_lapsed(const Token& cause, const Sample& effect) const;
   void check_saved(const Record& record) const;
   void check_rejected(const Record& record, Verdict reason);
@@ -74,7 +73,6 @@ class Samples {
   std::map<Key, Sample> samples_;
   std::vector<Key> rejected_effects_;  // Those with no cause that had expired or lapsed.
   std::map<SensorId, Instant> lapsed_at_;
-  bool cycles_ = false;
 };
 
 }  // namespace freezeframe::sim
