@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "admin/holdup.h"
+#include "admin/lost_sensors.h"
 #include "operator.h"
 
 namespace freezeframe {
@@ -83,6 +84,18 @@ Result<> trust_and_note(Admin& admin, const std::map<GroupId, Nodes>& waiting) {
   return trusted;
 }
 
+Result<std::string> keep_lost_ids(Admin& admin) {
+  const std::map<std::string, std::size_t> counts = TRY(keep_ids_of_lost_sensors(admin));
+  std::string text;
+  for (const auto& [dataset, count] : counts) {
+    text += fmt::format(
+        "The directory had lost {} of the sensors of '{}'. Their records are now "
+        "those of retired sensors, named `lost-ID`.\n",
+        count, printable(dataset));
+  }
+  return text;
+}
+
 Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   Json recovered = Json::array();
@@ -103,6 +116,7 @@ Result<> run(const Options& options) {
     std::ignore = admin->catalog(Admin::default_patience);
     waits = TRY(find_waits(*admin));
   }
+  if (options.trust_disks && !admin->stale()) text += TRY(keep_lost_ids(*admin));
   if (text.empty() && waits.all.empty()) text = "No group is waiting, so nothing was done.\n";
   options.common.print({{"recovered", recovered}}, text);
   if (waits.all.empty()) return {};

@@ -148,3 +148,22 @@ def test_a_running_writer_and_a_paused_replica_outlast_a_forced_recovery(cluster
     script.save("relay", 5)
     settle(cluster)
     assert [rows(cluster, *read, replica) for replica in range(3)] == [expected] * 3
+
+
+def test_a_sensor_that_the_directory_lost_passes_its_records_to_no_other(cluster: Cluster) -> None:
+    cluster("replace", "--after", "never")
+    save(cluster, "first")
+    cluster.kill(2)
+    stamp = save(cluster, "forgotten", 5)
+    assert group_of(cluster, "forgotten") == 1
+    kill_nodes(cluster, 0)
+    cluster.wipe(1)
+    start_nodes(cluster, 1, 2)
+    eventually(lambda: "Recovered" in cluster(
+        "recover", "--trust-disks", "--yes", expect=None).stdout)
+    cluster("recover", "--trust-disks", "--yes")
+
+    read = "range", "@0", save(cluster, "newcomer", 7)
+    assert [row["values"] for row in rows(cluster, *read, "--sensors", "newcomer")] == [{"v": 7}]
+    [lost] = rows(cluster, *read, "--sensors", "lost-1")
+    assert (lost["stamp"], lost["values"]) == (stamp, {"c1": 5})

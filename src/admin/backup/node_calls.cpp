@@ -40,17 +40,21 @@ Result<ReplicaStatus> NodeCalls::status(NodeId node, GroupId group, const GroupM
   return fail(ErrorCode::unavailable, "{} runs 0.1.0; upgrade it first", name_of(node));
 }
 
-Result<DigestSum> NodeCalls::digest(NodeId node, GroupId group, Instant at) {
+Result<QueryAnswer> NodeCalls::read(NodeId node, GroupId group, Query query) {
   using enum ReadReply::Outcome;
-  const Read read{ReadId{random_seed()}, DigestQuery{at}, timing::disk_patience};
-  const ReadReply reply = TRY(call<ReadMessage, ReadReply>(
+  const Read read{ReadId{random_seed()}, std::move(query), timing::disk_patience};
+  ReadReply reply = TRY(call<ReadMessage, ReadReply>(
       node, {group, read}, timing::disk_patience, [&](const ReadReply& each) {
         return each.id == read.id && (each.outcome == final || each.outcome == refused);
       }));
-  if (const auto* sum = reply.answer ? std::get_if<DigestSum>(&reply.answer->body) : nullptr) {
-    return *sum;
-  }
-  return fail(reply.error.value_or(Error{ErrorCode::invalid, "a digest came in the wrong form"}));
+  if (reply.answer) return std::move(*reply.answer);
+  return fail(reply.error.value_or(Error{ErrorCode::invalid, "a reply came with no answer"}));
+}
+
+Result<DigestSum> NodeCalls::digest(NodeId node, GroupId group, Instant at) {
+  const QueryAnswer answer = TRY(read(node, group, DigestQuery{at}));
+  if (const auto* sum = std::get_if<DigestSum>(&answer.body)) return *sum;
+  return fail(ErrorCode::invalid, "a digest came in the wrong form");
 }
 
 void NodeCalls::await_revision(NodeId node, GroupId group, Instant revision) {

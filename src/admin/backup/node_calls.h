@@ -29,6 +29,7 @@ class NodeCalls final : private Machine {
 
   Result<ReplicaStatus> status(NodeId node, GroupId group,
                                const GroupMessage& request = AskStatus{});
+  Result<QueryAnswer> read(NodeId node, GroupId group, Query query);  // The final answer.
   Result<DigestSum> digest(NodeId node, GroupId group, Instant at);
 
   // Has the group's side streams seal past it. Returns once they have, or after a short wait.

@@ -1,0 +1,91 @@
+#include "admin/lost_sensors.h"
+
+#include "admin/backup/node_calls.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe {
+namespace {
+
+struct Trace {
+  GroupId group{};
+  Layout layout;  // Empty if it has only been claimed.
+};
+using Traces = std::map<SensorId, Trace>;
+
+Result<> find_traces(backup::NodeCalls& calls, GroupId group, const GroupStatus& status,
+                     std::size_t known, Traces& traces) {
+  const ReplicaStatus* best = best_informed(status);
+  for (const auto& [node, replica] : status) {
+    if (&replica != best) continue;
+    for (const Stream& stream : replica.config->streams) {
+      for (const SensorId sensor : stream.claims) {
+        if (raw(sensor) >= known) traces.try_emplace(sensor, Trace{group});
+      }
+    }
+    const QueryAnswer answer = TRY(calls.read(node, group, PictureQuery{replica.frontier}));
+    const auto* picture = std::get_if<PictureAnswer>(&answer.body);
+    if (picture == nullptr) return fail(ErrorCode::invalid, "a picture came in the wrong form");
+    Records rows;
+    TRY(decode_records(picture->records.span(), rows));
+    for (std::size_t row = 0; row < rows.size(); ++row) {
+      if (raw(rows.sensor[row]) >= known) traces[rows.sensor[row]] = {group, *rows[row].layout};
+    }
+  }
+  return {};
+}
+
+SensorSpec stand_in_for(std::uint32_t id, Layout layout) {
+  if (layout.empty()) layout.push_back(field_of(ChannelType::float64));
+  SensorSpec spec{fmt::format("lost-{}", id)};
+  for (const Field& field : layout) {
+    spec.channels.push_back({fmt::format("c{}", spec.channels.size() + 1), field});
+  }
+  return spec;
+}
+
+// Ids have no gaps, so those between the traces are taken too.
+Result<std::size_t> register_stand_ins(Admin& admin, const Dataset& dataset, Traces traces) {
+  std::vector<SensorSpec> specs;
+  std::vector<MoveSensors::Move> moves;
+  const std::uint32_t last = raw(traces.rbegin()->first);
+  for (auto id = static_cast<std::uint32_t>(dataset.sensors.size()); id <= last; ++id) {
+    const Trace& trace = traces.try_emplace(SensorId{id}, Trace{dataset.groups[0]}).first->second;
+    specs.push_back(stand_in_for(id, trace.layout));
+    moves.push_back({SensorId{id}, trace.group});
+  }
+  std::vector<SensorId> ids = TRY(admin.register_sensors(dataset.name, specs));
+  if (raw(ids.back()) != last) {
+    return fail(ErrorCode::unsafe,
+                "a new sensor of '{}' has taken the id of one that the directory lost, and shows "
+                "its records; record into a new dataset",
+                dataset.name);
+  }
+  TRY(admin.move_sensors(dataset.name, moves));
+  TRY(admin.change(RetireSensors{dataset.name, std::move(ids)}));
+  return specs.size();
+}
+
+}  // namespace
+
+Result<std::map<std::string, std::size_t>> keep_ids_of_lost_sensors(Admin& admin) {
+  const std::unique_ptr<backup::NodeCalls> calls = TRY(backup::NodeCalls::connect(admin.cluster()));
+  const CatalogPtr before = TRY(admin.catalog(Admin::default_patience));
+  ClusterStatus status = admin.status();
+  std::map<std::string, std::size_t> counts;
+  for (const auto& [name, dataset] : before->datasets) {
+    if (dataset.archive || dataset.state != Dataset::State::open) continue;
+    Traces traces;
+    for (const GroupId group : dataset.groups) {
+      TRY(find_traces(*calls, group, status[group], dataset.sensors.size(), traces));
+    }
+    if (traces.empty()) continue;
+    // Some may simply have been registered since.
+    const CatalogPtr after = TRY(admin.catalog(Admin::default_patience));
+    const Dataset& present = *TRY(after->dataset(name));
+    if (admin.stale() || raw(traces.rbegin()->first) < present.sensors.size()) continue;
+    counts[name] = TRY(register_stand_ins(admin, present, std::move(traces)));
+  }
+  return counts;
+}
+
+}  // namespace freezeframe
