@@ -12,6 +12,7 @@ from typing import Any
 import pytest
 from gateways import listing, number_of
 from harness import Cluster, eventually, private_host
+from known_bugs import known_bug
 from namespaces import host_named
 from pmu import CHANGING, RATE, frame
 from scripted_pmu import (Pmu, Scripted, config, data, each_report, magnitude, report_now,
@@ -226,3 +227,13 @@ def test_twins_with_default_slots_both_run(substations: Substations) -> None:
     alpha = substations.start("alpha")
     substations.start("bravo")
     assert alpha.process.poll() is None, alpha.log()
+
+
+@known_bug("two substations' pairs with the same addresses and no `slot` are taken for one pair")
+def test_twins_at_pairs_with_default_slots_do_not_share_a_sensor(
+        cluster: Cluster, substations: Substations) -> None:
+    alpha, bravo = (substations.start(name, "standby = true\n") for name in ("alpha", "bravo"))
+    alpha.stop()
+    time.sleep(2)
+    bravo.stop()
+    assert set(map(magnitude, final_records(cluster, "--sensors", "PMU"))) == {1000}
