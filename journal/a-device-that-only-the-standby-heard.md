@@ -9,6 +9,9 @@ heard on time was late, for as long as both ran.
 the writer's sensors that it lacks itself, and takes over if those are fewer. Otherwise they may be silent for both, so it tries once
 in ten minutes, and the other takes the group back by the same rule if it hears more.
 
+At first the replaced gateway came back at each 10 ms stall of the other, and a busy machine failed the test. It now waits longer until it has
+heard each sensor again.
+
 **Tests.** `relief_test.cpp`, `test_a_standby_takes_over_a_device_that_only_it_hears`.
 
 **Cost.** About two seconds of that device's frames are still late. A group has one writer, so if each gateway hears a device that

@@ -32,7 +32,17 @@ Uptime Standby::hearing_since() const {
 
 bool Standby::begin() {
   hearing_since_ = hearing_since();
+  if (std::exchange(has_written_, false)) relief_.doubt(regular_sensors());
   return !std::exchange(stood_by_, true);
+}
+
+std::set<SensorId> Standby::regular_sensors() const {
+  std::set<SensorId> regular;
+  for (const SensorId sensor : own_sensors()) {
+    const std::optional<std::uint32_t> index = group_.sensors.find_here(sensor);
+    if (index && group_.sensors.clock(*index).timing().rate >= 1) regular.insert(sensor);
+  }
+  return regular;
 }
 
 void Standby::on_adopted() {
@@ -94,20 +104,29 @@ void Standby::review_misses() {
     relieve_until_ = now + overlooked_for;
 }
 
+// To what has arrived since the last frontier.
+void Standby::listen() {
+  const auto& parcels = group_.backlog.parcels();
+  for (auto each = parcels.rbegin(); each != parcels.rend() && each->arrival.latest >= listened_at_;
+       ++each) {
+    if (!each->records) continue;
+    each->records->for_each(
+        [&](const Offer& offer, Instant, std::uint32_t) { relief_.hear(offer.key.sensor); });
+  }
+}
+
 void Standby::on_frontier() {
   if (context_.now.steady >= reviewed_at_ + review_every) {
     reviewed_at_ = context_.now.steady;
     draining_ = late_.oldest() < reviewed_at_ - old_backlog;
     review_misses();
   }
+  if (relief_.listens()) listen();
+  listened_at_ = context_.now.steady;
   Backlog& backlog = group_.backlog;
   while (!backlog.empty() && context_.greatest_base_of(backlog.front()) <= watch_.frontier()) {
     Parcel parcel = backlog.pop_front();
     if (has_unwritten_record(parcel)) overlooked_at_ = context_.now.steady;
-    if (relief_.listens() && parcel.records) {
-      parcel.records->for_each(
-          [&](const Offer& offer, Instant, std::uint32_t) { relief_.hear(offer.key.sensor); });
-    }
     parcel.arrival.origin = std::max(parcel.arrival.origin, Origin::overheard);
     group_.late.push_back(std::move(parcel));
   }
@@ -115,6 +134,7 @@ void Standby::on_frontier() {
 
 void Standby::end() {
   hearing_since_ = hearing_since();
+  has_written_ = true;
   if (!std::exchange(stood_by_, false)) return;
   RARE_PATH("gateway: a standby took over");
   took_over_at_ = context_.now.steady;
@@ -140,6 +160,8 @@ Duration Standby::patience() const {
   }
   Duration wanted = std::max(least, (context_.clock - lateness - frontier) / 4);
   if (draining_ && context_.now.steady < took_over_at_ + lately) wanted = context_.grace();
+  // Otherwise each short stall of the other would make that one's records late again.
+  if (relief_.may_be_deaf()) wanted = context_.grace();
   if (frontier < hears_from()) wanted += least + deaf_patience * lateness;
   return std::max(least, std::min(wanted, context_.grace() * 3 / 4));
 }

@@ -45,17 +45,21 @@ class Standby {
   std::vector<SensorId> find_unwritten() const;
   bool has_unwritten_record(const Parcel& parcel);
   void review_misses();
+  void listen();
+  std::set<SensorId> regular_sensors() const;
 
   Context& context_;
   GroupState& group_;
   const FrontierWatch& watch_;
   const LateLane& late_;
+  bool has_written_ = false;
   bool stood_by_ = false;
   Uptime adopted_at_ = context_.now.steady;
   std::optional<Uptime> hearing_since_;
   std::optional<std::vector<SensorId>> unwritten_;  // Sorted. Found when first needed.
   Uptime overlooked_at_ = long_ago;                 // When a record of one was last passed.
   Relief relief_;
+  Uptime listened_at_ = long_ago;
   Uptime relieve_until_ = long_ago;
   Uptime took_over_at_ = long_ago;
   Uptime reviewed_at_ = long_ago;

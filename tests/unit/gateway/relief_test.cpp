@@ -45,6 +45,16 @@ TEST_F(Deafness, AStandbyTakesOverEvenIfAnotherSensorIsSilentForBoth) {
   EXPECT_EQ(standby.count(Verdict::late), late);
 }
 
+TEST_F(Deafness, TheOneThatWasReplacedDoesNotComeBackAtAShortStall) {
+  EXPECT_EQ(run(1s, {}, {}) + run(3s, {0}, {}), 1);
+  run(2s, {0}, {});
+  standby.seat.paused = true;
+  run(100ms, {0}, {});
+  standby.seat.paused = false;
+  EXPECT_EQ(run(500ms, {0}, {}), 0);
+  EXPECT_TRUE(standby_writes);
+}
+
 TEST_F(Deafness, AShortLossMovesNothing) {
   for (int round = 0; round < 4; ++round) EXPECT_EQ(run(700ms, {0}, {}) + run(100ms, {}, {}), 0);
 }
