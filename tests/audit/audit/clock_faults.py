@@ -3,7 +3,7 @@
 import time
 
 from .relays import VISITOR
-from .scene import Scene, wrong_clocks
+from .scene import Scene, dead, wrong_clocks
 
 DAY_S = 86400
 DEAD_BATTERY_S = -30 * 365 * DAY_S
@@ -45,6 +45,14 @@ def step_two_clocks(scene: Scene) -> None:
     with wrong_clocks(scene, scene.draw.sample(scene.roster, 2), _gross(scene)):
         time.sleep(1)
         scene.lasts("they run on")
+
+
+def start_group_with_wrong_clocks(scene: Scene) -> None:
+    """As after a power loss. No replica that ran on can say how much time has passed."""
+    with wrong_clocks(scene, scene.draw.sample(scene.roster, 2), _gross(scene)):
+        with dead(scene, scene.roster):
+            scene.lasts(f"{scene.roster} are dead")
+        time.sleep(2)
 
 
 def step_clocks_in_turn(scene: Scene) -> None:

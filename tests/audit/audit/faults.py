@@ -12,7 +12,7 @@ from . import backups, clock_faults, pair_faults, retention_faults
 from .frames import ARRAYS, PMUS
 from .jobs import wait_for
 from .record import Ill
-from .scene import ClientScene, Scene, fill, paused
+from .scene import ClientScene, Scene, dead, fill, paused
 from .site import GATEWAYS, HUB, Site, is_release_one
 
 
@@ -26,14 +26,8 @@ def pause_node(scene: Scene) -> None:
 
 
 def _kill(scene: Scene, nodes: list[str]) -> None:
-    for node in nodes:  # So that they all stop at nearly the same instant.
-        scene.site.signal(node, signal.SIGSTOP)
-    for node in nodes:
-        scene.site.kill(node)
-    scene.lasts(f"{nodes} are dead")
-    for node in nodes:
-        scene.site.start(node)
-        time.sleep(scene.draw.choice([0, 0, 0.1]))
+    with dead(scene, nodes):
+        scene.lasts(f"{nodes} are dead")
 
 
 def kill_node(scene: Scene) -> None:
@@ -258,7 +252,8 @@ PAIR_IN_OUTAGES: list[Fault] = [
 OUTAGES: list[Fault] = [
     *PAIR_IN_OUTAGES, kill_nodes, kill_cluster, kill_cluster_as_writers_start, fill_disks,
     cut_links, retention_faults.keep_more_in_an_outage, clock_faults.step_two_clocks,
-    clock_faults.step_clocks_in_turn, pair_faults.start_gateway_with_wrong_clock]
+    clock_faults.step_clocks_in_turn, clock_faults.start_group_with_wrong_clocks,
+    pair_faults.start_gateway_with_wrong_clock]
 
 KEEPING: list[Callable[[ClientScene], None]] = [
     retention_faults.add_hold, retention_faults.hold_what_is_expiring, retention_faults.drop_hold,
@@ -282,7 +277,7 @@ CLOCK_FAULTS: list[Fault] = [
     clock_faults.step_clock, clock_faults.start_node_with_wrong_clock,
     clock_faults.start_scripts_with_wrong_clock, clock_faults.start_script_on_wrong_machine,
     clock_faults.step_two_clocks, clock_faults.step_clocks_in_turn, pair_faults.step_gateway_clock,
-    pair_faults.start_gateway_with_wrong_clock]
+    clock_faults.start_group_with_wrong_clocks, pair_faults.start_gateway_with_wrong_clock]
 
 # The changelog lists what these do to 0.2.0 and earlier, so they wait for the end of an upgrade.
 FOR_THIS_RELEASE: list[Fault] = [
@@ -292,7 +287,7 @@ FOR_THIS_RELEASE: list[Fault] = [
     pair_faults.hold_a_frame_from_the_future, pair_faults.send_the_future_to_starting_gateways,
     pair_faults.kill_gateways_before_they_connect, retention_faults.hold_what_is_expiring,
     retention_faults.keep_more_without_a_replica, retention_faults.keep_more_in_an_outage,
-    retention_faults.change_retention]
+    retention_faults.change_retention, clock_faults.start_group_with_wrong_clocks]
 
 
 def possible_faults(site: Site) -> list[Fault]:

@@ -120,13 +120,17 @@ def kill_gateways_before_they_connect(scene: Scene) -> None:
 
 
 def start_gateway_with_wrong_clock(scene: Scene) -> None:
-    host, outage = scene.draw.choice(GATEWAYS), scene.draw.random() < 0.5
+    """Its clock may be set right before it has reached the cluster, as just after a boot."""
+    host, nodes = scene.draw.choice(GATEWAYS), scene.site.nodes
+    outage = scene.draw.choice(["no outage", "an outage", "an outage that outlasts that"])
     with (pair := scene.fleet.pair).turn():
         began = time.time_ns()
-        with wrong_clocks(scene, [host]), paused(scene, scene.site.nodes if outage else []):
-            pair.end([host], scene.draw.choice([signal.SIGTERM, signal.SIGKILL]))
-            pair.await_successor(host)
-            scene.lasts(f"{host} has started, {'in an outage' if outage else 'with the nodes up'}")
+        with paused(scene, nodes if outage.endswith("that") else []):
+            with wrong_clocks(scene, [host]), paused(scene, nodes if outage == "an outage" else []):
+                pair.end([host], scene.draw.choice([signal.SIGTERM, signal.SIGKILL]))
+                pair.await_successor(host)
+                scene.lasts(f"{host} has started with it, in {outage}")
+            time.sleep(1.5)
         wait_for(scene.record, "both gateways to be ready", pair.is_ready)
         time.sleep(2)
         pair.failed(host, began, lingers=True, wrong_clock=True)

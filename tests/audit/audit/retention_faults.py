@@ -1,13 +1,10 @@
 """Holds and retention, changed while other things fail. Each matters once it is confirmed."""
 
-import contextlib
-import signal
 import time
-from collections.abc import Iterator
 
 from .frames import NEVER
 from .record import Hold
-from .scene import ClientScene, Scene, full, paused
+from .scene import ClientScene, Scene, dead, full, paused
 from .writers import MS
 
 LONG_RETENTION = "12h"
@@ -59,23 +56,12 @@ def change_retention(scene: ClientScene) -> None:
             record.reprieves[-1] = began, NEVER
 
 
-@contextlib.contextmanager
-def _dead(scene: Scene, nodes: list[str]) -> Iterator[None]:
-    for node in nodes:
-        scene.site.signal(node, signal.SIGSTOP)
-    for node in nodes:
-        scene.site.kill(node)
-    yield
-    for node in nodes:
-        scene.site.start(node)
-
-
 def _keep_more_without(scene: Scene, nodes: list[str]) -> None:
     site = scene.site
-    ways = [paused, _dead, full] if site.isolated and site.fills_disks else [paused, _dead]
+    ways = [paused, dead, full] if site.isolated and site.fills_disks else [paused, dead]
     away = scene.draw.choice(ways)
     with away(scene, nodes):
-        site.note(f"{nodes} are {away.__name__.strip('_')}, while more is to be kept")
+        site.note(f"{nodes} are {away.__name__}, while more is to be kept")
         time.sleep(1)
         _hold(scene, _near_horizon(scene, 500, 2000))
         if scene.draw.random() < 0.5:

@@ -54,6 +54,18 @@ def paused(scene: Scene, hosts: list[str]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def dead(scene: Scene, nodes: list[str]) -> Iterator[None]:
+    for node in nodes:  # So that they all stop at nearly the same instant.
+        scene.site.signal(node, signal.SIGSTOP)
+    for node in nodes:
+        scene.site.kill(node)
+    yield
+    for node in nodes:
+        scene.site.start(node)
+        time.sleep(scene.draw.choice([0, 0, 0.1]))
+
+
+@contextlib.contextmanager
 def full(scene: Scene, nodes: list[str]) -> Iterator[None]:
     room = scene.draw.choice([0, 0, 1 << 20, 65 << 20])
     for node in nodes:
