@@ -1,6 +1,5 @@
 """A short audit, and the faults that its checker must notice. docs/promises.md describes both."""
 
-import re
 import subprocess
 import sys
 from collections.abc import Callable
@@ -19,33 +18,19 @@ from audit.record import Backup, Hold, Ill, Lags, Read, Record, Row, Write  # no
 
 S = 10**9
 
-# What known issues break. These faults are left out of the other runs, and this promise is broken
-# with no fault at all.
+# These show known issues, so the other runs leave them out.
 FAULTS_OF_KNOWN_ISSUES = [
-    "back_up", "kill_backup", "start_scripts_with_wrong_clock", "step_two_clocks",
-    "start_script_on_wrong_machine", "step_clocks_in_turn", "start_gateway_with_wrong_clock",
-    "glitch_device_clock", "hold_a_frame_from_the_future", "send_the_future_to_starting_gateways",
-    "kill_gateways_before_they_connect", "hold_what_is_expiring", "keep_more_without_a_replica",
-    "keep_more_in_an_outage", "change_retention"]
-PROMISES_OF_KNOWN_ISSUES = {"D13"}
+    "start_gateway_with_wrong_clock", "start_group_with_wrong_clocks", "step_two_clocks"]
 
 
-def broken_promises(folder: Path, *options: str) -> set[str]:
-    done = subprocess.run([sys.executable, AUDIT / "run_audit.py", "--program", PROGRAM,
-                           "--dir", folder, "--seconds", "0", "--period", "0.025", *options],
-                          stdout=subprocess.PIPE, text=True)
-    print(done.stdout)
-    broken = set(re.findall(r"^BROKEN (.*?) \(", done.stdout, re.M))
-    assert done.returncode == bool(broken)
-    return broken
+def audit(folder: Path, *options: str) -> None:
+    subprocess.run([sys.executable, AUDIT / "run_audit.py", "--program", PROGRAM, "--dir", folder,
+                    "--seconds", "0", "--period", "0.025", *options], check=True)
 
 
 @pytest.mark.parametrize("seed", ["1", "6"])  # The second has a retention, and replaces unasked.
 def test_every_promise_holds_through_every_kind_of_fault(tmp_path: Path, seed: str) -> None:
-    broken = broken_promises(tmp_path, "--seed", seed, "--without", *FAULTS_OF_KNOWN_ISSUES)
-    assert broken <= PROMISES_OF_KNOWN_ISSUES
-    if broken:
-        pytest.xfail(f"known issues broke {broken}")
+    audit(tmp_path, "--seed", seed, "--without", *FAULTS_OF_KNOWN_ISSUES)
 
 
 class Example(Record):
