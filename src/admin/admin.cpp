@@ -266,13 +266,7 @@ Result<> Admin::await_labels(const std::string& dataset, std::span<const SensorI
   return await_settings(dataset, homes);
 }
 
-// One replica is enough, since the config that it shows is committed.
-bool Admin::has_settings(const GroupStatus& status, const Dataset& dataset, GroupId group) {
-  const ReplicaStatus* best = best_informed(status);
-  return best != nullptr &&
-         directory::settings_agree(best->config->settings, directory::settings_for(dataset, group));
-}
-
+// One replica of each group is enough, since the config that it shows is committed.
 Result<> Admin::await_settings(const std::string& dataset,
                                const std::optional<std::set<GroupId>>& only) {
   const CatalogPtr catalog = cached();
@@ -285,7 +279,11 @@ Result<> Admin::await_settings(const std::string& dataset,
   return await_catalog(fmt::format("telling the groups of '{}'", dataset), [&](const Catalog&) {
     for (const auto& [id, status] :
          link_->poll(behind, AskStatus{}, directory::timing::brief_wait)) {
-      if (has_settings(status, wanted, id)) behind.erase(id);
+      const ReplicaStatus* best = best_informed(status);
+      if (best != nullptr &&
+          directory::settings_agree(best->config->settings, directory::settings_for(wanted, id))) {
+        behind.erase(id);
+      }
     }
     return behind.empty();
   });

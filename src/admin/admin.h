@@ -144,7 +144,6 @@ class Admin {
   Result<> await_state(const std::string& dataset, Dataset::State state);
   Result<> await_settings(const std::string& dataset,
                           const std::optional<std::set<GroupId>>& only = {});
-  static bool has_settings(const GroupStatus& status, const Dataset& dataset, GroupId group);
   // Gives the parts of holds that some replica lacks.
   Result<std::vector<Hold>> await_keeping(const std::string& dataset);
   void await_replicas();

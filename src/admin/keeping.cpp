@@ -3,6 +3,7 @@
 #include "admin/directory_link.h"
 #include "admin/timing.h"
 #include "base/fail.h"
+#include "directory/decide.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -13,6 +14,15 @@ bool is_bound(const ReplicaStatus& replica, std::uint64_t version) {
   if (!replica.config || !replica.intact) return false;
   return (replica.keeping ? replica.keeping->settings_version : replica.config->settings.version) >=
          version;
+}
+
+// Versions do not show it: a directory that was recovered from an old disk gives them out again.
+bool keeps_as(const GroupStatus& status, const Dataset* dataset, GroupId group) {
+  const ReplicaStatus* best = best_informed(status);
+  if (best == nullptr || dataset == nullptr) return false;
+  const Settings wanted = directory::settings_for(*dataset, group);
+  const Settings& held = best->config->settings;
+  return held.retention == wanted.retention && held.holds == wanted.holds;
 }
 
 // A replica that is away deletes only what had outlived the old settings when they ended, and gets
@@ -30,28 +40,29 @@ bool is_bound(const GroupStatus& status, bool awaits_all) {
 }  // namespace
 
 Result<std::vector<Hold>> Admin::await_keeping(const std::string& dataset) {
-  TRY(await_settings(dataset));
   const CatalogPtr catalog = cached();
   const Dataset& wanted = *TRY(catalog->dataset(dataset));
   std::map<GroupId, Nodes> unsure;
   for (const GroupId id : wanted.groups) unsure[id] = replicas_of(catalog->groups.at(id));
+  TRY(await_settings(dataset));
   const Uptime stragglers_until = link_->now().steady + timing::answer_wait;
   std::vector<Hold> lacking;
-  TRY(await_catalog(fmt::format("telling the replicas of '{}'", dataset), [&](const Catalog&) {
-    for (const auto& [id, status] :
-         link_->poll(unsure, AskStatus{}, directory::timing::brief_wait)) {
-      if (!has_settings(status, wanted, id) ||
-          !is_bound(status, link_->now().steady < stragglers_until)) {
-        continue;
-      }
-      unsure.erase(id);
-      for (const auto& [node, replica] : status) {
-        if (replica.keeping)
-          std::ranges::copy(replica.keeping->lacking, std::back_inserter(lacking));
-      }
-    }
-    return unsure.empty();
-  }));
+  TRY(await_catalog(
+      fmt::format("telling the replicas of '{}'", dataset), [&](const Catalog& latest) {
+        for (const auto& [id, status] :
+             link_->poll(unsure, AskStatus{}, directory::timing::brief_wait)) {
+          if (!(keeps_as(status, &wanted, id) || keeps_as(status, latest.find(dataset), id)) ||
+              !is_bound(status, link_->now().steady < stragglers_until)) {
+            continue;
+          }
+          unsure.erase(id);
+          for (const auto& [node, replica] : status) {
+            if (replica.keeping)
+              std::ranges::copy(replica.keeping->lacking, std::back_inserter(lacking));
+          }
+        }
+        return unsure.empty();
+      }));
   return lacking;
 }
 

@@ -1,12 +1,13 @@
 """A hold or a longer retention that was confirmed keeps its history on every replica."""
 
 import random
+import shutil
 import time
 from pathlib import Path
 
 import pytest
 from disks import MB, fill, make_room
-from harness import Cluster
+from harness import Cluster, eventually
 from nodes import dead, settle
 from usage import (MS, MakeCluster, agreed_digests, digests, load, loaded, now, place, save,
                    shifted, sleep_until)
@@ -91,3 +92,23 @@ def test_a_retention_that_was_lengthened_in_an_outage_is_obeyed(cluster: Cluster
 
     assert longer.returncode == 5 and "may still delete" in longer.stderr
     assert digests(cluster, stamp) == before
+
+
+def test_a_hold_is_not_confirmed_by_groups_whose_settings_the_directory_has_lost(
+        trio: Cluster) -> None:
+    trio("replace", "--after", "never")
+    stamp = save(trio, "relay")
+    folders = [trio.data_dir(node) / "directory" for node in trio.nodes]
+    with dead(trio, 0):
+        shutil.copytree(folders[0], trio.dir / "old")
+    settle(trio)
+    for hours in range(1, 5):
+        trio("dataset", "set", "live", "--retention", f"{hours}h", "--yes")
+    with dead(trio):
+        for folder in folders:
+            shutil.rmtree(folder)
+        shutil.copytree(trio.dir / "old", folders[0])
+    eventually(lambda: trio("recover", "--trust-disks", "--yes"))
+    settle(trio)
+
+    assert trio("hold", "add", stamp, stamp, "--why", "fault", expect=None).returncode != 0
