@@ -36,6 +36,9 @@ void GroupChecker::on_group_message(std::optional<NodeId> sender, const GroupMes
     on_row(row);
   } else if (const auto* report = std::get_if<Report>(&message); report != nullptr && sender) {
     on_report(*sender, *report);
+  } else if (const auto* amend = std::get_if<Amend>(&message);
+             amend != nullptr && amend->settings) {
+    asked_for_.try_emplace(serialize(*amend->settings), *amend->settings);
   } else if (const auto* install = std::get_if<Install>(&message)) {
     on_config(install->config);
   } else if (const auto* committed = std::get_if<Committed>(&message)) {
@@ -237,15 +240,21 @@ Instant GroupChecker::sealed() const {
 bool GroupChecker::may_have_expired(Instant from, Instant to) const {
   const auto reached = stable_since_.upper_bound(from);
   if (reached == stable_since_.end()) return false;
+  const auto lets_go = [&](const Settings& settings) {
+    const auto keeps = [&](const Hold& hold) { return hold.from <= from && to <= hold.to; };
+    return settings.retention && now_ - reached->second >= *settings.retention &&
+           std::ranges::none_of(settings.holds, keeps);
+  };
+  // Only a full disk deletes by settings that have not committed, or any more by those that have
+  // ended (E2).
+  if (short_of_room_ &&
+      std::ranges::any_of(asked_for_, lets_go, [](const auto& each) { return each.second; }))
+    return true;
   return std::ranges::any_of(settings_, [&](const auto& entry) {
     const Settings& settings = entry.second.first;
-    const auto keeps = [&](const Hold& hold) { return hold.from <= from && to <= hold.to; };
-    if (!settings.retention || std::ranges::any_of(settings.holds, keeps)) return false;
-    // Once they have ended, only a full disk deletes any more by them, and only until it hears.
     const auto next = settings_.upper_bound(entry.first);
-    const bool in_time = next == settings_.end() || short_of_room_ ||
-                         from + *settings.retention < next->second.second;
-    return in_time && now_ - reached->second >= *settings.retention;
+    return lets_go(settings) && (next == settings_.end() || short_of_room_ ||
+                                 from + *settings.retention < next->second.second);
   });
 }
 

@@ -83,6 +83,7 @@ class GroupChecker {
   Instant late_stable_ = beginning_of_time;  // Every revision before this has been called final.
   // By version, with the least bound of a config that had them.
   std::map<std::uint64_t, std::pair<Settings, Instant>> settings_;
+  std::map<Bytes, Settings> asked_for_;  // Committed or not.
   bool short_of_room_ = false;
   Instant now_ = beginning_of_time;
   std::map<Instant, Instant> stable_since_;  // By each value of `stable_`, when it was reached.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/overloaded.h"
 #include "directory/decide.h"
 #include "directory/labels.h"
 #include "directory/placement.h"
@@ -341,7 +342,13 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
   }
 
   const Config* config = config_of(watch.status);
-  const GroupMessage request = request_for(catalog, group, config);
+  GroupMessage request = request_for(catalog, group, config);
+  // E2. After a restart, full disks may keep every replica from being verified.
+  const Dataset* dataset = catalog.find(group.dataset);
+  if (config == nullptr && dataset != nullptr && is_one_of<AskStatus>(request) &&
+      std::ranges::any_of(watch.status, [](const auto& each) { return each.second.full; })) {
+    request = Amend{.settings = settings_for(*dataset, group.id)};
+  }
   watch.life = catalog.life_of(group.id);
   // A round that was cut short counts for what it lasted, or frequent changes would hide a death.
   const Duration round = std::min(now.steady, watch.asked_at + watch.interval) - watch.asked_at;

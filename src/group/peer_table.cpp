@@ -199,16 +199,14 @@ Instant PeerTable::latest_clock(Now now) const {
   return latest;
 }
 
-bool PeerTable::confirm_settings(Now now) const {
-  if (!state_.committed) return false;
-  const std::uint64_t version = state_.committed->settings.version;
+bool PeerTable::confirm_settings(std::uint64_t version, Now now) const {
   Voters voters = present(now);
   std::erase_if(voters, [&](const Voter& voter) {
     if (voter.node == state_.self) return state_.latest()->settings.version > version;
     const Hello& hello = entries_.at(voter.node).hello;
-    return hello.settings_version > version || hello.committed > state_.committed->term;
+    return hello.settings_version > version || hello.committed > state_.committed_term();
   });
-  return is_quorum(*state_.committed, voters, false);
+  return is_quorum(*state_.latest(), voters, false);
 }
 
 std::optional<NodeId> PeerTable::better_keeper(Now now) const {

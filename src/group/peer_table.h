@@ -64,8 +64,8 @@ class PeerTable {
   // What the furthest ahead of the peers' clocks says now.
   Instant latest_clock(Now now) const;
 
-  // E2. Whether a quorum knows of no settings later than this replica's committed ones.
-  bool confirm_settings(Now now) const;
+  // E2. Whether a quorum knows of no settings later than these.
+  bool confirm_settings(std::uint64_t version, Now now) const;
 
   // E4. A peer that has lost less of the same holds.
   std::optional<NodeId> better_keeper(Now now) const;

@@ -78,7 +78,13 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                  },
                  [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
                  [&](Create& create) { terms_.on_create(create.config); },
-                 [&](Amend& amend) { proposer_.on_request(amend, now); },
+                 [&](Amend& amend) {
+                   if (amend.settings && has_sane_durations(*amend.settings)) {
+                     urged_ = amend.settings;
+                     urged_until_ = now.steady + timing::request_lifetime;
+                   }
+                   proposer_.on_request(amend, now);
+                 },
                  [&](AskStatus& ask) { clock_.on_client_clock(ask.clock.value_or(end_of_time)); },
                  [](auto& /*other*/) {},
              },
@@ -228,8 +234,7 @@ void Replica::advance(Now now) {
   now = clock_.steadied(now);
   advice_ = delivery_.advance();
   CHECK(!state_.verified || state_.current, "D7: a verified replica holds a committed config");
-  state_.store.set_pressed(state_.store.room() != Store::Room::plenty &&
-                           peers_.confirm_settings(now));
+  press_for_room(now);
   state_.peers_lack_room = peers_.lack_room(now);
   silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now),
                  now.steady - std::max(peers_.last_heard_a_peer(), now.steady - 1h), now.wall);
@@ -257,6 +262,18 @@ Uptime Replica::on_turn(Now now) {
   });
   next_turn_ = std::max(next, now.steady);
   return next;
+}
+
+// E2. The next term may be cut at batches that do not fit here, so an Amend counts by itself.
+void Replica::press_for_room(Now now) {
+  const Config* latest = state_.latest();
+  const Settings* settings = state_.committed ? &state_.committed->settings : nullptr;
+  if (now.steady < urged_until_ && (settings == nullptr || urged_->version > settings->version))
+    settings = &*urged_;
+  const bool pressed = state_.store.room() != Store::Room::plenty && settings != nullptr &&
+                       latest != nullptr && settings->kind == latest->settings.kind &&
+                       peers_.confirm_settings(settings->version, now);
+  state_.store.press(pressed ? settings : nullptr);
 }
 
 // E4

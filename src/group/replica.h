@@ -101,6 +101,7 @@ class Replica final : public Standing {
   void on_append(Peer from, Append& append, Now now);
   bool refuse_if_ahead(Peer from, const Batch& batch, Now now) const;
   void copy_lost_holds(Now now);
+  void press_for_room(Now now);
   bool is_old(const Append& append, Now now) const;
   ReplicaStatus::Role role() const;
   void describe_wait(ReplicaStatus& status, Now now) const;
@@ -122,6 +123,8 @@ class Replica final : public Standing {
   Publisher::Awaited awaited_;
   Instant revision_awaited_ = end_of_time;
   Uptime copy_holds_at_ = long_ago;
+  std::optional<Settings> urged_;  // By an Amend, which no term may have room to bring.
+  Uptime urged_until_ = long_ago;
   Uptime started_at_;
   Uptime last_turn_;
   Uptime next_turn_;

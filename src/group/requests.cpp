@@ -134,15 +134,6 @@ bool amend_roster(Config& config, const Amend& amend, const Circumstances& circu
   return amend.replace && begin_replacement(config, *amend.replace, circumstances);
 }
 
-// Each is added to instants or taken from them, which must not overflow.
-bool has_sane_durations(const Settings& settings) {
-  const auto sane = [](Duration span) {
-    return span >= 0ns && span <= end_of_time.time_since_epoch();
-  };
-  return sane(settings.lateness) && sane(settings.max_skew) &&
-         sane(settings.retention.value_or(0ns));
-}
-
 bool amend_dataset(Config& config, const Amend& amend) {
   bool changed = false;
   if (amend.settings && amend.settings->version > config.settings.version &&
@@ -170,6 +161,14 @@ bool tend_clock_stream(Config& config) {
 }
 
 }  // namespace
+
+bool has_sane_durations(const Settings& settings) {
+  const auto sane = [](Duration span) {
+    return span >= 0ns && span <= end_of_time.time_since_epoch();
+  };
+  return sane(settings.lateness) && sane(settings.max_skew) &&
+         sane(settings.retention.value_or(0ns));
+}
 
 void Requests::add(Open open, Now now) {
   if (open.slot == clock_slot || open.nonce == Nonce{}) return;

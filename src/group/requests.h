@@ -20,6 +20,9 @@ struct Circumstances {
   Nodes know_side_streams;  // By the Hellos of the incarnations that the term names.
 };
 
+// Each is added to instants or taken from them, which must not overflow.
+bool has_sane_durations(const Settings& settings);
+
 // A request is kept only while its sender repeats it, so nothing here needs to be durable.
 class Requests {
  public:

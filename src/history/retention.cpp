@@ -6,20 +6,25 @@
 
 namespace freezeframe::storage {
 
-void Retention::set(const Settings& settings) {
-  if (settings.version < version_) return;
-  version_ = settings.version;
-  live_ = settings.kind == DatasetKind::live;
+Retention::Rules Retention::rules_of(const Settings& settings) {
+  const bool live = settings.kind == DatasetKind::live;
   // A finished archive's frontier is plus infinity, so any retention would expire all of it.
-  span_ = live_ ? settings.retention : std::nullopt;
-  holds_ = merged(settings.holds);
+  return {settings.version, live, live ? settings.retention : std::nullopt, merged(settings.holds)};
+}
+
+void Retention::set(const Settings& settings) {
+  if (settings.version >= version()) committed_ = rules_of(settings);
+}
+
+void Retention::press(const Settings* latest) {
+  if (latest == nullptr) return pressed_.reset();
+  if (!pressed_ || pressed_->version != latest->version) pressed_ = rules_of(*latest);
 }
 
 // An outage is left out, so that the operator's word of it comes before anything is deleted. But a
 // full disk stalls the frontier, and would then never be freed.
-void Retention::count(Instant stable, bool pressed, Uptime now) {
-  pressed_ = pressed;
-  if (!live_ || (stable <= stable_ && !pressed)) return;
+void Retention::count(Instant stable, Uptime now) {
+  if (!rules().live || (stable <= stable_ && !pressed_)) return;
   const Uptime before = std::exchange(counted_to_, now);
   if (before >= now - timing::count_step_max) ages_.count += now - before;
   stable_ = stable;
@@ -39,14 +44,15 @@ void Retention::heed(const Base& base) {
 }
 
 Instant Retention::expiry(Instant stable) const {
-  if (!span_ || is_outdated()) return beginning_of_time;
-  const Instant aged = ages_.older_than(*span_);
+  if (!rules().span || is_outdated()) return beginning_of_time;
+  const Instant aged = ages_.older_than(*rules().span);
   // Else a backlog would expire while it is still being worked off.
-  return pressed_ || stable - aged >= *span_ ? aged : stable - *span_;
+  return pressed_ || stable - aged >= *rules().span ? aged : stable - *rules().span;
 }
 
 Duration Retention::stride() const {
-  return std::clamp<Duration>(span_.value_or(Duration::max()) / 8, 1ns, timing::brief_retention);
+  return std::clamp<Duration>(rules().span.value_or(Duration::max()) / 8, 1ns,
+                              timing::brief_retention);
 }
 
 bool Retention::has_outrun(const Base& base) const {
@@ -56,10 +62,12 @@ bool Retention::has_outrun(const Base& base) const {
 
 Ages Retention::ages_to_save() const {
   Ages ages = ages_;
-  ages.settings_version = std::max(ages.settings_version, version_);
+  ages.settings_version = std::max(ages.settings_version, version());
   return ages;
 }
 
-bool Retention::is_brief() const { return span_ && *span_ <= timing::brief_retention; }
+bool Retention::is_brief() const {
+  return rules().span && *rules().span <= timing::brief_retention;
+}
 
 }  // namespace freezeframe::storage

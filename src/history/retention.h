@@ -12,8 +12,11 @@ class Retention {
   // Older ones than it has are ignored.
   void set(const Settings& settings);
 
-  // `pressed`: the disk is short of room, and a quorum knows of no later settings.
-  void count(Instant stable, bool pressed, Uptime now);
+  // The disk is short of room, and a quorum knows of no settings later than these; or null. They
+  // may not have committed, so they count only while they are given.
+  void press(const Settings* latest);
+
+  void count(Instant stable, Uptime now);
 
   // A peer's ages take the place of these, since this replica may have been away.
   void inherit(const Base& base);
@@ -28,26 +31,34 @@ class Retention {
   Duration stride() const;
 
   // What the next base must keep beneath its horizon.
-  const Spans& spans_to_keep(const Base& base) const { return is_outdated() ? base.kept : holds_; }
+  const Spans& spans_to_keep(const Base& base) const { return is_outdated() ? base.kept : holds(); }
 
   // Whether a restart would now lose so much of the count that the base should be saved.
   bool has_outrun(const Base& base) const;
 
   Ages ages_to_save() const;
-  const Spans& holds() const { return holds_; }
-  std::uint64_t version() const { return version_; }
+  const Spans& holds() const { return rules().holds; }
+  std::uint64_t version() const { return committed_.version; }
   bool is_brief() const;
-  bool is_pressed() const { return pressed_; }
+  bool is_pressed() const { return pressed_.has_value(); }
 
  private:
-  bool is_outdated() const { return version_ < ages_.settings_version; }
+  struct Rules {
+    std::uint64_t version = 0;
+    bool live = false;
+    std::optional<Duration> span;
+    Spans holds;
+  };
+
+  static Rules rules_of(const Settings& settings);
+  const Rules& rules() const {
+    return pressed_ && pressed_->version > version() ? *pressed_ : committed_;
+  }
+  bool is_outdated() const { return rules().version < ages_.settings_version; }
 
   Ages ages_;
-  bool live_ = false;
-  std::uint64_t version_ = 0;
-  std::optional<Duration> span_;
-  Spans holds_;
-  bool pressed_ = false;
+  Rules committed_;
+  std::optional<Rules> pressed_;
   Instant stable_ = beginning_of_time;
   Uptime counted_to_ = long_ago;
 };

@@ -107,8 +107,8 @@ class Store {
   // The same for every stream, side streams too, which `settled` may pass (L2).
   virtual Instant late_settled() const = 0;
 
-  // Whether retention is to go on though the frontier is stalled (E2).
-  virtual void set_pressed(bool pressed) = 0;
+  // While it is given settings, it expires by those, even if the frontier is stalled (E2).
+  virtual void press(const Settings* latest) = 0;
 
   // ---- The base: beneath it, batches are no longer kept one by one ----
 

@@ -90,7 +90,8 @@ class StoredHistory final : public History {
 
   Result<> append_fetched(const Batch& batch, bool for_a_term) override {
     const std::uint64_t floor = reserve_bytes_ / (for_a_term ? 16 : 2);
-    return free_bytes_ < floor ? append(batch) : holdings_.append(batch);
+    const std::uint64_t written_since = holdings_.log.written_bytes() - free_as_of_;
+    return free_bytes_ < floor + written_since ? append(batch) : holdings_.append(batch);
   }
 
   Room room() const override {
@@ -148,7 +149,7 @@ class StoredHistory final : public History {
   }
   Instant settled() const override { return holdings_.settled; }
   Instant late_settled() const override { return std::max(base(), holdings_.late_frontier); }
-  void set_pressed(bool pressed) override { pressed_ = pressed; }
+  void press(const Settings* latest) override { retention_.press(latest); }
 
   Instant base() const override { return holdings_.base->at(); }
   std::uint64_t beneath_base(StreamId stream) const override {
@@ -255,7 +256,7 @@ class StoredHistory final : public History {
     }
     if (thorough || (upkeep_is_due_ && now.steady >= next_tick_)) {
       next_tick_ = now.steady + timing::tick;
-      retention_.count(std::max(holdings_.below_frontier(), base()), pressed_, now.steady);
+      retention_.count(std::max(holdings_.below_frontier(), base()), now.steady);
       const bool copies = copier_.copying() && !copier_.awaits_room(now);
       upkeep_is_due_ = copies || source_.pins_base(now) || !compactor_.start_next(thorough);
     }
@@ -269,8 +270,9 @@ class StoredHistory final : public History {
     if (std::exchange(measuring_, true)) return;
     holdings_.jobs.run(
         Lane::upkeep, [disk = holdings_.folder.disk] { return disk->free_bytes(); },
-        [this](const Result<std::uint64_t>& bytes) {
+        [this, written = measured_at_](const Result<std::uint64_t>& bytes) {
           measuring_ = false;
+          if (bytes) free_as_of_ = written;
           free_bytes_ = bytes.value_or(free_bytes_);
         });
   }
@@ -327,7 +329,6 @@ class StoredHistory final : public History {
   Remembered remembered_;
   bool failed_ = false;
   bool awaited_ = false;
-  bool pressed_ = false;
   bool upkeep_is_due_ = false;
   Uptime next_tick_ = long_ago;
   Uptime next_slow_tick_ = long_ago;
@@ -335,6 +336,7 @@ class StoredHistory final : public History {
   const std::uint64_t reserve_bytes_;
   std::uint64_t free_bytes_;
   std::uint64_t measured_at_ = 0;  // The bytes written by then.
+  std::uint64_t free_as_of_ = 0;   // The same for the last measure that has ended.
   bool measuring_ = false;
 };
 

@@ -50,7 +50,8 @@ TEST(Retention, AStallAgesNothingUnlessTheDiskNeedsTheRoom) {
   rig.run(1min);
   rig.settle_for(100ms, start + 1min);
   EXPECT_TRUE(has_event(rig));
-  rig->set_pressed(true);
+  const Settings settings = keeping(2s).settings;
+  rig->press(&settings);
   rig.run(4s);
   EXPECT_FALSE(has_event(rig));
 }

@@ -420,7 +420,8 @@ TEST(Store, AStreamThatIsAheadDoesNotKeepExpiredBatchesOnAFullDisk) {
     Rig rig;
     rig.disk.set_capacity(160 << 10);
     rig.restart();
-    rig.configure({.settings{.retention = 10ms}});
+    const Settings settings{.retention = 10ms};
+    rig.configure({.settings = settings});
     std::int64_t behind = 0;
     std::uint64_t ahead = 0;
     for (; rig->append(batch_of(one, behind + 1)); ++behind) {
@@ -432,7 +433,7 @@ TEST(Store, AStreamThatIsAheadDoesNotKeepExpiredBatchesOnAFullDisk) {
     }
     const auto stall = [&] {
       rig->settle(start + 1ms * behind);
-      rig->set_pressed(true);
+      rig->press(&settings);
     };
     stall();
     rig.disk.fail_after(3 * crash_after);
