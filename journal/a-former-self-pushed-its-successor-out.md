@@ -7,6 +7,7 @@ stopped for good, and answered 1,999 of 2,000 records `unknown`.
 
 **Fix.** A run has a number: its start by its clock, raised above any that it hears of before its first stream opens. Streams carry it.
 A later run pushes an earlier aside in any group, at any time. An earlier one waits for a whole grace of silence.
+The simulator then showed it holding the frontier of a group that its successor had left. So it stops wherever it sees a later run's seal from after its own start.
 
 **Tests.** `FormerSelf.*`, and the simulator's former run.
 

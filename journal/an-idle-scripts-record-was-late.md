@@ -7,9 +7,13 @@
 **Fix.** It puts in that stream's place one with no sensors, in one term. That seals `lateness` behind the clock, and claims them again with the next
 record. A script that has given only untimed or old records closes its stream as before.
 
-**Tests.** `IdleScript.*`, `test_an_idle_scripts_record_is_saved_through_an_outage`, and the simulator's idle scripts.
+The audit then still saw one late record. After 200 ms with no input, `write` waited for its verdicts and read no more, so in an outage its next line
+lay unread while the seal passed it. That wait now has a thread of its own.
+
+**Tests.** `IdleScript.*`, `test_an_idle_scripts_record_is_saved_through_an_outage`, `test_a_line_that_comes_while_an_earlier_one_waits_is_saved`, and the simulator's idle scripts.
 
 **Cost.** An idle script that gives times sends 40 empty batches a second, counts among a group's 256 writers, and keeps pictures `lateness` behind.
 
 **What cannot be mended.** Beside rising sensors, the present is stable within milliseconds. A record that is timed before its script has
 started is then past a stable instant, and must be `late`. To save it, every picture would have to wait the `lateness` for a writer that may never come.
+Its error now says so, and no longer advises a longer `lateness`.

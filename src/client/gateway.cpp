@@ -315,6 +315,7 @@ GatewayStatus Gateway::status() const {
 std::string Gateway::explain(const Verdicts& verdicts, std::size_t row) const {
   const CatalogPtr held = catalog();
   gateway::Rejection rejection(verdicts, row);
+  rejection.now = wall_now();
   rejection.path_delay = impl_->thread().path_delay(rejection.key.sensor);
   return gateway::explain(rejection, impl_->dataset_in(held));
 }

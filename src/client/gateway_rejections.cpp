@@ -20,6 +20,10 @@ std::string remedy_for_late(const Rejection& rejection, const Dataset& dataset) 
     return "its clock is unlocked, and is corrected only after a spell of steady arrivals and if "
            "it is off by less than the gateway's limit; if this goes on, set the clock";
   }
+  if (!rejection.path_delay && rejection.base + dataset.lateness > rejection.now) {
+    return "it is within the lateness, but the frontier waits only for a writer that is running: "
+           "keep one open, or leave the time out";
+  }
   if (behind > std::chrono::minutes(1)) {
     return "set the sensor's clock, leave the time out, or load old records into an archive with "
            "`import`";

@@ -19,6 +19,7 @@ struct Rejection {
   std::uint32_t flags = 0;
   std::string why;
   std::optional<Duration> path_delay;  // The greatest of its sensor lately, if that is known.
+  Instant now = end_of_time;           // Likewise.
 
   Rejection() = default;
   Rejection(const Verdicts& verdicts, std::size_t row);

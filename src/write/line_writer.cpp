@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <future>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -44,6 +45,7 @@ class LineWriter {
   Result<> read_all(int input);
 
  private:
+  Result<> wait_for_input(int input);
   Result<std::size_t> read_some(int input);
   void cut_lines(std::size_t fresh_from);
   void take_line(std::string_view text);
@@ -63,6 +65,7 @@ class LineWriter {
   std::unordered_map<std::string, SensorId> taken_on_;
   std::unordered_map<std::string, std::string> refused_;  // Among `lines_`, and why.
   Bytes values_;
+  std::future<Result<>> flushing_;
 };
 
 Result<> LineWriter::read_all(int input) {
@@ -78,15 +81,28 @@ Result<> LineWriter::read_all(int input) {
       printer_.drain();
     }
   }
+  return flushing_.valid() ? flushing_.get() : Result<>{};
+}
+
+// P10. The flush has a thread of its own, since a line that came meanwhile would be left unread
+// while the seal passed its time.
+Result<> LineWriter::wait_for_input(int input) {
+  pollfd waiting{input, POLLIN, 0};
+  bool flushes_all = false;
+  for (int ready = 0; ready == 0;) {
+    ready = poll(&waiting, 1, flushes_all && !flushing_.valid() ? -1 : idle_ms);
+    if (flushing_.valid() && flushing_.wait_for(0s) == std::future_status::ready) {
+      TRY(flushing_.get());
+    }
+    if (ready == 0 && !flushing_.valid() && !std::exchange(flushes_all, true)) {
+      flushing_ = std::async(std::launch::async, [this] { return gateway_.flush(); });
+    }
+  }
   return {};
 }
 
 Result<std::size_t> LineWriter::read_some(int input) {
-  pollfd waiting{input, POLLIN, 0};
-  if (poll(&waiting, 1, idle_ms) == 0) {
-    TRY(gateway_.flush());
-    poll(&waiting, 1, -1);
-  }
+  TRY(wait_for_input(input));
   ssize_t count = 0;
   do {
     count = read(input, chunk_.data(), chunk_.size());

@@ -29,6 +29,24 @@ def test_an_idle_scripts_record_is_saved_through_an_outage(
         assert script.answer()["status"] == "saved"
 
 
+def test_a_line_that_comes_while_an_earlier_one_waits_is_saved(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--lateness", "500ms")
+    script = Script(trio)
+    script.save("relay")
+    script.save("relay", time=now())
+    with paused(trio):
+        for _ in range(2):
+            script.send(record("relay", time=now()))
+            time.sleep(1.5)
+    assert [script.answer()["status"] for _ in range(2)] == ["saved"] * 2
+
+
+def test_a_script_that_began_too_late_is_not_told_to_raise_the_lateness(trio: Cluster) -> None:
+    trio("at", "now")
+    trio("dataset", "set", "live", "--lateness", "1m")
+    assert "keep one open" in Script(trio).write(record("relay", time=now(-20)))["error"]
+
+
 @known_bug("beside rising sensors, a script's record of the present is late with any lateness")
 def test_a_new_scripts_record_is_saved_beside_rising_sensors(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "5s")
