@@ -9,7 +9,9 @@ had run elsewhere meanwhile.
 What a source has heard and not offered holds the statement back. It is rewritten in place with no sync, since an older one only
 makes the span longer, and has a checksum against a torn write.
 
+A first version gave a span 30 s late after a run whose clock was that far ahead. So the marker also ties an unconfirmed clock to the monotonic one.
+
 **Tests.** `Spooled.TheLostSpan*`. The simulator stalls gateways' disks.
 
-**Cost.** Twenty writes of 16 bytes a second, even in a quiet run. A slow sync lengthens the span, though a mere kill loses no more.
+**Cost.** Twenty writes of 24 bytes a second, even in a quiet run. A slow sync lengthens the span, though a mere kill loses no more.
 The last release's marker states nothing, so after a kill of that release the span begins at its start.

@@ -10,6 +10,7 @@
 #include "formats/characters.h"
 #include "gateway/spool/marker.h"
 #include "gateway/spool/spool.h"
+#include "runtime/clock.h"
 #include "runtime/data_folder.h"
 #include "runtime/whole_file.h"
 
@@ -75,9 +76,10 @@ Result<> move_marker(const fs::path& from, const fs::path& to) {
   for (const fs::path& path : markers) {
     if (!fs::exists(path, error) && !error) continue;
     const std::string marker = TRY(read_whole_file(path));
-    lost_from = std::min(lost_from, decode_marker(formats::as_bytes(marker)).value_or(Instant{}));
+    lost_from = std::min(lost_from,
+                         decode_marker(formats::as_bytes(marker), real_now()).value_or(Instant{}));
   }
-  TRY(replace_whole_file(markers[1], formats::as_text(encode_marker(lost_from, lost_from)),
+  TRY(replace_whole_file(markers[1], formats::as_text(encode_marker(lost_from, {lost_from})),
                          Secrecy::owner_only));
   ::unlink(markers[0].c_str());
   return {};

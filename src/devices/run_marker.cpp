@@ -1,7 +1,7 @@
 #include "devices/run_marker.h"
 
 #include "formats/characters.h"
-#include "gateway/spool/marker.h"
+#include "runtime/clock.h"
 #include "runtime/whole_file.h"
 
 namespace freezeframe::devices {
@@ -22,7 +22,8 @@ void RunMarker::take_up(const std::filesystem::path& path) {
   std::optional<RunFile> file = RunFile::take_up(path);
   if (!file) return;
   const std::string marker = read_whole_file(path).value_or("");
-  const Instant from = gateway::decode_marker(formats::as_bytes(marker)).value_or(file->made_at());
+  const Instant from =
+      gateway::decode_marker(formats::as_bytes(marker), real_now()).value_or(file->made_at());
   lost_from_ = std::min(lost_from_.value_or(from), from);
   inherited_.push_back(std::move(*file));
 }
@@ -32,9 +33,9 @@ void RunMarker::remove_inherited() {
 }
 
 // A change needs no sync, since an older statement only makes the span longer.
-Result<> RunMarker::state(Instant safe_through) {
+Result<> RunMarker::state(gateway::Statement statement) {
   if (!own_.descriptor) own_ = TRY(RunFile::create(folder_, extension));
-  const Bytes marker = gateway::encode_marker(began_, safe_through);
+  const Bytes marker = gateway::encode_marker(began_, statement);
   const int file = own_.descriptor.get();
   const std::size_t from = synced_ ? gateway::marker_changes_from : 0;
   if (::pwrite(file, &marker[from], marker.size() - from, static_cast<off_t>(from)) < 0)

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "devices/run_file.h"
+#include "gateway/spool/marker.h"
 
 namespace freezeframe::devices {
 
@@ -22,7 +23,7 @@ class RunMarker {
   // Their span is now in the spool's marker, or has been told.
   void remove_inherited();
 
-  Result<> state(Instant safe_through);
+  Result<> state(gateway::Statement statement);
 
   // For a clean end.
   void remove();

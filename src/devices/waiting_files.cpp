@@ -58,6 +58,11 @@ std::size_t read_entries(ByteSpan file, Now now, std::map<std::uint32_t, Entry>&
   return 0;
 }
 
+gateway::Statement statement_of(Instant safe_through, Instant now) {
+  return {safe_through - gateway::Spool::span_slack,
+          gateway::machine_start_by({now, steady_now()})};
+}
+
 Instant earliest_arrival(const Route& route, std::size_t from) {
   return from < route.queue.size() ? load<Instant>(&route.queue[from + sizeof(SensorTime)])
                                    : end_of_time;
@@ -68,10 +73,10 @@ Instant earliest_arrival(const Route& route, std::size_t from) {
 WaitingFiles::WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed)
     : folder_(folders.back()),
       feed_(feed),
-      safe_through_(feed.now() - gateway::Spool::span_slack),
-      marker_(folders, safe_through_),
+      stated_(statement_of(feed.now(), feed.now())),
+      marker_(folders, stated_.safe_through),
       lost_from_(marker_.lost_from()) {
-  std::ignore = marker_.state(safe_through_);  // Each `store` tries again, and tells.
+  std::ignore = marker_.state(stated_);  // Each `store` tries again, and tells.
   std::map<std::filesystem::path, std::filesystem::path> by_name;  // Oldest first.
   for (const std::filesystem::path& folder : folders) {
     for (const std::filesystem::path& path : RunFile::all_in(folder, extension))
@@ -169,6 +174,7 @@ Result<> WaitingFiles::write() {
 }
 
 void WaitingFiles::note_moment(bool stored) {
+  const Instant now = feed_.now();
   feed_.visit([&](Feed::State& state) {
     Instant heard = state.read_through;
     for (const auto& device : state.devices) heard = std::min(heard, device->link.holds_from());
@@ -178,7 +184,7 @@ void WaitingFiles::note_moment(bool stored) {
       spent = spent && route->stored <= route->first;
     }
     const bool known = heard != beginning_of_time && (spent || (stored && !torn_));
-    moments_.add(state.offered_at, {known ? heard - gateway::Spool::span_slack : safe_through_,
+    moments_.add(state.offered_at, {known ? statement_of(heard, now) : stated_,
                                     spent ? std::optional(entries_) : std::nullopt});
   });
 }
@@ -187,10 +193,10 @@ Result<> WaitingFiles::use_moments() {
   const Uptime through = spool_safe_through_;
   if (through > long_ago) marker_.remove_inherited();
   if (const std::optional<Moment> moment = moments_.take_through(through)) {
-    safe_through_ = moment->safe_through;
+    stated_ = moment->statement;
     if (moment->spent_after == entries_ && through > long_ago) remove();
   }
-  return marker_.state(safe_through_);
+  return marker_.state(stated_);
 }
 
 void WaitingFiles::close() {

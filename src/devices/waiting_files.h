@@ -38,7 +38,7 @@ class WaitingFiles {
  private:
   // Holds once all that the gateway had been offered by then is safe.
   struct Moment {
-    Instant safe_through;
+    gateway::Statement statement;
     std::optional<std::uint64_t> spent_after;  // This many entries, all their records had left.
   };
 
@@ -51,7 +51,7 @@ class WaitingFiles {
 
   std::filesystem::path folder_;
   Feed& feed_;
-  Instant safe_through_;
+  gateway::Statement stated_;
   RunMarker marker_;
   std::optional<Instant> lost_from_;
   std::atomic<Uptime> spool_safe_through_ = long_ago;

@@ -4,6 +4,7 @@ import time
 from pathlib import Path
 
 import pytest
+from clocks import Clock
 from gateways import MakeDevice, listing, number_of, sensors
 from harness import Cluster, eventually
 from nodes import dead, kill_nodes, paused, start_again_with_nothing, status
@@ -138,6 +139,21 @@ def test_a_kill_before_the_cluster_is_reached_is_reported(
     kept = set(map(magnitude, final_records(trio) + late_log(trio)))
     missing = [nanos(counting.time_of(n)) for n in range(len(counting.sent)) if n not in kept]
     assert [each for each in missing if not any(each in span for span in spans)] == []
+
+
+def test_the_span_of_a_run_whose_clock_was_ahead_is_in_true_time(
+        trio: Cluster, counting: Counting) -> None:
+    Gateway(trio, listing(counting)).stop()
+    counting.wait_for_links(0)
+    with paused(trio):
+        gateway = Gateway(trio, listing(counting), wait=False, env=Clock(trio.dir, 30).env)
+        counting.wait_for_links(1)
+        time.sleep(1)
+        heard = time.time_ns()
+        gateway.kill()
+    gateway = Gateway(trio, listing(counting))
+    gateway.stop()
+    assert any(heard in span for span in gateway.lost_spans())
 
 
 def test_frames_that_await_a_configuration_are_kept_or_reported_after_a_kill(

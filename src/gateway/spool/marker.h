@@ -5,17 +5,25 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "freezeframe/time.h"
+#include "base/host.h"
 
 namespace freezeframe::gateway {
 
 // Only the bytes from here on change during a run, so a torn write leaves `began` whole.
 constexpr std::size_t marker_changes_from = 2 * sizeof(Instant);
-constexpr std::size_t marker_size = 2 * marker_changes_from;
+constexpr std::size_t marker_size = marker_changes_from + 3 * sizeof(Instant);
 
-Bytes encode_marker(Instant began, Instant safe_through);
+struct Statement {
+  Instant safe_through;
+  // What its clock would have shown as the machine started, unless that clock is known to be right.
+  Instant machine_started = beginning_of_time;
+};
+
+inline Instant machine_start_by(Now now) { return now.wall - now.steady.time_since_epoch(); }
+
+Bytes encode_marker(Instant began, Statement statement);
 
 // What was heard from this on may be lost. Nothing if the bytes do not tell.
-std::optional<Instant> decode_marker(ByteSpan marker);
+std::optional<Instant> decode_marker(ByteSpan marker, Now now);
 
 }  // namespace freezeframe::gateway

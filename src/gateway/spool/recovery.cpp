@@ -3,7 +3,6 @@
 
 #include "base/check.h"
 #include "gateway/spool/entry.h"
-#include "gateway/spool/marker.h"
 #include "gateway/spool/spool.h"
 
 namespace freezeframe::gateway {
@@ -58,7 +57,8 @@ void Spool::recover(std::optional<Instant> lost_from) {
     next_serial_ = std::max(next_serial_, parsed->first + 1);
     recover_file(name, parsed->second, killed);
   }
-  began_ = stated_ = std::min(started_, owed_from_);
+  stated_ = statement();
+  began_ = stated_.safe_through;
   const Result<> marked = put_marker(disk_, encode_marker(began_, stated_));
   vouches_ = marked_ = marked.has_value();
   if (!marked) on_trouble(marked.error());
@@ -74,7 +74,7 @@ bool Spool::recover_marker(bool listed) {
   if (!file && !listed) return false;
   Bytes marker(marker_size);
   marker.resize(file ? (*file)->read(0, marker).value_or(0) : 0);
-  add_to_lost_span(decode_marker(marker).value_or(any_time));
+  add_to_lost_span(decode_marker(marker, {started_, started_at_}).value_or(any_time));
   return true;
 }
 

@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "gateway/spool/entry.h"
-#include "gateway/spool/marker.h"
 
 namespace freezeframe::gateway {
 
@@ -243,6 +242,11 @@ Instant Spool::heard_safely_through() const {
   return through;
 }
 
+Statement Spool::statement() const {
+  return {std::min({heard_safely_through(), owed_from_, context_.clock}),
+          context_.clock_confirmed ? beginning_of_time : context_.clock_at(Uptime{})};
+}
+
 void Spool::on_lost_span_told() {
   if (!owes_lost_span()) return;
   owed_from_ = end_of_time;
@@ -252,7 +256,7 @@ void Spool::on_lost_span_told() {
 
 // A disk that has refused the marker is left alone like any other, until its trouble ends.
 void Spool::tend_marker() {
-  const bool changed = stated_ != std::min(heard_safely_through(), owed_from_);
+  const bool changed = stated_.safe_through != statement().safe_through;
   if (changed && marked_ && !marking_ && !closing_) write_marker();
 }
 
@@ -260,7 +264,7 @@ void Spool::tend_marker() {
 void Spool::write_marker(std::function<void(bool)> done) {
   marking_ = true;
   ended_clean_.reset();
-  stated_ = std::min(heard_safely_through(), owed_from_);
+  stated_ = statement();
   const auto job = [&disk = disk_, marker = encode_marker(began_, stated_),
                     marked = marked_]() -> Result<> {
     if (!marked) return put_marker(disk, marker);

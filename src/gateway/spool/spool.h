@@ -12,6 +12,7 @@
 
 #include "gateway/context.h"
 #include "gateway/records/parcel.h"
+#include "gateway/spool/marker.h"
 #include "gateway/spool/safety.h"
 
 namespace freezeframe::gateway {
@@ -131,6 +132,7 @@ class Spool {
   bool any_torn() const { return std::ranges::any_of(files_, &SpoolFile::torn); }
   bool owes_lost_span() const { return owed_from_ != end_of_time; }
   Instant heard_safely_through() const;
+  Statement statement() const;
   void tend_marker();
   void write_marker(std::function<void(bool)> done = {});
   void end(bool clean);
@@ -163,7 +165,7 @@ class Spool {
 
   Safety safety_;
   Instant began_;  // As in the marker.
-  Instant stated_;
+  Statement stated_;
   bool marked_ = false;   // The marker is whole and synced.
   bool vouches_ = false;  // It has been, so the spans of earlier runs are in it or are told.
   bool marking_ = false;
