@@ -22,3 +22,6 @@ record marked after a pause, so the mark still waits for the next reading of the
 and that clock was then set right. Waiting files and the spool now note the monotonic clock too, so the next run allows for the
 step: `test_waiting_frames_are_judged_by_a_clock_that_was_set_right_between_two_runs`. Across a restart of the machine nothing
 tells a wrong gateway from a wrong device, and the recorded arrivals stand.
+
+The audit found the same within one run: a wall clock that was set right before the cluster was reached made every wait a day long.
+The feed now moves its arrivals as it takes over the gateway's clock: `test_waiting_frames_are_judged_by_a_clock_that_was_set_right_before_the_nodes_were_reached`.

@@ -12,6 +12,10 @@ class ArrivalClock {
  public:
   Instant at(Uptime then) const { return Instant{then.time_since_epoch() + offset_}; }
   Instant now() const { return at(steady_now()); }
+  Now both() const {
+    const Uptime steady = steady_now();
+    return {at(steady), steady};
+  }
 
   // Takes a reading of the gateway's clock. False if it is out of step with the last: that clock
   // has moved, or the process was paused after reading it.

@@ -33,6 +33,10 @@ Source::Progress Feed::poll(Instant now, Intake& intake) {
     return {.backlog = true, .offered_through = offered_through_};
   }
   Router& router = state_.router;
+  if (const std::optional<Now> first = std::exchange(first_clock_, std::nullopt)) {
+    const Instant set_to = host_.clock.at(first->steady);
+    router.on_clock_set(now - (set_to - first->wall), now);
+  }
   router.begin(&intake, now);
   if (router.drain()) offered_through_ = host_.swept;
   const bool swept = closed_ || sweep(&intake);
@@ -108,8 +112,7 @@ void Feed::plan() {
 
 Now Feed::both_clocks() {
   const std::lock_guard lock(mutex_);
-  const Uptime steady = steady_now();
-  return {host_.clock.at(steady), steady};
+  return host_.clock.both();
 }
 
 }  // namespace freezeframe::devices

@@ -59,6 +59,7 @@ class Feed : public Source {
   Instant offered_through_ = beginning_of_time;
   Uptime tick_at_ = long_ago;
   Uptime plan_at_ = long_ago;
+  std::optional<Now> first_clock_ = host_.clock.both();  // Until the gateway's has replaced it.
   bool closing_ = false;
   bool closed_ = false;
 };

@@ -15,6 +15,8 @@ constexpr std::size_t drained_at_once = 8192;
 
 constexpr std::uint32_t checks_min = 8;
 
+constexpr Duration clock_step_min = 20ms;
+
 // A key follows from the frame's time alone. So a frame that comes twice is stored once, and a
 // restarted or standby gateway gives it the same key.
 //
@@ -110,6 +112,25 @@ void Router::take_off(Route& route, std::size_t bytes) {
   news_ = news_ || !route.current;
 }
 
+void Router::on_clock_set(Instant from, Instant to) {
+  if (std::chrono::abs(to - from) < clock_step_min) return;
+  set_from_ = from;
+  set_by_ = to - from;
+  for (const RoutePtr& route : routes_) {
+    for (std::size_t at = route->first; at < route->queue.size(); at += route->stride()) {
+      std::uint8_t* arrival = &route->queue[at + sizeof(SensorTime)];
+      // A few may have been heard by the new clock already.
+      const auto came = load<Instant>(arrival);
+      store(arrival, set_by_ < 0ns && came > to + clock_step_min ? came + set_by_ : retimed(came));
+    }
+  }
+}
+
+// Frames that wait for a configuration still come with arrivals by the first clock.
+Instant Router::retimed(Instant arrival) const {
+  return set_by_ > 0ns && arrival <= set_from_ ? arrival + set_by_ : arrival;
+}
+
 void Router::begin(Intake* intake, Instant now) {
   intake_ = intake;
   now_ = now;
@@ -129,7 +150,8 @@ bool Router::drain() {
   return drained();
 }
 
-std::uint8_t* Router::add(Route& route, const Reading& reading) {
+std::uint8_t* Router::add(Route& route, Reading reading) {
+  reading.arrival = retimed(reading.arrival);
   route.check_time(reading.time);
   route.delay.add(reading.time, reading.arrival);
   if (route.state == Route::State::admitted && route.queue.empty() && reading.arrival <= horizon_)

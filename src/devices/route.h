@@ -95,6 +95,10 @@ class Router {
   bool take_news() { return std::exchange(news_, false); }
   void note_news() { news_ = true; }
 
+  // The clock that times arrivals has become the gateway's. The wall clock may have been set right
+  // in between, and then what has come so far did not wait for that much longer, or shorter.
+  void on_clock_set(Instant from, Instant to);
+
   // ---- One turn ----
 
   // With no intake, every record waits.
@@ -104,7 +108,7 @@ class Router {
   bool drain();
 
   // Gives room for the record's values, to be filled before the next call; or null.
-  std::uint8_t* add(Route& route, const Reading& reading);
+  std::uint8_t* add(Route& route, Reading reading);
 
   void flush();
 
@@ -114,6 +118,7 @@ class Router {
  private:
   std::uint8_t* offer(Route& route, const Reading& reading);
   std::uint8_t* enqueue(Route& route, const Reading& reading);
+  Instant retimed(Instant arrival) const;
   void take_off(Route& route, std::size_t bytes);
 
   std::vector<RoutePtr> routes_;
@@ -121,6 +126,8 @@ class Router {
   std::size_t queued_bytes_ = 0;
   std::size_t queued_bytes_max_;
   bool news_ = false;
+  Instant set_from_ = beginning_of_time;
+  Duration set_by_{};
 
   Intake* intake_ = nullptr;
   Instant now_;

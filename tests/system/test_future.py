@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from clocks import Clock
+from clocks import DAY, Clock
 from gateways import listing
 from harness import Cluster, eventually
 from nodes import dead, paused
@@ -74,6 +74,28 @@ def test_waiting_frames_are_judged_by_a_clock_that_was_set_right_between_two_run
         gateway.stop()
         counting.wait_for_links(0)
         gateway = Gateway(trio, text, wait=False)
+        sleep_until(counting.time_of(wild), 0.5)
+    gateway.wait_until_ready()
+    eventually(lambda: reasons_for(trio, wild))
+    gateway.stop()
+
+    assert [magnitude(each) for each in late_log(trio) if each["reason"] == "future"] == [wild]
+
+
+@pytest.mark.parametrize("error_s", [-DAY, DAY], ids=["behind", "ahead"])
+def test_waiting_frames_are_judged_by_a_clock_that_was_set_right_before_the_nodes_were_reached(
+        trio: Cluster, counting: Counting, error_s: int) -> None:
+    trio("dataset", "set", "live", "--lateness", "2s")
+    text, clock = 'slot = "site"\n' + listing(counting), Clock(trio.dir, error_s)
+    gateway = Gateway(trio, text)
+    with paused(trio):
+        gateway.kill()
+        counting.wait_for_links(0)
+        gateway = Gateway(trio, text, wait=False, env=clock.env)
+        counting.wait_for_links(1)
+        time.sleep(0.5)
+        wild = counting.send_one_ahead(3)
+        clock.set(0)
         sleep_until(counting.time_of(wild), 0.5)
     gateway.wait_until_ready()
     eventually(lambda: reasons_for(trio, wild))
