@@ -50,6 +50,14 @@ Instant Retention::expiry(Instant stable) const {
   return pressed_ || stable - aged >= *rules().span ? aged : stable - *rules().span;
 }
 
+// The retention may have grown since the horizon passed a hold that is now dropped.
+Spans Retention::spans_to_keep(const Base& base) const {
+  if (is_outdated()) return base.kept;
+  Spans spans = holds();
+  spans.push_back({std::max(expiry(stable_), beginning_of_time), end_of_time});
+  return spans;
+}
+
 Duration Retention::stride() const {
   return std::clamp<Duration>(rules().span.value_or(Duration::max()) / 8, 1ns,
                               timing::brief_retention);

@@ -31,7 +31,7 @@ class Retention {
   Duration stride() const;
 
   // What the next base must keep beneath its horizon.
-  const Spans& spans_to_keep(const Base& base) const { return is_outdated() ? base.kept : holds(); }
+  Spans spans_to_keep(const Base& base) const;
 
   // Whether a restart would now lose so much of the count that the base should be saved.
   bool has_outrun(const Base& base) const;

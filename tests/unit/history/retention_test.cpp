@@ -106,6 +106,17 @@ TEST(Retention, NewSettingsAreInForceOnlyOnceAnEarlierStepHasEnded) {
   EXPECT_EQ(rig->keeping().lacking, std::vector{event});
 }
 
+TEST(Retention, ADroppedHoldStaysWhileALongerRetentionCoversIt) {
+  Rig rig;
+  rig.configure(keeping(500ms, {event}));
+  live(rig, 2s);
+  rig.configure(keeping(5s, {}, 2));
+  live(rig, 2s);
+  EXPECT_TRUE(has_event(rig));
+  live(rig, 3s);
+  EXPECT_FALSE(has_event(rig));
+}
+
 // One keeps the event, and the other heard of the hold too late.
 struct LostHold : testing::Test {
   LostHold() {
