@@ -111,18 +111,27 @@ void GroupClock::begin(Now now) {
   const auto is_credible = [&](Duration offset) {
     return instant_at(offset, now) + config.settings.max_skew >= config.bound;
   };
-  const bool disputed = config.bound > beginning_of_time && is_credible(offsets.front()) &&
-                        offsets.front() < middle - timing::clocks_differ;
-  if (disputed || !is_credible(middle)) {
+  const Duration dissent = is_credible(offsets.front()) ? middle - offsets.front() : 0ns;
+  const Instant time = instant_at(middle, now);
+  const bool disputed = !is_credible(middle) || is_disputed(time, dissent, now);
+  const bool waits = disputed || lacks_a_witness(time, now);
+  client_clock_ = beginning_of_time;
+  if (waits) {
     RARE_PATH("clock: a group starts in doubt");
-    in_doubt_ = !awaits_more;
-    return;
-  }
-  if (lacks_a_witness(instant_at(middle, now), now)) {
-    in_doubt_ = contradicted_ && !awaits_more;
+    in_doubt_ = (disputed || contradicted_) && !awaits_more;
     return;
   }
   set_first_ceiling(middle, true, now);
+}
+
+// A client can settle a small difference. It may be on a wrong machine, so not a large one; and in
+// a new group that is taken for one clock that was never set.
+bool GroupClock::is_disputed(Instant time, Duration dissent, Now now) {
+  if (dissent <= std::max(state_.current->settings.max_skew, 2 * timing::jump_min)) return false;
+  if (dissent > timing::clocks_differ) return state_.current->bound > beginning_of_time;
+  if (client_clock_ > time - dissent / 2) return false;
+  contradicted_ |= is_a_time(client_clock_);
+  return contradicted_ || (now.steady - working_since_) / timing::jump_outlasted < dissent;
 }
 
 // Nodes that all boot with a wrong date take it for a long outage. A client may know better, and a
@@ -133,10 +142,9 @@ bool GroupClock::lacks_a_witness(Instant time, Now now) {
   const auto agrees = [&](Instant clock) {
     return clock > time - timing::long_outage && clock < time + timing::long_outage;
   };
-  const Instant client = std::exchange(client_clock_, beginning_of_time);
-  if (agrees(client) || agrees(awaited_)) return false;
+  if (agrees(client_clock_) || agrees(awaited_)) return false;
   RARE_PATH("clock: a long outage awaits a witness");
-  contradicted_ |= client >= bound && client < time;
+  contradicted_ |= client_clock_ >= bound && client_clock_ < time;
   return contradicted_ || now.steady < working_since_ + timing::long_outage;
 }
 

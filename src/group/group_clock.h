@@ -52,6 +52,7 @@ class GroupClock {
   std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
   void inherit(Now now);
   void begin(Now now);
+  bool is_disputed(Instant time, Duration dissent, Now now);
   bool lacks_a_witness(Instant time, Now now);
   void set_first_ceiling(Duration offset, bool cold, Now now);
   void rise(Now now);

@@ -79,7 +79,7 @@ constexpr Duration idle_clock_step = 100 * clock_step;
 // A group that starts waits this long for the third clock, and as long before it tells of a doubt.
 constexpr Duration all_clocks_heard = 1s;
 
-// At such a start, the middle clock prevails over one that is behind by no more than this.
+// At such a start, a client's clock decides between two that differ by no more than this.
 constexpr Duration clocks_differ = 10s;
 
 // If the clocks say that it was down for longer than this, it waits as long for a client whose
