@@ -13,7 +13,7 @@ limit, for any effect that waited on it.
   what the live thread did. It then takes batches only as fast as it digests them, and gateways push back.
 - A gateway's spool threads have its priority. They also share the heaps' locks with it, and we saw it sleep for 0.1 s and more
   while they did not run.
-- A gateway reads past its buffer only for an effect older than all that it holds. At twice the buffer it gives that cause up for lost.
+- A gateway reads past its buffer only for an effect older than all that it holds. At twice the buffer, and 32 MB a group, it gives that cause up for lost.
 
 **Tests.** `WorkerThreads.ALiveThreadLearnsThatItLeavesItsWorkersNoTime`, `WorkerThreads.AGatewaysSpoolHasItsPriority`,
 `Chains.AnEffectThatIsAheadDoesNotFillAnotherGatewaysBuffer` and `Chains.ACauseThatNeverComesDoesNotTakeAWholeBacklogIntoMemory`.

@@ -26,8 +26,9 @@ constexpr std::size_t late_bytes_min = 64 << 20;
 // A full buffer takes this much more in a turn while a cause is waited for that it has not read.
 constexpr std::size_t buffer_stretch = 64 << 10;
 
-// It gives that cause up for lost at twice its size, or twice this.
-constexpr std::size_t stretched_bytes_min = 8 << 20;
+// It gives that cause up for lost at twice its size and this much for each group, which is more
+// than a group takes while it replays a backlog from the spool.
+constexpr std::size_t replay_bytes_max = 32 << 20;
 
 // Nobody waits for a gateway that writes nothing, and records cost half as much a few at a time.
 constexpr Duration standby_gathers_for = 3ms;
@@ -440,7 +441,7 @@ Uptime Core::poll_sources() {
   buffer_limit_ = context_.setup.options.buffer_bytes;
   const std::size_t used = pressure();
   context_.has_memory_to_spare = used < buffer_limit_ / 4;
-  context_.is_out_of_memory = used / 2 > std::max(buffer_limit_, stretched_bytes_min);
+  context_.is_out_of_memory = used / 2 > buffer_limit_ + all_writers_.size() * replay_bytes_max / 2;
   if (must_read_on(all_writers_)) buffer_limit_ = std::max(buffer_limit_, used + buffer_stretch);
   if (spool_ && spool_->closing()) buffer_limit_ += pressure();
   Uptime next = never;

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -166,7 +167,7 @@ TEST_F(Chains, ACauseThatNeverComesDoesNotTakeAWholeBacklogIntoMemory) {
   const SensorId effect = sensors[1][0];
   gateways[0]->per_poll = 1000;
   gateways[0]->send({flood, last + 1, then + 1us, 0, {rig.token({effect, last + 2})}});
-  constexpr std::uint64_t count = 200'000;
+  constexpr std::uint64_t count = 300'000;
   for (std::uint64_t nth = 2; nth <= count; ++nth)
     gateways[0]->send({flood, last + nth, then + 1us + Duration(nth)});
   const Token never_sent = rig.token({sensors[0][1], last + 1});
@@ -177,9 +178,27 @@ TEST_F(Chains, ACauseThatNeverComesDoesNotTakeAWholeBacklogIntoMemory) {
     most = std::max(most, gateways[0]->core().status().buffered_bytes);
     return gateways[0]->answers.size() == 2 * last + count;
   }));
-  EXPECT_LT(most, 24U << 20);
+  EXPECT_LT(most, 40U << 20);
   EXPECT_EQ(gateways[1]->answer(ticket).verdict, Verdict::cause_rejected);
   EXPECT_EQ(gateways[0]->count(Verdict::saved), 2 * last + count);
+}
+
+TEST(ReturningGateway, NoEffectIsRejectedWhoseCauseItThenSaves) {
+  Rig rig({.lateness = 25ms});
+  const SensorId cause = rig.add_sensor(0);
+  const SensorId effect = rig.add_sensor(0);
+  Station& away = rig.add_gateway({cause}, {.slot = "north", .grace = 100ms});
+  Station& other = rig.add_gateway({effect}, {.slot = "south"});
+  away.seat.paused = true;
+  rig.run_for(200ms);
+  // The cause's clock is fast, so it is still above the floor when its gateway is back.
+  const std::uint64_t first = away.send({cause, 1, rig.now() + 20ms});
+  const std::uint64_t second = other.send({effect, 1, rig.now(), 0, {rig.token({cause, 1})}});
+  rig.run_for(38ms);
+  away.seat.paused = false;
+  ASSERT_EQ(away.answer(first).verdict, Verdict::saved);
+  const ExpectedToFail known;
+  EXPECT_EQ(other.answer(second).verdict, Verdict::saved);
 }
 
 TEST(ExpiredCause, ItsEffectDoesNotWaitForItsWritersBacklog) {

@@ -1,6 +1,7 @@
 // On-time records come first, whatever else a gateway has to keep or do.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -43,6 +44,17 @@ TEST_F(Pressure, ADeafGatewayGoesOnWritingPastItsUsualLimit) {
   EXPECT_LT(stall, 100ms);
 }
 
+TEST_F(Pressure, AGatewayThatIsDeafForManySecondsHasNothingRejected) {
+  start({.slot = "north", .grace = 100ms});
+  run(20);
+  gateway->seat.deaf = true;
+  run(6000);
+  gateway->seat.deaf = false;
+  ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() == sent; }));
+  const ExpectedToFail known;
+  EXPECT_EQ(gateway->count(Verdict::saved), sent);
+}
+
 TEST_F(Pressure, ADeafGatewayLeavesMostOfItsBufferToWhatCanBeSpooled) {
   MemoryDisk spool;
   rig.spool = &spool;
@@ -65,6 +77,17 @@ TEST_F(Pressure, ABurstOfLateRecordsIsLoggedOnlyOnceTheSourceHasBeenRead) {
   EXPECT_GT(station.core().status().late_backlog, burst / 3);
   ASSERT_TRUE(rig.run_until([&] { return station.count(Verdict::late) == burst; }));
   EXPECT_EQ(station.count(Verdict::saved), 1U);
+}
+
+TEST_F(Pressure, ABurstOfLateRecordsThatIsSlowToReadHoldsNoSeal) {
+  const SensorId slow = rig.add_sensor(0);
+  Station& station = rig.add_gateway({slow});
+  rig.run_for(100ms);
+  station.per_poll = 100;
+  for (std::uint64_t seq = 1; seq <= 60'000; ++seq) station.send({slow, seq, rig.now() - 50ms});
+  rig.run_for(25ms);
+  const ExpectedToFail known;
+  EXPECT_GT(rig.frontier(), rig.now() - 20ms);
 }
 
 TEST_F(Pressure, ASourceThatIsAlwaysBehindDoesNotStopTheLateLane) {
