@@ -10,6 +10,7 @@ joined its line, among them the next causes. A group that was ahead also made ot
 **Fix.**
 - A writer that is asked about causes remembers the verdict and stamp of each acked record (`acked_verdicts.h`).
 - A backlog is read only 256 kB past its waiting effects. That grows to 8 MB while the oldest is stuck.
+  It is also read only 0.1 to 0.35 s past them, and hardly at all for others while its own lines wait for look-ups.
 - A writer reads on past its limits only for an effect no younger than its own oldest. The order is by base time, which
   travels with the question, so it is the same for everyone and the oldest of all is always served.
 - A writer whose acks are slow but coming no longer says that it is stalled, and a line is searched by halves.
@@ -21,5 +22,7 @@ The same outage now stalls reads for 15 s, about what it does with no chains. No
 **Cost.** With chains, a gateway takes about a tenth more CPU and up to 64 MB more. A question has one more field; without
 it, a writer reads on as before.
 
-**What failed.** Ordering effects by their ages deadlocks after a restart from the spool, since no two gateways agree on
+**What failed.** With a limit in bytes alone, a gateway that was killed in a backlog had saved 1.5 s of records above its seal.
+Its successor looked each up, took 150 MB into lines meanwhile, and held everyone for 6 s, so `long-run.toml` still collapsed.
+Ordering effects by their ages deadlocks after a restart from the spool, since no two gateways agree on
 them. A fixed limit of 256 kB is worse under chaos: one slow cause then sends a whole group's records through its backlog.

@@ -24,6 +24,10 @@ constexpr std::size_t blocked_bytes_max = 8 << 20;
 constexpr std::size_t replay_blocked_bytes = 256 << 10;
 constexpr Duration replay_stuck_max = 1s;
 
+// Nor is it read much further than this past an effect that holds the seal, however few lines
+// wait. After a restart, each record that was saved above the seal has to be looked up.
+constexpr Duration replay_lead = 100ms;
+
 }  // namespace
 
 Writer::Writer(Context& context, Causes& causes, GroupId group, bool times_are_fixed)
@@ -39,15 +43,17 @@ Writer::Writer(Context& context, Causes& causes, GroupId group, bool times_are_f
 // Reading on may be what brings the cause for which everything waits.
 bool Writer::may_judge(std::size_t blocked_bytes) const {
   return group_.stream.is_open() && loaded_ && !group_.drafts.is_saturated() &&
-         (blocked_bytes < blocked_bytes_allowed() || questions_.want_input());
+         (has_room_in_lines(blocked_bytes) || questions_.want_input());
 }
 
-std::size_t Writer::blocked_bytes_allowed() const {
+bool Writer::has_room_in_lines(std::size_t blocked_bytes) const {
   if (group_.backlog.empty() || context_.is_script() || context_.dataset->archive)
-    return blocked_bytes_max;
+    return blocked_bytes < blocked_bytes_max;
   const Duration stuck_for = std::min(questions_.stuck_for(), replay_stuck_max);
   const std::size_t more = blocked_bytes_max - replay_blocked_bytes;
-  return replay_blocked_bytes + more * stuck_for / replay_stuck_max;
+  const Duration lead = replay_lead + group_.stream.lateness() + stuck_for / 4;
+  return blocked_bytes < replay_blocked_bytes + more * stuck_for / replay_stuck_max &&
+         group_.backlog.drained() - lead <= questions_.seal_held_at();
 }
 
 Instant Writer::reads_on_for() const {

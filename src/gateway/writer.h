@@ -96,7 +96,7 @@ class Writer {
   Questions questions_;
 
  private:
-  std::size_t blocked_bytes_allowed() const;
+  bool has_room_in_lines(std::size_t blocked_bytes) const;
   void ask_for_stream();
   void take_acks();
   void on_tails(const Tails& tails);

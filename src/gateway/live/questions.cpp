@@ -13,6 +13,10 @@ constexpr std::size_t questions_max = 1 << 14;
 constexpr std::size_t questions_few = 256;
 constexpr Duration rest_per_question = 500ns;
 
+// While look-ups are awaited, it reads on to this much, and this much more as time passes.
+constexpr std::size_t look_up_bytes = 8 << 20;
+constexpr std::size_t look_up_bytes_per_ms = 8 << 10;
+
 // Verdicts are kept for this long after a question, which is worth it only where there are chains.
 constexpr Duration chains_last = 60s;
 
@@ -52,11 +56,23 @@ void Questions::insist() {
   const Instant base = oldest != nullptr ? oldest->base : end_of_time;
   if (std::exchange(oldest_effect_, base) != base || oldest == nullptr)
     moved_at_ = context_.now.steady;
+  oldest_is_timed_ = oldest != nullptr && !is_untimed(oldest->flags);
   if (oldest != nullptr) causes_.insist(oldest->causes, base);
+}
+
+// Look-ups make room by themselves, and more slowly the more there is. But one may be waiting for a
+// frontier that an asker holds, so while none is answered, a little more may be read.
+void Questions::follow_look_ups() {
+  const std::size_t bytes = group_.waiting.bytes();
+  const bool any = group_.waiting.any_waits_for(Wait::look_up);
+  if (bytes < std::exchange(waiting_bytes_, bytes) || !any) looked_up_at_ = context_.now.steady;
+  const auto waited = static_cast<std::size_t>((context_.now.steady - looked_up_at_) / 1ms);
+  awaits_look_ups_ = any && bytes > look_up_bytes + look_up_bytes_per_ms * waited;
 }
 
 Uptime Questions::review() {
   insist();
+  follow_look_ups();
   if (context_.now.steady < rests_until_) return rests_until_;
   if (questions_.size() > questions_few)
     rests_until_ = context_.now.steady + rest_per_question * questions_.size();
@@ -92,7 +108,7 @@ Uptime Questions::review() {
 // The oldest effect of all is always read on for, so groups never wait for each other. But one that
 // is ahead would have another take its whole backlog into memory.
 bool Questions::reads_on_for(const Question& question) const {
-  return question.urgent && question.urgent_for <= oldest_effect_;
+  return question.urgent && question.urgent_for <= oldest_effect_ && !awaits_look_ups_;
 }
 
 bool Questions::is_overdue(const Question& question) const {

@@ -30,6 +30,7 @@ class Questions {
 
   // Of this group's own oldest effect: its base time, and for how long it has been the oldest.
   Instant oldest_effect() const { return oldest_effect_; }
+  Instant seal_held_at() const { return oldest_is_timed_ ? oldest_effect_ : end_of_time; }
   Duration stuck_for() const { return context_.now.steady - moved_at_; }
 
   // Whether acked drafts are worth keeping, so that a recent cause need not be sought in the log.
@@ -58,6 +59,7 @@ class Questions {
 
   bool remembers() const;
   void insist();
+  void follow_look_ups();
   bool reads_on_for(const Question& question) const;
   bool is_overdue(const Question& question) const;
   void look_for(std::uint32_t index, const Key& key, Question& question) const;
@@ -72,7 +74,11 @@ class Questions {
   std::uint64_t wanted_batch_ = 0;
   Instant input_wanted_for_ = end_of_time;
   Instant oldest_effect_ = end_of_time;
+  bool oldest_is_timed_ = false;
   Uptime moved_at_;
+  std::size_t waiting_bytes_ = 0;
+  Uptime looked_up_at_;           // When its lines last shrank, or waited for no look-up.
+  bool awaits_look_ups_ = false;  // And so reads on for nobody.
   Uptime acked_at_ = long_ago;
   Uptime asked_at_ = long_ago;
   Uptime rests_until_ = long_ago;

@@ -106,6 +106,26 @@ TEST_F(Chains, AnEffectThatIsAheadDoesNotFillAnotherGatewaysBuffer) {
   expect_all_saved();
 }
 
+// A successor would have to look up every record that was saved above the seal.
+TEST_F(Chains, ABacklogIsNotReplayedFarPastAnEffectThatHoldsItsSeal) {
+  start(2);
+  run(10);
+  rig.pause_group(0, true);
+  rig.pause_group(1, true);
+  run(5000);
+  const std::uint64_t effect_at = last + 1;
+  run(1, [&](std::uint32_t group, std::size_t nth) {
+    return group == 1 && nth == 0 ? std::vector{latest_of(0, 0, 0)} : std::vector<Token>();
+  });
+  run(3000);
+  rig.pause_group(1, false);
+  run(1500);
+  EXPECT_TRUE(gateways[1]->by_key.contains({sensors[1][1], 1, effect_at}));
+  EXPECT_FALSE(gateways[1]->by_key.contains({sensors[1][1], 1, effect_at + 2500}));
+  rig.pause_group(0, false);
+  expect_all_saved();
+}
+
 // Each waits for a record that the next has no room to read.
 TEST_F(Chains, FullGatewaysDoNotWaitForEachOther) {
   start(20, {.buffer_bytes = 2 << 10});
