@@ -2,6 +2,8 @@
 
 #include "world/describe.h"
 
+#include "node/node.h"
+
 namespace freezeframe::sim {
 namespace {
 
@@ -162,6 +164,14 @@ void Faults::overload(Process& victim) {
 
 void Faults::stop(Process& victim) {
   if (victim.on_stop) victim.post(victim.on_stop);
+  if (!victim.node()) return;
+  victim.post([this, &victim] {
+    dynamic_cast<Node&>(*victim.machine()).take_leave(victim.now());
+    world_.after(0ns, [this, &victim] {
+      victim.kill();
+      active_ ? restart_later(victim) : victim.start();
+    });
+  });
 }
 
 void Faults::kill(Process& victim) {

@@ -6,6 +6,7 @@
 
 #include "actors/batch_writer.h"
 #include "cluster.h"
+#include "node/node.h"
 #include "world/describe.h"
 
 namespace freezeframe::sim {
@@ -168,6 +169,10 @@ class Stage {
     } else if (verb == "start") {
       target.start();
     } else if (verb == "kill") {
+      target.kill();
+    } else if (verb == "stop") {
+      target.post([&target] { dynamic_cast<Node&>(*target.machine()).take_leave(target.now()); });
+      world_.run_for(2ms);
       target.kill();
     } else if (verb == "power-off") {
       target.kill();

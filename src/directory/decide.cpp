@@ -347,6 +347,21 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
   return settings;
 }
 
+DatasetHead with_settings_of(DatasetHead dataset, const Settings& later) {
+  dataset.settings_version = later.version + 1;
+  dataset.lateness = later.lateness;
+  dataset.max_skew = later.max_skew;
+  dataset.retention = later.retention;
+  dataset.majority_frontier = later.majority_frontier;
+  for (const Hold& hold : later.holds) {
+    const auto is_same = [&](const EventHold& each) { return hold == Hold{each.from, each.to}; };
+    if (std::ranges::any_of(dataset.holds, is_same)) continue;
+    dataset.holds.push_back(
+        {++dataset.holds_made, hold.from, hold.to, "the directory had lost it"});
+  }
+  return dataset;
+}
+
 bool settings_agree(const Settings& held, const Settings& wanted) {
   const auto content = [](const Settings& each) {
     return std::tie(each.lateness, each.max_skew, each.retention, each.holds, each.groups,

@@ -192,6 +192,9 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
   if (config == nullptr) return {};
   if (std::optional<Group> changed = with_roster_of(*config, group)) return {PutGroup{*changed}};
   if (const Dataset* dataset = catalog.find(group.dataset)) {
+    if (config->settings.version > dataset->settings_version) {
+      return {PutDataset{with_settings_of(*dataset, config->settings)}};
+    }
     if (dataset->state == Dataset::State::forming) return review_dataset(catalog, *dataset);
     if (dataset->state == Dataset::State::finishing) {
       if (Edits edits = review_dataset(catalog, *dataset); !edits.empty()) return edits;

@@ -35,9 +35,7 @@ bool Lives::admits(Peer from, const Message& message, Now now) {
     refused_at_.erase(node_of(from));
     if (foreign) refuse(node_of(from), message.life, *hello, now);
   }
-  // One that knows no life of its own cannot tell, so it goes by its peers' word.
-  const bool is_suspect = !disowned_by_.empty() && !is_known(state_.vote.origin.life);
-  return !foreign && !is_suspect;
+  return !foreign;
 }
 
 bool Lives::is_foreign(Peer from, Life life) const {

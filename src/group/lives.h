@@ -16,8 +16,10 @@ class Lives {
   // Takes note of the life that an admitted message shows. It may write the vote.
   void learn(Peer from, const Message& message);
 
-  // Two peers have refused this replica, so its data is to be set aside.
-  bool disowned() const { return disowned_by_.size() >= 2; }
+  // Its data is to be set aside. If that has no life, one peer's word shows that it is old.
+  bool disowned() const {
+    return disowned_by_.size() >= (is_known(state_.vote.origin.life) ? 2 : 1);
+  }
 
   // For `status`. Empty unless it has lately refused a peer, or been refused.
   std::string trouble(Now now) const;

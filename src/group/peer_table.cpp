@@ -162,6 +162,21 @@ bool PeerTable::is_left_to_others(Term term, Now now) const {
          });
 }
 
+std::optional<Name> PeerTable::keeper_of_farewell(Now now) const {
+  std::optional<Name> keeper;
+  Uptime heard_at = now.steady - timing::presence;
+  for (const auto& [node, peer] : entries_) {
+    // One that gives no branch is of an earlier release.
+    if (!peer.hello.verified || !peer.hello.branch || peer.hello_at <= heard_at ||
+        !may_propose(*state_.latest(), node)) {
+      continue;
+    }
+    keeper = {node, peer.hello.incarnation};
+    heard_at = peer.hello_at;
+  }
+  return keeper;
+}
+
 bool PeerTable::may_copy_from(NodeId node) const {
   const Config* config = state_.offered ? &*state_.offered : state_.latest();
   if (config == nullptr || !config->recovery || config->recovery->term == Term{}) return true;

@@ -52,6 +52,9 @@ class PeerTable {
   // Whether a peer that may not propose has promised a term past this one, while none is verified.
   bool is_left_to_others(Term term, Now now) const;
 
+  // S4. A peer that is in every roster, so that no term can verify this node again without it.
+  std::optional<Name> keeper_of_farewell(Now now) const;
+
   // I4. Not if its history may be of a branch that was abandoned.
   bool may_copy_from(NodeId node) const;
 

@@ -26,26 +26,34 @@ bool Replica::admits(Peer from, const Message& message, Now now) {
   return !brings_data || peers_.may_copy_from(node_of(from));
 }
 
-std::optional<Replica::Pledges> Replica::pledges() const {
+std::optional<Pledges> Replica::pledges() const {
   const Result<Vote> synced = deserialize<Vote>(state_.store.vote());
   if (!state_.trusted() || !synced || !synced->accepted) return std::nullopt;
   Pledges pledges{synced->promised, synced->accepted->term};
   for (const Config* config : {&*synced->accepted, state_.latest()}) {
     for (const Stream& stream : config->streams) {
-      if (!stream.closed) pledges.held[stream.id] = state_.store.held(stream.id).count;
+      if (!stream.closed) pledges.held.push_back({stream.id, state_.store.held(stream.id).count});
     }
   }
   return pledges;
 }
 
 void Replica::carry_on_from(const Pledges& pledges) {
-  const auto is_held = [this](const auto& each) {
-    return state_.store.held(each.first).count >= each.second;
+  const auto is_held = [this](const Pledges::Held& each) {
+    return state_.store.held(each.stream).count >= each.count;
   };
   state_.unbroken = state_.intact() && state_.vote.promised >= pledges.promised &&
                     state_.accepted_term() >= pledges.accepted &&
                     std::ranges::all_of(pledges.held, is_held);
-  if (state_.unbroken) RARE_PATH("replica: its disk failed, and lost nothing");
+  if (state_.unbroken) RARE_PATH("replica: its disk has lost nothing");
+}
+
+void Replica::take_leave(Now now) {
+  const std::optional<Pledges> left = stopped_ ? std::nullopt : pledges();
+  stop({ErrorCode::unavailable, "its node is stopping"});
+  const std::optional<Name> keeper = left ? peers_.keeper_of_farewell(now) : std::nullopt;
+  if (!keeper) return;
+  state_.send(peer_of(keeper->node), Farewell{state_.incarnation, keeper->incarnation, *left});
 }
 
 void Replica::on_message(Peer from, GroupMessage&& message, Now now) {
@@ -198,10 +206,19 @@ void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
                    clock_.on_hello(from, hello);
                    peers_.on_hello(from, hello, now);
                    silence_.on_hello(hello);
+                   farewells_.on_hello(from, hello);
                    proposer_.review_soon();
                  },
                  [&](Fetched& fetched) { fetcher_.on_fetched(from, fetched, now); },
-                 [&](Wedge& wedge) { terms_.on_wedge(wedge, now); },
+                 [&](Wedge& wedge) {
+                   farewells_.on_wedge(wedge);
+                   terms_.on_wedge(wedge, now);
+                 },
+                 [&](Farewell& farewell) { farewells_.on_farewell(from, farewell); },
+                 [&](Vouch& vouch) {
+                   if (vouch.to == state_.incarnation && !state_.trusted())
+                     carry_on_from(vouch.pledges);
+                 },
                  [&](Nack& nack) { proposer_.on_nack(nack); },
                  [&](Report& report) { terms_.on_report(from, std::move(report), now); },
                  [&](Install& install) { terms_.on_install(install.config); },

@@ -7,6 +7,7 @@
 //   Lives      keeps out what belongs to another life
 #pragma once
 
+#include "group/farewells.h"
 #include "group/fetcher.h"
 #include "group/lives.h"
 #include "group/publisher.h"
@@ -36,14 +37,12 @@ class Replica final : public Standing {
   // but still answers for all that is beneath its frontier.
   void stop(const Error& why) { stopped_ = why; }
 
-  // S3. What the disk of a trusted replica had synced when its store failed.
-  struct Pledges {
-    Term promised;
-    Term accepted;
-    std::map<StreamId, std::uint64_t> held;
-  };
+  // S3. Empty unless it is trusted. A later replica on the same disk carries on from them.
   std::optional<Pledges> pledges() const;
   void carry_on_from(const Pledges& pledges);
+
+  // S4. Its process is about to end. It stops, and leaves its pledges with one peer.
+  void take_leave(Now now);
 
   // A batch shows that its writer's link is overloaded. So that writer is not to blame if nothing
   // comes of its other streams, in any group.
@@ -113,6 +112,7 @@ class Replica final : public Standing {
   Proposer proposer_;
   Terms terms_{state_, peers_, silence_, proposer_};
   Lives lives_{state_, terms_};
+  Farewells farewells_{state_};
   Intake intake_{state_};
   Fetcher fetcher_{state_, peers_, intake_};
   Delivery delivery_{state_};

@@ -137,6 +137,7 @@ bool amend_roster(Config& config, const Amend& amend, const Circumstances& circu
 bool amend_dataset(Config& config, const Amend& amend) {
   bool changed = false;
   if (amend.settings && amend.settings->version > config.settings.version &&
+      amend.settings->groups.size() >= config.settings.groups.size() &&
       amend.settings->kind == config.settings.kind && has_sane_durations(*amend.settings)) {
     config.settings = *amend.settings;
     changed = true;

@@ -107,9 +107,9 @@ class HostedGroup final : private Store::Listener {
   std::unique_ptr<Parts> parts_;
   Phase phase_ = Phase::closed;
   Error failure_;
-  Life life_{};            // As last known, for while there is no replica.
-  bool outlived_ = false;  // Set until its folder has been set aside.
-  std::optional<protocol::Replica::Pledges> pledges_;  // Of the last replica, if its store failed.
+  Life life_{};                       // As last known, for while there is no replica.
+  bool outlived_ = false;             // Set until its folder has been set aside.
+  std::optional<Pledges> pledges_;    // Of the last replica, if its store failed.
   std::optional<Config> retired_by_;  // Set until the files are wiped and the store reopened.
   Uptime probe_at_ = long_ago;
   std::shared_ptr<void> alive_ = std::make_shared<char>();

@@ -139,6 +139,12 @@ void Node::on_disconnect(Peer peer, Now now) {
   for (const auto& [id, group] : schedule_.active()) group->on_disconnect(peer, now);
 }
 
+void Node::take_leave(Now now) {
+  for (const auto& [id, group] : schedule_.active()) {
+    if (protocol::Replica* replica = group->replica()) replica->take_leave(now);
+  }
+}
+
 Uptime Node::on_turn(Now now) { return schedule_.on_turn(now); }
 
 // A replica that catches up takes several times its share of a core.

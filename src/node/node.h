@@ -37,6 +37,9 @@ class Node final : public Machine {
   Uptime on_turn(Now now) override;
   bool on_live_path() const override;
 
+  // The process is about to end. Its replicas stop, so that their peers can vouch for their disks.
+  void take_leave(Now now);
+
   // For metrics and logs.
   std::map<GroupId, ReplicaStatus> status(Now now) const;
 

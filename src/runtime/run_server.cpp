@@ -149,10 +149,13 @@ Result<> run_node(const ClusterFile& cluster, NodeId id, const std::filesystem::
                                       .node = id,
                                       .disk_in_memory = in_memory,
                                       .hooks = with_core(hooks, cluster, *self)}));
-  TRY(loop->watch(stop_signals.get(), EventLoop::Interest::readable, [&] { loop->stop(); }));
-  const std::unique_ptr<Node> node =
-      TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(),
-                     {random_seed(), random_seed()}, loop->now()));
+  std::unique_ptr<Node> node;
+  TRY(loop->watch(stop_signals.get(), EventLoop::Interest::readable, [&] {
+    node->take_leave(loop->now());
+    loop->stop();
+  }));
+  node = TRY(Node::open(id, loop->network(), *disk, loop->workers(), random_seed(),
+                        {random_seed(), random_seed()}, loop->now()));
 
   // Only now, so that peers are refused at once while the log is being checked.
   Result<> listening = loop->listen(self->address);

@@ -163,6 +163,29 @@ struct Disown {
   Incarnation incarnation{};
 };
 
+// What a trusted replica's disk had synced when it stopped (S3, S4).
+struct Pledges {
+  struct Held {
+    StreamId stream{};
+    std::uint64_t count = 0;
+  };
+
+  Term promised;
+  Term accepted;
+  std::vector<Held> held;
+};
+
+// S4. From a replica that stops, to one peer; and from that peer to the replica's next incarnation.
+struct Farewell {
+  Incarnation from{};
+  Incarnation to{};
+  Pledges pledges;
+};
+struct Vouch {
+  Incarnation to{};
+  Pledges pledges;
+};
+
 struct Install {
   Config config;
 };
@@ -264,6 +287,6 @@ struct ReplicaStatus {
 
 using GroupMessage = std::variant<Append, RowUpdate, Open, Poll, Finish, Refused, Hello, Fetch,
                                   Fetched, Wedge, Nack, Report, Install, Committed, Create, Amend,
-                                  AskStatus, ReplicaStatus, Drop, Lacking, Disown>;
+                                  AskStatus, ReplicaStatus, Drop, Lacking, Disown, Farewell, Vouch>;
 
 }  // namespace freezeframe

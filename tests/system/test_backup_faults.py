@@ -92,7 +92,7 @@ def test_the_revision_of_a_backups_instant_is_the_same_once_restored(
         trio: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
     trio("dataset", "set", "live", "--max-skew", "10s")
     script = Script(trio)
-    script.save("early", time=now())
+    script.save("early")
     assert script.write(record("tardy", seq=1, time=now(-60)))["status"] == "late"
     backup = None
     for seq in itertools.count(2):

@@ -6,7 +6,7 @@ import pytest
 from disks import MB, fill, make_room
 from harness import Cluster, eventually
 from nodes import held_by, state_of, status
-from usage import EXPIRED, MakeCluster, digest, loaded, now, save
+from usage import EXPIRED, MakeCluster, digest, loaded, now, record, save, write
 
 
 def wait_until_stalled(cluster: Cluster) -> None:
@@ -78,6 +78,8 @@ def test_a_group_with_a_dead_node_outlasts_a_passing_disk_error(make_cramped: Ma
 
     def a_write_has_failed() -> bool:
         fill(cluster.data_dir(1), leaving=0)
+        # Records may be refused before any write fails, but a new writer needs a vote on disk.
+        write(cluster, record("relay"), args=("--wait", "200ms"))
         return time.monotonic() > began + 3 and "No space" in cluster.log(1)
 
     eventually(a_write_has_failed)

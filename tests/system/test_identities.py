@@ -167,3 +167,20 @@ def test_a_sensor_that_the_directory_lost_passes_its_records_to_no_other(cluster
     assert [row["values"] for row in rows(cluster, *read, "--sensors", "newcomer")] == [{"v": 7}]
     [lost] = rows(cluster, *read, "--sensors", "lost-1")
     assert (lost["stamp"], lost["values"]) == (stamp, {"c1": 5})
+
+
+def test_settings_that_the_directory_lost_come_back_from_the_groups(cluster: Cluster) -> None:
+    cluster("replace", "--after", "never")
+    cluster("dataset", "set", "live", "--retention", "1h")
+    stamp = save(cluster, "relay")
+    cluster.kill(2)
+    cluster("dataset", "set", "live", "--retention", "30d")
+    cluster("hold", "add", stamp, stamp, "--why", "a fault")
+    kill_nodes(cluster, 0)
+    cluster.wipe(1)
+    start_nodes(cluster, 1, 2)
+    eventually(lambda: "Recovered" in cluster(
+        "recover", "--trust-disks", "--yes", expect=None).stdout)
+
+    eventually(lambda: "30d" in cluster("dataset", "list").stdout)
+    assert stamp in cluster("hold", "list").stdout

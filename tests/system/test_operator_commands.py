@@ -1,10 +1,12 @@
 """An operator's commands do what they say, whatever else goes on meanwhile."""
 
+import signal
 import time
 from pathlib import Path
 
 from harness import PATIENCE_S, Cluster
-from usage import MakeCluster, load, within
+from nodes import settle, start_nodes
+from usage import MakeCluster, load, save, within
 
 
 def test_a_replacement_outlasts_the_drop_of_a_dataset(make_cluster: MakeCluster) -> None:
@@ -48,3 +50,15 @@ def test_init_does_not_call_a_cluster_with_a_lost_group_ready(cluster: Cluster) 
     cluster.up()
 
     assert "group 1 has lost the disks" in cluster("init", hosts, "--create", expect=4).stderr
+
+
+def test_a_node_can_be_restarted_while_another_of_its_group_is_dead(trio: Cluster) -> None:
+    save(trio, "relay")
+    trio.kill(2)
+    save(trio, "relay", 2)
+
+    trio.kill(1, signal.SIGTERM)
+    start_nodes(trio, 1)
+
+    settle(trio, 0, 1)
+    save(trio, "relay", 3)
