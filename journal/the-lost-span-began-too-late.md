@@ -10,6 +10,8 @@ What a source has heard and not offered holds the statement back. It is rewritte
 makes the span longer, and has a checksum against a torn write.
 
 A first version gave a span 30 s late after a run whose clock was that far ahead. So the marker also ties an unconfirmed clock to the monotonic one.
+And once such a clock had been set right, the statement, which was never before the start of the run, kept pace with the present. The stricter simulator
+found that. Moments are now kept by the monotonic clock too.
 
 **Tests.** `Spooled.TheLostSpan*`. The simulator stalls gateways' disks.
 

@@ -34,8 +34,14 @@ class Moments {
 
 class Safety {
  public:
+  // A moment, by the gateway's clock as it was then, and by one that never moves.
+  struct Heard {
+    Instant shown = beginning_of_time;
+    Uptime at = long_ago;
+  };
+
   // Every record that had been heard by `drained` has been offered by `now`.
-  void on_heard(Uptime now, Instant drained) { heard_.add(now, drained); }
+  void on_heard(Uptime now, Heard drained) { heard_.add(now, drained); }
 
   // Every record offered by then has its verdict.
   void on_answered(Uptime through) { raise(through); }
@@ -66,7 +72,7 @@ class Safety {
 
   // Every record that was offered by the one, or heard by the other, is safe.
   Uptime offered_through() const { return offered_through_; }
-  Instant heard_through() const { return heard_through_; }
+  Heard heard_through() const { return heard_through_; }
 
  private:
   struct Review {
@@ -79,13 +85,13 @@ class Safety {
     heard_through_ = heard_.take_through(through).value_or(heard_through_);
   }
 
-  Moments<Instant> heard_;
+  Moments<Heard> heard_;
   std::deque<Review> reviews_;
   std::uint64_t begun_ = 0;
   std::uint64_t ended_ = 0;
   std::uint64_t synced_ = 0;
   Uptime offered_through_ = long_ago;
-  Instant heard_through_ = beginning_of_time;
+  Heard heard_through_;
 };
 
 }  // namespace freezeframe::gateway

@@ -130,7 +130,11 @@ void Spool::flush(Uptime arrived_by, Uptime oldest_pending) {
   forget_before(oldest_pending);
   start_sync();
   const bool whole = !refused && !any_torn();
-  safety_.on_heard(now, context_.drained);
+  if (context_.drained != beginning_of_time) {
+    safety_.on_heard(now,
+                     {context_.drained - span_slack,
+                      context_.clock_read_at - (context_.clock - context_.drained) - span_slack});
+  }
   if (oldest_pending > long_ago) safety_.on_answered(std::min(now, oldest_pending - 1ns));
   if (whole) safety_.on_reviewed(arrived_by);
   const Uptime calm_at = std::max(retry_at_, closing_ ? long_ago : troubled_at_ + rest);
@@ -232,10 +236,11 @@ Result<> Spool::put_marker(Disk& disk, ByteSpan marker) {
   return disk.sync_folder("");
 }
 
+// If the clock has been moved since, the span must do for either.
 Instant Spool::heard_safely_through() const {
-  Instant through =
-      std::max(safety_.heard_through(), std::min(started_, context_.clock) + span_slack) -
-      span_slack;
+  Safety::Heard heard = safety_.heard_through();
+  if (heard.at <= started_at_) heard = {started_, started_at_};
+  Instant through = std::min(heard.shown, context_.clock_at(heard.at));
   for (const FilePtr& file : files_) {
     if (file->torn) through = std::min(through, file->heard_after);
   }
@@ -243,7 +248,7 @@ Instant Spool::heard_safely_through() const {
 }
 
 Statement Spool::statement() const {
-  return {std::min({heard_safely_through(), owed_from_, context_.clock}),
+  return {std::min(heard_safely_through(), owed_from_),
           context_.clock_confirmed ? beginning_of_time : context_.clock_at(Uptime{})};
 }
 

@@ -217,6 +217,17 @@ TEST_F(Spooled, TheLostSpanOutlastsALossOfPowerWhileSyncsStall) {
   EXPECT_LE(rig.add_gateway({near, far}).core().status().lost_span.value().from, lost_from);
 }
 
+TEST_F(Spooled, TheLostSpanGoesBackWithTheClock) {
+  rig.gateway_clock_error = 30s;
+  Station& first = rig.add_gateway({near, far});
+  first.per_poll = 0;
+  const Instant lost_from = rig.now();
+  send_for(first, 500);
+  first.kill();
+  rig.gateway_clock_error = {};
+  EXPECT_LE(rig.add_gateway({near, far}).core().status().lost_span.value().from, lost_from);
+}
+
 TEST_F(Spooled, TheLostSpanCoversWhatASourceHadNotOffered) {
   Station& first = rig.add_gateway({near, far});
   send_for(first, 300);
