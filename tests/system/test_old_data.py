@@ -130,3 +130,19 @@ def test_its_hold_outlasts_a_retention(old: Cluster) -> None:
     old("dataset", "set", "live", "--retention", "1s", "--yes")
     eventually(lambda: digests(old, later) == [EXPIRED] * 3)
     assert digests(old, hold["to"]) == held
+
+
+@written_by("5bf9aa5")
+def test_a_disk_from_before_the_upgrade_catches_up_after_a_power_loss(
+        old: Cluster, request: pytest.FixtureRequest, tmp_path: Path) -> None:
+    stamp = old.json("write", input='{"sensor": "relay", "values": {"tripped": false}}')["stamp"]
+    before = agreed_digests(old, stamp)
+    for node in old.nodes:
+        old.kill(node)
+    shutil.unpack_archive(request.node.callspec.params["old"], tmp_path / "again")
+    shutil.rmtree(old.data_dir(2))
+    (tmp_path / "again" / "node-2").rename(old.data_dir(2))
+
+    old.up()
+
+    eventually(lambda: digests(old, stamp) == before)
