@@ -247,12 +247,37 @@ and in one a writer gave up. The four clusters were separate, yet slowed in the 
 and the auditor's own commands took 4 s each meanwhile. Every answer in them was right. The limit was left as it is. The same
 seeds passed two at a time, which proves little, since a seed does not fix the timing.
 
+## A fifth: as strict as the promises
+
+The audit passed 14 runs of 15 on 5bf9aa5, which could lose data in a dozen ways. It made one clock wrong at a time, let no writer idle, and excused
+fifteen things that no promise does. Its [list](../tests/audit/PROMISES.md) now names each promise, its check, and all that is granted.
+
+| New fault or check | Showed on 5bf9aa5 |
+|---|---|
+| Two wrong clocks; a script on a node's wrong machine; a quiet dataset with a long retention | History deleted, records saved a day ahead, a group shut |
+| A script that starts thirty years behind | New records called `conflict` |
+| Holds near the horizon, and while a replica is away | A held span expired on two replicas |
+| Frames from the future for starting gateways, followed by the true ones | Saved, logged as `late`, and true frames in no log |
+| The late log, read at once after a verdict | It lacked the record |
+| Retries in a restored cluster | No answer |
+| An idle script; a read's latest time; the width of a reported span (timed) | On-time records late; a wait outstayed by a second; 15 s for a loss of 200 ms |
+| Drills: a move beside a rival; a script of late records | Frames kept twice; a picture held for the whole `lateness` |
+
+Some new checks passed on 5bf9aa5 too, and are seen to fail only in the planted records: `overloaded`, `out_of_order`, an effect whose cause was on its way, a backup's
+cut, and stalls behind one replica. The drill of full disks passed there in its one run.
+
+On the fixes it found a double free in a reader that sheds reads, a wait that a silent directory prolonged, and stamps half a second ahead that a leap second's allowance let through.
+It also found frames both saved and `future`, if a gateway started with its clock behind and that was set right before it reached the cluster.
+
+The auditor was wrong three times. It hung when a client crashed while waiting on the library's event. It took a warning of a gateway's "damaged" spool for a replica's damage.
+And its first two wrong clocks were half a second off for up to six seconds, which is long enough to be believed; they are now a second off.
+
 ## What it cannot see
 
-- Records that are counted as lost, since it never fills a gateway's memory; backups; `publish`; and HTTP.
+- Records that are counted as lost, since it never fills a gateway's memory; `publish`; and HTTP.
 - Archives, TLS, tags, tracked clocks and a device's own faults. Other system tests and the benchmarks cover them.
 - With `--cluster`, all clients share one machine and its clock, and a late frame is always excused, since the cuts are not known.
-- Whether a record with a time of its own was on time: from outside, nobody knows when it reached the gateway.
+- Whether a busy script's record was on time: from outside, nobody knows when it reached the gateway.
 - The logical counter, which JSON does not show. A cause and its effect may share a nanosecond.
 - Verdicts that only C++ shows, such as those of a former run's spool; and a pair's untimed records, which no command can send.
-- Full load. It offers 200,000 records a second, a two-hundredth of the reference load, and judges only the median lag and stalls of a second.
+- Full load. It offers 200,000 records a second, a two-hundredth of the reference load, and judges lag and stalls only when timed.

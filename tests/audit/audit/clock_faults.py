@@ -10,7 +10,8 @@ DEAD_BATTERY_S = -30 * 365 * DAY_S
 
 
 def _gross(scene: Scene) -> float:
-    return scene.draw.choice([0.5, 30, 3600, DAY_S, DAY_S, -30, -DAY_S])
+    """Two clocks that keep an offset for ten times its size are believed. No fault lasts 10 s."""
+    return scene.draw.choice([1, 30, 3600, DAY_S, DAY_S, -30, -DAY_S])
 
 
 def step_clock(scene: Scene) -> None:
