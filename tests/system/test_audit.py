@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import PROGRAM, ROOT
+from known_bugs import known_bug
 
 AUDIT = ROOT / "tests" / "audit"
 sys.path.insert(0, str(AUDIT))
@@ -18,9 +19,8 @@ from audit.record import Backup, Hold, Ill, Lags, Read, Record, Row, Write  # no
 
 S = 10**9
 
-# These show known issues, so the other runs leave them out.
-FAULTS_OF_KNOWN_ISSUES = [
-    "start_gateway_with_wrong_clock", "start_group_with_wrong_clocks", "step_two_clocks"]
+# It shows a known issue, so the other runs leave it out.
+NO_RIGHT_CLOCK = "start_group_with_no_right_clock"
 
 
 def audit(folder: Path, *options: str) -> None:
@@ -30,7 +30,12 @@ def audit(folder: Path, *options: str) -> None:
 
 @pytest.mark.parametrize("seed", ["1", "6"])  # The second has a retention, and replaces unasked.
 def test_every_promise_holds_through_every_kind_of_fault(tmp_path: Path, seed: str) -> None:
-    audit(tmp_path, "--seed", seed, "--without", *FAULTS_OF_KNOWN_ISSUES)
+    audit(tmp_path, "--seed", seed, "--without", NO_RIGHT_CLOCK)
+
+
+@known_bug("a group that restarts with no right clock takes their time, though its clients know")
+def test_a_group_with_no_right_clock_saves_nothing_ahead(tmp_path: Path) -> None:
+    audit(tmp_path, "--seed", "1", "--only", NO_RIGHT_CLOCK)
 
 
 class Example(Record):

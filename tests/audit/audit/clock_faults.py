@@ -48,12 +48,23 @@ def step_two_clocks(scene: Scene) -> None:
         scene.lasts("they run on")
 
 
-def start_group_with_wrong_clocks(scene: Scene) -> None:
+def _start_group(scene: Scene) -> None:
     """As after a power loss. No replica that ran on can say how much time has passed."""
+    with dead(scene, scene.roster):
+        scene.lasts(f"{scene.roster} are dead")
+    time.sleep(2)
+
+
+def start_group_with_wrong_clocks(scene: Scene) -> None:
     with wrong_clocks(scene, scene.draw.sample(scene.roster, 2), _gross(scene)):
-        with dead(scene, scene.roster):
-            scene.lasts(f"{scene.roster} are dead")
-        time.sleep(2)
+        _start_group(scene)
+
+
+def start_group_with_no_right_clock(scene: Scene) -> None:
+    """Only its clients know the time."""
+    odd, *others = scene.draw.sample(scene.roster, 3)
+    with wrong_clocks(scene, others, 30), wrong_clocks(scene, [odd], scene.draw.choice([-30, 30])):
+        _start_group(scene)
 
 
 def step_clocks_in_turn(scene: Scene) -> None:

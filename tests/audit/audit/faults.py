@@ -253,7 +253,7 @@ OUTAGES: list[Fault] = [
     *PAIR_IN_OUTAGES, kill_nodes, kill_cluster, kill_cluster_as_writers_start, fill_disks,
     cut_links, retention_faults.keep_more_in_an_outage, clock_faults.step_two_clocks,
     clock_faults.step_clocks_in_turn, clock_faults.start_group_with_wrong_clocks,
-    pair_faults.start_gateway_with_wrong_clock]
+    clock_faults.start_group_with_no_right_clock, pair_faults.start_gateway_with_wrong_clock]
 
 KEEPING: list[Callable[[ClientScene], None]] = [
     retention_faults.add_hold, retention_faults.hold_what_is_expiring, retention_faults.drop_hold,
@@ -273,11 +273,13 @@ CLIENT_FAULTS: list[Callable[[ClientScene], None]] = [
     *PAIR_FAULTS, *KEEPING, kill_writer, pause_writer, revive_writer, pause_array_writer,
     move_sensors, move_beside_a_second_writer, change_lateness]
 
+# Each says which clocks are wrong together, and so what could tell the time. They never overlap.
 CLOCK_FAULTS: list[Fault] = [
     clock_faults.step_clock, clock_faults.start_node_with_wrong_clock,
     clock_faults.start_scripts_with_wrong_clock, clock_faults.start_script_on_wrong_machine,
     clock_faults.step_two_clocks, clock_faults.step_clocks_in_turn, pair_faults.step_gateway_clock,
-    clock_faults.start_group_with_wrong_clocks, pair_faults.start_gateway_with_wrong_clock]
+    clock_faults.start_group_with_wrong_clocks, pair_faults.start_gateway_with_wrong_clock,
+    clock_faults.start_group_with_no_right_clock]
 
 # The changelog lists what these do to 0.2.0 and earlier, so they wait for the end of an upgrade.
 FOR_THIS_RELEASE: list[Fault] = [
@@ -287,7 +289,8 @@ FOR_THIS_RELEASE: list[Fault] = [
     pair_faults.hold_a_frame_from_the_future, pair_faults.send_the_future_to_starting_gateways,
     pair_faults.kill_gateways_before_they_connect, retention_faults.hold_what_is_expiring,
     retention_faults.keep_more_without_a_replica, retention_faults.keep_more_in_an_outage,
-    retention_faults.change_retention, clock_faults.start_group_with_wrong_clocks]
+    retention_faults.change_retention, clock_faults.start_group_with_wrong_clocks,
+    clock_faults.start_group_with_no_right_clock]
 
 
 def possible_faults(site: Site) -> list[Fault]:

@@ -12,8 +12,8 @@ from typing import Any
 
 from .backups import read_restored
 from .chains import write_chains
-from .faults import (BACKUPS, BAD_DISKS, CLIENT_FAULTS, FOR_THIS_RELEASE, ONE_REPLICA, OUTAGES,
-                     PAIR_FAULTS, UNFELT, Fault, possible_faults)
+from .faults import (BACKUPS, BAD_DISKS, CLIENT_FAULTS, CLOCK_FAULTS, FOR_THIS_RELEASE, ONE_REPLICA,
+                     OUTAGES, PAIR_FAULTS, UNFELT, Fault, possible_faults)
 from .fleet import Fleet
 from .frames import ARRAYS, NEVER, PMUS, Failure
 from .jobs import Worker, start, wait_for
@@ -229,13 +229,14 @@ class Trial:
         self.record.lags.graces.append((self.record.wall(began), time.time_ns()))
 
     def _deal(self) -> list[Fault]:
-        """Up to four faults to overlap, with one bad disk at most."""
+        """Up to four faults to overlap, with one bad disk and one fault of clocks at most."""
         faults: list[Fault] = []
         for _ in range(self._draw.randint(2, 4)):
             if not self._deck:
                 self._deck = self._possible()
                 self._draw.shuffle(self._deck)
-            if self._deck[-1] not in BAD_DISKS or not set(faults) & set(BAD_DISKS):
+            if not any(self._deck[-1] in kind and set(faults) & set(kind)
+                       for kind in (BAD_DISKS, CLOCK_FAULTS)):
                 faults.append(self._deck.pop())
         return faults
 
