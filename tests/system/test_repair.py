@@ -2,28 +2,32 @@
 
 import time
 
-from harness import Cluster
-from nodes import dead, settle, status
+from harness import Cluster, eventually
+from nodes import dead, status
 from usage import load
 
 
-def test_a_damaged_block_that_no_peer_has_is_mended_or_reported(trio: Cluster) -> None:
-    with dead(trio, 0):  # It takes its first horizon later, so its first block is unlike theirs.
-        trio("dataset", "set", "live", "--retention", "1h", "--yes")
-        time.sleep(1)
-    settle(trio)
-    time.sleep(1)
-    load(trio, 400, 1000, seconds=7).wait()
+def test_a_damaged_block_that_no_peer_has_stays_named(trio: Cluster) -> None:
+    folders = [trio.data_dir(node) / "group-0" / "history" for node in trio.nodes]
+
+    def shared_blocks() -> set[str]:
+        return set.intersection(*({file.name for file in each.glob("*")} for each in folders))
+
+    writer = load(trio, 400, 1000)
+    eventually(lambda: len(shared_blocks()) > 2, 180)
+    name = min(shared_blocks(), key=lambda each: (folders[0] / each).stat().st_mtime_ns)
+    writer.kill()
 
     with dead(trio, 0):
-        own, *others = (sorted((trio.data_dir(node) / "group-0" / "history").iterdir())
-                        for node in trio.nodes)
-        shared = {file.name for files in others for file in files}
-        block = next((file for file in own if file.name not in shared), own[0])
-        with open(block, "r+b") as file:
+        for folder in folders[1:]:
+            (folder / name).unlink()
+        with open(folders[0] / name, "r+b") as file:
             file.seek(1000)
             file.write(b"damage")
-    time.sleep(20)  # It is found, and then must not be forgotten.
 
-    named = "damaged" in str(status(trio)["warnings"])
-    assert named or not block.exists() or b"damage" not in block.read_bytes()
+    def is_named() -> bool:
+        return any("node 0" in each and name in each for each in status(trio)["warnings"])
+
+    eventually(is_named)
+    time.sleep(8)  # It has tried a whole base from each replica by now.
+    eventually(is_named, 20)
