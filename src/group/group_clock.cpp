@@ -114,7 +114,9 @@ void GroupClock::begin(Now now) {
   const Duration dissent = is_credible(offsets.front()) ? middle - offsets.front() : 0ns;
   const Instant time = instant_at(middle, now);
   const bool disputed = !is_credible(middle) || is_disputed(time, dissent, now);
-  const bool waits = disputed || lacks_a_witness(time, now);
+  // A clock that is plainly wrong does not second the other two.
+  const Duration slack = is_credible(offsets.front()) ? timing::long_outage : skew_allowed();
+  const bool waits = disputed || lacks_a_witness(time, slack, now);
   client_clock_ = beginning_of_time;
   if (waits) {
     RARE_PATH("clock: a group starts in doubt");
@@ -127,7 +129,7 @@ void GroupClock::begin(Now now) {
 // A client can settle a small difference. It may be on a wrong machine, so not a large one; and in
 // a new group that is taken for one clock that was never set.
 bool GroupClock::is_disputed(Instant time, Duration dissent, Now now) {
-  if (dissent <= std::max(state_.current->settings.max_skew, 2 * timing::jump_min)) return false;
+  if (dissent <= skew_allowed()) return false;
   if (dissent > timing::clocks_differ) return state_.current->bound > beginning_of_time;
   if (client_clock_ > time - dissent / 2) return false;
   contradicted_ |= is_a_time(client_clock_);
@@ -136,16 +138,21 @@ bool GroupClock::is_disputed(Instant time, Duration dissent, Now now) {
 
 // Nodes that all boot with a wrong date take it for a long outage. A client may know better, and a
 // time server may yet set them right.
-bool GroupClock::lacks_a_witness(Instant time, Now now) {
+bool GroupClock::lacks_a_witness(Instant time, Duration slack, Now now) {
   const Instant bound = state_.current->bound;
-  if (bound == beginning_of_time || time <= bound + timing::long_outage) return false;
+  if (bound == beginning_of_time || time <= bound + slack) return false;
   const auto agrees = [&](Instant clock) {
-    return clock > time - timing::long_outage && clock < time + timing::long_outage;
+    return clock > time - slack && clock < time + timing::long_outage;
   };
   if (agrees(client_clock_) || agrees(awaited_)) return false;
-  RARE_PATH("clock: a long outage awaits a witness");
+  RARE_PATH("clock: an outage awaits a witness");
   contradicted_ |= client_clock_ >= bound && client_clock_ < time;
-  return contradicted_ || now.steady < working_since_ + timing::long_outage;
+  const Duration waited = now.steady - working_since_;
+  return contradicted_ || waited < std::min(time - bound - waited, timing::long_outage);
+}
+
+Duration GroupClock::skew_allowed() const {
+  return std::max(state_.current->settings.max_skew, 2 * timing::jump_min);
 }
 
 // C3. Clocks that were behind do get set right, so a jump is followed once it has lasted.

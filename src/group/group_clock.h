@@ -53,7 +53,8 @@ class GroupClock {
   void inherit(Now now);
   void begin(Now now);
   bool is_disputed(Instant time, Duration dissent, Now now);
-  bool lacks_a_witness(Instant time, Now now);
+  bool lacks_a_witness(Instant time, Duration slack, Now now);
+  Duration skew_allowed() const;
   void set_first_ceiling(Duration offset, bool cold, Now now);
   void rise(Now now);
 
