@@ -172,10 +172,11 @@ struct ImportedRows {
   std::uint32_t count = 0;
   SensorTime first;
   SensorTime last;
-  std::uint64_t hash = 0;        // Of the rows, in any order.
-  std::uint64_t first_hash = 0;  // Of the earliest alone.
-  std::uint32_t session = 0;     // Of their keys.
-  bool saved = false;            // Until all are, the archive cannot be finished.
+  std::uint64_t hash = 0;                  // Of the rows, in any order.
+  std::uint64_t first_hash = 0;            // Of the earliest alone.
+  std::uint32_t session = 0;               // Of their keys.
+  bool saved = false;                      // Until all are, the archive cannot be finished.
+  std::optional<std::uint64_t> last_hash;  // Of the latest alone.
 };
 
 // All of a dataset but its sensors.

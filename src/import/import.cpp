@@ -68,18 +68,27 @@ void note_strays(const Recording& sorted, std::vector<std::string>& notes) {
       sorted.size() - (last - first)));
 }
 
-// An open archive cannot be read, so nothing shows which of the rows in that span it has. A table
-// has no name, and the next may start at the time at which one ended.
-Result<> check_is_another_file(const ImportedRows& earlier, const ImportedRows& rows,
-                               bool touches) {
-  if (std::filesystem::path(earlier.origin).filename() !=
-          std::filesystem::path(rows.origin).filename() ||
-      (touches && rows.origin == unnamed_origin))
-    return {};
+bool overlap(const ImportedRows& one, const ImportedRows& other) {
+  return one.first <= other.last && other.first <= one.last;
+}
+
+bool only_touch(const ImportedRows& one, const ImportedRows& other) {
+  return (one.first == other.last || one.last == other.first) &&
+         (one.first != other.first || one.last != other.last);
+}
+
+// A table has no name.
+bool have_one_name(const ImportedRows& one, const ImportedRows& other) {
+  return one.origin != unnamed_origin && std::filesystem::path(one.origin).filename() ==
+                                             std::filesystem::path(other.origin).filename();
+}
+
+// An open archive cannot be read, so nothing shows which rows of that span it has.
+tl::unexpected<Error> fail_for_doubles(const ImportedRows& earlier, const ImportedRows& rows) {
   return fail(ErrorCode::unsafe,
-              "{} has rows in the span of the {} that came from {}, but some of those are changed "
-              "or gone. An archive cannot take rows back: import into a new one, or only the rows "
-              "after {}",
+              "{} has rows in the span of the {} that came from {}, but not all of those, so some "
+              "could be stored twice. Give that file again just before it, or import only the "
+              "rows after {}, or into a new archive",
               rows.origin, earlier.count, earlier.origin, format_instant(as_instant(earlier.last)));
 }
 
@@ -101,7 +110,8 @@ class Import {
         kept_bytes += recording.values.size() + recording.size() * sizeof(SensorTime);
         TRY(survey(std::move(recording), existing, input));
       }
-      if (kept_bytes > kept_bytes_max && &source != &sources_.back()) input.recordings.clear();
+      if (kept_bytes > kept_bytes_max && &source != &sources_.back() && !input.trimmed)
+        input.recordings.clear();
     }
     if (sensors_.empty()) return fail(ErrorCode::invalid, "there is nothing to import");
     return {};
@@ -154,6 +164,7 @@ class Import {
   struct Input {
     std::vector<Part> parts;
     std::vector<Recording> recordings;  // One for each part, unless they were dropped.
+    bool trimmed = false;  // Of rows that an earlier input has, so it cannot just be read again.
   };
 
   Result<> survey(Recording recording, const Dataset* existing, Input& input) {
@@ -162,14 +173,12 @@ class Import {
         recording.sensor.name, recording.origin, recording.sensor.channels.size(), 0, 0,
         end_of_time,           beginning_of_time};
     std::set<std::uint64_t> held;  // The hashes of the earlier pieces that it holds whole.
-    for (ImportPiece& piece : TRY(cut_into_pieces(std::move(recording), imports_[sensor]))) {
+    for (ImportPiece& piece : cut(std::move(recording), sensor, input)) {
       if (piece.known) held.insert(piece.rows.hash);
-      if (!piece.known) TRY(add_import(sensor, piece.rows, held));
+      if (!piece.known) TRY(add_import(sensor, piece, held));
       const bool copy = !seen_.emplace(sensor, piece.rows.session, piece.rows.hash).second;
       if (copy) {
-        report_.notes.push_back(
-            fmt::format("{}: {} rows of '{}' are those of an earlier file, and are stored once",
-                        shown.origin, piece.rows.count, shown.sensor));
+        note_copies(shown.origin, piece.rows.count, shown.sensor);
       } else {
         note_strays(piece.recording, report_.notes);
         shown.rows += piece.rows.count;
@@ -179,6 +188,7 @@ class Import {
       }
       double& rate = sensors_[sensor].timing.rate;
       if (rate == 0) rate = usual_rate(piece.recording);
+      places_[{sensor, piece.rows.hash}] = {inputs_.size() - 1, input.parts.size()};
       input.parts.push_back({sensor, std::move(piece.rows), copy});
       input.recordings.push_back(std::move(piece.recording));
     }
@@ -187,20 +197,60 @@ class Import {
     return {};
   }
 
+  // Null unless an input of this run has those rows, and is in memory.
+  const Recording* at_hand(std::size_t sensor, const ImportedRows& rows) const {
+    const auto place = places_.find({sensor, rows.hash});
+    if (place == places_.end()) return nullptr;
+    const auto [input, part] = place->second;
+    return part < inputs_[input].recordings.size() ? &inputs_[input].recordings[part] : nullptr;
+  }
+
+  // Its new rows are only those that no earlier input has.
+  std::vector<ImportPiece> cut(Recording recording, std::size_t sensor, Input& input) {
+    std::vector<ImportPiece> pieces = cut_into_pieces(std::move(recording), imports_[sensor]);
+    if (pieces.back().known) return pieces;
+    std::size_t dropped = 0;
+    for (const ImportedRows& other : imports_[sensor]) {
+      const auto is_other = [&](const ImportPiece& piece) { return piece.rows.hash == other.hash; };
+      if (!overlap(other, pieces.back().rows) || std::ranges::any_of(pieces, is_other)) continue;
+      if (const Recording* rows = at_hand(sensor, other))
+        dropped += drop_rows_of(*rows, pieces.back().recording);
+    }
+    if (dropped == 0) return pieces;
+    ImportPiece rest = std::move(pieces.back());
+    pieces.pop_back();
+    input.trimmed = true;
+    note_copies(rest.rows.origin, dropped, sensors_[sensor].name);
+    if (rest.recording.size() == 0) return pieces;
+    for (ImportPiece& piece : cut_into_pieces(std::move(rest.recording), imports_[sensor])) {
+      if (!piece.known) piece.rows.session = std::max(piece.rows.session, rest.rows.session);
+      pieces.push_back(std::move(piece));
+    }
+    return pieces;
+  }
+
+  void note_copies(const std::string& origin, std::size_t count, const std::string& sensor) {
+    report_.notes.push_back(
+        fmt::format("{}: {} rows of '{}' are those of an earlier file, and are stored once", origin,
+                    count, sensor));
+  }
+
   // A file may start at the time at which the last one ended. More than that suggests two sources.
-  Result<> add_import(std::size_t sensor, const ImportedRows& rows,
+  Result<> add_import(std::size_t sensor, const ImportPiece& piece,
                       const std::set<std::uint64_t>& held) {
+    const ImportedRows& rows = piece.rows;
     std::vector<ImportedRows>& earlier = imports_[sensor];
     const ImportedRows* overlapped = nullptr;
     for (const ImportedRows& other : earlier) {
-      if (other.first > rows.last || rows.first > other.last) continue;
+      if (!overlap(other, rows)) continue;
       overlapped = &other;
-      const bool touches = rows.first == other.last || rows.last == other.first;
-      const bool same_span = rows.first == other.first && rows.last == other.last;
       if (held.contains(other.hash)) continue;
-      if (std::cmp_less(&other - earlier.data(), noted_[sensor]))
-        TRY(check_is_another_file(other, rows, touches && !same_span));
-      if (options_.one_source || other.origin == rows.origin || (touches && !same_span)) continue;
+      const bool touches = only_touch(other, rows);
+      const bool allowed = options_.one_source || other.origin == rows.origin || touches;
+      const bool may_double = have_one_name(other, rows) ||
+                              holds_an_end_of(piece.recording, other) || (allowed && !touches);
+      if (may_double && at_hand(sensor, other) == nullptr) return fail_for_doubles(other, rows);
+      if (allowed) continue;
       return fail(
           ErrorCode::invalid,
           "{} and {} have different rows for the same span of sensor '{}'. If they have two "
@@ -249,7 +299,6 @@ class Import {
         const auto noted = existing->imports.find(registered->id);
         if (noted != existing->imports.end()) imports_.back() = noted->second;
       }
-      noted_.push_back(imports_.back().size());
     }
     SensorSpec& sensor = sensors_[found->second];
     auto common = formats::common_channels(sensor.channels, given.channels);
@@ -299,7 +348,7 @@ class Import {
       if (formats::common_channels(channels, recording.sensor.channels) != channels) {
         return changed();
       }
-      auto pieces = TRY(cut_into_pieces(std::move(recording), imports_[sensor->second]));
+      auto pieces = cut_into_pieces(std::move(recording), imports_[sensor->second]);
       for (ImportPiece& piece : pieces) {
         if (recordings.size() == input.parts.size()) return changed();
         const Part& part = input.parts[recordings.size()];
@@ -352,7 +401,8 @@ class Import {
   std::vector<SensorSpec> sensors_;
   std::unordered_map<std::string, std::size_t> sensor_by_name_;
   std::vector<std::vector<ImportedRows>> imports_;  // Of each sensor, those to come included.
-  std::vector<std::size_t> noted_;                  // How many of those are from earlier runs.
+  // By sensor and hash, the input and the part.
+  std::map<std::pair<std::size_t, std::uint64_t>, std::pair<std::size_t, std::size_t>> places_;
   std::set<std::tuple<std::size_t, std::uint32_t, std::uint64_t>> seen_;  // Sensor, session, hash.
   ImportReport report_;
   std::atomic<std::uint64_t> saved_ = 0;

@@ -12,9 +12,14 @@ struct ImportPiece {
 };
 
 // Cuts `recording`, which is in file order, into each of `earlier` that it holds whole, and then
-// the rest. `earlier` are its sensor's, oldest first. Fails with `unsafe` if the rest is a changed
-// version of one of them.
-Result<std::vector<ImportPiece>> cut_into_pieces(formats::Recording recording,
-                                                 std::span<const ImportedRows> earlier);
+// the rest. `earlier` are its sensor's, oldest first.
+std::vector<ImportPiece> cut_into_pieces(formats::Recording recording,
+                                         std::span<const ImportedRows> earlier);
+
+// Whether it has the first or the last of those rows.
+bool holds_an_end_of(const formats::Recording& recording, const ImportedRows& rows);
+
+// Takes out one row for each that `other` has too. Both are sorted. Gives how many.
+std::size_t drop_rows_of(const formats::Recording& other, formats::Recording& recording);
 
 }  // namespace freezeframe

@@ -195,7 +195,9 @@ def test_the_first_sample_is_at_the_time_that_its_file_gives(trio: Cluster) -> N
 
 @pytest.mark.parametrize("seconds, name, flags", [
     (range(2, 8), "copy/log.csv", ["--sensor", "log"]), (range(7, 9), "log.csv", []),
-    (range(2, 12), "log.csv", ["--sensor", "log"]), (range(1, 3), "log.csv", [])])
+    (range(2, 12), "log.csv", ["--sensor", "log"]), (range(1, 3), "log.csv", []),
+    (range(5, 12), "log (1).csv", ["--sensor", "log"]), (range(2, 4), "b.csv", ["--sensor", "log"]),
+    (range(7, 9), "b.csv", ["--sensor", "log"])])
 def test_a_log_that_lost_rows_is_refused_however_it_is_given(
         trio: Cluster, seconds: range, name: str, flags: list[str]) -> None:
     def log(rows: range, name: str = "log.csv") -> object:
@@ -208,6 +210,20 @@ def test_a_log_that_lost_rows_is_refused_however_it_is_given(
     trio("import", log(seconds, name), "--dataset", "a", *flags, expect=8)
     trio("import", log(range(8, 10)), "--dataset", "a")
     assert [each["values"]["v"] for each in archived(trio, "a")] == list(range(10))
+
+
+@pytest.mark.parametrize("steps", [["ab", "ab"], ["a", "ab", "abc"], ["ba", "bac"]])
+def test_rows_that_files_share_are_stored_once(trio: Cluster, steps: list[str]) -> None:
+    spans = {"a": range(20), "b": range(5, 30), "c": range(29, 32)}
+    for name, rows in spans.items():
+        (trio.dir / f"{name}.csv").write_text(
+            "time,v\n" + "".join(f"2020-01-01T00:00:{n:02}Z,{n}\n" for n in rows))
+    for names in steps:
+        trio("import", *(trio.dir / f"{name}.csv" for name in names), "--dataset", "a", "--sensor",
+             "p", "--keep-open")
+    trio("dataset", "finish", "a")
+    assert [each["values"]["v"] for each in archived(trio, "a")] == [
+        *range(32 if "c" in steps[-1] else 30)]
 
 
 def test_an_amendments_trigger_changes_no_earlier_export(trio: Cluster) -> None:
