@@ -40,9 +40,10 @@ bool ChangeWatch::has_lapsed_by(Instant arrival) const {
   return last_ && arrival - last_arrival_ > silence_max_;
 }
 
-// Frames that were only delayed, or only mistimed, hide nothing.
+// Frames that were only delayed, or only mistimed, hide nothing. Those of one read share an
+// arrival.
 bool ChangeWatch::lapses(const Frame& frame, Instant arrival) const {
-  if (!last_ || (live_ && !has_lapsed_by(arrival))) return false;
+  if (!last_ || (live_ && arrival != last_arrival_ && !has_lapsed_by(arrival))) return false;
   if (std::max(frame.fraction, last_->fraction) >= config_->time_base)
     return has_lapsed_by(arrival);
   const Duration step =

@@ -110,7 +110,7 @@ bool StreamDecoder::defer(const ConfigPtr& second, Instant arrival) {
       retold_ ? !retellings_.back().covers(*second) : !second_ || *second_ != *second;
   const bool may_follow = options_.live && (!config_ || !retellings_.empty());
   if (needs_config3_ ? !is_news && !in_doubt_ : !is_news || !may_follow) return false;
-  if (!in_doubt_) release_held();
+  if (!in_doubt_) drop_held();
   in_doubt_ = true;
   deferred_ = second;
   deferred_arrival_ = arrival;
@@ -141,13 +141,14 @@ void StreamDecoder::need_config3() {
 
 void StreamDecoder::interrupt() {
   if (deferred_) needs_config3_ ? forget_deferred() : accept_deferred();
-  if (!in_doubt_) release_held();
+  if (!in_doubt_) drop_held();
   in_doubt_ = interrupted_ = true;
 }
 
 void StreamDecoder::apply(const ConfigPtr& config, Instant arrival) {
   if (!config_ || *config != *config_) {
-    if (!in_doubt_) release_held();
+    // No frame has confirmed the last configuration.
+    if (!in_doubt_) retells(*config_, *config) ? release_held() : drop_held();
     change_to(config, arrival);
   } else if (in_doubt_) {
     for (const HeldFrames::Held& held : held_.all()) {

@@ -13,6 +13,7 @@ struct CsvColumns {
   };
 
   std::vector<std::size_t> time;
+  bool dates_alone = false;         // It was not given, and has no time of day.
   std::optional<Zone> zone;         // If the time's heading names one.
   std::uint32_t time_base = 1;      // If the heading of a fraction shows it.
   std::vector<std::size_t> sensor;  // Their cells, joined by '/', name each row's sensor.

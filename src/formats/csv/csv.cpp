@@ -244,6 +244,19 @@ std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header
   return notes;
 }
 
+// The time of day may be in a column that nothing marks as one, such as "0815" or "hour ending".
+Result<> check_dates_suffice(const CsvHeader& header, const CsvColumns& columns,
+                             const Recording& recording) {
+  if (!columns.dates_alone) return {};
+  std::vector<SensorTime> days = recording.times;
+  std::ranges::sort(days);
+  if (std::ranges::adjacent_find(days) == days.end()) return {};
+  return fail(ErrorCode::invalid,
+              "{} has only dates, and several rows share one: add their times of day, as in "
+              "08:15:00, or give --time {} to put them all at midnight",
+              describe_column(header, columns.time[0]), columns.time[0] + 1);
+}
+
 void note_stat(const StatCounts& stat, std::vector<std::string>& notes) {
   if (stat.bad > 0)
     notes.push_back(
@@ -301,6 +314,7 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
       return fail_for_mixed_sources(
           header, columns.values[channel - recording.sensor.channels.data()].column);
     }
+    TRY(check_dates_suffice(header, columns, recording));
     TRY(apply_unit_column(recording));
     apply_stat_column(recording, stat);
   }

@@ -74,7 +74,8 @@ class PieceParser {
       return (parse_value(cell, columns_.style).kind & (CellValue::other | CellValue::missing)) ==
              0;
     };
-    return std::ranges::any_of(row[0], [](char c) { return c >= 'a' && c <= 'z'; }) &&
+    return !row[0].ends_with('!') && !row[0].ends_with('?') &&
+           std::ranges::any_of(row[0], [](char c) { return c >= 'a' && c <= 'z'; }) &&
            std::ranges::none_of(row, is_value);
   }
 

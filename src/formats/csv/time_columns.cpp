@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <map>
 #include <regex>
 
 #include "base/fail.h"
@@ -66,10 +67,11 @@ Result<> check_is_the_only_time(const CsvHeader& header, const Indexes& pair) {
                 describe_column(header, pair[1]), pair[0] + 1, pair[1] + 1);
   }
   for (std::size_t column = 0; column < header.headings.size(); ++column) {
-    const bool counts =
-        time_name_rank(header.headings[column].name) > 0 && header.mostly(column, [](auto cell) {
-          return parse_decimal(cell) && looks_like_time(cell);
-        });
+    const bool counts = (time_name_rank(header.headings[column].name) > 0 ||
+                         header.headings[column].unit.empty()) &&
+                        header.mostly(column, [](auto cell) {
+                          return parse_decimal(cell) && looks_like_time(cell);
+                        });
     if (std::ranges::count(pair, column) > 0 || (!counts && !header.mostly(column, is_moment)))
       continue;
     return fail(
@@ -106,6 +108,19 @@ bool never_falls(const CsvHeader& header, std::size_t column) {
     }
   }
   return !numbers.empty() && std::ranges::is_sorted(numbers) && numbers.front() != numbers.back();
+}
+
+Result<> check_unit_agrees(const CsvHeader& header, std::size_t column, TimeUnit given) {
+  static const std::map<std::string, TimeUnit> units{{"s", TimeUnit::s},
+                                                     {"ms", TimeUnit::ms},
+                                                     {"us", TimeUnit::us},
+                                                     {"µs", TimeUnit::us},
+                                                     {"ns", TimeUnit::ns}};
+  const auto headed = units.find(header.headings[column].unit);
+  if (headed == units.end() || headed->second == given) return {};
+  return fail(ErrorCode::invalid,
+              "{} is in {}, but --time-unit says otherwise: correct that, or give --time {} too",
+              describe_column(header, column), headed->first, column + 1);
 }
 
 // --time-unit says that some column counts time, but not which. A number of samples rises too.
@@ -330,6 +345,8 @@ Result<> choose_columns(const CsvHeader& header, const FileOptions& options, Csv
                 "and its time of day",
                 describe_column(header, columns.time[0]), describe_column(header, columns.time[1]));
   }
+  columns.dates_alone = holds_only_dates(header, columns.time[0]);
+  if (options.time_unit) TRY(check_unit_agrees(header, columns.time[0], *options.time_unit));
   if (options.time_unit) TRY(check_counts_time(header, columns.time[0]));
   TRY(check_no_clock_is_missed(header, columns.time[0]));
   TRY(check_no_part_is_missed(header, columns));

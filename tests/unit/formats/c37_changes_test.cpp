@@ -134,6 +134,17 @@ TEST(Changes, FramesBeforeABreakAreNotReadByWhatComesAfterIt) {
   }
 }
 
+TEST(Changes, AConfigurationThatNoFrameConfirmsDescribesNothingBeforeIt) {
+  Wire wire;
+  wire.report(3);
+  for (const int scale : {4, 5}) {
+    wire.scales[0] = scale;
+    wire.configure();
+  }
+  wire.report(2);
+  EXPECT_EQ(wire.finish(), 2);
+}
+
 TEST(Changes, ASilenceMayHideAWholeAnnouncement) {
   for (const bool live : {false, true}) {
     Wire wire(live);

@@ -75,6 +75,8 @@ TEST(Csv, ATableWithTwoTimesAsksWhichIsMeant) {
            "date,time,epoch,v\n2021-07-01,10:00:00,1625148000.02,1\n",
            "date,start,end,v\n2021-07-01,08:37:10,08:37:12,1\n",
            "date,occurred,v\n2021-07-01,2021-07-01 08:37:10,1\n",
+           "date,time,unix_ms,v\n2021-07-01,10:00:00,1625148000020,1\n",
+           "date,hhmm,v\n2021-07-01,0800,1\n2021-07-01,0815,2\n",
            "date,duration,v\n2021-07-01,00:05:00,1\n",
        }) {
     EXPECT_THAT(error_of(read(table)), says("--time")) << table;
@@ -86,8 +88,9 @@ TEST(Csv, ATableWithTwoTimesAsksWhichIsMeant) {
 
 TEST(Csv, ANumberOfSamplesIsNotTakenForTheTime) {
   const FileOptions options{.time_unit = TimeUnit::ms, .start = Instant()};
-  for (const char* table : {"Sample,Elapsed [ms],v\n1,0,5\n2,250,4\n", "No.,x,v\n1,0,5\n2,250,4\n",
-                            "1,0,5\n2,250,4\n", "Time quality,Offset,v\n0,0,5\n0,250,4\n"}) {
+  for (const char* table :
+       {"Sample,Elapsed [ms],v\n1,0,5\n2,250,4\n", "No.,x,v\n1,0,5\n2,250,4\n", "1,0,5\n2,250,4\n",
+        "t [s],v\n0,5\n", "Time quality,Offset,v\n0,0,5\n0,250,4\n"}) {
     EXPECT_THAT(error_of(read(table, options)), says("--time")) << table;
   }
   EXPECT_THAT(rows_in(read("Elapsed [ms],v\n0,5\n250,6\n", options)), Contains(says("00.250")));
@@ -106,7 +109,8 @@ TEST(Csv, TimesGroupTheirThousandsAsTheTableDoes) {
 }
 
 TEST(Csv, ASpreadsheetsErrorIsNoRemark) {
-  for (const char* row : {"#VALUE!,18000,", "#N/A,,true", "#####,open,", "#Wert!,5,"}) {
+  for (const char* row :
+       {"#VALUE!,18000,", "#N/A,,true", "#####,open,", "#Wert!,5,", "#Wert!,open,"}) {
     EXPECT_THAT(error_of(read(fmt::format("time,a,b\n1509950000,1,2\n{}\n1509950001,1,2\n", row))),
                 says("line 3"))
         << row;
