@@ -20,14 +20,21 @@ class Silences {
       : cluster_file_(std::move(cluster_file)), sensors_(sensors) {}
 
   Result<bool> may_have_forgotten(const Sensor& sensor, Instant from) {
-    if (!sensor.former_groups.empty()) return true;
+    for (const GroupId group : sensor.former_groups) {
+      if (TRY(may_have_forgotten_in(group, from))) return true;
+    }
+    return may_have_forgotten_in(sensor.group, from);
+  }
+
+ private:
+  Result<bool> may_have_forgotten_in(GroupId group, Instant from) {
     if (!status_) {
       const auto admin = TRY(Admin::connect(cluster_file_, Role::reader));
       TRY(admin->catalog(Admin::default_patience));
       status_ = admin->status();
     }
     bool answered = false;
-    for (const auto& [node, replica] : (*status_)[sensor.group]) {
+    for (const auto& [node, replica] : (*status_)[group]) {
       if (!replica.config) continue;
       const std::vector<Absence>& known = replica.config->absences;
       if ((known.empty() || known.front().from >= from) &&
@@ -36,11 +43,9 @@ class Silences {
       answered = true;
     }
     if (answered) return false;
-    return fail(ErrorCode::unavailable, "no replica of group {} gives its status",
-                raw(sensor.group));
+    return fail(ErrorCode::unavailable, "no replica of group {} gives its status", raw(group));
   }
 
- private:
   std::string cluster_file_;
   std::size_t sensors_;  // Of the dataset.
   std::optional<ClusterStatus> status_;

@@ -25,10 +25,8 @@ Result<> for_each_line(const std::filesystem::path& path,
 bool has_rate(const Sensor& sensor) { return sensor.timing.rate > 0; }
 
 // One before a sensor's first record comes and grows with the late log. A silence that the store
-// remembers it knew then too, though a move may have hidden it from an earlier version.
-bool was_known(const Gap& gap, const Sensor& sensor) {
-  return gap.final || (!has_rate(sensor) && sensor.former_groups.empty());
-}
+// remembers it knew then too.
+bool was_known(const Gap& gap, const Sensor& sensor) { return gap.final || !has_rate(sensor); }
 
 // An earlier version also listed sensors that had not reported yet.
 Result<> rewind_parts(Excerpt& excerpt, const ReadOptions& options,

@@ -128,8 +128,12 @@ def test_the_silences_of_a_sensor_with_no_rate_are_compared_both_ways(
     writer.send_signal(signal.SIGSTOP)
     eventually(lambda: trio("gaps", second, "now", "--json", "--wait", "60s").stdout)
     trio("export", first, "now", "--bundle", silent := tmp_path / "silent", "--wait", "60s")
+    trio("export", first, "now", "--bundle", named := tmp_path / "named", "--wait", "60s",
+         "--current-names")
     writer.kill()
     trio("write", input=line)
+    trio("sensors", "breaker", "--retire")
+    assert verify(trio, named) == 0
     assert trio.json("verify", "--bundle", silent, "--json")["gaps_unconfirmed"] == 0
     (silent / "gaps.jsonl").write_text("")
     write_manifest(silent)
