@@ -95,8 +95,8 @@ static_assert(last_word > backoff_min, "they are asked once more meanwhile");
 constexpr Duration silence_patience = 4 * backoff_max;
 
 // Unless the caller chose that wait, and a group that has answered before says nothing at all. Then
-// a live read gets only `last_word_of_two`, and one of the past a single repeat.
-constexpr Duration prompt_patience = backoff_max + last_word_of_two;
+// a live read gets only `last_word_of_two`, and one of the past twice that.
+constexpr Duration prompt_patience = 2 * last_word_of_two;
 
 // A replica that has been reading its disk for this long is joined by another. It is given up on
 // only if it gets nowhere, for longer than a busy machine keeps it off the cores.

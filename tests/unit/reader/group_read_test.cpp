@@ -417,7 +417,7 @@ TEST_F(OneGroup, AChosenWaitIsKeptWhenAGroupThatHasAnsweredFallsSilent) {
   EXPECT_LE(cluster.elapsed() - began, 111ms);
   began = cluster.elapsed();
   EXPECT_EQ(failure(past, chosen(10ms)), ErrorCode::unavailable);
-  EXPECT_LE(cluster.elapsed() - began, 351ms);
+  EXPECT_LE(cluster.elapsed() - began, 201ms);
 
   for_nodes({0, 1, 2}, [](auto& replica) { replica.paused = false; });
   cluster.link_stands_until = cluster.now().steady + 800ms;
