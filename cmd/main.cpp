@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <iostream>
 #include <sstream>
 
 #include "base/version.h"
@@ -38,16 +39,21 @@ int exit_code(ErrorCode code) {
   }
 }
 
-int report(const Error& error) {
-  const bool plain = error.code == ErrorCode::failed;
-  std::string text;  // It may quote a user's names, which must not steer the terminal.
-  std::istringstream lines(error.message);
+// An error may quote a user's text, which must not steer the terminal.
+std::string printable(const std::string& message) {
+  std::string text;
+  std::istringstream lines(message);
   for (std::string line; std::getline(lines, line);) {
     append_text(text, line, Notation::table);
     text += '\n';
   }
+  return text;
+}
+
+int report(const Error& error) {
+  const bool plain = error.code == ErrorCode::failed;
   fmt::print(stderr, "freezeframe: {}{}{}", plain ? "" : name_of(error.code), plain ? "" : ": ",
-             text);
+             printable(error.message));
   return exit_code(error.code);
 }
 
@@ -90,7 +96,10 @@ int run(int argc, char** argv) {
           {ErrorCode::usage,
            "give --cluster FILE, or set FREEZEFRAME_CLUSTER; `local up` makes a cluster"});
     }
-    return app.exit(error) == 0 ? 0 : exit_code(ErrorCode::usage);
+    std::ostringstream complaint;
+    const int code = app.exit(error, std::cout, complaint);
+    fmt::print(stderr, "{}", printable(complaint.str()));
+    return code == 0 ? 0 : exit_code(ErrorCode::usage);
   }
   for (const auto& [sub, action] : actions) {
     if (!sub->parsed()) continue;

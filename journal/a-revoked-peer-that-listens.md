@@ -4,9 +4,9 @@
 
 **Cause.** Revocation was checked when bytes arrived, so a peer that only listened was never checked.
 
-**Fix.** When the cluster file's list changes, the next flush closes every connection of a revoked credential, accepted or dialled. New ones are refused at their first bytes, as before.
+**Fix.** When the cluster file's list changes, the next flush closes every connection of a revoked credential, accepted or dialled. New ones are refused at their first bytes, as before. The file is read on a thread of its own: a second reading found that it waited behind the data disk's jobs.
 
-**Test.** `ARevokedPeerThatSendsNothingIsCutOffWhoeverDialled` in `tests/unit/runtime/security_test.cpp`.
+**Test.** `ARevokedPeerThatSendsNothingIsCutOffWhoeverDialled` and `AStalledDiskDelaysNoRevocation` in `tests/unit/runtime/security_test.cpp`.
 
 **Cost.** None: the check for each read of a socket is gone.
 

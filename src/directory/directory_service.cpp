@@ -44,6 +44,8 @@ class DirectoryService::Impl {
       RARE_PATH("directory: a writer that cannot follow the log gives way");
       editor_.reset();
       vacant_at_ = now.steady + directory::timing::give_way_after;
+      // Every disk may be as slow, and then somebody must get there in the end.
+      patience_ = std::min(2 * patience_, directory::timing::stuck_after_max);
     }
     if (!editor_) {
       if (!replica_.verified() || replica_.row() == nullptr) return next;
@@ -61,7 +63,8 @@ class DirectoryService::Impl {
   // Its own replica may be unable to store the log, while its heartbeats keep the others out.
   bool is_stuck(const directory::Editor& editor, Now now) {
     if (!editor.has_slot() || editor.in_charge()) unstuck_at_ = now.steady;
-    return now.steady >= unstuck_at_ + directory::timing::give_way_after;
+    if (editor.in_charge()) patience_ = directory::timing::give_way_after;
+    return now.steady >= unstuck_at_ + patience_;
   }
 
   Uptime turn_to_write(const Config& config, Now now) {
@@ -150,6 +153,7 @@ class DirectoryService::Impl {
   Uptime heartbeat_at_ = long_ago;
   Uptime followed_at_ = long_ago;
   Uptime unstuck_at_ = long_ago;
+  Duration patience_ = directory::timing::give_way_after;
 };
 
 DirectoryService::DirectoryService(NodeId node, Network& network, Standing& replica, Store& store,

@@ -19,6 +19,9 @@ constexpr Duration writer_stagger = repeat_every * 3 / 2;  // The next hears the
 // A writer that no other replica answers for this long gives way to one that they can reach.
 constexpr Duration give_way_after = 4 * writer_lost_after;
 
+// So does one that cannot follow the log, but after twice as long each time, up to this.
+constexpr Duration stuck_after_max = 16 * give_way_after;
+
 // --- directory_client.cpp
 
 // Surveys are tiny, so they begin soon. Requests and pages may be large, and are seldom lost.

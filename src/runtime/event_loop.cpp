@@ -30,7 +30,8 @@ class EventLoop::State final : public Network {
         must_be_heard(options.must_be_heard),
         poller(std::move(new_poller)),
         workers(mailbox, options.disk_in_memory, options.must_be_heard),
-        endpoint(cluster, options.node, std::move(tls), *poller, workers,
+        errands(mailbox, false),
+        endpoint(cluster, options.node, std::move(tls), *poller, errands,
                  [this](Peer from, Message&& message) {
                    if (ring) ring->add(EventRing::Step::received, now().wall, from, message);
                    machine_->on_message(from, std::move(message), now_);
@@ -69,6 +70,7 @@ class EventLoop::State final : public Network {
       endpoint.has_live_priority = priority.held();
     }
     workers.stop();
+    errands.stop();
   }
 
   Hooks hooks;
@@ -77,6 +79,7 @@ class EventLoop::State final : public Network {
   Mailbox mailbox;
   std::unique_ptr<Poller> poller;
   WorkerThreads workers;
+  WorkerThreads errands;  // The endpoint's own, so that no revocation waits behind a stalled disk.
   Endpoint endpoint;
   Transport transport;
   std::unique_ptr<Interposer> interposer;

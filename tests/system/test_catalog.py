@@ -110,6 +110,7 @@ def test_names_stay_text(cluster: Cluster) -> None:
     assert shown in cluster.run("sensors").stdout
     cluster.run("dataset", "create", name)
     assert shown in cluster.run("dataset", "create", name, expect=1).stderr
+    assert shown in cluster.run("status", name, expect=2).stderr
 
 
 def test_writers_that_register_at_once_get_one_id_for_each_name(cluster: Cluster) -> None:

@@ -2,6 +2,7 @@
 
 #include <boost/core/demangle.hpp>
 #include <boost/mp11/algorithm.hpp>
+#include <future>
 
 #include "runtime/tls.h"
 #include "test_cluster.h"
@@ -158,6 +159,22 @@ TEST_F(SecurityTest, ARevokedPeerThatSendsNothingIsCutOffWhoeverDialled) {
   require(write_cluster_file(cluster.file));
   EXPECT_TRUE(eventually([&] { return node->disconnects().size() >= 2; }));
   EXPECT_THAT(node->disconnects(), testing::UnorderedElementsAre(visitor, node_1));
+}
+
+TEST_F(SecurityTest, AStalledDiskDelaysNoRevocation) {
+  const auto client = cluster.client(Role::writer);
+  ASSERT_TRUE(client->reaches(node_0, 1));
+  std::promise<void> disk_returns;
+  node->loop->call([&] {
+    const auto stall = [back = disk_returns.get_future().share()] { back.wait(); };
+    for (const Lane lane : all_lanes) {
+      if (lane != Lane::log) node->loop->workers().run(lane, stall, {});
+    }
+  });
+  cluster.file.revoked = {"writer"};
+  EXPECT_TRUE(write_cluster_file(cluster.file));
+  EXPECT_TRUE(eventually([&] { return !node->disconnects().empty(); }));
+  disk_returns.set_value();
 }
 
 TEST_F(SecurityTest, ACredentialFromAnotherAuthorityIsNotTakenUp) {
