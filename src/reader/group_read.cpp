@@ -173,7 +173,7 @@ std::optional<Result<Answer>> GroupRead::advance(Now now) {
     advance_plain(now);
   }
   if (terms_.frontier_only && enough_frontiers(now)) return Answer{.frontier = link_.frontier()};
-  if (hopeless(now)) return fail(failure());
+  if (hopeless(now)) return fail(is_plainly_ahead(now) ? unstable() : failure());
   return std::nullopt;
 }
 

@@ -119,6 +119,7 @@ class GroupRead {
   bool enough_frontiers(Now now);
   static bool is_permanent(ErrorCode code);
   Duration patience() const;
+  bool is_plainly_ahead(Now now) const;
   bool hopeless(Now now);
   Error failure() const;
 

@@ -31,6 +31,13 @@ Duration GroupRead::patience() const {
   return live_ ? timing::last_word_of_two : timing::prompt_patience;
 }
 
+// A short silence, as on a busy machine, is no reason to blame the replicas for an instant to come.
+bool GroupRead::is_plainly_ahead(Now now) const {
+  return live_ && patience() < timing::silence_patience &&
+         at_ > now.wall + timing::silence_patience &&
+         std::ranges::none_of(legs_, [](const Leg& leg) { return leg.refusal.has_value(); });
+}
+
 bool GroupRead::hopeless(Now now) {
   std::size_t asked = 0;
   std::size_t refusals = 0;

@@ -418,6 +418,7 @@ TEST_F(OneGroup, AChosenWaitIsKeptWhenAGroupThatHasAnsweredFallsSilent) {
   began = cluster.elapsed();
   EXPECT_EQ(failure(past, chosen(10ms)), ErrorCode::unavailable);
   EXPECT_LE(cluster.elapsed() - began, 201ms);
+  EXPECT_EQ(failure(cluster.now().wall + 1h, chosen(10ms)), ErrorCode::unstable);
 
   for_nodes({0, 1, 2}, [](auto& replica) { replica.paused = false; });
   cluster.link_stands_until = cluster.now().steady + 800ms;
