@@ -100,6 +100,7 @@ TEST(ShortScript, CarriesOutAMoveBeforeItEnds) {
   rig.run_for(5ms);
   rig.pause_group(1, false);
   ASSERT_TRUE(rig.run_until([&] { return script.core().finished(); }, 200ms));
+  EXPECT_EQ(std::ranges::count(script.events, Event::Kind::sensor_moved, &Event::kind), 1);
   EXPECT_EQ(rig.add_gateway({relay}, {}).write({relay, 2}).verdict, Verdict::saved);
   EXPECT_EQ(rig.stored(1).size(), 1U);
 }
