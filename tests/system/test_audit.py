@@ -19,8 +19,8 @@ from audit.record import Backup, Hold, Ill, Lags, Read, Record, Row, Write  # no
 
 S = 10**9
 
-# It shows a known issue, so the other runs leave it out.
-NO_RIGHT_CLOCK = "start_group_with_no_right_clock"
+# These show a known issue, so the other runs leave them out.
+NO_RIGHT_CLOCK = ["start_group_with_no_right_clock", "start_group_with_one_wrong_time"]
 
 
 def audit(folder: Path, *options: str) -> None:
@@ -30,12 +30,13 @@ def audit(folder: Path, *options: str) -> None:
 
 @pytest.mark.parametrize("seed", ["1", "6"])  # The second has a retention, and replaces unasked.
 def test_every_promise_holds_through_every_kind_of_fault(tmp_path: Path, seed: str) -> None:
-    audit(tmp_path, "--seed", seed, "--without", NO_RIGHT_CLOCK)
+    audit(tmp_path, "--seed", seed, "--without", *NO_RIGHT_CLOCK)
 
 
 @known_bug("a group that restarts with no right clock takes their time, though its clients know")
-def test_a_group_with_no_right_clock_saves_nothing_ahead(tmp_path: Path) -> None:
-    audit(tmp_path, "--seed", "1", "--only", NO_RIGHT_CLOCK)
+@pytest.mark.parametrize("fault", NO_RIGHT_CLOCK)
+def test_a_group_with_no_right_clock_saves_nothing_ahead(tmp_path: Path, fault: str) -> None:
+    audit(tmp_path, "--seed", "1", "--only", fault)
 
 
 class Example(Record):

@@ -63,7 +63,13 @@ def start_group_with_wrong_clocks(scene: Scene) -> None:
 def start_group_with_no_right_clock(scene: Scene) -> None:
     """Only its clients know the time."""
     odd, *others = scene.draw.sample(scene.roster, 3)
-    with wrong_clocks(scene, others, 30), wrong_clocks(scene, [odd], scene.draw.choice([-30, 30])):
+    with wrong_clocks(scene, others, 30), wrong_clocks(scene, [odd], -30):
+        _start_group(scene)
+
+
+def start_group_with_one_wrong_time(scene: Scene) -> None:
+    """To its nodes, that looks like a longer outage."""
+    with wrong_clocks(scene, scene.roster, 30):
         _start_group(scene)
 
 

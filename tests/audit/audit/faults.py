@@ -253,7 +253,8 @@ OUTAGES: list[Fault] = [
     *PAIR_IN_OUTAGES, kill_nodes, kill_cluster, kill_cluster_as_writers_start, fill_disks,
     cut_links, retention_faults.keep_more_in_an_outage, clock_faults.step_two_clocks,
     clock_faults.step_clocks_in_turn, clock_faults.start_group_with_wrong_clocks,
-    clock_faults.start_group_with_no_right_clock, pair_faults.start_gateway_with_wrong_clock]
+    clock_faults.start_group_with_no_right_clock, clock_faults.start_group_with_one_wrong_time,
+    pair_faults.start_gateway_with_wrong_clock]
 
 KEEPING: list[Callable[[ClientScene], None]] = [
     retention_faults.add_hold, retention_faults.hold_what_is_expiring, retention_faults.drop_hold,
@@ -279,7 +280,7 @@ CLOCK_FAULTS: list[Fault] = [
     clock_faults.start_scripts_with_wrong_clock, clock_faults.start_script_on_wrong_machine,
     clock_faults.step_two_clocks, clock_faults.step_clocks_in_turn, pair_faults.step_gateway_clock,
     clock_faults.start_group_with_wrong_clocks, pair_faults.start_gateway_with_wrong_clock,
-    clock_faults.start_group_with_no_right_clock]
+    clock_faults.start_group_with_no_right_clock, clock_faults.start_group_with_one_wrong_time]
 
 # The changelog lists what these do to 0.2.0 and earlier, so they wait for the end of an upgrade.
 FOR_THIS_RELEASE: list[Fault] = [
@@ -290,7 +291,7 @@ FOR_THIS_RELEASE: list[Fault] = [
     pair_faults.kill_gateways_before_they_connect, retention_faults.hold_what_is_expiring,
     retention_faults.keep_more_without_a_replica, retention_faults.keep_more_in_an_outage,
     retention_faults.change_retention, clock_faults.start_group_with_wrong_clocks,
-    clock_faults.start_group_with_no_right_clock]
+    clock_faults.start_group_with_no_right_clock, clock_faults.start_group_with_one_wrong_time]
 
 
 def possible_faults(site: Site) -> list[Fault]:
