@@ -7,7 +7,8 @@ happened for good after a `udp://` device restarted within three seconds.
 without being asked for its configuration.
 
 **Fix.** `ChangeWatch` follows each PMU's bit. It also takes a silence for a possible change, if both the arrivals and the frames'
-own times show it: half a second for a device that is asked, and a minute otherwise, in captures too.
+own times show it: half a second for a device that is asked, and a minute otherwise, in captures too. At first we missed a
+silence between a configuration and the first frame, and mocks with drawn silences found it.
 
 **Tests.** `c37_changes_test.cpp`, `test_overlapping_changes_in_a_concentrator_are_each_followed`,
 `test_a_udp_device_that_restarts_is_asked_for_its_configuration`.

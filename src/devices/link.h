@@ -147,6 +147,7 @@ class Link {
   bool started_ = false;
   Uptime quiet_since_;
   Uptime usable_at_;  // When data last came that had a configuration.
+  Uptime connected_at_;
   Uptime dial_at_ = long_ago;
   Uptime ask_at_ = long_ago;
   Duration redial_after_{};

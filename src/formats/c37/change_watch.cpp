@@ -58,7 +58,9 @@ ChangeWatch::Sign ChangeWatch::follow(const Frame& frame, Instant arrival) {
     for (Watched& pmu : pmus_) pmu.marked = true;
     return Sign::lapse;
   }
-  const bool lapsed = lapses(frame, arrival);
+  // A device may also fall silent between its configuration and its first frame.
+  const bool lapsed = lapses(frame, arrival) ||
+                      (live_ && !last_ && described && arrival - *described > silence_max_);
   broke_with_earlier_ = lapsed && described;
   const bool just_described = described && std::chrono::abs(arrival - *described) <= silence_max_;
   Sign sign = lapsed && !just_described ? Sign::lapse : Sign::none;

@@ -145,6 +145,16 @@ TEST(Changes, AConfigurationThatNoFrameConfirmsDescribesNothingBeforeIt) {
   EXPECT_EQ(wire.finish(), 2);
 }
 
+TEST(Changes, ASilenceBeforeTheFirstFrameMayHideAChange) {
+  Wire wire;
+  wire.configure();
+  wire.second += 70;
+  wire.scales[0] = 4;
+  wire.report(2);
+  wire.configure();
+  EXPECT_EQ(wire.finish(), 2);
+}
+
 TEST(Changes, ASilenceMayHideAWholeAnnouncement) {
   for (const bool live : {false, true}) {
     Wire wire(live);
