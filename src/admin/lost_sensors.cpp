@@ -1,6 +1,7 @@
 #include "admin/lost_sensors.h"
 
 #include "admin/backup/node_calls.h"
+#include "directory/registration.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe {
@@ -17,11 +18,9 @@ Result<> find_traces(backup::NodeCalls& calls, GroupId group, const GroupStatus&
   const ReplicaStatus* best = best_informed(status);
   for (const auto& [node, replica] : status) {
     if (&replica != best) continue;
-    for (const Stream& stream : replica.config->streams) {
-      for (const SensorId sensor : stream.claims) {
-        if (raw(sensor) >= known) traces.try_emplace(sensor, Trace{group});
-      }
-    }
+    const std::uint64_t claimed =
+        std::min<std::uint64_t>(replica.config->sensors_claimed, sensors_max);
+    if (claimed > known) traces.try_emplace(static_cast<SensorId>(claimed - 1), Trace{group});
     const QueryAnswer answer = TRY(calls.read(node, group, PictureQuery{replica.frontier}));
     const auto* picture = std::get_if<PictureAnswer>(&answer.body);
     if (picture == nullptr) return fail(ErrorCode::invalid, "a picture came in the wrong form");
@@ -36,7 +35,7 @@ Result<> find_traces(backup::NodeCalls& calls, GroupId group, const GroupStatus&
 
 SensorSpec stand_in_for(std::uint32_t id, Layout layout) {
   if (layout.empty()) layout.push_back(field_of(ChannelType::float64));
-  SensorSpec spec{fmt::format("lost-{}", id)};
+  SensorSpec spec{directory::stand_in_name(id)};
   for (const Field& field : layout) {
     spec.channels.push_back({fmt::format("c{}", spec.channels.size() + 1), field});
   }

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "directory/decide.h"
 #include "directory/names.h"
+#include "directory/registration.h"
 #include "wire/message.h"
 
 namespace freezeframe::directory {
@@ -75,6 +76,8 @@ Uptime Editor::on_turn(Now now) {
     if (!edits.empty())
       CHECK(write({.edits = std::move(edits)}, now), "the reconciler's edits fit");
     next = now.steady;
+  } else if (const Uptime due = next_request_due(); now.steady < due) {
+    next = writer_.unacked().empty() ? std::min(due, reconciler_.due()) : due;
   } else if (!requests_.empty() && writer_.unacked().size() < unacked_batches_max &&
              writer_.unacked_bytes() < unacked_bytes_max) {
     serve(requests_.front(), now);
@@ -84,6 +87,14 @@ Uptime Editor::on_turn(Now now) {
     next = reconciler_.due();
   }
   return std::min(next, writer_.on_turn(now));
+}
+
+// A new writer gives out no sensor's id before the groups have had time to say which they know.
+Uptime Editor::next_request_due() const {
+  const auto* registration =
+      requests_.empty() ? nullptr : std::get_if<RegisterSensors>(&requests_.front().asked.change);
+  const Dataset* dataset = registration != nullptr ? catalog_.find(registration->dataset) : nullptr;
+  return dataset != nullptr ? reconciler_.hears_all_at(*dataset) : long_ago;
 }
 
 void Editor::replay_some() {
@@ -114,6 +125,10 @@ Result<> Editor::make_change(const Request& request, Now now) {
   const auto& [change, author] = request.asked;
   if (!author.user.empty()) TRY(check_text("the user's name", author.user));
   Entry entry{request.id, TRY(decide(catalog_, change, now.wall)), now.wall, author};
+  if (const auto* registration = std::get_if<RegisterSensors>(&change)) {
+    const Dataset& dataset = *catalog_.find(registration->dataset);
+    TRY(check_ids_are_new(dataset, entry.edits, reconciler_.sensors_claimed(dataset)));
+  }
   if (const auto* note = std::get_if<NoteRecovery>(&change)) entry.recovered = note->groups;
   if (const auto* restored = std::get_if<RestoreEntry>(&change); restored && restored->is_history) {
     entry = TRY(deserialize<Entry>(restored->entry.span()));

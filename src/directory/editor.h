@@ -42,6 +42,7 @@ class Editor {
     std::optional<Error> error;
   };
 
+  Uptime next_request_due() const;
   void replay_some();
   void serve(const Request& request, Now now);
   Result<> make_change(const Request& request, Now now);

@@ -101,10 +101,32 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   if (kept.config) kept.config->streams = std::vector<Stream>();
   watch.silent_for[from] = {};
   discount_if_foreign(kept, watch.life);
+  if (kept.config) {
+    watch.sensors_claimed = std::max(watch.sensors_claimed, kept.config->sensors_claimed);
+    watch.first_answer_due = long_ago;
+  }
   if (kept.role != ReplicaStatus::Role::failed) watch.dead_for[from] = {};
   watch.news = true;
   awake_.insert(group);
   due_ = long_ago;
+}
+
+std::uint64_t Reconciler::sensors_claimed(const Dataset& dataset) const {
+  std::uint64_t most = 0;
+  for (const GroupId id : dataset.groups) {
+    const auto watch = watches_.find(id);
+    if (watch != watches_.end()) most = std::max(most, watch->second.sensors_claimed);
+  }
+  return most;
+}
+
+Uptime Reconciler::hears_all_at(const Dataset& dataset) const {
+  Uptime due = long_ago;
+  for (const GroupId id : dataset.groups) {
+    const auto watch = watches_.find(id);
+    if (watch != watches_.end()) due = std::max(due, watch->second.first_answer_due);
+  }
+  return due;
 }
 
 void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
@@ -372,6 +394,7 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
     watch.interval =
         std::clamp(watch.interval * 3 / 2, timing::busy_interval_min, timing::repeat_every);
   }
+  if (watch.asked_at == long_ago) watch.first_answer_due = now.steady + timing::status_life;
   watch.asked_at = now.steady;
   watch.ask_at = now.steady + watch.interval;
 }

@@ -19,6 +19,12 @@ class Reconciler {
   // `catalog` has just taken `entry`: looks soon at the groups that this concerns.
   void notice(const Entry& entry, const Catalog& catalog);
 
+  // How many sensors the dataset's groups show that it has had, as far as they have answered.
+  std::uint64_t sensors_claimed(const Dataset& dataset) const;
+
+  // Until then some group of the dataset has not answered this writer, and still may.
+  Uptime hears_all_at(const Dataset& dataset) const;
+
   Uptime due() const { return due_; }
 
   // Sends the requests that are due, and returns the edits that the answers so far call for.
@@ -32,6 +38,8 @@ class Reconciler {
     std::map<NodeId, Duration> dead_for;    // Since each last answered with a working disk.
     std::optional<Instant> listed_at;       // A bound of the anchor, once it lists this group.
     Life life{};
+    std::uint64_t sensors_claimed = 0;
+    Uptime first_answer_due = long_ago;
     Uptime asked_at = long_ago;
     Uptime ask_at = long_ago;
     Duration interval{};  // Planned between the last round of asking and the next.

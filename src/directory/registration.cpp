@@ -54,6 +54,26 @@ Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSp
   return facts;
 }
 
+std::string stand_in_name(std::uint64_t id) { return fmt::format("lost-{}", id); }
+
+Result<> check_ids_are_new(const Dataset& dataset, const Edits& edits, std::uint64_t claimed) {
+  std::uint64_t id = dataset.sensors.size();
+  for (const Edit& edit : edits) {
+    const auto* added = std::get_if<AddSensors>(&edit);
+    if (added == nullptr) continue;
+    for (const SensorFacts& facts : added->sensors) {
+      if (id >= claimed || facts.name == stand_in_name(id++)) continue;
+      return fail(
+          ErrorCode::unsafe,
+          "the directory has lost sensors of '{}', and a new one would show their records; {}",
+          dataset.name,
+          dataset.archive ? "import into a new archive"
+                          : "run `freezeframe recover --trust-disks`");
+    }
+  }
+  return {};
+}
+
 Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset,
                                   const RegisterSensors& change) {
   if (const bool sane = change.dataset_rate >= 0 && change.dataset_rate <= dataset_rate_max;

@@ -12,4 +12,10 @@ Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSp
 Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset,
                                   const RegisterSensors& change);
 
+// The name of a sensor that stands in for one which the directory has lost.
+std::string stand_in_name(std::uint64_t id);
+
+// Fails with `unsafe` if these edits give an id that is `claimed` already to any but its stand-in.
+Result<> check_ids_are_new(const Dataset& dataset, const Edits& edits, std::uint64_t claimed);
+
 }  // namespace freezeframe::directory

@@ -213,6 +213,11 @@ bool Requests::apply(Config& config, const Circumstances& circumstances) const {
   for (const auto* open : opens) {
     changed |= apply_open(config, open->request, silence_before(open->request), circumstances);
   }
+  for (const Stream& stream : config.streams) {
+    if (stream.claims.empty()) continue;
+    config.sensors_claimed =
+        std::max(config.sensors_claimed, std::uint64_t{raw(stream.claims.back())} + 1);
+  }
   // One step of a replacement at a time: each must be built on a majority of the last.
   bool roster_changed = advance_replacement(config, circumstances);
   for (const auto& amend : amends_) {

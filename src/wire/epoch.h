@@ -147,6 +147,8 @@ struct Config {
   std::optional<Instant> revisions_from;
   std::vector<Absence> absences;     // The latest, oldest first. No rule depends on them.
   std::optional<Recovery> recovery;  // The last. Empty if an earlier release built this config.
+  // Above every id that a stream has claimed. A catalogue with fewer sensors has lost some.
+  std::uint64_t sensors_claimed = 0;
 
   bool shares_branch(const Config& other) const {
     return !recovery || !other.recovery || recovery->term == other.recovery->term;

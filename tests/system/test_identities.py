@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead, healthy, kill_nodes, settle, start_again_with_nothing, start_nodes
 from usage import (MakeCluster, Script, agreed_digests, digests, group_of, now, place, record, rows,
                    save, verdict)
@@ -188,7 +187,6 @@ def test_settings_that_the_directory_lost_come_back_from_the_groups(cluster: Clu
     assert stamp in cluster("hold", "list").stdout
 
 
-@known_bug("if every copy of the directory is put back, a new sensor takes a lost one's records")
 def test_a_directory_that_is_put_back_gives_out_no_id_again(trio: Cluster, tmp_path: Path) -> None:
     save(trio, "first")
     with dead(trio):
@@ -202,6 +200,7 @@ def test_a_directory_that_is_put_back_gives_out_no_id_again(trio: Cluster, tmp_p
             (tmp_path / f"old-{node}").rename(trio.data_dir(node) / "directory")
     settle(trio)
 
-    if verdict(trio, record("newcomer", 7)) == "saved":
-        found = rows(trio, "range", "@0", "now", "--sensors", "newcomer")
-        assert [row["values"] for row in found] == [{"v": 7}]
+    assert "the directory has lost sensors" in verdict(trio, record("newcomer", 7))
+    trio("recover", "--trust-disks", "--yes")
+    found = rows(trio, "range", "@0", save(trio, "newcomer", 7), "--sensors", "newcomer")
+    assert [row["values"] for row in found] == [{"v": 7}]
