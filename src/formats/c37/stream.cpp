@@ -151,17 +151,33 @@ void StreamDecoder::apply(const ConfigPtr& config, Instant arrival) {
     if (!in_doubt_) retells(*config_, *config) ? release_held() : drop_held();
     change_to(config, arrival);
   } else if (in_doubt_) {
-    for (const HeldFrames::Held& held : held_.all()) {
-      if (held.interrupted) watch_.interrupt();
-      watch_.follow(held.frame, held.arrival);
-    }
-    if (interrupted_) watch_.interrupt();
-    release_held();
+    confirm();
   }
   watch_.note_configuration(arrival);
   needs_config3_ = config->kind == FrameKind::config3 &&
                    std::ranges::any_of(config->pmus, has_scales_of_config3);
   in_doubt_ = interrupted_ = false;
+}
+
+// The last configuration has come again. Between two changes there may still have been another,
+// since many devices do not count them. In frames of version 1, one change has two edges.
+void StreamDecoder::confirm() {
+  const std::deque<HeldFrames::Held> frames = held_.take();
+  std::size_t edges = 0;
+  std::size_t undescribed = 0;
+  for (std::size_t place = 0; place < frames.size(); ++place) {
+    const HeldFrames::Held& held = frames[place];
+    if (held.interrupted) watch_.interrupt();
+    if (watch_.follow(held.frame, held.arrival) != Sign::change) continue;
+    edges += held.frame.version == 1 ? 1 : 2;
+    if (edges > 2) undescribed = place;
+  }
+  if (interrupted_) watch_.interrupt();
+  dropped_ += undescribed;
+  for (std::size_t place = undescribed; place < frames.size(); ++place) {
+    const HeldFrames::Held& held = frames[place];
+    watch_.fits(held.frame) ? give(held.frame, held.arrival) : void(++dropped_);
+  }
 }
 
 void StreamDecoder::change_to(const ConfigPtr& config, Instant arrival) {

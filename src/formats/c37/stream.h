@@ -49,8 +49,9 @@ class HeldFrames {
 
 // A data frame does not describe itself, and one that is read by the wrong configuration gives
 // wrong values without a sign. So from each point at which the configuration may have changed,
-// frames are held until one comes. If that is the last one again, it describes them all. Another
-// describes only those since the last such point, and the rest are left out.
+// frames are held until one comes. If that is the last one again, it describes them all, unless
+// they show two changes. Another describes only those since the last such point, and the rest are
+// left out.
 class StreamDecoder {
  public:
   class Listener {
@@ -126,6 +127,7 @@ class StreamDecoder {
   void forget_deferred();
   ConfigPtr fullest_telling(ConfigPtr config);
   void apply(const ConfigPtr& config, Instant arrival);
+  void confirm();
   void change_to(const ConfigPtr& config, Instant arrival);
   void take_data(const Frame& frame, Instant arrival);
   void release_held();

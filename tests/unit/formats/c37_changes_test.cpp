@@ -155,6 +155,20 @@ TEST(Changes, ASilenceBeforeTheFirstFrameMayHideAChange) {
   EXPECT_EQ(wire.finish(), 2);
 }
 
+TEST(Changes, ADeviceMayChangeAndChangeBackBetweenTwoConfigurations) {
+  Wire wire;
+  wire.configure();
+  for (const int scale : {4, 2}) {
+    wire.up[0] = true;
+    wire.report();
+    wire.up[0] = false;
+    wire.scales[0] = scale;
+    wire.report(2);
+  }
+  wire.configure();
+  EXPECT_EQ(wire.finish(), 3);
+}
+
 TEST(Changes, ASilenceMayHideAWholeAnnouncement) {
   for (const bool live : {false, true}) {
     Wire wire(live);
