@@ -17,3 +17,7 @@ a hearing or two.
 
 **Considered.** At first a script's records were silenced only until the confirmation. They then sided with its wall clock, and
 took it an hour ahead again. Two agreeing nodes of any groups are not enough, since one machine may run both.
+
+**Found afterwards.** After an outage, a hearing of rows that answered old questions bounded the nodes' clocks only from below. It
+confirmed a clock 30 s ahead, whose batches were then refused for good. A hearing now confirms only with narrow bounds:
+`WrongClockAtTheStart.IsNotConfirmedByAnswersThatWaitedOutAnOutage`.

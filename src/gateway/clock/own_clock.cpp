@@ -24,6 +24,9 @@ constexpr Duration hearing_first = 4ms;
 constexpr Duration hearing_max = 256ms;
 constexpr std::size_t rows_min = 12;
 
+// With each hearing a link may be this much slower, and still confirm the clock.
+constexpr Duration narrow_step = 50ms;
+
 // No clock drifts by more than one part in this many.
 constexpr int drift_parts = 2000;
 
@@ -70,7 +73,7 @@ OwnClock::Reading OwnClock::read(Now now) {
     if (abs(wanted - before) <= abs(wanted) / 2) reading.moved = std::exchange(proposed_, 0ns);
     // A slow link keeps any one reading from agreeing, but not the bounds of a whole hearing.
     const bool settled = reading.moved == wanted || abs(wanted) < nodes_alone_min;
-    confirmed_ = confirmed_ || (settled && heard_.nodes.size() >= 2);
+    confirmed_ = confirmed_ || (is_narrow(++hearings_ * narrow_step) && settled);
     heard_ = {};
     hearing_length_ = wanted != 0ns ? hearing_first : std::min(2 * hearing_length_, hearing_max);
     hearing_end_ = now.steady + hearing_length_;
@@ -80,6 +83,15 @@ OwnClock::Reading OwnClock::read(Now now) {
   wall_error_ = stepped ? wall_offset - offset_ : Duration::zero();
   if (leap_midnight_ && reading.instant >= *leap_midnight_) leap_midnight_.reset();
   return reading;
+}
+
+// Whether most of the nodes that were heard are known to within this. An answer to a question from
+// before an outage, or a row to none, would let any clock that is ahead pass.
+bool OwnClock::is_narrow(Duration width) const {
+  const std::size_t narrow = std::ranges::count_if(heard_.nodes, [&](const auto& each) {
+    return each.second.most <= each.second.least + width;
+  });
+  return narrow >= 2 && 2 * narrow > heard_.nodes.size();
 }
 
 // If they alone are suddenly far behind a clock that they agreed with and that has not stepped, it

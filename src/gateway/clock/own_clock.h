@@ -54,6 +54,7 @@ class OwnClock {
   };
 
   Duration verdict(Duration wall_offset) const;
+  bool is_narrow(Duration width) const;
   bool have_nodes_jumped_back(Duration wanted, Duration wall_offset, Uptime now) const;
 
   Duration offset_;  // This clock minus the monotonic one.
@@ -61,6 +62,7 @@ class OwnClock {
   Duration proposed_{};  // The move that the last hearing called for.
   bool differed_ = false;
   bool confirmed_ = false;
+  int hearings_ = 0;  // Before that.
   boost::container::flat_map<GroupId, NodeId> agreeing_;
   std::optional<Instant> leap_midnight_;
   Testimony heard_;

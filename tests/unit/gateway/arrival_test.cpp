@@ -157,6 +157,24 @@ TEST(WrongClockAtTheStart, MakesNoSpooledRecordFutureOnceItIsSetRight) {
     ASSERT_EQ(name_of(verdict), "saved") << key.seq;
 }
 
+TEST(WrongClockAtTheStart, IsNotConfirmedByAnswersThatWaitedOutAnOutage) {
+  for (const Duration error : {Duration{1s}, Duration{30s}}) {
+    Rig rig({});
+    const SensorId sensor = rig.add_sensor(0);
+    rig.pause_group(0, true);
+    rig.gateway_clock_error = error;
+    Station& script = rig.add_gateway({sensor}, {}, false);
+    const std::uint64_t ticket = script.send({sensor, 1});
+    rig.run_for(2s);
+    rig.loses = [until = rig.now() + 20ms, &rig](const KeyMessage& message) {
+      return std::holds_alternative<Frontier>(message) && rig.now() < until;
+    };
+    rig.pause_group(0, false);
+    const Answer answer = script.answer(ticket);
+    EXPECT_LT(std::chrono::abs(answer.stamp.instant - rig.now()), 50ms) << error.count();
+  }
+}
+
 TEST(NodesThatJumpBack, MakeNoRecordOfARunningScriptFuture) {
   Rig rig({.lateness = 10s});
   const SensorId sensor = rig.add_sensor(0);
