@@ -15,3 +15,7 @@ sessions at random has records rejected after 17 of them. Sessions that were lef
 
 **Considered.** Rejecting every lower session. A frame that is overtaken at midnight has one, and so has a device whose clock is
 set back.
+
+**Found afterwards.** A replica leaves a batch out of its tails if the next has later records of the same session. In session 0 that
+dropped counted keys behind automatic ones, and automatic ones that came out of order. I first searched the moves, since the case
+had some. Test: `InStep.SkipsNoKeyOfSessionZeroThatTheNextDoesNotStandFor`.

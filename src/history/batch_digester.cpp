@@ -54,11 +54,18 @@ VECTORISED void mark(const TableView& table, std::vector<std::uint8_t>& has) {
 
 }  // namespace
 
+// Session 0 has automatic keys, which come in any order, and may have counted ones too.
+bool BatchDigester::Coverage::is_counted_on_by(const Coverage& later) const {
+  if (later.session != session) return false;
+  if (std::max(seqs.second, later.seqs.second) < automatic_seq_min) return true;
+  return seqs.first >= automatic_seq_min && later.seqs.first > seqs.second;
+}
+
 bool BatchDigester::Coverage::strike(const Coverage& later) {
   const std::uint64_t first = std::max(least_sensor, later.least_sensor);
   const std::uint64_t end =
       std::min(least_sensor + has.size(), later.least_sensor + later.has.size());
-  if (later.session != session || first >= end) return false;
+  if (!is_counted_on_by(later) || first >= end) return false;
   clear_marks(std::span(has).subspan(first - least_sensor, end - first),
               &later.has[first - later.least_sensor]);
   struck_through = std::max(struck_through, later.greatest);
@@ -94,6 +101,8 @@ std::optional<BatchDigester::Digested> BatchDigester::digest(const Batch& batch)
   next_.number = batch.number;
   next_.greatest = batch.greatest;
   next_.session = table->sessions().base;
+  next_.seqs = {};
+  if (tracked && next_.session == 0) next_.seqs = table->seqs_of(0, table->size());
   next_.least_sensor = static_cast<std::uint32_t>(table->sensors().base);
   next_.has.clear();
 

@@ -41,6 +41,10 @@ class BatchDigester {
         has;  // For each sensor from that one on, until it has a later record.
     Instant struck_through = beginning_of_time;
 
+    std::pair<std::uint64_t, std::uint64_t> seqs;  // The least and the greatest, in session 0.
+
+    bool is_counted_on_by(const Coverage& later) const;
+
     // Strikes out the sensors of a later batch, and returns whether none is left.
     bool strike(const Coverage& later);
   };

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/columns.h"
+#include "wire/counts.h"
 #include "wire/records_encoding.h"
 #include "wire/table_view.h"
 
@@ -88,6 +89,14 @@ const Records* last_round_of(const BatchRef& batch) {
   if (length == table->size() || !has_rounds_of(*table, length)) return nullptr;
   const std::size_t first = table->size() - length;
   if (table->stamps_of(first, length).first <= table->stamps_of(0, first).second) return nullptr;
+  // Session 0 has automatic keys, which come in any order, and may have counted ones too.
+  if (table->sessions().base == 0) {
+    const auto [least, greatest] = table->seqs_of(0, first);
+    const auto [last_least, last_greatest] = table->seqs_of(first, length);
+    if (last_greatest >= automatic_seq_min ? least < automatic_seq_min || last_least <= greatest
+                                           : greatest >= automatic_seq_min)
+      return nullptr;
+  }
   return &unpacked(*table, first, length);
 }
 

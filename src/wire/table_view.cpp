@@ -151,4 +151,12 @@ void TableView::get_sensors(std::span<const SensorId> sensors, Records& records)
   }
 }
 
+std::pair<std::uint64_t, std::uint64_t> TableView::seqs_of(std::size_t first,
+                                                           std::size_t count) const {
+  std::vector<std::uint64_t> seqs(count);
+  columns_[2].unpack(first, std::span(seqs), [](std::size_t, std::uint64_t seq) { return seq; });
+  const auto [least, greatest] = std::ranges::minmax(seqs);
+  return {least, greatest};
+}
+
 }  // namespace freezeframe

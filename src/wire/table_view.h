@@ -29,6 +29,9 @@ class TableView {
   // The least and the greatest stamp in rows [first, first + count).
   std::pair<Instant, Instant> stamps_of(std::size_t first, std::size_t count) const;
 
+  // The same for their sequence numbers.
+  std::pair<std::uint64_t, std::uint64_t> seqs_of(std::size_t first, std::size_t count) const;
+
   struct Column {
     std::uint8_t width = 0;
     std::uint64_t base = 0;

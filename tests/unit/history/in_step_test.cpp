@@ -99,5 +99,32 @@ TEST(InStep, GivesTheSameBytesAsLookingAtEveryRecord) {
   }
 }
 
+// Automatic keys come in any order, and share session 0 with counted ones.
+TEST(InStep, SkipsNoKeyOfSessionZeroThatTheNextDoesNotStandFor) {
+  static const Layout layout{field_of(ChannelType::boolean)};
+  constexpr std::uint64_t automatic = automatic_seq_min;
+  for (const std::size_t per_batch : {1, 2, 4}) {
+    Rig rig;
+    const std::vector<std::uint64_t> seqs{automatic + 9, automatic + 1, 11, automatic + 2};
+    const Bytes values{0};
+    BatchContent content;
+    for (std::size_t nth = 1; nth <= seqs.size(); ++nth) {
+      const Instant stamp = start + 1ms * nth;
+      content.saved.push_back({{SensorId{4}, 0, seqs[nth - 1]}, {stamp}, {}, 0, &layout, values});
+      if (nth % per_batch != 0) continue;
+      ASSERT_TRUE(rig->append(
+          encode_batch(StreamId{1}, nth / per_batch, stamp, std::exchange(content, {}))));
+    }
+    rig.run();
+    rig->deliver(StreamId{1}, seqs.size() / per_batch);
+    const SensorTail tail =
+        rig.await<std::vector<SensorTail>>([&](auto done) { rig->tails({SensorId{4}}, done); })
+            .value()
+            .at(0);
+    EXPECT_EQ(tail.last_key->seq, automatic + 9) << per_batch;
+    EXPECT_NE(tail.counts.find({SensorId{4}, 0, 11}), nullptr) << per_batch;
+  }
+}
+
 }  // namespace
 }  // namespace freezeframe::storage
