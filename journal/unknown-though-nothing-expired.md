@@ -17,3 +17,7 @@ the key within them. A base lists each sensor's last eight runs of expired rejec
 
 **Considered.** Going by the time alone. A script that reuses an expired key with the present time was then logged as `late`, so
 one that comes on time and is behind its count stays `unknown`.
+
+**Found afterwards.** A record that was lifted out of a hold, and had expired there, was logged as `late` on a retry. Under a hold
+a key is now new only if a later key of its session is saved within it (`UnderAHold.*`). A standby's short search also made a held
+key `unknown`, so it now proves nothing.

@@ -9,6 +9,9 @@
 namespace freezeframe::storage {
 namespace {
 
+// Each costs a picture.
+constexpr std::size_t holds_described_max = 32;
+
 // Which of a sensor's keys may have had a verdict that has expired. None that has is left out.
 class Passed {
  public:
@@ -81,7 +84,7 @@ class KeySearch {
         }
       }
     }
-    if (!runs.expired.empty()) runs.retained.spans = base.kept;
+    if (!runs.expired.empty()) TRY(describe_kept(runs.retained));
     return runs;
   }
 
@@ -211,14 +214,30 @@ class KeySearch {
     return take(conflicts, conflicts.rows_where([](std::size_t) { return true; }));
   }
 
-  // Of each sensor's latest record there, in order.
+  Result<> describe_kept(Retained& retained) {
+    for (const Hold& span : boost::adaptors::reverse(sources_.tree.base().kept)) {
+      if (span.to == end_of_time) {
+        retained.after = span.from;
+      } else if (retained.held.size() < holds_described_max) {
+        std::vector<Key> latest = TRY(keys_at(span.to));
+        retained.held.push_back({span, std::move(latest)});
+      }
+    }
+    return {};
+  }
+
   Result<std::vector<Key>> keys_at_horizon() {
-    std::vector<Key> keys;
     const Instant horizon = sources_.tree.base().horizon;
-    if (left_ == 0 || after_ >= horizon || horizon == beginning_of_time) return keys;
-    // The horizon is never above the base, so the picture there needs no batch.
+    if (left_ == 0 || after_ >= horizon || horizon == beginning_of_time) return {};
+    return keys_at(horizon);
+  }
+
+  // Of each sensor's latest record then, in order.
+  Result<std::vector<Key>> keys_at(Instant at) {
+    std::vector<Key> keys;
+    // The horizon is never above the base, so a picture at or before it needs no batch.
     std::vector<BatchRef> batches = std::exchange(sources_.batches, {});
-    Result<Records> taken = picture_at(sources_, reader_, {horizon, sensors_left()});
+    Result<Records> taken = picture_at(sources_, reader_, {at, sensors_left()});
     sources_.batches = std::move(batches);
     const Records picture = TRY(std::move(taken));
     for (std::size_t row = 0; row < picture.size(); ++row) keys.push_back(picture[row].key);

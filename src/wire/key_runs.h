@@ -51,8 +51,15 @@ struct KeySought {
 
 // What helps to tell whether a key that may have expired really has.
 struct Retained {
-  std::vector<Hold> spans;  // Every verdict of a record with a time in these is still kept.
-  KeyRuns lapsed;           // But for these, which are known to have been rejected.
+  // A record may have been lifted out of a hold, but not past a later key of its session.
+  struct Held {
+    Hold span;
+    std::vector<Key> latest;  // Of each sensor, at its end.
+  };
+
+  Instant after = end_of_time;  // The verdict of any record with a later time is still kept.
+  std::vector<Held> held;       // The latest few holds before that.
+  KeyRuns lapsed;               // But these are known to have been rejected.
 };
 
 // A key that is in neither has no verdict in the group.

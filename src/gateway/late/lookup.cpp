@@ -124,16 +124,22 @@ bool Lookup::take(const FoundVerdicts& found) {
 }
 
 bool Lookup::is_retained(const Key& key, Instant from, Instant to) const {
-  const auto covers = [&](const Hold& span) { return span.from < from && to <= span.to; };
+  const auto covers = [&](const Retained::Held& held) {
+    const auto later = std::ranges::lower_bound(held.latest, key);
+    return held.span.from < from && to <= held.span.to && later != held.latest.end() &&
+           later->sensor == key.sensor && is_of_one_count(*later, key) && !is_automatic(key);
+  };
   return std::ranges::all_of(round_->retained, [&](const Retained& each) {
-    return !contains(each.lapsed, key) && std::ranges::any_of(each.spans, covers);
+    return !contains(each.lapsed, key) &&
+           (from > each.after || std::ranges::any_of(each.held, covers));
   });
 }
 
 // The replicas know only that the key is below one that has expired. But a first attempt would have
 // been found if the key was made, or the record is timed, within what they keep.
 bool Lookup::has_expired(const Offer& offer, Instant base, const Arrival& arrival) const {
-  if (!contains(round_->expired, offer.key)) return false;
+  // A short search leaves out what is held, too.
+  if (!contains(round_->expired, offer.key) || arrival.origin == Origin::overheard) return false;
   const bool timed = !is_untimed(offer.flags);
   if (const auto age = context_.keys.age_of(offer.key, context_.now.steady)) {
     const Instant made = context_.clock_at(context_.now.steady - *age);

@@ -145,6 +145,17 @@ TEST(BothOfAPair, ThatHearARecordAtDifferentTimesGiveOneReason) {
   }
 }
 
+TEST(BothOfAPair, KnowAKeyThatTheStandbyHasLogged) {
+  const ExpectedToFail known_fault;
+  Rig rig({});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor}, {.slot = "north", .standby = true});
+  Station& standby = rig.add_gateway({sensor}, {.slot = "north", .standby = true});
+  const Instant time = rig.now();
+  standby.write({sensor, 1, time, 1.0});
+  EXPECT_EQ(name_of(writer.write({sensor, 1, time, 2.0}).verdict), "conflict");
+}
+
 // Its corrections go back with its clock, so every record seems long past.
 TEST(BothOfAPair, AStandbyWhoseClockWentBackLogsNothingThatIsYetToBeSaved) {
   Rig rig({});
@@ -222,6 +233,33 @@ TEST_P(Sessions, ALowerSessionIsNotLiftedPastAHigher) {
   EXPECT_EQ(write(1, 3, start - 250ms).stamp, (Stamp{start - 200ms, 1}));
 }
 
+TEST(SessionsInAnyOrder, KeepTheirCountsThroughMovesAndShortRuns) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    std::mt19937_64 random(seed);
+    Rig rig({.groups = 2});
+    const SensorId sensor = rig.add_sensor(0);
+    std::map<std::uint32_t, std::uint64_t> greatest;
+    std::set<Key> sent;
+    for (std::uint32_t run = 0; run < 20; ++run) {
+      if (run % 3 == 2) rig.move_sensor(sensor, (run / 3 + 1) % 2);
+      Station& gateway = rig.add_gateway({sensor}, {}, false);
+      for (int nth = 0; nth < 8; ++nth) {
+        const Key key{sensor, static_cast<std::uint32_t>(random() % 4), 1 + random() % (4 + run)};
+        if (random() % 5 == 0) gateway.write(unkeyed(gateway, sensor));
+        const Verdict verdict =
+            gateway.write({.sensor = sensor, .seq = key.seq, .session = key.session}).verdict;
+        if (!sent.insert(key).second) continue;
+        ASSERT_EQ(name_of(verdict), key.seq > greatest[key.session] ? "saved" : "out_of_order")
+            << seed << " " << run << " " << key.session << " " << key.seq;
+        greatest[key.session] = std::max(greatest[key.session], key.seq);
+      }
+      gateway.core().finish();
+      rig.run_for(20ms);
+      gateway.kill();
+    }
+  }
+}
+
 // ---- Retention ----
 
 class Expired : public testing::Test {
@@ -279,6 +317,22 @@ TEST_F(Expired, ARejectionIsRememberedAndShutsOutNoLowerKey) {
   EXPECT_EQ(verdict_of({sensor, 1}), "saved");
   outlast_retention();
   EXPECT_EQ(verdict_of(wild), "unknown");
+}
+
+TEST(UnderAHold, ALateRecordIsLoggedButOneThatWasLiftedOutOfItIsUnknown) {
+  const Instant start = Rig::Plan().start;
+  Rig rig({.retention = 300ms, .holds = {{start, start + 100ms}}});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& first = rig.add_gateway({sensor});
+  const Instant held = rig.now();
+  ASSERT_EQ(first.write({sensor, 3, held}).verdict, Verdict::saved);
+  const Reading lifted{sensor, 4, rig.now(), 0, {Token::of_read(start + 140ms)}};
+  ASSERT_GT(first.write(lifted).stamp.instant, start + 100ms);
+  first.kill();
+  Station& second = rig.add_gateway({sensor});
+  rig.run_rounds(3000, [&](std::uint64_t round) { second.send({sensor, 4 + round, rig.now()}); });
+  EXPECT_EQ(name_of(second.write({sensor, 2, held - 1ms}).verdict), "late");
+  EXPECT_EQ(name_of(second.write(lifted).verdict), "unknown");
 }
 
 TEST_F(Expired, ALowerKeyWhoseTimeIsKeptIsLogged) {

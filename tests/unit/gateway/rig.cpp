@@ -100,6 +100,7 @@ Rig::Rig(const Plan& plan) : now_(plan.start) {
   dataset().retention = plan.retention;
   Settings settings{1, plan.archive ? DatasetKind::archive : DatasetKind::live, plan.lateness};
   settings.retention = plan.retention;
+  settings.holds = plan.holds;
   for (std::uint32_t id = 0; id < 3 * plan.groups; ++id) {
     Seat& seat = seats_.emplace_back(*this, peer_of(NodeId{id}));
     seat_of_[seat.peer] = &seat;

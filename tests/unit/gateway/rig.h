@@ -101,6 +101,7 @@ class Rig {
     std::optional<Duration> retention;
     HistoryShape shape;
     Instant start{std::chrono::sys_days{std::chrono::year{2030} / 1 / 1} + 12h};
+    std::vector<Hold> holds;
   };
 
   explicit Rig(const Plan& plan);
