@@ -44,7 +44,7 @@ class Run {
     if (cluster_.has_directory()) {
       workload_ = std::make_unique<CatalogChanges>(cluster_);
     } else if (reach < Faults::Reach::within_model || world.random().one_in(3)) {
-      workload_ = std::make_unique<Grid>(cluster_, reach);
+      workload_ = std::make_unique<Grid>(cluster_, faults_, reach);
     } else {
       workload_ = std::make_unique<BatchWriters>(cluster_);
     }

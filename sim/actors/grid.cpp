@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "stream/opening.h"
+#include "wire/counts.h"
 
 namespace freezeframe::sim {
 namespace {
@@ -26,17 +27,17 @@ constexpr Duration tracking_error = 1ms;
 // A script's devices may fall silent then, for long enough that it lets go of them.
 constexpr Instant idle_from = start_of_run + 30ms;
 
-bool may_have_expired(Cluster& cluster, Instant taken) {
+bool may_have_expired(Cluster& cluster, Instant first, Instant last) {
   constexpr Duration clock_offset_max = 10ms;
-  const Instant from = std::max(taken, start_of_run - 1000h) - clock_offset_max;
+  const Instant from = std::max(first, start_of_run - 1000h) - clock_offset_max;
   return std::ranges::any_of(cluster.checkers(), [&](const auto& entry) {
-    return entry.second.may_have_expired(from, taken + clock_offset_max);
+    return entry.second.may_have_expired(from, last + clock_offset_max);
   });
 }
 
 }  // namespace
 
-Grid::Grid(Cluster& cluster, Faults::Reach reach)
+Grid::Grid(Cluster& cluster, const Faults& faults, Faults::Reach reach)
     : cluster_(cluster),
       world_(cluster.world()),
       random_(world_.random()),
@@ -44,7 +45,10 @@ Grid::Grid(Cluster& cluster, Faults::Reach reach)
       lateness_(cluster.checker(GroupId{0}).latest().settings.lateness),
       batch_period_max_(random_.any_scale(2ms, 32ms)),
       stall_max_(2 * lateness_ + 30ms + batch_period_max_),
-      samples_(cluster.truth(), {lateness_, std::bind_front(may_have_expired, std::ref(cluster))}),
+      samples_(cluster.truth(),
+               {lateness_, cluster.checker(GroupId{0}).latest().settings.kind == DatasetKind::live,
+                std::bind_front(may_have_expired, std::ref(cluster)),
+                [&faults] { return faults.had_several_wild_clocks(); }}),
       cause_odds_(random_.pick<std::uint64_t>({0, 3, 20})),
       mishap_odds_(random_.pick<std::uint64_t>({0, 10, 100})) {
   cluster.truth().on_added = [this](const BatchContent& content) {
@@ -86,6 +90,11 @@ Grid::Device Grid::draw_device(std::size_t site) {
     device.flags = device.timing.clock == ClockKind::trusted ? flag::unlocked : 0;
     device.clock_offset = random_.between(-10ms, 10ms);
     device.clock_drift = 1e-6 * (static_cast<double>(random_.below(101)) - 50);
+  }
+  // A tracked clock goes by its sensor's count.
+  if (device.clock_offset == 0ns && random_.one_in(3)) {
+    device.keys = random_.pick({Keys::in_sessions, Keys::automatic, Keys::mixed});
+    device.timing.rising = false;
   }
   return device;
 }
@@ -170,13 +179,35 @@ CatalogPtr Grid::catalog() {
   return published_;
 }
 
+Key Grid::next_key(Device& device) {
+  if (device.keys == Keys::automatic || (device.keys == Keys::mixed && random_.one_in(4))) {
+    return {device.last.sensor, 0,
+            static_cast<std::uint64_t>(world_.now().time_since_epoch().count())};
+  }
+  if (device.keys == Keys::in_sessions && random_.one_in(20)) {
+    ++device.session;
+    device.count = 0;
+    device.first_arrival = end_of_time;
+  }
+  return {device.last.sensor, device.session, ++device.count};
+}
+
+void Grid::retry_later(const Device& device, Sample& sample) {
+  world_.after(random_.any_scale(10ms, 1s), [this, &device, &sample] {
+    if (sample.logged_at == end_of_time) return;
+    const bool impostor = random_.one_in(2);
+    sample.has_impostor = impostor;
+    sites_[device.site].arrive_again(sample.key, impostor);
+  });
+}
+
 void Grid::report(Device& device) {
   world_.after(device.period, [this, &device] { report(device); });
   if (world_.now() >= idle_from && world_.now() < device.idles_until) return;
   std::vector<Token> causes = random_.one_in(cause_odds_) ? draw_causes() : std::vector<Token>();
-  ++device.count;
+  const Key key = next_key(device);
   if (random_.one_in(mishap_odds_)) return;  // It is lost on its way.
-  device.last.seq = device.count;
+  device.last = key;
   const Instant now = world_.now();
   const auto drift =
       std::chrono::duration_cast<Duration>((now - start_of_run) * device.clock_drift);
@@ -184,16 +215,19 @@ void Grid::report(Device& device) {
       {device.last, SensorTime(now.time_since_epoch() + device.clock_offset + drift), device.flags,
        Bytes(size_of(dataset().find(device.last.sensor)->schema->layout))});
   for (std::uint8_t& byte : sample.values) byte = static_cast<std::uint8_t>(random_.next());
-  // Now and then a trusted clock is about `max_skew` ahead for one record.
+  // Now and then a trusted clock is ahead for one record, mostly by about `max_skew`.
   const bool wild = device.flags == 0 && device.timing.clock != ClockKind::tracked &&
                     !device.timing.rising && random_.one_in(10 * mishap_odds_);
-  if (wild) sample.time += random_.between(80ms, 140ms);
+  if (wild) sample.time += random_.between(80ms, random_.one_in(3) ? 600ms : 140ms);
   sample.stamped_by_own_time = device.flags != flag::untimed;
   sample.may_be_late = device.flags != flag::untimed;
+  sample.may_be_corrected = device.clock_offset != 0ns;
+  sample.heard_by_two = sites_[device.site].is_pair() || device.overheard_by != nullptr;
   sample.causes = std::move(causes);
   sample.taken = now;
   send(device, sample);
   sample.on_time &= !wild;
+  if (random_.one_in(2 * mishap_odds_)) retry_later(device, sample);
 }
 
 void Grid::send(Device& device, Sample& sample) {
@@ -228,7 +262,7 @@ void Grid::send(Device& device, Sample& sample) {
   if (Substation* second = device.overheard_by) {
     world_.after(delay, [second, key = sample.key] { second->arrive(key, Substation::everyone); });
   }
-  device.first_arrival = std::min(device.first_arrival, now + delay);
+  if (!is_automatic(sample.key)) device.first_arrival = std::min(device.first_arrival, now + delay);
 
   if (reach_ >= Faults::Reach::within_model || !site.ready()) return;
   // Until a correction is in the stream, a gateway that restarts must measure it again.
@@ -293,7 +327,7 @@ std::vector<Token> Grid::draw_causes() {
       causes.push_back(Token::of_read(world_.now() - random_.between(0ms, 2ms)));
       continue;
     }
-    if (random_.one_in(100)) key.session = 0;
+    if (random_.one_in(100)) key.session = UINT16_MAX;
     if (names_later_records_ && random_.one_in(4)) key.seq += 1 + random_.below(2);
     causes.push_back(Token::of_record(key, dataset().find(key.sensor)->group));
   }

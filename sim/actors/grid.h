@@ -10,13 +10,15 @@ namespace freezeframe::sim {
 
 class Grid final : public Workload {
  public:
-  Grid(Cluster& cluster, Faults::Reach reach);
+  Grid(Cluster& cluster, const Faults& faults, Faults::Reach reach);
 
   std::function<std::string()> expect_progress() override;
   void review() override;
   void place_sensors(reads::Placement& placement) const override;
 
  private:
+  enum class Keys { counted, in_sessions, automatic, mixed };
+
   struct Device {
     Key last;
     std::size_t site = 0;
@@ -33,12 +35,16 @@ class Grid final : public Workload {
     Instant spell_from = start_of_run;
     Instant idles_until = beginning_of_time;  // From soon after the start.
     Substation* overheard_by = nullptr;       // A gateway with another slot.
+    Keys keys = Keys::counted;
+    std::uint32_t session = 1;
   };
 
   void add_site(std::size_t site);
   void add_second_slot();
   Device draw_device(std::size_t site);
+  Key next_key(Device& device);
   void report(Device& device);
+  void retry_later(const Device& device, Sample& sample);
   void send(Device& device, Sample& sample);
   std::vector<Token> draw_causes();
   void watch_gateways();

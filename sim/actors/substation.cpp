@@ -10,9 +10,12 @@ namespace {
 
 constexpr Duration catalog_refresh = 30ms;
 constexpr std::size_t offers_at_once = 8;
+constexpr std::uint64_t impostors_ticket = 1;
 
 // A gateway that is killed may lose what it was offered for so long before.
 constexpr Duration unspooled = 200ms;
+
+constexpr Duration clock_error_max = 70ms;
 
 // A longer gap between two turns of a gateway is a pause.
 constexpr Duration turn_gap_max = catalog_refresh + 1ms;
@@ -72,7 +75,9 @@ class Substation::Station final : public Machine, private Source {
     stopping_ = true;
   }
 
-  void arrive(const Key& key, Instant at) { arrived_.emplace_back(key, at); }
+  void arrive(const Key& key, Instant at, bool impostor = false) {
+    arrived_.push_back({key, at, impostor});
+  }
 
   void on_message(Peer from, Message&& message, Now now) override {
     core_.on_message(from, std::move(message), now);
@@ -91,7 +96,12 @@ class Substation::Station final : public Machine, private Source {
     }
     site_.runs_[index_].running +=
         std::min(world_.now() - std::exchange(last_turn_, world_.now()), turn_gap_max);
+    // What seemed early is judged by the next reading of the clock, which a pause may put off.
+    for (const auto& [key, waited] : std::exchange(just_offered_, {}))
+      site_.samples_.on_offered(key, world_.now() - waited);
     const Uptime due = core_.on_turn(now);
+    if (std::chrono::abs(core_.clock() - world_.now()) > clock_error_max)
+      site_.samples_.on_wrong_clock();
     if (stopping_) site_.outages_.on_out(index_, world_.now(), Outages::Kind::stopping);
     if (stopping_ && core_.spooled_all()) exit();
     Run& run = site_.runs_[index_];
@@ -108,6 +118,12 @@ class Substation::Station final : public Machine, private Source {
   }
 
  private:
+  struct Arrived {
+    Key key;
+    Instant at;
+    bool impostor = false;
+  };
+
   GatewayOptions counting_refusals(GatewayOptions options) {
     options.on_verdicts = [this, listener = options.on_verdicts](const Verdicts& verdicts) {
       const Verdict first = verdicts.verdicts[0];
@@ -119,7 +135,9 @@ class Substation::Station final : public Machine, private Source {
 
   void exit() {
     stopping_ = false;
-    site_.runs_[index_].stopped_cleanly = true;
+    // Otherwise the stop fails with an error.
+    const GatewayStatus status = core_.status();
+    site_.runs_[index_].stopped_cleanly = !status.spool_trouble || status.pending == 0;
     world_.after(0ns, [&world = world_, &process = process_] {
       process.kill();
       world.after(world.random().any_scale(1ms, 300ms), [&process] { process.start(); });
@@ -128,9 +146,10 @@ class Substation::Station final : public Machine, private Source {
 
   Progress poll(Instant now, Intake& intake) override {
     std::vector<Offer> offers;
+    std::deque<Bytes> other_values;
     while (!arrived_.empty() && !intake.full()) {
       for (; !arrived_.empty() && offers.size() < offers_at_once; arrived_.pop_front()) {
-        const auto& [key, at] = arrived_.front();
+        const auto& [key, at, impostor] = arrived_.front();
         const Sample& sample = site_.samples_.at(key);
         if (const auto heard = site_.unanswered_.find(key);
             heard != site_.unanswered_.end() && !heard->second.offered[index_]) {
@@ -138,6 +157,12 @@ class Substation::Station final : public Machine, private Source {
         }
         offers.push_back(
             {key, sample.time, sample.flags, sample.values, sample.causes, 0, world_.now() - at});
+        site_.samples_.on_offered(key, at);
+        just_offered_.emplace_back(key, world_.now() - at);
+        if (!impostor) continue;
+        other_values.emplace_back(sample.values).front() ^= 1;
+        offers.back().values = other_values.back();
+        offers.back().ticket = impostors_ticket;
       }
       intake.offer(std::exchange(offers, {}));
     }
@@ -150,7 +175,8 @@ class Substation::Station final : public Machine, private Source {
   std::size_t index_;
   std::uint64_t refused_ = 0;  // These are counted as lost too, and excuse no other.
   gateway::Core core_;
-  std::deque<std::pair<Key, Instant>> arrived_;
+  std::deque<Arrived> arrived_;
+  std::vector<std::pair<Key, Duration>> just_offered_;  // With how long each had waited.
   Uptime refresh_at_ = long_ago;
   Instant last_turn_ = world_.now();
   std::uint64_t lost_ = 0;
@@ -236,6 +262,17 @@ void Substation::arrive(const Key& key, Hearers hearers) {
   }
 }
 
+void Substation::arrive_again(const Key& key, bool impostor) {
+  if (unanswered_.contains(key)) return;
+  const Instant now = cluster_.world().now();
+  if (cluster_.world().traces_messages()) {
+    cluster_.world().note("  {} arrives again{}", show(key), impostor ? ", with other values" : "");
+  }
+  for (Process* gateway : gateways_) {
+    gateway->post([=] { static_cast<Station*>(gateway->machine())->arrive(key, now, impostor); });
+  }
+}
+
 Instant Substation::watch(Instant sealed) {
   outages_.on_sealed(sealed);
   const Instant now = cluster_.world().now();
@@ -291,7 +328,8 @@ void Substation::on_verdicts(const Verdicts& verdicts) {
     const auto finished = [](const auto& entry) { return entry.second.latest().finished(); };
     const bool refused = verdict == Verdict::invalid || verdict == Verdict::unknown;
     if (!refused || std::ranges::none_of(cluster_.checkers(), finished)) {
-      samples_.on_verdict(record, verdict);
+      samples_.on_verdict(record, verdict, verdicts.tickets[row] == impostors_ticket,
+                          cluster_.world().now());
     }
     unanswered_.erase(record.key);
     saved_ += verdict == Verdict::saved ? 1 : 0;

@@ -28,6 +28,9 @@ class Substation {
 
   void arrive(const Key& key, Hearers hearers);
 
+  // A key that has its verdict comes again, perhaps with other values. It may be lost.
+  void arrive_again(const Key& key, bool impostor);
+
   // Notes which gateways are out now. Gives the time up to which the site has had a reason to hold
   // the frontier.
   Instant watch(Instant sealed);

@@ -4,9 +4,22 @@
 #include <set>
 
 #include "base/check.h"
+#include "wire/counts.h"
 #include "world/world.h"
 
 namespace freezeframe::sim {
+namespace {
+
+constexpr Duration max_skew = 100ms;
+
+// A gateway follows the nodes once it is 50 ms from them, and they may be 20 ms off themselves.
+constexpr Duration clock_error_max = 75ms;
+
+bool is_passed(Verdict verdict) { return verdict == Verdict::late || verdict == Verdict::future; }
+
+Instant own_time(const Sample& sample) { return Instant(sample.time.time_since_epoch()); }
+
+}  // namespace
 
 std::string describe(const Sample& sample) {
   std::string text = fmt::format("{} (time {}, flags {})", show(sample.key),
@@ -25,6 +38,7 @@ Sample& Samples::add(Sample sample) {
 void Samples::on_delivered(const BatchContent& content, Instant now) {
   for (std::size_t row = 0; row < content.saved.size(); ++row) {
     check_saved(content.saved[row]);
+    if (rules_.live) check_stamp(content.saved[row], now);
     samples_.at(content.saved[row].key).saved_at = now;
     samples_.at(content.saved[row].key).logged_at = now;
   }
@@ -32,6 +46,42 @@ void Samples::on_delivered(const BatchContent& content, Instant now) {
     check_rejected(content.rejected[row], content.reasons[row]);
     samples_.at(content.rejected[row].key).logged_at = now;
   }
+}
+
+void Samples::on_offered(const Key& key, Instant came) {
+  Sample& sample = samples_.at(key);
+  const Duration lead = own_time(sample) - came;
+  sample.may_seem_early |= lead > max_skew - clock_error_max;
+  sample.may_seem_sound |= lead <= max_skew + clock_error_max;
+}
+
+void Samples::check_not_early(const Sample& sample, Verdict verdict) const {
+  REQUIRE(verdict == Verdict::future || sample.may_seem_sound || any_wrong_clock_ || !rules_.live,
+          "{} was from the future whenever it came, and is {}", show(sample.key), name_of(verdict));
+}
+
+void Samples::check_stamp(const Record& record, Instant now) {
+  REQUIRE(
+      record.stamp.instant <= now + max_skew + clock_error_max || rules_.had_several_wild_clocks(),
+      "P9: {} is stamped {}, at {}", show(record.key), show(record.stamp.instant), show(now));
+  if (is_automatic(record.key)) return;
+  const auto added = stamps_.emplace(record.key, record.stamp).first;
+  const auto check_order = [](const auto& low, const auto& high) {
+    REQUIRE(low.first.sensor != high.first.sensor || low.first.session != high.first.session ||
+                low.second < high.second,
+            "{} is not stamped before {}", show(low.first), show(high.first));
+  };
+  if (added != stamps_.begin()) check_order(*std::prev(added), *added);
+  if (std::next(added) != stamps_.end()) check_order(*added, *std::next(added));
+}
+
+// A known fault: two gateways that differ on how a record came may log it at once, each for its own
+// reason.
+bool Samples::is_told_rightly(const Sample& sample, Verdict verdict) const {
+  const Verdict first = truth_.find(sample.key)->verdict;
+  return first == verdict ||
+         (is_passed(first) && is_passed(verdict) &&
+          (any_wrong_clock_ || (sample.may_seem_early && sample.may_seem_sound)));
 }
 
 int Samples::links_pending_at(Instant then) const {
@@ -66,7 +116,8 @@ bool Samples::must_be_saved(const Sample& sample) const {
 void Samples::check_rejected(const Record& record, Verdict reason) {
   const Key key = record.key;
   const Sample& sample = at(key);
-  REQUIRE(truth_.find(key)->verdict == reason, "{} has two verdicts: {}, then {}", show(key),
+  check_not_early(sample, reason);
+  REQUIRE(is_told_rightly(sample, reason), "{} has two verdicts: {}, then {}", show(key),
           name_of(truth_.find(key)->verdict), name_of(reason));
   REQUIRE(reason != Verdict::late || sample.may_be_late, "P10: {} has no time, and is late",
           show(key));
@@ -79,11 +130,14 @@ void Samples::check_rejected(const Record& record, Verdict reason) {
             show(sample.arrival), name_of(reason), show(record.stamp.instant));
     return;
   }
+  // If the nodes' clocks are far behind too, the read that it names cannot have been made yet.
+  if (any_wrong_clock_ && rules_.had_several_wild_clocks()) return;
   REQUIRE(std::ranges::any_of(sample.causes, [](const Token& cause) { return !!cause.key; }),
           "{} is cause_rejected, but names no record", show(key));
   const auto excuses = [&](const Token& cause) {
     return cause.key && samples_.contains(*cause.key) &&
-           (rules_.may_have_expired(at(*cause.key).taken) || has_lapsed(cause, sample));
+           (rules_.may_have_expired(at(*cause.key).taken, at(*cause.key).taken) ||
+            has_lapsed(cause, sample));
   };
   if (std::ranges::none_of(sample.causes, excuses)) rejected_effects_.push_back(key);
 }
@@ -108,6 +162,18 @@ bool Samples::came_in_time(const Token& cause, const Sample& effect) const {
   return sample.arrival < effect.first_heard + rules_.lateness && sample.outages != nullptr;
 }
 
+// Within a session that is by number. Any other may have been offered first.
+void Samples::add_earlier(const Sample& sample, std::vector<Key>& keys) const {
+  const Key& key = sample.key;
+  for (auto each = samples_.lower_bound({key.sensor});
+       each != samples_.end() && each->first.sensor == key.sensor; ++each) {
+    const Sample& other = each->second;
+    const bool earlier =
+        other.key.session == key.session ? other.key < key : other.taken <= sample.logged_at;
+    if (earlier && other.logged_at >= sample.first_heard) keys.push_back(other.key);
+  }
+}
+
 // A record waits for its causes, and for the earlier ones of its sensor.
 bool Samples::is_in_a_cycle(const Key& effect) const {
   std::set<Key> seen;
@@ -119,9 +185,7 @@ bool Samples::is_in_a_cycle(const Key& effect) const {
     for (const Token& cause : found->second.causes) {
       if (cause.key) awaited.push_back(*cause.key);
     }
-    if (found != samples_.begin() && std::prev(found)->first.sensor == found->first.sensor) {
-      awaited.push_back(std::prev(found)->first);
-    }
+    add_earlier(found->second, awaited);
     if (std::ranges::count(awaited, effect) > 0) return true;
     std::ranges::copy_if(awaited, std::back_inserter(next),
                          [&](const Key& key) { return seen.insert(key).second; });
@@ -151,6 +215,7 @@ void Samples::check_saved(const Record& record) const {
             "P7: {} was moved from {} to {}", show(record.key), show(own.instant),
             show(record.stamp.instant));
   }
+  check_not_early(sample, Verdict::saved);
   check_causes(record, sample);
 }
 
@@ -171,19 +236,47 @@ void Samples::check_causes(const Record& record, const Sample& sample) const {
   }
 }
 
-void Samples::on_verdict(const Record& record, Verdict verdict) const {
+// A verdict goes with its stamp, or its batch. A key that has none is mistaken for an expired one
+// only if it could have had a stamp that has expired.
+void Samples::check_unknown(const Sample& sample, Instant now) const {
+  const Truth::Entry* entry = truth_.find(sample.key);
+  Instant from = sample.may_be_late ? own_time(sample) : sample.taken;
+  const auto next = stamps_.upper_bound(sample.key);
+  const bool is_followed = next != stamps_.end() && next->first.sensor == sample.key.sensor &&
+                           is_of_one_count(next->first, sample.key);
+  Instant to = sample.may_be_late && is_followed ? std::max(from, next->second.instant) : now;
+  if (entry != nullptr && entry->verdict == Verdict::saved) {
+    from = to = truth_.record(*entry).stamp.instant;
+  } else if (entry != nullptr) {
+    from = std::min(sample.taken, truth_.record(*entry).stamp.instant) - rules_.lateness;
+    to = sample.logged_at;
+  }
+  if (sample.may_be_corrected) std::tie(from, to) = std::pair(from - max_skew, to + max_skew);
+  if (any_wrong_clock_) std::tie(from, to) = std::pair(beginning_of_time, now);
+  REQUIRE(rules_.may_have_expired(from, to), "P11: {} is unknown, but has not expired",
+          show(sample.key));
+  REQUIRE(entry != nullptr || !must_be_saved(sample), "P10: {} was on time at {}, and is unknown",
+          show(sample.key), show(sample.arrival));
+}
+
+void Samples::on_verdict(const Record& record, Verdict verdict, bool of_impostor,
+                         Instant now) const {
   const Truth::Entry* entry = truth_.find(record.key);
-  if (verdict == Verdict::unknown) {  // It says nothing of the key, and is in no log.
-    const Sample& sample = at(record.key);
-    REQUIRE(rules_.may_have_expired(beginning_of_time), "P11: {} is unknown, but nothing expired",
-            show(record.key));
-    REQUIRE(entry != nullptr || !must_be_saved(sample), "P10: {} was on time at {}, and is unknown",
-            show(record.key), show(sample.arrival));
+  const Sample& sample = at(record.key);
+  if (verdict == Verdict::unknown) return check_unknown(sample, now);
+  // A known fault: a sensor's writer need not know of a key that another gateway has logged.
+  const bool logged_again =
+      sample.heard_by_two && entry != nullptr && is_passed(entry->verdict) && is_passed(verdict);
+  if (verdict == Verdict::conflict || (of_impostor && !logged_again)) {
+    REQUIRE(verdict == Verdict::conflict && sample.has_impostor,
+            "{} is called {}, and is {}an impostor", show(record.key), name_of(verdict),
+            of_impostor ? "" : "not ");
+    RARE_PATH("sim: an impostor is a conflict");
     return;
   }
   REQUIRE(entry != nullptr, "P1: {} is called {}, and is in no log", show(record.key),
           name_of(verdict));
-  REQUIRE(entry->verdict == verdict, "{} is called {}, but is {}", show(record.key),
+  REQUIRE(is_told_rightly(sample, verdict), "{} is called {}, but is {}", show(record.key),
           name_of(verdict), name_of(entry->verdict));
   REQUIRE(verdict != Verdict::saved || truth_.record(*entry).stamp == record.stamp,
           "{} is acked with a stamp that it does not have", show(record.key));

@@ -24,6 +24,13 @@ struct Sample {
   Instant first_heard;  // By either of a pair.
   Instant arrival;
   bool on_time = false;  // It arrived within `lateness`.
+
+  // Whether some gateway, with a nearly right clock, could have found it so as it came.
+  bool may_seem_early = false;
+  bool may_seem_sound = false;
+  bool may_be_corrected = false;
+  bool heard_by_two = false;  // Gateways.
+  bool has_impostor = false;  // Its key is sent again with other values.
 };
 
 std::string describe(const Sample& sample);
@@ -32,7 +39,9 @@ class Samples {
  public:
   struct Rules {
     Duration lateness{};
-    std::function<bool(Instant)> may_have_expired;
+    bool live = true;
+    std::function<bool(Instant, Instant)> may_have_expired;  // Anything between the two.
+    std::function<bool()> had_several_wild_clocks;
   };
 
   Samples(const Truth& truth, Rules rules) : truth_(truth), rules_(std::move(rules)) {}
@@ -43,8 +52,14 @@ class Samples {
   // The truth already has this batch.
   void on_delivered(const BatchContent& content, Instant now);
 
+  // A gateway is given a copy, and has reason to think that it came then.
+  void on_offered(const Key& key, Instant came);
+
+  // A gateway keeps a time that is further from the truth than any ordinary error.
+  void on_wrong_clock() { any_wrong_clock_ = true; }
+
   // What a gateway tells its caller.
-  void on_verdict(const Record& record, Verdict verdict) const;
+  void on_verdict(const Record& record, Verdict verdict, bool of_impostor, Instant now) const;
 
   // It died with its gateway, so a copy that comes later is not on time.
   void on_lost(const Key& key) { samples_.at(key).outages = nullptr; }
@@ -62,8 +77,13 @@ class Samples {
  private:
   bool must_be_saved(const Sample& sample) const;
   bool came_in_time(const Token& cause, const Sample& effect) const;
+  void add_earlier(const Sample& sample, std::vector<Key>& keys) const;
   bool is_in_a_cycle(const Key& effect) const;
   bool has_lapsed(const Token& cause, const Sample& effect) const;
+  bool is_told_rightly(const Sample& sample, Verdict verdict) const;
+  void check_unknown(const Sample& sample, Instant now) const;
+  void check_stamp(const Record& record, Instant now);
+  void check_not_early(const Sample& sample, Verdict verdict) const;
   void check_saved(const Record& record) const;
   void check_rejected(const Record& record, Verdict reason);
   void check_causes(const Record& record, const Sample& sample) const;
@@ -73,6 +93,8 @@ class Samples {
   std::map<Key, Sample> samples_;
   std::vector<Key> rejected_effects_;  // Those with no cause that had expired or lapsed.
   std::map<SensorId, Instant> lapsed_at_;
+  std::map<Key, Stamp> stamps_;  // Of saved records that are of a count.
+  bool any_wrong_clock_ = false;
 };
 
 }  // namespace freezeframe::sim
