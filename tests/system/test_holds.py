@@ -9,8 +9,8 @@ import pytest
 from disks import MB, fill, make_room
 from harness import Cluster, eventually
 from nodes import dead, settle
-from usage import (MS, MakeCluster, agreed_digests, digests, load, loaded, now, place, save,
-                   shifted, sleep_until)
+from usage import (EXPIRED, MS, MakeCluster, agreed_digests, digests, load, loaded, now, place,
+                   save, shifted, sleep_until)
 
 
 @pytest.mark.parametrize("change", ["hold", "retention"])
@@ -94,10 +94,11 @@ def test_a_retention_that_was_lengthened_in_an_outage_is_obeyed(cluster: Cluster
     assert digests(cluster, stamp) == before
 
 
-def test_a_hold_is_not_confirmed_by_groups_whose_settings_the_directory_has_lost(
+def test_a_hold_binds_groups_whose_settings_the_directory_had_lost(
         trio: Cluster) -> None:
     trio("replace", "--after", "never")
     stamp = save(trio, "relay")
+    before = agreed_digests(trio, stamp)
     folders = [trio.data_dir(node) / "directory" for node in trio.nodes]
     with dead(trio, 0):
         shutil.copytree(folders[0], trio.dir / "old")
@@ -111,4 +112,8 @@ def test_a_hold_is_not_confirmed_by_groups_whose_settings_the_directory_has_lost
     eventually(lambda: trio("recover", "--trust-disks", "--yes"))
     settle(trio)
 
-    assert trio("hold", "add", stamp, stamp, "--why", "fault", expect=None).returncode != 0
+    trio("hold", "add", stamp, stamp, "--why", "fault")
+    later = save(trio, "relay", 2)
+    trio("dataset", "set", "live", "--retention", "1s", "--yes")
+    eventually(lambda: digests(trio, later) == [EXPIRED] * 3)
+    assert digests(trio, stamp) == before
