@@ -16,6 +16,7 @@ The simulator now steps most or all clocks at once, and judges expiry by true ti
 **Wrong guesses.**
 - One "present" that may gain only on monotonic time would lag for good after each outage, and by decades after one boot in 1970.
 - Marks were first joined by what each join lost. The oldest then swallowed all the others, a cheap step at a time. A mark now knows its whole error.
+- A copy took its peer's count and then added its own stall, which the peer had counted. A seed expired an instant early.
 - With nothing to expire yet, rewriting took the last of a full disk, and the count could no longer be saved. It now leaves a quarter of the reserve.
 
 A time daemon's slew also changes the monotonic clock's rate, by 500 ppm at most with most daemons and 8% with chrony's default, for as long as it slews.

@@ -14,8 +14,10 @@ it in place of a clock that has jumped. At a cold start any credible clock that 
 A group that was off for over a minute moves its frontier only once a client has come, or a minute has passed.
 
 **What no rule can do.** If every node boots with one wrong date and no client knows better, that is a long outage to them. The frontier follows, though nothing is deleted.
+If that date is under a minute ahead, no client is asked, since one slow client could then stop every restart.
 
 **Wrong guesses.**
 - Asking a peer's clock to agree, batch by batch, stops one wrong clock only, and stops the group when the only peer is behind.
 - The first ceiling came from any Hello. Seeds showed that a dead run's, or a reading from a queue, set it low, and the nodes then outvoted a right gateway.
+- At a cold start the middle clock first prevailed within 10 s, and a third that was plainly wrong counted as consent. The audit got records saved ahead by both.
 - The time that comes with a message was read before the message. Used for the ceiling, it would raise it a little with each Hello.

@@ -114,8 +114,10 @@ void GroupClock::begin(Now now) {
   const Duration dissent = is_credible(offsets.front()) ? middle - offsets.front() : 0ns;
   const Instant time = instant_at(middle, now);
   const bool disputed = !is_credible(middle) || is_disputed(time, dissent, now);
-  // A clock that is plainly wrong does not second the other two.
-  const Duration slack = is_credible(offsets.front()) ? timing::long_outage : skew_allowed();
+  // A clock that is plainly wrong does not second the other two, and a client's doubt is not ended
+  // by the third going as wrong as they.
+  const bool trusted = is_credible(offsets.front()) && !contradicted_;
+  const Duration slack = trusted ? timing::long_outage : skew_allowed();
   const bool waits = disputed || lacks_a_witness(time, slack, now);
   client_clock_ = beginning_of_time;
   if (waits) {
@@ -130,10 +132,11 @@ void GroupClock::begin(Now now) {
 // a new group that is taken for one clock that was never set.
 bool GroupClock::is_disputed(Instant time, Duration dissent, Now now) {
   if (dissent <= skew_allowed()) return false;
-  if (dissent > timing::clocks_differ) return state_.current->bound > beginning_of_time;
-  if (client_clock_ > time - dissent / 2) return false;
+  const bool large = dissent > timing::clocks_differ;
+  if (large && state_.current->bound == beginning_of_time) return false;
+  if (client_clock_ > time - dissent / 2) return large;
   contradicted_ |= is_a_time(client_clock_);
-  return contradicted_ || (now.steady - working_since_) / timing::jump_outlasted < dissent;
+  return large || contradicted_ || (now.steady - working_since_) / timing::jump_outlasted < dissent;
 }
 
 // Nodes that all boot with a wrong date take it for a long outage. A client may know better, and a
