@@ -128,15 +128,16 @@ void GroupClock::begin(Now now) {
   set_first_ceiling(middle, true, now);
 }
 
-// A client can settle a small difference. It may be on a wrong machine, so not a large one; and in
-// a new group that is taken for one clock that was never set.
+// A client can settle a small difference. It may be on a wrong machine, so not a large one; except
+// in a new group, which has no frontier to show that one clock was never set.
 bool GroupClock::is_disputed(Instant time, Duration dissent, Now now) {
   if (dissent <= skew_allowed()) return false;
-  const bool large = dissent > timing::clocks_differ;
-  if (large && state_.current->bound == beginning_of_time) return false;
+  const bool large = dissent > timing::clocks_differ && state_.current->bound > beginning_of_time;
   if (client_clock_ > time - dissent / 2) return large;
   contradicted_ |= is_a_time(client_clock_);
-  return large || contradicted_ || (now.steady - working_since_) / timing::jump_outlasted < dissent;
+  return large || contradicted_ ||
+         (now.steady - working_since_) / timing::jump_outlasted <
+             std::min(dissent, timing::clocks_differ);
 }
 
 // Nodes that all boot with a wrong date take it for a long outage. A client may know better, and a

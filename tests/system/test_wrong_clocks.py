@@ -152,3 +152,22 @@ def test_a_cluster_that_was_off_for_a_day_comes_back_and_has_expired_nothing(tri
     assert answer["status"] == "saved" and nanos(answer["stamp"]) > nanos(now(DAY - 60))
     time.sleep(2)
     assert digests(trio, stamp) == before
+
+
+@pytest.mark.parametrize("wrong, error_s", [(2, 40 * DAY), (1, -40 * DAY)],
+                         ids=["two-ahead", "one-behind"])
+def test_a_dataset_that_is_made_while_clocks_are_wrong_takes_its_clients_time(
+        trio: Cluster, wrong: int, error_s: int) -> None:
+    clocks = [own_clock(trio, node) for node in range(wrong)]
+    for clock in clocks:
+        clock.set(error_s)
+    time.sleep(2)
+    trio("dataset", "create", "west")
+    write(trio, record("relay"), args=["--dataset", "west", "--wait", "2s"])
+    if wrong > 1:
+        for clock in clocks:
+            clock.set(0)
+        time.sleep(2)
+
+    [answer] = write(trio, record("relay"), args=["--dataset", "west", "--wait", "30s"])
+    assert answer["status"] == "saved" and abs(nanos(answer["stamp"]) - nanos(now())) < 60 * 10**9
