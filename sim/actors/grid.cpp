@@ -150,7 +150,6 @@ void Grid::add_site(std::size_t site) {
 
 // A gateway with a slot of its own that hears some of the first site's devices too.
 void Grid::add_second_slot() {
-  if (!sites_[0].ready()) return world_.after(5ms, [this] { add_second_slot(); });
   std::vector<SensorId> sensors;
   for (const Device& device : devices_) {
     if (device.site == 0 && device.flags != flag::untimed && device.idles_until <= idle_from) {
@@ -162,8 +161,16 @@ void Grid::add_second_slot() {
       cluster_, samples_,
       Substation::Setup{.sensors = sensors,
                         .options = {.slot = "second", .grace = 500ms, .spool = "spool"},
-                        .catalog = [this] { return catalog(); }});
+                        .catalog = [this] { return catalog(); },
+                        .starts_later = true});
   for (const SensorId id : sensors) devices_[raw(id)].overheard_by = &second;
+  start_second_slot();
+}
+
+// Its machine is there from the first, or it would escape the cuts that are made meanwhile.
+void Grid::start_second_slot() {
+  if (sites_[0].ready()) return second_slot_->start();
+  world_.after(5ms, [this] { start_second_slot(); });
 }
 
 CatalogPtr Grid::catalog() {

@@ -41,6 +41,7 @@ class Grid final : public Workload {
 
   void add_site(std::size_t site);
   void add_second_slot();
+  void start_second_slot();
   Device draw_device(std::size_t site);
   Key next_key(Device& device);
   void report(Device& device);

@@ -190,6 +190,7 @@ Substation::Substation(Cluster& cluster, Samples& samples, Setup setup)
       options_(std::move(setup.options)),
       replays_(setup.replays),
       spool_decays_(setup.spool_decays),
+      may_start_(!setup.starts_later),
       catalog_(std::move(setup.catalog)),
       outages_({options_.standby ? 2U : 1U, options_.slot.empty(), *options_.grace,
                 options_.unawaited_period, options_.takeover_after}) {
@@ -204,17 +205,24 @@ Substation::Substation(Cluster& cluster, Samples& samples, Setup setup)
   }
   options_.on_verdicts = [this](const Verdicts& verdicts) { on_verdicts(verdicts); };
   for (std::size_t index = 0; index < (is_pair() ? 2 : 1); ++index) {
-    Process& process = cluster.add_client(
-        fmt::format("g{}", cluster.clients().size()), [this, index](Process& self) {
-          before_start(index, self);
-          return std::make_unique<Station>(*this, self, index, catalog_to_start_with());
-        });
+    Process& process = cluster.add_client(fmt::format("g{}", cluster.clients().size()),
+                                          [this, index](Process& self) -> std::unique_ptr<Machine> {
+                                            if (!may_start_) return nullptr;
+                                            before_start(index, self);
+                                            return std::make_unique<Station>(
+                                                *this, self, index, catalog_to_start_with());
+                                          });
     if (!options_.spool.empty()) {
       process.on_stop = [&process] { static_cast<Station*>(process.machine())->stop(); };
     }
     gateways_.push_back(&process);
     if (!former_) process.start();
   }
+}
+
+void Substation::start() {
+  may_start_ = true;
+  for (Process* gateway : gateways_) gateway->start();
 }
 
 void Substation::before_start(std::size_t gateway, Process& process) {
@@ -280,6 +288,10 @@ Instant Substation::watch(Instant sealed) {
     const Process& gateway = *gateways_[index];
     const std::vector<Fabric::BlockId> blocks = cluster_.fabric().blocks_of(gateway);
     if (std::exchange(runs_.at(index).blocks, blocks) != blocks) outages_.on_break(index);
+    // On-time records that it has yet to read back from a stalled disk hold its seal.
+    if (!options_.spool.empty() && gateway.job_time_max > Process::usual_job_time_max) {
+      reads_slowly_until_ = std::max(reads_slowly_until_, now + gateway.job_time_max);
+    }
     runs_.at(index).was_paused |= gateway.paused();
     if (gateway.up() && !gateway.paused() && !cluster_.fabric().blocks_what_it_sends(gateway)) {
       runs_.at(index).could_send_at = now;
@@ -293,7 +305,7 @@ Instant Substation::watch(Instant sealed) {
       outages_.on_out(index, now, gateway.up() ? Outages::Kind::silent : Outages::Kind::dead);
     }
   }
-  return outages_.held_until();
+  return std::max(outages_.held_until(), reads_slowly_until_);
 }
 
 // P11. A new run owes all that its predecessor was offered, but for the span that it reports as

@@ -22,10 +22,12 @@ class Substation {
     std::function<CatalogPtr()> catalog;  // Gives the latest, in place of the directory.
     bool has_former_run = false;
     bool spool_decays = false;  // A bit of it may flip between two runs.
+    bool starts_later = false;
   };
 
   Substation(Cluster& cluster, Samples& samples, Setup setup);
 
+  void start();
   void arrive(const Key& key, Hearers hearers);
 
   // A key that has its verdict comes again, perhaps with other values. It may be lost.
@@ -81,6 +83,8 @@ class Substation {
   GatewayOptions options_;
   bool replays_;
   bool spool_decays_;
+  bool may_start_;
+  Instant reads_slowly_until_ = beginning_of_time;
   std::optional<FormerRun> former_;
   std::function<CatalogPtr()> catalog_;
   CatalogPtr first_catalog_ = catalog_();
