@@ -10,6 +10,8 @@ record. A script that has given only untimed or old records closes its stream as
 The audit then still saw one late record. After 200 ms with no input, `write` waited for its verdicts and read no more, so in an outage its next line
 lay unread while the seal passed it. That wait now has a thread of its own.
 
+The simulator found that a script which woke in one group held that seal for a grace, awaiting word of moves in the groups where it still rested. Those no longer count.
+
 **Tests.** `IdleScript.*`, `test_an_idle_scripts_record_is_saved_through_an_outage`, `test_a_line_that_comes_while_an_earlier_one_waits_is_saved`, and the simulator's idle scripts.
 
 **Cost.** An idle script that gives times sends 40 empty batches a second, counts among a group's 256 writers, and keeps pictures `lateness` behind.

@@ -278,9 +278,9 @@ void GroupWriter::start_or_end_streams() {
   if (!wanted) group_.side.finish();
   if (wanted && !context_.is_script()) group_.side.start(stream().replicas());
   // A stream keeps its sensors, so an idle script lets go of them by way of a new one.
-  const bool rests = wanted && is_idle() && is_quiet() && group_.sensors.any_present();
+  const bool rests = is_idle() && is_quiet() && group_.sensors.any_present();
   group_.claims.set_resting(rests);
-  if (rests && group_.stream.has_claims()) {
+  if (rests && wanted && group_.stream.has_claims()) {
     RARE_PATH("gateway: an idle script lets go");
     group_.stream.leave();
     on_closed();

@@ -49,6 +49,18 @@ TEST(IdleScript, ThatGivesNoTimesHoldsNoFrontier) {
   EXPECT_GT(rig.frontier(), rig.now() - 20ms);
 }
 
+TEST(IdleScript, ThatWakesInOneGroupDoesNotWaitForItsOthers) {
+  Rig rig({.groups = 2});
+  const SensorId quiet = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(1);
+  Station& script = rig.add_gateway({quiet, relay}, {.grace = 500ms});
+  for (const SensorId id : {quiet, relay}) ASSERT_EQ(script.write({id, 1}).verdict, Verdict::saved);
+  rig.run_for(2s);
+  ASSERT_EQ(script.write({relay, 2}).verdict, Verdict::saved);
+  rig.run_for(100ms);
+  EXPECT_GT(rig.frontier(1), rig.now() - 20ms);
+}
+
 TEST(DeadScript, IsNoRivalInAnArchiveAsALiveOneIs) {
   Rig rig({.archive = true});
   const SensorId relay = rig.add_sensor(0);
