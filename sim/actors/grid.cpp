@@ -266,7 +266,7 @@ void Grid::send(Device& device, Sample& sample) {
   // of its own has been on its way.
   const bool may_be_overtaken =
       delay > path_delay + jitter && (device.first_arrival > now || device.flags == flag::untimed);
-  if (Substation* second = device.overheard_by) {
+  if (Substation* second = device.overheard_by; second != nullptr && second->may_start()) {
     world_.after(delay, [second, key = sample.key] { second->arrive(key, Substation::everyone); });
   }
   if (!is_automatic(sample.key)) device.first_arrival = std::min(device.first_arrival, now + delay);

@@ -28,6 +28,7 @@ class Substation {
   Substation(Cluster& cluster, Samples& samples, Setup setup);
 
   void start();
+  bool may_start() const { return may_start_; }
   void arrive(const Key& key, Hearers hearers);
 
   // A key that has its verdict comes again, perhaps with other values. It may be lost.
