@@ -344,6 +344,7 @@ std::vector<Token> Grid::draw_causes() {
 void Grid::move_a_sensor() {
   world_.after(random_.any_scale(20ms, 400ms), [this] {
     Sensor& sensor = dataset().sensors.edit(random_.below(dataset().sensors.size()));
+    sites_[devices_[raw(sensor.id)].site].on_move();
     sensor.former_groups.push_back(sensor.group);
     sensor.group =
         GroupId{(raw(sensor.group) + 1) % static_cast<std::uint32_t>(catalog_.groups.size())};

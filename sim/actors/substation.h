@@ -28,6 +28,7 @@ class Substation {
   Substation(Cluster& cluster, Samples& samples, Setup setup);
 
   void start();
+  void on_move() { outages_.on_move(); }
   bool may_start() const { return may_start_; }
   void arrive(const Key& key, Hearers hearers);
 

@@ -47,7 +47,7 @@ void Outages::on_out(std::size_t gateway, Instant now, Kind kind) {
 
 bool Outages::has_sound_partner(std::size_t gateway, Instant since) const {
   const std::vector<Span>& spans = spans_.at(1 - gateway);
-  return spans.empty() || spans.back().until + reopening < since;
+  return !has_moves_ && (spans.empty() || spans.back().until + reopening < since);
 }
 
 void Outages::on_directory_away(std::size_t gateway, Instant now, Instant until) {

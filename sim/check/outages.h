@@ -49,6 +49,9 @@ class Outages {
   // It has started with an old catalogue, and may lack a sensor's group until then.
   void on_directory_away(std::size_t gateway, Instant now, Instant until);
 
+  // A standby does not stand by in a group that its sensors have left, where a stream may be open.
+  void on_move() { has_moves_ = true; }
+
   Instant last_out() const { return last_out_; }
 
   // Up to when the frontier has had a reason to wait for this site.
@@ -68,6 +71,7 @@ class Outages {
   bool has_sound_partner(std::size_t gateway, Instant since) const;
 
   Site site_;
+  bool has_moves_ = false;
   Instant sealed_ = beginning_of_time;
   Instant last_out_ = beginning_of_time;
   Instant held_until_ = beginning_of_time;
