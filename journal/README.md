@@ -115,3 +115,125 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Measuring two peers](peers.md) | How do others do on the same job? | Derecho is as quick until a replica pauses. ClickHouse has a hundred times the lag. |
 | [Durations and the build](durations-and-the-build.md) | Which delays follow from others, and why is a cold build slow? | About a third do. The cost is in templates, so a precompiled header gained little. |
 | [The family](family.md) | What do we take from earlier systems? | History as a log, a table of rows and closed timestamps, among others. |
+
+## Bugs
+
+One entry for each: how it showed, its cause, the fix, the test, and what failed on the way.
+
+- [A backlog with causal chains never drained](a-backlog-with-chains-never-drained.md)
+- [A backup exited 0 with an old cut](backup-with-an-old-cut.md)
+- [A backup took the files of another life for its own](backup-of-another-life.md)
+- [A burst of late records held the seal](a-burst-of-late-records-held-the-seal.md)
+- [A busy gateway gave up its priority, and starved](a-busy-gateway-starves.md)
+- [A cause expired as it was saved, and each such cause stalled everything](a-cause-expired-in-a-backlog.md)
+- [A change of scale went unseen](a-change-of-scale-went-unseen.md)
+- [A changed file was stored twice](a-changed-file-was-stored-twice.md)
+- [A clean restart stranded a group that had a dead node](clean-restart-strands-a-group.md)
+- [A collector's credential could delete a group](a-collectors-word.md)
+- [A confirmed hold raced with expiry](hold-raced-with-expiry.md)
+- [A cut answer in HTTP/1.0](a-cut-answer-in-http-1-0.md)
+- [A damaged label lost the rest of its file, uncounted](a-damaged-label-lost-its-file.md)
+- [A dead script was taken for a live rival](a-dead-script-seemed-to-write.md)
+- [A device that only the standby heard](a-device-that-only-the-standby-heard.md)
+- [A failed backup kept its disk full](failed-backup-keeps-its-disk-full.md)
+- [A false gap after a move](a-false-gap-after-a-move.md)
+- [A former self pushed its successor out](a-former-self-pushed-its-successor-out.md)
+- [A frame from the future was saved after it had waited](a-future-frame-that-waited.md)
+- [A frame from the future was shown as a late record](a-future-frame-shown-as-late.md)
+- [A frame with a false time took the key of the true one](a-false-time-took-a-true-key.md)
+- [A gateway and its spool outlived their dataset](a-gateway-outlived-its-dataset.md)
+- [A gateway that could not hear had on-time records rejected](a-deaf-gateway-was-cut-off.md)
+- [A kill before the cluster was reached went unreported](a-kill-before-the-cluster-was-reached.md)
+- [A killed script kept an archive's sensors for ever](a-killed-script-kept-an-archives-sensors.md)
+- [A late CFG-3 did not prevail](a-late-cfg3-did-not-prevail.md)
+- [A later sensor](a-later-sensor.md)
+- [A longer retention exited 0, and the old one deleted](longer-retention-in-an-outage.md)
+- [A move that never happened](a-move-that-never-happened.md)
+- [A newly ticked sensor was not drawn](console-new-channels.md)
+- [A node took up another authority's credential](a-foreign-credential.md)
+- [A pair numbered one frame in two ways](two-kinds-of-key-for-one-frame.md)
+- [A passing disk error stranded a group that had a dead node](passing-disk-error-strands-a-group.md)
+- [A past window gave no notice of a new late record](console-late-notice.md)
+- [A picture larger than a message](a-picture-larger-than-a-message.md)
+- [A record with very many causes got no verdict](very-many-causes.md)
+- [A recovered directory showed settings that its groups did not have](directory-behind-its-groups.md)
+- [A relay's facts were lost or misapplied](a-relays-facts-were-lost.md)
+- [A relay's lane ended, and a brief trip did not show](console-state-lanes.md)
+- [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
+- [A replica kept a late log with a hole](a-forgotten-side-stream.md)
+- [A replica that was away deleted a hold, and the loss spread](hold-lost-by-a-replica-that-was-away.md)
+- [A restored cluster's lost directory was made again](lost-directory-made-again.md)
+- [A revision differed once restored](revision-differs-once-restored.md)
+- [A revoked node went on getting live data](a-revoked-peer-that-listens.md)
+- [A script's late records held up other sensors' pictures](a-scripts-late-records-held-pictures.md)
+- [A sensor forgot its count after another kind of key](order-across-sessions.md)
+- [A sensor that the directory lost passed its records to the next](lost-sensor-passes-on-its-records.md)
+- [A stalled disk and reads](a-stalled-disk-and-reads.md)
+- [A standby compared values while its writer died](a-standby-compared-while-its-writer-died.md)
+- [A standby never took over for a moved sensor](a-standby-overlooked-a-moved-sensor.md)
+- [A standby with a wrong clock logged what its writer then saved](a-standby-with-a-wrong-clock-logged-early.md)
+- [A step in the console passed over records](console-step.md)
+- [A stop on a full disk passed for clean](a-stop-on-a-full-disk-seemed-clean.md)
+- [A token of another dataset was taken for a record of this one](a-token-of-another-dataset.md)
+- [A twin took another substation's sensor](a-twin-took-anothers-sensor.md)
+- [A wait and a silent group](a-wait-and-a-silent-group.md)
+- [A writer could make up its replicas' rows](rows-made-up-by-a-writer.md)
+- [A writer stamped records by a clock that nobody had confirmed](stamps-from-an-unconfirmed-clock.md)
+- [After a move, a second writer logged what the first saved](two-slots-and-a-move.md)
+- [After a restore, a moved sensor's keys were sought in the old cluster's groups](moved-sensor-after-a-restore.md)
+- [An acked record missing from `late`](an-acked-record-missing-from-late.md)
+- [An automatic key was saved twice](an-automatic-key-saved-twice.md)
+- [An expired key was saved again](an-expired-key-saved-again.md)
+- [An idle log's last write stayed in doubt for days](last-write-in-doubt-for-days.md)
+- [An idle script's on-time record was late](an-idle-scripts-record-was-late.md)
+- [An old spool's records went to other sensors](a-spool-of-another-life.md)
+- [Captures mixed or lost frames](captures-mixed-or-lost-frames.md)
+- [Changed bundles verified, and a large sound one did not](changed-bundles-verified.md)
+- [Closed streams piled up in the config](closed-streams-pile-up.md)
+- [Devices mixed on a shared port](devices-mixed-on-a-shared-port.md)
+- [Events at the edge of retention](events-at-the-edge-of-retention.md)
+- [Events of a moved sensor](events-of-a-moved-sensor.md)
+- [Following for days did not show the present](console-long-follow.md)
+- [Four small faults of access and bad input](small-open-doors.md)
+- [Frames in flight at a leap second were `future`](frames-in-flight-at-a-leap-second.md)
+- [Frames read by a later scale](frames-read-by-a-later-scale.md)
+- [Frames that awaited a configuration died outside the span](held-frames-died-outside-the-span.md)
+- [Half an import was restored as whole](half-an-import-restored.md)
+- [Integers past a double](integers-past-a-double.md)
+- [Large late records became unreadable](large-late-records.md)
+- [Large records fill a disk](large-records-fill-a-disk.md)
+- [Late records of a reused name](late-records-of-a-reused-name.md)
+- [Many slow sensors swelled the index](slow-sensors-swell-the-index.md)
+- [Memory stayed at its peak after a stall](memory-stayed-at-its-peak.md)
+- [Missing replicas looked healthy](missing-replicas-looked-healthy.md)
+- [New records were `unknown` because a higher key had expired](unknown-though-nothing-expired.md)
+- [One URL and `serve`](one-url-and-serve.md)
+- [One full node took the directory down](a-full-node-in-the-directory.md)
+- [One full replica never applied a retention](full-replica-never-rejoined.md)
+- [One node on a folder of another life took over its group](folder-of-another-life.md)
+- [One of a pair with its clock behind gave frames other keys](a-pair-with-one-clock-behind.md)
+- [One wrong clock postponed a rename](wrong-clock-postponed-a-rename.md)
+- [Python and new sensors](python-and-new-sensors.md)
+- [Reads behind a full link](reads-behind-a-full-link.md)
+- [Replicas differed for good after a forced recovery](replica-returns-after-a-forced-recovery.md)
+- [Replicas saved batches that they could not serve](batches-that-cannot-be-served.md)
+- [Replicas stored a stamp that was far ahead](stamp-far-ahead-was-stored.md)
+- [Runs with a very old clock made the same keys](keys-of-an-old-clock.md)
+- [Short scripts ignored a move](short-scripts-ignored-a-move.md)
+- [Small requests and a server's memory](small-requests-and-a-servers-memory.md)
+- [Tables were misread, with exit 0](tables-were-misread.md)
+- [The console rounded large numbers](console-digits.md)
+- [The console showed values under the wrong instant](console-instant-box.md)
+- [The picture's download lacked rows of the screen](console-picture-download.md)
+- [The span of a kill began too late](the-lost-span-began-too-late.md)
+- [The wrong one of a pair took over](the-wrong-one-of-a-pair-took-over.md)
+- [Three commands tripped over a change beside them](commands-that-tripped.md)
+- [Three failures that were the benchmark's own](three-failures-of-the-benchmark.md)
+- [Three small misreports](three-small-misreports.md)
+- [Two full disks kept out the retention that would free them](full-disks-wedged-the-terms.md)
+- [Under overload, memory and logs grew without bound](overload-starved-the-workers.md)
+- [Waiting for a missing cause took the cores that recovery needed](a-missing-cause-took-the-cores.md)
+- [Wrong clocks deleted history](wrong-clocks-deleted-history.md)
+- [Wrong clocks sealed the future](wrong-clocks-sealed-the-future.md)
+- [Zooming out past 1970 broke the console](console-ends-of-time.md)
+- [`flush` returned before a verdict](flush-before-a-verdict.md)
