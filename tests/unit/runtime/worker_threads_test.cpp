@@ -1,6 +1,7 @@
 #include "runtime/worker_threads.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <future>
 #include <thread>
@@ -37,6 +38,8 @@ TEST(WorkerThreads, AGatewaysSpoolHasItsPriority) {
 
 // They share a core, on which upkeep gets a tenth of what an ordinary thread does.
 TEST(WorkerThreads, ALiveThreadLearnsThatItLeavesItsWorkersNoTime) {
+  if (getpriority(PRIO_PROCESS, 0) > 0 || sched_getscheduler(0) != SCHED_OTHER)
+    GTEST_SKIP() << "this process has given way already, so its workers cannot give enough more";
   Mailbox mailbox;
   WorkerThreads workers(mailbox, false);
   EXPECT_FALSE(workers.are_starved(steady_now()));
