@@ -20,4 +20,5 @@ If that date is under a minute ahead, no client is asked, since one slow client 
 - Asking a peer's clock to agree, batch by batch, stops one wrong clock only, and stops the group when the only peer is behind.
 - The first ceiling came from any Hello. Seeds showed that a dead run's, or a reading from a queue, set it low, and the nodes then outvoted a right gateway.
 - At a cold start the middle clock first prevailed within 10 s, and a third that was plainly wrong counted as consent. The audit got records saved ahead by both.
+- A new group took its middle clock unchecked, so one added on wrong spares was shut for good. It now hears the directory's clock too.
 - The time that comes with a message was read before the message. Used for the ceiling, it would raise it a little with each Hello.

@@ -368,6 +368,7 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
 
   const Config* config = config_of(watch.status);
   GroupMessage request = request_for(catalog, group, config);
+  if (auto* create = std::get_if<Create>(&request)) create->clock = now.wall;
   // E2. After a restart, full disks may keep every replica from being verified.
   const Dataset* dataset = catalog.find(group.dataset);
   if (config == nullptr && dataset != nullptr && is_one_of<AskStatus>(request) &&

@@ -40,6 +40,10 @@ void GroupClock::hear(NodeId from, Instant wall) {
   if (is_a_time(wall)) readings_[from].just_heard = wall;
 }
 
+void GroupClock::on_create(const Create& create, Now now) {
+  if (create.clock && is_a_time(*create.clock)) creator_ = offset_of(*create.clock, now);
+}
+
 void GroupClock::on_client_clock(Instant clock) {
   if (!ceiling_ && is_a_time(clock)) client_clock_ = clock;
 }
@@ -113,7 +117,10 @@ void GroupClock::begin(Now now) {
   };
   const Duration dissent = is_credible(offsets.front()) ? middle - offsets.front() : 0ns;
   const Instant time = instant_at(middle, now);
-  const bool disputed = !is_credible(middle) || is_disputed(time, dissent, now);
+  // New machines may all have one wrong date. Only a client can show that the directory has.
+  const bool passes_creator = creator_ && middle - timing::long_outage > *creator_ &&
+                              client_clock_ < time - timing::long_outage;
+  const bool disputed = !is_credible(middle) || passes_creator || is_disputed(time, dissent, now);
   // A clock that is plainly wrong does not second the other two, and a client's doubt is not ended
   // by the third going as wrong as they.
   const bool trusted = is_credible(offsets.front()) && !contradicted_;

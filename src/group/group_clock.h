@@ -14,6 +14,7 @@ class GroupClock {
 
   void on_hello(NodeId from, const Hello& hello);
   void on_row(NodeId from, const Row& row);  // A peer of an earlier release tells its clock so.
+  void on_create(const Create& create, Now now);
   void tell(Hello& hello) const;
 
   // A client's clock, and an instant that a reader waits for.
@@ -70,6 +71,7 @@ class GroupClock {
   Duration passed_by_{};                      // by at least this.
   Instant client_clock_ = beginning_of_time;  // The latest since it last looked.
   Instant awaited_ = beginning_of_time;
+  std::optional<Duration> creator_;  // The offset of the directory's clock, in a new group.
   bool contradicted_ = false;
   bool in_doubt_ = false;
 };

@@ -85,7 +85,10 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
                    proposer_.on_request(finish, now);
                  },
                  [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
-                 [&](Create& create) { terms_.on_create(create.config); },
+                 [&](Create& create) {
+                   clock_.on_create(create, now);
+                   terms_.on_create(create.config);
+                 },
                  [&](Amend& amend) {
                    if (amend.settings && has_sane_durations(*amend.settings)) {
                      urged_ = amend.settings;

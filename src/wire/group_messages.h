@@ -199,7 +199,8 @@ struct Committed {
 
 // Makes a replica of a new group. Harmless if repeated. The answer is a ReplicaStatus.
 struct Create {
-  Config config;  // From `first_config`.
+  Config config;                 // From `first_config`.
+  std::optional<Instant> clock;  // The directory's (C2).
 };
 
 // Asks for a change, which takes a term. The answer is a ReplicaStatus: repeat the request, to

@@ -7,8 +7,8 @@ import pytest
 from clocks import DAY, Clock, own_clock
 from harness import Cluster, eventually
 from nodes import held_by, kill_nodes, settle, start_nodes, status
-from usage import (agreed_digests, digests, loaded, nanos, now, picture, record, save, verdict,
-                   write)
+from usage import (MakeCluster, agreed_digests, digests, loaded, nanos, now, picture, record, save,
+                   verdict, write)
 
 
 def assert_open_to_the_present(cluster: Cluster) -> None:
@@ -171,3 +171,23 @@ def test_a_dataset_that_is_made_while_clocks_are_wrong_takes_its_clients_time(
 
     [answer] = write(trio, record("relay"), args=["--dataset", "west", "--wait", "30s"])
     assert answer["status"] == "saved" and abs(nanos(answer["stamp"]) - nanos(now())) < 60 * 10**9
+
+
+def test_a_group_that_is_added_on_spares_with_one_wrong_date_waits_for_the_time(
+        make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=3)
+    write(cluster, record("a"), record("b"))
+    clocks = [own_clock(cluster, node) for node in (3, 4, 5)]
+    for clock in clocks:
+        clock.set(DAY)
+    time.sleep(2)
+    rebalance = cluster.spawn("rebalance", "--add-groups", 1)
+    eventually(lambda: any(cluster.data_dir(3).glob("group-1/vote")))
+    time.sleep(2)
+    for clock in clocks:
+        clock.set(0)
+    rebalance.communicate()
+
+    eventually(lambda: len(status(cluster)["groups"]) == 2)
+    eventually(lambda: picture(cluster, "now"))
+    assert all(nanos(each["frontier"]) <= nanos(now(1)) for each in status(cluster)["groups"])
