@@ -19,7 +19,7 @@ from audit.record import Backup, Hold, Ill, Lags, Read, Record, Row, Write  # no
 
 S = 10**9
 
-# These show a known issue, so the other runs leave them out.
+# The second shows a known issue. Either is played only in a run of its own.
 NO_RIGHT_CLOCK = ["start_group_with_no_right_clock", "start_group_with_one_wrong_time"]
 
 
@@ -33,10 +33,13 @@ def test_every_promise_holds_through_every_kind_of_fault(tmp_path: Path, seed: s
     audit(tmp_path, "--seed", seed, "--without", *NO_RIGHT_CLOCK)
 
 
-@known_bug("a group that restarts with no right clock takes their time, though its clients know")
-@pytest.mark.parametrize("fault", NO_RIGHT_CLOCK)
-def test_a_group_with_no_right_clock_saves_nothing_ahead(tmp_path: Path, fault: str) -> None:
-    audit(tmp_path, "--seed", "1", "--only", fault)
+def test_a_group_that_starts_with_no_right_clock_saves_nothing_ahead(tmp_path: Path) -> None:
+    audit(tmp_path, "--seed", "1", "--only", NO_RIGHT_CLOCK[0])
+
+
+@known_bug("three nodes that restart with one wrong time, under a minute ahead, are believed")
+def test_a_group_that_starts_with_one_wrong_time_saves_nothing_ahead(tmp_path: Path) -> None:
+    audit(tmp_path, "--seed", "1", "--only", NO_RIGHT_CLOCK[1])
 
 
 class Example(Record):
