@@ -22,7 +22,8 @@ COMMANDS = {"picture": "at", "raw": "at"}
 
 def perform(client: Client, dataset: str, read: Read) -> Read:
     span = [f"@{read.start}"] if read.kind in ("range", "summary", "late") else []
-    words = [COMMANDS.get(read.kind, read.kind), *span, f"@{read.end}"]
+    whole_log = read.kind == "late" and not read.start
+    words = [COMMANDS.get(read.kind, read.kind), *([] if whole_log else [*span, f"@{read.end}"])]
     words += {"raw": ["--format", "raw"], "summary": ["--json", "--points", "3"],
               "late": ["--json", "--all"]}.get(read.kind, ["--json"])
     words += ["--dataset", dataset, "--wait", f"{round(read.wait_s * 1000)}ms"]
@@ -165,7 +166,9 @@ class Readers:
         record = self._record
         end = time.time_ns() + AHEAD_MAX
         start = record.horizon(end + (record.retention or 0) // 2)
-        reads = [Read("range", end, start), Read("digest", end), Read("late", 2 * end, start)]
+        # A record with no time is logged at its script's, which may be years off.
+        reads = [Read("range", end, start), Read("digest", end),
+                 Read("late", 2 * end, start if record.retention else 0)]
         reads += [Read("range", end, start, with_late=True)] if not self._old else []
         for hold in record.holds:
             reads += [Read("range", hold.end, hold.start), Read("picture", hold.start),
