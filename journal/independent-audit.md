@@ -268,9 +268,12 @@ cut, and stalls behind one replica. The drill of full disks passed there in its 
 
 On the fixes it found a double free in a reader that sheds reads, a wait that a silent directory prolonged, and stamps half a second ahead that a leap second's allowance let through.
 It also found frames both saved and `future`, if a gateway started with its clock behind and that was set right before it reached the cluster.
+And three ways for wrong clocks to move a group's frontier ahead: two at a cold start, three that differ, and two in a new group. All are mended. Three that start with one wrong time still do it.
 
-The auditor was wrong three times. It hung when a client crashed while waiting on the library's event. It took a warning of a gateway's "damaged" spool for a replica's damage.
+The auditor was wrong four times. It hung when a client crashed while waiting on the library's event. It took a warning of a gateway's "damaged" spool for a replica's damage.
+It read only the recent span of the late log, though a script thirty years behind logs its untimed rejections at that date.
 And its first two wrong clocks were half a second off for up to six seconds, which is long enough to be believed; they are now a second off.
+Faults of clocks no longer overlap, since together they left no clock right. Two faults of their own do that.
 
 ## What it cannot see
 
