@@ -141,9 +141,14 @@ bool Lookup::has_expired(const Offer& offer, Instant base, const Arrival& arriva
   // A short search leaves out what is held, too.
   if (!contains(round_->expired, offer.key) || arrival.origin == Origin::overheard) return false;
   const bool timed = !is_untimed(offer.flags);
-  if (const auto age = context_.keys.age_of(offer.key, context_.now.steady)) {
-    const Instant made = context_.clock_at(context_.now.steady - *age);
-    if (is_retained(offer.key, made - (timed ? group_.stream.lateness() : 0ns), end_of_time))
+  if (is_automatic(offer.key)) {
+    // Another run's key shows when it was made, unless that run's clock was wrong.
+    const std::optional<Duration> age = context_.keys.age_of(offer.key, context_.now.steady);
+    const Instant made = age ? context_.clock_at(context_.now.steady - *age)
+                             : Instant{Duration{std::min<std::uint64_t>(offer.key.seq, INT64_MAX)}};
+    const Instant from = made - (timed ? group_.stream.lateness() : 0ns);
+    if (made <= context_.clock + context_.dataset->max_skew &&
+        is_retained(offer.key, from, end_of_time))
       return false;
   }
   const Duration margin = (offer.flags & flag::corrected) != 0 ? context_.dataset->max_skew : 0ns;

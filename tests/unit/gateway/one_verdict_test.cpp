@@ -309,6 +309,18 @@ TEST_F(Expired, AKeyThatThisRunHasJustMadeIsNew) {
   }
 }
 
+TEST_F(Expired, AnAutomaticKeyThatAnotherRunMadeLatelyIsNew) {
+  ASSERT_EQ(verdict_of(unkeyed(*gateway, sensor)), "saved");
+  ASSERT_EQ(verdict_of({sensor, 1}), "saved");
+  outlast_retention();
+  const Reading overtaken = unkeyed(*gateway, sensor);
+  rig.run_for(5ms);
+  ASSERT_EQ(verdict_of(unkeyed(*gateway, sensor)), "saved");
+  rig.run_rounds(200, [&](std::uint64_t seq) { busy.send({other, seq, rig.now()}); });
+  restart();
+  EXPECT_EQ(verdict_of(overtaken), "saved");
+}
+
 TEST_F(Expired, ARejectionIsRememberedAndShutsOutNoLowerKey) {
   const Reading wild{sensor, 1000, rig.now() + 6s};
   ASSERT_EQ(verdict_of(wild), "future");
