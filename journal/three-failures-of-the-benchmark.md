@@ -16,6 +16,6 @@ So the check now passes a rejection if the cause came during an outage that ende
 after a shorter one (`ChainTest.StillCatchesThatAfterAShorterOutage`).
 
 **On-time records late at a pair.** One was cut off past its grace, and the other was dead for 100 ms. What came in those
-100 ms only the first had heard. A restarted standby could wait longer before it takes over, but not for a whole grace, or
+100 ms only the first had heard. A restarted standby [now waits longer](a-restarted-standby-took-over-too-soon.md), but it cannot wait a whole grace, or
 its own records would be late. So for those records alone the check treats the first as a lone gateway, which is excused
 only past its grace (`Outages.OneOfAPairIsALoneGatewayForWhatArrivesWhileTheOtherIsDead`).

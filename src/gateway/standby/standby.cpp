@@ -8,10 +8,6 @@ namespace {
 // Sources start once their gateway is ready, and may skip what is within `lateness` of that.
 constexpr Duration start_slack = 30ms;
 
-// Taking over before it hears everything would make the other's records late. So until then a
-// standby lets the other go first, and waits this many times the `lateness` more.
-constexpr int deaf_patience = 4;
-
 // A standby asks for this long to replace a writer that lacks a sensor, and that soon after its own
 // last takeover does not, since it may be the one that keeps stalling.
 constexpr Duration overlooked_for = 50ms;
@@ -162,7 +158,8 @@ Duration Standby::patience() const {
   if (draining_ && context_.now.steady < took_over_at_ + lately) wanted = context_.grace();
   // Otherwise each short stall of the other would make that one's records late again.
   if (relief_.may_be_deaf()) wanted = context_.grace();
-  if (frontier < hears_from()) wanted += least + deaf_patience * lateness;
+  // And taking over before it hears everything would make late what only the other has.
+  if (frontier < hears_from()) wanted = context_.grace();
   return std::max(least, std::min(wanted, context_.grace() * 3 / 4));
 }
 

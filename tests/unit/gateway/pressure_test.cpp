@@ -64,6 +64,20 @@ TEST_F(Pressure, ADeafGatewayLeavesMostOfItsBufferToWhatCanBeSpooled) {
   EXPECT_LT(gateway->core().status().buffered_bytes, 16U << 20);
 }
 
+TEST_F(Pressure, AStandbyThatHasJustStartedWaitsOutAPauseOfTheOther) {
+  const GatewayOptions paired{.slot = "north", .standby = true};
+  start(paired);
+  run(50);
+  gateway->seat.paused = true;
+  run(30);
+  rig.add_gateway(sensors, paired, false);
+  run(120);
+  gateway->seat.paused = false;
+  run(50);
+  rig.run_for(50ms);
+  EXPECT_EQ(gateway->count(Verdict::saved), sent);
+}
+
 TEST_F(Pressure, ABurstOfLateRecordsIsLoggedOnlyOnceTheSourceHasBeenRead) {
   constexpr std::uint64_t burst = 20'000;
   const SensorId slow = rig.add_sensor(0);
