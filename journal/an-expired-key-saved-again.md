@@ -11,3 +11,6 @@ greatest may have expired unless its count is known.
 **Tests.** `Expired.AKeyOfAnyCountIsUnknown`, `test_an_expired_key_is_not_saved_again`.
 
 **Cost.** None beyond the counts in the tails.
+
+**A mistake on the way.** For a while no look-up of an overheard record could say `expired`. That was meant for a standby's short
+search, but after a takeover it saved an expired key again. The simulator's automatic keys showed it within minutes; see `ATakeover.*`.

@@ -80,7 +80,7 @@ void Samples::check_stamp(const Record& record, Instant now) {
 bool Samples::is_told_rightly(const Sample& sample, Verdict verdict) const {
   const Verdict first = truth_.find(sample.key)->verdict;
   return first == verdict ||
-         (is_passed(first) && is_passed(verdict) &&
+         (sample.heard_by_two && is_passed(first) && is_passed(verdict) &&
           (any_wrong_clock_ || (sample.may_seem_early && sample.may_seem_sound)));
 }
 

@@ -138,8 +138,9 @@ bool Lookup::is_retained(const Key& key, Instant from, Instant to) const {
 // The replicas know only that the key is below one that has expired. But a first attempt would have
 // been found if the key was made, or the record is timed, within what they keep.
 bool Lookup::has_expired(const Offer& offer, Instant base, const Arrival& arrival) const {
-  // A short search leaves out what is held, too.
-  if (!contains(round_->expired, offer.key) || arrival.origin == Origin::overheard) return false;
+  // The late lane's short search leaves out what is held, too. It asks again about such a record.
+  const bool is_short = round_->scope.paced && arrival.origin == Origin::overheard;
+  if (!contains(round_->expired, offer.key) || is_short) return false;
   const bool timed = !is_untimed(offer.flags);
   if (is_automatic(offer.key)) {
     // Another run's key shows when it was made, unless that run's clock was wrong.

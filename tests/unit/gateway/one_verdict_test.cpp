@@ -331,6 +331,17 @@ TEST_F(Expired, ARejectionIsRememberedAndShutsOutNoLowerKey) {
   EXPECT_EQ(verdict_of(wild), "unknown");
 }
 
+TEST(ATakeover, DoesNotSaveAnExpiredKeyThatTheStandbyOverheard) {
+  Rig rig({.retention = 300ms});
+  const SensorId sensor = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor}, {.slot = "north", .standby = true});
+  Station& standby = rig.add_gateway({sensor}, {.slot = "north", .standby = true});
+  ASSERT_EQ(writer.write(automatic(sensor, 1)).verdict, Verdict::saved);
+  rig.run_rounds(3000, [&](std::uint64_t seq) { writer.send({sensor, seq, rig.now()}); });
+  writer.kill();
+  EXPECT_EQ(name_of(standby.write(automatic(sensor, 1)).verdict), "unknown");
+}
+
 TEST(UnderAHold, ALateRecordIsLoggedButOneThatWasLiftedOutOfItIsUnknown) {
   const Instant start = Rig::Plan().start;
   Rig rig({.retention = 300ms, .holds = {{start, start + 100ms}}});
