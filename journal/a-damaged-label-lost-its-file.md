@@ -16,3 +16,8 @@ bits of spools.
 
 **Cost.** Labels have two more fields. With no label left, or in a file of the last release, the span begins in 1970.
 A file that is cut exactly between two entries still cannot be told from a whole one.
+
+**Found by a second try.** After a kill, a file that ended inside an entry was taken for the kill's own doing, and left to the marker's
+span, although damage can cut it much further back. Its span now begins with the file. An empty file after a clean stop is damage too
+(`AFileThatIsCutFarBackAfterAKillIsSpanned`, `AFileThatIsEmptiedAfterACleanStopIsSpanned`). Still unreported: a file that is cut exactly
+between entries, or emptied after a kill; and the count of damaged entries, if the run that found them is killed.

@@ -1,5 +1,6 @@
 """There is a way out when the disks of only some of a group's replicas are full."""
 
+import json
 import time
 
 import pytest
@@ -86,3 +87,13 @@ def test_a_group_with_a_dead_node_outlasts_a_passing_disk_error(make_cramped: Ma
     make_room(cluster.data_dir(1))
     instant = now(2)
     eventually(lambda: is_read(cluster, instant), 30)
+
+
+def test_a_write_that_waits_in_vain_for_full_disks_exits_5(make_cramped: MakeCluster) -> None:
+    cluster = make_cramped(dict.fromkeys(range(3), 200))
+    save(cluster, "relay")
+    for node in cluster.nodes:
+        fill(cluster.data_dir(node), leaving=40 * MB)
+    eventually(lambda: held_by(cluster) == "disk")
+    done = cluster("write", "--wait", "5s", input=json.dumps(record("relay")), expect=5)
+    assert "Line 1 and those after it have no answer" in done.stderr

@@ -7,6 +7,7 @@ import pytest
 from clocks import Clock
 from gateways import MakeDevice, listing, number_of, sensors
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from nodes import dead, kill_nodes, paused, start_again_with_nothing, status
 from pmu import RATE
 from scripted_pmu import (PERIOD_NS, Counting, Pmu, config, data, magnitude, report_now,
@@ -156,8 +157,10 @@ def test_the_span_of_a_run_whose_clock_was_ahead_is_in_true_time(
     assert any(heard in span for span in gateway.lost_spans())
 
 
+@pytest.mark.parametrize("must_keep", [False, pytest.param(True, marks=known_bug(
+    "a kill loses the frames that awaited a configuration, and not only its last 200 ms"))])
 def test_frames_that_await_a_configuration_are_kept_or_reported_after_a_kill(
-        trio: Cluster, make_device: MakeDevice) -> None:
+        trio: Cluster, make_device: MakeDevice, must_keep: bool) -> None:
     trio("dataset", "set", "live", "--lateness", "1s")
     configures = True
 
@@ -183,6 +186,6 @@ def test_frames_that_await_a_configuration_are_kept_or_reported_after_a_kill(
     only = "--sensors", "North"
     kept = set(map(number_of, final_records(trio, *only) + late_log(trio, *only)))
     assert kept
-    spans = gateway.lost_spans()
+    spans = [] if must_keep else gateway.lost_spans()
     assert [number for number in heard if number not in kept
             and not any((number + 2) * PERIOD_NS in span for span in spans)] == []

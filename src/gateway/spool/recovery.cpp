@@ -109,11 +109,13 @@ void Spool::recover_file(const std::string& path, GroupId group, bool killed) {
   left_.push_back(std::move(left));
 }
 
-// A kill may have cut the last entry short, which the marker's span covers.
+// A kill may leave a file empty. It may also cut the last entry short, but so may damage, and then
+// what followed was safe by the marker's word.
 Result<> Spool::read_labels(Left& left, bool killed) {
   SpoolFile& file = *left.file;
   const std::shared_ptr<File> opened = TRY(disk_.open(file.path));
   file.size = file.written = TRY(opened->size());
+  if (file.size == 0 && !killed) file.end = SpoolFile::End::set_aside;
   for (std::uint64_t offset = 0; offset < file.size;) {
     const std::uint64_t start = offset;
     const Result<SpoolLabel> label = read_label(*opened, offset);
@@ -130,6 +132,7 @@ Result<> Spool::read_labels(Left& left, bool killed) {
     if (!label || offset > file.size) {
       const bool cut_short = label || file.size - start < entry_head_size;
       if (!killed || !cut_short) file.end = SpoolFile::End::set_aside;
+      if (killed && cut_short && (label || start > 0)) add_to_lost_span(file.heard_after);
       offset = TRY(find_entry(*opened, start + 1, file.size));
       continue;
     }

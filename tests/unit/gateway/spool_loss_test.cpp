@@ -1,6 +1,7 @@
 // What a spool loses is counted, or lies in the span that it reports.
 #include <gtest/gtest.h>
 
+#include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -122,13 +123,14 @@ TEST_F(Spooled, RecordsBehindADamagedLabelAreCounted) {
 class Left : public Spooled {
  protected:
   // A clean stop, with all of `far` in the spool.
-  void leave() {
+  void leave(bool killed = false) {
     Station& first = rig.add_gateway({near, far});
     rig.run_for(1s);
     heard_from = rig.now();
     first.seat.cut_off_from = GroupId{1};
     send_for(first, 1000);
-    first.stop();
+    if (killed) rig.run_for(500ms);
+    killed ? first.kill() : first.stop();
     for (const auto& [name, bytes] : disk.files()) {
       if (name.ends_with("-1.spool")) path = name;
     }
@@ -179,6 +181,30 @@ TEST_F(Left, AFileThatIsCutShortAfterACleanStopIsSpanned) {
   bytes.pop_back();
   disk.put(path, bytes);
   EXPECT_LE(rig.add_gateway({near, far}).core().status().lost_span.value().from, heard_from);
+}
+
+TEST_F(Left, AFileThatIsCutFarBackAfterAKillIsSpanned) {
+  leave(true);
+  Bytes bytes = disk.files().at(path);
+  bytes.resize(bytes.size() / 3 | 1);
+  disk.put(path, bytes);
+  EXPECT_LE(rig.add_gateway({near, far}).core().status().lost_span.value().from, heard_from);
+}
+
+TEST_F(Left, AFileThatIsEmptiedAfterACleanStopIsSpanned) {
+  leave();
+  disk.put(path, {});
+  const auto span = rig.add_gateway({near, far}).core().status().lost_span;
+  EXPECT_TRUE(span && span->from <= heard_from);
+}
+
+// It looks like a file that the kill left before its first entry.
+TEST_F(Left, AFileThatIsEmptiedAfterAKillIsSpanned) {
+  leave(true);
+  disk.put(path, {});
+  const auto span = rig.add_gateway({near, far}).core().status().lost_span;
+  const ExpectedToFail known;
+  EXPECT_TRUE(span && span->from <= heard_from);
 }
 
 TEST_F(Left, RecordsOfAnotherLifeAreKeptForThatLife) {

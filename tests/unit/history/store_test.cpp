@@ -328,6 +328,7 @@ TEST(Store, AnIdleGroupsLogStaysSmall) {
     rig.run(20ms);
   }
   EXPECT_LT(rig.disk.used_bytes() - 2 * rig.disk.files()["group/base"].size(), 29 << 10);
+  EXPECT_LT(rig.disk.files()["group/base"].size(), 3 << 10);
   rig.restart();
   EXPECT_EQ(rig->held(two), (Prefix{5000, start + 5s}));
   EXPECT_EQ(seqs_at(rig, start + 2ms), Seqs{2});
