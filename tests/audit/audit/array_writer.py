@@ -28,17 +28,17 @@ def write_arrays(client: Client, rate: int, stopping: Flag) -> list[Frame]:
                 frames.append(Frame(len(names), time.time_ns()))
                 writer.append_many(names, {"k": sensors, "n": np.full(len(names), number),
                                            "x": check_value(sensors, number)})
-            flush(writer, freezeframe)
-            with outlasting_outages(freezeframe):
+            flush(writer, client)
+            with outlasting_outages(client):
                 writer.declare(name := name_of(len(names)), TYPES)
                 names = [*names, name]
     return frames
 
 
-def flush(writer: Any, freezeframe: Any) -> None:
+def flush(writer: Any, client: Client) -> None:
     deadline = time.monotonic() + PATIENCE_S
     while time.monotonic() < deadline:
-        with outlasting_outages(freezeframe):
+        with outlasting_outages(client):
             writer.flush()
             return
         time.sleep(0.1)

@@ -23,7 +23,7 @@ def write_chains(client: Client, record: Record, tokens: Tokens, stopping: threa
     while not stopping.is_set():
         # Writers that give up in a long outage may linger, so their heirs take other sensors.
         generation += 1
-        with outlasting_outages(freezeframe), contextlib.ExitStack() as stack:
+        with outlasting_outages(client), contextlib.ExitStack() as stack:
             writers = [store.writer(), store.writer()]
             for writer in writers:
                 stack.callback(close, writer, freezeframe.Rejected)

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 
 from .frame_checker import check_frames
 from .history import History
-from .reason_checker import check_reasons, was_misled
+from .reason_checker import check_reasons
 from .record import (AHEAD_MAX, EXPIRED, REJECTIONS, UNAVAILABLE, UNSTABLE, Breach, Read, Record,
                      Row, Write)
 from .view_checker import LateRow, View, check_subscriptions, check_views
@@ -151,7 +151,7 @@ def check_late_log(record: Record, history: History) -> Breaches:
     """It has each rejection that was answered before it was asked for, and is still kept."""
     rejected = [write for write in record.writes if write.status in REJECTIONS]
     timed = sorted((write for write in rejected if write.time), key=lambda write: write.time or 0)
-    untimed = [write for write in rejected if not write.time and not was_misled(write, record)]
+    untimed = [write for write in rejected if not write.time]
     times = [write.time or 0 for write in timed]
     for read in (read for read in record.reads if read.kind == "late" and read.code == 0):
         logged = Counter(row.number for row in read.rows)
@@ -206,8 +206,9 @@ def check_notices(record: Record) -> Breaches:
         if read.kind != "range" or read.code or read.with_late or read.noticed is None:
             continue
         first, last = (bisect_right(late, (at + 1,)) for at in (read.start, read.end))
+        asked = record.backups[-1].began if read.restored else read.began
         sensors = {sensor for _, answered, sensor in late[first:last]
-                   if answered < read.began and sensor.startswith(read.prefix)}
+                   if answered < asked and sensor.startswith(read.prefix)}
         if read.noticed < len(sensors) and read.replica is None:
             yield Breach("notice", f"{read} told of {read.noticed} of {sorted(sensors)}")
 

@@ -77,7 +77,8 @@ class Fleet:
         for reader in self._readers:
             reader.stopping.set()
         live = [each for reader in self._readers if (each := reader.finish())]
-        sent = [FrameRecord(name, writer.finish()) for name, writer in self.writers.items()]
+        sent = [FrameRecord(name, writer.finish(), self._record.origin)
+                for name, writer in self.writers.items()]
         for frame in (frame for each in sent for frame in each.frames or ()):
             if frame.time and frame.sent < self._owed_after:  # 0.1 only measured its first frames.
                 frame.sent_to = 0

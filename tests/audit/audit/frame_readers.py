@@ -28,7 +28,6 @@ NAMED_ROWS_MAX = 5000  # Names are slow to check.
 WATCH_PERIOD = 250_000
 LATE_FLAG = 1 << 7
 LATE_SPAN = 3000 * MS
-BEFORE_ALL = 300_000 * MS  # From the first frame to the first read, at most.
 DERIVED = {"summary": WINDOW, "events": EVENT, "gaps": GAP}
 BURST = 100  # With this many pictures asked at once, a reader changes the way in which it asks.
 
@@ -238,7 +237,7 @@ class FrameReaders:
     def read_back(self, seed: int, end: int) -> FrameRecord:
         """Reads everything from each replica, and asks new questions of the oldest history."""
         record, wait_s = self.record, PATIENCE_S / 3
-        edges = [self._began - BEFORE_ALL, *range(self._began, end, 10**9), end]
+        edges = [record.origin, *range(self._began, end, 10**9), end]
         for replica in range(3):
             parts = [self._perform(FrameRead("range", last, first, replica=replica), wait_s).rows
                      for first, last in zip(edges, edges[1:])]
@@ -263,7 +262,7 @@ class FrameReaders:
                 break
             time.sleep(1)
         record.future = record.rejected[np.asarray(table["reason"]) == "future"]
-        edges = [self._began - BEFORE_ALL, *range(self._began, end, 5 * 10**9), end]
+        edges = [record.origin, *range(self._began, end, 5 * 10**9), end]
         record.shown_late = np.concatenate([
             self._perform(FrameRead("range", last, first), wait_s, with_late=True).late
             for first, last in zip(edges, edges[1:])])

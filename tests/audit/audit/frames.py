@@ -122,6 +122,7 @@ class Subscription:
 class FrameRecord:
     dataset: str
     frames: list[Frame] = field(default_factory=list)
+    origin: int = 0  # Of the last reading.
     period: int = 0  # That the sensors declare.
     reads: list[FrameRead] = field(default_factory=list)
     refusals: list[Refusal] = field(default_factory=list)

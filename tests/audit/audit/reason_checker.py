@@ -7,6 +7,7 @@ from .history import History
 from .record import AHEAD_MAX, MAX_SKEW, Breach, Ill, Record, Write
 
 CLOCK_ERROR_MAX = MAX_SKEW // 2  # A gateway's clock gives way to the nodes' once it is so far off.
+START_S = 1  # Until a script has read its clock.
 AFTERMATH_S = 5  # For a clock to be outvoted, or a cut connection to be made again.
 
 
@@ -14,14 +15,16 @@ def _met(ills: list[Ill], began: float, ended: float) -> set[str]:
     return {ill.host for ill in ills if ill.began < ended and began < ill.ended + AFTERMATH_S}
 
 
-def was_misled(write: Write, record: Record) -> bool:
-    """Its machine's clock was wrong, or enough nodes' to outvote it."""
-    hosts = _met(record.wrong_clocks, write.sent, write.answered)
+def _was_misled(write: Write, record: Record) -> bool:
+    """Its script had started with a wrong clock, or enough nodes' were wrong to outvote it."""
+    ills = [ill for ill in record.wrong_clocks if ill.host.startswith("node")
+            or ill.began - START_S < write.script_began < ill.ended]
+    hosts = _met(ills, write.sent, write.answered)
     return write.host in hosts or sum(host.startswith("node") for host in hosts) > 1
 
 
 def _was_failed(write: Write, record: Record, until: float) -> bool:
-    return was_misled(write, record) or write.host in _met(record.cuts, write.sent, until)
+    return _was_misled(write, record) or write.host in _met(record.cuts, write.sent, until)
 
 
 class Reasons:
@@ -47,10 +50,10 @@ class Reasons:
 
     def future(self, write: Write) -> Breach | None:
         first = self._history.sendings[write.number][0]
-        if any(was_misled(each, self._record) for each in self._history.sendings[write.number]):
-            return None
         if write.time is None:
             return Breach("P10", "a record with no time of its own was rejected")
+        if any(_was_misled(each, self._record) for each in self._history.sendings[write.number]):
+            return None
         if write.time < self._record.wall(first.sent) + MAX_SKEW - CLOCK_ERROR_MAX:
             return Breach("D3", "a record that was not far ahead was called `future`")
         return None
@@ -94,7 +97,7 @@ class Reasons:
         return Breach("P10", "a record was `overloaded`, though no buffer is ever full here")
 
     def invalid(self, write: Write) -> Breach | None:
-        if (write.rivalled and write.seq is None) or was_misled(write, self._record):
+        if write.rivalled and write.seq is None:
             return None
         return Breach("P10", "a sound record of a sensor's only writer was refused")
 

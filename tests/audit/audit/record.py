@@ -38,6 +38,7 @@ class Write:
     rivalled: bool = False  # Its writer may still have seen another of that sensor writing.
     punctual: bool = False  # Its time was the present, and its script had been answered before.
     host: str = ""
+    script_began: float = 0
     sent: float = 0
     answered: float = 0
     status: str | None = None  # None if no answer came.
@@ -125,7 +126,7 @@ class Record:
     dataset: str = "live"
     timed: bool = False  # The machine has cores to spare, so a delay is the store's own.
     old_readers: bool = False  # They are of the release that is upgraded from.
-    origin: int = 0  # Before every record.
+    origin: int = 0  # Before every record, and within any long retention.
     wall_at_zero: int = 0  # Of the monotonic clock.
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
@@ -145,7 +146,6 @@ class Record:
 
     def start(self) -> None:
         self.wall_at_zero = time.time_ns() - time.monotonic_ns()
-        self.origin = time.time_ns() - 600 * 10**9
 
     def beside(self, dataset: str) -> "Record":
         """A record of another dataset, which the same faults meet."""

@@ -32,12 +32,14 @@ Process = subprocess.Popen[bytes]
 
 
 @contextlib.contextmanager
-def outlasting_outages(freezeframe: Any) -> Iterator[None]:
+def outlasting_outages(client: "Client") -> Iterator[None]:
     """A call that has waited out its patience says why: no answer, or a full disk."""
+    freezeframe = client.package()
     try:
         yield
     except freezeframe.Error as error:
-        if not isinstance(error, freezeframe.Unavailable) and " is full" not in str(error):
+        full = " is full" in str(error) and client.had_full_disks()
+        if not isinstance(error, freezeframe.Unavailable) and not full:
             raise
 
 
@@ -79,7 +81,8 @@ class Client:
 
     def package(self) -> Any:
         """The Python package that was built with the program."""
-        sys.path.insert(0, str(self.program.parent / "python"))
+        if (folder := str(self.program.parent / "python")) not in sys.path:
+            sys.path.insert(0, folder)
         return importlib.import_module("freezeframe")
 
     def note(self, what: str) -> None:
@@ -95,6 +98,11 @@ class Client:
 
     def cut_power(self, host: str) -> None:
         """Of a host that runs nothing. Here its disk keeps all that it was given."""
+
+    def had_full_disks(self) -> bool:
+        """Now, or as lately as a client may have been waiting. Any process can ask."""
+        return any(path.read_text() != str(DISK_BYTES) or time.time() - path.stat().st_mtime < 30
+                   for path in self.folder.glob("node-*.size"))
 
     def turn(self, what: str) -> threading.RLock:
         return self._locks[what]
@@ -280,6 +288,7 @@ class Site(Client):
         draft.replace(self.folder / f"{host}.clock")
 
     def resize_disk(self, node: str, size: int) -> None:
+        (self.folder / f"{node}.size").write_text(str(size))
         subprocess.run(["mount", "-o", f"remount,size={size}", self.disk(node)], check=False)
 
     @contextlib.contextmanager

@@ -166,6 +166,8 @@ class Trial:
     def _set_retentions(self) -> None:
         """Of two seeds in three. These must take nothing: they are long, or all is held."""
         retentions = dict.fromkeys(DATASETS, LONG_RETENTION) if self._seed % 3 < 2 else {}
+        for each in (self.record, *self.record.others) if retentions else ():
+            each.origin = time.time_ns() - 600 * 10**9
         if self.record.retention:
             self.site.run("hold", "add", f"@{self.record.origin}", "now+7d", "--why", "audit",
                           "--dataset", PMUS).check_returncode()

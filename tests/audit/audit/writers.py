@@ -36,6 +36,7 @@ class Pipe:
 
     def __init__(self, client: Client, host: str, record: Record, tokens: Tokens,
                  wait_s: int = 20) -> None:
+        self._client, self._began = client, time.monotonic()
         self._host, self._log = host, client.folder / f"{host}.log"
         self.process = client.spawn(host, "write", "--dataset", record.dataset,
                                     "--wait", f"{wait_s}s",
@@ -53,7 +54,7 @@ class Pipe:
     def send(self, lines: list[tuple[Write, str]]) -> None:
         for write, line in lines:
             sending = dataclasses.replace(write, sent=time.monotonic(), status=None, stamp=None,
-                                          host=self._host)
+                                          host=self._host, script_began=self._began)
             self._record.writes.append(sending)
             self.unanswered.append((sending, line))
         assert self.process.stdin
@@ -101,7 +102,8 @@ class Pipe:
             self._record.troubles.append(f"`write` exited {self.process.returncode}")
 
     def _gave_up_on_full_disks(self) -> bool:
-        return self.process.returncode == 1 and b"no_space" in self._log.read_bytes()[-2000:]
+        return (self.process.returncode == 1 and self._client.had_full_disks()
+                and b"no_space" in self._log.read_bytes()[-2000:])
 
 
 class Writer:
