@@ -260,6 +260,25 @@ TEST(SessionsInAnyOrder, KeepTheirCountsThroughMovesAndShortRuns) {
   }
 }
 
+// In a line that waits for a cause, an overtaken record passes only those of its own session.
+TEST(SessionsInOneLine, AnOvertakenRecordIsSavedInItsPlace) {
+  const ExpectedToFail known_fault;
+  Rig rig({.lateness = 30ms});
+  const SensorId sensor = rig.add_sensor(0);
+  const SensorId far = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({sensor});
+  Station& other = rig.add_gateway({far}, {.slot = "south"});
+  other.seat.paused = true;
+  other.send({far, 1});
+  gateway.send({.sensor = sensor, .seq = 1, .causes = {rig.token({far, 1})}});
+  gateway.send({sensor, 3});
+  gateway.send(automatic(sensor, 1));
+  const std::uint64_t overtaken = gateway.send({sensor, 2});
+  rig.run_for(5ms);
+  other.seat.paused = false;
+  EXPECT_EQ(name_of(gateway.answer(overtaken).verdict), "saved");
+}
+
 // ---- Retention ----
 
 class Expired : public testing::Test {
