@@ -24,7 +24,7 @@ Action define(CLI::App& app) {
       return fail(ErrorCode::usage, "--wait needs a duration above zero, such as 10s");
     }
     options->gateway.patience = *wait;
-    const Result<> written = write_lines(options->cluster, options->gateway, STDIN_FILENO, stdout);
+    Result<> written = write_lines(options->cluster, options->gateway, STDIN_FILENO, stdout);
     // Full disks are one more reason for no progress: the lines may yet be saved.
     if (written || written.error().code != ErrorCode::no_space) return written;
     return fail(ErrorCode::unavailable, "{}", written.error().message);

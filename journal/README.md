@@ -171,12 +171,14 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A stalled disk and reads](a-stalled-disk-and-reads.md)
 - [A standby compared values while its writer died](a-standby-compared-while-its-writer-died.md)
 - [A standby never took over for a moved sensor](a-standby-overlooked-a-moved-sensor.md)
+- [A standby that had just started took over too soon](a-restarted-standby-took-over-too-soon.md)
 - [A standby with a wrong clock logged what its writer then saved](a-standby-with-a-wrong-clock-logged-early.md)
 - [A step in the console passed over records](console-step.md)
 - [A stop on a full disk passed for clean](a-stop-on-a-full-disk-seemed-clean.md)
 - [A token of another dataset was taken for a record of this one](a-token-of-another-dataset.md)
 - [A twin took another substation's sensor](a-twin-took-anothers-sensor.md)
 - [A wait and a silent group](a-wait-and-a-silent-group.md)
+- [A write on full disks exited 1](a-write-on-full-disks-exited-1.md)
 - [A writer could make up its replicas' rows](rows-made-up-by-a-writer.md)
 - [A writer stamped records by a clock that nobody had confirmed](stamps-from-an-unconfirmed-clock.md)
 - [After a move, a second writer logged what the first saved](two-slots-and-a-move.md)
