@@ -340,6 +340,18 @@ TEST_F(Expired, AnAutomaticKeyThatAnotherRunMadeLatelyIsNew) {
   EXPECT_EQ(verdict_of(overtaken), "saved");
 }
 
+// The last expired record is of another count, so nothing shows how far this one had got by then.
+TEST_F(Expired, AnUntimedKeyAboveAllThatHaveExpiredIsNotUnknown) {
+  const ExpectedToFail known_fault;
+  gateway->write({sensor, 1});
+  gateway->write(automatic(sensor, 1));
+  outlast_retention();
+  gateway->write({sensor, 3});
+  rig.run_rounds(200, [&](std::uint64_t seq) { busy.send({other, seq, rig.now()}); });
+  restart();
+  EXPECT_EQ(verdict_of({sensor, 2}), "out_of_order");
+}
+
 TEST_F(Expired, ARejectionIsRememberedAndShutsOutNoLowerKey) {
   const Reading wild{sensor, 1000, rig.now() + 6s};
   ASSERT_EQ(verdict_of(wild), "future");
