@@ -6,8 +6,9 @@
 
 **Fix.** A guessed period ends only the line of a quantity. A window in which a boolean changed is drawn in the state that it had not been in.
 
-**Test.** `test_a_state_with_no_rate_lasts_however_evenly_it_changed`, and `test_a_brief_trip_shows_in_a_summarised_lane`.
+**Test.** `test_a_state_with_no_rate_lasts_however_evenly_it_changed`, and `test_a_brief_change_shows_in_a_summarised_lane`.
 
 **Cost.** None.
 
 **What would not do.** Drawing each window's greatest would hide a brief opening of a breaker that is closed.
+The first fix went by the last steady window, from open, and so hid a brief opening in the first window, or just after a closing.

@@ -364,12 +364,16 @@ def test_a_state_with_no_rate_lasts_however_evenly_it_changed(
     assert console.texts("#readout td") == ["trip", "1"]
 
 
-def test_a_brief_trip_shows_in_a_summarised_lane(site: Site, console: Console) -> None:
-    load(site.cluster, states("relay", {ms: 30_010 <= ms < 30_050 for ms in range(0, 60_000, 10)}),
-         rate=100)
+@pytest.mark.parametrize("changes", [(30_010, 30_050), (0, 20, 60), (30_050, 30_120, 30_160)])
+def test_a_brief_change_shows_in_a_summarised_lane(
+        site: Site, console: Console, changes: tuple[int, ...]) -> None:
+    values = {ms: sum(ms >= each for each in changes) % 2 == 1 for ms in range(0, 60_000, 10)}
+    load(site.cluster, states("relay", values), rate=100)
     console.open(site.url, dataset="event")
     [[line]] = eventually(console.plots)["States"]["lines"]
-    assert "least, mean and greatest" in console.text("#plots .note") and len(set(line)) == 2
+    edges = sum(one != other for one, other in zip(line, line[1:]))
+    assert "least, mean and greatest" in console.text("#plots .note")
+    assert edges == (len(changes) if changes[0] > 0 else 1)
 
 
 def test_a_past_window_tells_of_a_late_record_that_comes_into_it(

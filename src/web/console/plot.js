@@ -107,12 +107,13 @@ export class Plot {
   #columns({ sensor, channel }, index) {
     const base = this.#laneBase(index);
     const place = (value) => (value === null || value === undefined ? null : this.lanes ? base + Math.round(value) * LANE_SWING : value);
-    let steady = 0;
-    const rows = sensor.samples.map(({ values, late }) => {
-      const { value: mean, low, high } = values?.get(channel.name) ?? {};
+    const cells = sensor.samples.map(({ values }) => values?.get(channel.name));
+    let drawn = cells.find((cell) => cell && cell.low === cell.high)?.value ?? 0;
+    const rows = sensor.samples.map(({ late }, nth) => {
+      const { value: mean, low, high } = cells[nth] ?? {};
       // A lane shows a change in a window of a summary, however brief it was.
-      const value = this.lanes && low !== high ? 1 - steady : mean;
-      if (low === high) steady = mean ?? steady;
+      const value = this.lanes && low !== high ? 1 - drawn : mean;
+      drawn = value ?? drawn;
       return [late ? null : value, late ? value : null, low, high];
     });
     return ROLES.map((role) => rows.map((each) => place(each[role])));

@@ -101,6 +101,23 @@ TEST_F(Spooled, TheLostSpanIsNotNarrowedByAnotherRunOfTheSlot) {
   EXPECT_LE((third.core().status().lost_span.value().from - killed) / 1ms, 0);
 }
 
+TEST_F(Spooled, TheLostSpanReachesTheKillThoughTheNextClockIsBehind) {
+  Station& first = rig.add_gateway({near, far});
+  send_for(first, 100);
+  first.seat.stalled = true;
+  rig.pause_group(1, true);
+  send_for(first, 3000);
+  const Instant killed_at = rig.now();
+  first.kill();
+  rig.pause_group(1, false);
+  rig.gateway_clock_error = -30s;
+  Station& second = rig.add_gateway({near, far});
+  rig.run_for(500ms);
+  const Instant to = second.core().status().lost_span.value().to;
+  const ExpectedToFail known;
+  EXPECT_GE(to, killed_at);
+}
+
 TEST_F(Spooled, RecordsBehindADamagedLabelAreCounted) {
   Station& first = rig.add_gateway({near, far});
   first.seat.cut_off_from = GroupId{1};
