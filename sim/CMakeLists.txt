@@ -11,7 +11,7 @@ if(FREEZEFRAME_TESTS)
   add_test(NAME sim-beyond-the-model COMMAND sim --beyond --seeds 300)
   # Open bugs. Each counts as skipped while it fails. A change to what a seed draws calls for others.
   function(add_failing_seed name)
-    add_test(NAME sim-seeds-open-${name} COMMAND sim --seed ${ARGN})
+    add_test(NAME sim-seeds-open-${name} COMMAND sim --seeds 1 --first ${ARGN})
     set_tests_properties(sim-seeds-open-${name} PROPERTIES SKIP_RETURN_CODE 1)
   endfunction()
   add_failing_seed(no-frontier-after-the-faults 120000622)
