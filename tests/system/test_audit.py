@@ -21,6 +21,8 @@ S = 10**9
 
 # The second shows a known issue. Either is played only in a run of its own.
 NO_RIGHT_CLOCK = ["start_group_with_no_right_clock", "start_group_with_one_wrong_time"]
+# One straight after the other, these may show known issues too.
+TWO_CLOCKS = ["start_group_with_wrong_clocks", "step_two_clocks"]
 
 
 def audit(folder: Path, *options: str) -> None:
@@ -30,7 +32,16 @@ def audit(folder: Path, *options: str) -> None:
 
 @pytest.mark.parametrize("seed", ["1", "6"])  # The second has a retention, and replaces unasked.
 def test_every_promise_holds_through_every_kind_of_fault(tmp_path: Path, seed: str) -> None:
-    audit(tmp_path, "--seed", seed, "--without", *NO_RIGHT_CLOCK)
+    audit(tmp_path, "--seed", seed, "--without", *NO_RIGHT_CLOCK, TWO_CLOCKS[0])
+
+
+def test_a_group_that_starts_with_two_wrong_clocks_saves_nothing_ahead(tmp_path: Path) -> None:
+    audit(tmp_path, "--seed", "1", "--only", TWO_CLOCKS[0])
+
+
+@known_bug("two clocks that jump as a group starts put it 10 s ahead, or mislead a new gateway")
+def test_clocks_that_jump_as_a_group_starts_change_no_verdict(tmp_path: Path) -> None:
+    audit(tmp_path, "--seed", "1", "--only", *TWO_CLOCKS, "kill_writer")
 
 
 def test_a_group_that_starts_with_no_right_clock_saves_nothing_ahead(tmp_path: Path) -> None:
