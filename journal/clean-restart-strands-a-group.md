@@ -16,3 +16,6 @@ has them all.
 
 **What failed.** Telling both peers is unsafe: the next run may work with one of them, and the other would then vouch for the
 disk from before it. So are vouching twice, and taking a farewell after a later promise. The model shows each.
+
+**Found by CI.** The farewell went to the peer whose Hello was the latest, which could be one that had just died. The system test
+then failed 53 times in 160. A peer whose connection has been lost since its last Hello now comes last.

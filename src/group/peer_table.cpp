@@ -23,6 +23,7 @@ void PeerTable::on_hello(NodeId from, const Hello& hello, Now now) {
   Entry& peer = entries_[from];
   peer.hello = hello;
   peer.hello_at = now.steady;
+  peer.cut_off = false;
   const Term mine = state_.committed_term();
   if (hello.committed < mine && state_.latest()->shares_branch(*state_.committed)) {
     state_.send(peer_of(from), Committed{*state_.committed});  // T6
@@ -162,17 +163,23 @@ bool PeerTable::is_left_to_others(Term term, Now now) const {
          });
 }
 
+void PeerTable::on_disconnect(NodeId node) {
+  if (const auto peer = entries_.find(node); peer != entries_.end()) peer->second.cut_off = true;
+}
+
+// The last Hello may be from a peer that has just died.
 std::optional<Name> PeerTable::keeper_of_farewell(Now now) const {
   std::optional<Name> keeper;
-  Uptime heard_at = now.steady - timing::presence;
+  std::pair best(false, long_ago);
   for (const auto& [node, peer] : entries_) {
     // One that gives no branch is of an earlier release.
-    if (!peer.hello.verified || !peer.hello.branch || peer.hello_at <= heard_at ||
-        !may_propose(*state_.latest(), node)) {
+    const std::pair rank(!peer.cut_off, peer.heard_at);
+    if (!peer.hello.verified || !peer.hello.branch || rank <= best ||
+        peer.hello_at <= now.steady - timing::presence || !may_propose(*state_.latest(), node)) {
       continue;
     }
     keeper = {node, peer.hello.incarnation};
-    heard_at = peer.hello_at;
+    best = rank;
   }
   return keeper;
 }

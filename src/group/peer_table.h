@@ -17,6 +17,7 @@ class PeerTable {
   void on_hello(NodeId from, const Hello& hello, Now now);
   void on_clock(NodeId from, Instant clock, Now now);
   void on_any_message(NodeId from, Now now);
+  void on_disconnect(NodeId node);
   void on_client_heard(Peer client, Now now);
 
   // What comes out of a queue does not show that clients can reach this replica now.
@@ -81,6 +82,7 @@ class PeerTable {
     Hello hello;
     Uptime hello_at = long_ago;
     Uptime heard_at = long_ago;
+    bool cut_off = false;  // A connection with it has been lost since its last Hello.
     std::optional<Duration> clock_ahead_of_uptime;
   };
 

@@ -238,7 +238,10 @@ void Replica::on_message_while_stopped(Peer from, const GroupMessage& message) {
   if (const auto* fetch = std::get_if<Fetch>(&message)) fetcher_.on_fetch(from, *fetch);
 }
 
-void Replica::on_disconnect(Peer peer) { publisher_.forget(peer); }
+void Replica::on_disconnect(Peer peer) {
+  publisher_.forget(peer);
+  if (is_node(peer)) peers_.on_disconnect(node_of(peer));
+}
 
 void Replica::advance(Now now) {
   if (stopped_) return;
