@@ -105,8 +105,9 @@ class Reasons:
         record = self._record
         first = self._first_use[write.sensor, write.seq] if write.seq else write
         at = first.time or record.wall(first.sent) - 10**9  # It is stamped by its writer's clock.
+        last = max(at, self._history.stamps.get(first.number, record.wall(first.answered)))
         if write.rivalled or (record.retention and "retention" in write.error
-                              and not record.keeps(at, at, record.wall(write.answered))):
+                              and not record.keeps(at, last, record.wall(write.answered))):
             return None
         return Breach("D2", "a record of a sensor's only writer was refused, and had not expired")
 
