@@ -97,7 +97,7 @@ Action define(CLI::App& app) {
   add_dataset_option(app, arguments->dataset);
   arguments->dataset_option = app.get_option("--dataset");
   app.add_flag("--standby", arguments->standby,
-               "Be one of a pair that hear the same devices; give it to both");
+               "Be one of a pair that hear the same devices; give it, and one `slot`, to both");
   app.add_flag("--json", arguments->json, "Print the reports as JSON, one a line");
   return [arguments] { return run(*arguments); };
 }

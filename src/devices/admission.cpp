@@ -15,6 +15,10 @@ bool is_registered_as(const SensorSpec& spec, const Sensor& sensor) {
          spec.installation == sensor.installation;
 }
 
+bool has_slot(const Stream& stream, const std::string& slot) {
+  return stream.owner.starts_with(slot + " (");
+}
+
 bool is_wild(const Measurement& measured, const Dataset& dataset) {
   return measured.wild() || measured.delay(0.5) < -dataset.max_skew;
 }
@@ -137,22 +141,17 @@ std::vector<Admission::Request> Admission::decide(const Catalog& catalog, const 
   return requests;
 }
 
-bool Admission::has_own_slot(const Stream& stream) const {
-  return stream.owner.starts_with(settings_.slot + " (");
-}
-
-// `statuses` are those of the groups that have been asked.
-Comparison::Writer Admission::writer_of(const Sensor& sensor, const Catalog& catalog,
-                                        ClusterStatus& statuses) {
+// A partner is a writer with this slot. `statuses` are those of the groups that have been asked.
+Comparison::Writer Admission::writer_of(const Sensor& sensor, const std::string& slot,
+                                        const Catalog& catalog, ClusterStatus& statuses) {
   using enum Comparison::Writer;
-  if (!settings_.standby) return stranger;
   if (!statuses.contains(sensor.group)) {
     statuses.merge(admin_.ask_replicas({{sensor.group, replicas_of(*catalog.find(sensor.group))}},
                                        AskStatus{}, directory::timing::brief_wait));
   }
   for (const auto& [node, status] : statuses[sensor.group]) {
     const Stream* writer = status.config ? claimant_of(*status.config, sensor.id) : nullptr;
-    if (writer == nullptr || !has_own_slot(*writer)) continue;
+    if (writer == nullptr || !has_slot(*writer, slot)) continue;
     partners_.insert(sensor.id);
     const auto heard =
         std::ranges::find(status.streams, writer->id, &ReplicaStatus::Progress::stream);
@@ -165,9 +164,17 @@ Comparison::Writer Admission::writer_of(const Sensor& sensor, const Catalog& cat
 bool Admission::awaits_comparison(const Request& request, const Catalog& catalog,
                                   ClusterStatus& statuses) {
   using enum Comparison::Finding;
-  if (!request.choice.foreign) return false;
+  const std::string& former_name = request.choice.former_name;
+  if (!request.choice.foreign && former_name.empty()) return false;
   const Sensor& sensor = *request.choice.known;
-  const Comparison::Writer writer = writer_of(sensor, catalog, statuses);
+  Comparison::Writer writer = Comparison::Writer::stranger;
+  if (!former_name.empty()) {
+    // Whoever still writes under that name may be the other of this pair, or another substation.
+    writer = writer_of(sensor, former_name, catalog, statuses);
+    if (writer != Comparison::Writer::partner) return false;
+  } else if (settings_.standby) {
+    writer = writer_of(sensor, settings_.slot, catalog, statuses);
+  }
   const Result<Comparison::Finding> finding =
       comparison_.compare(*request.route, sensor.id, writer);
   if (finding == same_source) return false;
@@ -298,7 +305,8 @@ void Admission::look_for_former_writers(const Catalog& catalog, std::span<const 
     const Sensor& sensor = *request->choice.known;
     for (const auto& [node, status] : statuses[sensor.group]) {
       const Stream* writer = status.config ? claimant_of(*status.config, sensor.id) : nullptr;
-      if (writer != nullptr && !has_own_slot(*writer)) former_writers_[sensor.id] = writer->owner;
+      if (writer != nullptr && !has_slot(*writer, settings_.slot))
+        former_writers_[sensor.id] = writer->owner;
     }
     const auto former = former_writers_.find(sensor.id);
     if (former == former_writers_.end()) continue;

@@ -57,9 +57,8 @@ class Admission {
   std::vector<Request> decide(const Catalog& catalog, const Dataset& dataset,
                               const std::vector<Seen>& routes);
   bool awaits_comparison(const Request& request, const Catalog& catalog, ClusterStatus& statuses);
-  Comparison::Writer writer_of(const Sensor& sensor, const Catalog& catalog,
-                               ClusterStatus& statuses);
-  bool has_own_slot(const Stream& stream) const;
+  Comparison::Writer writer_of(const Sensor& sensor, const std::string& slot,
+                               const Catalog& catalog, ClusterStatus& statuses);
   bool awaits_former_sender(const Request& request);
   void shut(const RoutePtr& route, Route::State state, const std::string& why);
   void fit_lateness(const Dataset& dataset, const std::vector<Request>& requests);

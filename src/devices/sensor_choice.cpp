@@ -78,6 +78,10 @@ bool SensorChooser::is_own(const Sensor& sensor) const {
   return gateways_.contains(std::string(value_of(sensor.tags, gateway_tag)));
 }
 
+bool SensorChooser::has_former_name(const Sensor& sensor) const {
+  return is_own(sensor) && value_of(sensor.tags, gateway_tag) != gateway_;
+}
+
 // Empty unless it was last heard from one of this gateway's devices.
 std::string SensorChooser::device_of(const Sensor& sensor) const {
   const std::string_view origin = origin_of(sensor.tags);
@@ -119,7 +123,7 @@ SensorChooser::Match SensorChooser::match(const PmuFacts& pmu, const Sensor& sen
       is_own(sensor) || (gateway.empty() ? !device_of(sensor).empty()
                                          : gateway == value_of(pmu.spec.tags, gateway_tag));
   if (own && (device_of(sensor) == pmu.device || origin == origin_of(pmu.spec.tags)))
-    return Match::both;
+    return has_former_name(sensor) ? Match::former_name : Match::both;
   if (device != devices_.end() && device->second->formerly == origin) {
     const bool named = !device->second->name.empty() && sensor.name == pmu.spec.name;
     if (named || !has_word_on_another(pmu, sensor)) return Match::operators_word;
@@ -208,6 +212,8 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
   choice.taken_over = choice.known != nullptr && !is_own(*choice.known) &&
                       !value_of(choice.known->tags, gateway_tag).empty();
   choice.foreign = best == Match::address || best == Match::unknown_gateway;
+  if (choice.known != nullptr && has_former_name(*choice.known))
+    choice.former_name = value_of(choice.known->tags, gateway_tag);
   return choice;
 }
 

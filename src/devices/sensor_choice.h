@@ -31,6 +31,7 @@ class SensorChooser {
     std::string refusal;      // If it must not be recorded.
     bool taken_over = false;  // Another gateway had it last.
     bool foreign = false;     // It may be another source's, which only its values can show.
+    std::string former_name;  // This gateway's, if the sensor has that. Another may have it now.
   };
 
   // `gateways` are the names that this one has had. The arguments must outlive it.
@@ -53,7 +54,15 @@ class SensorChooser {
  private:
   // What a sensor has in common with a PMU, besides its station, id and channels. The more the
   // better.
-  enum class Match { nothing, unknown_gateway, gateway, address, operators_word, both };
+  enum class Match {
+    nothing,
+    unknown_gateway,
+    gateway,
+    address,
+    operators_word,
+    former_name,
+    both
+  };
 
   struct Holder {
     std::string device;
@@ -65,6 +74,7 @@ class SensorChooser {
   bool has_word_on_another(const PmuFacts& pmu, const Sensor& sensor) const;
   std::string rival_of(const PmuFacts& pmu, const Choice& choice, bool current) const;
   bool is_own(const Sensor& sensor) const;
+  bool has_former_name(const Sensor& sensor) const;
   std::string device_of(const Sensor& sensor) const;
 
   const Dataset& dataset_;

@@ -238,11 +238,17 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
   if (labels.empty()) return fail(ErrorCode::invalid, "{}", settings.bad_devices.front().why);
   // A restart must find its former self, and two gateways must not meet by chance. A file's name
   // would let them, so the default follows from the devices. Two substations may well have the
-  // same private addresses, so a lone gateway adds its machine's name.
+  // same private addresses, so it has the machine's name too. A pair's two share no such name.
   const std::string first = labels.begin()->substr(0, labels.begin()->find(' '));
-  const std::string usual_slot = "devices-at-" + first.substr(first.find("//") + 2) +
-                                 (settings.standby ? "" : "@" + host_name());
-  settings.slot = TRY(field<std::string>(top, "slot", usual_slot));
+  const std::string stem = "devices-at-" + first.substr(first.find("//") + 2);
+  if (settings.standby && !top.contains("slot")) {
+    return fail(ErrorCode::invalid,
+                "{}: a pair needs a `slot`, since another substation may have the same addresses: "
+                "give both gateways one name that no other has, such as their substation's. A pair "
+                "that has run without one goes on as it was with slot = \"{}\"",
+                path, stem);
+  }
+  settings.slot = TRY(field<std::string>(top, "slot", stem + "@" + host_name()));
   if (settings.slot.empty()) return fail_at(top.get("slot")->source(), "a slot needs a name");
   settings.gateway = settings.slot;
   return settings;

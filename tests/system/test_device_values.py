@@ -10,13 +10,12 @@ from collections.abc import Iterator
 from typing import Any
 
 import pytest
-from gateways import listing, number_of
+from gateways import listing, number_of, sensors, settings
 from harness import Cluster, eventually, private_host
-from known_bugs import known_bug
 from namespaces import host_named
 from pmu import CHANGING, RATE, frame
-from scripted_pmu import (Pmu, Scripted, config, data, each_report, magnitude, report_now,
-                          sending_unasked)
+from scripted_pmu import (Counting, Pmu, Scripted, config, data, each_report, magnitude,
+                          report_now, sending_unasked)
 from site_gateway import Gateway, final_records
 from usage import archived, import_text, now
 
@@ -213,14 +212,18 @@ def substations(cluster: Cluster) -> Iterator[Substations]:
         yield made
 
 
+def whose(cluster: Cluster, since: str = "@1") -> set[tuple[str, int]]:
+    return {(each["sensor"], magnitude(each))
+            for each in final_records(cluster, "--with-late", since=since)}
+
+
 def test_a_twin_is_not_taken_for_a_device_that_moved(
         cluster: Cluster, substations: Substations) -> None:
     substations.start("alpha", 'slot = "alpha"\n').stop()
     time.sleep(2)
     for gateway in [substations.start(name, f'slot = "{name}"\n') for name in ("bravo", "alpha")]:
         gateway.stop()
-    stored = {(each["sensor"], magnitude(each)) for each in final_records(cluster)}
-    assert stored == {("PMU", 1000), ("PMU~2", 2000)}
+    assert whose(cluster) == {("PMU", 1000), ("PMU~2", 2000)}
 
 
 def test_twins_with_default_slots_both_run(substations: Substations) -> None:
@@ -229,11 +232,52 @@ def test_twins_with_default_slots_both_run(substations: Substations) -> None:
     assert alpha.process.poll() is None, alpha.log()
 
 
-@known_bug("two substations' pairs with the same addresses and no `slot` are taken for one pair")
-def test_twins_at_pairs_with_default_slots_do_not_share_a_sensor(
-        cluster: Cluster, substations: Substations) -> None:
-    alpha, bravo = (substations.start(name, "standby = true\n") for name in ("alpha", "bravo"))
+@pytest.mark.parametrize("text, flags", [("standby = true\n", []), ("", ["--standby"])],
+                         ids=["key", "flag"])
+def test_a_pair_needs_a_slot(cluster: Cluster, text: str, flags: list[str]) -> None:
+    """Its addresses cannot stand for one, since another substation may have the same."""
+    file = settings(cluster, f'{text}devices = ["{cluster.host}:4712"]')
+    said = cluster("gateway", file, *flags, expect=1).stderr
+    assert "a pair needs a `slot`" in said
+    assert f'slot = "devices-at-{cluster.host}:4712"' in said
+
+
+@pytest.mark.parametrize("first", ["", 'slot = "alpha"\nstandby = true\n'], ids=["lone", "pair"])
+def test_a_standby_does_not_join_another_substations_gateway(
+        cluster: Cluster, substations: Substations, first: str) -> None:
+    alpha = substations.start("alpha", first)
+    bravo = substations.start("bravo", 'slot = "bravo"\nstandby = true\n')
     alpha.stop()
     time.sleep(2)
     bravo.stop()
-    assert set(map(magnitude, final_records(cluster, "--sensors", "PMU"))) == {1000}
+    assert whose(cluster) == {("PMU", 1000), ("PMU~2", 2000)}
+
+
+def test_a_former_slot_gives_no_sensor_that_another_substation_writes_under_it(
+        cluster: Cluster, substations: Substations) -> None:
+    shared = 'slot = "shared"\nstandby = true\n'
+    alpha = substations.start("alpha", shared)
+    substations.start("bravo", shared).stop()  # It only stands by.
+    since = now()
+    for _ in range(2):
+        substations.start("bravo", 'slot = "bravo"\nstandby = true\n').stop()
+    alpha.stop()
+    assert whose(cluster, since) == {("PMU", 1000), ("PMU~2", 2000)}
+
+
+def test_a_pair_that_changes_its_slot_in_turn_keeps_its_sensor_and_every_frame(
+        cluster: Cluster, counting: Counting) -> None:
+    def start(name: str, slot: str) -> Gateway:
+        return Gateway(cluster, f'slot = "{slot}"\nstandby = true\n{listing(counting)}', name)
+
+    pair = {name: start(name, "old") for name in ("one", "other")}
+    for name in pair:
+        pair[name].stop()
+        pair[name] = start(name, "new")
+    time.sleep(1)
+    counting.hush()
+    for gateway in pair.values():
+        gateway.stop()
+    assert set(sensors(cluster)) == {"North"}
+    kept = set(map(magnitude, final_records(cluster, "--with-late")))
+    assert kept == set(range(min(kept), len(counting.sent)))

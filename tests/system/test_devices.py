@@ -5,8 +5,8 @@ import signal
 from pathlib import Path
 
 import pytest
-from gateways import (MakeDevice, assert_none_missing, checking, number_of, start, stop, stored,
-                      wait_for_frames)
+from gateways import (MakeDevice, assert_none_missing, checking, listing, number_of, start, stop,
+                      stored, wait_for_frames)
 from harness import Cluster, Program, eventually, private_host
 from pmu import CHANGING, RATE, SYNC_LOST, Layout
 
@@ -83,7 +83,7 @@ def test_a_change_of_configuration_mid_stream(patient: Cluster, make_device: Mak
 def test_a_standby_takes_over_and_nothing_is_doubled(patient: Cluster,
                                                      make_device: MakeDevice) -> None:
     device = make_device()
-    text = f'standby = true\ndevices = ["{device.address}"]'
+    text = f'slot = "pair"\nstandby = true\ndevices = ["{device.address}"]'
     first, second = start(patient, text), start(patient, text)
     with checking(patient, device):
         first.send_signal(signal.SIGSTOP)
@@ -98,7 +98,7 @@ def test_a_standby_takes_over_and_nothing_is_doubled(patient: Cluster,
 def test_a_pair_loses_nothing_when_paused_during_moves(patient: Cluster,
                                                        make_device: MakeDevice) -> None:
     devices = [make_device(), make_device(station="South")]
-    text = f"standby = true\ndevices = {json.dumps([device.address for device in devices])}"
+    text = f'slot = "pair"\nstandby = true\n{listing(*devices)}'
     pair = [start(patient, text), start(patient, text)]
     with checking(patient, *devices):
         for turn in range(6):

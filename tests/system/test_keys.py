@@ -62,7 +62,7 @@ def test_a_pair_agrees_on_keys_although_stamps_were_uneven(trio: Cluster) -> Non
         return data(number, (0, number), micros=8000 * (number in shaky and number % 25 == 0))
 
     with Scripted(report) as device:
-        text = f"standby = true\n{listing(device)}"
+        text = f'slot = "site"\nstandby = true\n{listing(device)}'
         first = Gateway(trio, text, "first")
         time.sleep(1)
         shaky = range(report_now(), report_now() + RATE)

@@ -21,7 +21,7 @@ def test_a_standby_takes_over_a_device_that_only_it_hears(trio: Cluster) -> None
         return b"" if cut and link != 1 else sound(number, link)
 
     with Scripted(sound) as north, Scripted(report, lambda: config(Pmu("South", 2))) as south:
-        text = f"standby = true\n{listing(north, south)}"
+        text = f'slot = "pair"\nstandby = true\n{listing(north, south)}'
         writer, standby = Gateway(trio, text, "writer"), Gateway(trio, text, "standby")
         eventually(lambda: len(south.sent_on) == 2)
         time.sleep(1)
