@@ -7,6 +7,7 @@
 #include "base/fail.h"
 #include "formats/characters.h"
 #include "formats/csv/date.h"
+#include "formats/csv/stat_word.h"
 #include "formats/csv/time_columns.h"
 
 namespace freezeframe::formats {
@@ -217,7 +218,15 @@ Result<CsvColumns> plan_columns(const CsvHeader& header, const FileOptions& opti
         columns.unused.push_back(column);
         continue;
       }
-      columns.values.push_back({column, has(text, column) || holds_words(header, column)});
+      const bool is_stat =
+          !columns.stat && !has(text, column) && names_stat(header.headings[column].name);
+      const bool in_hex = is_stat && is_in_bare_hex(header.sample_of(column));
+      const bool words = !in_hex && (has(text, column) || holds_words(header, column));
+      columns.values.push_back({column, words});
+      if (is_stat && !words) {
+        columns.stat = column;
+        columns.stat_in_hex = in_hex;
+      }
     }
     columns.width = column + 1;
   }

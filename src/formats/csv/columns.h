@@ -19,6 +19,8 @@ struct CsvColumns {
   std::vector<std::size_t> sensor;  // Their cells, joined by '/', name each row's sensor.
   std::vector<Value> values;
   std::vector<std::size_t> unused;  // With no heading, and so far no value: they must stay empty.
+  std::optional<std::size_t> stat;  // Of a PMU's status words.
+  bool stat_in_hex = false;         // They have four hexadecimal digits, and no "0x".
   std::size_t width = 0;            // The cells that a row needs.
   // Rows may leave their last cell empty, so one with a cell too many has had its values shifted.
   bool may_end_empty = false;

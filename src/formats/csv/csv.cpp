@@ -232,6 +232,8 @@ std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header
   for (const char* row : header.unused_rows)
     notes.push_back(
         fmt::format("line {} is neither units nor data, and is left out", line_at(text, row)));
+  if (columns.stat && columns.stat_in_hex)
+    notes.push_back(describe_column(header, *columns.stat) + " is read as hexadecimal");
   for (const auto [column, words] : columns.values) {
     if (words)
       notes.push_back(describe_column(header, column) + " holds words, and is kept as text");

@@ -5,6 +5,7 @@
 
 #include "base/fail.h"
 #include "formats/characters.h"
+#include "formats/csv/stat_word.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -37,7 +38,7 @@ class PieceParser {
     for (std::size_t i = 0; i < columns_.values.size(); ++i) {
       const auto [column, text] = columns_.values[i];
       if (!(text ? add_word(row[column], piece_.columns[i])
-                 : add_number(row[column], piece_.columns[i]))) {
+                 : add_number(value_in(row, column), piece_.columns[i]))) {
         return refuse(row[column], column, text);
       }
     }
@@ -86,8 +87,12 @@ class PieceParser {
     return column.word_size <= word_size_max;
   }
 
-  bool add_number(std::string_view cell, CsvPiece::Column& column) {
-    const CellValue value = parse_value(cell, columns_.style);
+  CellValue value_in(const Cells& row, std::size_t column) const {
+    return column == columns_.stat ? parse_stat(row[column], columns_.style, columns_.stat_in_hex)
+                                   : parse_value(row[column], columns_.style);
+  }
+
+  bool add_number(const CellValue& value, CsvPiece::Column& column) {
     if (value.kind == CellValue::wide_integer) {
       piece_.wide_integers.emplace_back(piece_.values.size(), value.integer);
     } else if (column.not_whole == nullptr && !is_whole(value.value)) {
@@ -102,6 +107,15 @@ class PieceParser {
     if (text) {
       return fail(ErrorCode::invalid, "{} has text of more than {} bytes: --skip {} leaves it out",
                   describe_column(header_, column), word_size_max, column + 1);
+    }
+    if (column == columns_.stat) {
+      return fail(
+          ErrorCode::invalid,
+          "{0} has {1}, but its first rows {2}: begin each word in hexadecimal with 0x, or give "
+          "--text {3} or --skip {3}",
+          describe_column(header_, column), quote(cell),
+          columns_.stat_in_hex ? "have four hexadecimal digits" : "do not show bare hexadecimal",
+          column + 1);
     }
     return fail(ErrorCode::invalid,
                 "{0} has {1}, which is not a number with a decimal {2} that fits 64 bits: correct "

@@ -7,28 +7,33 @@
 #include "formats/c37/data.h"
 #include "formats/characters.h"
 #include "formats/csv/header.h"
+#include "formats/csv/stat_word.h"
 
 namespace freezeframe::formats {
 namespace {
 
-// Where the first channel of that type and one of these plain names is, among a row's values.
+// Where the first channel of that type and such a name is, among a row's values.
 std::optional<std::pair<std::size_t, std::size_t>> find_channel(
-    const Recording& recording, ChannelType type, std::initializer_list<std::string_view> names) {
+    const Recording& recording, ChannelType type, bool (*is_its_name)(std::string_view)) {
   std::size_t offset = 0;
   for (const Channel& channel : recording.sensor.channels) {
-    if (channel.field.type == type && std::ranges::count(names, plain_name(channel.name)) > 0)
+    if (channel.field.type == type && is_its_name(channel.name))
       return std::pair(offset, channel.field.size);
     offset += channel.field.size;
   }
   return std::nullopt;
 }
 
+bool names_units(std::string_view heading) {
+  const std::string name = plain_name(heading);
+  return name == "unit" || name == "units" || name == "uom" || name == "engunits";
+}
+
 }  // namespace
 
 Result<> apply_unit_column(Recording& recording) {
   std::vector<Channel>& channels = recording.sensor.channels;
-  const auto units =
-      find_channel(recording, ChannelType::text, {"unit", "units", "uom", "engunits"});
+  const auto units = find_channel(recording, ChannelType::text, names_units);
   const auto value = std::ranges::find(channels, "value",
                                        [](const Channel& each) { return plain_name(each.name); });
   if (!units || value == channels.end() || !value->unit.empty()) return {};
@@ -46,7 +51,7 @@ Result<> apply_unit_column(Recording& recording) {
 }
 
 void apply_stat_column(Recording& recording, StatCounts& counts) {
-  const auto stat = find_channel(recording, ChannelType::float64, {"stat", "statword"});
+  const auto stat = find_channel(recording, ChannelType::float64, names_stat);
   if (!stat) return;
   std::vector<std::size_t> bad;
   for (std::size_t row = 0; row < recording.size(); ++row) {

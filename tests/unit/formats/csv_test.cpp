@@ -124,6 +124,33 @@ TEST(Csv, AStatMayBeSignedAndIsNamedIfItIsNoWord) {
               ElementsAre(says("STAT", "flags nothing")));
 }
 
+TEST(Csv, AStatInBareHexadecimalIsReadAsThatOrRefused) {
+  const auto table = [](const std::vector<std::string>& words) {
+    std::string text = "time,f,STAT\n";
+    for (std::size_t row = 0; row < words.size(); ++row)
+      text += fmt::format("{},50.5,{}\n", 1509950000 + row, words[row]);
+    return read(text);
+  };
+  const auto flags = [&](const std::vector<std::string>& words) {
+    const auto contents = table(words);
+    return contents ? contents->recordings[0].flags : decltype(Recording::flags){~0U};
+  };
+  EXPECT_THAT(flags({"0000", "8000", "", "2000"}), ElementsAre(0, flag::bad_data, 0, 0));
+  EXPECT_THAT(flags({"21E0", "81e0"}), ElementsAre(0, flag::bad_data));
+  EXPECT_THAT(flags({"C000", "A000"}), ElementsAre(flag::bad_data, flag::bad_data));
+  EXPECT_THAT(flags({"8688", "8192"}), testing::IsEmpty());
+  EXPECT_THAT(flags({"0000", "32768"}), ElementsAre(0, flag::bad_data));
+  EXPECT_THAT(table({"0000", "8000"})->notes, testing::Contains(says("STAT", "hexadecimal")));
+  EXPECT_THAT(error_of(table({"0", "81E0"})), says("line 3", "0x"));
+
+  std::vector<std::string> words(600, "2000");
+  words.emplace_back("0200");
+  EXPECT_THAT(error_of(table(words)), says("line 602", "0x"));
+  words.assign(600, "0000");
+  words.emplace_back("32768");
+  EXPECT_THAT(error_of(table(words)), says("line 602", "0x"));
+}
+
 TEST(Csv, AQuoteThatOpensTheHeaderAndNeverClosesIsRefused) {
   EXPECT_FALSE(read("sep=;\n\"time;v\n1509950000;1\n"));
 }

@@ -1,0 +1,44 @@
+#include "formats/csv/stat_word.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "formats/characters.h"
+
+namespace freezeframe::formats {
+namespace {
+
+std::optional<std::uint16_t> as_bare_hex(std::string_view cell) {
+  std::uint16_t word = 0;
+  if (cell.size() != 4 || std::from_chars(cell.begin(), cell.end(), word, 16).ptr != cell.end())
+    return std::nullopt;
+  return word;
+}
+
+bool shows_bare_hex(std::string_view cell) {
+  return as_bare_hex(cell) && (cell[0] == '0' || !std::ranges::all_of(cell, is_digit));
+}
+
+bool is_missing(std::string_view cell) { return parse_value(cell, {}).kind == CellValue::missing; }
+
+}  // namespace
+
+bool names_stat(std::string_view heading) {
+  const std::string name = plain_name(heading);
+  return name == "stat" || name == "statword";
+}
+
+bool is_in_bare_hex(const Cells& words) {
+  return std::ranges::any_of(words, shows_bare_hex) &&
+         std::ranges::all_of(
+             words, [](std::string_view cell) { return as_bare_hex(cell) || is_missing(cell); });
+}
+
+CellValue parse_stat(std::string_view cell, NumberStyle style, bool in_bare_hex) {
+  if (!in_bare_hex)
+    return shows_bare_hex(cell) && cell != "0000" ? CellValue{} : parse_value(cell, style);
+  if (const auto word = as_bare_hex(cell)) return {CellValue::number, static_cast<double>(*word)};
+  return is_missing(cell) ? parse_value(cell, style) : CellValue{};
+}
+
+}  // namespace freezeframe::formats
