@@ -135,6 +135,9 @@ class Gateway {
   // The latest fetched, with every sensor taken on. Never waits.
   CatalogPtr catalog() const;
 
+  // Asks the directory, and gives the latest fetched if that does not answer within a second.
+  Result<CatalogPtr> fetch_catalog();
+
   // A key that no record has had. Never waits.
   Key next_key(SensorId sensor);
 

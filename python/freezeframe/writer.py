@@ -171,6 +171,10 @@ class Writer:
         """Adopts the sensors that are registered, and registers the rest to fit `values`."""
         dataset = self._native.dataset()
         found = {name: dataset.find(name) for name in names if name not in self._sensors}
+        if None in found.values():  # It may just have been registered, with other types.
+            self._native.fetch_catalog()
+            dataset = self._native.dataset()
+            found = {name: dataset.find(name) for name in found}
         if known := {name: entry for name, entry in found.items() if entry is not None}:
             self._native.adopt(np.array([entry[0] for entry in known.values()], np.uint32))
             self._sensors.update((name, (e[0], dtype_of(e[1]))) for name, e in known.items())

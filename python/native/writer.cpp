@@ -35,6 +35,10 @@ class Writer {
     return {catalog, const_cast<Dataset*>(unwrap(catalog->dataset(dataset_)))};
   }
 
+  void fetch_catalog() {
+    without_gil([&] { return gateway_->fetch_catalog(); });
+  }
+
   Buffer declare(const std::vector<std::string>& names, const std::vector<ChannelTuple>& channels,
                  const Tags& tags, double rate, const Tags& units) {
     std::vector<SensorSpec> specs = specs_of(names, channels, tags, rate);
@@ -193,6 +197,7 @@ void bind_writer(py::module_& module) {
   py::class_<Writer>(module, "Writer")
       .def(py::init<const std::string&, const std::string&>())
       .def("dataset", &Writer::dataset)
+      .def("fetch_catalog", &Writer::fetch_catalog)
       .def("declare", &Writer::declare)
       .def("adopt", &Writer::adopt)
       .def("append", &Writer::append)

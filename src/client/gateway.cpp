@@ -105,6 +105,7 @@ class Gateway::Impl {
 
   gateway::CoreThread& thread() { return thread_; }
   CatalogPtr catalog() const { return admin_->cached(); }
+  Result<CatalogPtr> fetch_catalog() { return admin_->catalog(); }
   const Dataset& dataset_in(const CatalogPtr& catalog) const { return *catalog->find(dataset_); }
 
   Result<std::vector<SensorId>> declare(const std::vector<SensorSpec>& sensors, double rate) {
@@ -287,6 +288,7 @@ Result<> Gateway::wait_until_ready() {
 }
 
 CatalogPtr Gateway::catalog() const { return impl_->catalog(); }
+Result<CatalogPtr> Gateway::fetch_catalog() { return impl_->fetch_catalog(); }
 Key Gateway::next_key(SensorId sensor) { return impl_->thread().next_key(sensor); }
 
 Token Gateway::token(Key key) const {

@@ -3,17 +3,17 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <future>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "base/fail.h"
 #include "base/host.h"
 #include "formats/recording.h"
 #include "text/time_text.h"
 #include "write/answer_printer.h"
-#include "write/json_record.h"
+#include "write/registration.h"
 
 namespace freezeframe {
 namespace {
@@ -29,13 +29,11 @@ constexpr std::size_t unprinted_max = 1 << 17;
 // When no input comes for this long, the cluster is given its patience to answer what has.
 constexpr int idle_ms = 200;
 
+// How often a registration is looked at, while no input comes.
+constexpr int registering_ms = 1;
+
 // Keys given without a session rank above those that the gateway makes up, which saves look-ups.
 constexpr std::uint32_t default_session = 1;
-
-struct Line {
-  std::uint64_t ticket = 0;
-  JsonRecord record;
-};
 
 class LineWriter {
  public:
@@ -45,13 +43,17 @@ class LineWriter {
   Result<> read_all(int input);
 
  private:
-  Result<> wait_for_input(int input);
+  Result<bool> wait_for_input(int input);
   Result<std::size_t> read_some(int input);
   void cut_lines(std::size_t fresh_from);
   void take_line(std::string_view text);
+  Result<> advance();
+  Result<> append_all();
+  bool has_registered() const;
+  Result<> end_registration();
   Result<> take_on_sensors();
-  Result<> declare(const std::vector<SensorSpec>& specs);
-  Result<> append_lines();
+  std::vector<Line> take_ready_lines();
+  Result<> append(const std::vector<Line>& lines);
   Result<Offer> offer_of(const Line& line, const Dataset& dataset);
 
   Gateway& gateway_;
@@ -61,33 +63,42 @@ class LineWriter {
   std::string buffer_;
   bool overlong_ = false;  // The start of the line in `buffer_` has been thrown away.
   std::size_t line_number_ = 0;
-  std::vector<Line> lines_;
+  std::vector<Line> lines_;  // Not yet appended.
   std::unordered_map<std::string, SensorId> taken_on_;
-  std::unordered_map<std::string, std::string> refused_;  // Among `lines_`, and why.
   Bytes values_;
+
+  // P10. Whatever waits for the cluster has a thread of its own, since a line that came meanwhile
+  // would be left unread while the seal passed its time.
   std::future<Result<>> flushing_;
+  std::future<Result<Registration>> registering_;
 };
 
 Result<> LineWriter::read_all(int input) {
   for (bool ended = false; !ended;) {
-    const std::size_t before = buffer_.size();
-    ended = TRY(read_some(input)) == 0;
-    if (ended) buffer_ += '\n';
-    cut_lines(before);
-    TRY(take_on_sensors());
-    TRY(append_lines());
+    if (TRY(wait_for_input(input))) {
+      const std::size_t before = buffer_.size();
+      ended = TRY(read_some(input)) == 0;
+      if (ended) buffer_ += '\n';
+      cut_lines(before);
+    }
+    TRY(advance());
     if (printer_.unprinted() >= unprinted_max) {
+      TRY(append_all());
       TRY(gateway_.flush());
       printer_.drain();
     }
   }
+  TRY(append_all());
   return flushing_.valid() ? flushing_.get() : Result<>{};
 }
 
-// P10. The flush has a thread of its own, since a line that came meanwhile would be left unread
-// while the seal passed its time.
-Result<> LineWriter::wait_for_input(int input) {
+// False if a registration ends first.
+Result<bool> LineWriter::wait_for_input(int input) {
   pollfd waiting{input, POLLIN, 0};
+  while (registering_.valid()) {
+    if (has_registered()) return false;
+    if (poll(&waiting, 1, registering_ms) > 0) return true;
+  }
   bool flushes_all = false;
   for (int ready = 0; ready == 0;) {
     ready = poll(&waiting, 1, flushes_all && !flushing_.valid() ? -1 : idle_ms);
@@ -98,11 +109,10 @@ Result<> LineWriter::wait_for_input(int input) {
       flushing_ = std::async(std::launch::async, [this] { return gateway_.flush(); });
     }
   }
-  return {};
+  return true;
 }
 
 Result<std::size_t> LineWriter::read_some(int input) {
-  TRY(wait_for_input(input));
   ssize_t count = 0;
   do {
     count = read(input, chunk_.data(), chunk_.size());
@@ -139,66 +149,82 @@ void LineWriter::take_line(std::string_view text) {
   lines_.push_back({ticket, std::move(*record)});
 }
 
-// All the new sensors among the lines are registered together, each from its first good record.
+Result<> LineWriter::advance() {
+  if (has_registered()) TRY(end_registration());
+  TRY(take_on_sensors());
+  return append(take_ready_lines());
+}
+
+Result<> LineWriter::append_all() {
+  while (registering_.valid()) {
+    registering_.wait();
+    TRY(advance());
+  }
+  return {};
+}
+
+bool LineWriter::has_registered() const {
+  return registering_.valid() && registering_.wait_for(0s) == std::future_status::ready;
+}
+
+Result<> LineWriter::end_registration() {
+  Registration done = TRY(registering_.get());
+  taken_on_.merge(done.taken_on);
+  std::erase_if(lines_, [&](const Line& line) {
+    const auto why = done.refused.find(line.ticket);
+    if (why != done.refused.end()) printer_.refuse(line.ticket, why->second);
+    return why != done.refused.end();
+  });
+  return {};
+}
+
+// All the new sensors among the lines are registered together, once no others are being.
 Result<> LineWriter::take_on_sensors() {
   const CatalogPtr catalog = gateway_.catalog();
   const Dataset& dataset = *catalog->find(dataset_);
-  std::vector<SensorSpec> specs;
   std::vector<SensorId> known;
-  std::unordered_set<std::string_view> listed;
-  refused_.clear();
-  for (Line& line : lines_) {
+  std::vector<Line> of_new_sensors;
+  for (const Line& line : lines_) {
     const std::string& name = line.record.sensor;
-    if (taken_on_.contains(name) || listed.contains(name)) continue;
+    if (taken_on_.contains(name)) continue;
     if (const Sensor* sensor = dataset.find(name); sensor != nullptr && !sensor->retired) {
       known.push_back(sensor->id);
       taken_on_.emplace(name, sensor->id);
-      continue;
-    }
-    Result<SensorSpec> spec = spec_of(line.record);
-    const Result<> fits =
-        spec ? pack_values(line.record, spec->channels, values_) : fail(spec.error());
-    if (fits) {
-      specs.push_back(std::move(*spec));
-      listed.insert(name);
-    } else {
-      printer_.refuse(line.ticket, fits.error().message);
-      line.record.values.clear();
+    } else if (!registering_.valid()) {
+      of_new_sensors.push_back(line);
     }
   }
   if (!known.empty()) TRY(gateway_.adopt(known));
-  return specs.empty() ? Result<>{} : declare(specs);
+  if (of_new_sensors.empty()) return {};
+  registering_ = std::async(std::launch::async, [this, lines = std::move(of_new_sensors)] {
+    return register_sensors(gateway_, dataset_, lines);
+  });
+  return {};
 }
 
-Result<> LineWriter::declare(const std::vector<SensorSpec>& specs) {
-  const Result<std::vector<SensorId>> ids = gateway_.declare(specs);
-  if (ids) {
-    for (std::size_t i = 0; i < specs.size(); ++i) taken_on_.emplace(specs[i].name, (*ids)[i]);
-    return {};
-  }
-  if (ids.error().code != ErrorCode::invalid) return fail(ids.error());
-  if (specs.size() == 1) {
-    refused_.emplace(specs[0].name, ids.error().message);
-    return {};
-  }
-  const auto middle = specs.begin() + std::ssize(specs) / 2;
-  TRY(declare({specs.begin(), middle}));
-  return declare({middle, specs.end()});
+// A line waits for no other sensor's registration, in which it could become late.
+std::vector<Line> LineWriter::take_ready_lines() {
+  if (!registering_.valid()) return std::exchange(lines_, {});
+  const auto end = std::stable_partition(lines_.begin(), lines_.end(), [&](const Line& line) {
+    return taken_on_.contains(line.record.sensor);
+  });
+  std::vector<Line> ready(std::make_move_iterator(lines_.begin()), std::make_move_iterator(end));
+  lines_.erase(lines_.begin(), end);
+  return ready;
 }
 
 // Its values are appended to `values_`, and its span has only their size.
 Result<Offer> LineWriter::offer_of(const Line& line, const Dataset& dataset) {
   const JsonRecord& record = line.record;
-  const auto id = taken_on_.find(record.sensor);
-  if (id == taken_on_.end()) return fail(Error{ErrorCode::invalid, refused_.at(record.sensor)});
+  const SensorId id = taken_on_.at(record.sensor);
   const std::size_t start = values_.size();
-  const Result<> packed = pack_values(record, dataset.find(id->second)->schema->channels, values_);
+  const Result<> packed = pack_values(record, dataset.find(id)->schema->channels, values_);
   if (!packed) {
     values_.resize(start);
     return fail(packed.error());
   }
-  return Offer{record.seq ? Key{id->second, record.session.value_or(default_session), *record.seq}
-                          : gateway_.next_key(id->second),
+  return Offer{record.seq ? Key{id, record.session.value_or(default_session), *record.seq}
+                          : gateway_.next_key(id),
                SensorTime{record.time.value_or(Instant{}).time_since_epoch()},
                record.flags | (record.time ? 0 : flag::untimed),
                ByteSpan(values_).subspan(start),
@@ -206,13 +232,12 @@ Result<Offer> LineWriter::offer_of(const Line& line, const Dataset& dataset) {
                line.ticket};
 }
 
-Result<> LineWriter::append_lines() {
+Result<> LineWriter::append(const std::vector<Line>& lines) {
   const CatalogPtr catalog = gateway_.catalog();
   const Dataset& dataset = *catalog->find(dataset_);
   std::vector<Offer> offers;
   values_.clear();
-  for (const Line& line : lines_) {
-    if (line.record.values.empty()) continue;  // It has been refused.
+  for (const Line& line : lines) {
     if (const Result<Offer> offer = offer_of(line, dataset)) {
       offers.push_back(*offer);
     } else {
@@ -225,9 +250,7 @@ Result<> LineWriter::append_lines() {
     start += offer.values.size();
     offer.stamp_offset = formats::stamp_for(offer.time, offer.flags) - as_instant(offer.time);
   }
-  Result<> appended = offers.empty() ? Result<>{} : gateway_.append(offers);
-  lines_.clear();
-  return appended;
+  return offers.empty() ? Result<>{} : gateway_.append(offers);
 }
 
 }  // namespace

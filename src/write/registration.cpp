@@ -1,0 +1,72 @@
+#include "write/registration.h"
+
+#include <unordered_set>
+
+#include "base/fail.h"
+
+namespace freezeframe {
+namespace {
+
+using Reasons = std::unordered_map<std::string, std::string>;
+
+// One bad sensor fails a whole request, so that is halved until the bad ones stand alone.
+Result<> declare(Gateway& gateway, const std::vector<SensorSpec>& specs, Registration& done,
+                 Reasons& refused) {
+  const Result<std::vector<SensorId>> ids = gateway.declare(specs);
+  if (ids) {
+    for (std::size_t i = 0; i < specs.size(); ++i) done.taken_on.emplace(specs[i].name, (*ids)[i]);
+    return {};
+  }
+  if (ids.error().code != ErrorCode::invalid) return fail(ids.error());
+  if (specs.size() == 1) {
+    refused.emplace(specs[0].name, ids.error().message);
+    return {};
+  }
+  const auto middle = specs.begin() + std::ssize(specs) / 2;
+  TRY(declare(gateway, {specs.begin(), middle}, done, refused));
+  return declare(gateway, {middle, specs.end()}, done, refused);
+}
+
+}  // namespace
+
+Result<Registration> register_sensors(Gateway& gateway, const std::string& dataset,
+                                      const std::vector<Line>& lines) {
+  // Somebody may just have registered a sensor, with other types than its record would give it.
+  const CatalogPtr catalog = TRY(gateway.fetch_catalog());
+  const Dataset& registered = *catalog->find(dataset);
+  Registration done;
+  std::vector<SensorId> known;
+  std::vector<SensorSpec> specs;
+  std::unordered_set<std::string_view> listed;
+  Bytes scratch;
+  for (const Line& line : lines) {
+    const std::string& name = line.record.sensor;
+    if (listed.contains(name)) continue;
+    if (const Sensor* sensor = registered.find(name); sensor != nullptr && !sensor->retired) {
+      known.push_back(sensor->id);
+      done.taken_on.emplace(name, sensor->id);
+      listed.insert(name);
+      continue;
+    }
+    Result<SensorSpec> spec = spec_of(line.record);
+    scratch.clear();
+    const Result<> fits =
+        spec ? pack_values(line.record, spec->channels, scratch) : fail(spec.error());
+    if (fits) {
+      specs.push_back(std::move(*spec));
+      listed.insert(name);
+    } else {
+      done.refused.emplace(line.ticket, fits.error().message);
+    }
+  }
+  if (!known.empty()) TRY(gateway.adopt(known));
+  Reasons refused;
+  if (!specs.empty()) TRY(declare(gateway, specs, done, refused));
+  for (const Line& line : lines) {
+    const auto why = refused.find(line.record.sensor);
+    if (why != refused.end()) done.refused.emplace(line.ticket, why->second);
+  }
+  return done;
+}
+
+}  // namespace freezeframe
