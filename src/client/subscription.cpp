@@ -2,6 +2,7 @@
 #include <future>
 
 #include "base/fail.h"
+#include "client/picture_size.h"
 #include "client/timing.h"
 #include "freezeframe/reader.h"
 #include "reader/schedule.h"
@@ -17,19 +18,16 @@ constexpr std::size_t ready_max = 8;
 // Nor are more asked for at once than fit in this. The reference load has room for 0.1 s of them.
 constexpr std::size_t asked_bytes_max = 512 << 20;
 
-std::size_t pictures_that_fit(std::size_t rows, std::size_t value_bytes) {
-  constexpr std::size_t row_bytes = 48;
-  return std::max<std::size_t>(asked_bytes_max / (1 + rows * row_bytes + value_bytes), 1);
-}
-
-// Until a picture has shown how much is selected.
-std::size_t pictures_that_fit(const Dataset& dataset) {
-  std::size_t value_bytes = 0;
-  for (const Sensor& sensor : dataset.sensors) value_bytes += size_of(sensor.schema->layout);
-  return pictures_that_fit(dataset.sensors.size(), value_bytes);
+std::size_t pictures_that_fit(std::size_t bytes) {
+  return std::max<std::size_t>(asked_bytes_max / (1 + bytes), 1);
 }
 
 }  // namespace
+
+std::size_t pictures_held_max(std::size_t bytes, double rate) {
+  const double ahead = rate * std::chrono::duration<double>(timing::ahead_max).count();
+  return std::min(pictures_that_fit(bytes), ready_max + 1 + static_cast<std::size_t>(ahead));
+}
 
 class Subscription::Impl {
  public:
@@ -38,7 +36,7 @@ class Subscription::Impl {
         schedule_(schedule),
         options_(std::move(options)),
         next_(schedule.first_after(after)),
-        asked_max_(pictures_that_fit(*reader.dataset())) {}
+        asked_max_(pictures_that_fit(picture_bytes(*reader.dataset()))) {}
 
   Instant next_time() const { return schedule_.time_of(next_); }
 
@@ -54,7 +52,8 @@ class Subscription::Impl {
       return fail(std::move(picture.error()));
     }
     asked_.pop_front();
-    asked_max_ = pictures_that_fit(picture->records->size(), picture->records->values.size());
+    asked_max_ =
+        pictures_that_fit(picture_bytes(picture->records->size(), picture->records->values.size()));
     return TimedPicture{schedule_.time_of(next_++), std::move(*picture)};
   }
 
@@ -84,7 +83,7 @@ class Subscription::Impl {
   reads::ReportSchedule schedule_;
   ReadOptions options_;
   std::int64_t next_;
-  std::size_t asked_max_;
+  std::size_t asked_max_;  // By the whole dataset, until a picture has shown how much is selected.
   std::deque<std::future<Result<Picture>>> asked_;  // From `next_` on.
 };
 

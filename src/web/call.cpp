@@ -47,6 +47,7 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
   if (read.options.wait > timing::request_wait_max)
     return fail(ErrorCode::usage, "the wait may be at most 60s");
   read.reader = TRY(site.reader_of(dataset));
+  if (shape != Shape::object) read.room = TRY(site.room_for(*read.reader, read.options));
   read.instants = TRY(moments.resolve(*read.reader, read.options));
   if (!instants.empty())
     read.options = TRY(read.reader->with_revision(read.instants.back(), read.options));

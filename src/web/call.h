@@ -13,6 +13,7 @@ struct Read {
   std::vector<Instant> instants;
   Notation notation = Notation::json;
   bool raw = false;
+  Allowance::Share room;
 };
 
 // What a read gives, which decides its formats.

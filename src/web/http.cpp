@@ -1,7 +1,5 @@
 #include "web/http.h"
 
-#include <atomic>
-
 #include "text/json_line.h"
 
 namespace freezeframe::web {
@@ -11,8 +9,7 @@ constexpr std::size_t piece_size = 64 << 10;
 
 // A picture, or a list of gaps, is held whole until its client has taken it. One may have any size.
 constexpr std::size_t large_size = 1 << 20;
-constexpr std::size_t large_bytes_max = 512 << 20;
-std::atomic<std::size_t> large_bytes = 0;
+Allowance large_answers(512 << 20, "answers wait for their clients");
 
 unsigned status_of(ErrorCode code) {
   switch (code) {
@@ -40,17 +37,8 @@ unsigned status_of(ErrorCode code) {
 
 }  // namespace
 
-Response::~Response() { large_bytes -= counted_; }
-
 Result<> Response::write(std::string_view text) {
-  if (!written_ && text.size() > large_size) {
-    const std::size_t others = large_bytes.fetch_add(text.size());
-    if (others > 0 && others + text.size() > large_bytes_max) {
-      large_bytes -= text.size();
-      return fail(ErrorCode::overloaded, "{} MiB of answers wait for their clients", others >> 20);
-    }
-    counted_ = text.size();
-  }
+  if (!written_ && text.size() > large_size) share_ = TRY(large_answers.take(text.size()));
   if (held_.size() >= piece_size) TRY(flush());
   held_ += text;
   written_ = true;
@@ -60,7 +48,7 @@ Result<> Response::write(std::string_view text) {
 Result<> Response::flush() {
   Result<> sent = send(false);
   held_.clear();
-  large_bytes -= std::exchange(counted_, 0);
+  share_.reset();
   return sent;
 }
 

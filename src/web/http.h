@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/fail.h"
+#include "web/allowance.h"
 
 namespace freezeframe::web {
 
@@ -43,7 +44,7 @@ class Response {
   void refuse(const Error& error);
 
  protected:
-  ~Response();
+  ~Response() = default;
 
   // Sends what is held, after the head if that has not gone yet.
   virtual Result<> send(bool last) = 0;
@@ -52,7 +53,7 @@ class Response {
 
  private:
   bool written_ = false;
-  std::size_t counted_ = 0;  // Among the bytes of those.
+  Allowance::Share share_;  // For a large first piece.
 };
 
 // Runs on a thread of its own, so it may block. An error that it returns becomes the response.

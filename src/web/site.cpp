@@ -1,6 +1,7 @@
 #include "web/site.h"
 
 #include "base/fail.h"
+#include "client/picture_size.h"
 #include "runtime/clock.h"
 #include "web/timing.h"
 
@@ -9,6 +10,9 @@ namespace {
 
 // Each has threads and a catalogue of its own.
 constexpr std::size_t readers_max = 8;
+
+// So much fits for every read at once, so it is not worth finding out whether less is selected.
+constexpr std::size_t small_picture_bytes = 4 << 20;
 
 }  // namespace
 
@@ -37,8 +41,21 @@ void Site::forget_reader(const std::string& dataset) {
   std::erase_if(readers_, [&](const OpenReader& open) { return open.dataset == dataset; });
 }
 
+Result<Allowance::Share> Site::room_for(Reader& reader, const ReadOptions& options, double rate) {
+  const auto held = [rate](std::size_t bytes) {
+    return rate > 0 ? bytes * pictures_held_max(bytes, rate) : bytes;
+  };
+  std::size_t bytes = held(picture_bytes(*reader.dataset()));
+  if (bytes > small_picture_bytes && !options.filter.takes_all()) {
+    const Result<CatalogView> view = reader.catalog_now({.filter = options.filter, .wait = {}});
+    if (view) bytes = held(picture_bytes(*view->dataset, view->sensors));
+  }
+  return pictures_.take(bytes);
+}
+
 Result<Extent> Site::extent_of(const std::string& dataset) {
   const std::shared_ptr<Reader> reader = TRY(reader_of(dataset));
+  const Allowance::Share room = TRY(room_for(*reader, {}));
   const auto remember = [&](const std::optional<Extent>& extent) {
     const std::scoped_lock lock(readers_mutex_);
     const auto open = std::ranges::find(readers_, reader, &OpenReader::reader);

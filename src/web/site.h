@@ -5,6 +5,7 @@
 
 #include "admin/survey.h"
 #include "freezeframe/extent.h"
+#include "web/allowance.h"
 
 namespace freezeframe::web {
 
@@ -25,6 +26,9 @@ class Site {
   Result<Extent> extent_of(const std::string& dataset);
   Result<std::shared_ptr<const Survey>> recent_survey();
 
+  // Any read may hold a picture of its sensors, and a subscription at this rate holds several.
+  Result<Allowance::Share> room_for(Reader& reader, const ReadOptions& options, double rate = 0);
+
   struct Counts {
     std::atomic<std::uint64_t> requests = 0;
     std::atomic<std::uint64_t> failures = 0;
@@ -34,6 +38,7 @@ class Site {
  private:
   std::unique_ptr<Admin> admin_;
   std::string dataset_;
+  Allowance pictures_{std::size_t{1} << 30U, "pictures are being read"};
 
   struct OpenReader {
     std::string dataset;

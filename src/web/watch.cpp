@@ -15,11 +15,13 @@ Result<> serve_watch(Call& call) {
   }
   const std::optional<unsigned> count = TRY(call.query.take_number("count"));
   const std::vector<std::string> instants(call.query.has("from") ? 1 : 0, "from");
-  const Read read = TRY(call.take_read(Shape::pictures, instants));
+  Read read = TRY(call.take_read(Shape::pictures, instants));
   options.read = read.options;
   if (!instants.empty()) options.from = read.instants[0];
 
   ReportStream stream = TRY(ReportStream::open(*read.reader, options));
+  read.room.reset();
+  read.room = TRY(call.site.room_for(*read.reader, read.options, options.rate));
   PictureSeries series(*read.reader, read.options,
                        read.raw ? std::nullopt : std::optional(read.notation));
   const auto while_wanted = [&](const std::optional<Error>&) -> Result<> {

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import select
 import socket
 import time
 
@@ -109,3 +110,25 @@ def test_large_pictures_take_bounded_memory(trio: Cluster) -> None:
             statuses.append(int(client.recv(12, socket.MSG_WAITALL)[9:]))
         assert statuses == [200] * 8 + [429] * 2
     eventually(lambda: site.get("at", t="now", wait="60s"))
+
+
+@pytest.mark.parametrize("page, fitting", [("at?t=now%2B40s&wait=60s", 34),
+                                           ("watch?rate=1&from=now%2B40s", 3)])
+def test_large_pictures_are_refused_before_they_are_read(trio: Cluster, page: str,
+                                                         fitting: int) -> None:
+    blob = "0x" + "00" * (1 << 20)
+    write(trio, *(record(f"wave-{n}", blob, types={"v": "blob"}) for n in range(30)))
+    save(trio, "relay")
+    site = Site(trio)
+    site.get("at", t="now", sensors="relay", wait="60s")
+
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(socket.create_connection((trio.host, PORT)))
+                   for _ in range(fitting + 6)]
+        for client in clients:
+            client.sendall(f"GET /v1/{page} HTTP/1.1\r\n\r\n".encode())
+        eventually(lambda: len(select.select(clients, [], [], 0)[0]) >= 6, 20)
+        refused = select.select(clients, [], [], 0)[0]
+        assert {client.recv(12, socket.MSG_WAITALL)[9:] for client in refused} == {b"429"}
+        assert len(refused) < len(clients)
+        assert site.get("at", t="now", sensors="relay", wait="60s")
