@@ -21,3 +21,23 @@ one that comes on time and is behind its count stays `unknown`.
 **Found afterwards.** A record that was lifted out of a hold, and had expired there, was logged as `late` on a retry. Under a hold
 a key is now new only if a later key of its session is saved within it (`UnderAHold.*`). A standby's short search also made a held
 key `unknown`, so it now proves nothing.
+
+## A sensor with several counts
+
+**How it showed.** An overtaken, untimed record was `unknown` a moment after it was taken, in about one simulated run in 5,000. Its
+sensor mixed counted and automatic keys, or sessions.
+
+**Cause.** The picture at the horizon has one record of a sensor. If that was of another count, nothing showed how far this one had
+got by then, so every unused key of it was taken for expired. The same reading had a worse flaw: it took automatic keys to rise. One
+that had overtaken the last to expire was saved a second time.
+
+**Fix.** As the horizon moves, the base notes each such count's greatest expired key. It is taken from the tails or the picture if they
+show it, and otherwise from the expiring records, newest first. Automatic keys that came out of order count as expired up to their greatest.
+
+**Tests.** `SeveralCounts.*`, `Expired.AnUntimedKeyAboveAllThatHaveExpiredIsNotUnknown`, `Expired.AnAutomaticKeyThatOvertookTheLastToExpireIsNotSavedAgain`.
+
+**Cost.** A trailing field in `base`, of 16 bytes a count. A step of expiry may read up to 16 blocks. If that is not enough, or one is damaged,
+the count is not listed, and its unused keys are `unknown` as before.
+
+**Considered.** Seeking the count's first kept record at each look-up leaves in doubt the hole just before it, which for a slow sensor is the
+latest. Listing holes or changes of count in the tails has no bound.

@@ -66,6 +66,14 @@ bool Base::has_lapsed(Key key) const {
   return place != lapsed.end() && place->sensor == key.sensor;
 }
 
+const Key* Base::greatest_expired(const Key& key) const {
+  const std::vector<Key>& all = expired_counts.greatest;
+  const auto place = std::ranges::lower_bound(all, Key{key.sensor, key.session});
+  const bool listed = expired_counts.horizon == horizon && place != all.end() &&
+                      place->sensor == key.sensor && is_of_one_count(*place, key);
+  return listed ? &*place : nullptr;
+}
+
 bool Base::keeps(Instant from, Instant to) const {
   return std::ranges::any_of(kept, [&](Hold span) { return span.from <= from && to <= span.to; });
 }

@@ -47,6 +47,12 @@ struct LateFiles {
   std::uint64_t bytes() const;
 };
 
+// For sensors with several counts: the greatest key of each that was saved by `horizon`.
+struct ExpiredCounts {
+  Instant horizon = beginning_of_time;  // They say nothing of a base that has another.
+  std::vector<Key> greatest;            // Sorted.
+};
+
 struct Base {
   CheckpointEntry checkpoint;
   SensorTails sensor_tails;  // Of every batch beneath the base, and maybe of more.
@@ -69,10 +75,14 @@ struct Base {
   LateFiles late;
   std::optional<Ages> ages;
   KeyRuns lapsed_runs;  // Each sensor's greatest few such keys, exactly.
+  ExpiredCounts expired_counts;
 
   void add_lapsed(Key key);
   void add_lapsed(const KeyRun& run);
   bool has_lapsed(Key key) const;  // By `lapsed` alone.
+
+  // The greatest saved key of this one's count that has expired. Null if it is not listed.
+  const Key* greatest_expired(const Key& key) const;
 
   Instant at() const { return checkpoint.at; }
   bool keeps(Instant from, Instant to) const;

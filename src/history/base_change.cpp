@@ -3,6 +3,7 @@
 #include <set>
 
 #include "history/block_writer.h"
+#include "history/expired_counts.h"
 #include "history/index.h"
 #include "history/late_writer.h"
 
@@ -145,6 +146,9 @@ Result<BaseChange> make_change(ChangeInputs& inputs) {
   change.base.checkpoint = change.checkpoint.entry();
   change.base.horizon = std::min(inputs.step.horizon, change.checkpoint.at);
   change.base.kept = kept_after(tree.base(), inputs.holds, change.base.horizon);
+  change.base.expired_counts = counts_after(
+      {tree, *inputs.lapses.sensor_tails, change.base.horizon, change.checkpoint, inputs.expiring},
+      reader);
   if (!inputs.has_revisions) return change;
   tree.forget_damage();
   const Result<> changed = change_late_log(inputs, change);

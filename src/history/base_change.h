@@ -32,6 +32,7 @@ struct ChangeInputs {
   Lapses lapses;
   bool has_revisions = false;  // So rejected records go to the files of the late log.
   bool live = false;
+  std::vector<BatchRef> expiring;  // With records up to the new base, if their counts matter.
 };
 
 struct BaseChange {

@@ -24,6 +24,10 @@ class Passed {
     if (std::ranges::any_of(counts_.kept, is_of_unknown_age)) {
       unlisted_through_ = base.sensor_tails.tail(sensor).value().last_key;
     }
+    const Key automatic{sensor, 0, automatic_seq_min};
+    const Counts others = base.sensor_tails.tail(sensor).value_or(SensorTail()).counts;
+    if (const Count* count = others.find(automatic); count && count->first <= base.horizon)
+      overtaking_through_ = count->greatest.seq;
   }
 
   bool has(const Key& key) const {
@@ -34,6 +38,8 @@ class Passed {
       return true;
     const bool of_latest = is_of_one_count(key, *latest_);
     if ((of_latest || unlisted_through_) && key <= *latest_) return true;
+    if (const Key* greatest = base_.greatest_expired(key)) return key.seq <= greatest->seq;
+    if (is_automatic(key) && key.seq <= overtaking_through_) return true;
     // A count that goes on past the horizon had got no further than its latest record there.
     return count != nullptr && key.seq <= count->greatest.seq &&
            (of_latest ? count->last.instant : count->first) <= base_.horizon;
@@ -43,7 +49,8 @@ class Passed {
   const Base& base_;
   std::optional<Key> latest_;
   Counts counts_;
-  std::optional<Key> unlisted_through_;  // An earlier release listed no counts.
+  std::optional<Key> unlisted_through_;   // An earlier release listed no counts.
+  std::uint64_t overtaking_through_ = 0;  // Automatic keys up to this may be before lower ones.
 };
 
 class KeySearch {

@@ -340,9 +340,19 @@ TEST_F(Expired, AnAutomaticKeyThatAnotherRunMadeLatelyIsNew) {
   EXPECT_EQ(verdict_of(overtaken), "saved");
 }
 
-// The last expired record is of another count, so nothing shows how far this one had got by then.
+TEST_F(Expired, AnAutomaticKeyThatOvertookTheLastToExpireIsNotSavedAgain) {
+  const Reading first = unkeyed(*gateway, sensor);
+  const Reading second = unkeyed(*gateway, sensor);
+  ASSERT_EQ(verdict_of(second), "saved");
+  ASSERT_EQ(verdict_of(first), "saved");
+  outlast_retention();
+  ASSERT_EQ(verdict_of(unkeyed(*gateway, sensor)), "saved");
+  rig.run_rounds(200, [&](std::uint64_t seq) { busy.send({other, seq, rig.now()}); });
+  EXPECT_EQ(verdict_of(second), "unknown");
+}
+
+// The last expired record is of another count, so the picture at the horizon does not tell.
 TEST_F(Expired, AnUntimedKeyAboveAllThatHaveExpiredIsNotUnknown) {
-  const ExpectedToFail known_fault;
   gateway->write({sensor, 1});
   gateway->write(automatic(sensor, 1));
   outlast_retention();
