@@ -73,8 +73,13 @@ Waiting::Line& Waiting::insert(std::uint32_t index, Held&& held) {
     }
     place = line.first_;
   }
-  while (place > line.first_ && all.size() - place < overtakes_max && passes(all[place - 1]))
-    --place;
+  // Records of other sessions may have come between.
+  for (std::size_t at = place;
+       held.key < line.greatest_ && at > line.first_ && all.size() - at < overtakes_max; --at) {
+    if (all[at - 1].key.session != held.key.session) continue;
+    if (!passes(all[at - 1])) break;
+    place = at - 1;
+  }
   line.in_order_ = (line.empty() || line.in_order_) &&
                    (place == line.first_ || all[place - 1].key <= held.key) &&
                    (place == all.size() || held.key <= all[place].key);

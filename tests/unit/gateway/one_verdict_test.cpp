@@ -262,7 +262,6 @@ TEST(SessionsInAnyOrder, KeepTheirCountsThroughMovesAndShortRuns) {
 
 // In a line that waits for a cause, an overtaken record passes only those of its own session.
 TEST(SessionsInOneLine, AnOvertakenRecordIsSavedInItsPlace) {
-  const ExpectedToFail known_fault;
   Rig rig({.lateness = 30ms});
   const SensorId sensor = rig.add_sensor(0);
   const SensorId far = rig.add_sensor(0);
