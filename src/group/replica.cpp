@@ -245,6 +245,7 @@ void Replica::on_disconnect(Peer peer) {
 
 void Replica::advance(Now now) {
   if (stopped_) return;
+  if (is_back_from_outage(now)) outage_ended_at_ = now.steady;
   const Uptime awake_until = std::clamp(now.steady, last_turn_, next_turn_ + timing::turn_slack);
   state_.running += awake_until - std::exchange(last_turn_, now.steady);
 
@@ -257,6 +258,7 @@ void Replica::advance(Now now) {
   now = clock_.steadied(now);
   advice_ = delivery_.advance();
   CHECK(!state_.verified || state_.current, "D7: a verified replica holds a committed config");
+  out_since_ = state_.working() && epoch_in_force() ? never : std::min(out_since_, now.steady);
   press_for_room(now);
   state_.peers_lack_room = peers_.lack_room(now);
   silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now),
@@ -314,6 +316,16 @@ std::optional<Row> Replica::provisional_row(Instant at) const {
   // A later term may have cut a stream short, and this replica dropped what lay past the cut.
   if (state_.committed_term() != row->epoch.term) return {};
   return *row;
+}
+
+// Of its group, or of this process alone.
+bool Replica::is_back_from_outage(Now now) const {
+  return std::min(out_since_, next_turn_) < now.steady - timing::outage;
+}
+
+bool Replica::has_heard_writers(Now now) const {
+  return out_since_ == never && !is_back_from_outage(now) &&
+         now.steady >= outage_ended_at_ + timing::writers_heard_after;
 }
 
 void Replica::move_to(const Epoch& wanted) {

@@ -88,6 +88,7 @@ class Replica final : public Standing {
   void on_writer_asked(StreamId stream, Duration age) override {
     silence_.on_question(stream, age);
   }
+  bool has_heard_writers(Now now) const override;
   void move_to(const Epoch& wanted) override;
   void hurry(Instant at) override;
   void expect(Instant at) override;
@@ -101,6 +102,7 @@ class Replica final : public Standing {
   bool refuse_if_ahead(Peer from, const Batch& batch, Now now) const;
   void copy_lost_holds(Now now);
   void press_for_room(Now now);
+  bool is_back_from_outage(Now now) const;
   bool is_old(const Append& append, Now now) const;
   ReplicaStatus::Role role() const;
   void describe_wait(ReplicaStatus& status, Now now) const;
@@ -125,6 +127,8 @@ class Replica final : public Standing {
   Uptime copy_holds_at_ = long_ago;
   std::optional<Settings> urged_;  // By an Amend, which no term may have room to bring.
   Uptime urged_until_ = long_ago;
+  Uptime out_since_ = long_ago;  // Or never, while it works.
+  Uptime outage_ended_at_ = long_ago;
   Uptime started_at_;
   Uptime last_turn_;
   Uptime next_turn_;

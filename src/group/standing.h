@@ -34,6 +34,9 @@ class Standing {
   // That gateway is being asked about the cause of an effect that has waited this long.
   virtual void on_writer_asked(StreamId stream, Duration age) = 0;
 
+  // Whether it has worked for long enough, since any outage, to have heard each writer's request.
+  virtual bool has_heard_writers(Now now) const = 0;
+
   // Its row, if it is verified, active in its current term, and holds everything up to `at`. An
   // answer built now is final as soon as that term is stable at `at` (RowTable::stable).
   virtual std::optional<Row> provisional_row(Instant at) const = 0;

@@ -72,6 +72,9 @@ constexpr Duration trust_lifetime = term_timeout_max * 3 / 2;  // It outlasts a 
 // After a spell this long with no working epoch, gateways get their whole grace again.
 constexpr Duration outage = 2 * term_timeout_min;
 
+// By this long after an outage, a writer has polled, been answered and asked to open.
+constexpr Duration writers_heard_after = 2 * freezeframe::timing::ask_every;
+
 // The clock stream's step, and how far it moves at once while nobody reads.
 constexpr Duration clock_step = 1ms;
 constexpr Duration idle_clock_step = 100 * clock_step;

@@ -61,11 +61,15 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
       scanned_[stream.id] = context_.replica.delivered(stream.id);
     }
   }
+  // Unlike the wall clock, the row's does not jump.
+  const Row* row = context_.replica.row();
+  const Instant clock = row != nullptr ? row->clock : context_.replica.frontier();
   CauseNews news;
   std::optional<std::vector<MovedSensor>> moves;
   for (const AwaitCauses::Cause& cause : request.causes) {
     if (awaited_.size() >= awaited_max && !awaited_.contains(cause.key)) continue;
-    const auto [entry, is_new] = awaited_.try_emplace(cause.key, Awaited{{}, cause.not_before});
+    const auto [entry, is_new] =
+        awaited_.try_emplace(cause.key, Awaited{{}, cause.not_before, clock, now.steady});
     Awaited& awaited = entry->second;
     awaited.expires_at = now.steady + timing::await_lasts;
     const bool repeated = !awaited.peers.insert(from).second;
@@ -74,7 +78,8 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
       awaited.searched = false;
       fresh_.push_back(cause.key);
     }
-    if (repeated && awaited.searched && scans_under_way_ == 0) {
+    if (repeated && awaited.searched && scans_under_way_ == 0 &&
+        !may_get_a_writer(cause.key, awaited, now)) {
       CauseNews::Missing& said = news.missing.emplace_back(missing(cause.key, now));
       said.term = context_.replica.current()->term;
       // Even if it has come back, since the asker's catalogue may show none of this.
@@ -85,6 +90,26 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
     }
   }
   if (!news.missing.empty()) context_.network.send(from, {context_.group, KeyMessage{news}});
+}
+
+// P10. That a sensor has no writer proves nothing while a claim may be held up on its way: after an
+// outage, or behind the batches of an idle script. Such a script holds the frontier anyway. But it
+// may be behind because it is full of these very effects, so it gets only its grace.
+bool CauseWatch::may_get_a_writer(const Key& key, Awaited& awaited, Now now) const {
+  const Config& config = *context_.replica.current();
+  if (config.settings.kind != DatasetKind::live || claimant_of(config, key.sensor) != nullptr)
+    return false;
+  if (!context_.replica.has_heard_writers(now)) {
+    awaited.calm_from = now.steady;
+    return true;
+  }
+  const auto is_idle_and_behind = [&](const Stream& stream) {
+    return stream.writer_holds_frontier() && stream.claims.empty() &&
+           stream.owner.starts_with(script_owner) &&
+           now.steady < awaited.calm_from + stream.grace &&
+           context_.history.held(stream.id).seal < awaited.asked_at - config.settings.lateness;
+  };
+  return std::ranges::any_of(config.streams, is_idle_and_behind);
 }
 
 CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {

@@ -26,10 +26,13 @@ class CauseWatch {
   struct Awaited {
     std::set<Peer> peers;
     Instant not_before;
+    Instant asked_at;  // First, by the group's clock.
+    Uptime calm_from;  // Then, or at the end of an outage since.
     Uptime expires_at;
     bool searched = false;
   };
 
+  bool may_get_a_writer(const Key& key, Awaited& awaited, Now now) const;
   CauseNews::Missing missing(const Key& key, Now now) const;
   void scan(StreamId stream, std::uint64_t first, std::uint64_t last);
   void hurry(Now now);

@@ -95,5 +95,92 @@ TEST(Causes, OneIsHeldWhileItsGatewayHoldsTheFrontierToFollowItsSensor) {
   EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
 }
 
+TEST(Causes, OneThatIsOvertakenPassesItsEffectThoughAnotherSessionCameBetween) {
+  Rig rig({.groups = 2, .lateness = 30ms});
+  const SensorId slow = rig.add_sensor(0);
+  const SensorId sensor = rig.add_sensor(1);
+  Station& other = rig.add_gateway({slow});
+  Station& gateway = rig.add_gateway({sensor}, {.slot = "south"});
+  gateway.write({sensor, 1, rig.now()});
+  const Instant then = rig.now();
+  gateway.send({sensor, 2, then, 0, {rig.token({slow, 1})}});
+  gateway.send({sensor, 4, then + 2us, 0, {rig.token({sensor, 3})}});
+  gateway.send({.sensor = sensor, .seq = 1, .time = then + 3us, .session = 2});
+  gateway.send({sensor, 3, then + 1us});
+  rig.run_for(10ms);
+  other.send({slow, 1, then});
+  rig.run_for(100ms);
+  EXPECT_EQ(gateway.count(Verdict::saved), 5U);
+}
+
+// It has let go of its sensor, and its request to have it again is held up.
+TEST(Causes, OneIsAwaitedFromAnIdleScriptWhoseStreamIsBehind) {
+  Rig rig({});
+  const SensorId breaker = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(0);
+  Station& script = rig.add_gateway({breaker}, {.grace = 300ms});
+  Station& effects = rig.add_gateway({relay}, {.slot = "south"});
+  rig.run_for(1200ms);
+  script.seat.mute = true;
+  script.send({breaker, 1, rig.now()});
+  rig.run_for(1ms);
+  const std::uint64_t ticket = effects.send({relay, 1, rig.now(), 0, {rig.token({breaker, 1})}});
+  rig.run_for(100ms);
+  script.seat.mute = false;
+  EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved);
+}
+
+TEST(Causes, AnIdleScriptDoesNotDelayTheVerdictOnOneWithNoWriter) {
+  Rig rig({});
+  const SensorId absent = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(0);
+  rig.add_gateway({rig.add_sensor(0)}, {.grace = 300ms});
+  Station& effects = rig.add_gateway({relay}, {.slot = "south"});
+  rig.run_for(1200ms);
+  const Instant sent = rig.now();
+  EXPECT_EQ(effects.write({relay, 1, sent, 0, {rig.token({absent, 1})}}).verdict,
+            Verdict::cause_rejected);
+  EXPECT_LT(rig.now(), sent + 20ms);
+}
+
+TEST(Causes, AnIdleScriptThatStaysBehindDelaysTheVerdictOnlyForItsGrace) {
+  Rig rig({});
+  const SensorId absent = rig.add_sensor(0);
+  const SensorId relay = rig.add_sensor(0);
+  const SensorId idle = rig.add_sensor(0);
+  Station& script = rig.add_gateway({idle}, {.grace = 300ms});
+  Station& effects = rig.add_gateway({relay}, {.slot = "south"});
+  rig.run_for(1200ms);
+  script.per_poll = 0;
+  script.send({idle, 1, rig.now()});
+  rig.run_for(10ms);
+  const Instant sent = rig.now();
+  EXPECT_EQ(effects.write({relay, 1, sent, 0, {rig.token({absent, 1})}}).verdict,
+            Verdict::cause_rejected);
+  EXPECT_LT(rig.now(), sent + 320ms);
+}
+
+// What it asked for in the outage was lost, and it asks again only after the effect's gateway has.
+TEST(Causes, OneIsAwaitedFromAGatewayThatStartedInItsGroupsOutage) {
+  for (Duration outage = 100ms; outage < 120ms; outage += 4ms) {
+    Rig rig({.groups = 2});
+    const SensorId breaker = rig.add_sensor(0);
+    const SensorId relay = rig.add_sensor(1);
+    rig.add_gateway({rig.add_sensor(0)}, {.slot = "west"});
+    Station& effects = rig.add_gateway({relay}, {.slot = "south"});
+    rig.run_for(100ms);
+    rig.pause_group(0, true);
+    Station& causes = rig.add_gateway({breaker}, {.slot = "north"}, false);
+    causes.seat.mute = true;
+    causes.send({breaker, 1});
+    rig.run_for(outage);
+    const std::uint64_t ticket = effects.send({relay, 1, rig.now(), 0, {rig.token({breaker, 1})}});
+    rig.pause_group(0, false);
+    rig.run_for(15ms);
+    causes.seat.mute = false;
+    EXPECT_EQ(effects.answer(ticket).verdict, Verdict::saved) << (outage / 1ms);
+  }
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway

@@ -60,6 +60,7 @@ class CauseWatchTest : public testing::Test, Standing, Network, Workers, Store::
   std::optional<Row> provisional_row(Instant /*at*/) const override { return {}; }
   const Row* row() const override { return nullptr; }
   bool epoch_in_force() const override { return true; }
+  bool has_heard_writers(Now /*now*/) const override { return true; }
   void on_writer_asked(StreamId /*stream*/, Duration /*age*/) override {}
   void move_to(const Epoch& /*wanted*/) override {}
   Instant late_frontier() const override { return frontier(); }
