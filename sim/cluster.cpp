@@ -48,7 +48,6 @@ Cluster::Cluster(World& world, const Plan& plan)
     return std::ranges::all_of(nodes_, [this](Process* each) { return caught_up(*each->node()); });
   };
   REQUIRE(world_.run_until(created, 2s), "the groups never started\n{}", survey());
-  started_cold_ = false;
 }
 
 void Cluster::add_node(NodeId id, const HistoryShape& shape) {
@@ -89,16 +88,28 @@ void Cluster::check_turn_of(NodeId node) {
     checker.on_time(world_.now());
     if (found->history->room() != Store::Room::plenty) checker.on_short_of_room();
     checker.on_turn_of(node, *found->replica);
-    if (!found->replica->verified()) {
-      started_cold_ |= std::ranges::none_of(checker.latest().roster, [&, id = group](NodeId each) {
-        return answering(each, id).has_value();
-      });
-    }
+    note_clocks_at_start(group);
     if (!world_.random().one_in(spot_check_odds_)) continue;
     this->node(node).post([this, node, group = group] {
       if (const auto subject = answering(node, group)) store_checker_.spot_check(*subject);
     });
   }
+}
+
+// The clocks are heard one by one, so they need not all have been wrong at once.
+void Cluster::note_clocks_at_start(GroupId group) {
+  const Nodes& roster = checker(group).latest().roster;
+  const bool keeps_time = std::ranges::any_of(roster, [&](NodeId each) {
+    const std::optional<Hosted> found = hosted(each, group);
+    return found && found->replica->clock().vouched(node(each).now()).wall != beginning_of_time;
+  });
+  std::set<NodeId>& wrong = wrong_at_start_[group];
+  if (keeps_time) return wrong.clear();
+  for (const NodeId each : roster) {
+    if (std::chrono::abs(node(each).clock_error) > skew_max) wrong.insert(each);
+  }
+  if (checker(group).latest().settings.kind == DatasetKind::live)
+    most_wrong_at_a_start_ = std::max(most_wrong_at_a_start_, wrong.size());
 }
 
 std::optional<Cluster::Hosted> Cluster::hosted(NodeId node, GroupId group) {
@@ -179,6 +190,16 @@ void Cluster::amend(GroupId group, const Amend& amend, std::function<bool(const 
   ask({{group, amend}, [&checker = checker(group), done = std::move(done)] {
          return done(checker.latest()) ? Nodes() : checker.latest().replicas();
        }});
+}
+
+void Cluster::watch_status(GroupId group, std::function<bool()> done) {
+  if (done()) return;
+  operator_->post([this, group] {
+    for (const NodeId node : checker(group).latest().roster) {
+      operator_->send(peer_of(node), {group, AskStatus{.clock = operator_->now().wall}});
+    }
+  });
+  world_.after(100ms, [this, group, done = std::move(done)] { watch_status(group, done); });
 }
 
 void Cluster::change_settings(GroupId group, Settings settings) {

@@ -3,6 +3,7 @@
 
 #include "actors/administrator.h"
 #include "check/store_checker.h"
+#include "group/replica.h"
 #include "world/fabric.h"
 
 namespace freezeframe::sim {
@@ -18,6 +19,9 @@ class Cluster {
     HistoryShape shape;
     std::uint64_t spot_check_odds = 16;  // For each turn of a replica.
   };
+
+  // A clock with a greater error is wrong.
+  static constexpr Duration skew_max = 20ms;
 
   // Starts the nodes and creates the groups.
   Cluster(World& world, const Plan& plan);
@@ -47,8 +51,11 @@ class Cluster {
   // It has the group's latest settings, and lacks nothing of their holds.
   bool keeps_holds(NodeId node, GroupId group);
 
-  // Whether some group has ever been left with no replica that had been running.
-  bool has_started_cold() const { return started_cold_; }
+  // Of one live group's three, while none of its replicas kept its time.
+  std::size_t most_wrong_clocks_at_a_start() const { return most_wrong_at_a_start_; }
+
+  // The operator asks for the group's status, and so shows it a right clock, until it is done.
+  void watch_status(GroupId group, std::function<bool()> done);
 
   // A condition to wait for: the replica has given every record that is stable now.
   std::function<bool()> audit(NodeId node, GroupId group);
@@ -69,7 +76,7 @@ class Cluster {
 
  private:
   struct Hosted {
-    const Standing* replica = nullptr;
+    const protocol::Replica* replica = nullptr;
     History* history = nullptr;
   };
 
@@ -79,6 +86,7 @@ class Cluster {
   Administrator& administrator() { return static_cast<Administrator&>(*operator_->machine()); }
   std::optional<Hosted> hosted(NodeId node, GroupId group);
   void check_turn_of(NodeId node);
+  void note_clocks_at_start(GroupId group);
 
   World& world_;
   Fabric fabric_;
@@ -91,7 +99,8 @@ class Cluster {
   std::vector<Process*> clients_;
   Nodes collectors_;
   Process* operator_ = nullptr;
-  bool started_cold_ = false;
+  std::map<GroupId, std::set<NodeId>> wrong_at_start_;
+  std::size_t most_wrong_at_a_start_ = 0;
 };
 
 }  // namespace freezeframe::sim

@@ -40,14 +40,18 @@ Faults::Faults(Cluster& cluster, Reach reach)
     std::erase(strikes_, &Faults::replace_replica);
     std::erase(strikes_, &Faults::change_settings);
   }
-  if (reach == Reach::gateways_only) {
-    strikes_ = {&Faults::reset_connections};
+  if (reach == Reach::storage_only && random_.one_in(3)) {
+    lone_victim_ = random_.pick(cluster.nodes());
+    std::erase(strikes_, &Faults::lose_all_power);
+    std::erase(strikes_, &Faults::maroon_two);
+  } else if (reach == Reach::gateways_only || reach == Reach::both) {
+    client_strikes_ = {&Faults::reset_connections};
     for (const Strike strike :
          {&Faults::pause, &Faults::stop, &Faults::kill, &Faults::lose_power, &Faults::isolate,
           &Faults::isolate, &Faults::fill_disk, &Faults::fail_disk, &Faults::slow_disk}) {
-      strikes_.insert(strikes_.end(), random_.pick({0, 0, 3}), strike);
+      client_strikes_.insert(client_strikes_.end(), random_.pick({0, 0, 3}), strike);
     }
-    mean_gap_ = random_.any_scale(30ms, 500ms);
+    if (reach == Reach::gateways_only) mean_gap_ = random_.any_scale(30ms, 500ms);
   } else if (reach == Reach::beyond_model) {
     // No replica can know that its disk is an old copy, so nobody could refuse.
     std::erase(strikes_, &Faults::restore_old_disk);
@@ -58,7 +62,8 @@ Faults::Faults(Cluster& cluster, Reach reach)
 
 void Faults::begin() {
   active_ = true;
-  if (!is_calm()) spoil_weather_and_clocks();
+  if (reach_ >= Reach::both) spoil_weather();
+  if (!is_calm()) spoil_clocks();
   wild_clock_ = &draw_victim();
   for (Process* process : cluster_.processes()) {
     process->on_halt = [this, process] {
@@ -71,12 +76,15 @@ void Faults::begin() {
   schedule_next();
 }
 
-void Faults::spoil_weather_and_clocks() {
+void Faults::spoil_weather() {
   cluster_.fabric().weather = {.delay_max = random_.any_scale(50us, 2ms),
                                .in_order = random_.one_in(2),
                                .loss_odds = random_.pick<std::uint64_t>({0, 0, 200, 30, 8}),
                                .repeat_odds = random_.pick<std::uint64_t>({0, 0, 100, 10}),
                                .stray_odds = random_.pick<std::uint64_t>({0, 0, 200, 20})};
+}
+
+void Faults::spoil_clocks() {
   const Duration skew = random_.pick<Duration>({0ms, 1ms, skew_max});
   for (Process* process : cluster_.processes()) process->clock_error = random_.between(-skew, skew);
 }
@@ -117,13 +125,14 @@ void Faults::watch_for_moment(Process& sender, const Message& message) {
 }
 
 void Faults::strike(Process& victim) {
-  if (is_calm() && victim.node().has_value() != (reach_ == Reach::storage_only)) return;
-  (this->*random_.pick(strikes_))(victim);
+  if (reach_ == (victim.node() ? Reach::gateways_only : Reach::storage_only)) return;
+  const Strike drawn = random_.pick(is_calm() && !victim.node() ? client_strikes_ : strikes_);
+  (this->*drawn)(strikes_one_node() ? *lone_victim_ : victim);
 }
 
 Process& Faults::draw_victim() {
   const bool client = !cluster_.clients().empty() &&
-                      (is_calm() ? reach_ == Reach::gateways_only : random_.one_in(4));
+                      (reach_ < Reach::both ? reach_ == Reach::gateways_only : random_.one_in(4));
   return *random_.pick(client ? cluster_.clients() : cluster_.nodes());
 }
 
@@ -154,7 +163,8 @@ void Faults::pause(Process& victim) {
 void Faults::overload(Process& victim) {
   const Duration time_per_batch = random_.any_scale(1ms, 16ms);
   const Duration duration = random_.any_scale(50ms, 2s);
-  for (Process* each : random_.one_in(2) ? cluster_.nodes() : std::vector{&victim}) {
+  const bool all = random_.one_in(2) && !strikes_one_node();
+  for (Process* each : all ? cluster_.nodes() : std::vector{&victim}) {
     if (each->time_per_batch > 0ns) continue;
     world_.note("{} is overloaded", each->name());
     each->time_per_batch = time_per_batch;

@@ -10,9 +10,9 @@ class Faults {
  public:
   // Within the promises' model, one node at a time has a bad disk until it has caught up. Beyond
   // it, any number of disks are wiped or damaged.
-  // The first two keep the network calm and the gateways' clocks right, so that it is known which
-  // records are on time. One strikes only nodes and their links, and the other only clients.
-  enum class Reach { storage_only, gateways_only, within_model, beyond_model };
+  // The first three keep the gateways' clocks right, so that it is known which records are on time.
+  // One strikes only nodes and their links, one only clients, and one both, on a lossy network.
+  enum class Reach { storage_only, gateways_only, both, within_model, beyond_model };
 
   Faults(Cluster& cluster, Reach reach);
 
@@ -22,8 +22,11 @@ class Faults {
   void heal();
 
   // Clock errors stay within this, except on one process in each run, or in some runs on any.
-  static constexpr Duration skew_max = 20ms;
+  static constexpr Duration skew_max = Cluster::skew_max;
   bool had_several_wild_clocks() const { return had_several_wild_clocks_; }
+
+  // Whether all that fails is one node and its links.
+  bool strikes_one_node() const { return lone_victim_ != nullptr; }
 
  private:
   using Strike = void (Faults::*)(Process&);
@@ -34,7 +37,8 @@ class Faults {
     std::map<GroupId, Config> configs;  // The latest then.
   };
 
-  void spoil_weather_and_clocks();
+  void spoil_weather();
+  void spoil_clocks();
   void schedule_next();
   void strike(Process& victim);
   void watch_for_moment(Process& sender, const Message& message);
@@ -82,10 +86,12 @@ class Faults {
   Random& random_;
   Reach reach_;
   std::vector<Strike> strikes_;
+  std::vector<Strike> client_strikes_;  // In place of those, in a calm run.
   Duration mean_gap_;
   Duration duration_max_;
   bool active_ = false;
   std::string awaited_kind_;  // The next fault strikes whoever next sends one of these.
+  Process* lone_victim_ = nullptr;
   Process* wild_clock_ = nullptr;
   bool bad_time_server_ = false;
   bool had_several_wild_clocks_ = false;

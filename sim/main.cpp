@@ -28,7 +28,7 @@ int run_command_line(int argc, char** argv) {
   app.add_flag("--paths", campaign.lists_rare_paths, "List how often each rare path was reached");
   app.add_flag("--beyond", beyond, "Harm more disks than the promises allow, and demand refusals");
   app.add_option("--only", only, "Strike only these, and demand that on-time records are saved")
-      ->check(CLI::IsMember({"storage", "gateways"}))
+      ->check(CLI::IsMember({"storage", "gateways", "both"}))
       ->excludes("--beyond");
   app.add_option("--story", story, "Play this story, with only its timing drawn from the seed")
       ->check(CLI::ExistingFile);
@@ -37,6 +37,7 @@ int run_command_line(int argc, char** argv) {
   const auto play = [&](World& world) {
     if (!story.empty()) return play_story(world, story);
     using enum Faults::Reach;
+    if (only == "both") return run(world, both);
     if (!only.empty()) return run(world, only == "storage" ? storage_only : gateways_only);
     run(world, beyond ? beyond_model : within_model);
   };

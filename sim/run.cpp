@@ -14,6 +14,9 @@ namespace {
 // Far more than any timeout or backoff in the protocol. Reaching it means being stuck.
 constexpr Duration patience = 10s;
 
+// As in docs/promises.md.
+constexpr Duration lone_fault_stall_max = 300ms;
+
 Cluster::Plan draw_plan(Random& random, Faults::Reach reach) {
   Cluster::Plan plan;
   plan.nodes = random.pick({3, 4, 4, 5});
@@ -48,10 +51,14 @@ class Run {
     } else {
       workload_ = std::make_unique<BatchWriters>(cluster_);
     }
+    if (faults_.strikes_one_node() && is_live(cluster_.checker(GroupId{0}))) {
+      lone_stall_max_ = *workload_->stall_max() + lone_fault_stall_max;
+    }
     for (int readers = has_reader_ ? 1 + (cluster_.collectors().empty() ? 0 : 1) : 0; readers > 0;
          --readers) {
       const auto program = [this, period = world.random().any_scale(2ms, 30ms)](Process& self) {
-        return std::make_unique<Analyst>(cluster_, self, *workload_, period, answers_);
+        return std::make_unique<Analyst>(cluster_, self, *workload_, period, answers_,
+                                         lone_stall_max_);
       };
       cluster_.add_client(fmt::format("reader{}", readers), program).start();
     }
@@ -59,6 +66,7 @@ class Run {
 
   void suffer() {
     faults_.begin();
+    watch_for_stalls();
     const Duration time = world_.random().any_scale(100ms, 1500ms);
     world_.run_for(time);
     // C3: two clocks are followed through a jump that they outlast ten times over.
@@ -83,6 +91,12 @@ class Run {
   }
 
   void recover() {
+    // C2: a group with no client takes a minute to believe in a long outage.
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      cluster_.watch_status(group, [&checker = checker, since = world_.now()] {
+        return !is_live(checker) || checker.stable() >= since - 1s;
+      });
+    }
     demand("the operator's changes", [this] { return !cluster_.amending(); });
     demand_progress("after the faults");
     workload_->review();
@@ -99,6 +113,7 @@ class Run {
     });
     const auto damaged =
         std::ranges::find_if(nodes, [](Process* node) { return node->drive().damaged(); });
+    lone_stall_max_.reset();
     Process& victim = damaged != nodes.end() ? **damaged : *world_.random().pick(nodes);
     world_.note("{} stops for good", victim.name());
     victim.pause();
@@ -126,7 +141,21 @@ class Run {
   }
 
   bool may_have_started_wrong() const {
-    return faults_.had_several_wild_clocks() && cluster_.has_started_cold();
+    return faults_.had_several_wild_clocks() && cluster_.most_wrong_clocks_at_a_start() > 0;
+  }
+
+  // The request's first failure: one replica, whatever ails it, holds no frontier for long.
+  void watch_for_stalls() {
+    if (!lone_stall_max_) return;
+    world_.after(1ms, [this] { watch_for_stalls(); });
+    for (const auto& [group, checker] : cluster_.checkers()) {
+      // The clock stream steps seldom while nobody reads, so a first writer's floor may be old.
+      Instant& excused_until = no_writer_at_.try_emplace(group, start_of_run).first->second;
+      if (checker.sealed() == end_of_time) excused_until = world_.now();
+      REQUIRE(std::max(checker.stable(), excused_until) >= world_.now() - *lone_stall_max_,
+              "stalled by one node: at {}, group {} is stable only to {}\n{}", show(world_.now()),
+              raw(group), show(checker.stable()), cluster_.survey());
+    }
   }
 
   void check_no_future_is_sealed(Duration followed) {
@@ -168,6 +197,8 @@ class Run {
   std::unique_ptr<Workload> workload_;
   bool has_reader_ = !cluster_.has_directory() && !world_.random().one_in(3);
   std::uint64_t answers_ = 0;
+  std::optional<Duration> lone_stall_max_;  // While only one node has failed.
+  std::map<GroupId, Instant> no_writer_at_;
 };
 
 }  // namespace
@@ -175,7 +206,7 @@ class Run {
 void run(World& world, Faults::Reach reach) {
   using enum Faults::Reach;
   if (reach == within_model) {
-    reach = world.random().pick({storage_only, gateways_only, reach, reach, reach, reach});
+    reach = world.random().pick({storage_only, gateways_only, both, reach, reach, reach});
   }
   Run run(world, reach);
   run.suffer();

@@ -17,11 +17,12 @@ reads::MessageSaving saving_of(std::uint64_t seed) {
 }  // namespace
 
 Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, Duration period,
-                 std::uint64_t& answers)
+                 std::uint64_t& answers, const std::optional<Duration>& stall_max)
     : cluster_(cluster),
       process_(process),
       period_(period),
       answers_(answers),
+      stall_max_(stall_max),
       seed_(cluster.world().random().next()),
       reader_(
           process, seed_, [this](reads::Placement& placement) { learn_rosters(placement); },
@@ -57,8 +58,10 @@ void Analyst::read(Now now) {
   // So that a collector serves several reads from one copy.
   if (!cluster_.collectors().empty()) live = std::chrono::floor<std::chrono::milliseconds>(live);
   const Instant at = random.one_in(4) ? store_checker.draw_instant(live) : live;
-  reads::ReadTerms terms{now.steady + random.pick<Duration>({0ms, 10ms, 10ms, 200ms})};
+  reads::ReadTerms terms{now.steady +
+                         random.pick<Duration>({0ms, 10ms, 10ms, stall_max_.value_or(200ms)})};
   if (random.one_in(8)) terms.replica = random.below(3);
+  if (!terms.replica && terms.deadline - now.steady == stall_max_) patient_.insert(terms.deadline);
   ++reading_;
   if (random.one_in(5)) {
     read_range({at - random.any_scale(1ms, 100ms), at, store_checker.draw_filter(), {}, 16}, terms);
@@ -108,6 +111,9 @@ void Analyst::check_refusal(Instant from, Instant at, const reads::ReadTerms& te
     RARE_PATH("sim: a read is refused as unstable");
     REQUIRE(process_.now().steady >= terms.deadline, "P6: a read was refused before its bound");
   }
+  REQUIRE(error.code == ErrorCode::expired || !stall_max_ || !patient_.contains(terms.deadline),
+          "stalled by one node: at {}, a read of {} is refused: {}", show(cluster_.world().now()),
+          show(at), error.message);
   const auto lets_go = [&](const auto& entry) { return entry.second.may_have_expired(from, at); };
   REQUIRE(error.code != ErrorCode::expired || std::ranges::any_of(cluster_.checkers(), lets_go),
           "P3: {} is refused as expired, within retention", show(at));

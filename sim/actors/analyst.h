@@ -10,9 +10,10 @@ namespace freezeframe::sim {
 
 class Analyst final : public Machine {
  public:
-  // Reads about once a `period`, and counts its answers in `answers`.
+  // Reads about once a `period`, and counts its answers in `answers`. While there is a `stall_max`,
+  // a read that waits so long must be answered.
   Analyst(Cluster& cluster, Process& process, const Workload& workload, Duration period,
-          std::uint64_t& answers);
+          std::uint64_t& answers, const std::optional<Duration>& stall_max);
   ~Analyst() override { dying_ = true; }
 
   void on_message(Peer from, Message&& message, Now now) override;
@@ -31,6 +32,8 @@ class Analyst final : public Machine {
   Process& process_;
   Duration period_;
   std::uint64_t& answers_;
+  const std::optional<Duration>& stall_max_;
+  std::set<Uptime> patient_;  // The deadlines of such reads.
   std::size_t reading_ = 0;
   Uptime next_at_ = long_ago;
   bool dying_ = false;

@@ -70,7 +70,7 @@ Grid::Grid(Cluster& cluster, const Faults& faults, Faults::Reach reach)
     world_.after(device.in_step ? 5ms : random_.between(0ms, 10ms), [&] { report(device); });
   }
   if (dataset().groups.size() > 1 && !dataset().archive && random_.one_in(2)) move_a_sensor();
-  if (reach == Faults::Reach::gateways_only) watch_gateways();
+  if (reach == Faults::Reach::gateways_only || reach == Faults::Reach::both) watch_gateways();
   // The first must keep its sensors, or it would rightly refuse their records.
   if (reach == Faults::Reach::storage_only && !dataset().archive && random_.one_in(4)) {
     add_second_slot();
@@ -293,15 +293,21 @@ void Grid::watch_gateways() {
   Instant sealed = world_.now();
   for (const auto& each : cluster_.checkers()) sealed = std::min(sealed, each.second.sealed());
   for (Substation& site : sites_) held_until = std::max(held_until, site.watch(sealed));
+  std::set<std::size_t> unclaimed;  // Sites.
   for (const Sensor& sensor : dataset().sensors) {
     std::set<GroupId> groups(sensor.former_groups.begin(), sensor.former_groups.end());
     groups.insert(sensor.group);
+    if (claimant_of(cluster_.checker(sensor.group).latest(), sensor.id) == nullptr)
+      unclaimed.insert(devices_[raw(sensor.id)].site);
     for (const GroupId group : groups) {
       const Stream* claimant = claimant_of(cluster_.checker(group).latest(), sensor.id);
       const StreamId stream = claimant != nullptr ? claimant->id : StreamId{};
       if (std::exchange(claimants_[{sensor.id, group}], stream) != stream || claimant == nullptr)
         samples_.on_lapse(sensor.id, world_.now());
     }
+  }
+  for (std::size_t site = 0; site < sites_.size() && reach_ == Faults::Reach::both; ++site) {
+    sites_[site].outages().await_storage(world_.now(), !unclaimed.contains(site));
   }
   if (checks_stalls_ && !dataset().archive) check_stalls(held_until);
 }
@@ -311,13 +317,17 @@ void Grid::check_stalls(Instant held_until) {
     // The clock stream steps seldom while nobody reads, so a first writer's floor may be old.
     if (checker.sealed() == end_of_time) no_writer_at_[group] = world_.now();
     const Instant since = std::max({checker.sealed(), held_until, no_writer_at_[group]});
-    const Instant least = world_.now() - stall_max_ - (names_later_records_ ? cycle_time_max : 0ns);
+    const Instant least = world_.now() - *stall_max();
     REQUIRE(
         since >= least || held_until + samples_.links_pending_at(held_until) * link_time >= least,
         "P12: at {}, group {} is sealed only to {}, and outages account for it up to {}\n{}",
         show(world_.now()), raw(group), show(checker.sealed()), show(held_until),
         cluster_.survey());
   }
+}
+
+std::optional<Duration> Grid::stall_max() const {
+  return stall_max_ + (names_later_records_ ? cycle_time_max : 0ns);
 }
 
 void Grid::review() {

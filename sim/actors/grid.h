@@ -14,6 +14,7 @@ class Grid final : public Workload {
 
   std::function<std::string()> expect_progress() override;
   void review() override;
+  std::optional<Duration> stall_max() const override;
   void place_sensors(reads::Placement& placement) const override;
 
  private:

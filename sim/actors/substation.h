@@ -38,7 +38,7 @@ class Substation {
   // Notes which gateways are out now. Gives the time up to which the site has had a reason to hold
   // the frontier.
   Instant watch(Instant sealed);
-  const Outages& outages() const { return outages_; }
+  Outages& outages() { return outages_; }
   bool is_pair() const { return options_.standby; }
 
   // Whether on-time records are protected: a gateway has had all its streams open.

@@ -19,6 +19,9 @@ class Workload {
   // those that the rest of the run would upset.
   virtual void review() {}
 
+  // The longest that its own traffic may hold the frontier, if that is known.
+  virtual std::optional<Duration> stall_max() const { return std::nullopt; }
+
   // Tells a reader where sensors were at first. It must find out for itself if they have moved.
   virtual void place_sensors(reads::Placement& /*placement*/) const {}
 };

@@ -45,6 +45,15 @@ void Outages::on_out(std::size_t gateway, Instant now, Kind kind) {
   held_until_ = std::max(held_until_, held);
 }
 
+void Outages::await_storage(Instant now, bool has_claims) {
+  for (std::vector<Span>& spans : spans_) {
+    if (spans.empty()) continue;
+    Span& last = spans.back();
+    const bool is_recent = now <= std::max(last.until, last.awaited_storage_until) + reopening;
+    if (is_recent && (!has_claims || sealed_ <= last.until)) last.awaited_storage_until = now;
+  }
+}
+
 bool Outages::has_sound_partner(std::size_t gateway, Instant since) const {
   const std::vector<Span>& spans = spans_.at(1 - gateway);
   return !has_moves_ && (spans.empty() || spans.back().until + reopening < since);
@@ -79,7 +88,8 @@ bool Outages::excuse(Instant arrival,
       // While one of a pair is out, the other's shortest outage may be the last of a long silence.
       if (site_.gateways == 1 && !may_close_streams(span) && span.from > closed_until) continue;
       const Duration awaited = span.dead && site_.script ? site_.grace : 0ns;
-      closed_until = std::max(closed_until, span.until + awaited + reopening);
+      const Instant back = std::max(span.until + awaited, span.awaited_storage_until);
+      closed_until = std::max(closed_until, back + reopening);
       if (finds_it_unsaved(span) && arrival <= closed_until) return true;
     }
     return false;

@@ -38,6 +38,10 @@ class Outages {
   bool excuse_timed(Instant arrival) const;
   void on_sealed(Instant sealed) { sealed_ = sealed; }
 
+  // Where nodes fail too, it is told at each watch. A gateway that is back has nothing to protect
+  // its records until its groups let it write again.
+  void await_storage(Instant now, bool has_claims);
+
   // One of its cuts has begun or ended, so it may be heard again, and have a new grace.
   void on_break(std::size_t gateway) { unbroken_.at(gateway) = {}; }
 
@@ -64,6 +68,7 @@ class Outages {
     bool dead = false;
     bool stopped = false;
     Instant sealed = beginning_of_time;  // As it began.
+    Instant awaited_storage_until = beginning_of_time;
   };
 
   bool may_close_streams(const Span& span) const;
