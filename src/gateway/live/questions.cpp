@@ -94,7 +94,13 @@ Uptime Questions::review() {
   for (auto& [route, each] : news) {
     each.asker = route.second;
     each.stream = group_.stream.writer()->stream();
-    each.term = group_.stream.writer()->config()->term;
+    // The asker believes no replica that sees no writer in that term, so the sensor must have one.
+    const bool will_claim = !group_.claims.unsettled().empty();
+    const auto is_claimed = [&](const WriterNews::Held& held) {
+      return will_claim || group_.stream.writer()->holds(held.key.sensor);
+    };
+    if (std::ranges::all_of(each.held, is_claimed))
+      each.term = group_.stream.writer()->config()->term;
     each.count = group_.drafts.count_with_open();
     // The asker cannot rule a cause out until all of those are in the log.
     if (!each.released.empty()) wanted_batch_ = std::max(wanted_batch_, each.count);
