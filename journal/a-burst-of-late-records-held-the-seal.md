@@ -13,3 +13,6 @@ does not stop them.
 **Cost.** A late record's verdict may come 100 ms later.
 
 **What remains.** The burst still has to be read, at about 100 ns a record, so that scenario stalls for 19 to 29 ms and can still fail.
+No rule can end that wait. A source is a queue, so an on-time record may lie behind the burst, and a gateway cannot know until it has
+read that far. A seal that moved meanwhile would make the record late, which is worse than a stall.
+`Pressure.AnOnTimeRecordBehindABurstOfLateOnesIsSaved` has the same burst as the test that is expected to fail, and no gateway could pass both.

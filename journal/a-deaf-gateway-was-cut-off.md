@@ -6,12 +6,16 @@
 **Cause.** With 8 MB unacked it judged no more, so its seal stood, and a grace later the replicas rightly closed a deaf stream
 that held the frontier. We first blamed the pacer, which slows with each unacked batch, but that costs only milliseconds.
 
-**Fix.** While it hears no replica of a group, a gateway goes on to 64 MB unacked there, as long as three quarters of its
-buffer are free. That is two seconds at a group's full load.
+**Fix.** While it hears no replica of a group, a gateway goes on for as long as three quarters of its buffer are free. A first fix
+stopped at 64 MB, and left the limit of 512 unacked batches, which the lightest load reached in four seconds. Now it may have 2,048,
+and after 256 it cuts only four in a grace, so they last for nearly four minutes.
 
-**Tests.** `Pressure.ADeafGatewayGoesOnWritingPastItsUsualLimit`, and `Pressure.ADeafGatewayLeavesMostOfItsBufferToWhatCanBeSpooled`.
+**Tests.** `Pressure.ADeafGatewayGoesOnWritingPastItsUsualLimit`, `AGatewayThatIsDeafForManySecondsHasNothingRejected`,
+`AGatewayThatIsDeafForMinutesHoldsTheFrontierForLessThanItsGrace` and `ADeafGatewayLeavesMostOfItsBufferToWhatCanBeSpooled`.
 
 **Cost.** A group that is down cannot be told from one that is not heard, so an outage takes up to a quarter of `buffer_bytes` more.
+After two seconds of deafness, pictures come up to a quarter of the grace later.
 
-**What remains.** A longer deafness still ends as an outage of the gateway does. A writer must keep each batch until it hears
-of its delivery, so with bounded memory it has to stop at some point, and the frontier cannot then wait for ever.
+**What remains.** A deafness that outlasts that memory ends as an outage of the gateway does, and no rule could prevent it. A writer
+must keep each batch until it hears of its delivery, so it has to stop at some point, and the frontier cannot then wait for ever.
+Many more batches were no way out: each costs memory that is not counted, and time in every review of the spool.

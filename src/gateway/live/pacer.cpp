@@ -24,6 +24,11 @@ constexpr double awaited_clearance = 1.5;
 constexpr std::size_t unacked_batches_many = 64;
 constexpr double slow_period = 8;
 
+// A deaf writer can keep only so many batches, and is cut off once it has no more. Past this many
+// it makes the rest last, by cutting as few as keep its stream open.
+constexpr std::size_t deaf_batches_many = 256;
+constexpr int deaf_batches_per_grace = 4;
+
 // As often as an effect asks about its cause.
 constexpr Duration held_period = 4ms;
 
@@ -49,6 +54,10 @@ constexpr int acks_to_forget_quickest = 4096;
 Duration times(Duration span, double factor) { return std::chrono::round<Duration>(span * factor); }
 
 }  // namespace
+
+bool Pacer::spares_batches(const State& state) const {
+  return state.stalled || (state.deaf && state.unacked_batches >= deaf_batches_many);
+}
 
 Duration Pacer::unawaited_period(const State& state) const {
   const GatewayOptions& options = context_.setup.options;
@@ -82,6 +91,7 @@ Uptime Pacer::overdue_at(const State& state) const {
   const Duration wait = state.urgent ? times(shortest, urgent_wait) : period(state) + shortest;
   const Duration longest = context_.grace() / batches_per_grace_min;
   if (state.stalled) return cut_at_ + longest;
+  if (spares_batches(state)) return cut_at_ + context_.grace() / deaf_batches_per_grace;
   const bool pressed = state.held && state.unacked_batches == 0;
   // What a batch is overdue by comes off the grace of an outage that follows.
   const Duration set = std::max(context_.setup.options.unawaited_period, 4 * held_period);
@@ -106,14 +116,14 @@ Uptime Pacer::reachable_at(const State& state, Instant target) const {
 
 bool Pacer::is_due(const State& state, Instant reachable_seal) const {
   const Uptime now = context_.now.steady;
-  if (state.stalled) return now >= overdue_at(state);
+  if (spares_batches(state)) return now >= overdue_at(state);
   return reachable_seal >= regular_target(state) || now >= overdue_at(state) ||
          ((state.wanted || reachable_seal >= state.awaited) && now >= free_at(state));
 }
 
 Uptime Pacer::next(const State& state) const {
+  if (spares_batches(state)) return overdue_at(state);
   Uptime due = std::min(overdue_at(state), state.wanted ? free_at(state) : never);
-  if (state.stalled) return due;
   const auto consider = [&](Uptime at) {
     due = at > context_.now.steady ? std::min(due, at) : due;
   };

@@ -22,6 +22,7 @@ class Pacer {
     bool urgent = false;   // The open draft has something that has held the seal already.
     bool wanted = false;   // It has a cause, whose effect waits. Any seal will do for that.
     bool stalled = false;  // Nothing more is judged until there are acks.
+    bool deaf = false;     // No replica is heard, so no acks may come for long.
     bool held = false;     // By an effect, whose cause is ruled out only as batches are delivered.
   };
 
@@ -46,6 +47,7 @@ class Pacer {
 
  private:
   void stop_timing();
+  bool spares_batches(const State& state) const;
   Duration unawaited_period(const State& state) const;
   Duration period(const State& state) const;
   Instant regular_target(const State& state) const;

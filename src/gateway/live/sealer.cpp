@@ -75,6 +75,7 @@ Pacer::State Sealer::pace(bool prompt) {
           group_.drafts.open().urgent(),
           questions_.want_a_batch(),
           group_.drafts.is_saturated() && group_.drafts.open().empty(),
+          group_.stream.writer()->is_deaf(context_.now.steady),
           group_.waiting.seal_limit() <= seal()};
 }
 

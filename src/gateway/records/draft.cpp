@@ -17,8 +17,8 @@ constexpr std::size_t unacked_bytes_max = 8 << 20;
 constexpr std::size_t unacked_batches_max = 512;
 
 // A writer that cannot hear loses its stream a grace after it stops, and its records are then late.
-// So it goes on for longer: two seconds at full load, and about as much as a connection queues.
-constexpr std::size_t deaf_unacked_bytes_max = 64 << 20;
+// So it goes on while it has memory to spare, for minutes of the batches that it then cuts.
+constexpr std::size_t deaf_unacked_batches_max = 2048;
 
 // A script may come in a flood, and every picture waits for the seal that is queued behind that.
 constexpr std::size_t script_unacked_bytes_max = 1 << 20;
@@ -227,9 +227,9 @@ void Drafts::spool(GroupId group, Uptime arrived_by) {
 }
 
 bool Drafts::is_saturated() const {
-  std::size_t most =
-      deaf_ && context_.has_memory_to_spare ? deaf_unacked_bytes_max : unacked_bytes_max;
-  if (context_.is_script()) most = script_unacked_bytes_max;
+  if (deaf_ && context_.has_memory_to_spare && !context_.is_script())
+    return unacked_batches() >= deaf_unacked_batches_max;
+  std::size_t most = context_.is_script() ? script_unacked_bytes_max : unacked_bytes_max;
   if (context_.dataset->archive) most = context_.setup.options.buffer_bytes;
   return unacked_bytes_ >= most || unacked_batches() >= unacked_batches_max;
 }

@@ -51,8 +51,21 @@ TEST_F(Pressure, AGatewayThatIsDeafForManySecondsHasNothingRejected) {
   run(6000);
   gateway->seat.deaf = false;
   ASSERT_TRUE(rig.run_until([&] { return gateway->answers.size() == sent; }));
-  const ExpectedToFail known;
   EXPECT_EQ(gateway->count(Verdict::saved), sent);
+}
+
+TEST_F(Pressure, AGatewayThatIsDeafForMinutesHoldsTheFrontierForLessThanItsGrace) {
+  const SensorId sensor = rig.add_sensor(0, {.rate = 50, .rising = true});
+  Station& station = rig.add_gateway({sensor});
+  station.seat.deaf = true;
+  for (; sent < 6000; rig.run_for(20ms)) {
+    station.send({sensor, ++sent, rig.now()});
+    stall = std::max(stall, rig.now() - rig.frontier());
+  }
+  station.seat.deaf = false;
+  ASSERT_TRUE(rig.run_until([&] { return station.answers.size() == sent; }));
+  EXPECT_EQ(station.count(Verdict::saved), sent);
+  EXPECT_LT(stall, 300ms);
 }
 
 TEST_F(Pressure, ADeafGatewayLeavesMostOfItsBufferToWhatCanBeSpooled) {
@@ -102,6 +115,18 @@ TEST_F(Pressure, ABurstOfLateRecordsThatIsSlowToReadHoldsNoSeal) {
   rig.run_for(25ms);
   const ExpectedToFail known;
   EXPECT_GT(rig.frontier(), rig.now() - 20ms);
+}
+
+TEST_F(Pressure, AnOnTimeRecordBehindABurstOfLateOnesIsSaved) {
+  const SensorId slow = rig.add_sensor(0);
+  const SensorId prompt = rig.add_sensor(0);
+  Station& station = rig.add_gateway({slow, prompt});
+  rig.run_for(100ms);
+  station.per_poll = 100;
+  for (std::uint64_t seq = 1; seq <= 60'000; ++seq) station.send({slow, seq, rig.now() - 50ms});
+  EXPECT_EQ(station.write({prompt, 1, rig.now()}).verdict, Verdict::saved);
+  rig.run_for(5ms);
+  EXPECT_GT(rig.frontier(), rig.now() - 10ms);
 }
 
 TEST_F(Pressure, ASourceThatIsAlwaysBehindDoesNotStopTheLateLane) {
