@@ -19,6 +19,21 @@ constexpr std::uint32_t notes_at_once = 256;
 // A sensor whose times fell is taken for rising again after this long.
 constexpr Duration distrust_for = 10s;
 
+// A seal that may be this far past the frontier keeps up with any writer that is alive.
+constexpr Duration lead_over_rivals = 100ms;
+
+// P10. A rival may be dead, and its sensors then come here with their records. It holds the
+// frontier until then, for as long as its group is out, so a seal far past that would only make
+// them late.
+Instant limit_by_rivals(GroupState& group) {
+  const bool any = std::ranges::any_of(group.claims.unsettled(), [&](std::uint32_t index) {
+    return group.sensors[index].rival &&
+           Waiting::hold_of(group.waiting.line_of(index)) != end_of_time;
+  });
+  const StreamWriter& writer = *group.stream.writer();
+  return any ? std::max(writer.stable(), writer.config()->bound) + lead_over_rivals : end_of_time;
+}
+
 }  // namespace
 
 void Sealer::on_opened() {
@@ -58,7 +73,7 @@ bool Sealer::hands_over() const {
 Instant Sealer::furthest_seal() {
   if (hands_over() || !context_.clock_confirmed) return seal();
   const Instant reached = std::max(least_reported(), waited_out());
-  const Instant limit = group_.waiting.seal_limit();
+  const Instant limit = std::min(group_.waiting.seal_limit(), limit_by_rivals(group_));
   // Just past the floor, so that two groups with one floor do not wait for each other.
   const Instant guarded = guard_ ? *guard_ + 1ns : end_of_time;
   return std::max(seal(), std::min({reached, context_.clock, limit, pin_, guarded}));

@@ -1,4 +1,4 @@
-// Nothing holds the frontier once its reason has gone.
+// The frontier waits for on-time records, and for nothing once its reason has gone.
 #include <gtest/gtest.h>
 
 #include "unit/gateway/rig.h"
@@ -22,6 +22,36 @@ TEST(Stall, AScriptThatIsAskedForACauseAsItLetsGoHoldsNoEffect) {
     ASSERT_TRUE(gateway.answers.contains(effect)) << lead.count();
     EXPECT_EQ(gateway.answers.at(effect).verdict, Verdict::cause_rejected);
   }
+}
+
+// The outage keeps the dead one's stream open, and with it its claim.
+TEST(Stall, AScriptThatWaitsForADeadOnesSensorLosesNothingToAnOutage) {
+  Rig rig({});
+  const SensorId relay = rig.add_sensor(0);
+  Station& first = rig.add_gateway({relay}, {.grace = 300ms});
+  ASSERT_EQ(first.write({relay, 1, rig.now()}).verdict, Verdict::saved);
+  first.kill();
+  Station& second = rig.add_gateway({relay}, {}, false);
+  rig.run_for(150ms);
+  rig.pause_group(0, true);
+  rig.run_rounds(1000, [&](std::uint64_t seq) { second.send({relay, seq + 1, rig.now()}); });
+  rig.pause_group(0, false);
+  ASSERT_TRUE(rig.run_until([&] { return second.answers.size() == 1000; }));
+  EXPECT_EQ(second.count(Verdict::saved), 1000U);
+}
+
+TEST(Stall, AWriterThatWaitsForALiveOnesSensorHoldsNoFrontier) {
+  Rig rig({});
+  const SensorId relay = rig.add_sensor(0);
+  rig.add_gateway({relay});
+  Station& second = rig.add_gateway({relay}, {}, false);
+  Duration stall{};
+  rig.run_for(10ms);
+  rig.run_rounds(1000, [&](std::uint64_t seq) {
+    second.send({relay, seq, rig.now()});
+    stall = std::max(stall, rig.now() - rig.frontier());
+  });
+  EXPECT_LT(stall, 10ms);
 }
 
 }  // namespace
