@@ -244,12 +244,20 @@ void Causes::with_evidence(const Key& key, GroupId group, Use use) {
 void Causes::on_delivered(NodeId from, GroupId group,
                           std::span<const CauseNews::Delivered> causes) {
   for (const CauseNews::Delivered& cause : causes) {
-    with_evidence(cause.key, group, [&](const Inquiry&, const Evidence&) {
+    with_evidence(cause.key, group, [&](Inquiry& inquiry, Evidence& evidence) {
+      if (cause.verdict == Verdict::unknown) return on_expired(cause.key, inquiry, evidence);
       if (cause.verdict != Verdict::saved) RARE_PATH("gateway: a cause was rejected");
       settle(cause.key, Outcome::of(cause.verdict, cause.stamp), never);
       quickest_[group] = from;
     });
   }
+}
+
+// A replica says so of any key that may have expired. It may yet be new, here or in another group.
+void Causes::on_expired(const Key& key, Inquiry& inquiry, Evidence& evidence) {
+  if (!evidence.disowned) return;
+  evidence.ruled_out = true;
+  settle_if_ruled_out(key, inquiry);
 }
 
 void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
@@ -269,6 +277,7 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
       inquiry.chain = held.chain;
       inquiry.ruled_out_once = false;
       evidence.with_a_mute_writer = {};
+      evidence.disowned = false;
       see_writer_in(news.term, evidence);
       // No stream of an archive is closed for its silence.
       if (news.stalled && !context_.dataset->archive) return;
@@ -291,6 +300,7 @@ void Causes::on_news(NodeId from, GroupId group, const WriterNews& news) {
   for (const Key& key : news.unknown) {
     with_evidence(key, group, [&](Inquiry& inquiry, Evidence& evidence) {
       if (news.stream != StreamId{}) evidence.with_a_mute_writer = {};
+      evidence.disowned = true;
       if (std::exchange(evidence.in_log, true)) return;
       RARE_PATH("gateway: a cause's writer no longer has it");
       ask_by(key, inquiry, long_ago);
@@ -310,7 +320,8 @@ void Causes::on_news(NodeId from, GroupId group, const CauseNews& news) {
   }
 }
 
-// A stream closes only in a later term, so a replica that knew of no writer before was behind.
+// A stream closes only in a later term, so a replica that knew of no writer before was behind. One
+// that knows of none in this very term shows that the stream which answered had not claimed it.
 void Causes::see_writer_in(const Term& term, Evidence& evidence) {
   if (term <= evidence.written_in) return;
   evidence.written_in = term;
@@ -328,7 +339,7 @@ void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& ca
     evidence.ruled_out = true;
   }
   if (has_writer) see_writer_in(cause.term, evidence);
-  const bool outdated = !has_writer && cause.term != Term{} && cause.term <= evidence.written_in;
+  const bool outdated = !has_writer && cause.term != Term{} && cause.term < evidence.written_in;
   if (cause.writer_answers || outdated) return;
   const auto [entry, is_first] = evidence.witnesses.try_emplace(from, Witness{cause, now});
   const Witness before = entry->second;

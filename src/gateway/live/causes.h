@@ -83,6 +83,7 @@ class Causes {
   struct Evidence {
     bool in_log = false;    // It is sought there.
     bool answered = false;  // By a writer that gets its acks, since it was last asked.
+    bool disowned = false;  // It was last said that no writer holds it.
     Uptime heard_at;
     // The writer does not hold it. If it ever did, it is within so many batches of this stream.
     std::optional<std::pair<StreamId, std::uint64_t>> released;
@@ -142,6 +143,7 @@ class Causes {
   template <class Use>
   void with_evidence(const Key& key, GroupId group, Use use);
   void on_delivered(NodeId from, GroupId group, std::span<const CauseNews::Delivered> causes);
+  void on_expired(const Key& key, Inquiry& inquiry, Evidence& evidence);
   static void see_writer_in(const Term& term, Evidence& evidence);
   void on_missing(NodeId from, GroupId group, const CauseNews::Missing& cause,
                   const Inquiry& inquiry, Evidence& evidence);

@@ -27,6 +27,52 @@ TEST(Causes, GroupsThatEachSayItsSensorIsElsewhereDoNotRuleItOut) {
   EXPECT_EQ(state_after_answers(Uptime{}), Causes::Outcome::State::failed);
 }
 
+// A replica calls expired any key that may have been, and its sensor may be in another group.
+TEST(Causes, OneThatMayHaveExpiredIsAwaitedWhileAWriterHoldsIt) {
+  Rig rig({.groups = 2});
+  const SensorId sensor = rig.add_sensor(0);
+  rig.move_sensor(sensor, 1);
+  Context context(rig.node(0), {.options = {.dataset = "live"}}, rig.catalog());
+  Causes causes(context);
+  const Token token = rig.token({sensor, 1});
+  const CauseNews expired{.delivered = {{*token.key, Verdict::unknown}}};
+  const WriterNews unknown{.unknown = {*token.key}, .stream = StreamId{1}};
+  const auto state_after = [&](const WriterNews& of_its_writer) {
+    causes.outcome_of(token, {});
+    for (int round = 0; round < 2; ++round) {
+      causes.on_news(NodeId{}, GroupId{0}, unknown);
+      causes.on_news(NodeId{}, GroupId{0}, expired);
+      causes.on_news(NodeId{}, GroupId{1}, of_its_writer);
+      causes.on_news(NodeId{}, GroupId{1}, expired);
+    }
+    return causes.outcome_of(token, {}).state;
+  };
+  EXPECT_EQ(state_after({.held = {{*token.key}}, .stream = StreamId{1}}),
+            Causes::Outcome::State::waiting);
+  EXPECT_EQ(state_after(unknown), Causes::Outcome::State::failed);
+}
+
+// A script that has just gone idle answers, from its new stream, a question that was put to its
+// old.
+TEST(Causes, AWriterWithoutTheSensorDoesNotOutdateTheReplicasOfItsTerm) {
+  Rig rig({});
+  const Token token = rig.token({rig.add_sensor(0), 1});
+  Context context(rig.node(0), {.options = {.dataset = "live", .slot = "north"}}, rig.catalog());
+  Causes causes(context);
+  const auto state_after_no_writer_in = [&](Term term) {
+    for (std::uint32_t nth = 1; nth <= 100; ++nth) {
+      context.now.steady += 1ms;
+      causes.on_news(NodeId{}, GroupId{0},
+                     CauseNews{.missing = {{.key = *token.key, .progress = nth, .term = term}}});
+    }
+    return causes.outcome_of(token, {}).state;
+  };
+  causes.outcome_of(token, {});
+  causes.on_news(NodeId{}, GroupId{0}, WriterNews{.held = {{*token.key}}, .term = Term{3}});
+  EXPECT_EQ(state_after_no_writer_in(Term{2}), Causes::Outcome::State::waiting);
+  EXPECT_EQ(state_after_no_writer_in(Term{3}), Causes::Outcome::State::failed);
+}
+
 TEST(Causes, AQuestionThatIsReadAfterAPauseIsNotTakenForAnOldOne) {
   Rig rig({.groups = 2});
   const SensorId breaker = rig.add_sensor(0);
