@@ -15,6 +15,10 @@ constexpr std::size_t overtaken_max = 2;
 // replica's queue.
 constexpr std::size_t past_max = 32;
 
+// A gateway's grace leaves a backlog of less than this, whose oldest reads should wait no longer.
+// Past it the group may be overloaded, and in order every read would be late.
+constexpr Duration short_stall = 1s;
+
 }  // namespace
 
 bool ReadWindow::admit_live(Entry read, Now now) {
@@ -41,13 +45,15 @@ std::optional<ReadId> ReadWindow::release(Instant frontier, Now now) {
   if (!held_past_.empty() && sent_past_.size() < past_max) {
     return sent_past_.emplace_back(held_past_.extract(--held_past_.end()).value()).id;
   }
+  if (next == held_.begin()) fewest_held_ = SIZE_MAX;
   if (next == held_.begin() || overtaken_.size() >= overtaken_max) return std::nullopt;
   RARE_PATH("read: overtaken while it was held");
-  const bool new_backlog = held_.begin()->at > deepest_;
-  const Entry read = overtaken_.emplace_back(held_.extract(--next).value());
-  if (read.at < deepest_) gained_at_ = now.steady;
-  if (read.at < deepest_ || new_backlog) deepest_ = read.at;
-  return read.id;
+  if (held_.size() < fewest_held_) {
+    fewest_held_ = held_.size();
+    gained_at_ = now.steady;
+  }
+  const bool in_order = held_.begin()->at + short_stall > frontier;
+  return overtaken_.emplace_back(held_.extract(in_order ? held_.begin() : --next).value()).id;
 }
 
 void ReadWindow::remove(Entry read) {

@@ -3,8 +3,9 @@
 //
 // A group answers instants in order, so a read loses nothing by waiting here until those well
 // before it are answered. If the frontier has passed it by then, it is *overtaken*: it is late
-// anyway, and must not make newer reads late too. Those are sent a few at a time, newest first.
-// So are reads of the past, which is what live reads look like once their caller has fallen behind.
+// anyway, and must not make newer reads late too. Those are sent a few at a time: in order after
+// a short stall, and otherwise newest first. So are reads of the past, which is what live reads
+// look like once their caller has fallen behind.
 #pragma once
 
 #include <set>
@@ -34,8 +35,7 @@ class ReadWindow {
   // The group has answered for this instant, so reads up to it hold no others back.
   void move_past(Instant at, Now now);
 
-  // When a read was last sent that is older than all the overtaken ones before it. The newest go
-  // first, so that shows a backlog to be shrinking.
+  // When the backlog of overtaken reads was last seen to be shorter than ever.
   Uptime gained_at() const { return gained_at_; }
 
   bool holds_any() const { return !held_.empty() || !held_past_.empty(); }
@@ -47,7 +47,7 @@ class ReadWindow {
   std::vector<Entry> awaited_;    // Sent in their turn, and later than any that was answered.
   std::vector<Entry> overtaken_;  // Sent out of turn, and not yet over.
   Uptime moved_at_ = long_ago;
-  Instant deepest_ = beginning_of_time;  // The oldest of those, in the present backlog.
+  std::size_t fewest_held_ = SIZE_MAX;  // In the present backlog.
   Uptime gained_at_ = long_ago;
   std::set<Entry> held_past_;
   std::vector<Entry> sent_past_;

@@ -33,9 +33,19 @@ class GroupBehind : public testing::Test {
   FakeCluster cluster{1};  // As it ends, it refuses the reads that are left.
 };
 
-TEST_F(GroupBehind, IsNotAskedForMoreAndThenAnswersTheNewestFirst) {
+// As when a gateway's grace runs out. The oldest has waited for all of it already.
+TEST_F(GroupBehind, ForAShortWhileAnswersTheOldestFirst) {
   pile_up(1s);
+  catch_up();
+  cluster.run(10ms);
+  EXPECT_EQ(answered.size(), reads);
+  EXPECT_TRUE(std::ranges::is_sorted(answered));
+}
+
+TEST_F(GroupBehind, IsNotAskedForMoreAndThenAnswersTheNewestFirst) {
+  pile_up(5s);
   EXPECT_LT(cluster.node(0).requests, 10);
+  cluster.run(1s);
   catch_up();
   cluster.run(10ms);
   ASSERT_EQ(answered.size(), reads);

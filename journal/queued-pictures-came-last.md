@@ -1,0 +1,15 @@
+# The pictures that queued during a grace came last
+
+**How it showed.** A gateway was killed under 300 reads a second. The frontier moved on after 550 ms, and the slowest answer took 770.
+
+**Cause.** Reads that the frontier has overtaken go two at a time, and went newest first, which suits an overload. So the one that had waited
+through the whole grace then waited for all the others.
+
+**Fix.** They go in order while the oldest is within a second of the frontier. A backlog counts as shrinking while it gets shorter.
+
+**Test.** `GroupBehind.ForAShortWhileAnswersTheOldestFirst`. It replaces a timed run of `bench`, whose 30 ms of room no busy machine keeps.
+That scenario's slowest answer took 553 to 569 ms in three runs. In a fourth, with over a hundred threads waiting for the cores, every read fell behind.
+
+**Cost.** After a short stall, the newest of the overtaken reads is answered last. Live reads still go before them all.
+
+**What remains.** Those pictures are still built two at a time, from the log. If that is slower than they were asked for, the later ones wait longer than the first.
